@@ -1,0 +1,57 @@
+// Package buffer recycles byte slices by size class, so that moving a body causes no garbage
+// collection work. The garbage collector releases idle buffers.
+package buffer
+
+import (
+	"math/bits"
+	"sync"
+	"unsafe"
+)
+
+const (
+	minShift = 8
+	maxShift = 25
+	// Four classes per doubling limit the unused capacity to 25% of the length.
+	stepShift  = 2
+	classCount = (maxShift-minShift)<<stepShift + 1
+
+	// MaxPooledSize is the largest length that Get serves from the pool.
+	MaxPooledSize = 1 << maxShift
+)
+
+// pools holds pointers to first bytes: storing a slice in an interface would allocate. It is
+// process-wide, like the allocator that it fronts, so a buffer can pass between packages.
+var pools [classCount]sync.Pool
+
+// Get returns a slice of the given length with undefined contents. Passing it to Put is optional.
+func Get(length int) []byte {
+	if length > MaxPooledSize {
+		return make([]byte, length)
+	}
+	class, capacity := selectClass(length)
+	if first, ok := pools[class].Get().(*byte); ok {
+		return unsafe.Slice(first, capacity)[:length] //nolint:gosec // Put checked the capacity.
+	}
+	return make([]byte, length, capacity)
+}
+
+// Put recycles a slice that Get returned, at any length. The caller must own the whole slice and
+// must not use it afterwards. A slice whose capacity is not a size class, such as nil, is ignored.
+func Put(data []byte) {
+	if cap(data) > MaxPooledSize {
+		return
+	}
+	if class, capacity := selectClass(cap(data)); capacity == cap(data) {
+		pools[class].Put(&data[:1][0])
+	}
+}
+
+// selectClass returns the smallest class that holds length bytes, and its capacity.
+func selectClass(length int) (class, capacity int) {
+	if length <= 1<<minShift {
+		return 0, 1 << minShift
+	}
+	exponent := bits.Len(uint(length-1)) - 1
+	stepCount := (length-1)>>(exponent-stepShift) + 1
+	return (exponent-minShift)<<stepShift + stepCount - 1<<stepShift, stepCount << (exponent - stepShift)
+}
