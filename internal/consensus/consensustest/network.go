@@ -1,0 +1,88 @@
+// Package consensustest runs consensus hosts in one process, for tests.
+package consensustest
+
+import (
+	"bytes"
+	"sync"
+
+	"github.com/corvane/certkv/internal/consensus"
+)
+
+const inboxCapacity = 4096
+
+// Network connects hosts that run on consensus.SystemRuntime. It delivers frames in order.
+type Network struct {
+	mu       sync.Mutex
+	inboxes  map[uint32]chan packet
+	isolated map[uint32]bool
+	workers  sync.WaitGroup
+}
+
+type packet struct {
+	from  uint32
+	frame []byte
+}
+
+// NewNetwork returns a network with no hosts.
+func NewNetwork() *Network {
+	return &Network{inboxes: map[uint32]chan packet{}, isolated: map[uint32]bool{}}
+}
+
+// Transport returns the transport for the host on nodeID.
+func (n *Network) Transport(nodeID uint32) consensus.Transport { return endpoint{n, nodeID} }
+
+// Attach delivers the frames for nodeID to host, replacing any earlier host of that node.
+func (n *Network) Attach(nodeID uint32, host *consensus.Host) {
+	inbox := make(chan packet, inboxCapacity)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if previous := n.inboxes[nodeID]; previous != nil {
+		close(previous)
+	}
+	n.inboxes[nodeID] = inbox
+	n.workers.Go(func() {
+		for p := range inbox {
+			if err := host.Deliver(p.from, p.frame); err != nil {
+				panic(err) // Every frame on this network was encoded by a host.
+			}
+		}
+	})
+}
+
+// SetIsolated drops, or stops dropping, all frames from and to nodeID.
+func (n *Network) SetIsolated(nodeID uint32, isIsolated bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.isolated[nodeID] = isIsolated
+}
+
+// Close ends delivery.
+func (n *Network) Close() {
+	n.mu.Lock()
+	for _, inbox := range n.inboxes {
+		close(inbox)
+	}
+	clear(n.inboxes)
+	n.mu.Unlock()
+	n.workers.Wait()
+}
+
+type endpoint struct {
+	network *Network
+	nodeID  uint32
+}
+
+func (e endpoint) SendBulk(to uint32, frame []byte) { e.Send(to, frame) }
+
+func (e endpoint) Send(to uint32, frame []byte) {
+	n := e.network
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.isolated[e.nodeID] || n.isolated[to] {
+		return
+	}
+	select {
+	case n.inboxes[to] <- packet{e.nodeID, bytes.Clone(frame)}:
+	default:
+	}
+}

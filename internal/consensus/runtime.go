@@ -1,0 +1,92 @@
+package consensus
+
+import (
+	"sync"
+	"time"
+)
+
+// Runtime supplies time and concurrency, so that a simulation can run a Host deterministically.
+type Runtime interface {
+	// Now returns a time whose differences are monotonic.
+	Now() time.Time
+	// NewTask returns an idle task. name identifies the kind of work, such as "log" or "apply".
+	NewTask(name string, run func()) Task
+}
+
+// Task runs a function in the background, never concurrently with itself.
+type Task interface {
+	// Schedule requests a run that starts after delay. Pending requests merge into the earliest one.
+	// It never blocks and never runs the function synchronously.
+	Schedule(delay time.Duration)
+	// Stop discards pending requests and waits for a run in progress. The task must not call it.
+	Stop()
+}
+
+// SystemRuntime runs each task on its own goroutine.
+type SystemRuntime struct{}
+
+// Now returns time.Now.
+func (SystemRuntime) Now() time.Time { return time.Now() }
+
+// NewTask starts the task's goroutine.
+func (SystemRuntime) NewTask(_ string, run func()) Task {
+	task := &goroutineTask{timer: time.NewTimer(time.Hour), wakeup: make(chan struct{}, 1), done: make(chan struct{})}
+	task.timer.Stop()
+	go task.serve(run)
+	return task
+}
+
+type goroutineTask struct {
+	timer  *time.Timer
+	wakeup chan struct{}
+	done   chan struct{}
+
+	mu        sync.Mutex
+	deadline  time.Time // when the timer fires; zero if it is not set
+	isStopped bool
+}
+
+func (t *goroutineTask) serve(run func()) {
+	defer close(t.done)
+	for {
+		select {
+		case <-t.wakeup:
+		case <-t.timer.C:
+		}
+		t.mu.Lock()
+		if !t.deadline.IsZero() {
+			t.timer.Stop()
+			t.deadline = time.Time{}
+		}
+		isStopped := t.isStopped
+		t.mu.Unlock()
+		if isStopped {
+			return
+		}
+		run()
+	}
+}
+
+func (t *goroutineTask) Schedule(delay time.Duration) {
+	if delay <= 0 {
+		select {
+		case t.wakeup <- struct{}{}:
+		default:
+		}
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if deadline := time.Now().Add(delay); t.deadline.IsZero() || deadline.Before(t.deadline) {
+		t.deadline = deadline
+		t.timer.Reset(delay)
+	}
+}
+
+func (t *goroutineTask) Stop() {
+	t.mu.Lock()
+	t.isStopped = true
+	t.mu.Unlock()
+	t.Schedule(0)
+	<-t.done
+}

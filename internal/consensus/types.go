@@ -1,0 +1,134 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/corvane/certkv/internal/consensus/protocol"
+)
+
+// RootGroup is the id of the group that owns the cluster map.
+const RootGroup uint32 = 1
+
+// ReservedKeyPrefix starts the keys that the host keeps in a replica's database. A state machine
+// must neither write nor delete such keys.
+const ReservedKeyPrefix byte = 0x00
+
+// MaxEntryBytes is the largest proposal.
+const MaxEntryBytes = 8 << 20
+
+// MakeReplicaID returns the Raft id of a replica. A node that joins a group again after it was
+// removed needs a higher generation, so that no id is ever reused. nodeID must not be 0.
+func MakeReplicaID(generation, nodeID uint32) uint64 { return uint64(generation)<<32 | uint64(nodeID) }
+
+// NodeOf returns the node that hosts replicaID.
+func NodeOf(replicaID uint64) uint32 { return protocol.NodeOf(replicaID) }
+
+// Membership is the configuration of a group: Voters, Outgoing voters and Learners, as replica ids.
+type Membership = protocol.Membership
+
+// Entry is a committed proposal. Data is immutable and may be retained.
+type Entry struct {
+	Index uint64
+	Data  []byte
+}
+
+// StateMachine is the replicated state of one replica. The host calls its methods one at a time.
+//
+// All durable state must be written to the batch: a snapshot is a copy of the database, and after a
+// crash the host applies again the entries that the database had not flushed.
+type StateMachine interface {
+	// Restore replaces all in-memory state by that of store. The host calls it when the replica
+	// starts, after it installed a snapshot, and after it replaced a damaged database by an empty
+	// one. The previous store is closed once Restore has returned and its readers have released it.
+	Restore(store *Store) error
+
+	// Apply adds the effects of entry to batch, and returns the result for the proposer. It must be
+	// deterministic, and must not yet publish anything to readers. One batch serves several
+	// consecutive entries. A refused command is a result; an error means that the database could
+	// not be read, and is followed by Restore or Close.
+	Apply(batch *pebble.Batch, entry Entry) (result any, err error)
+
+	// Commit follows one or more calls of Apply. It must call commitBatch exactly once and return
+	// its error, typically under the lock with which it publishes its in-memory state. Proposers and
+	// read barriers are notified after Commit returns.
+	Commit(commitBatch func() error) error
+
+	// Close ends the machine's use of the store: afterwards it must start no read.
+	Close()
+}
+
+// Genesis is the initial state of a group. It must be identical on all of the group's voters.
+type Genesis struct {
+	Voters  []uint64 // replica ids
+	Entries [][]byte // committed entries that every replica applies first; optional
+}
+
+// ReplicaInfo identifies a replica that a data directory holds.
+type ReplicaInfo struct {
+	GroupID   uint32
+	ReplicaID uint64
+}
+
+// ReplicaTerm is the current term of a replica that has caught up.
+type ReplicaTerm struct {
+	GroupID   uint32
+	ReplicaID uint64
+	Term      uint64
+}
+
+// Status is an immutable view of a replica. It is published before any message that depends on it
+// leaves the node, so Term is never lower than a term in which the replica has voted.
+type Status struct {
+	Term       uint64
+	LeaderNode uint32 // 0 if unknown
+	// IsCaughtUp reports that rejoin has completed. Until then Term and the state machine may be
+	// arbitrarily old. It does not imply that the log has been applied; a read barrier does.
+	IsCaughtUp bool
+	// IsServingLeader reports that this replica is the leader of Term and has applied an entry of
+	// Term, so its state contains every result that any proposer received in Term or before.
+	IsServingLeader bool
+	// IsRemoved reports that a committed configuration no longer contains this replica.
+	IsRemoved    bool
+	AppliedIndex uint64
+	Membership   Membership // the newest committed configuration that the replica has processed
+}
+
+// PeerProgress is the leader's view of one member of its group, itself included.
+type PeerProgress struct {
+	ReplicaID    uint64
+	MatchIndex   uint64 // the last entry known to be durable there
+	IsResponsive bool   // it has sent a Raft message within the last election timeout
+}
+
+var (
+	// ErrNotAppended matches every error after which a proposal will certainly never be applied.
+	ErrNotAppended = errors.New("proposal has no effect")
+	// ErrOutcomeUnknown reports a proposal that may have been applied, or may be applied later.
+	ErrOutcomeUnknown = errors.New("outcome of the proposal is unknown")
+	// ErrOverloaded reports that a bounded queue is full. It matches ErrNotAppended.
+	ErrOverloaded = fmt.Errorf("replica is overloaded: %w", ErrNotAppended)
+	// ErrStopped reports that the replica or its host has stopped. It matches ErrNotAppended.
+	ErrStopped = fmt.Errorf("replica has stopped: %w", ErrNotAppended)
+	// ErrUnavailable reports a read barrier that did not complete within its timeout, or a replica
+	// that has not caught up.
+	ErrUnavailable = errors.New("read barrier is unavailable")
+	// ErrReplicaConflict reports that the directory holds another replica of the group, or records
+	// that the requested replica was removed.
+	ErrReplicaConflict = errors.New("replica id conflicts with the data directory")
+)
+
+// NotLeaderError reports a request that only a leader accepts. It matches ErrNotAppended.
+type NotLeaderError struct {
+	GroupID    uint32
+	LeaderNode uint32 // 0 if unknown
+}
+
+func (e *NotLeaderError) Error() string {
+	return fmt.Sprintf("not the leader of group %d: leader_node=%d", e.GroupID, e.LeaderNode)
+}
+
+// Unwrap returns ErrNotAppended.
+func (e *NotLeaderError) Unwrap() error { return ErrNotAppended }
