@@ -1,0 +1,138 @@
+package credentials
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"fmt"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/corvane/certkv/internal/receipt"
+)
+
+const (
+	authorityLifetime = 30 * 365 * 24 * time.Hour
+	nodeLifetime      = 2 * 365 * 24 * time.Hour
+	// Certificates start in the past, so that a node whose clock is behind accepts them.
+	clockAllowance = 30 * 24 * time.Hour
+	// serverName is in every node certificate. Peers are identified by node id, not by host name.
+	serverName = "certkv"
+)
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+// Authority is a cluster's certificate authority. It assigns node ids, so only one copy of it may issue
+// credentials, and it must be saved before the credentials that it issued are used.
+type Authority struct {
+	versionedFile
+	Certificate      []byte             `json:"certificate"`
+	PrivateKey       ed25519.PrivateKey `json:"private_key"`
+	ReceiptMasterKey []byte             `json:"receipt_master_key"`
+	// ControlAddresses are copied into credentials, to tell a starting node where to get the map.
+	ControlAddresses []string   `json:"control_addresses"`
+	Nodes            []Identity `json:"nodes"`
+
+	parsed    *x509.Certificate
+	clusterID ClusterID
+}
+
+// NewAuthority creates the authority of a new cluster.
+func NewAuthority(controlAddresses []string) (*Authority, error) {
+	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	authority := &Authority{versionedFile: versionedFile{formatVersion}, PrivateKey: privateKey, ControlAddresses: controlAddresses}
+	authority.ReceiptMasterKey = make([]byte, receipt.KeySize)
+	rand.Read(authority.ReceiptMasterKey)
+	rand.Read(authority.clusterID[:])
+	template := &x509.Certificate{
+		Subject:   pkix.Name{Organization: []string{authority.clusterID.String()}, CommonName: "certkv authority"},
+		NotBefore: time.Now().Add(-clockAllowance), NotAfter: time.Now().Add(authorityLifetime),
+		KeyUsage: x509.KeyUsageCertSign, IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true,
+	}
+	if authority.Certificate, err = x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey); err != nil {
+		return nil, err
+	}
+	return authority, authority.parseCertificate()
+}
+
+// LoadAuthority reads a file that Authority.Save wrote.
+func LoadAuthority(path string) (*Authority, error) {
+	authority := &Authority{}
+	if err := readSecretFile(path, authority); err != nil {
+		return nil, err
+	}
+	return authority, authority.parseCertificate()
+}
+
+func (a *Authority) parseCertificate() (err error) {
+	if a.parsed, err = x509.ParseCertificate(a.Certificate); err != nil {
+		return fmt.Errorf("parse authority certificate: %w", err)
+	}
+	a.clusterID, err = parseClusterID(a.parsed.Subject)
+	return err
+}
+
+// Save writes the authority to path atomically, with mode 0600.
+func (a *Authority) Save(path string) error { return writeSecretFile(path, a) }
+
+// ClusterID returns the id of the authority's cluster.
+func (a *Authority) ClusterID() ClusterID { return a.clusterID }
+
+// Issue creates the credentials of a new node, with the next node id.
+func (a *Authority) Issue(name string, role Role, domain string) (*Node, error) {
+	switch {
+	case !namePattern.MatchString(name):
+		return nil, fmt.Errorf("name %q does not match %s", name, namePattern)
+	case !namePattern.MatchString(domain):
+		return nil, fmt.Errorf("domain %q does not match %s", domain, namePattern)
+	case role != RoleControl && role != RoleStorage && role != RoleGateway:
+		return nil, fmt.Errorf("role is %q; expected control, storage or gateway", role)
+	case a.findNode(name) >= 0:
+		return nil, fmt.Errorf("name %q was issued before; renew its credentials or choose another name", name)
+	}
+	a.Nodes = append(a.Nodes, Identity{NodeID: uint32(len(a.Nodes) + 1), Name: name, Role: role, Domain: domain})
+	return a.Renew(name)
+}
+
+func (a *Authority) findNode(name string) int {
+	return slices.IndexFunc(a.Nodes, func(node Identity) bool { return node.Name == name })
+}
+
+// Renew creates a new key and certificate for a node that was issued before. Its identity is unchanged.
+func (a *Authority) Renew(name string) (*Node, error) {
+	index := a.findNode(name)
+	if index < 0 {
+		return nil, fmt.Errorf("name %q was never issued", name)
+	}
+	identity := a.Nodes[index]
+	identity.ClusterID = a.clusterID
+	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
+		Subject: identity.toSubject(), DNSNames: []string{serverName},
+		NotBefore: time.Now().Add(-clockAllowance), NotAfter: time.Now().Add(nodeLifetime),
+		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}, a.parsed, publicKey, a.PrivateKey)
+	if err != nil {
+		return nil, err
+	}
+	node := &Node{
+		versionedFile: a.versionedFile, AuthorityCertificate: a.Certificate, Certificate: certificate,
+		PrivateKey: privateKey, ControlAddresses: a.ControlAddresses,
+	}
+	switch identity.Role {
+	case RoleControl:
+		node.ReceiptKey = a.ReceiptMasterKey
+	case RoleStorage:
+		node.ReceiptKey = receipt.DeriveNodeKey(a.ReceiptMasterKey, identity.NodeID)
+	case RoleGateway:
+	}
+	return node, node.parseCertificates()
+}

@@ -1,0 +1,67 @@
+package credentials
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"time"
+)
+
+// Node holds one node's credentials.
+type Node struct {
+	versionedFile
+	AuthorityCertificate []byte             `json:"authority_certificate"`
+	Certificate          []byte             `json:"certificate"`
+	PrivateKey           ed25519.PrivateKey `json:"private_key"`
+	// ReceiptKey is the master key on a control node, the node's own key on a storage node, and empty on a gateway.
+	ReceiptKey       []byte   `json:"receipt_key,omitempty"`
+	ControlAddresses []string `json:"control_addresses"`
+
+	Identity  Identity  `json:"-"`
+	ExpiresAt time.Time `json:"-"`
+	roots     *x509.CertPool
+}
+
+// LoadNode reads a file that Node.Save wrote.
+func LoadNode(path string) (*Node, error) {
+	node := &Node{}
+	if err := readSecretFile(path, node); err != nil {
+		return nil, err
+	}
+	if err := node.parseCertificates(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return node, nil
+}
+
+func (n *Node) parseCertificates() error {
+	authority, err := x509.ParseCertificate(n.AuthorityCertificate)
+	if err != nil {
+		return fmt.Errorf("parse authority_certificate: %w", err)
+	}
+	certificate, err := x509.ParseCertificate(n.Certificate)
+	if err != nil {
+		return fmt.Errorf("parse certificate: %w", err)
+	}
+	n.roots = x509.NewCertPool()
+	n.roots.AddCert(authority)
+	n.ExpiresAt = certificate.NotAfter
+	n.Identity, err = ParseIdentity(certificate)
+	return err
+}
+
+// Save writes the credentials to path atomically, with mode 0600.
+func (n *Node) Save(path string) error { return writeSecretFile(path, n) }
+
+// NewTLSConfig returns a configuration, for either side of a connection, that accepts only this cluster's nodes.
+func (n *Node) NewTLSConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{{Certificate: [][]byte{n.Certificate}, PrivateKey: n.PrivateKey}},
+		RootCAs:      n.roots,
+		ClientCAs:    n.roots,
+		ClientAuth:   tls.RequireAndVerifyClientCert,
+		ServerName:   serverName,
+	}
+}

@@ -1,0 +1,120 @@
+// Package node holds the parts that a process of any role needs: its identity, the map, connections and metrics.
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"strings"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// Config is common to all roles.
+type Config struct {
+	Credentials *credentials.Node
+	// ListenAddress is host:port. A gateway serves HTTP on it.
+	ListenAddress string
+	// AdvertiseAddress is how other nodes reach this one. Empty means ListenAddress.
+	AdvertiseAddress string
+	// SourceIP is the address that outgoing connections use. Nil leaves the choice to the kernel.
+	SourceIP net.IP
+	// ControlAddresses replace those in Credentials if not empty.
+	ControlAddresses []string
+	Logger           *slog.Logger
+}
+
+// Base is the role-independent part of a running node.
+type Base struct {
+	Config
+	Identity    credentials.Identity
+	Incarnation uint64
+	Maps        *clustermap.Holder
+	Client      *rpc.Client
+	Router      *routing.Router
+	Registry    *prometheus.Registry
+
+	server  *rpc.Server
+	ctx     context.Context
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+}
+
+// Start checks that config has the credentials of role, and starts following the map.
+func Start(config Config, role credentials.Role) (*Base, error) {
+	identity := config.Credentials.Identity
+	if identity.Role != role {
+		return nil, fmt.Errorf("credentials of %s have role %s, expected %s", identity.Name, identity.Role, role)
+	}
+	if config.AdvertiseAddress == "" {
+		config.AdvertiseAddress = config.ListenAddress
+	}
+	host, _, err := net.SplitHostPort(config.AdvertiseAddress)
+	if err != nil || role != credentials.RoleGateway && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		return nil, fmt.Errorf("advertise address is %q; expected the host:port at which other nodes reach this one", config.AdvertiseAddress)
+	}
+	if len(config.ControlAddresses) == 0 {
+		config.ControlAddresses = config.Credentials.ControlAddresses
+	}
+	base := &Base{Config: config, Identity: identity, Incarnation: rand.Uint64(), Maps: clustermap.NewHolder()}
+	base.Client = rpc.NewClient(config.Credentials, config.SourceIP, base.Maps.Authorize)
+	base.Router = routing.NewRouter(base.Client, base.Maps, config.ControlAddresses)
+	base.Registry = newRegistry(base)
+	base.ctx, base.cancel = context.WithCancel(context.Background())
+	base.Go(func(ctx context.Context) { base.Router.FollowMap(ctx, config.Logger) })
+	return base, nil
+}
+
+// Go runs task in the background. Close cancels its context and waits for it.
+func (b *Base) Go(task func(ctx context.Context)) { b.running.Go(func() { task(b.ctx) }) }
+
+// Listen binds the node's RPC server, which Close closes. The caller registers its methods and calls Serve.
+func (b *Base) Listen() (*rpc.Server, error) {
+	server, err := rpc.Listen(b.ListenAddress, b.Credentials, b.Maps.Authorize, b.Logger)
+	if err != nil {
+		return nil, err
+	}
+	b.server = server
+	if b.AdvertiseAddress == b.ListenAddress && strings.HasSuffix(b.ListenAddress, ":0") {
+		b.AdvertiseAddress = server.Address()
+	}
+	wire.GetDiagnostics.Handle(server, func(ctx context.Context, _ *rpc.Incoming, request *wire.DiagnosticsRequest) (*wire.DiagnosticsResponse, error) {
+		return b.GetDiagnostics(ctx, request.Target)
+	})
+	b.Go(func(ctx context.Context) {
+		for {
+			_, replaced := b.Maps.Watch()
+			server.Reauthorize()
+			select {
+			case <-replaced:
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+	return server, nil
+}
+
+// NewRegistration returns the request that registers this process.
+func (b *Base) NewRegistration(capacityBytes uint64) *wire.RegisterRequest {
+	return &wire.RegisterRequest{Incarnation: b.Incarnation, Address: b.AdvertiseAddress, CapacityBytes: capacityBytes}
+}
+
+// Close stops the background tasks, the server and the client.
+func (b *Base) Close() {
+	b.cancel()
+	b.Client.Close()
+	if b.server != nil {
+		b.server.Close()
+	}
+	b.running.Wait()
+}

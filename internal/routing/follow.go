@@ -1,0 +1,74 @@
+package routing
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	// pollWait and pollSlack bound how long a paused or unreachable control node delays an update.
+	pollWait  = time.Second
+	pollSlack = 750 * time.Millisecond
+	// The first response is the whole map or directory, while every other node may be starting too.
+	firstPollSlack = 5 * time.Second
+	pollRetryDelay = 100 * time.Millisecond
+)
+
+// pollControlNodes repeats poll until ctx ends. It stays with a node while that node hears from the root leader.
+func (r *Router) pollControlNodes(ctx context.Context, logger *slog.Logger, poll func(context.Context, rpc.Target) (hasRootContact bool, err error)) {
+	target := selectNext(r.listControlNodes(r.Maps.Get()), rpc.Target{})
+	slack := firstPollSlack
+	for failureCount := 0; ctx.Err() == nil; {
+		pollCtx, cancel := context.WithTimeout(ctx, pollWait+slack)
+		hasRootContact, err := poll(pollCtx, target)
+		cancel()
+		if err == nil {
+			slack, failureCount = pollSlack, 0
+		} else {
+			logger.Debug("poll failed", "address", target.Address, "error", err)
+			// A large delta needs longer than an empty one.
+			slack = min(slack+pollSlack, firstPollSlack)
+			Sleep(ctx, pollRetryDelay*time.Duration(min(failureCount, 5)))
+			failureCount++
+		}
+		if !hasRootContact {
+			target = selectNext(r.listControlNodes(r.Maps.Get()), target)
+		}
+	}
+}
+
+// FollowMap keeps r.Maps current until ctx ends.
+func (r *Router) FollowMap(ctx context.Context, logger *slog.Logger) {
+	r.pollControlNodes(ctx, logger, func(ctx context.Context, target rpc.Target) (bool, error) {
+		response, err := wire.WatchMap.Call(ctx, r.Client, target, &wire.WatchMapRequest{KnownEpoch: r.Maps.Get().Epoch, WaitMs: uint32(pollWait.Milliseconds())})
+		if err != nil {
+			return false, err
+		}
+		delta := &wire.MapDelta{}
+		if err := delta.UnmarshalVT(response.Delta); err != nil {
+			return false, err
+		}
+		return response.HasRootContact, r.Maps.Apply(delta)
+	})
+}
+
+// FollowTenants keeps tenants current until ctx ends. It calls onContact after every answer of a control node.
+func (r *Router) FollowTenants(ctx context.Context, logger *slog.Logger, tenants *clustermap.Tenants, onContact func()) {
+	r.pollControlNodes(ctx, logger, func(ctx context.Context, target rpc.Target) (bool, error) {
+		version, _ := tenants.Watch()
+		response, err := wire.WatchTenants.Call(ctx, r.Client, target, &wire.WatchTenantsRequest{KnownVersion: version, WaitMs: uint32(pollWait.Milliseconds())})
+		if err == nil && response.Delta != nil {
+			err = tenants.Apply(response.Delta)
+		}
+		if err != nil {
+			return false, err
+		}
+		onContact()
+		return response.HasRootContact, nil
+	})
+}

@@ -1,0 +1,60 @@
+package routing
+
+import (
+	"context"
+	"time"
+
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	// HeartbeatInterval is the time between a node's heartbeats.
+	HeartbeatInterval = time.Second
+
+	registerAttemptTimeout  = 2 * time.Second
+	heartbeatAttemptTimeout = 500 * time.Millisecond
+)
+
+// Register records this process in the root group, and returns a map that contains its incarnation.
+// FollowMap must be running.
+func (r *Router) Register(ctx context.Context, request *wire.RegisterRequest) (*clustermap.Map, error) {
+	response, err := CallLeader(ctx, r, clustermap.RootGroupID, wire.Register, request, registerAttemptTimeout)
+	if err != nil {
+		return nil, err
+	}
+	return r.Maps.WaitForEpoch(ctx, response.RegisteredEpoch)
+}
+
+// SendHeartbeat tries for one HeartbeatInterval to deliver request to the root leader.
+func (r *Router) SendHeartbeat(ctx context.Context, request *wire.HeartbeatRequest) (*wire.HeartbeatResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, HeartbeatInterval)
+	defer cancel()
+	return CallLeader(ctx, r, clustermap.RootGroupID, wire.Heartbeat, request, heartbeatAttemptTimeout)
+}
+
+// KeepRegistered registers a gateway or control node and sends its heartbeats until ctx ends. fill
+// adds to each heartbeat, and returns a function, or nil, that is called if the heartbeat is delivered.
+func (r *Router) KeepRegistered(ctx context.Context, registration *wire.RegisterRequest, fill func(*wire.HeartbeatRequest) (onDelivered func())) {
+	ticker := time.NewTicker(HeartbeatInterval)
+	defer ticker.Stop()
+	for mustRegister := true; ; {
+		if mustRegister {
+			_, err := r.Register(ctx, registration)
+			mustRegister = err != nil
+		}
+		request := &wire.HeartbeatRequest{Incarnation: registration.Incarnation}
+		onDelivered := fill(request)
+		if response, err := r.SendHeartbeat(ctx, request); err == nil {
+			mustRegister = response.MustRegister
+			if onDelivered != nil && !mustRegister {
+				onDelivered()
+			}
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,133 @@
+// Package routing connects a node to the control layer: it finds group leaders, follows the map and
+// the tenant directory, and keeps the node registered.
+package routing
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// RetryDelay separates attempts that found no leader.
+const RetryDelay = 20 * time.Millisecond
+
+// Router remembers which node last led each group. It is safe for concurrent use.
+type Router struct {
+	Client *rpc.Client
+	Maps   *clustermap.Holder
+	seeds  []string
+
+	mutex   sync.RWMutex
+	leaders map[uint32]rpc.Target
+}
+
+// NewRouter returns a Router that uses seeds, the addresses of some control nodes, until it has a map.
+func NewRouter(client *rpc.Client, maps *clustermap.Holder, seeds []string) *Router {
+	return &Router{Client: client, Maps: maps, seeds: seeds, leaders: map[uint32]rpc.Target{}}
+}
+
+// GetLeader returns the best guess at the leader of groupID.
+func (r *Router) GetLeader(groupID uint32) rpc.Target {
+	r.mutex.RLock()
+	target, ok := r.leaders[groupID]
+	r.mutex.RUnlock()
+	if !ok {
+		r.ReportFailure(groupID, rpc.Target{}, &rpc.Error{})
+		return r.GetLeader(groupID)
+	}
+	return target
+}
+
+// ReportFailure replaces the guess, if it is still failed, by the leader that err names or by the next
+// replica. It reports whether err named another leader, in which case a retry need not wait.
+func (r *Router) ReportFailure(groupID uint32, failed rpc.Target, err error) (hasHint bool) {
+	current := r.Maps.Get()
+	next := current.GetTarget(rpc.Classify(err).LeaderNodeID)
+	hasHint = next.Address != "" && next != failed
+	if !hasHint {
+		next = selectNext(r.listReplicas(current, groupID), failed)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.leaders[groupID] == failed {
+		r.leaders[groupID] = next
+	}
+	return hasHint
+}
+
+func (r *Router) listReplicas(current *clustermap.Map, groupID uint32) (targets []rpc.Target) {
+	for _, replicaID := range current.Groups[groupID].GetReplicaIds() {
+		targets = append(targets, current.GetTarget(clustermap.GetReplicaNodeID(replicaID)))
+	}
+	if len(targets) == 0 {
+		return r.listControlNodes(current)
+	}
+	return targets
+}
+
+// listControlNodes includes the seeds, because the addresses in an old map may all have changed.
+func (r *Router) listControlNodes(current *clustermap.Map) (targets []rpc.Target) {
+	for _, node := range current.Nodes {
+		if node.Role == wire.Role_ROLE_CONTROL && node.State != wire.NodeState_NODE_STATE_REMOVED {
+			targets = append(targets, current.GetTarget(node.Id))
+		}
+	}
+	slices.SortFunc(targets, func(a, b rpc.Target) int { return int(a.NodeID) - int(b.NodeID) })
+	for _, address := range r.seeds {
+		if !slices.ContainsFunc(targets, func(target rpc.Target) bool { return target.Address == address }) {
+			targets = append(targets, rpc.Target{Address: address})
+		}
+	}
+	return targets
+}
+
+// selectNext returns the candidate after previous, or a random one if previous is no candidate.
+func selectNext(candidates []rpc.Target, previous rpc.Target) rpc.Target {
+	if len(candidates) == 0 {
+		return rpc.Target{}
+	}
+	index := slices.Index(candidates, previous)
+	if index < 0 {
+		index = rand.IntN(len(candidates))
+	}
+	return candidates[(index+1)%len(candidates)]
+}
+
+// CallLeader repeats an idempotent call until the group's leader answers it, a node refuses it with
+// rpc.CodeInvalid, or ctx ends. It returns the last failure.
+func CallLeader[Q, R any, PQ rpc.Message[Q], PR rpc.Message[R]](ctx context.Context, router *Router, groupID uint32,
+	method rpc.Method[Q, R, PQ, PR], request PQ, attemptTimeout time.Duration,
+) (PR, error) {
+	for attempt := 0; ; attempt++ {
+		target := router.GetLeader(groupID)
+		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
+		response, err := method.Call(attemptCtx, router.Client, target, request)
+		cancel()
+		if err == nil || rpc.Classify(err).Code == rpc.CodeInvalid {
+			return response, err
+		}
+		hasHint := router.ReportFailure(groupID, target, err)
+		// The delay grows, so that 1,000 nodes that wait for an election do not slow it.
+		if (!hasHint || attempt >= 2) && !Sleep(ctx, RetryDelay*time.Duration(min(1+attempt/2, 10))) || ctx.Err() != nil {
+			return nil, err
+		}
+	}
+}
+
+// Sleep waits for duration, and reports false if ctx ended first.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

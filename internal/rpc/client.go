@@ -1,0 +1,108 @@
+package rpc
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/corvane/certkv/internal/credentials"
+)
+
+const dialTimeout = 1500 * time.Millisecond
+
+// Target names a peer.
+type Target struct {
+	Address string
+	// NodeID must match the peer's certificate. 0 accepts any control node.
+	NodeID uint32
+}
+
+type connectionKey struct {
+	Target
+	lane Lane
+}
+
+// Client keeps one connection per peer and lane, and dials on demand.
+type Client struct {
+	dialer    net.Dialer
+	tlsConfig *tls.Config
+	authorize Authorize
+
+	mutex       sync.RWMutex
+	connections map[connectionKey]*clientConnection
+	isClosed    bool
+}
+
+// NewClient returns a client that dials from sourceIP, unless that is nil. authorize may be nil.
+func NewClient(node *credentials.Node, sourceIP net.IP, authorize Authorize) *Client {
+	client := &Client{
+		dialer:      net.Dialer{Timeout: dialTimeout, KeepAliveConfig: keepAlive, Control: setUnacknowledgedTimeout},
+		tlsConfig:   newTLSConfig(node),
+		authorize:   authorize,
+		connections: map[connectionKey]*clientConnection{},
+	}
+	if sourceIP != nil {
+		client.dialer.LocalAddr = &net.TCPAddr{IP: sourceIP}
+	}
+	return client
+}
+
+// Close fails the calls in progress and all later ones.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	connections := c.connections
+	c.connections, c.isClosed = nil, true
+	c.mutex.Unlock()
+	for _, connection := range connections {
+		connection.fail(net.ErrClosed)
+	}
+}
+
+func (c *Client) getConnection(target Target, lane Lane) *clientConnection {
+	key := connectionKey{target, lane}
+	c.mutex.RLock()
+	connection := c.connections[key]
+	c.mutex.RUnlock()
+	if connection != nil {
+		return connection
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if connection = c.connections[key]; connection != nil {
+		return connection
+	}
+	connection = newClientConnection(target)
+	if c.isClosed {
+		connection.fail(net.ErrClosed)
+		return connection
+	}
+	c.connections[key] = connection
+	go func() {
+		connection.run(c.dial)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		delete(c.connections, key)
+	}()
+	return connection
+}
+
+func (c *Client) dial(target Target) (*secureSocket, error) {
+	connection, err := c.dialer.Dial("tcp", target.Address)
+	if err != nil {
+		return nil, err
+	}
+	return completeHandshake(connection, tls.Client, c.tlsConfig, func(peer credentials.Identity) error {
+		if target.NodeID == 0 && peer.Role != credentials.RoleControl {
+			return fmt.Errorf("peer %s has role %s, expected control", peer.Name, peer.Role)
+		}
+		if target.NodeID != 0 && peer.NodeID != target.NodeID {
+			return fmt.Errorf("peer %s has node id %d, expected %d", peer.Name, peer.NodeID, target.NodeID)
+		}
+		if c.authorize == nil {
+			return nil
+		}
+		return c.authorize(peer)
+	})
+}

@@ -1,0 +1,164 @@
+package rpc
+
+import (
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// After a failed dial, calls fail at once for this long.
+	redialDelay = 50 * time.Millisecond
+	idleTimeout = 2 * time.Minute
+)
+
+var errIdle = errors.New("idle timeout")
+
+type pendingCall struct {
+	done  func(message, attachment []byte, err error)
+	timer *time.Timer
+}
+
+// clientConnection queues frames from its creation, and sends them once its dial has succeeded.
+type clientConnection struct {
+	target  Target
+	queue   *sendQueue
+	wasUsed atomic.Bool
+
+	mutex      sync.Mutex
+	socket     *secureSocket
+	calls      map[uint32]pendingCall
+	lastCallID uint32
+	failure    error
+}
+
+func newClientConnection(target Target) *clientConnection {
+	return &clientConnection{target: target, queue: newSendQueue(), calls: map[uint32]pendingCall{}}
+}
+
+func (c *clientConnection) run(dial func(Target) (*secureSocket, error)) {
+	socket, err := dial(c.target)
+	if err != nil {
+		c.fail(err)
+		time.Sleep(redialDelay)
+		return
+	}
+	defer socket.abort()
+	c.mutex.Lock()
+	c.socket = socket
+	hasFailed := c.failure != nil
+	c.mutex.Unlock()
+	if hasFailed {
+		return
+	}
+	go func() { c.fail(c.queue.writeFrames(socket)) }()
+	time.AfterFunc(idleTimeout, c.closeIfIdle)
+	c.fail(c.readResponses(socket))
+}
+
+func (c *clientConnection) closeIfIdle() {
+	c.mutex.Lock()
+	isIdle, hasFailed := !c.wasUsed.Swap(false) && len(c.calls) == 0, c.failure != nil
+	c.mutex.Unlock()
+	if isIdle {
+		c.fail(errIdle)
+	} else if !hasFailed {
+		time.AfterFunc(idleTimeout, c.closeIfIdle)
+	}
+}
+
+func (c *clientConnection) readResponses(socket *secureSocket) error {
+	reader := frameReader{source: socket}
+	for {
+		frame, message, err := reader.readFrame()
+		if err != nil {
+			return err
+		}
+		attachment := make([]byte, frame.attachmentSize)
+		if _, err := io.ReadFull(socket, attachment); err != nil {
+			return err
+		}
+		call, ok := c.takeCall(frame.callID)
+		switch {
+		case !ok:
+		case Code(frame.kind) == codeOK:
+			call.done(message, attachment, nil)
+		default:
+			call.done(nil, nil, decodeError(Code(frame.kind), message))
+		}
+	}
+}
+
+func (c *clientConnection) send(methodID uint8, request Encodable) error {
+	c.wasUsed.Store(true)
+	return c.queue.push(0, methodID, request, nil, nil)
+}
+
+// startCall calls done once, unless the caller takes the call first. A timeout of 0 is unlimited.
+func (c *clientConnection) startCall(methodID uint8, request Encodable, attachments [][]byte, timeout time.Duration, done func(message, attachment []byte, err error)) uint32 {
+	c.wasUsed.Store(true)
+	c.mutex.Lock()
+	if failure := c.failure; failure != nil {
+		c.mutex.Unlock()
+		done(nil, nil, Errorf(CodeUnavailable, "connection to %s: %v", c.target.Address, failure))
+		return 0
+	}
+	c.lastCallID = max(c.lastCallID+1, 1)
+	callID, call := c.lastCallID, pendingCall{done: done}
+	if timeout > 0 {
+		call.timer = time.AfterFunc(timeout, func() {
+			c.failCall(callID, Errorf(CodeUnknown, "no response from %s within %s", c.target.Address, timeout))
+		})
+	}
+	c.calls[callID] = call
+	c.mutex.Unlock()
+	if err := c.queue.push(callID, methodID, request, attachments, nil); err != nil {
+		c.failCall(callID, err)
+	}
+	return callID
+}
+
+func (c *clientConnection) takeCall(callID uint32) (pendingCall, bool) {
+	c.mutex.Lock()
+	call, ok := c.calls[callID]
+	delete(c.calls, callID)
+	c.mutex.Unlock()
+	if call.timer != nil {
+		call.timer.Stop()
+	}
+	return call, ok
+}
+
+func (c *clientConnection) failCall(callID uint32, err error) {
+	if call, ok := c.takeCall(callID); ok {
+		call.done(nil, nil, err)
+	}
+}
+
+// fail ends the connection. Only its first cause counts.
+func (c *clientConnection) fail(cause error) {
+	c.mutex.Lock()
+	if c.failure != nil {
+		c.mutex.Unlock()
+		return
+	}
+	calls, socket := c.calls, c.socket
+	c.failure, c.calls = cause, nil
+	c.mutex.Unlock()
+
+	c.queue.close()
+	code := CodeUnavailable // without a socket, no frame was written
+	if socket != nil {
+		socket.abort()
+		code = CodeUnknown
+	}
+	err := Errorf(code, "connection to %s: %v", c.target.Address, cause)
+	for _, call := range calls {
+		if call.timer != nil {
+			call.timer.Stop()
+		}
+		call.done(nil, nil, err)
+	}
+}

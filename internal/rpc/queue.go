@@ -1,0 +1,138 @@
+package rpc
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+)
+
+const (
+	// Smaller attachments are copied, so that they share TLS records with their neighbors.
+	maxCopiedAttachment = 8 << 10
+	maxQueuedBytes      = 256 << 20
+	maxRetainedBytes    = 256 << 10
+)
+
+// insertion is an attachment that belongs at offset in frameBatch.encoded.
+type insertion struct {
+	offset int
+	data   []byte
+}
+
+// frameBatch is a sequence of frames that is written with as few system calls as possible.
+type frameBatch struct {
+	encoded    []byte
+	insertions []insertion
+	releases   []func()
+	size       int
+}
+
+func (b *frameBatch) writeTo(socket *secureSocket) (err error) {
+	write := func(data []byte) {
+		if err == nil && len(data) > 0 {
+			_, err = socket.Write(data)
+		}
+	}
+	socket.raw.startBatch()
+	offset := 0
+	for _, attachment := range b.insertions {
+		write(b.encoded[offset:attachment.offset])
+		write(attachment.data)
+		offset = attachment.offset
+	}
+	write(b.encoded[offset:])
+	if flushErr := socket.raw.finishBatch(); err == nil {
+		err = flushErr
+	}
+	return err
+}
+
+func (b *frameBatch) reset() {
+	for _, release := range b.releases {
+		release()
+	}
+	clear(b.insertions)
+	clear(b.releases)
+	if cap(b.encoded) > maxRetainedBytes {
+		b.encoded = nil
+	}
+	*b = frameBatch{encoded: b.encoded[:0], insertions: b.insertions[:0], releases: b.releases[:0]}
+}
+
+// sendQueue lets any goroutine queue frames without blocking, and coalesces them for one writer.
+type sendQueue struct {
+	wakeup chan struct{}
+
+	mutex    sync.Mutex
+	pending  frameBatch
+	isClosed bool
+}
+
+func newSendQueue() *sendQueue { return &sendQueue{wakeup: make(chan struct{}, 1)} }
+
+// push queues a frame. If it succeeds, release, which may be nil, is called once attachments are unused.
+func (q *sendQueue) push(callID uint32, kind uint8, message Encodable, attachments [][]byte, release func()) error {
+	frame := header{messageSize: message.SizeVT(), callID: callID, kind: kind}
+	for _, attachment := range attachments {
+		frame.attachmentSize += len(attachment)
+	}
+	if err := frame.checkSizes(); err != nil {
+		return err
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	batch := &q.pending
+	if q.isClosed || batch.size > maxQueuedBytes {
+		return Errorf(CodeUnavailable, "connection accepts no frame: closed=%t, queued_bytes=%d", q.isClosed, batch.size)
+	}
+	encoded := slices.Grow(frame.appendTo(batch.encoded), frame.messageSize)
+	encoded = encoded[:len(encoded)+frame.messageSize]
+	if _, err := message.MarshalToSizedBufferVT(encoded[len(encoded)-frame.messageSize:]); err != nil {
+		return Errorf(CodeInvalid, "encode message: %v", err)
+	}
+	for _, attachment := range attachments {
+		if len(attachment) <= maxCopiedAttachment {
+			encoded = append(encoded, attachment...)
+		} else {
+			batch.insertions = append(batch.insertions, insertion{len(encoded), attachment})
+		}
+	}
+	if release != nil {
+		batch.releases = append(batch.releases, release)
+	}
+	if batch.size == 0 {
+		q.wakeup <- struct{}{} // never blocks: the writer receives before it empties pending
+	}
+	batch.encoded = encoded
+	batch.size += headerSize + frame.messageSize + frame.attachmentSize
+	return nil
+}
+
+// writeFrames runs until the queue is closed or a write fails.
+func (q *sendQueue) writeFrames(socket *secureSocket) error {
+	var batch frameBatch
+	for range q.wakeup {
+		runtime.Gosched() // lets runnable goroutines add their frames to this write
+		q.mutex.Lock()
+		batch, q.pending = q.pending, batch
+		q.mutex.Unlock()
+		err := batch.writeTo(socket)
+		batch.reset()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// close discards the queued frames and stops the writer.
+func (q *sendQueue) close() {
+	q.mutex.Lock()
+	discarded := q.pending
+	if !q.isClosed {
+		close(q.wakeup)
+	}
+	q.pending, q.isClosed = frameBatch{}, true
+	q.mutex.Unlock()
+	discarded.reset()
+}

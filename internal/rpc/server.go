@@ -1,0 +1,225 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/corvane/certkv/internal/buffer"
+	"github.com/corvane/certkv/internal/credentials"
+)
+
+const (
+	// Readers stop while requests hold this many attachment bytes, which slows the senders.
+	maxAttachmentMemory      = 256 << 20
+	maxHandlersPerConnection = 4096
+	// A sender that stalls inside a large attachment must not hold its memory forever.
+	attachmentTimeout       = 30 * time.Second
+	minTimedAttachmentBytes = 64 << 10
+	acceptRetryDelay        = 100 * time.Millisecond
+)
+
+type handler struct {
+	name     string
+	callers  Callers
+	inline   func(connection *serverConnection, callID uint32, encoded []byte)
+	blocking func(ctx context.Context, call *Incoming, encoded []byte) (Encodable, error)
+}
+
+// Server accepts connections from the cluster's nodes. Methods are registered before Serve.
+type Server struct {
+	listener         net.Listener
+	tlsConfig        *tls.Config
+	authorize        Authorize
+	logger           *slog.Logger
+	handlers         [256]handler
+	attachmentMemory *semaphore.Weighted
+	ctx              context.Context // ends at Close
+	cancel           context.CancelFunc
+	running          sync.WaitGroup
+
+	mutex       sync.Mutex
+	connections map[*serverConnection]struct{}
+}
+
+// Listen binds address. authorize may be nil.
+func Listen(address string, node *credentials.Node, authorize Authorize, logger *slog.Logger) (*Server, error) {
+	config := net.ListenConfig{KeepAliveConfig: keepAlive, Control: setUnacknowledgedTimeout}
+	config.SetMultipathTCP(false) // multipath sockets lack TCP_USER_TIMEOUT
+	listener, err := config.Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	if authorize == nil {
+		authorize = func(credentials.Identity) error { return nil }
+	}
+	server := &Server{
+		listener: listener, tlsConfig: newTLSConfig(node), authorize: authorize, logger: logger,
+		attachmentMemory: semaphore.NewWeighted(maxAttachmentMemory), connections: map[*serverConnection]struct{}{},
+	}
+	server.ctx, server.cancel = context.WithCancel(context.Background())
+	return server, nil
+}
+
+// Address returns the bound address.
+func (s *Server) Address() string { return s.listener.Addr().String() }
+
+func (s *Server) register(methodID uint8, added handler) {
+	if existing := s.handlers[methodID].name; existing != "" {
+		panic(fmt.Sprintf("method id %d is registered as both %s and %s", methodID, existing, added.name))
+	}
+	s.handlers[methodID] = added
+}
+
+// Serve starts accepting connections and returns.
+func (s *Server) Serve() {
+	s.running.Go(func() {
+		for {
+			connection, err := s.listener.Accept()
+			switch {
+			case err == nil:
+				s.running.Go(func() { s.serveConnection(connection) })
+			case errors.Is(err, net.ErrClosed):
+				return
+			default:
+				s.logger.Warn("accept failed", "error", err)
+				time.Sleep(acceptRetryDelay)
+			}
+		}
+	})
+}
+
+// Close closes every connection, cancels the handlers and waits for them.
+func (s *Server) Close() {
+	_ = s.listener.Close()
+	s.cancel()
+	s.running.Wait()
+}
+
+// Reauthorize closes the connections of peers that are no longer authorized.
+func (s *Server) Reauthorize() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for connection := range s.connections {
+		if s.authorize(connection.peer) != nil {
+			connection.abort()
+		}
+	}
+}
+
+func (s *Server) serveConnection(accepted net.Conn) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = accepted.Close() })
+	socket, err := completeHandshake(accepted, tls.Server, s.tlsConfig, s.authorize)
+	if err != nil {
+		s.logger.Debug("handshake failed", "remote_address", accepted.RemoteAddr(), "error", err)
+		return
+	}
+	connection := &serverConnection{secureSocket: socket, server: s, queue: newSendQueue(), handlerSlots: semaphore.NewWeighted(maxHandlersPerConnection)}
+	s.mutex.Lock()
+	s.connections[connection] = struct{}{}
+	s.mutex.Unlock()
+	s.running.Go(func() {
+		_ = connection.queue.writeFrames(socket) // the reader fails too
+		cancel()
+	})
+	err = connection.readRequests(ctx)
+	s.logger.Debug("connection closed", "peer", socket.peer.Name, "error", err)
+	connection.queue.close()
+	s.mutex.Lock()
+	delete(s.connections, connection)
+	s.mutex.Unlock()
+}
+
+type serverConnection struct {
+	*secureSocket
+	server       *Server
+	queue        *sendQueue
+	handlerSlots *semaphore.Weighted
+}
+
+func (c *serverConnection) readRequests(ctx context.Context) error {
+	reader := frameReader{source: c.Conn}
+	role := callersByRole[c.peer.Role]
+	for {
+		frame, message, err := reader.readFrame()
+		if err != nil {
+			return err
+		}
+		attachment, err := c.readAttachment(ctx, frame.attachmentSize)
+		if err != nil {
+			return err
+		}
+		switch method := &c.server.handlers[frame.kind]; {
+		case method.callers&role == 0:
+			c.sendReply(frame.callID, nil, Errorf(CodeInvalid, "method %d (%s) is not served to role %s", frame.kind, method.name, c.peer.Role), nil, nil)
+		case method.inline != nil:
+			method.inline(c, frame.callID, message)
+		case !c.handlerSlots.TryAcquire(1):
+			c.sendReply(frame.callID, nil, Errorf(CodeUnavailable, "connection has %d requests in progress", maxHandlersPerConnection), nil, nil)
+		default:
+			c.server.running.Go(func() {
+				call := Incoming{Peer: &c.peer, Attachment: attachment}
+				response, err := method.blocking(ctx, &call, message)
+				c.sendReply(frame.callID, response, err, call.ReplyAttachments, call.Release)
+				c.releaseAttachment(attachment)
+				c.handlerSlots.Release(1)
+			})
+			continue
+		}
+		c.releaseAttachment(attachment)
+	}
+}
+
+func (c *serverConnection) readAttachment(ctx context.Context, size int) ([]byte, error) {
+	if size == 0 {
+		return nil, nil
+	}
+	if err := c.server.attachmentMemory.Acquire(ctx, int64(size)); err != nil {
+		return nil, err
+	}
+	if size >= minTimedAttachmentBytes {
+		defer time.AfterFunc(attachmentTimeout, c.abort).Stop()
+	}
+	attachment := buffer.Get(size)
+	if _, err := io.ReadFull(c.Conn, attachment); err != nil {
+		c.releaseAttachment(attachment)
+		return nil, err
+	}
+	return attachment, nil
+}
+
+func (c *serverConnection) releaseAttachment(attachment []byte) {
+	if attachment != nil {
+		buffer.Put(attachment)
+		c.server.attachmentMemory.Release(int64(len(attachment)))
+	}
+}
+
+func (c *serverConnection) sendReply(callID uint32, response Encodable, err error, attachments [][]byte, release func()) {
+	if callID != 0 && err == nil {
+		pushErr := c.queue.push(callID, uint8(codeOK), response, attachments, release)
+		if pushErr == nil {
+			return
+		}
+		err = Errorf(CodeUnknown, "send response: %v", pushErr)
+	}
+	if release != nil {
+		release()
+	}
+	if callID != 0 {
+		failure := Classify(err)
+		if c.queue.push(callID, uint8(failure.Code), (*errorMessage)(failure), nil, nil) != nil {
+			c.abort()
+		}
+	}
+}

@@ -1,0 +1,12 @@
+#!/usr/bin/env bash
+# Usage: scripts/generate.sh [FILE.proto...]
+# Regenerates the Go code of the named schemas, or of all. Needs protoc (Debian: protobuf-compiler).
+set -euo pipefail
+cd "$(dirname "$0")/.."
+(($#)) || mapfile -t schemas < <(find internal -name '*.proto' | sort)
+protoc \
+  --plugin=protoc-gen-go="$(go tool -n protoc-gen-go)" \
+  --plugin=protoc-gen-go-vtproto="$(go tool -n protoc-gen-go-vtproto)" \
+  --go_out=. --go_opt=paths=source_relative \
+  --go-vtproto_out=. --go-vtproto_opt=paths=source_relative,features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal \
+  "$@" "${schemas[@]}"
