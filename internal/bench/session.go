@@ -1,0 +1,135 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	maxOpenScanCount       = 1024
+	maxWrongAnswerExamples = 20
+)
+
+// session is the state that the workers of one run share.
+type session struct {
+	options   *Options
+	workload  *Workload
+	endpoints []endpoint
+	clock     clock
+	data      *dataset
+	values    *valueSource
+	workers   []*worker
+	openScans chan scan
+	// horizon is at or before the start of every request in flight. Writes that were superseded earlier can be pruned.
+	horizon      atomic.Int64
+	wrongAnswers wrongAnswerLog
+	// scheduleCount varies the requests from one measurement to the next, also across a state file.
+	scheduleCount uint64
+}
+
+func newSession(options *Options) (*session, error) {
+	s := &session{options: options, workload: options.Workload, clock: newClock(), openScans: make(chan scan, maxOpenScanCount)}
+	for _, text := range options.Endpoints {
+		parsed, err := parseEndpoint(text)
+		if err != nil {
+			return nil, err
+		}
+		s.endpoints = append(s.endpoints, parsed)
+	}
+	s.data, s.values = newDataset(s.workload, options.Shard), newValueSource(s.workload)
+	for index := range options.ConnectionCount {
+		s.workers = append(s.workers, newWorker(s, index))
+	}
+	return s, nil
+}
+
+func (s *session) closeConnections() {
+	for _, w := range s.workers {
+		w.connection.close()
+	}
+}
+
+// advanceHorizon reads the clock first: a request whose busySince it misses starts after that time.
+func (s *session) advanceHorizon() {
+	horizon := s.clock.getTime()
+	for _, w := range s.workers {
+		if since := w.busySince.Load(); since != 0 {
+			horizon = min(horizon, since)
+		}
+	}
+	s.horizon.Store(horizon)
+}
+
+// printProgress shows a status line. On a terminal the next line replaces it, unless isFinal.
+func (s *session) printProgress(isFinal bool, format string, arguments ...any) {
+	line := fmt.Sprintf(format, arguments...)
+	if s.options.ProgressIsTerminal {
+		line = "\r\x1b[K" + line
+	}
+	if isFinal || !s.options.ProgressIsTerminal {
+		line += "\n"
+	}
+	if s.options.Progress != nil {
+		_, _ = io.WriteString(s.options.Progress, line)
+	}
+}
+
+func (s *session) getProgressInterval() time.Duration {
+	if s.options.ProgressIsTerminal {
+		return time.Second
+	}
+	return 5 * time.Second
+}
+
+// repeatInBackground calls task every period until the returned function is called.
+func repeatInBackground(period time.Duration, task func()) (stop func()) {
+	done := make(chan struct{})
+	var group sync.WaitGroup
+	group.Go(func() {
+		ticker := time.NewTicker(period)
+		defer ticker.Stop()
+		for {
+			select {
+			case <-done:
+				return
+			case <-ticker.C:
+				task()
+			}
+		}
+	})
+	return func() {
+		close(done)
+		group.Wait()
+	}
+}
+
+// clock gives Unix nanoseconds that follow the monotonic clock.
+type clock struct {
+	origin     time.Time
+	originUnix int64
+}
+
+func newClock() clock {
+	now := time.Now()
+	return clock{origin: now, originUnix: now.UnixNano()}
+}
+
+func (c *clock) getTime() int64 { return c.originUnix + int64(time.Since(c.origin)) }
+
+// wrongAnswerLog counts wrong answers and keeps the first few.
+type wrongAnswerLog struct {
+	mutex    sync.Mutex
+	count    atomic.Int64
+	examples []string
+}
+
+func (l *wrongAnswerLog) add(description string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.count.Add(1) <= maxWrongAnswerExamples {
+		l.examples = append(l.examples, description)
+	}
+}
