@@ -69,7 +69,7 @@ type Stats struct {
 	CapacityBytes int64 // Options.CapacityBytes, or the size of the filesystem
 	// ReclaimableBytes estimates what Compact would free now. Compact has no work when it is 0.
 	ReclaimableBytes int64
-	CommitCount      int64 // group commits since Open
+	CommitCount      int64 // fsyncs of segments since Open
 	CorruptCount     int64 // corrupt copies dropped since Open
 	Failure          error // wraps ErrFailed when the disk is out of service
 }

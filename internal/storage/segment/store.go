@@ -1,58 +1,240 @@
 package segment
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"sync"
+	"syscall"
 
 	"github.com/corvane/certkv/internal/body"
 )
 
+// lockedBatchSize bounds the entries or buckets that List and Delete handle per lock acquisition.
+const lockedBatchSize = 2048
+
+// segmentUsage is the space accounting of one segment.
+type segmentUsage struct {
+	fileBytes  int64
+	spareBytes int64 // zeros ahead of the records of the active segment
+	liveCount  int64
+	liveBytes  int64
+	sealed     bool // a sealed segment never gains a live copy
+	damaged    bool // it holds a corrupt copy, which a restart would index again
+}
+
 // Store is the body storage of one node.
-type Store struct{}
+//
+// A copy enters the index only after its fsync. Among the copies of a hash in segments the index
+// holds the one appended last, both while running and after recovery.
+//
+// The lock order is compactionMutex, writeBarrier, writerMutex, mutex.
+type Store struct {
+	options       Options
+	identity      identity
+	directoryLock io.Closer
+	directIO      bool // the filesystem supports O_DIRECT
+	files         fileCache
 
-// Open locks the directory, checks that it belongs to this cluster and node, loads the index and
-// fsyncs whatever it recovered.
-func Open(options Options) (*Store, error) { return nil, errors.ErrUnsupported }
+	compactionMutex sync.Mutex
+	writeBarrier    sync.RWMutex // shared by whatever changes the directory, exclusive in Close
+	commits         commitQueue
+	space           spaceBudget
 
-// Put returns nil only when every body is durable. After an error, some may have been stored.
-// An existing copy is compared with the new bytes and replaced if it is corrupt. Concurrent calls
-// share a group commit. Put does not retain bodies or their data.
-func (s *Store) Put(bodies []Body) error { return errors.ErrUnsupported }
+	writerMutex sync.Mutex
+	active      *segmentWriter // nil until the next append
 
-// Read returns a body whose checksum matched. It fills destination if its capacity suffices, and
-// otherwise (with nil, for example) a slice from buffer.Get. The error wraps ErrNotFound, or
-// body.ErrCorrupt if the copy was damaged and has been dropped from the index.
-func (s *Store) Read(hash body.Hash, destination []byte) ([]byte, error) {
-	return nil, errors.ErrUnsupported
+	mutex      sync.RWMutex
+	index      *index
+	segments   map[uint32]*segmentUsage
+	lastFileID uint32
+	counters   Stats
+	closed     bool
 }
 
 // Size returns the size of a durable copy, without reading the disk.
-func (s *Store) Size(hash body.Hash) (size int, found bool) { return 0, false }
+func (s *Store) Size(hash body.Hash) (size int, found bool) {
+	stored, err := s.findCopy(hash)
+	return int(stored.size), err == nil
+}
 
 // Has reports whether the store has a durable copy, without reading the disk.
-func (s *Store) Has(hash body.Hash) bool { return false }
+func (s *Store) Has(hash body.Hash) bool {
+	_, found := s.Size(hash)
+	return found
+}
 
-// Delete removes the copies that exist and returns their number. It does not fsync.
-func (s *Store) Delete(hashes []body.Hash) (deletedCount int, err error) {
-	return 0, errors.ErrUnsupported
+func (s *Store) findCopy(hash body.Hash) (entry, error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.closed {
+		return entry{}, ErrClosed
+	}
+	current, found := s.index.getLocation(hash)
+	if !found {
+		return entry{}, ErrNotFound
+	}
+	return entry{hash, current}, nil
 }
 
 // List returns, in ascending order, the hashes with the prefix. It includes every body that is
 // present throughout the call, and does not read the disk.
-func (s *Store) List(prefix body.Prefix) []body.Hash { return nil }
-
-// Scrub re-hashes copies in disk order from cursor (0 is the start), drops the corrupt ones, and
-// calls visit after each. visit runs without locks and may sleep; its error stops the scan and is returned.
-func (s *Store) Scrub(cursor uint32, visit func(ScrubResult) error) error {
-	return errors.ErrUnsupported
+func (s *Store) List(prefix body.Prefix) []body.Hash {
+	var hashes []body.Hash
+	firstHash := prefix.FirstHash()
+	for shardIndex := range uint32(1) << max(0, shardPrefixLength-int(prefix.Length)) {
+		for start, more := 0, true; more; start += lockedBatchSize {
+			s.mutex.RLock()
+			hashes, more = s.index.appendHashes(hashes, prefix, getShardKey(&firstHash)+shardIndex, start, start+lockedBatchSize)
+			s.mutex.RUnlock()
+		}
+	}
+	slices.SortFunc(hashes, func(a, b body.Hash) int { return bytes.Compare(a[:], b[:]) })
+	return slices.Compact(hashes) // A bucket split between two batches can repeat a hash.
 }
 
-// Compact rewrites sparse segments, the active one included, and deletes them. It calls throttle,
-// if not nil, before it copies each chunk of byteCount bytes. throttle may sleep; its error stops
-// the compaction and is returned.
-func (s *Store) Compact(throttle func(byteCount int) error) error { return errors.ErrUnsupported }
+// Delete removes the copies that exist and returns their number. It does not fsync.
+func (s *Store) Delete(hashes []body.Hash) (deletedCount int, err error) {
+	s.writeBarrier.RLock()
+	defer s.writeBarrier.RUnlock()
+	if s.closed {
+		return 0, ErrClosed
+	}
+	for batch := range slices.Chunk(hashes, lockedBatchSize) {
+		var obsolete []entry
+		s.mutex.Lock()
+		for _, hash := range batch {
+			if previous := s.index.removeEntry(hash); previous.fileID != 0 {
+				obsolete = s.releaseCopyLocked(obsolete, entry{hash, previous})
+				deletedCount++
+			}
+		}
+		s.mutex.Unlock()
+		err = errors.Join(err, s.removeLargeFiles(obsolete))
+	}
+	return deletedCount, err
+}
 
-// Stats returns the current counters. It costs one statfs call.
-func (s *Store) Stats() Stats { return Stats{} }
+// publishCopies adds durable copies to the index. If isCurrent is not nil, it is called under the
+// mutex and can exclude a copy.
+func (s *Store) publishCopies(entries []entry, isCurrent func(entryIndex int) bool) (err error) {
+	var obsolete []entry
+	s.mutex.Lock()
+	for entryIndex, stored := range entries {
+		if isCurrent != nil && !isCurrent(entryIndex) {
+			continue
+		}
+		var previous location
+		if previous, err = s.index.setEntry(stored); err != nil {
+			break
+		}
+		s.accountCopyLocked(stored.location, 1)
+		if previous.fileID != 0 {
+			obsolete = s.releaseCopyLocked(obsolete, entry{stored.hash, previous})
+		}
+	}
+	s.mutex.Unlock()
+	if removeErr := s.removeLargeFiles(obsolete); removeErr != nil {
+		s.options.Logger.Warn("cannot remove a replaced copy", "error", removeErr)
+	}
+	return err
+}
+
+// accountCopyLocked counts a copy that entered (sign 1) or left (sign -1) the index.
+func (s *Store) accountCopyLocked(stored location, sign int64) {
+	s.counters.BodyCount += sign
+	s.counters.BodyBytes += sign * int64(stored.size)
+	if stored.isLarge() {
+		s.counters.DiskBytes += sign * alignUp(int64(stored.size)+largeTrailerSize)
+		return
+	}
+	usage := s.segments[stored.fileID]
+	usage.liveCount += sign
+	usage.liveBytes += sign * int64(stored.size)
+}
+
+// releaseCopyLocked counts a copy that left the index, and appends it to obsolete if it has its own file.
+func (s *Store) releaseCopyLocked(obsolete []entry, stored entry) []entry {
+	s.accountCopyLocked(stored.location, -1)
+	if stored.isLarge() {
+		return append(obsolete, stored)
+	}
+	return obsolete
+}
+
+// removeLargeFiles cannot remove a later copy of the same body, which has another file id.
+func (s *Store) removeLargeFiles(obsolete []entry) (err error) {
+	for _, stored := range obsolete {
+		err = errors.Join(err, s.removeFile(formatLargeName(stored)))
+	}
+	return err
+}
+
+func (s *Store) removeFile(name string) error {
+	if err := s.options.FS.Remove(s.getPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("remove %s: %w", name, err)
+	}
+	return nil
+}
+
+func (s *Store) allocateFileID() uint32 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lastFileID++
+	return s.lastFileID
+}
+
+func (s *Store) checkWritable() error {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.closed {
+		return ErrClosed
+	}
+	return s.counters.Failure
+}
+
+// failDisk takes the disk out of service. After a failed fsync the kernel may have discarded the
+// dirty pages, and a retry would report success without writing them.
+func (s *Store) failDisk(operation string, cause error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.counters.Failure == nil {
+		s.counters.Failure = fmt.Errorf("%w: %s in %s: %w", ErrFailed, operation, s.options.Directory, cause)
+		s.options.Logger.Error("disk is out of service", "error", s.counters.Failure)
+	}
+	return s.counters.Failure
+}
+
+// classifyWriteError handles the failure of any change to the directory except an fsync.
+func (s *Store) classifyWriteError(operation string, cause error) error {
+	switch {
+	case isNoSpace(cause):
+		return fmt.Errorf("%w: %s in %s: %w", ErrFull, operation, s.options.Directory, cause)
+	case errors.Is(cause, syscall.EIO), errors.Is(cause, syscall.EROFS):
+		return s.failDisk(operation, cause)
+	default:
+		return fmt.Errorf("%s in %s: %w", operation, s.options.Directory, cause)
+	}
+}
 
 // Close waits for running writes, seals the active segment and releases the directory.
-func (s *Store) Close() error { return errors.ErrUnsupported }
+func (s *Store) Close() error {
+	s.writeBarrier.Lock()
+	defer s.writeBarrier.Unlock()
+	if s.closed {
+		return ErrClosed
+	}
+	s.writerMutex.Lock()
+	err := s.sealActiveSegment()
+	s.writerMutex.Unlock()
+
+	s.mutex.Lock()
+	s.closed = true
+	s.index.releaseMemory()
+	s.mutex.Unlock()
+	s.files.closeFiles()
+	return errors.Join(err, s.directoryLock.Close())
+}

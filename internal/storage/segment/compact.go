@@ -1,0 +1,166 @@
+package segment
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+const (
+	// A segment with more than eagerGarbageFraction is always compacted, and one with less than
+	// minGarbageFraction never: that would copy over 19 bytes for each byte freed.
+	eagerGarbageFraction = 0.5
+	minGarbageFraction   = 0.05
+	// segmentOverhead is what a segment without garbage occupies beyond its records.
+	segmentOverhead = identitySize + footerTrailerSize + blockSize
+)
+
+// candidate is a segment that compaction could rewrite.
+type candidate struct {
+	fileID          uint32
+	liveCount       int64
+	garbageBytes    int64
+	garbageFraction float64
+	isRequired      bool // it is compacted even if the disk is within its target
+}
+
+func (s *Store) listCandidatesLocked() (candidates []candidate, spareBytes int64) {
+	for fileID, usage := range s.segments {
+		spareBytes += usage.spareBytes
+		garbageBytes := usage.fileBytes - usage.spareBytes - usage.liveBytes - usage.liveCount*recordOverhead - segmentOverhead
+		fraction := float64(garbageBytes) / float64(max(1, usage.fileBytes))
+		if usage.sealed && usage.liveCount == 0 {
+			garbageBytes, fraction = usage.fileBytes, 1
+		}
+		if fraction >= minGarbageFraction || usage.damaged {
+			isRequired := usage.damaged || (usage.sealed && fraction > eagerGarbageFraction)
+			candidates = append(candidates, candidate{fileID, usage.liveCount, garbageBytes, fraction, isRequired})
+		}
+	}
+	return candidates, spareBytes
+}
+
+// planCompaction selects the sparsest segments until the disk would hold 1.25 times the live bytes,
+// once it exceeds that by a sixteenth of a segment. The margin absorbs the padding that compaction
+// itself adds. A nearly full disk gives up all the garbage that is worth copying.
+func planCompaction(candidates []candidate, stats Stats, spareBytes, segmentBytes int64) (plan []candidate) {
+	slices.SortFunc(candidates, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(b.garbageFraction, a.garbageFraction), cmp.Compare(a.fileID, b.fileID))
+	})
+	excessBytes := stats.DiskBytes - spareBytes - stats.BodyBytes*5/4
+	if excessBytes <= segmentBytes/16 {
+		excessBytes = 0
+	}
+	for _, next := range candidates {
+		if next.isRequired || excessBytes > 0 || stats.FreeBytes < segmentBytes {
+			plan = append(plan, next)
+			excessBytes -= next.garbageBytes
+		}
+	}
+	return plan
+}
+
+// Compact rewrites sparse segments, the active one included, and deletes them. It calls throttle,
+// if not nil, before it copies each chunk of byteCount bytes. throttle may sleep; its error stops
+// the compaction and is returned.
+//
+// Live copies go through the ordinary group commit. A segment is removed only when the index has
+// no copy in it, so a crash or an error at any step leaves at worst a duplicate.
+func (s *Store) Compact(throttle func(byteCount int) error) error {
+	s.compactionMutex.Lock()
+	defer s.compactionMutex.Unlock()
+	_, plan := s.getStatsAndPlan()
+	if err := s.runWrite(func() error { return s.sealIfPlanned(plan) }); err != nil {
+		return err
+	}
+	for len(plan) > 0 {
+		selected := make(map[uint32]bool)
+		for entryCount := int64(0); len(selected) < len(plan) && entryCount < maxCollectedEntries; {
+			next := plan[len(selected)]
+			selected[next.fileID] = true
+			entryCount += next.liveCount
+		}
+		entries := s.collectEntries(func(fileID uint32) bool { return selected[fileID] })
+		for _, planned := range plan[:len(selected)] {
+			if err := s.compactSegment(planned.fileID, selectFileEntries(entries, planned.fileID), throttle); err != nil {
+				return fmt.Errorf("compact %s: %w", formatSegmentName(planned.fileID), err)
+			}
+		}
+		plan = plan[len(selected):]
+	}
+	return nil
+}
+
+// runWrite runs one step of a long operation, between which Close may proceed.
+func (s *Store) runWrite(write func() error) error {
+	s.writeBarrier.RLock()
+	defer s.writeBarrier.RUnlock()
+	if err := s.checkWritable(); err != nil {
+		return err
+	}
+	return write()
+}
+
+func (s *Store) sealIfPlanned(plan []candidate) error {
+	s.writerMutex.Lock()
+	defer s.writerMutex.Unlock()
+	if s.active != nil && slices.ContainsFunc(plan, func(planned candidate) bool { return planned.fileID == s.active.identity.fileID }) {
+		return s.sealActiveSegment()
+	}
+	return nil
+}
+
+func selectFileEntries(entries []entry, fileID uint32) []entry {
+	compareFileID := func(stored entry, target uint32) int { return cmp.Compare(stored.fileID, target) }
+	start, _ := slices.BinarySearchFunc(entries, fileID, compareFileID)
+	end, _ := slices.BinarySearchFunc(entries, fileID+1, compareFileID)
+	return entries[start:end]
+}
+
+func (s *Store) compactSegment(fileID uint32, entries []entry, throttle func(byteCount int) error) error {
+	for len(entries) > 0 {
+		run, byteCount := selectRun(entries)
+		entries = entries[len(run):]
+		if throttle != nil {
+			if err := throttle(byteCount); err != nil {
+				return err
+			}
+		}
+		if err := s.runWrite(func() error { return s.readRun(run, s.relocateCopies) }); err != nil {
+			return err
+		}
+	}
+	return s.runWrite(func() error { return s.removeSegment(fileID) })
+}
+
+func (s *Store) relocateCopies(copies []loadedCopy) error {
+	records := make([]record, 0, len(copies))
+	for _, loaded := range copies {
+		if !loaded.corrupt {
+			records = append(records, record{Body{loaded.hash, loaded.data}, true})
+		}
+	}
+	if len(records) == 0 {
+		return nil
+	}
+	return s.commitRecords(records)
+}
+
+// removeSegment needs no fsync: a segment that reappears after a crash holds only garbage.
+func (s *Store) removeSegment(fileID uint32) error {
+	s.mutex.RLock()
+	usage := *s.segments[fileID]
+	s.mutex.RUnlock()
+	if !usage.sealed || usage.liveCount != 0 {
+		panic(fmt.Sprintf("remove segment %d: sealed=%t and liveCount=%d, expected true and 0", fileID, usage.sealed, usage.liveCount))
+	}
+	if err := s.removeFile(formatSegmentName(fileID)); err != nil {
+		return err
+	}
+	s.files.evictSegment(fileID)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.segments, fileID)
+	s.counters.DiskBytes -= usage.fileBytes
+	return nil
+}

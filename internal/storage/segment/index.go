@@ -1,0 +1,203 @@
+package segment
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/maphash"
+	"math/bits"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/corvane/certkv/internal/body"
+)
+
+const (
+	shardPrefixLength = 12
+	chunkSlotCount    = 1 << 16
+	chunkBytes        = chunkSlotCount * int(unsafe.Sizeof(slot{}))
+)
+
+// slot is an entry in a hash chain or, with fileID 0, in the free list. Slot 0 ends a chain.
+type slot struct {
+	entry
+	next uint32
+}
+
+// shard is a linear hash table of the hashes that share shardPrefixLength bits. It grows by one
+// bucket at a time, so no insertion stalls, and an entry only ever moves to a higher bucket.
+type shard struct {
+	buckets    []uint32
+	entryCount int
+}
+
+// index maps hashes to locations in about 52 bytes per body. The 48-byte slots are mapped outside
+// the Go heap, where the garbage collector would reserve as much again. A slot never moves.
+// The caller serializes writes with reads.
+type index struct {
+	seed      maphash.Seed // tenants choose the values, and could otherwise lengthen a chain
+	shards    map[uint32]*shard
+	chunks    []*[chunkSlotCount]slot
+	slotCount uint32 // slots ever used, slot 0 included
+	freeSlot  uint32
+}
+
+func newIndex() *index {
+	return &index{seed: maphash.MakeSeed(), shards: make(map[uint32]*shard), slotCount: 1}
+}
+
+func (x *index) getSlot(number uint32) *slot {
+	return &x.chunks[number/chunkSlotCount][number%chunkSlotCount]
+}
+
+func getShardKey(hash *body.Hash) uint32 {
+	return binary.BigEndian.Uint32(hash[:]) >> (32 - shardPrefixLength)
+}
+
+func (x *index) getBucket(table *shard, hash *body.Hash) *uint32 {
+	mask := uint64(1)<<bits.Len(uint(len(table.buckets)-1)) - 1
+	number := maphash.Bytes(x.seed, hash[:]) & mask
+	if number >= uint64(len(table.buckets)) {
+		number &= mask >> 1
+	}
+	return &table.buckets[number]
+}
+
+// findLink returns the link that holds the slot number of hash, or the 0 that ends its chain.
+func (x *index) findLink(table *shard, hash *body.Hash) *uint32 {
+	link := x.getBucket(table, hash)
+	for *link != 0 && x.getSlot(*link).hash != *hash {
+		link = &x.getSlot(*link).next
+	}
+	return link
+}
+
+func (x *index) getLocation(hash body.Hash) (location, bool) {
+	if table := x.shards[getShardKey(&hash)]; table != nil {
+		if number := *x.findLink(table, &hash); number != 0 {
+			return x.getSlot(number).location, true
+		}
+	}
+	return location{}, false
+}
+
+// setEntry returns the location that stored replaces, which has fileID 0 if there was none.
+func (x *index) setEntry(stored entry) (previous location, err error) {
+	table := x.shards[getShardKey(&stored.hash)]
+	if table == nil {
+		table = &shard{buckets: make([]uint32, 1)}
+		x.shards[getShardKey(&stored.hash)] = table
+	}
+	link := x.findLink(table, &stored.hash)
+	if *link != 0 {
+		existing := x.getSlot(*link)
+		previous, existing.location = existing.location, stored.location
+		return previous, nil
+	}
+	if *link, err = x.allocateSlot(); err != nil {
+		return location{}, err
+	}
+	*x.getSlot(*link) = slot{entry: stored}
+	if table.entryCount++; table.entryCount > len(table.buckets) {
+		x.splitBucket(table)
+	}
+	return location{}, nil
+}
+
+func (x *index) splitBucket(table *shard) {
+	bucketCount := len(table.buckets)
+	source := bucketCount &^ (1 << (bits.Len(uint(bucketCount)) - 1))
+	number := table.buckets[source]
+	table.buckets[source] = 0
+	table.buckets = append(table.buckets, 0)
+	for number != 0 {
+		moved := x.getSlot(number)
+		bucket := x.getBucket(table, &moved.hash)
+		number, moved.next, *bucket = moved.next, *bucket, number
+	}
+}
+
+func (x *index) allocateSlot() (uint32, error) {
+	if number := x.freeSlot; number != 0 {
+		x.freeSlot = x.getSlot(number).next
+		return number, nil
+	}
+	if int(x.slotCount/chunkSlotCount) == len(x.chunks) {
+		memory, err := unix.Mmap(-1, 0, chunkBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+		if err != nil {
+			return 0, fmt.Errorf("map %d bytes for the index: %w", chunkBytes, err)
+		}
+		if len(x.chunks) == 0 {
+			disableHugePages(memory) // A nearly empty store would otherwise occupy 2 MiB.
+		}
+		x.chunks = append(x.chunks, (*[chunkSlotCount]slot)(unsafe.Pointer(&memory[0]))) //nolint:gosec // A slot has no pointers.
+	}
+	x.slotCount++
+	return x.slotCount - 1, nil
+}
+
+// removeEntry returns the location that hash had, which has fileID 0 if there was none.
+func (x *index) removeEntry(hash body.Hash) (previous location) {
+	table := x.shards[getShardKey(&hash)]
+	if table == nil {
+		return location{}
+	}
+	link := x.findLink(table, &hash)
+	number := *link
+	if number == 0 {
+		return location{}
+	}
+	removed := x.getSlot(number)
+	previous, *link = removed.location, removed.next
+	*removed, x.freeSlot = slot{next: x.freeSlot}, number
+	if table.entryCount--; table.entryCount == 0 {
+		delete(x.shards, getShardKey(&hash))
+	}
+	return previous
+}
+
+// appendHashes appends the hashes with the prefix from buckets start to end of one shard, and
+// reports whether the shard has further buckets.
+func (x *index) appendHashes(hashes []body.Hash, prefix body.Prefix, shardKey uint32, start, end int) (_ []body.Hash, more bool) {
+	table := x.shards[shardKey]
+	if table == nil || start >= len(table.buckets) {
+		return hashes, false
+	}
+	for _, number := range table.buckets[start:min(end, len(table.buckets))] {
+		for ; number != 0; number = x.getSlot(number).next {
+			if hash := x.getSlot(number).hash; prefix.Contains(hash) {
+				hashes = append(hashes, hash)
+			}
+		}
+	}
+	return hashes, end < len(table.buckets)
+}
+
+// appendEntries appends the entries of one chunk whose files are selected, and reports whether
+// there are further chunks.
+func (x *index) appendEntries(entries []entry, chunk int, isSelected func(fileID uint32) bool) (_ []entry, more bool) {
+	if chunk >= len(x.chunks) {
+		return entries, false
+	}
+	slots := x.chunks[chunk][:min(chunkSlotCount, int(x.slotCount)-chunk*chunkSlotCount)]
+	// Neighboring slots mostly belong to one file.
+	fileID, selected := uint32(0), false
+	for number := range slots {
+		if slots[number].fileID != fileID {
+			fileID = slots[number].fileID
+			selected = fileID != 0 && isSelected(fileID)
+		}
+		if selected {
+			entries = append(entries, slots[number].entry)
+		}
+	}
+	return entries, chunk+1 < len(x.chunks)
+}
+
+// releaseMemory leaves the index empty.
+func (x *index) releaseMemory() {
+	for _, chunk := range x.chunks {
+		_ = unix.Munmap(unsafe.Slice((*byte)(unsafe.Pointer(chunk)), chunkBytes)) //nolint:gosec // It fails only for a range that Mmap did not return.
+	}
+	*x = *newIndex()
+}

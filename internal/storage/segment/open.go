@@ -1,0 +1,280 @@
+package segment
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/buffer"
+	"github.com/corvane/certkv/internal/pace"
+)
+
+const (
+	defaultSegmentBytes      = 64 << 20
+	minSegmentBytes          = 256
+	maxSegmentBytes          = 1 << 30
+	defaultLargeBodyBytes    = 2 << 20
+	defaultMaxCommitInterval = 2 * time.Millisecond
+	commitIntervalPerCall    = time.Millisecond
+)
+
+// Open locks the directory, checks that it belongs to this cluster and node, loads the index and
+// fsyncs whatever it recovered.
+func Open(options Options) (*Store, error) {
+	if err := options.applyDefaults(); err != nil {
+		return nil, err
+	}
+	s := &Store{
+		options:  options,
+		identity: identity{clusterID: options.ClusterID, nodeID: options.NodeID},
+		index:    newIndex(),
+		segments: make(map[uint32]*segmentUsage),
+	}
+	s.files.openFile, s.files.files = s.openForRead, make(map[fileKey]*sharedFile)
+	s.commits.pacer = pace.Pacer{PerItem: commitIntervalPerCall, Max: options.MaxCommitInterval}
+	err := options.FS.MkdirAll(options.Directory, 0o700)
+	if err != nil {
+		return nil, fmt.Errorf("create directory %s: %w", options.Directory, err)
+	}
+	if s.directoryLock, err = options.FS.Lock(s.getPath(lockName)); err != nil {
+		return nil, fmt.Errorf("lock directory %s, which another process may be using: %w", options.Directory, err)
+	}
+	if err := s.loadDirectory(); err != nil {
+		return nil, fmt.Errorf("open directory %s: %w", options.Directory, errors.Join(err, s.Close()))
+	}
+	return s, nil
+}
+
+func (o *Options) applyDefaults() error {
+	if o.SegmentBytes == 0 {
+		o.SegmentBytes = defaultSegmentBytes
+		if o.CapacityBytes > 0 {
+			// The compaction reserve is two segments.
+			o.SegmentBytes = min(defaultSegmentBytes, max(o.CapacityBytes/16, blockSize))
+		}
+	}
+	o.LargeBodyBytes = cmp.Or(o.LargeBodyBytes, defaultLargeBodyBytes)
+	o.MaxCommitInterval = cmp.Or(o.MaxCommitInterval, defaultMaxCommitInterval)
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	switch {
+	case o.Directory == "":
+		return errors.New("option Directory is empty")
+	case o.CapacityBytes < 0:
+		return fmt.Errorf("option CapacityBytes is %d, expected at least 0", o.CapacityBytes)
+	case o.SegmentBytes < minSegmentBytes || o.SegmentBytes > maxSegmentBytes:
+		return fmt.Errorf("option SegmentBytes is %d, expected %d to %d", o.SegmentBytes, minSegmentBytes, maxSegmentBytes)
+	case o.LargeBodyBytes < 0 || o.LargeBodyBytes > body.MaxSize:
+		return fmt.Errorf("option LargeBodyBytes is %d, expected 0 to %d", o.LargeBodyBytes, body.MaxSize)
+	}
+	return nil
+}
+
+func (s *Store) loadDirectory() error {
+	names, err := s.options.FS.List(s.options.Directory)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names) // Names start with the file id, so later copies replace earlier ones.
+	if !slices.Contains(names, markerName) {
+		if err := s.createMarker(names); err != nil {
+			return err
+		}
+	}
+	if err := s.verifyMarker(); err != nil {
+		return fmt.Errorf("file %s: %w", markerName, err)
+	}
+	// The previous process may have died between a change to the directory and its fsync.
+	if err := s.syncDirectory(); err != nil {
+		return err
+	}
+	s.directIO = s.probeDirectIO()
+	var scratch []entry
+	for _, name := range names {
+		if fileID, valid := parseSegmentName(name); valid {
+			s.lastFileID = fileID
+			scratch, err = s.loadSegment(fileID, scratch[:0])
+		} else if stored, valid := parseLargeName(name); valid {
+			s.lastFileID = stored.fileID
+			err = s.publishCopies([]entry{stored}, nil)
+		} else if strings.HasSuffix(name, largeSuffix+temporarySuffix) {
+			err = s.removeFile(name)
+		}
+		if err != nil {
+			return fmt.Errorf("file %s: %w", name, err)
+		}
+	}
+	s.options.Logger.Info("opened body store", "body_count", s.counters.BodyCount, "disk_bytes", s.counters.DiskBytes, "direct_io", s.directIO)
+	return nil
+}
+
+// createMarker writes the identity twice, so that one damaged byte does not stop the node.
+func (s *Store) createMarker(names []string) error {
+	for _, name := range names {
+		if strings.HasSuffix(name, segmentSuffix) || strings.HasSuffix(name, largeSuffix) {
+			return fmt.Errorf("%w: file %s exists without file %s", ErrWrongDirectory, name, markerName)
+		}
+	}
+	if err := s.syncAncestors(); err != nil {
+		return err
+	}
+	return s.createFileAtomically(markerName, func(file vfs.File) error {
+		_, err := file.WriteAt(s.identity.appendTo(s.identity.appendTo(nil)), 0)
+		return err
+	})
+}
+
+// syncAncestors makes the path of a new directory durable.
+func (s *Store) syncAncestors() error {
+	filesystem := s.options.FS
+	for child := s.options.Directory; filesystem.PathDir(child) != child; child = filesystem.PathDir(child) {
+		parent, err := filesystem.OpenDir(filesystem.PathDir(child))
+		if err == nil {
+			err = errors.Join(parent.Sync(), parent.Close())
+		}
+		// This process cannot have created an entry in such a parent.
+		if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS) {
+			return nil
+		}
+		if err != nil {
+			return fmt.Errorf("fsync the parent of %s: %w", child, err)
+		}
+	}
+	return nil
+}
+
+func (s *Store) verifyMarker() error {
+	file, err := s.openForRead(markerName, false)
+	if err != nil {
+		return err
+	}
+	defer file.Close() //nolint:errcheck // The file was only read.
+	content, _, err := readExtent(file, 0, 2*identitySize, false)
+	if err != nil {
+		return err
+	}
+	if err := s.identity.verify(content); !errors.Is(err, errDamaged) {
+		return err
+	}
+	return s.identity.verify(content[identitySize:])
+}
+
+// probeDirectIO tries a read, because a filesystem may accept O_DIRECT and need a larger alignment.
+func (s *Store) probeDirectIO() bool {
+	file, err := s.openForRead(markerName, false)
+	if err != nil {
+		return false
+	}
+	defer file.Close() //nolint:errcheck // The file was only read.
+	if !enableDirectIO(file) {
+		return false
+	}
+	_, pooled, err := readExtent(file, 0, identitySize, true)
+	buffer.Put(pooled)
+	return err == nil
+}
+
+// loadSegment indexes a segment, and returns the entries so that the caller can reuse the slice.
+func (s *Store) loadSegment(fileID uint32, scratch []entry) ([]entry, error) {
+	file, err := s.options.FS.OpenReadWrite(s.getPath(formatSegmentName(fileID)), writeCategory)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close() //nolint:errcheck // Any write is followed by an fsync.
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	s.segments[fileID] = &segmentUsage{}
+	loaded := &segmentWriter{identity: s.identity.withFileID(fileID), buffered: file, fileBytes: info.Size()}
+	entries, err := readFooter(loaded, scratch)
+	if isDamage(err) {
+		entries, err = s.recoverSegment(loaded)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.updateSegmentUsage(loaded, true)
+	return entries, s.publishCopies(entries, nil)
+}
+
+func readFooter(loaded *segmentWriter, scratch []entry) ([]entry, error) {
+	if loaded.fileBytes < footerTrailerSize {
+		return nil, errDamaged
+	}
+	trailer, pooled, err := readExtent(loaded.buffered, loaded.fileBytes-footerTrailerSize, loaded.fileBytes, false)
+	if err != nil {
+		return nil, err
+	}
+	footerSize, err := loaded.identity.decodeFooterSize(trailer)
+	buffer.Put(pooled)
+	if err != nil {
+		return nil, err
+	}
+	if footerSize > loaded.fileBytes {
+		return nil, errDamaged
+	}
+	footer, pooled, err := readExtent(loaded.buffered, loaded.fileBytes-footerSize, loaded.fileBytes, false)
+	if err != nil {
+		return nil, err
+	}
+	defer buffer.Put(pooled)
+	return loaded.identity.decodeFooter(scratch, footer, loaded.fileBytes-footerSize)
+}
+
+// recoverSegment scans a segment without an intact footer, and seals it.
+func (s *Store) recoverSegment(loaded *segmentWriter) ([]entry, error) {
+	if err := s.syncSegment(loaded.buffered); err != nil {
+		return nil, err
+	}
+	// After a failed fsync in an earlier process, the page cache can hold bytes that the disk lacks.
+	dropCachedPages(loaded.buffered)
+	content, err := s.readWholeSegment(loaded)
+	if err != nil {
+		return nil, err
+	}
+	if err := loaded.identity.verify(content); errors.Is(err, ErrWrongDirectory) {
+		return nil, err
+	}
+	entries := loaded.identity.scanRecords(content)
+	for _, stored := range entries {
+		loaded.footer.addEntry(stored)
+	}
+	loaded.end = max(identitySize, loaded.footer.recordsEnd)
+	s.options.Logger.Info("recovered a segment without a footer", "file_id", loaded.identity.fileID, "body_count", len(entries))
+	return entries, s.writeFooter(loaded)
+}
+
+// readWholeSegment returns zeros for unreadable blocks, which then cost only their own bodies.
+func (s *Store) readWholeSegment(loaded *segmentWriter) ([]byte, error) {
+	file, err := s.openForRead(formatSegmentName(loaded.identity.fileID), s.directIO)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close() //nolint:errcheck // The file was only read.
+	content, _, err := readExtent(file, 0, loaded.fileBytes, s.directIO)
+	if !isDamage(err) {
+		return content, err
+	}
+	content = make([]byte, loaded.fileBytes)
+	for start := int64(0); start < loaded.fileBytes; start += blockSize {
+		block, pooled, err := readExtent(file, start, min(start+blockSize, loaded.fileBytes), s.directIO)
+		if err != nil && !isDamage(err) {
+			return nil, err
+		}
+		copy(content[start:], block)
+		buffer.Put(pooled)
+	}
+	return content, nil
+}

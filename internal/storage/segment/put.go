@@ -1,0 +1,199 @@
+package segment
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/buffer"
+	"github.com/corvane/certkv/internal/pace"
+)
+
+// record is a body on its way into a segment.
+type record struct {
+	Body
+	relocated bool // copied by compaction, and so indexed only if the body has not been deleted since
+}
+
+// commitGroup holds the records of the calls that share one commit. Its size is bounded by those
+// calls, which block and own the data.
+type commitGroup struct {
+	records   []record
+	callCount int
+	done      chan struct{}
+	err       error
+}
+
+type commitQueue struct {
+	mutex     sync.Mutex
+	pending   *commitGroup
+	pacer     pace.Pacer // guarded by Store.writerMutex
+	syncCount atomic.Int64
+}
+
+// Put returns nil only when every body is durable. After an error, some may have been stored.
+// An existing copy is compared with the new bytes and replaced if it is corrupt. Concurrent calls
+// share a group commit. Put does not retain bodies or their data.
+func (s *Store) Put(bodies []Body) error {
+	for _, value := range bodies {
+		if len(value.Data) > body.MaxSize {
+			return fmt.Errorf("body %s is %d bytes, expected at most %d", value.Hash, len(value.Data), body.MaxSize)
+		}
+	}
+	s.writeBarrier.RLock()
+	defer s.writeBarrier.RUnlock()
+	if err := s.checkWritable(); err != nil {
+		return err
+	}
+	records := make([]record, 0, 8)
+	var recordBytes int64
+	hasSmallBody := false
+	for _, value := range bodies {
+		isLarge := len(value.Data) >= s.options.LargeBodyBytes
+		hasSmallBody = hasSmallBody || !isLarge
+		switch {
+		case s.hasIntactCopy(value):
+		case isLarge:
+			if err := s.putLargeBody(value); err != nil {
+				return err
+			}
+		default:
+			records = append(records, record{Body: value})
+			recordBytes += int64(len(value.Data)) + recordOverhead
+		}
+	}
+	if !hasSmallBody {
+		return nil
+	}
+	if err := s.reserveSpace(recordBytes); err != nil {
+		return err
+	}
+	defer s.releaseSpace(recordBytes)
+	// Duplicates wait for a commit too, so that latency reveals less about other tenants' values.
+	return s.commitRecords(records)
+}
+
+func (s *Store) hasIntactCopy(value Body) bool {
+	stored, data, pooled, err := s.readBody(value.Hash)
+	if err != nil {
+		return false
+	}
+	defer buffer.Put(pooled)
+	if !bytes.Equal(data, value.Data) {
+		s.dropCorruptCopy(stored, errors.New("stored bytes differ from the new bytes"))
+		return false
+	}
+	return true
+}
+
+// commitRecords makes records durable and indexes them. The first caller of a group waits for the
+// previous commit and then performs the commit for all who joined meanwhile.
+func (s *Store) commitRecords(records []record) error {
+	queue := &s.commits
+	queue.mutex.Lock()
+	if queue.pending == nil {
+		queue.pending = &commitGroup{done: make(chan struct{})}
+	}
+	group := queue.pending
+	group.records = append(group.records, records...)
+	group.callCount++
+	isLeader := group.callCount == 1
+	queue.mutex.Unlock()
+	if !isLeader {
+		<-group.done
+		return group.err
+	}
+
+	s.writerMutex.Lock()
+	time.Sleep(queue.pacer.Delay(time.Now()))
+	queue.mutex.Lock()
+	queue.pending = nil
+	queue.mutex.Unlock()
+	queue.pacer.Record(time.Now(), group.callCount)
+	group.err = s.appendRecords(group.records)
+	s.writerMutex.Unlock()
+	close(group.done)
+	return group.err
+}
+
+// putLargeBody writes a file outside the group commit, so that it delays no small body.
+func (s *Store) putLargeBody(value Body) error {
+	fileBytes := alignUp(int64(len(value.Data)) + largeTrailerSize)
+	if err := s.reserveSpace(fileBytes); err != nil {
+		return err
+	}
+	defer s.releaseSpace(fileBytes)
+	stored := entry{value.Hash, location{s.allocateFileID(), largeOffset, uint32(len(value.Data))}}
+	err := s.createFileAtomically(formatLargeName(stored), func(file vfs.File) error {
+		return s.writeLargeBody(file, stored.fileID, value)
+	})
+	if err != nil {
+		return err
+	}
+	return s.publishCopies([]entry{stored}, nil)
+}
+
+func (s *Store) writeLargeBody(file vfs.File, fileID uint32, value Body) error {
+	if s.directIO {
+		enableDirectIO(file)
+	}
+	// Large Go allocations are page-aligned, so usually only the last block is copied.
+	var offset int64
+	if getMisalignment(value.Data) == 0 {
+		offset = alignDown(int64(len(value.Data)))
+		if _, err := file.WriteAt(value.Data[:offset], 0); err != nil {
+			return err
+		}
+	}
+	staging, pooled := getAlignedBuffer(alignUp(int64(len(value.Data))+largeTrailerSize) - offset)
+	defer buffer.Put(pooled)
+	filled := s.identity.withFileID(fileID).appendLargeTrailer(append(staging[:0], value.Data[offset:]...), value)
+	clear(staging[len(filled):])
+	_, err := file.WriteAt(staging, offset)
+	return err
+}
+
+// createFileAtomically returns nil when name is durable. name never refers to incomplete content.
+func (s *Store) createFileAtomically(name string, writeContent func(vfs.File) error) (err error) {
+	temporaryName := name + temporarySuffix
+	file, err := s.options.FS.Create(s.getPath(temporaryName), writeCategory)
+	if err != nil {
+		return s.classifyWriteError("create "+temporaryName, err)
+	}
+	defer func() {
+		_ = file.Close() // The fsync has reported any write error.
+		if err != nil {
+			_ = s.removeFile(temporaryName) // Open removes it otherwise.
+		}
+	}()
+	if err := writeContent(file); err != nil {
+		return s.classifyWriteError("write "+temporaryName, err)
+	}
+	if err := file.SyncData(); err != nil {
+		return s.failDisk("fsync "+temporaryName, err)
+	}
+	if err := s.options.FS.Rename(s.getPath(temporaryName), s.getPath(name)); err != nil {
+		return s.classifyWriteError("rename "+temporaryName, err)
+	}
+	return s.syncDirectory()
+}
+
+// syncDirectory opens its own descriptor, because Linux reports a writeback error once per
+// descriptor and concurrent callers must all see it.
+func (s *Store) syncDirectory() error {
+	directory, err := s.options.FS.OpenDir(s.options.Directory)
+	if err != nil {
+		return s.classifyWriteError("open directory", err)
+	}
+	defer directory.Close() //nolint:errcheck // The fsync reports any error.
+	if err := directory.Sync(); err != nil {
+		return s.failDisk("fsync directory", err)
+	}
+	return s.checkWritable()
+}

@@ -1,0 +1,110 @@
+package segment
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/buffer"
+)
+
+// directReadBytes is the size from which filling the page cache costs more than it is likely to save.
+const directReadBytes = 32 << 10
+
+// Read returns a body whose checksum matched. It fills destination if its capacity suffices, and
+// otherwise (with nil, for example) a slice from buffer.Get. The error wraps ErrNotFound, or
+// body.ErrCorrupt if the copy was damaged and has been dropped from the index.
+func (s *Store) Read(hash body.Hash, destination []byte) ([]byte, error) {
+	_, data, pooled, err := s.readBody(hash)
+	if err != nil {
+		return nil, err
+	}
+	if destination != nil && cap(destination) >= len(data) {
+		defer buffer.Put(pooled)
+		return append(destination[:0], data...), nil
+	}
+	// The result must start where the pooled slice starts, so that buffer.Put accepts it.
+	if cap(data) != cap(pooled) {
+		copy(pooled, data)
+	}
+	return pooled[:len(data)], nil
+}
+
+// readBody returns the current copy of hash. data is a part of pooled, which goes to buffer.Put.
+func (s *Store) readBody(hash body.Hash) (stored entry, data, pooled []byte, err error) {
+	for {
+		if stored, err = s.findCopy(hash); err != nil {
+			return entry{}, nil, nil, err
+		}
+		data, pooled, err = s.readCopy(stored, stored.size >= directReadBytes)
+		if err != nil && isDamage(err) && s.directIO {
+			// Only the disk's content condemns a copy, not a cached page or one failed read.
+			data, pooled, err = s.readCopy(stored, true)
+		}
+		switch {
+		case err == nil:
+			return stored, data, pooled, nil
+		case !isDamage(err):
+			return entry{}, nil, nil, fmt.Errorf("read body %s: %w", hash, err)
+		case s.dropCorruptCopy(stored, err):
+			return entry{}, nil, nil, fmt.Errorf("%w: body %s in file %d: %w", body.ErrCorrupt, hash, stored.fileID, err)
+		}
+		// The copy was moved or deleted during the read.
+	}
+}
+
+func (s *Store) readCopy(stored entry, direct bool) (data, pooled []byte, err error) {
+	start, end := stored.getExtent()
+	extent, pooled, err := s.readFileExtent(stored, start, end, direct)
+	if err != nil {
+		return nil, nil, err
+	}
+	data, valid := s.identity.decodeCopy(stored, extent)
+	if !valid {
+		buffer.Put(pooled)
+		return nil, nil, errDamaged
+	}
+	return data, pooled, nil
+}
+
+// readFileExtent calls readExtent on the file that holds stored.
+func (s *Store) readFileExtent(stored entry, start, end int64, direct bool) (extent, pooled []byte, err error) {
+	direct = direct && s.directIO
+	if stored.isLarge() {
+		file, err := s.openForRead(formatLargeName(stored), direct)
+		if err != nil {
+			return nil, nil, err
+		}
+		defer file.Close() //nolint:errcheck // The file was only read.
+		return readExtent(file, start, end, direct)
+	}
+	shared, err := s.files.acquireFile(fileKey{stored.fileID, direct})
+	if err != nil {
+		return nil, nil, err
+	}
+	defer shared.release()
+	return readExtent(shared.File, start, end, direct)
+}
+
+// dropCorruptCopy removes stored from the index, and reports whether it was still the current copy.
+func (s *Store) dropCorruptCopy(stored entry, cause error) bool {
+	s.mutex.Lock()
+	if current, _ := s.index.getLocation(stored.hash); current != stored.location {
+		s.mutex.Unlock()
+		return false
+	}
+	s.index.removeEntry(stored.hash)
+	obsolete := s.releaseCopyLocked(nil, stored)
+	if !stored.isLarge() {
+		s.segments[stored.fileID].damaged = true
+	}
+	s.counters.CorruptCount++
+	s.mutex.Unlock()
+
+	cause = errors.Join(cause, s.removeLargeFiles(obsolete))
+	s.options.Logger.Warn("dropped a corrupt copy", "hash", stored.hash.String(), "file_id", stored.fileID, "error", cause)
+	if s.options.OnCorrupt != nil {
+		s.options.OnCorrupt(stored.hash)
+	}
+	return true
+}

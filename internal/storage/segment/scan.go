@@ -1,0 +1,145 @@
+package segment
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/buffer"
+)
+
+const (
+	// maxCollectedEntries is the number of copies after which one pass over the index takes no
+	// further segment.
+	maxCollectedEntries = 1 << 17
+	// A run of records is read with one call. It ends at maxRunBytes or at a gap of maxRunGapBytes.
+	maxRunBytes    = 1 << 20
+	maxRunGapBytes = 256 << 10
+)
+
+// loadedCopy is a copy with its verified data, or a corrupt one that was dropped from the index.
+type loadedCopy struct {
+	entry
+	data    []byte
+	corrupt bool
+}
+
+// collectEntries returns the copies in the selected files, in disk order. It reads the index, not
+// footers, so it also finds the copies of the active segment and of one whose footer is damaged.
+func (s *Store) collectEntries(isSelected func(fileID uint32) bool) (entries []entry) {
+	for chunk, more := 0, true; more; chunk++ {
+		s.mutex.RLock()
+		entries, more = s.index.appendEntries(entries, chunk, isSelected)
+		s.mutex.RUnlock()
+	}
+	slices.SortFunc(entries, func(a, b entry) int {
+		return cmp.Or(cmp.Compare(a.fileID, b.fileID), cmp.Compare(a.offset, b.offset))
+	})
+	return entries
+}
+
+// selectRun returns the first entries, at least one, that one read covers, and the size of that read.
+func selectRun(entries []entry) (run []entry, byteCount int) {
+	start, end := entries[0].getExtent()
+	count := 1
+	for ; count < len(entries) && entries[count].fileID == entries[0].fileID; count++ {
+		nextStart, nextEnd := entries[count].getExtent()
+		if nextEnd-start > maxRunBytes || nextStart-end > maxRunGapBytes {
+			break
+		}
+		end = nextEnd
+	}
+	return entries[:count], int(end - start)
+}
+
+// readRun passes to visit the copies of run that are still indexed. Their data is valid until it returns.
+func (s *Store) readRun(run []entry, visit func([]loadedCopy) error) error {
+	runStart, _ := run[0].getExtent()
+	_, runEnd := run[len(run)-1].getExtent()
+	content, pooled, runErr := s.readFileExtent(run[0], runStart, runEnd, true)
+	defer buffer.Put(pooled)
+	copies := make([]loadedCopy, 0, len(run))
+	for _, stored := range run {
+		if current, _ := s.findCopy(stored.hash); current != stored {
+			continue
+		}
+		if start, end := stored.getExtent(); runErr == nil {
+			if data, valid := s.identity.decodeCopy(stored, content[start-runStart:end-runStart]); valid {
+				copies = append(copies, loadedCopy{entry: stored, data: data})
+				continue
+			}
+		}
+		// A read of this copy alone decides whether it is corrupt. Its buffer is not recycled.
+		switch current, data, _, err := s.readBody(stored.hash); {
+		case err == nil:
+			copies = append(copies, loadedCopy{entry: current, data: data})
+		case errors.Is(err, body.ErrCorrupt):
+			copies = append(copies, loadedCopy{entry: stored, corrupt: true})
+		case !errors.Is(err, ErrNotFound):
+			return err
+		}
+	}
+	return visit(copies)
+}
+
+// Scrub re-hashes copies in disk order from cursor (0 is the start), drops the corrupt ones, and
+// calls visit after each. visit runs without locks and may sleep; its error stops the scan and is returned.
+// Files that are created during the scan are left to the next one.
+func (s *Store) Scrub(cursor uint32, visit func(ScrubResult) error) error {
+	s.mutex.RLock()
+	lastFileID := s.lastFileID
+	s.mutex.RUnlock()
+	for cursor <= lastFileID {
+		rangeEnd := min(s.findScrubRangeEnd(cursor), lastFileID)
+		entries := s.collectEntries(func(fileID uint32) bool { return cursor <= fileID && fileID <= rangeEnd })
+		for len(entries) > 0 && !s.isClosed() {
+			run, _ := selectRun(entries)
+			entries = entries[len(run):]
+			if err := s.readRun(run, func(copies []loadedCopy) error { return s.verifyHashes(copies, run[0].fileID, visit) }); err != nil {
+				return err
+			}
+		}
+		cursor = rangeEnd + 1
+	}
+	if s.isClosed() {
+		return ErrClosed
+	}
+	return nil
+}
+
+func (s *Store) isClosed() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.closed
+}
+
+// findScrubRangeEnd returns the last file id of a range from cursor with about maxCollectedEntries copies.
+func (s *Store) findScrubRangeEnd(cursor uint32) uint32 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	var entryCount int64
+	for _, fileID := range slices.Sorted(maps.Keys(s.segments)) {
+		if fileID >= cursor {
+			if entryCount += s.segments[fileID].liveCount; entryCount >= maxCollectedEntries {
+				return fileID
+			}
+		}
+	}
+	return s.lastFileID
+}
+
+func (s *Store) verifyHashes(copies []loadedCopy, cursor uint32, visit func(ScrubResult) error) error {
+	for _, loaded := range copies {
+		if !loaded.corrupt {
+			if err := body.Verify(loaded.data, loaded.hash); err != nil {
+				loaded.corrupt = s.dropCorruptCopy(loaded.entry, err)
+			}
+		}
+		if err := visit(ScrubResult{loaded.hash, int(loaded.size), loaded.corrupt, cursor}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

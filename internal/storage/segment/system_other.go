@@ -1,0 +1,11 @@
+//go:build !linux
+
+package segment
+
+import "github.com/cockroachdb/pebble/v2/vfs"
+
+func enableDirectIO(vfs.File) bool { return false }
+
+func dropCachedPages(vfs.File) {}
+
+func disableHugePages([]byte) {}
