@@ -1,0 +1,308 @@
+// Package admin holds the JSON types of the admin API. Each type names the routes that use it; all
+// routes are under /v1/admin. A route that names no response type answers 204 with no body.
+package admin
+
+import (
+	"fmt"
+	"time"
+)
+
+// Duration is a time.Duration that is written as a string such as "30s".
+type Duration time.Duration
+
+// String implements fmt.Stringer.
+func (d Duration) String() string { return time.Duration(d).String() }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) error {
+	parsed, err := time.ParseDuration(string(text))
+	if err != nil {
+		return fmt.Errorf("duration is %q, expected a value such as \"30s\"", text)
+	}
+	*d = Duration(parsed)
+	return nil
+}
+
+// Values of Node.State.
+const (
+	NodeUp         = "up"
+	NodeRecovering = "recovering"
+	NodeSuspect    = "suspect"
+	NodeDead       = "dead"
+	NodeDraining   = "draining"
+)
+
+// Values of Group.Kind.
+const (
+	GroupRoot  = "root"
+	GroupIndex = "index"
+)
+
+// Values of Tenant.State.
+const (
+	TenantActive  = "active"
+	TenantDeleted = "deleted"
+)
+
+// Status answers GET /status.
+type Status struct {
+	Epoch            uint64          `json:"epoch"`
+	EpochFloor       uint64          `json:"epoch_floor"`
+	Nodes            []Node          `json:"nodes"`
+	Groups           []Group         `json:"groups"`
+	PlacementGroups  PlacementGroups `json:"placement_groups"`
+	MissingBodyCount uint64          `json:"missing_body_count"`
+	Repair           Repair          `json:"repair"`
+	Traffic          Traffic         `json:"traffic"`
+	Settings         Settings        `json:"settings"`
+	TenantCount      int             `json:"tenant_count"`
+	// IsStale is set if the root group has no leader. The status is then one control node's last known
+	// state, and lacks the figures that nodes report by heartbeat.
+	IsStale bool `json:"is_stale"`
+}
+
+// Node is a process of any role. Removed nodes are not listed.
+type Node struct {
+	Name            string `json:"name"`
+	Role            string `json:"role"`
+	Domain          string `json:"domain"`
+	Address         string `json:"address"`
+	State           string `json:"state"`
+	BodyCount       uint64 `json:"body_count"`
+	BodyBytes       uint64 `json:"body_bytes"`
+	DiskBytes       uint64 `json:"disk_bytes"`
+	FreeBytes       uint64 `json:"free_bytes"`
+	CapacityBytes   uint64 `json:"capacity_bytes"`
+	IsDiskFailed    bool   `json:"is_disk_failed"`
+	IsDraining      bool   `json:"is_draining"`
+	IsInMaintenance bool   `json:"is_in_maintenance"`
+	// PlacementGroupCount counts the placement groups that list the node as a member or previous
+	// member, and ReplicaCount its Raft replicas. A drain is complete when both are 0.
+	PlacementGroupCount int `json:"placement_group_count"`
+	ReplicaCount        int `json:"replica_count"`
+}
+
+// Group is a Raft group. It also answers POST /groups, which adds an index group (201).
+type Group struct {
+	ID              uint32   `json:"id"`
+	Kind            string   `json:"kind"`
+	Leader          string   `json:"leader"` // empty if no leader answered
+	Voters          []string `json:"voters"`
+	KeyCount        uint64   `json:"key_count"`
+	ValueBytes      uint64   `json:"value_bytes"`
+	ReadsPerSecond  float64  `json:"reads_per_second"`
+	WritesPerSecond float64  `json:"writes_per_second"`
+}
+
+// PlacementGroups counts placement groups. It also answers POST /placement-groups/double.
+type PlacementGroups struct {
+	Total    int `json:"total"` // 0 until the first placement
+	Degraded int `json:"degraded"`
+	// Unwritable counts the groups with fewer than 2 live members.
+	Unwritable int `json:"unwritable"`
+	// Moving counts the groups that still have previous members.
+	Moving int `json:"moving"`
+}
+
+// Repair sums the repair work of all storage nodes.
+type Repair struct {
+	BacklogBodies   uint64  `json:"backlog_bodies"`
+	BacklogBytes    uint64  `json:"backlog_bytes"`
+	BodiesPerSecond float64 `json:"bodies_per_second"`
+	BytesPerSecond  float64 `json:"bytes_per_second"`
+}
+
+// Traffic sums the request rates of all gateways. The latencies are those of the slowest gateway.
+type Traffic struct {
+	ReadsPerSecond  float64 `json:"reads_per_second"`
+	WritesPerSecond float64 `json:"writes_per_second"`
+	ErrorsPerSecond float64 `json:"errors_per_second"`
+	ReadP99Seconds  float64 `json:"read_p99_seconds"`
+	WriteP99Seconds float64 `json:"write_p99_seconds"`
+}
+
+// Settings answers GET and PATCH /settings.
+type Settings struct {
+	RepairDelay       Duration `json:"repair_delay"`
+	ReconcileInterval Duration `json:"reconcile_interval"`
+	TenantRetention   Duration `json:"tenant_retention"`
+	// RepairBytesPerSecond applies to each storage node and direction; 0 selects the default.
+	RepairBytesPerSecond uint64 `json:"repair_bytes_per_second"`
+	IsCollectionPaused   bool   `json:"is_collection_paused"`
+}
+
+// UpdateSettingsRequest is the body of PATCH /settings. Nil fields stay unchanged.
+type UpdateSettingsRequest struct {
+	RepairDelay          *Duration `json:"repair_delay,omitempty"`
+	ReconcileInterval    *Duration `json:"reconcile_interval,omitempty"`
+	TenantRetention      *Duration `json:"tenant_retention,omitempty"`
+	RepairBytesPerSecond *uint64   `json:"repair_bytes_per_second,omitempty"`
+	IsCollectionPaused   *bool     `json:"is_collection_paused,omitempty"`
+}
+
+// CreateTenantRequest is the body of POST /tenants.
+type CreateTenantRequest struct {
+	Name string `json:"name"`
+}
+
+// CreateTenantResponse answers POST /tenants (201). The token cannot be read again.
+type CreateTenantResponse struct {
+	Name    string `json:"name"`
+	Token   string `json:"token"`
+	TokenID string `json:"token_id"`
+}
+
+// Tenant answers GET, PATCH and DELETE /tenants/{name} and POST /tenants/{name}/restore.
+type Tenant struct {
+	ID                string  `json:"id"`
+	Name              string  `json:"name"`
+	State             string  `json:"state"`
+	Tokens            []Token `json:"tokens"`
+	RequestsPerSecond uint32  `json:"requests_per_second"` // 0 means unlimited
+	QuotaBytes        uint64  `json:"quota_bytes"`         // 0 means unlimited
+	IsOverQuota       bool    `json:"is_over_quota"`
+	// Usage is set only by GET /tenants/{name}, and only if every index group answered.
+	Usage *Usage `json:"usage,omitempty"`
+	// RetentionRemaining is the time until a deleted tenant's data is purged.
+	RetentionRemaining Duration `json:"retention_remaining,omitempty"`
+}
+
+// Usage is what a tenant stores.
+type Usage struct {
+	KeyCount   uint64 `json:"key_count"`
+	ValueBytes uint64 `json:"value_bytes"`
+}
+
+// TenantList answers GET /tenants: the active and deleted tenants, ordered by name.
+type TenantList struct {
+	Tenants []Tenant `json:"tenants"`
+}
+
+// UpdateTenantRequest is the body of PATCH /tenants/{name}. Nil fields stay unchanged.
+type UpdateTenantRequest struct {
+	RequestsPerSecond *uint32 `json:"requests_per_second,omitempty"`
+	QuotaBytes        *uint64 `json:"quota_bytes,omitempty"`
+}
+
+// CreateTokenRequest is the body of POST /tenants/{name}/tokens.
+type CreateTokenRequest struct {
+	ReadOnly bool `json:"read_only"`
+}
+
+// Token answers POST /tenants/{name}/tokens and POST /tokens (201). Only those answers set the field Token.
+type Token struct {
+	ID        string    `json:"id"`
+	Token     string    `json:"token,omitempty"`
+	ReadOnly  bool      `json:"read_only"`
+	CreatedAt time.Time `json:"created_at"`
+}
+
+// TokenList answers GET /tokens: the admin tokens.
+type TokenList struct {
+	Tokens []Token `json:"tokens"`
+}
+
+// Location answers GET /locate.
+type Location struct {
+	Hash   string `json:"hash"`
+	Copies []Copy `json:"copies"`
+}
+
+// Copy is a verified copy of a body.
+type Copy struct {
+	Node   string `json:"node"`
+	Domain string `json:"domain"`
+}
+
+// MissingList answers GET /missing.
+type MissingList struct {
+	MissingBodyCount uint64       `json:"missing_body_count"`
+	Keys             []MissingKey `json:"keys"`
+	// IsTruncated is set if Keys does not name every affected key.
+	IsTruncated bool `json:"is_truncated"`
+}
+
+// MissingKey is a key whose body no reachable node holds.
+type MissingKey struct {
+	Tenant string `json:"tenant"`
+	Key    string `json:"key"`
+	Hash   string `json:"hash"`
+}
+
+// ReconcileResult answers POST /reconcile.
+type ReconcileResult struct {
+	EpochFloor       uint64 `json:"epoch_floor"`
+	MissingBodyCount uint64 `json:"missing_body_count"`
+	// SkippedNodes lists the members that were not up, and so took no part.
+	SkippedNodes []string `json:"skipped_nodes"`
+}
+
+// DrainRequest is the body of POST /nodes/{name}/drain.
+type DrainRequest struct {
+	Enabled bool `json:"enabled"`
+}
+
+// MaintenanceRequest is the body of POST /maintenance. It sets either Node or Domain.
+type MaintenanceRequest struct {
+	Node    string `json:"node,omitempty"`
+	Domain  string `json:"domain,omitempty"`
+	Enabled bool   `json:"enabled"`
+}
+
+// DeclareLostRequest is the body of POST /groups/declare-lost. Without Confirm it changes nothing.
+type DeclareLostRequest struct {
+	Nodes   []string `json:"nodes"` // control nodes that will never return
+	Confirm bool     `json:"confirm"`
+}
+
+// DeclareLostResponse answers POST /groups/declare-lost.
+type DeclareLostResponse struct {
+	Groups    []AffectedGroup `json:"groups"`
+	Warning   string          `json:"warning"` // what may be lost
+	IsApplied bool            `json:"is_applied"`
+}
+
+// AffectedGroup is a group with voters on the nodes of a DeclareLostRequest.
+type AffectedGroup struct {
+	ID        uint32   `json:"id"`
+	Kind      string   `json:"kind"`
+	Lost      []string `json:"lost"`
+	Survivors []string `json:"survivors"`
+	// MayLoseWrites is set if the lost voters formed a quorum.
+	MayLoseWrites bool `json:"may_lose_writes"`
+}
+
+// RangeList answers GET /ranges, in key order.
+type RangeList struct {
+	Ranges []Range `json:"ranges"`
+}
+
+// Range is the part of the key space from Start up to the next range's Start.
+type Range struct {
+	Start   string `json:"start"` // an index key in hexadecimal: the tenant's 8-byte id, then the key
+	GroupID uint32 `json:"group_id"`
+}
+
+// MoveRangeRequest is the body of POST /ranges/move, which answers when the move is complete. It moves
+// the keys from Start up to End, which one group must own. With Tenant, they are that tenant's keys, and
+// an empty End is the end of the tenant. Without, they are index keys in hexadecimal, as in Range.
+type MoveRangeRequest struct {
+	Tenant  string `json:"tenant,omitempty"`
+	Start   string `json:"start"`
+	End     string `json:"end"`
+	GroupID uint32 `json:"group_id"`
+}
+
+// ErrorResponse is the body of every response with a status of 400 or more.
+type ErrorResponse struct {
+	Error ErrorDetail `json:"error"`
+}
+
+// ErrorDetail describes a failure.
+type ErrorDetail struct {
+	Code    string `json:"code"`
+	Message string `json:"message"`
+}

@@ -1,0 +1,126 @@
+package control
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"math/bits"
+	"os"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/credentials"
+)
+
+const (
+	genesisFormatVersion = 1
+
+	defaultRepairDelay       = 30 * time.Second
+	defaultReconcileInterval = time.Hour
+	defaultTenantRetention   = 24 * time.Hour
+
+	minDefaultPlacementGroups = 256
+	// With 3 members each, a node then belongs to 48 to 96 placement groups.
+	placementGroupsPerNode = 16
+	maxPlacementGroups     = 1 << 16
+	maxIndexGroups         = 256
+)
+
+// GenesisNode is a control node of a new cluster.
+type GenesisNode struct {
+	Identity credentials.Identity `json:"identity"`
+	Address  string               `json:"address"`
+}
+
+// GenesisOptions describes a new cluster. Zero counts and durations select defaults.
+type GenesisOptions struct {
+	ControlNodes        []GenesisNode        `json:"control_nodes"`
+	AdminTokenHash      clustermap.TokenHash `json:"admin_token_hash"`
+	IndexGroupCount     int                  `json:"index_group_count"`
+	PlacementGroupCount int                  `json:"placement_group_count"`
+	// StorageNodeCount is the number of storage nodes for which the first placement waits.
+	StorageNodeCount  int           `json:"storage_node_count"`
+	RepairDelay       time.Duration `json:"repair_delay_ns"`
+	ReconcileInterval time.Duration `json:"reconcile_interval_ns"`
+}
+
+// Genesis is the initial state of a cluster. Every first control node is initialized from the same one.
+type Genesis struct {
+	FormatVersion int    `json:"format_version"`
+	ClusterID     string `json:"cluster_id"`
+	GenesisOptions
+	CreatedAt time.Time `json:"created_at"`
+}
+
+// NewGenesis checks options and fills in the defaults.
+func NewGenesis(options GenesisOptions) (*Genesis, error) {
+	options.IndexGroupCount = cmp.Or(options.IndexGroupCount, min(len(options.ControlNodes), maxIndexGroups))
+	options.PlacementGroupCount = cmp.Or(options.PlacementGroupCount, selectPlacementGroupCount(options.StorageNodeCount))
+	options.RepairDelay = cmp.Or(options.RepairDelay, defaultRepairDelay)
+	options.ReconcileInterval = cmp.Or(options.ReconcileInterval, defaultReconcileInterval)
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	clusterID := options.ControlNodes[0].Identity.ClusterID.String()
+	return &Genesis{genesisFormatVersion, clusterID, options, time.Now().UTC().Truncate(time.Second)}, nil
+}
+
+func selectPlacementGroupCount(storageNodeCount int) int {
+	count := min(max(storageNodeCount*placementGroupsPerNode, minDefaultPlacementGroups), maxPlacementGroups)
+	return 1 << bits.Len(uint(count-1))
+}
+
+func (o GenesisOptions) validate() error {
+	domains, nodeIDs := map[string]bool{}, map[uint32]bool{}
+	for _, member := range o.ControlNodes {
+		if identity := member.Identity; identity.Role != credentials.RoleControl || member.Address == "" || nodeIDs[identity.NodeID] {
+			return fmt.Errorf("node %s has role %s and address %q; expected a distinct control node with an address", identity.Name, identity.Role, member.Address)
+		}
+		domains[member.Identity.Domain], nodeIDs[member.Identity.NodeID] = true, true
+	}
+	switch {
+	case len(domains) < clustermap.CopyCount:
+		return fmt.Errorf("the control nodes are in %d failure domains, expected at least %d", len(domains), clustermap.CopyCount)
+	case o.AdminTokenHash == clustermap.TokenHash{}:
+		return fmt.Errorf("admin_token_hash is %x, expected the hash of a token", o.AdminTokenHash)
+	case o.IndexGroupCount < 1 || o.IndexGroupCount > maxIndexGroups:
+		return fmt.Errorf("index_group_count is %d, expected 1 to %d", o.IndexGroupCount, maxIndexGroups)
+	case o.PlacementGroupCount > maxPlacementGroups || bits.OnesCount(uint(o.PlacementGroupCount)) != 1 || o.PlacementGroupCount < 0:
+		return fmt.Errorf("placement_group_count is %d, expected a power of 2 up to %d", o.PlacementGroupCount, maxPlacementGroups)
+	case o.StorageNodeCount != 0 && o.StorageNodeCount < clustermap.CopyCount:
+		return fmt.Errorf("storage_node_count is %d, expected at least %d", o.StorageNodeCount, clustermap.CopyCount)
+	case o.RepairDelay < time.Millisecond || o.ReconcileInterval < time.Millisecond:
+		return fmt.Errorf("repair_delay is %s and reconcile_interval is %s, expected at least 1ms each", o.RepairDelay, o.ReconcileInterval)
+	}
+	return nil
+}
+
+// Save writes the genesis to path atomically.
+func (g *Genesis) Save(path string) error {
+	encoded, err := json.MarshalIndent(g, "", "  ")
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, append(encoded, '\n'), 0o600)
+}
+
+// LoadGenesis reads a file that Genesis.Save wrote.
+func LoadGenesis(path string) (*Genesis, error) {
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	genesis := &Genesis{}
+	if err := json.Unmarshal(encoded, genesis); err != nil {
+		return nil, fmt.Errorf("parse %s: %w", path, err)
+	}
+	if genesis.FormatVersion != genesisFormatVersion {
+		return nil, fmt.Errorf("%s has format version %d; this release reads version %d", path, genesis.FormatVersion, genesisFormatVersion)
+	}
+	if err := genesis.validate(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return genesis, nil
+}
