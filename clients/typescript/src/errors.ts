@@ -1,0 +1,45 @@
+/** The base class of failed requests. Invalid arguments throw TypeError or RangeError. */
+export class CertkvError extends Error {
+  override name = "CertkvError";
+}
+
+/** A gateway answered with an error status. */
+export class ApiError extends CertkvError {
+  override name = "ApiError";
+
+  constructor(
+    readonly status: number,
+    readonly code: string,
+    message: string,
+    readonly requestId: string | null,
+  ) {
+    super(`${message} (status ${status}, code ${code})`);
+  }
+}
+
+/** The condition of a write did not hold, and nothing changed. */
+export class PreconditionFailedError extends ApiError {
+  override name = "PreconditionFailedError";
+}
+
+/** No attempt succeeded within the retry timeout, and nothing changed. `cause` is the last failure. */
+export class UnavailableError extends CertkvError {
+  override name = "UnavailableError";
+}
+
+/** The write may have taken effect, or still may. A repeat with `idempotencyKey` within 60 s is safe. */
+export class OutcomeUnknownError extends CertkvError {
+  override name = "OutcomeUnknownError";
+
+  constructor(
+    readonly idempotencyKey: string,
+    cause: unknown,
+  ) {
+    super(`the outcome of the write is unknown: ${String(cause)}`, { cause });
+  }
+}
+
+/** The received bytes do not match their hash. It is retried, and is the `cause` of an UnavailableError if it persists. */
+export class HashMismatchError extends CertkvError {
+  override name = "HashMismatchError";
+}

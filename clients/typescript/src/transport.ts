@@ -1,0 +1,158 @@
+import { ApiError, OutcomeUnknownError, PreconditionFailedError, UnavailableError } from "./errors.js";
+import type { ClientOptions } from "./types.js";
+
+const DEFAULT_ATTEMPT_TIMEOUT_MS = 15_000;
+const DEFAULT_RETRY_TIMEOUT_MS = 30_000;
+/** A retry must arrive within the 60 s for which the store remembers an idempotency key. */
+const MAX_RETRY_TIMEOUT_MS = 45_000;
+const MAX_TIMER_MS = 2 ** 31 - 1;
+const FIRST_BACKOFF_MS = 50;
+const MAX_BACKOFF_MS = 2_000;
+
+export interface Call<Result> {
+  method: "GET" | "HEAD" | "PUT" | "DELETE";
+  /** Path and query. */
+  target: string;
+  /** An Idempotency-Key header marks the call as a write. */
+  headers?: Headers;
+  body?: Uint8Array<ArrayBuffer>;
+  signal?: AbortSignal | undefined;
+  /** Returns the result for a 404 of the store. Without it, 404 is an error. */
+  handleAbsent?: () => Result;
+  /** Reads a successful response. An exception fails the attempt. */
+  readResponse: (response: Response) => Promise<Result>;
+}
+
+/** Sends calls with retries and gateway failover. */
+export class Transport {
+  readonly #endpoints: string[];
+  readonly #authorization: string;
+  readonly #attemptTimeoutMs: number;
+  readonly #retryTimeoutMs: number;
+  readonly #fetch: typeof fetch;
+  #endpointIndex: number;
+
+  constructor(options: ClientOptions) {
+    this.#endpoints = [options.endpoints].flat().map(parseEndpoint);
+    checkRange("endpoint count", this.#endpoints.length, 1, Infinity);
+    // Checked here, because the exception of Headers would quote the token.
+    if (!/^[!-~]+$/.test(options.token ?? "")) {
+      throw new TypeError("token is empty or contains whitespace or non-ASCII characters");
+    }
+    this.#authorization = `Bearer ${options.token}`;
+    this.#attemptTimeoutMs = checkRange("attemptTimeoutMs", options.attemptTimeoutMs ?? DEFAULT_ATTEMPT_TIMEOUT_MS, 1, MAX_TIMER_MS);
+    this.#retryTimeoutMs = checkRange("retryTimeoutMs", options.retryTimeoutMs ?? DEFAULT_RETRY_TIMEOUT_MS, 0, MAX_RETRY_TIMEOUT_MS);
+    // Edge runtimes refuse a fetch that is called as a method of another object.
+    this.#fetch = (input, init) => (options.fetch ?? fetch)(input, init);
+    // The random start spreads clients over the gateways.
+    this.#endpointIndex = Math.floor(Math.random() * this.#endpoints.length);
+  }
+
+  async sendCall<Result>(call: Call<Result>): Promise<Result> {
+    const deadline = performance.now() + this.#retryTimeoutMs;
+    const idempotencyKey = call.headers?.get("Idempotency-Key") ?? null;
+    let endpointIndex = this.#endpointIndex;
+    let mayHaveTakenEffect = false;
+    for (let attemptCount = 1; ; attemptCount++) {
+      call.signal?.throwIfAborted();
+      const attempt = { retryAfterMs: 0 };
+      try {
+        return await this.#sendAttempt(call, endpointIndex, attempt);
+      } catch (error) {
+        call.signal?.throwIfAborted();
+        mayHaveTakenEffect ||= !isRefusal(error);
+        const isRetryable = !(error instanceof ApiError) || error.status === 429 || error.status >= 500;
+        if (isRetryable) {
+          this.#endpointIndex = endpointIndex = (endpointIndex + 1) % this.#endpoints.length;
+          await sleepFor(this.#computeDelayMs(error, attemptCount, attempt.retryAfterMs, deadline), call.signal);
+        }
+        // The time is read after the delay, because the process may have been suspended meanwhile.
+        if (isRetryable && performance.now() < deadline) {
+          continue;
+        }
+        // A retry gets the stored result of an earlier attempt, so a failed precondition is final.
+        if (idempotencyKey !== null && mayHaveTakenEffect && !(error instanceof PreconditionFailedError)) {
+          throw new OutcomeUnknownError(idempotencyKey, error);
+        }
+        throw isRetryable ? new UnavailableError(`${call.method} failed after ${attemptCount} attempts: ${String(error)}`, { cause: error }) : error;
+      }
+    }
+  }
+
+  /** Tries each gateway once without a delay, unless the tenant is over its limit. The delay ends by the deadline. */
+  #computeDelayMs(error: unknown, attemptCount: number, retryAfterMs: number, deadline: number): number {
+    const isRateLimited = error instanceof ApiError && error.status === 429;
+    if (attemptCount < this.#endpoints.length && !isRateLimited) {
+      return 0;
+    }
+    const backoffMs = Math.min(FIRST_BACKOFF_MS * 2 ** (attemptCount - 1), MAX_BACKOFF_MS) * (0.5 + Math.random() / 2);
+    return Math.min(Math.max(backoffMs, retryAfterMs), Math.ceil(deadline - performance.now()) + 1);
+  }
+
+  async #sendAttempt<Result>(call: Call<Result>, endpointIndex: number, attempt: { retryAfterMs: number }): Promise<Result> {
+    const controller = new AbortController();
+    const abortAttempt = () => controller.abort(call.signal?.reason ?? new Error(`no answer within ${this.#attemptTimeoutMs} ms`));
+    const timer = setTimeout(abortAttempt, this.#attemptTimeoutMs);
+    call.signal?.addEventListener("abort", abortAttempt);
+    try {
+      const headers = new Headers(call.headers);
+      headers.set("Authorization", this.#authorization);
+      const init: RequestInit = { method: call.method, headers, body: call.body ?? null, redirect: "manual", signal: controller.signal };
+      const response = await this.#fetch(this.#endpoints[endpointIndex] + call.target, init);
+      if (response.ok) {
+        return await call.readResponse(response);
+      }
+      attempt.retryAfterMs = 1000 * Number(response.headers.get("Retry-After")) || 0;
+      const error = await readApiError(response);
+      // A 404 without a request id comes from another server, and says nothing about the key.
+      if (error.status === 404 && error.requestId !== null && call.handleAbsent) {
+        return call.handleAbsent();
+      }
+      throw error;
+    } finally {
+      clearTimeout(timer);
+      call.signal?.removeEventListener("abort", abortAttempt);
+    }
+  }
+}
+
+/** Returns whether the attempt certainly had no effect. A proxy's 503 does not promise that. */
+function isRefusal(error: unknown): boolean {
+  return error instanceof ApiError && (error.status < 500 || (error.status === 503 && error.requestId !== null));
+}
+
+async function readApiError(response: Response): Promise<ApiError> {
+  const body = (await response.json().catch(() => null)) as { error?: { code?: string; message?: string } } | null;
+  const ErrorClass = response.status === 412 ? PreconditionFailedError : ApiError;
+  return new ErrorClass(response.status, body?.error?.code ?? "unknown", body?.error?.message ?? response.statusText, response.headers.get("X-Request-Id"));
+}
+
+function parseEndpoint(endpoint: string): string {
+  if (!/^https?:\/\/[^/?#@\s]+[^?#]*$/.test(endpoint)) {
+    throw new TypeError(`endpoint is ${JSON.stringify(endpoint)}; expected an http or https URL without credentials or a query`);
+  }
+  return new URL(endpoint).href.replace(/\/+$/, "");
+}
+
+function checkRange(name: string, actual: number, minimum: number, maximum: number): number {
+  if (!(actual >= minimum && actual <= maximum)) {
+    throw new RangeError(`${name} is ${actual}; expected ${minimum} to ${maximum}`);
+  }
+  return actual;
+}
+
+/** Resolves early if signal is aborted. */
+async function sleepFor(durationMs: number, signal: AbortSignal | undefined): Promise<void> {
+  if (durationMs <= 0) {
+    return;
+  }
+  await new Promise<void>((resolve) => {
+    const finishSleep = () => {
+      clearTimeout(timer);
+      signal?.removeEventListener("abort", finishSleep);
+      resolve();
+    };
+    const timer = setTimeout(finishSleep, durationMs);
+    signal?.addEventListener("abort", finishSleep);
+  });
+}

@@ -1,0 +1,77 @@
+export interface ClientOptions {
+  /** Base URLs of gateways. The client stays with one until a request to it fails. */
+  endpoints: string | readonly string[];
+  /** The tenant's token. */
+  token: string;
+  /** Limit for one attempt, including its upload and download. Default 15,000. */
+  attemptTimeoutMs?: number;
+  /** No attempt starts later than this after the first. Default 30,000; at most 45,000; 0 disables retries. */
+  retryTimeoutMs?: number;
+  /** Replaces the global fetch. */
+  fetch?: typeof fetch;
+}
+
+export interface RequestOptions {
+  /** Cancels the call. A cancelled write may still take effect. */
+  signal?: AbortSignal;
+}
+
+export interface WriteOptions extends RequestOptions {
+  /** Write only if the key has this version. */
+  ifVersion?: string;
+  /** Write only if the key is absent. */
+  ifAbsent?: boolean;
+  /** Makes a repeated call within 60 s take effect once. Default: random for each call. */
+  idempotencyKey?: string;
+}
+
+export interface PutOptions extends WriteOptions {
+  contentType?: string;
+  /** Any JSON value of up to 1,024 bytes. Non-ASCII characters are sent as 6-byte escapes. */
+  metadata?: unknown;
+  ttlSeconds?: number;
+  /** Rounded up to a whole second. */
+  expiresAt?: Date;
+}
+
+export interface ListOptions extends RequestOptions {
+  prefix?: string;
+  /** Only keys after this one in byte order. */
+  startAfter?: string;
+  /** Keys per request, from 1 to 1,000. */
+  pageSize?: number;
+  /** Continues from a page of an earlier listPage call with the same prefix. */
+  cursor?: string;
+}
+
+/** A string is stored as UTF-8. */
+export type Value = string | Uint8Array | ArrayBuffer;
+
+export interface PutResult {
+  /** A decimal integer that increases with each write of the key. It may exceed Number.MAX_SAFE_INTEGER. */
+  version: string;
+  /** BLAKE3-256 of the value, in hex. */
+  hash: string;
+  size: number;
+  expiresAt: Date | null;
+}
+
+/** Metadata is the caller's claim about the stored JSON; the client does not validate it. */
+export interface KeyInfo<Metadata = unknown> extends PutResult {
+  key: string;
+  metadata: Metadata | null;
+}
+
+export interface Head<Metadata = unknown> extends KeyInfo<Metadata> {
+  contentType: string | null;
+}
+
+export interface Entry<Metadata = unknown> extends Head<Metadata> {
+  value: Uint8Array;
+}
+
+export interface ListPage<Metadata = unknown> {
+  keys: KeyInfo<Metadata>[];
+  /** Null when the scan is complete. */
+  cursor: string | null;
+}

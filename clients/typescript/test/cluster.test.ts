@@ -1,0 +1,117 @@
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { randomBytes, randomUUID } from "node:crypto";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { setTimeout as sleepFor } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+
+import { Client, PreconditionFailedError } from "../src/index.js";
+import type { ListOptions } from "../src/index.js";
+
+const BINARY_PATH = fileURLToPath(new URL("../../../../bin/certkv", import.meta.url));
+
+let cluster: { gateways: string[]; admin_token: string };
+let ownedDirectory: string | undefined;
+
+// CERTKV_CLUSTER_FILE names the cluster.json of a running cluster. Without it, the tests start their own.
+before(() => {
+  let clusterFile = process.env.CERTKV_CLUSTER_FILE;
+  if (!clusterFile) {
+    ownedDirectory = mkdtempSync(join(tmpdir(), "certkv-typescript-"));
+    const flags = ["--detach", "--domains=3", "--control-nodes=3", "--storage-nodes=3", `--port=${process.env.CERTKV_TEST_PORT ?? 13000}`];
+    execFileSync(BINARY_PATH, ["cluster", "up", "--dir", ownedDirectory, ...flags]);
+    clusterFile = join(ownedDirectory, "cluster.json");
+  }
+  cluster = JSON.parse(readFileSync(clusterFile, "utf8"));
+});
+
+after(() => {
+  if (ownedDirectory) {
+    execFileSync(BINARY_PATH, ["cluster", "down", "--dir", ownedDirectory]);
+    rmSync(ownedDirectory, { recursive: true });
+  }
+});
+
+async function createTenantClient(fetchOverride: typeof fetch = fetch): Promise<Client> {
+  const response = await fetch(`${cluster.gateways[0]}/v1/admin/tenants`, {
+    method: "POST",
+    headers: { Authorization: `Bearer ${cluster.admin_token}` },
+    body: JSON.stringify({ name: `typescript-${randomUUID().slice(0, 8)}` }),
+  });
+  assert.equal(response.status, 201);
+  return new Client({ endpoints: cluster.gateways, token: (await response.json()).token, fetch: fetchOverride });
+}
+
+async function collectKeys(client: Client, options: ListOptions): Promise<string[]> {
+  const keys: string[] = [];
+  for await (const { key } of client.list(options)) {
+    keys.push(key);
+  }
+  return keys;
+}
+
+test("values and their attributes round-trip", async () => {
+  const client = await createTenantClient();
+  const metadata = { title: "café 🙂", tags: [1, 2] };
+  for (const size of [0, 1, 70_000, 3_000_000]) {
+    const value = new Uint8Array(randomBytes(size));
+    const result = await client.put("k", value, { contentType: "image/png", metadata, ttlSeconds: 600 });
+    assert.equal(result.size, size);
+    assert.ok(Math.abs(result.expiresAt!.getTime() - Date.now() - 600_000) < 30_000);
+    assert.deepEqual(await client.get("k"), { key: "k", ...result, contentType: "image/png", metadata, value });
+    assert.deepEqual(await client.head("k"), { key: "k", ...result, contentType: "image/png", metadata });
+    assert.deepEqual(await client.listPage(), { keys: [{ key: "k", ...result, metadata }], cursor: null });
+  }
+  await client.delete("k");
+  assert.equal(await client.get("k"), null);
+  assert.equal(await client.head("k"), null);
+});
+
+test("keys that URL parsers rewrite stay distinct, and list in byte order", async () => {
+  const client = await createTenantClient();
+  const keys = [".", "..", "%2e", "/", "a", "a/", "a/b", "a//b", "a/../b", "b", "a%2Fb", "a+b", "a b", "a\\b", "a?b=c&d#e", "a\tb", "é", "e\u0301", "🙂", "\ufffd"];
+  await Promise.all(keys.map((key) => client.put(key, key)));
+  assert.deepEqual(await Promise.all(keys.map((key) => client.getText(key))), keys);
+  keys.sort((left, right) => Buffer.compare(Buffer.from(left), Buffer.from(right)));
+  assert.deepEqual(await collectKeys(client, { pageSize: 3 }), keys);
+  assert.deepEqual(await collectKeys(client, { prefix: "a/", startAfter: "a/", pageSize: 1 }), ["a/../b", "a//b", "a/b"]);
+  await client.delete("..");
+  assert.deepEqual(await collectKeys(client, { prefix: "." }), ["."]);
+});
+
+test("conditions are enforced", async () => {
+  const client = await createTenantClient();
+  const first = await client.put("k", "1", { ifAbsent: true });
+  await assert.rejects(client.put("k", "2", { ifAbsent: true }), PreconditionFailedError);
+  const second = await client.put("k", "2", { ifVersion: first.version });
+  await assert.rejects(client.delete("k", { ifVersion: first.version }), PreconditionFailedError);
+  await client.delete("k", { ifVersion: second.version });
+  await assert.rejects(client.put("k".repeat(1025), ""), { status: 400, code: "key_too_long" });
+});
+
+test("a conditional put whose response is lost takes effect once", async () => {
+  let requestCount = 0;
+  const client = await createTenantClient(async (input, init) => {
+    const response = await fetch(input, init);
+    if (++requestCount === 1) {
+      await response.arrayBuffer();
+      throw new TypeError("planted loss of the response");
+    }
+    return response;
+  });
+  const result = await client.put("k", "v", { ifAbsent: true });
+  assert.ok(requestCount >= 2);
+  assert.equal((await client.head("k"))?.version, result.version);
+});
+
+test("a key expires", { timeout: 60_000 }, async (context) => {
+  const client = await createTenantClient();
+  const { expiresAt } = await client.put("k", "v", { expiresAt: new Date(Date.now() + 3000) });
+  while (await client.head("k")) {
+    await sleepFor(100, undefined, { signal: context.signal });
+  }
+  assert.ok(Date.now() >= expiresAt!.getTime());
+});

@@ -1,0 +1,98 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { ApiError, Client, HashMismatchError, OutcomeUnknownError, PreconditionFailedError, UnavailableError } from "../src/index.js";
+import type { ClientOptions } from "../src/index.js";
+
+/** The BLAKE3 test vector for the empty input. */
+const EMPTY_HASH = "af1349b9f5f9a1a6a0404dea36dcc9499bcb25c9adc112b7cc9a93cae41f3262";
+
+type Reply = (request: Request) => Response | Promise<Response>;
+
+/** Returns a client whose fetch is a mock. It gives the replies in order, and repeats the last one. */
+function createMockClient(replies: Reply[], options: Partial<ClientOptions> = {}) {
+  const requests: Request[] = [];
+  const fetchMock = async (input: RequestInfo | URL, init?: RequestInit) => {
+    const request = new Request(input, init);
+    requests.push(request);
+    return replies[Math.min(requests.length, replies.length) - 1]!(request);
+  };
+  const client = new Client({ endpoints: ["http://a.invalid", "http://b.invalid/"], token: "secret", fetch: fetchMock, ...options });
+  return { client, requests };
+}
+
+function replyWithError(status: number, headers: Record<string, string> = {}): Reply {
+  return () => Response.json({ error: { code: "planted", message: "planted failure" } }, { status, headers: { "X-Request-Id": "1", ...headers } });
+}
+
+function replyWithValue(value: string): Reply {
+  return () => new Response(value, { headers: { ETag: '"7"', "X-Content-Hash": EMPTY_HASH } });
+}
+
+const replyWithPutResult: Reply = () => Response.json({ version: "7", hash: EMPTY_HASH, size: 0, expires_at: null });
+const failConnection: Reply = () => Promise.reject(new TypeError("fetch failed"));
+const waitForAbort: Reply = (request) => new Promise((_, reject) => request.signal.addEventListener("abort", () => reject(request.signal.reason)));
+
+test("a write fails over and repeats one idempotency key", async () => {
+  const { client, requests } = createMockClient([failConnection, replyWithError(504), replyWithError(503), replyWithPutResult]);
+  assert.equal((await client.put("k", "")).version, "7");
+  await client.put("k", "");
+  const hosts = requests.map((request) => new URL(request.url).host);
+  const keys = requests.map((request) => request.headers.get("Idempotency-Key"));
+  assert.notEqual(hosts[0], hosts[1]);
+  assert.equal(hosts[4], hosts[3]);
+  assert.equal(new Set(keys.slice(0, 4)).size, 1);
+  assert.notEqual(keys[4], keys[0]);
+  assert.equal(requests[0]!.headers.get("X-Content-Hash"), EMPTY_HASH);
+});
+
+test("a refusal does not resolve an unknown outcome", async () => {
+  for (const status of [401, 503]) {
+    const { client } = createMockClient([replyWithError(504), replyWithError(status)], { retryTimeoutMs: 300 });
+    await assert.rejects(client.delete("k", { idempotencyKey: "mine" }), (error) => error instanceof OutcomeUnknownError && error.idempotencyKey === "mine");
+  }
+});
+
+test("refusals alone leave the write without effect", async () => {
+  await assert.rejects(createMockClient([replyWithError(503)], { retryTimeoutMs: 100 }).client.put("k", ""), UnavailableError);
+  await assert.rejects(createMockClient([replyWithError(504), replyWithError(412)]).client.put("k", ""), PreconditionFailedError);
+  const { client, requests } = createMockClient([replyWithError(400)]);
+  await assert.rejects(client.put("k", ""), { name: "ApiError", status: 400, code: "planted" });
+  assert.equal(requests.length, 1);
+});
+
+test("a retry waits for Retry-After", async () => {
+  const startedAt = performance.now();
+  await createMockClient([replyWithError(429, { "Retry-After": "1" }), replyWithValue("")]).client.get("k");
+  assert.ok(performance.now() - startedAt > 900);
+});
+
+test("bytes that do not match their hash are never returned", async () => {
+  assert.equal(await createMockClient([replyWithValue("corrupt"), replyWithValue("")]).client.getText("k"), "");
+  const { client } = createMockClient([replyWithValue("corrupt")], { retryTimeoutMs: 0 });
+  await assert.rejects(client.get("k"), (error) => error instanceof UnavailableError && error.cause instanceof HashMismatchError);
+});
+
+test("only a 404 of the store means that the key is absent", async () => {
+  assert.equal(await createMockClient([replyWithError(404)]).client.get("k"), null);
+  await assert.rejects(createMockClient([() => new Response("", { status: 404 })]).client.get("k"), ApiError);
+});
+
+test("an attempt times out, and a signal cancels the call", async () => {
+  assert.equal(await createMockClient([waitForAbort, replyWithValue("")], { attemptTimeoutMs: 50 }).client.getText("k"), "");
+  const { client, requests } = createMockClient([waitForAbort]);
+  await assert.rejects(client.get("k", { signal: AbortSignal.timeout(20) }), { name: "TimeoutError" });
+  assert.equal(requests.length, 1);
+});
+
+test("invalid arguments send nothing", async () => {
+  const { client, requests } = createMockClient([replyWithPutResult]);
+  await assert.rejects(client.get(""), /key is ""/);
+  await assert.rejects(client.put("\ud800", ""), /unpaired surrogate/);
+  await assert.rejects(client.put("k", 5 as never), /value has type number/);
+  await assert.rejects(client.put("k", new Uint8Array(25 * 2 ** 20 + 1)), /value is 26214401 bytes/);
+  assert.equal(requests.length, 0);
+  assert.throws(() => createMockClient([], { endpoints: "a.invalid:7400" }), /endpoint is "a.invalid:7400"/);
+  assert.throws(() => createMockClient([], { token: "secret\n" }), (error) => error instanceof TypeError && !error.message.includes("secret"));
+  assert.throws(() => createMockClient([], { retryTimeoutMs: 60_000 }), /retryTimeoutMs is 60000/);
+});
