@@ -10,6 +10,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/google/renameio/v2"
 )
 
 const stateFormatVersion = 1
@@ -49,15 +51,15 @@ func (s *session) saveState() error {
 	if path == "" {
 		return nil
 	}
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
-	if err != nil {
-		return fmt.Errorf("save state: %w", err)
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o600))
+	if err == nil {
+		defer func() { _ = file.Cleanup() }()
+		if err = s.encodeState(file); err == nil {
+			err = file.CloseAtomicallyReplace()
+		}
 	}
-	if err = errors.Join(s.encodeState(file), file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
 	if err != nil {
-		return fmt.Errorf("save state %s: %w", path, errors.Join(err, os.Remove(file.Name())))
+		return fmt.Errorf("save state %s: %w", path, err)
 	}
 	return nil
 }

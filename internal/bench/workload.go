@@ -8,10 +8,12 @@ import (
 	"fmt"
 	"os"
 	"slices"
+
+	"github.com/corvane/certkv/internal/body"
 )
 
 const (
-	maxValueBytes = 25 << 20
+	maxValueBytes = body.MaxSize
 	maxListLimit  = 1000
 	maxKeyCount   = 1 << 30
 	maxTTLSeconds = 1 << 30
