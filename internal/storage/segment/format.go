@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -160,7 +161,13 @@ func (i identity) decodeCopy(stored entry, extent []byte) (data []byte, valid bo
 // scanRecords returns the intact records of a whole segment, searching byte by byte after damage.
 // Each hash is computed from the data, so no file content can give a name to the wrong bytes.
 func (i identity) scanRecords(content []byte) (entries []entry) {
+	var zeros [256]byte
 	for offset := identitySize; offset < len(content); {
+		// No header is all zeros, because the checksum of the empty body is not 0.
+		if bytes.HasPrefix(content[offset:], zeros[:]) {
+			offset += len(zeros) - recordHeaderSize + 1
+			continue
+		}
 		if data, checksum, valid := i.decodeRecord(content[offset:], uint32(offset)); valid {
 			if hash := body.Sum(data); checksum == checksumBody(hash, data) {
 				entries = append(entries, entry{hash, location{i.fileID, uint32(offset), uint32(len(data))}})

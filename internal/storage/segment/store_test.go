@@ -30,6 +30,7 @@ func runOnFilesystems(t *testing.T, test func(*testing.T, Options)) {
 }
 
 func TestBodiesOfEverySizeSurviveRestart(t *testing.T) {
+	t.Parallel()
 	runOnFilesystems(t, func(t *testing.T, options Options) {
 		options.SegmentBytes, options.LargeBodyBytes = 0, 0
 		var bodies []Body
@@ -52,6 +53,7 @@ func TestBodiesOfEverySizeSurviveRestart(t *testing.T) {
 }
 
 func TestReadFillsDestination(t *testing.T) {
+	t.Parallel()
 	store := openStore(t, makeOptions(vfs.NewMem()))
 	defer closeStore(t, store)
 	value := makeBody(1, 100)
@@ -67,6 +69,7 @@ func TestReadFillsDestination(t *testing.T) {
 }
 
 func TestOpenRefusesWrongDirectory(t *testing.T) {
+	t.Parallel()
 	newerIdentity := identity{}.appendTo(nil)
 	binary.LittleEndian.PutUint32(newerIdentity[8:], formatVersion+1)
 	binary.LittleEndian.PutUint32(newerIdentity[36:], crc32.Checksum(newerIdentity[:36], castagnoli))
@@ -94,6 +97,7 @@ func TestOpenRefusesWrongDirectory(t *testing.T) {
 }
 
 func TestOpenRefusesLockedDirectory(t *testing.T) {
+	t.Parallel()
 	runOnFilesystems(t, func(t *testing.T, options Options) {
 		defer closeStore(t, openStore(t, options))
 		if _, err := Open(options); err == nil {
@@ -103,6 +107,7 @@ func TestOpenRefusesLockedDirectory(t *testing.T) {
 }
 
 func TestInvalidInputIsRefused(t *testing.T) {
+	t.Parallel()
 	for name, change := range map[string]func(*Options){
 		"Directory":      func(o *Options) { o.Directory = "" },
 		"CapacityBytes":  func(o *Options) { o.CapacityBytes = -1 },
@@ -123,6 +128,7 @@ func TestInvalidInputIsRefused(t *testing.T) {
 }
 
 func TestCloseInterruptsCompaction(t *testing.T) {
+	t.Parallel()
 	store := openStore(t, makeOptions(vfs.NewMem()))
 	bodies := makeBodies(0, 100, 1000)
 	requireNoError(t, store.Put(bodies))
@@ -138,6 +144,7 @@ func TestCloseInterruptsCompaction(t *testing.T) {
 }
 
 func TestDuplicateIsNotStoredAgain(t *testing.T) {
+	t.Parallel()
 	store := openStore(t, makeOptions(vfs.NewMem()))
 	defer closeStore(t, store)
 	bodies := append(makeBodies(0, 50, 1000), makeBody(50, testLargeBodyBytes))
@@ -150,6 +157,7 @@ func TestDuplicateIsNotStoredAgain(t *testing.T) {
 }
 
 func TestConcurrentPutsShareCommit(t *testing.T) {
+	t.Parallel()
 	const callCount = 20
 	var store *Store
 	var isArmed atomic.Bool
@@ -191,6 +199,7 @@ func TestConcurrentPutsShareCommit(t *testing.T) {
 }
 
 func TestCompactionMeetsSpaceTarget(t *testing.T) {
+	t.Parallel()
 	const segmentBytes = 256 << 10
 	for _, bodySize := range []int{250, 1000, 10_000} {
 		for _, period := range []int{1, 2, 5, 12} {
@@ -216,6 +225,7 @@ func TestCompactionMeetsSpaceTarget(t *testing.T) {
 }
 
 func TestCompactionRespectsChangesDuringCopy(t *testing.T) {
+	t.Parallel()
 	var store *Store
 	var beforeWrite func()
 	memory := vfs.NewCrashableMem()
@@ -243,6 +253,7 @@ func TestCompactionRespectsChangesDuringCopy(t *testing.T) {
 }
 
 func TestConcurrentOperationsKeepBodies(t *testing.T) {
+	t.Parallel()
 	runOnFilesystems(t, func(t *testing.T, options Options) {
 		options.SegmentBytes, options.LargeBodyBytes, options.MaxCommitInterval = 256<<10, 60_000, 0
 		store := openStore(t, options)
@@ -304,6 +315,7 @@ func verifyReadable(store *Store, bodies []Body) error {
 }
 
 func TestOpenFilesAreBounded(t *testing.T) {
+	t.Parallel()
 	options := makeOptions(vfs.NewMem())
 	options.SegmentBytes = minSegmentBytes
 	store := openStore(t, options)
@@ -322,6 +334,7 @@ func TestOpenFilesAreBounded(t *testing.T) {
 }
 
 func TestScrubAndCompactionSpanSeveralIndexPasses(t *testing.T) {
+	t.Parallel()
 	options := makeOptions(vfs.Default)
 	options.Directory, options.SegmentBytes = t.TempDir(), 0
 	store := openStore(t, options)
@@ -344,6 +357,7 @@ func TestScrubAndCompactionSpanSeveralIndexPasses(t *testing.T) {
 }
 
 func TestScrubResumesAtCursor(t *testing.T) {
+	t.Parallel()
 	store := openStore(t, makeOptions(vfs.NewMem()))
 	defer closeStore(t, store)
 	bodies := makeBodies(0, 100, 1000)

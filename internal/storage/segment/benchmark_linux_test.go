@@ -1,0 +1,148 @@
+package segment
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/buffer"
+)
+
+func getCPUTime(b *testing.B) time.Duration {
+	var now unix.Timespec
+	requireNoError(b, unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &now))
+	return time.Duration(now.Nano())
+}
+
+func reportCPUTime(b *testing.B, start time.Duration, count int, unit string) {
+	b.ReportMetric(float64((getCPUTime(b)-start).Microseconds())/float64(count), unit)
+}
+
+func getResidentBytes(b *testing.B) int {
+	debug.FreeOSMemory()
+	content, err := os.ReadFile("/proc/self/statm")
+	requireNoError(b, err)
+	var totalPages, residentPages int
+	_, err = fmt.Sscan(string(content), &totalPages, &residentPages)
+	requireNoError(b, err)
+	return residentPages * os.Getpagesize()
+}
+
+// makeNumberedHash stands in for body.Sum, so that the benchmarks measure the store alone. Only a
+// scan would notice the difference.
+func makeNumberedHash(number int) body.Hash {
+	return makeNodeHash(rand.New(rand.NewPCG(uint64(number), 1)), 100)
+}
+
+// BenchmarkPutAndRead commits batches of new bodies and then reads each body once.
+// Run it with -benchtime 500x.
+func BenchmarkPutAndRead(b *testing.B) {
+	for _, shape := range [][2]int{{1, 1 << 10}, {16, 1 << 10}, {256, 1 << 10}, {1, 64 << 10}, {8, 64 << 10}, {1, 1 << 20}, {1, 4 << 20}} {
+		b.Run(fmt.Sprintf("%dx%d", shape[0], shape[1]), func(b *testing.B) {
+			store := openStore(b, Options{Directory: b.TempDir()})
+			defer closeStore(b, store)
+			bodies, bodyCount, start := makeBodies(0, shape[0], shape[1]), 0, getCPUTime(b)
+			for b.Loop() {
+				for index := range bodies {
+					bodies[index].Hash = makeNumberedHash(bodyCount)
+					bodyCount++
+				}
+				requireNoError(b, store.Put(bodies))
+			}
+			reportCPUTime(b, start, bodyCount, "put-cpu-us/body")
+			start = getCPUTime(b)
+			for _, number := range rand.Perm(bodyCount) {
+				data, err := store.Read(makeNumberedHash(number), nil)
+				if err != nil {
+					b.Fatal(err)
+				}
+				buffer.Put(data)
+			}
+			reportCPUTime(b, start, bodyCount, "read-cpu-us/body")
+		})
+	}
+}
+
+// BenchmarkPacedPuts issues 4 single puts of 1 KiB per millisecond, each on its own goroutine.
+// Run it with -benchtime 1000x.
+func BenchmarkPacedPuts(b *testing.B) {
+	for _, interval := range []time.Duration{-1, defaultMaxCommitInterval} {
+		b.Run(interval.String(), func(b *testing.B) {
+			store := openStore(b, Options{Directory: b.TempDir(), MaxCommitInterval: interval})
+			defer closeStore(b, store)
+			var calls sync.WaitGroup
+			data, bodyCount, start := make([]byte, 1<<10), 0, getCPUTime(b)
+			for b.Loop() {
+				for range 4 {
+					value := Body{makeNumberedHash(bodyCount), data}
+					bodyCount++
+					calls.Go(func() {
+						if err := store.Put([]Body{value}); err != nil {
+							b.Error(err)
+						}
+					})
+				}
+				time.Sleep(time.Millisecond)
+			}
+			calls.Wait()
+			reportCPUTime(b, start, bodyCount, "put-cpu-us/body")
+			b.ReportMetric(float64(bodyCount)/float64(store.Stats().CommitCount), "bodies/commit")
+		})
+	}
+}
+
+// BenchmarkRestart opens 10 million bodies of 200 bytes (2.5 GB) with a cold page cache.
+// The targets are 15 s and 64 bytes per body. Run it with -benchtime 3x.
+func BenchmarkRestart(b *testing.B) {
+	const bodyCount = 10_000_000
+	options := Options{FS: vfs.Default, Directory: b.TempDir()}
+	store := openStore(b, options)
+	batch := makeBodies(0, 10_000, 200)
+	for number := range bodyCount {
+		batch[number%len(batch)].Hash = makeNumberedHash(number)
+		if (number+1)%len(batch) == 0 {
+			requireNoError(b, store.Put(batch))
+		}
+	}
+	closeStore(b, store)
+	for b.Loop() {
+		b.StopTimer()
+		for _, path := range listDataFiles(b, options) {
+			file, err := vfs.Default.Open(path)
+			requireNoError(b, err)
+			dropCachedPages(file)
+			requireNoError(b, file.Close())
+		}
+		residentBefore, heapBefore := getResidentBytes(b), getHeapBytes()
+		b.StartTimer()
+		store = openStore(b, options)
+		b.StopTimer()
+		// At GOGC=100 the collector lets the heap grow to twice its live size.
+		memoryBytes := getResidentBytes(b) - residentBefore + getHeapBytes() - heapBefore
+		b.ReportMetric(float64(memoryBytes)/bodyCount, "memory-bytes/body")
+		stats, start := store.Stats(), time.Now()
+		if stats.BodyCount != bodyCount || len(store.List(makeNumberedHash(0).Prefix(14))) == 0 {
+			b.Fatalf("stats are %+v, expected %d bodies", stats, bodyCount)
+		}
+		b.ReportMetric(time.Since(start).Seconds()*1000, "list-ms/prefix")
+		b.ReportMetric(float64(stats.DiskBytes)/bodyCount, "disk-bytes/body")
+		closeStore(b, store)
+		b.StartTimer()
+	}
+}
+
+func getHeapBytes() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}

@@ -1,0 +1,231 @@
+package segment
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/corvane/certkv/internal/body"
+)
+
+// makeNestedBody returns a body for the record at offset of segment 1. It contains two records whose
+// headers are valid where they will lie: an intact one, and one that claims the next 60 bytes.
+func makeNestedBody(options Options, offset uint32) Body {
+	file := identity{options.ClusterID, options.NodeID, 1}
+	offset += recordHeaderSize
+	data := file.appendRecord(nil, offset, makeBody(77, 20))
+	data = file.appendRecord(data, offset+uint32(len(data)), makeBody(78, 60))[:len(data)+recordHeaderSize]
+	return Body{body.Sum(data), data}
+}
+
+func TestFlippedByteLosesOnlyItsBody(t *testing.T) {
+	t.Parallel()
+	memory := vfs.NewCrashableMem()
+	options := makeOptions(memory)
+	options.SegmentBytes, options.LargeBodyBytes = blockSize, 100
+	store := openStore(t, options)
+	bodies := []Body{makeNestedBody(options, identitySize), makeBody(1, 90), makeBody(2, 0), makeBody(3, 30), makeBody(4, 100)}
+	requireNoError(t, store.Put(bodies[:4]))
+	requireNoError(t, store.Put(bodies[4:]))
+	owners := make(map[string]map[int64]Body)
+	for _, value := range bodies {
+		path, start, end := locateBody(t, store, value)
+		if owners[path] == nil {
+			owners[path] = make(map[int64]Body)
+		}
+		for offset := start; offset < end; offset++ {
+			owners[path][offset] = value
+		}
+	}
+	unsealed := cloneAfterPowerLoss(memory, 0, 0)
+	closeStore(t, store)
+
+	for _, original := range []*vfs.MemFS{unsealed, memory} {
+		for _, path := range append(listDataFiles(t, options), testDirectory+"/"+markerName) {
+			for offset := range int64(len(readFile(t, original, path))) {
+				if offset > 400 && offset < blockSize-250 && offset%100 != 0 {
+					continue // padding
+				}
+				damagedOptions := options
+				damagedOptions.FS = cloneAfterPowerLoss(original, 0, 0)
+				flipBit(t, damagedOptions.FS, path, offset)
+				store := openStore(t, damagedOptions)
+				lost := findLostBodies(t, store, bodies)
+				if owner, found := owners[path][offset]; found != (len(lost) == 1) || len(lost) > 1 || (found && lost[0].Hash != owner.Hash) {
+					t.Fatalf("a flip at %s:%d (in a record: %t) lost %v", path, offset, found, getHashes(lost))
+				}
+				requireConsistent(t, store)
+				closeStore(t, store)
+			}
+		}
+	}
+}
+
+func TestTruncationKeepsEarlierBodies(t *testing.T) {
+	t.Parallel()
+	memory := vfs.NewCrashableMem()
+	store := openStore(t, makeOptions(memory))
+	bodies := makeBodies(0, 5, 50)
+	requireNoError(t, store.Put(bodies))
+	path, _, end := locateBody(t, store, bodies[4])
+	closeStore(t, store)
+	content := readFile(t, memory, path)
+	for length := range int(end) + 20 {
+		truncated := cloneAfterPowerLoss(memory, 0, 0)
+		requireNoError(t, truncated.Remove(path))
+		overwriteBytes(t, truncated, path, 0, content[:length])
+		requireRecovery(t, truncated, bodies[:min(len(bodies), max(0, length-identitySize)/(recordHeaderSize+50))])
+	}
+}
+
+func TestCorruptCopyIsDroppedAndReplaced(t *testing.T) {
+	t.Parallel()
+	runOnFilesystems(t, func(t *testing.T, options Options) {
+		var reported []body.Hash
+		options.OnCorrupt = func(hash body.Hash) { reported = append(reported, hash) }
+		store := openStore(t, options)
+		detectors := []func(Body){
+			func(value Body) {
+				_, err := store.Read(value.Hash, nil)
+				requireErrorIs(t, err, body.ErrCorrupt)
+			},
+			func(value Body) {
+				requireNoError(t, store.Scrub(0, func(result ScrubResult) error {
+					if result.Corrupt != (result.Hash == value.Hash) {
+						t.Errorf("unexpected result %+v", result)
+					}
+					return nil
+				}))
+			},
+			func(Body) {}, // Put detects it.
+		}
+		bodies := append(makeBodies(0, 3, 500), makeBodies(3, 3, testLargeBodyBytes)...)
+		requireNoError(t, store.Put(bodies))
+		for index, value := range bodies {
+			corruptBody(t, store, value)
+			detectors[index%3](value)
+			if isIndexed := store.Has(value.Hash); isIndexed != (index%3 == 2) {
+				t.Fatalf("body %d: isIndexed=%t", index, isIndexed)
+			}
+			requireNoError(t, store.Put([]Body{value}))
+		}
+		if !slices.Equal(reported, getHashes(bodies)) {
+			t.Fatalf("OnCorrupt reported %v, expected each body once", reported)
+		}
+		closeStore(t, store)
+		store = openStore(t, options)
+		defer closeStore(t, store)
+		requireBodies(t, store, bodies)
+		requireConsistent(t, store)
+	})
+}
+
+func TestCompactionErasesCorruptCopies(t *testing.T) {
+	t.Parallel()
+	options := makeOptions(vfs.NewMem())
+	store := openStore(t, options)
+	bodies := makeBodies(0, 100, 200)
+	requireNoError(t, store.Put(bodies))
+	corruptBody(t, store, bodies[0])
+	corruptBody(t, store, bodies[1])
+	_, err := store.Read(bodies[0].Hash, nil)
+	requireErrorIs(t, err, body.ErrCorrupt)
+	requireNoError(t, store.Compact(nil))
+	closeStore(t, store)
+	store = openStore(t, options)
+	defer closeStore(t, store)
+	if store.Has(bodies[0].Hash) || store.Has(bodies[1].Hash) {
+		t.Fatal("a corrupt copy is indexed after compaction and restart")
+	}
+	requireBodies(t, store, bodies[2:])
+}
+
+func TestWrongBytesWithValidChecksumAreDetected(t *testing.T) {
+	t.Parallel()
+	store := openStore(t, makeOptions(vfs.NewMem()))
+	defer closeStore(t, store)
+	bodies := makeBodies(0, 3, 100)
+	requireNoError(t, store.Put([]Body{{bodies[0].Hash, bodies[2].Data}, {bodies[1].Hash, bodies[2].Data}}))
+	requireNoError(t, store.Put(bodies[:1]))
+	requireNoError(t, store.Scrub(0, func(ScrubResult) error { return nil }))
+	if store.Has(bodies[1].Hash) {
+		t.Fatal("Scrub kept a copy that does not match its hash")
+	}
+	requireBodies(t, store, bodies[:1])
+}
+
+func TestUnreadableBlockLosesOnlyItsBodies(t *testing.T) {
+	t.Parallel()
+	memory := vfs.NewCrashableMem()
+	store := openStore(t, makeOptions(memory))
+	bodies := makeBodies(0, 20, 1000)
+	requireNoError(t, store.Put(bodies))
+	unsealed := cloneAfterPowerLoss(memory, 0, 0)
+	closeStore(t, store)
+	store = openStore(t, makeOptions(errorfs.Wrap(unsealed, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, segmentSuffix) && operation.Offset < blockSize {
+			return syscall.EIO
+		}
+		return nil
+	}))))
+	defer closeStore(t, store)
+	requireBodies(t, store, bodies[5:])
+	requireConsistent(t, store)
+}
+
+func TestMissingFileCountsAsCorrupt(t *testing.T) {
+	t.Parallel()
+	store := openStore(t, makeOptions(vfs.NewMem()))
+	defer closeStore(t, store)
+	for _, value := range []Body{makeBody(0, 100), makeBody(1, testLargeBodyBytes)} {
+		requireNoError(t, store.Put([]Body{value}))
+		path, _, _ := locateBody(t, store, value)
+		requireNoError(t, store.options.FS.Remove(path))
+		_, err := store.Read(value.Hash, nil)
+		requireErrorIs(t, err, body.ErrCorrupt)
+	}
+}
+
+func FuzzDecoders(f *testing.F) {
+	file := identity{fileID: 1}
+	records := file.appendRecord(file.appendTo(nil), identitySize, makeBody(0, 30))
+	var builder footerBuilder
+	builder.addEntry(file.scanRecords(records)[0])
+	f.Add(records)
+	f.Add(bytes.Clone(builder.encoded))
+	f.Add(builder.encodeFooter(file))
+	f.Add([]byte(formatLargeName(entry{location: location{1, largeOffset, 5}})))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		const footerOffset = 1 << 20
+		_, _ = file.decodeFooter(nil, input, footerOffset)
+		_ = file.verify(input)
+		_, _ = parseLargeName(string(input))
+		var scanned footerBuilder
+		expected := file.scanRecords(input)
+		for _, stored := range expected {
+			start, end := stored.getExtent()
+			if data, valid := file.decodeCopy(stored, input[start:end]); !valid || body.Sum(data) != stored.hash {
+				t.Fatalf("scanned record %+v does not match its hash", stored)
+			}
+			scanned.addEntry(stored)
+		}
+		if actual, err := file.decodeFooter(nil, scanned.encodeFooter(file), int64(len(input))); err != nil || !slices.Equal(actual, expected) {
+			t.Fatalf("footer decodes to %v (%v), expected %v", actual, err, expected)
+		}
+		// A valid checksum lets the input reach the entry parser.
+		entries, _ := file.decodeFooter(nil, (&footerBuilder{encoded: bytes.Clone(input)}).encodeFooter(file), footerOffset)
+		var previousEnd int64
+		for _, stored := range entries {
+			start, end := stored.getExtent()
+			if start < previousEnd || end > footerOffset {
+				t.Fatalf("entry %+v overlaps its predecessor or the footer", stored)
+			}
+			previousEnd = end
+		}
+	})
+}
