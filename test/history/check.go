@@ -1,0 +1,140 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Promise names a property that Check verifies.
+type Promise string
+
+// The promises. docs/guarantees.md states each in full.
+const (
+	// PromiseLinearizable: per key, puts, gets, deletes and conditions have one order that respects
+	// real time, and list entries are not stale.
+	PromiseLinearizable Promise = "linearizable"
+	// PromiseHashes: returned bytes match their hash, and were put under that key.
+	PromiseHashes Promise = "hashes-match"
+	// PromiseDurable: an acknowledged value is present until it is deleted, replaced or expired.
+	PromiseDurable Promise = "acknowledged-values-present"
+	// PromiseCopies: a value has verified copies in at least 2 failure domains.
+	PromiseCopies Promise = "copies-in-two-domains"
+	// PromiseNoRevival: a deleted or expired value never reappears.
+	PromiseNoRevival Promise = "removed-keys-stay-absent"
+	// PromiseExpiry: a value expires neither early nor late.
+	PromiseExpiry Promise = "expiry-punctual"
+	// PromiseScans: a scan returns every key that exists throughout, once, in byte order.
+	PromiseScans Promise = "scans-complete"
+	// PromiseAtMostOnce: a write takes effect at most once, and a repeat gets the first result.
+	PromiseAtMostOnce Promise = "at-most-once"
+	// PromiseRefusals: a write that got 412, 429 or 503 has no effect.
+	PromiseRefusals Promise = "refusals-have-no-effect"
+	// PromiseVersions: a key's version increases with each write, across deletes too.
+	PromiseVersions Promise = "versions-increase"
+	// PromiseReplies: every reply has a documented status and form, and arrives within 10 s.
+	PromiseReplies Promise = "replies-conform"
+	// PromiseProgress: the cluster serves requests, and all of them once the faults have ended.
+	PromiseProgress Promise = "progress"
+)
+
+// Options holds the checkers' bounds.
+type Options struct {
+	// ClockTolerance is how far from its due time a value may expire.
+	ClockTolerance time.Duration
+	// MaxReplyTime bounds each attempt, including its transfer. 0 disables the check, for runs in
+	// which gateways themselves are paused or cut off from the client.
+	MaxReplyTime time.Duration
+	// MaxOutage bounds the time for which a tenant has no successful read, or no successful write.
+	MaxOutage time.Duration
+	// DomainCount is the number of domains that each final locate must report.
+	DomainCount int
+	// SearchTimeout bounds the linearizability search of one key. Exceeding it is a violation.
+	SearchTimeout time.Duration
+}
+
+// GetDefaultOptions returns the bounds for a cluster whose gateways stay reachable.
+func GetDefaultOptions() Options {
+	return Options{ClockTolerance: time.Second, MaxReplyTime: 12 * time.Second, MaxOutage: time.Minute, DomainCount: 2, SearchTimeout: time.Minute}
+}
+
+const maxExamples = 3
+
+// Verdict is the result for one promise.
+type Verdict struct {
+	Promise Promise
+	// CheckCount is the number of cases examined, which shows that a pass is not vacuous.
+	CheckCount     int
+	ViolationCount int
+	Examples       []string
+}
+
+// expect counts one case, and a violation unless condition holds.
+func (v *Verdict) expect(condition bool, format string, arguments ...any) {
+	v.CheckCount++
+	if condition {
+		return
+	}
+	if v.ViolationCount++; v.ViolationCount <= maxExamples {
+		v.Examples = append(v.Examples, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// Report has one verdict per promise.
+type Report []Verdict
+
+// Check compares history with every promise.
+func Check(history *History, options Options) Report {
+	analyzed := analyzeHistory(history, options)
+	var report Report
+	for _, checker := range []struct {
+		promise Promise
+		check   func(*Verdict)
+	}{
+		{PromiseLinearizable, analyzed.checkLinearizability},
+		{PromiseHashes, analyzed.checkHashes},
+		{PromiseDurable, analyzed.checkDurability},
+		{PromiseCopies, analyzed.checkCopies},
+		{PromiseNoRevival, analyzed.checkRevivals},
+		{PromiseExpiry, analyzed.checkExpiry},
+		{PromiseScans, analyzed.checkScans},
+		{PromiseAtMostOnce, analyzed.checkAtMostOnce},
+		{PromiseRefusals, analyzed.checkRefusals},
+		{PromiseVersions, analyzed.checkVersions},
+		{PromiseReplies, analyzed.checkReplies},
+		{PromiseProgress, analyzed.checkProgress},
+	} {
+		verdict := Verdict{Promise: checker.promise}
+		checker.check(&verdict)
+		report = append(report, verdict)
+	}
+	return report
+}
+
+// ListViolations returns the promises that were violated.
+func (r Report) ListViolations() []Promise {
+	var violated []Promise
+	for _, verdict := range r {
+		if verdict.ViolationCount > 0 {
+			violated = append(violated, verdict.Promise)
+		}
+	}
+	return violated
+}
+
+// String returns one line per promise, followed by examples of its violations.
+func (r Report) String() string {
+	var lines []string
+	for _, verdict := range r {
+		if verdict.ViolationCount == 0 {
+			lines = append(lines, fmt.Sprintf("ok       %s (%d checks)", verdict.Promise, verdict.CheckCount))
+			continue
+		}
+		lines = append(lines, fmt.Sprintf("VIOLATED %s (%d of %d checks)", verdict.Promise, verdict.ViolationCount, verdict.CheckCount))
+		for _, example := range slices.Sorted(slices.Values(verdict.Examples)) {
+			lines = append(lines, "    "+strings.ReplaceAll(example, "\n", "\n        "))
+		}
+	}
+	return strings.Join(lines, "\n")
+}

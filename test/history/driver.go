@@ -1,0 +1,126 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"sync/atomic"
+	"time"
+)
+
+// requestTimeout exceeds the gateway's own deadline, so that a late reply is recorded as late.
+const requestTimeout = 20 * time.Second
+
+// Driver translates requests to one of the gateway's HTTP protocols.
+type Driver interface {
+	// HasVersions reports whether the protocol has versions, conditions and idempotency keys.
+	HasVersions() bool
+	// EncodeRequest returns the HTTP form of a put, get, delete or list.
+	EncodeRequest(request *Request) HTTPRequest
+	// DecodeReply fills reply from a response whose status is 2xx.
+	DecodeReply(request *Request, header http.Header, body []byte, reply *Reply) error
+}
+
+// HTTPRequest is a request without its endpoint, token and body.
+type HTTPRequest struct {
+	Method string
+	Target string
+	Header http.Header
+}
+
+// NewHTTPClient returns a client that uses no proxy and follows no redirect.
+func NewHTTPClient() *http.Client {
+	return &http.Client{
+		Transport:     &http.Transport{MaxIdleConnsPerHost: maxConcurrentTasks, IdleConnTimeout: 5 * time.Second, DisableCompression: true},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+}
+
+// exchange is one HTTP round trip.
+type exchange struct {
+	status int
+	header http.Header
+	body   []byte
+	err    error
+	// connectionCount is 0 if nothing was sent, and above 1 if net/http retried by itself.
+	connectionCount int32
+}
+
+func sendHTTP(ctx context.Context, client *http.Client, endpoint, token string, encoded HTTPRequest, body []byte) exchange {
+	var connectionCount atomic.Int32
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connectionCount.Add(1) }})
+	request, err := http.NewRequestWithContext(ctx, encoded.Method, endpoint+encoded.Target, bytes.NewReader(body))
+	if err != nil {
+		return exchange{err: err}
+	}
+	if encoded.Header != nil {
+		request.Header = encoded.Header
+	}
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := client.Do(request)
+	if err != nil {
+		return exchange{err: err, connectionCount: connectionCount.Load()}
+	}
+	defer func() { _ = response.Body.Close() }()
+	responseBody, err := io.ReadAll(response.Body)
+	return exchange{response.StatusCode, response.Header, responseBody, err, connectionCount.Load()}
+}
+
+// classifyExchange applies the API's table of statuses. decode handles a 2xx response.
+func classifyExchange(request *Request, result exchange, decode func(*Reply) error) Reply {
+	reply := Reply{Outcome: OutcomeUnknown, Status: result.status}
+	isConditional := request.IfAbsent || request.IfMatchVersion != 0
+	switch status := result.status; {
+	case result.err != nil:
+		reply.Error = result.err.Error()
+		if result.connectionCount == 0 {
+			reply.Outcome = OutcomeRejected
+		}
+	case status/100 == 2:
+		reply.Outcome = OutcomeOK
+		if err := decode(&reply); err != nil {
+			reply = Reply{Outcome: OutcomeUnknown, Status: status, IsMalformed: true, Error: err.Error()}
+		}
+	case status == http.StatusNotFound && (request.Kind == KindGet || request.Kind == KindLocate):
+		reply.Outcome = OutcomeNotFound
+	case status == http.StatusPreconditionFailed && isConditional:
+		reply.Outcome = OutcomePreconditionFailed
+	case status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable:
+		reply.Error = summarizeErrorBody(result.body)
+		if result.connectionCount == 1 {
+			reply.Outcome = OutcomeRejected
+		}
+		if result.header.Get("Retry-After") == "" {
+			reply.IsMalformed, reply.Error = true, "no Retry-After header: "+reply.Error
+		}
+	default:
+		reply.Error = summarizeErrorBody(result.body)
+		reply.IsMalformed = status != http.StatusGatewayTimeout || (request.Kind != KindPut && request.Kind != KindDelete)
+	}
+	return reply
+}
+
+func summarizeErrorBody(body []byte) string {
+	var parsed struct {
+		Error struct{ Code, Message string }
+	}
+	if json.Unmarshal(body, &parsed) == nil && parsed.Error.Code != "" {
+		return fmt.Sprintf("%s: %.300s", parsed.Error.Code, parsed.Error.Message)
+	}
+	return fmt.Sprintf("%.300s", body)
+}
+
+func getHTTPMethod(kind Kind) string {
+	switch kind {
+	case KindPut:
+		return http.MethodPut
+	case KindDelete:
+		return http.MethodDelete
+	default:
+		return http.MethodGet
+	}
+}

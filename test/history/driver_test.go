@@ -1,0 +1,33 @@
+package history
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestClassifyExchange(t *testing.T) {
+	retryHeader := http.Header{"Retry-After": {"1"}}
+	for _, testCase := range []struct {
+		name        string
+		result      exchange
+		expected    Outcome
+		isMalformed bool
+	}{
+		{"failed dial", exchange{err: errors.New("connection refused")}, OutcomeRejected, false},
+		{"lost connection", exchange{err: io.EOF, connectionCount: 1}, OutcomeUnknown, false},
+		{"503", exchange{status: 503, header: retryHeader, connectionCount: 1}, OutcomeRejected, false},
+		{"503 after a transparent retry", exchange{status: 503, header: retryHeader, connectionCount: 2}, OutcomeUnknown, false},
+		{"429 without Retry-After", exchange{status: 429, connectionCount: 1}, OutcomeRejected, true},
+		{"504", exchange{status: 504, connectionCount: 1}, OutcomeUnknown, false},
+		{"500", exchange{status: 500, connectionCount: 1}, OutcomeUnknown, true},
+		{"412 without a condition", exchange{status: 412, connectionCount: 1}, OutcomeUnknown, true},
+	} {
+		reply := classifyExchange(&Request{Kind: KindPut}, testCase.result, nil)
+		require.Equal(t, testCase.expected, reply.Outcome, testCase.name)
+		require.Equal(t, testCase.isMalformed, reply.IsMalformed, testCase.name)
+	}
+}

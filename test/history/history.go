@@ -1,0 +1,218 @@
+// Package history checks certkv's promises from outside. A Workload sends requests through a Driver
+// and records every request and reply; Check compares the record with each promise.
+//
+// The package shares no code with the product. Every timestamp comes from the recording process's
+// monotonic clock, so a wall clock that jumps, here or on a server, cannot reorder the record.
+package history
+
+import (
+	"encoding/hex"
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"lukechampine.com/blake3"
+)
+
+// never is the return time of a write whose outcome stays unknown.
+const never = time.Duration(math.MaxInt64)
+
+// Hash is a BLAKE3-256 digest. The zero value means that a reply had none.
+type Hash [32]byte
+
+// SumValue returns the hash of value.
+func SumValue(value []byte) Hash { return blake3.Sum256(value) }
+
+// String returns the hash in hexadecimal.
+func (h Hash) String() string { return hex.EncodeToString(h[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (h Hash) MarshalText() ([]byte, error) { return []byte(h.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (h *Hash) UnmarshalText(text []byte) error {
+	if len(text) != hex.EncodedLen(len(h)) {
+		return fmt.Errorf("hash %q has %d characters, expected %d", text, len(text), hex.EncodedLen(len(h)))
+	}
+	_, err := hex.Decode(h[:], text)
+	return err
+}
+
+// Kind is the type of a request.
+type Kind string
+
+// The request types.
+const (
+	KindPut    Kind = "put"
+	KindGet    Kind = "get"
+	KindDelete Kind = "delete"
+	KindList   Kind = "list"
+	KindLocate Kind = "locate"
+)
+
+// Outcome classifies a reply by what it says about the request's effect.
+type Outcome string
+
+// The outcomes.
+const (
+	OutcomeOK                 Outcome = "ok"
+	OutcomeNotFound           Outcome = "not-found"
+	OutcomePreconditionFailed Outcome = "precondition-failed"
+	// OutcomeRejected is 429, 503 or a failed dial: the attempt did not and will not take effect.
+	OutcomeRejected Outcome = "rejected"
+	// OutcomeUnknown is 504 or a lost connection: the attempt may take effect at any later time.
+	OutcomeUnknown Outcome = "unknown"
+)
+
+func (o Outcome) isDefinite() bool { return o != OutcomeRejected && o != OutcomeUnknown }
+
+// Request is one logical request. No two puts of one key in a history have the same Hash, so a
+// returned value identifies the put that wrote it.
+type Request struct {
+	Kind           Kind
+	Tenant         string
+	Key            string `json:",omitzero"`
+	Hash           Hash   `json:",omitzero"`
+	Size           int    `json:",omitzero"`
+	TTLSeconds     int    `json:",omitzero"`
+	IfMatchVersion uint64 `json:",omitzero"`
+	IfAbsent       bool   `json:",omitzero"`
+	IdempotencyKey string `json:",omitzero"`
+	Prefix         string `json:",omitzero"`
+	Cursor         string `json:",omitzero"`
+	Limit          int    `json:",omitzero"`
+	// ScanID joins the pages of one scan.
+	ScanID int64 `json:",omitzero"`
+	// IsFinal marks the reads made after the last fault has ended, which must be answered.
+	IsFinal bool `json:",omitzero"`
+}
+
+// Entry is one key of a list page. Version and Hash are zero if the protocol omits them.
+type Entry struct {
+	Key     string
+	Version uint64 `json:",omitzero"`
+	Hash    Hash   `json:",omitzero"`
+}
+
+// Copy is one verified copy that locate reported.
+type Copy struct {
+	Node   string `json:"node"`
+	Domain string `json:"domain"`
+}
+
+// Reply is what one attempt returned.
+type Reply struct {
+	Outcome Outcome
+	Status  int    `json:",omitzero"`
+	Version uint64 `json:",omitzero"`
+	// ReportedHash is the hash that the server stated; ValueHash is that of the bytes received.
+	ReportedHash Hash     `json:",omitzero"`
+	ValueHash    Hash     `json:",omitzero"`
+	Entries      []*Entry `json:",omitzero"`
+	Cursor       string   `json:",omitzero"`
+	Copies       []Copy   `json:",omitzero"`
+	Error        string   `json:",omitzero"`
+	// IsMalformed marks a reply that the API does not allow for a valid request.
+	IsMalformed bool `json:",omitzero"`
+}
+
+// Attempt is one transmission of a request. Times count from the start of the history.
+type Attempt struct {
+	Endpoint     string
+	Call, Return time.Duration
+	Reply
+}
+
+// Operation is a request with its attempts, in order. A write has several only under an idempotency key.
+type Operation struct {
+	Request
+	Attempts []Attempt
+}
+
+// Event marks a point in the history, such as the injection of a fault.
+type Event struct {
+	Time        time.Duration
+	Description string
+}
+
+// History is the complete record of a run.
+type History struct {
+	Operations []*Operation
+	Events     []Event
+	// LoadDuration is the time at which the load ended and the final reads began.
+	LoadDuration time.Duration
+}
+
+func (o *Operation) isWrite() bool { return o.Kind == KindPut || o.Kind == KindDelete }
+
+// GetResult merges the attempts. A write lasts from its first attempt to its first definite reply;
+// a read is its last attempt.
+func (o *Operation) GetResult() Attempt {
+	result := o.Attempts[len(o.Attempts)-1]
+	if !o.isWrite() {
+		return result
+	}
+	for _, attempt := range o.Attempts {
+		if attempt.Outcome.isDefinite() {
+			result = attempt
+			break
+		}
+		if attempt.Outcome == OutcomeUnknown {
+			result = attempt
+			result.Return = never
+		}
+	}
+	result.Call = o.Attempts[0].Call
+	return result
+}
+
+// String describes the operation on one line.
+func (o *Operation) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%s %s/%s%s", o.Kind, o.Tenant, o.Key, o.Prefix)
+	appendIf := func(condition bool, format string, value any) {
+		if condition {
+			fmt.Fprintf(&text, format, value)
+		}
+	}
+	appendIf(o.Kind == KindPut, " hash=%.8s", o.Hash)
+	appendIf(o.TTLSeconds != 0, " ttl=%d", o.TTLSeconds)
+	appendIf(o.IfMatchVersion != 0, " if-match=%d", o.IfMatchVersion)
+	appendIf(o.IfAbsent, " if-none-match=%s", "*")
+	appendIf(o.IdempotencyKey != "", " idempotency-key=%s", o.IdempotencyKey)
+	const maxPrintedAttempts = 4
+	for _, attempt := range o.Attempts[max(0, len(o.Attempts)-maxPrintedAttempts):] {
+		fmt.Fprintf(&text, " [%.3fs..%.3fs %s %d %s", attempt.Call.Seconds(), attempt.Return.Seconds(),
+			attempt.Endpoint, attempt.Status, attempt.Outcome)
+		appendIf(attempt.Version != 0, " version=%d", attempt.Version)
+		appendIf(attempt.ValueHash != Hash{}, " hash=%.8s", attempt.ValueHash)
+		appendIf(attempt.Copies != nil, " copies=%v", attempt.Copies)
+		appendIf(attempt.Error != "", " %s", attempt.Error)
+		text.WriteString("]")
+	}
+	return text.String()
+}
+
+// CountDomains returns the number of distinct failure domains among copies.
+func CountDomains(copies []Copy) int {
+	domains := map[string]bool{}
+	for _, located := range copies {
+		domains[located.Domain] = true
+	}
+	return len(domains)
+}
+
+// entryTable makes equal list entries share memory: a long history lists each key many times.
+type entryTable map[Entry]*Entry
+
+func (t entryTable) internEntries(operation *Operation) {
+	for _, attempt := range operation.Attempts {
+		for i, entry := range attempt.Entries {
+			if t[*entry] == nil {
+				t[*entry] = entry
+			}
+			attempt.Entries[i] = t[*entry]
+		}
+	}
+}

@@ -1,0 +1,148 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Recorder sends requests for a set of tenants that it creates, and keeps every request and reply.
+type Recorder struct {
+	driver  Driver
+	admin   Admin
+	start   time.Time
+	tenants []string
+	tokens  map[string]string
+
+	mutex     sync.Mutex
+	endpoints []string
+	history   History
+	entries   entryTable
+}
+
+// NewRecorder creates tenantCount tenants with random names, so that the history starts from empty
+// key spaces and several recorders can share a cluster.
+func NewRecorder(ctx context.Context, admin Admin, driver Driver, tenantCount int) (*Recorder, error) {
+	recorder := &Recorder{driver: driver, admin: admin, endpoints: admin.Endpoints, tokens: map[string]string{}, entries: entryTable{}}
+	for len(recorder.tenants) < tenantCount {
+		name := fmt.Sprintf("history-%08x", rand.Uint32())
+		token, err := admin.CreateTenant(ctx, name)
+		if err != nil {
+			if !sleep(ctx, time.Second) {
+				return nil, errors.Join(ctx.Err(), fmt.Errorf("create tenant %s: %w", name, err))
+			}
+			continue
+		}
+		recorder.tenants, recorder.tokens[name] = append(recorder.tenants, name), token
+	}
+	recorder.start = time.Now()
+	return recorder, nil
+}
+
+// GetTenants returns the tenants' names.
+func (r *Recorder) GetTenants() []string { return r.tenants }
+
+// GetTime returns the time since the start of the history.
+func (r *Recorder) GetTime() time.Duration { return time.Since(r.start) }
+
+// SetEndpoints restricts later attempts to endpoints, as a load balancer would.
+func (r *Recorder) SetEndpoints(endpoints []string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.endpoints = endpoints
+}
+
+func (r *Recorder) chooseEndpoint() string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.endpoints[rand.IntN(len(r.endpoints))]
+}
+
+// AddEvent records that description happens now.
+func (r *Recorder) AddEvent(description string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.history.Events = append(r.history.Events, Event{r.GetTime(), description})
+}
+
+// GetHistory returns the operations that have completed so far.
+func (r *Recorder) GetHistory() *History {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return &History{slices.Clone(r.history.Operations), slices.Clone(r.history.Events), r.history.LoadDuration}
+}
+
+// Send makes one attempt at endpoint, or at a random one if endpoint is empty. value is a put's value.
+func (r *Recorder) Send(endpoint string, request Request, value []byte) *Operation {
+	if endpoint == "" {
+		endpoint = r.chooseEndpoint()
+	}
+	operation := newOperation(request, value)
+	r.sendAttempt(endpoint, operation, value)
+	r.addOperation(operation)
+	return operation
+}
+
+// sendRepeatedly makes attempts at random endpoints until isDone accepts one or ctx ends.
+func (r *Recorder) sendRepeatedly(ctx context.Context, request Request, value []byte, isDone func(Reply) bool) *Operation {
+	operation := newOperation(request, value)
+	delay := 20 * time.Millisecond
+	for !isDone(r.sendAttempt(r.chooseEndpoint(), operation, value)) && sleep(ctx, delay) {
+		delay = min(2*delay, time.Second)
+	}
+	r.addOperation(operation)
+	return operation
+}
+
+func isDefiniteReply(reply Reply) bool { return reply.Outcome.isDefinite() }
+
+func newOperation(request Request, value []byte) *Operation {
+	if request.Kind == KindPut {
+		request.Hash, request.Size = SumValue(value), len(value)
+	}
+	return &Operation{Request: request}
+}
+
+func (r *Recorder) sendAttempt(endpoint string, operation *Operation, value []byte) Reply {
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	defer cancel()
+	request := &operation.Request
+	encoded, token, decode := r.encodeRequest(request)
+	attempt := Attempt{Endpoint: endpoint, Call: r.GetTime()}
+	result := sendHTTP(ctx, r.admin.HTTPClient, endpoint, token, encoded, value)
+	attempt.Return = r.GetTime()
+	attempt.Reply = classifyExchange(request, result, func(reply *Reply) error { return decode(result.header, result.body, reply) })
+	operation.Attempts = append(operation.Attempts, attempt)
+	return attempt.Reply
+}
+
+func (r *Recorder) encodeRequest(request *Request) (_ HTTPRequest, token string, decode func(http.Header, []byte, *Reply) error) {
+	if request.Kind == KindLocate {
+		return encodeLocate(request), r.admin.Token, func(_ http.Header, body []byte, reply *Reply) error { return decodeLocate(body, reply) }
+	}
+	return r.driver.EncodeRequest(request), r.tokens[request.Tenant], func(header http.Header, body []byte, reply *Reply) error {
+		return r.driver.DecodeReply(request, header, body, reply)
+	}
+}
+
+func (r *Recorder) addOperation(operation *Operation) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.entries.internEntries(operation)
+	r.history.Operations = append(r.history.Operations, operation)
+}
+
+// sleep returns false if ctx ends before duration has passed.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return ctx.Err() == nil
+	}
+}

@@ -1,0 +1,174 @@
+package history
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// MaxValueSize is the API's limit on a value.
+	MaxValueSize = 25 << 20
+
+	maxConcurrentTasks = 512
+	hotKeysPerTenant   = 3
+	// These two bound the cost of the linearizability search, which is exponential in the first and
+	// quadratic in the second. A hot key is replaced by a new one after maxOperationsPerHotKey.
+	maxConcurrencyPerHotKey = 6
+	maxOperationsPerHotKey  = 1500
+	// Keys are created under a prefix that changes every keysPerPrefix keys, which bounds a scan.
+	keysPerPrefix = 120
+	valuePoolSize = 8
+)
+
+// Workload is a skewed, open-loop mix of short tasks, each a few requests on one key.
+type Workload struct {
+	recorder *Recorder
+	seed     uint64
+	tenants  []*tenantState
+	// poolValueIDs identify the values that many keys share, for the race between deduplication and collection.
+	poolValueIDs [valuePoolSize]atomic.Uint64
+	lastValueID  atomic.Uint64
+}
+
+type tenantState struct {
+	name  string
+	mutex sync.Mutex
+	// keyCount counts the keys created; writeOnceKeys are those that later tasks read or delete.
+	keyCount      int
+	writeOnceKeys []string
+	hotKeys       [hotKeysPerTenant]*hotKey
+}
+
+type hotKey struct {
+	name           string
+	operationCount int
+	concurrency    atomic.Int32
+	// lastVersion is the version in the latest reply, which conditional writes expect.
+	lastVersion atomic.Uint64
+}
+
+// NewWorkload returns a workload whose tasks and values are determined by seed.
+func NewWorkload(recorder *Recorder, seed uint64) *Workload {
+	workload := &Workload{recorder: recorder, seed: seed}
+	for _, name := range recorder.GetTenants() {
+		workload.tenants = append(workload.tenants, &tenantState{name: name})
+	}
+	for i := range workload.poolValueIDs {
+		workload.poolValueIDs[i].Store(workload.lastValueID.Add(1))
+	}
+	return workload
+}
+
+// Run starts tasksPerSecond tasks until ctx ends, and returns when the last request has completed.
+// Tasks start on schedule whether or not earlier ones are blocked by a fault, up to a bound.
+func (w *Workload) Run(ctx context.Context, tasksPerSecond int) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	var taskCount atomic.Int32
+	limiter := rate.NewLimiter(rate.Limit(tasksPerSecond), 1+tasksPerSecond/20)
+	for taskID := uint64(0); limiter.Wait(ctx) == nil; taskID++ {
+		if taskCount.Load() >= maxConcurrentTasks {
+			continue
+		}
+		taskCount.Add(1)
+		running.Go(func() {
+			defer taskCount.Add(-1)
+			random := rand.New(rand.NewPCG(w.seed, taskID))
+			// The smaller of two draws: the first tenant is the busiest, and none is idle.
+			tenant := w.tenants[min(random.IntN(len(w.tenants)), random.IntN(2*len(w.tenants)))]
+			(&task{workload: w, recorder: w.recorder, tenant: tenant, random: random}).runTask(ctx)
+		})
+	}
+}
+
+// MakeValue returns size pseudorandom bytes determined by seed and valueID.
+func MakeValue(seed, valueID uint64, size int) []byte {
+	var key [32]byte
+	binary.LittleEndian.PutUint64(key[:], seed)
+	binary.LittleEndian.PutUint64(key[8:], valueID)
+	value := make([]byte, size)
+	_, _ = rand.NewChaCha8(key).Read(value) // Never fails.
+	return value
+}
+
+// makeValueByID derives the size from valueID too, so that a pool value is the same each time.
+func (w *Workload) makeValueByID(valueID uint64) []byte {
+	random := rand.New(rand.NewPCG(^w.seed, valueID))
+	size := 200 + random.IntN(2000)
+	switch draw := random.IntN(10000); {
+	case draw < 1:
+		size = MaxValueSize
+	case draw < 15:
+		size = 1<<20 + random.IntN(2<<20)
+	case draw < 300:
+		size = 16<<10 + random.IntN(128<<10)
+	}
+	return MakeValue(w.seed, valueID, size)
+}
+
+func formatPrefix(keyIndex int) string { return fmt.Sprintf("p%05d/", keyIndex/keysPerPrefix) }
+
+// createKeyLocked puts a random part first, so that new keys appear before and after a scan's cursor.
+func (s *tenantState) createKeyLocked(random *rand.Rand, purpose string) string {
+	s.keyCount++
+	return fmt.Sprintf("%s%03x-%s-%d", formatPrefix(s.keyCount), random.IntN(1<<12), purpose, s.keyCount)
+}
+
+func (s *tenantState) createKey(random *rand.Rand, purpose string) string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.createKeyLocked(random, purpose)
+}
+
+func (s *tenantState) addWriteOnceKey(key string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.writeOnceKeys = append(s.writeOnceKeys, key)
+}
+
+// chooseRecentIndex returns an index below count, half the time one of the last keysPerPrefix.
+func chooseRecentIndex(random *rand.Rand, count int) int {
+	if random.IntN(2) == 0 {
+		return count - 1 - random.IntN(min(count, keysPerPrefix))
+	}
+	return random.IntN(count)
+}
+
+func (s *tenantState) chooseWriteOnceKey(random *rand.Rand) string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.writeOnceKeys) == 0 {
+		return "unwritten"
+	}
+	return s.writeOnceKeys[chooseRecentIndex(random, len(s.writeOnceKeys))]
+}
+
+func (s *tenantState) choosePrefix(random *rand.Rand) string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return formatPrefix(chooseRecentIndex(random, s.keyCount+1))
+}
+
+// acquireHotKey returns nil if the chosen key is at its concurrency limit. The caller decrements concurrency.
+func (s *tenantState) acquireHotKey(random *rand.Rand) *hotKey {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := random.IntN(1 + random.IntN(hotKeysPerTenant))
+	key := s.hotKeys[index]
+	if key == nil || key.operationCount >= maxOperationsPerHotKey {
+		key = &hotKey{name: s.createKeyLocked(random, "hot")}
+		s.hotKeys[index] = key
+	}
+	if key.concurrency.Load() >= maxConcurrencyPerHotKey {
+		return nil
+	}
+	key.operationCount++
+	key.concurrency.Add(1)
+	return key
+}
