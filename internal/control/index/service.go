@@ -1,15 +1,29 @@
 package index
 
 import (
+	"cmp"
 	"log/slog"
+	"maps"
+	"runtime"
+	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/control/keyspan"
+	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/receipt"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	defaultCacheBytes = 128 << 20
+	// More workers than cores keep the cores busy while some wait for the disk.
+	minReadWorkerCount = 4
+	coresPerScanWorker = 4
 )
 
 // Options configures a Service. The fields after Verifier are optional.
@@ -21,30 +35,147 @@ type Options struct {
 	Runtime    consensus.Runtime
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
-	// CacheBytes bounds the head cache of each group that this node leads.
+	// CacheBytes bounds the head cache of each group that this node leads. The default is 128 MiB.
 	CacheBytes int64
+	// CoreCount sizes the worker pools. The default is GOMAXPROCS.
+	CoreCount int
 }
 
 // Service serves the index groups of one control node.
-type Service struct{ options Options }
+type Service struct {
+	options Options
+	metrics *metrics
+	// Separate pools keep slow requests from delaying fast ones.
+	lookupWorkers, listWorkers, scanWorkers *workerPool
+
+	mutex  sync.Mutex // serializes changes of groups
+	groups atomic.Pointer[map[uint32]*group]
+}
 
 // NewService returns a Service with no groups.
-func NewService(options Options) *Service { return &Service{options} }
+func NewService(options Options) *Service {
+	if options.Runtime == nil {
+		options.Runtime = consensus.SystemRuntime{}
+	}
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.CacheBytes = cmp.Or(options.CacheBytes, defaultCacheBytes)
+	options.CoreCount = cmp.Or(options.CoreCount, runtime.GOMAXPROCS(0))
+	readWorkerCount := max(minReadWorkerCount, options.CoreCount)
+	service := &Service{
+		options: options, metrics: newMetrics(options.Registerer),
+		lookupWorkers: newWorkerPool(options.Runtime, "index lookup", readWorkerCount, false),
+		listWorkers:   newWorkerPool(options.Runtime, "index list", readWorkerCount, false),
+		scanWorkers:   newWorkerPool(options.Runtime, "index scan", max(1, options.CoreCount/coresPerScanWorker), true),
+	}
+	service.groups.Store(&map[uint32]*group{})
+	return service
+}
 
 // Register adds the methods of index groups to server.
-func (s *Service) Register(*rpc.Server) {}
+func (s *Service) Register(server *rpc.Server) {
+	handle(server, wire.Lookup, s.Lookup)
+	handle(server, wire.GetTerms, s.GetTerms)
+	handle(server, wire.Commit, s.Commit)
+	handle(server, wire.ListKeys, s.ListKeys)
+	handle(server, wire.ListReferences, s.ListReferences)
+	handle(server, wire.RaiseEpochFloor, s.RaiseEpochFloor)
+	handle(server, wire.FindKeys, s.FindKeys)
+	handle(server, wire.PurgeTenant, s.PurgeTenant)
+	handle(server, wire.GetUsage, s.GetUsage)
+	handle(server, wire.GetGroupStats, s.GetGroupStats)
+	handle(server, wire.StepMove, s.StepMove)
+	handle(server, wire.ExportMove, s.ExportMove)
+	handle(server, wire.SuggestSpan, s.SuggestSpan)
+}
+
+func handle[Q, R any, PQ rpc.Message[Q], PR rpc.Message[R]](server *rpc.Server, method rpc.Method[Q, R, PQ, PR], serve func(PQ, func(PR, error))) {
+	method.HandleInline(server, func(_ *credentials.Identity, request PQ, reply func(PR, error)) { serve(request, reply) })
+}
 
 // StartReplica starts the host's replica of an index group. It sets options.Machine and options.IsBatchUnindexed.
 func (s *Service) StartReplica(options consensus.ReplicaOptions) (*consensus.Replica, error) {
-	return s.options.Host.StartReplica(options)
+	started := newGroup(s, options.GroupID)
+	notifyCaller := options.OnStatusChange
+	options.Machine, options.IsBatchUnindexed = started.machine, true
+	options.OnStatusChange = func() {
+		if s.getGroup(options.GroupID) == started {
+			started.maintainer.task.Schedule(0)
+		}
+		if notifyCaller != nil {
+			notifyCaller()
+		}
+	}
+	replica, err := s.options.Host.StartReplica(options)
+	if err != nil {
+		started.stop()
+		return nil, err
+	}
+	s.addGroup(started, replica)
+	return replica, nil
+}
+
+func (s *Service) addGroup(added *group, replica replica) {
+	added.replica = replica
+	s.replaceGroup(added.id, added)
+	added.maintainer.task.Schedule(0)
 }
 
 // StopGroup stops serving a group. The caller then removes the replica from the host.
-func (s *Service) StopGroup(uint32) {}
+func (s *Service) StopGroup(groupID uint32) { s.replaceGroup(groupID, nil) }
+
+func (s *Service) replaceGroup(groupID uint32, replacement *group) {
+	s.mutex.Lock()
+	groups := maps.Clone(*s.groups.Load())
+	previous := groups[groupID]
+	if groups[groupID] = replacement; replacement == nil {
+		delete(groups, groupID)
+	}
+	s.groups.Store(&groups)
+	s.mutex.Unlock()
+	if previous != nil {
+		previous.stop()
+	}
+}
 
 // Close stops serving all groups. The caller then closes the host.
-func (s *Service) Close() {}
+func (s *Service) Close() {
+	for groupID := range *s.groups.Load() {
+		s.StopGroup(groupID)
+	}
+	s.lookupWorkers.close()
+	s.listWorkers.close()
+	s.scanWorkers.close()
+}
+
+func (s *Service) getGroup(groupID uint32) *group { return (*s.groups.Load())[groupID] }
+
+// getLedGroup returns a group whose replica on this node is a serving leader, and that status.
+func (s *Service) getLedGroup(groupID uint32) (*group, *consensus.Status, error) {
+	found := s.getGroup(groupID)
+	if found == nil {
+		return nil, nil, rpc.NewNotLeaderError(groupID, 0)
+	}
+	status := found.replica.Status()
+	if !status.IsServingLeader {
+		return nil, nil, rpc.NewNotLeaderError(groupID, status.LeaderNode)
+	}
+	return found, status, nil
+}
 
 // BuildGenesisEntries returns consensus.Genesis.Entries for a group that owns what routes assigns to it.
 // A group that is added to a running cluster needs no entries.
-func BuildGenesisEntries(uint32, []*wire.Route) [][]byte { return nil }
+func BuildGenesisEntries(groupID uint32, routes []*wire.Route) [][]byte {
+	spans := keyspan.SelectRouted(routes, groupID)
+	if len(spans) == 0 {
+		return nil
+	}
+	return [][]byte{encodeEntry(&wire.IndexEntry{InitialSpans: spans})}
+}
+
+func encodeEntry(entry *wire.IndexEntry) []byte {
+	encoded, err := entry.MarshalVT()
+	if err != nil {
+		panic(err) // The generated encoder has no failing path for this schema.
+	}
+	return encoded
+}

@@ -1,0 +1,218 @@
+package index
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// Apply implements consensus.StateMachine. The result is a []outcome for writes, a
+// *wire.StepMoveResponse for a move step, and otherwise nil.
+func (m *machine) Apply(batch *pebble.Batch, logged consensus.Entry) (result any, err error) {
+	entry := &wire.IndexEntry{}
+	if err := entry.UnmarshalVTUnsafe(logged.Data); err != nil {
+		return nil, fmt.Errorf("decode index entry %d: %w", logged.Index, err)
+	}
+	m.batch, m.next.appliedIndex = batch, logged.Index
+	m.next.timeMs = max(m.next.timeMs, entry.TimeMs)
+	m.next.epochFloor = max(m.next.epochFloor, entry.EpochFloor)
+	m.tenants.markDeleted(entry.DeletedTenantIds)
+	switch {
+	case len(entry.Writes) > 0:
+		result, err = m.applyWrites(entry)
+	case len(entry.SweepKeys) > 0:
+		err = m.applySweep(entry)
+	case entry.MoveStep != nil:
+		result, err = m.applyMoveStep(entry)
+	case len(entry.InitialSpans) > 0:
+		err = m.saveOwnership(entry.InitialSpans, nil)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("apply index entry %d: %w", logged.Index, err)
+	}
+	m.results.writeRecords(batch, logged.Index)
+	m.results.removeExpired(batch, m.next.timeMs, len(entry.Writes))
+	m.writeJournalRecord()
+	return result, nil
+}
+
+func (m *machine) applyWrites(entry *wire.IndexEntry) ([]outcome, error) {
+	outcomes := make([]outcome, len(entry.Writes))
+	for position, write := range entry.Writes {
+		if stored, ok := m.results.find(requestID(write.RequestId), m.next.timeMs); ok {
+			outcomes[position] = stored.getOutcome(write.Fingerprint)
+			continue
+		}
+		if status, isRefused := m.checkWrite(write); isRefused {
+			outcomes[position] = outcome{status: status}
+			continue
+		}
+		previous, err := m.readPrevious(entry, position, write.Key)
+		if err != nil {
+			return nil, err
+		}
+		outcomes[position] = m.executeWrite(write, previous)
+		m.storeResult(write, position, outcomes[position])
+	}
+	return outcomes, nil
+}
+
+// checkWrite makes the checks whose failure is not stored as the request's result.
+func (m *machine) checkWrite(write *wire.LoggedWrite) (status wire.WriteStatus, isRefused bool) {
+	isPut := len(write.Head) > 0
+	switch {
+	case !m.next.owns(write.Key) || m.next.isMoving(write.Key, wire.MovePhase_MOVE_PHASE_FROZEN):
+		return wire.WriteStatus_WRITE_STATUS_NOT_OWNED, true
+	case write.DeadlineMs < m.next.timeMs:
+		return wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED, true
+	case m.tenants.isDeleted(getTenantID(write.Key)):
+		return wire.WriteStatus_WRITE_STATUS_TENANT_DELETED, true
+	case write.IsMapBehind:
+		return wire.WriteStatus_WRITE_STATUS_MAP_BEHIND, true
+	case isPut && (write.DomainCount < clustermap.MinDomainCount || write.Epoch < m.next.epochFloor):
+		return wire.WriteStatus_WRITE_STATUS_STALE_EPOCH, true
+	}
+	return 0, false
+}
+
+func (m *machine) executeWrite(write *wire.LoggedWrite, previous identity) outcome {
+	liveVersion := previous.version
+	if isExpired(previous.expiresAtMs, m.next.timeMs) {
+		liveVersion = 0
+	}
+	expiresAtMs := write.ExpiresAtMs
+	if write.TtlMs > 0 {
+		expiresAtMs = m.next.timeMs + write.TtlMs
+	}
+	switch {
+	case isExpired(expiresAtMs, m.next.timeMs):
+		return outcome{status: wire.WriteStatus_WRITE_STATUS_EXPIRY_IN_PAST}
+	case !isConditionMet(write.Condition, liveVersion):
+		return outcome{status: wire.WriteStatus_WRITE_STATUS_PRECONDITION_FAILED}
+	case len(write.Head) == 0:
+		m.replaceHead(write.Key, previous, nil)
+		return outcome{}
+	}
+	m.next.lastVersion++
+	m.valueBuffer = appendHead(m.valueBuffer[:0], m.next.lastVersion, expiresAtMs, write.Head)
+	m.replaceHead(write.Key, previous, m.pendingBytes.clone(m.valueBuffer))
+	return outcome{version: m.next.lastVersion, expiresAtMs: expiresAtMs}
+}
+
+// isConditionMet takes liveVersion 0 for an absent key.
+func isConditionMet(condition *wire.Condition, liveVersion uint64) bool {
+	if condition == nil {
+		return true
+	}
+	if liveVersion == 0 {
+		return !condition.MustExist && len(condition.MatchVersions) == 0
+	}
+	return !condition.MustNotExist && !slices.Contains(condition.ExcludeVersions, liveVersion) &&
+		(len(condition.MatchVersions) == 0 || slices.Contains(condition.MatchVersions, liveVersion))
+}
+
+func (m *machine) storeResult(write *wire.LoggedWrite, position int, executed outcome) {
+	record := resultRecord{requestID(write.RequestId), getTenantID(write.Key), storedResult{
+		outcome: executed, fingerprint: write.Fingerprint, keepUntilMs: max(write.DeadlineMs, m.next.timeMs+int64(write.RetentionMs)),
+	}}
+	m.results.add(record)
+	if m.next.isMoving(write.Key, wire.MovePhase_MOVE_PHASE_EXPORTING) {
+		key := appendNumberedKey(nil, changePrefix, m.next.appliedIndex, uint64(position))
+		m.set(key, append(record.appendTo(nil), write.Key...))
+	}
+}
+
+// applySweep judges each head now, because the leader may have chosen the keys long ago.
+func (m *machine) applySweep(entry *wire.IndexEntry) error {
+	for position, key := range entry.SweepKeys {
+		previous, err := m.readPrevious(entry, position, key)
+		if err != nil {
+			return err
+		}
+		isPurged := isPurging(m.next.ownership.Move) && !m.next.owns(key)
+		if isPurged || isExpired(previous.expiresAtMs, m.next.timeMs) || m.tenants.isDeleted(getTenantID(key)) {
+			m.replaceHead(key, previous, nil)
+		}
+	}
+	return nil
+}
+
+// readPrevious returns the current head of the entry's key at position. Whether it uses the leader's
+// copy differs between replicas, but the result does not.
+func (m *machine) readPrevious(entry *wire.IndexEntry, position int, key []byte) (identity, error) {
+	if basis := entry.BasisIndex; basis != 0 && basis >= m.restoredIndex && basis >= m.getModifiedIndex(key).Load() {
+		return parseIdentity(entry.PreviousHeads[position]), nil
+	}
+	if head, ok := m.pendingHeads[string(key)]; ok {
+		return parseIdentity(head), nil
+	}
+	m.metrics.applyReads.Inc()
+	m.keyBuffer = appendHeadKey(m.keyBuffer[:0], key)
+	head, closer, err := m.next.store.DB.Get(m.keyBuffer)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return identity{}, nil
+	} else if err != nil {
+		return identity{}, err
+	}
+	previous := parseIdentity(m.pendingBytes.clone(head))
+	return previous, closer.Close()
+}
+
+// replaceHead is the only function that changes a head. An empty head deletes the key. key and head
+// must stay unmodified until Commit.
+func (m *machine) replaceHead(key []byte, previous identity, head []byte) {
+	next := parseIdentity(head)
+	if !previous.exists() && !next.exists() {
+		return
+	}
+	m.getModifiedIndex(key).Store(m.next.appliedIndex)
+	m.pendingHeads[unsafe.String(&key[0], len(key))] = head //nolint:gosec // Log entries are immutable.
+	m.keyBuffer = appendHeadKey(m.keyBuffer[:0], key)
+	if next.exists() {
+		m.set(m.keyBuffer, head)
+	} else {
+		_ = m.batch.Delete(m.keyBuffer, nil)
+	}
+	m.updateSecondaryIndexes(key, previous, next)
+	m.tenants.addUsage(getTenantID(key), previous, next)
+}
+
+// updateSecondaryIndexes never sets a key that exists. That permits SingleDelete, which cancels out
+// with its Set at the first flush or compaction, and leaves no tombstone.
+func (m *machine) updateSecondaryIndexes(key []byte, previous, next identity) {
+	if !bytes.Equal(previous.hash, next.hash) {
+		if previous.exists() {
+			m.keyBuffer = appendReferenceKey(m.keyBuffer[:0], previous.hash, key)
+			_ = m.batch.SingleDelete(m.keyBuffer, nil)
+		}
+		if next.exists() {
+			m.keyBuffer = binary.BigEndian.AppendUint32(appendReferenceKey(m.keyBuffer[:0], next.hash, key), next.size)
+			keyLength := referenceKeyOffset + len(key)
+			m.set(m.keyBuffer[:keyLength], m.keyBuffer[keyLength:])
+		}
+	}
+	if previous.expiresAtMs != next.expiresAtMs {
+		if previous.expiresAtMs != 0 {
+			m.keyBuffer = appendExpiryKey(m.keyBuffer[:0], previous.expiresAtMs, key)
+			_ = m.batch.SingleDelete(m.keyBuffer, nil)
+		}
+		if next.expiresAtMs != 0 {
+			m.keyBuffer = appendExpiryKey(m.keyBuffer[:0], next.expiresAtMs, key)
+			m.set(m.keyBuffer, nil)
+		}
+	}
+}
+
+func getTenantID(key []byte) uint64 {
+	tenantID, _ := wire.SplitIndexKey(key)
+	return tenantID
+}

@@ -1,0 +1,57 @@
+package index
+
+import (
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// RaiseEpochFloor serves wire.RaiseEpochFloor.
+func (s *Service) RaiseEpochFloor(request *wire.RaiseEpochFloorRequest, reply func(*wire.Empty, error)) {
+	if request.EpochFloor == 0 {
+		reply(nil, rpc.Errorf(rpc.CodeInvalid, "epoch_floor is 0, expected at least 1"))
+		return
+	}
+	s.commitCommand(request.GroupId, &wire.IndexEntry{EpochFloor: request.EpochFloor}, reply)
+}
+
+// PurgeTenant serves wire.PurgeTenant.
+func (s *Service) PurgeTenant(request *wire.PurgeTenantRequest, reply func(*wire.Empty, error)) {
+	s.commitCommand(request.GroupId, &wire.IndexEntry{DeletedTenantIds: []uint64{request.TenantId}}, reply)
+}
+
+func (s *Service) commitCommand(groupID uint32, entry *wire.IndexEntry, reply func(*wire.Empty, error)) {
+	g, _, err := s.getLedGroup(groupID)
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	g.propose(entry, func(_ any, err error) { reply(&wire.Empty{}, err) })
+}
+
+// GetUsage serves wire.GetUsage. During a range move, both groups count the keys that they store.
+func (s *Service) GetUsage(request *wire.GetUsageRequest, reply func(*wire.GetUsageResponse, error)) {
+	g, _, err := s.getLedGroup(request.GroupId)
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	response := &wire.GetUsageResponse{}
+	for _, tenantID := range request.TenantIds {
+		used := g.machine.tenants.getUsage(tenantID)
+		response.KeyCounts, response.ValueBytes = append(response.KeyCounts, used.keyCount), append(response.ValueBytes, used.valueBytes)
+	}
+	reply(response, nil)
+}
+
+// GetGroupStats serves wire.GetGroupStats.
+func (s *Service) GetGroupStats(request *wire.GetGroupStatsRequest, reply func(*wire.GetGroupStatsResponse, error)) {
+	g, status, err := s.getLedGroup(request.GroupId)
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	total := g.machine.tenants.getTotalUsage()
+	response := &wire.GetGroupStatsResponse{KeyCount: total.keyCount, ValueBytes: total.valueBytes, Voters: status.Membership.ListVoters()}
+	response.ReadsPerSecond, response.WritesPerSecond = g.load.getRates()
+	reply(response, nil)
+}

@@ -1,0 +1,236 @@
+package index
+
+import (
+	"sync"
+	"time"
+
+	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/pace"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	// An entry ends with the request that reaches entryTargetBytes, so it stays below consensus.MaxEntryBytes.
+	entryTargetBytes     = 512 << 10
+	maxRequestBytes      = 6 << 20
+	maxRequestWriteCount = 8192
+
+	// These bound the requests that are queued or proposed.
+	maxPendingBytes = 32 << 20
+	requestOverhead = 256
+	// maxResultCount bounds the result table at about 1 GiB.
+	maxResultCount = 10 << 20
+
+	// An entry costs a log sync on every voter, so writes wait for each other under load.
+	paceIntervalPerWrite = time.Millisecond
+	maxPaceInterval      = 8 * time.Millisecond
+
+	// A request with an epoch beyond the leader's map waits this long for the map.
+	mapTimeout      = 200 * time.Millisecond
+	mapPollInterval = 2 * time.Millisecond
+)
+
+// Commit serves wire.Commit.
+func (s *Service) Commit(request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) {
+	g, _, err := s.getLedGroup(request.GroupId)
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	pending, err := newPendingCommit(request)
+	if err == nil {
+		pending.timeMs, err = g.getTime()
+	}
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	pending.done = func(outcomes []outcome, err error) {
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		reply(g.buildCommitResponse(outcomes, pending.timeMs), nil)
+	}
+	switch resultCount := g.machine.getState().resultCount; {
+	case len(request.Writes) == 0:
+		pending.done(nil, nil)
+	case resultCount >= maxResultCount:
+		g.committer.advanceTime(pending.timeMs, func(error) {}) // Only an entry removes expired results.
+		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "group %d stores %d request results; the limit is %d", g.id, resultCount, maxResultCount))
+	default:
+		g.committer.enqueue(pending)
+	}
+}
+
+func (g *group) buildCommitResponse(outcomes []outcome, minTimeMs int64) *wire.CommitResponse {
+	response := &wire.CommitResponse{Results: make([]*wire.WriteResult, len(outcomes)), MapEpoch: g.service.options.Maps.Get().Epoch}
+	nowMs, _ := g.getTime() // 0 after a loss of leadership
+	response.TimeMs = max(nowMs, minTimeMs)
+	results := make([]wire.WriteResult, len(outcomes))
+	for index, executed := range outcomes {
+		result := &results[index]
+		result.Status, result.Version, result.ExpiresAtMs = executed.status, executed.version, executed.expiresAtMs
+		response.Results[index] = result
+		g.service.metrics.writes[executed.status].Inc()
+	}
+	return response
+}
+
+// pendingCommit is a request for a log entry with writes, which may be none, and at least timeMs.
+type pendingCommit struct {
+	writes    []*wire.Write
+	timeMs    int64
+	byteCount int
+	maxEpoch  uint64
+	// mapDeadline is set once the request has started to wait for maxEpoch.
+	mapDeadline time.Time
+	done        func([]outcome, error)
+}
+
+func newPendingCommit(request *wire.CommitRequest) (*pendingCommit, error) {
+	pending := &pendingCommit{writes: request.Writes, byteCount: requestOverhead + request.SizeVT()}
+	if pending.byteCount > maxRequestBytes || len(request.Writes) > maxRequestWriteCount {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "request has %d bytes and %d writes; the limits are %d and %d",
+			pending.byteCount, len(request.Writes), maxRequestBytes, maxRequestWriteCount)
+	}
+	for _, write := range request.Writes {
+		if err := checkWriteFields(write); err != nil {
+			return nil, err
+		}
+		pending.maxEpoch = max(pending.maxEpoch, write.Epoch)
+	}
+	return pending, nil
+}
+
+// committer packs a leader's concurrent requests into log entries.
+type committer struct {
+	group   *group
+	runtime consensus.Runtime
+	task    consensus.Task
+
+	mutex        sync.Mutex
+	pacer        pace.Pacer
+	queue        []*pendingCommit
+	pendingBytes int
+	// isScheduled reports that the task will run when the pacer permits.
+	isScheduled bool
+	isStopped   bool
+}
+
+func newCommitter(g *group) *committer {
+	c := &committer{group: g, runtime: g.service.options.Runtime, pacer: pace.Pacer{PerItem: paceIntervalPerWrite, Max: maxPaceInterval}}
+	c.task = c.runtime.NewTask("index commit", c.proposeQueued)
+	return c
+}
+
+// advanceTime calls done(nil) once group time is at least timeMs, which must come from group.getTime.
+func (c *committer) advanceTime(timeMs int64, done func(error)) {
+	c.enqueue(&pendingCommit{timeMs: timeMs, byteCount: requestOverhead, done: func(_ []outcome, err error) { done(err) }})
+}
+
+func (c *committer) enqueue(pending *pendingCommit) {
+	c.mutex.Lock()
+	if c.isStopped || c.pendingBytes > maxPendingBytes {
+		err := rpc.Errorf(rpc.CodeUnavailable, "group %d accepts no commit: stopped=%t, pending_bytes=%d", c.group.id, c.isStopped, c.pendingBytes)
+		c.mutex.Unlock()
+		pending.done(nil, err)
+		return
+	}
+	defer c.mutex.Unlock()
+	c.queue = append(c.queue, pending)
+	c.pendingBytes += pending.byteCount
+	if len(pending.writes) == 0 {
+		c.task.Schedule(0) // A read is waiting.
+	} else if !c.isScheduled {
+		c.task.Schedule(c.pacer.Delay(c.runtime.Now()))
+	}
+	c.isScheduled = true
+}
+
+func (c *committer) proposeQueued() {
+	certifier := &certifier{clusterMap: c.group.service.options.Maps.Get(), verifier: c.group.service.options.Verifier}
+	for ready := c.takeReady(certifier.clusterMap.Epoch); len(ready) > 0; {
+		requestCount, byteCount := 0, 0
+		for ; requestCount < len(ready) && byteCount < entryTargetBytes; requestCount++ {
+			byteCount += ready[requestCount].byteCount
+		}
+		c.proposeEntry(certifier, ready[:requestCount], byteCount)
+		ready = ready[requestCount:]
+	}
+}
+
+// takeReady empties the queue, except for the requests that wait for a newer map than mapEpoch.
+func (c *committer) takeReady(mapEpoch uint64) []*pendingCommit {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now, queued, writeCount := c.runtime.Now(), c.queue, 0
+	ready := queued[:0]
+	c.queue, c.isScheduled = nil, false
+	for _, pending := range queued {
+		if pending.maxEpoch > mapEpoch && pending.mapDeadline.IsZero() {
+			pending.mapDeadline = now.Add(mapTimeout)
+		}
+		if pending.maxEpoch > mapEpoch && now.Before(pending.mapDeadline) {
+			c.queue = append(c.queue, pending)
+		} else {
+			ready, writeCount = append(ready, pending), writeCount+len(pending.writes)
+		}
+	}
+	if len(c.queue) > 0 {
+		c.task.Schedule(mapPollInterval)
+	}
+	if writeCount > 0 {
+		c.pacer.Record(now, writeCount)
+	}
+	return ready
+}
+
+func (c *committer) proposeEntry(certifier *certifier, requests []*pendingCommit, byteCount int) {
+	c.group.service.metrics.writeEntries.Inc()
+	c.group.propose(c.buildEntry(certifier, requests), func(result any, err error) {
+		c.mutex.Lock()
+		c.pendingBytes -= byteCount
+		c.mutex.Unlock()
+		outcomes, _ := result.([]outcome)
+		for _, pending := range requests {
+			if err != nil {
+				pending.done(nil, err)
+				continue
+			}
+			pending.done(outcomes[:len(pending.writes)], nil)
+			outcomes = outcomes[len(pending.writes):]
+		}
+	})
+}
+
+func (c *committer) buildEntry(certifier *certifier, requests []*pendingCommit) *wire.IndexEntry {
+	entry, writeCount := &wire.IndexEntry{}, 0
+	for _, pending := range requests {
+		entry.TimeMs, writeCount = max(entry.TimeMs, pending.timeMs), writeCount+len(pending.writes)
+	}
+	loggedWrites, keys := make([]wire.LoggedWrite, writeCount), make([][]byte, 0, writeCount)
+	entry.Writes = make([]*wire.LoggedWrite, 0, writeCount)
+	for _, pending := range requests {
+		for _, write := range pending.writes {
+			logged := &loggedWrites[len(keys)]
+			certifier.fillLoggedWrite(logged, write)
+			entry.Writes, keys = append(entry.Writes, logged), append(keys, write.Key)
+		}
+	}
+	c.group.load.recordWrites(keys)
+	c.group.attachPreviousHeads(entry, keys, true)
+	return entry
+}
+
+func (c *committer) stop() {
+	c.mutex.Lock()
+	discarded := c.queue
+	c.queue, c.isStopped = nil, true
+	c.mutex.Unlock()
+	for _, pending := range discarded {
+		c.enqueue(pending) // fails it
+	}
+	c.task.Stop()
+}

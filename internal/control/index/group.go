@@ -1,0 +1,126 @@
+package index
+
+import (
+	"errors"
+
+	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// replica is the part of consensus.Replica that a group uses.
+type replica interface {
+	Status() *consensus.Status
+	Propose(data []byte, done func(result any, err error))
+	ReadBarrier(done func(err error))
+	MedianTime() (unixMillis int64, ok bool)
+}
+
+// group is this node's member of one index group.
+type group struct {
+	id         uint32
+	service    *Service
+	machine    *machine
+	replica    replica
+	committer  *committer
+	maintainer *maintainer
+	load       loadSampler
+}
+
+func newGroup(service *Service, id uint32) *group {
+	g := &group{id: id, service: service, machine: newMachine(service.options.CacheBytes, service.metrics)}
+	g.committer, g.maintainer = newCommitter(g), newMaintainer(g)
+	return g
+}
+
+func (g *group) stop() {
+	g.committer.stop()
+	g.maintainer.task.Stop()
+}
+
+// getTime returns the median clock, and at least the group time.
+func (g *group) getTime() (int64, error) {
+	medianMs, ok := g.replica.MedianTime()
+	if !ok {
+		return 0, rpc.Errorf(rpc.CodeUnavailable, "leader of group %d has no recent clock samples from a quorum", g.id)
+	}
+	return max(medianMs, g.machine.getState().timeMs), nil
+}
+
+// propose stamps entry with the median clock and appends it to the log.
+func (g *group) propose(entry *wire.IndexEntry, done func(result any, err error)) {
+	if medianMs, ok := g.replica.MedianTime(); ok {
+		entry.TimeMs = max(entry.TimeMs, medianMs)
+	}
+	g.replica.Propose(encodeEntry(entry), func(result any, err error) { done(result, classifyError(err)) })
+}
+
+// attachPreviousHeads reads the heads of the entry's keys once, so that the replicas need not read them
+// again. After a failure it attaches nothing, which is correct too. It may wait for I/O.
+func (g *group) attachPreviousHeads(entry *wire.IndexEntry, keys [][]byte, shouldFillCache bool) {
+	heads := make([][]byte, len(keys))
+	basis, missingIndexes, err := g.machine.readCachedHeads(keys, heads)
+	if err != nil {
+		return
+	}
+	if len(missingIndexes) > 0 {
+		// A head that differs between basis and read was modified after basis, so apply ignores it.
+		read, err := g.machine.loadHeads(keys, heads, missingIndexes)
+		if err != nil {
+			return
+		}
+		if shouldFillCache {
+			g.machine.fillCache(&read, keys, heads, missingIndexes)
+		}
+	}
+	for index, head := range heads {
+		heads[index] = head[:parseIdentity(head).length]
+	}
+	entry.BasisIndex, entry.PreviousHeads = basis.appliedIndex, heads
+}
+
+// serveSnapshot answers a request from a snapshot that one of workers opens.
+func serveSnapshot[R any](g *group, workers *workerPool, read func(*snapshot) (*R, error), reply func(*R, error)) {
+	workers.submit(job{fail: func(err error) { reply(nil, err) }, run: func() {
+		var response *R
+		err := g.machine.readSnapshot(func(s *snapshot) (err error) {
+			response, err = read(s)
+			return err
+		})
+		reply(response, err)
+	}})
+}
+
+// serveAfterBarrier is serveSnapshot after a read barrier.
+func serveAfterBarrier[R any](g *group, workers *workerPool, read func(*snapshot) (*R, error), reply func(*R, error)) {
+	g.replica.ReadBarrier(func(err error) {
+		if err != nil {
+			reply(nil, classifyError(err))
+			return
+		}
+		serveSnapshot(g, workers, read, reply)
+	})
+}
+
+// classifyError converts an error of the consensus host, which may be nil.
+func classifyError(err error) error {
+	if err == nil {
+		return nil
+	}
+	if notLeader, ok := errors.AsType[*consensus.NotLeaderError](err); ok {
+		return rpc.NewNotLeaderError(notLeader.GroupID, notLeader.LeaderNode)
+	}
+	if errors.Is(err, consensus.ErrNotAppended) || errors.Is(err, consensus.ErrUnavailable) {
+		return rpc.Errorf(rpc.CodeUnavailable, "%v", err)
+	}
+	return err
+}
+
+func checkKeys(keys ...[]byte) error {
+	for _, key := range keys {
+		if len(key) < minKeySize || len(key) > maxKeySize {
+			return rpc.Errorf(rpc.CodeInvalid, "index key is %d bytes, expected %d to %d", len(key), minKeySize, maxKeySize)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,79 @@
+package index
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/corvane/certkv/internal/control/keyspan"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	maxListBytes = 1 << 20
+	// maxListScanCount bounds the work for a page that consists mostly of expired heads.
+	maxListScanCount = 20_000
+)
+
+var errKeyIsDue = errors.New("a key has expired by the median clock, but not by group time")
+
+// ListKeys serves wire.ListKeys.
+func (s *Service) ListKeys(request *wire.ListKeysRequest, reply func(*wire.ListKeysResponse, error)) {
+	if request.Limit == 0 {
+		reply(nil, rpc.Errorf(rpc.CodeInvalid, "limit is 0, expected at least 1"))
+		return
+	}
+	g, _, err := s.getLedGroup(request.GroupId)
+	var nowMs int64
+	if err == nil {
+		nowMs, err = g.getTime()
+	}
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	read := func(s *snapshot) (*wire.ListKeysResponse, error) { return s.listKeys(request, nowMs) }
+	serveAfterBarrier(g, s.listWorkers, read, func(response *wire.ListKeysResponse, err error) {
+		if !errors.Is(err, errKeyIsDue) {
+			g.load.recordReads(response.GetKeys())
+			reply(response, err)
+			return
+		}
+		g.committer.advanceTime(nowMs, func(err error) {
+			if err != nil {
+				reply(nil, err)
+				return
+			}
+			serveSnapshot(g, s.listWorkers, read, reply)
+		})
+	})
+}
+
+// listKeys fails with errKeyIsDue only while group time is before nowMs.
+func (s *snapshot) listKeys(request *wire.ListKeysRequest, nowMs int64) (*wire.ListKeysResponse, error) {
+	owned := s.getOwnedSpans().Find(request.Start)
+	if owned == nil {
+		return &wire.ListKeysResponse{NextStart: request.Start}, nil
+	}
+	response := &wire.ListKeysResponse{NextStart: keyspan.MinEnd(request.End, owned.End)}
+	var copies arena
+	var dueErr error
+	byteCount, scanCount := 0, 0
+	err := s.scan(getHeadBounds(&wire.Span{Start: request.Start, End: response.NextStart}), func(databaseKey, head []byte) bool {
+		scanCount++
+		switch key, expiresAtMs := databaseKey[1:], parseExpiry(head); {
+		case scanCount <= maxListScanCount && isExpired(expiresAtMs, s.timeMs):
+		case scanCount > maxListScanCount || len(response.Keys) >= int(request.Limit) || byteCount >= maxListBytes:
+			response.NextStart = bytes.Clone(key)
+			return false
+		case isExpired(expiresAtMs, nowMs):
+			dueErr = errKeyIsDue
+			return false
+		default:
+			response.Keys, response.Heads = append(response.Keys, copies.clone(key)), append(response.Heads, copies.clone(head))
+			byteCount += len(key) + len(head)
+		}
+		return true
+	})
+	return response, errors.Join(err, dueErr)
+}

@@ -1,0 +1,128 @@
+package index
+
+import (
+	"slices"
+
+	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// Lookup serves wire.Lookup. If the caller confirms the term and all keys are cached, it replies
+// before it returns.
+func (s *Service) Lookup(request *wire.LookupRequest, reply func(*wire.LookupResponse, error)) {
+	g, status, err := s.getLedGroup(request.GroupId)
+	if err == nil {
+		err = checkKeys(request.Keys...)
+	}
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	l := &lookup{group: g, keys: request.Keys, reply: reply}
+	if l.response.TimeMs, err = g.getTime(); err != nil {
+		reply(nil, err)
+		return
+	}
+	s.metrics.lookups.Add(float64(len(request.Keys)))
+	g.load.recordReads(request.Keys)
+	l.response.Heads = make([][]byte, len(request.Keys))
+	if request.CallerConfirmsTerm && len(status.Membership.Outgoing) == 0 {
+		l.response.Term, l.response.Voters = status.Term, status.Membership.Voters
+		l.readCache(nil)
+		return
+	}
+	g.replica.ReadBarrier(func(err error) { l.readCache(classifyError(err)) })
+}
+
+// GetTerms serves wire.GetTerms.
+func (s *Service) GetTerms(_ *wire.Empty, reply func(*wire.GetTermsResponse, error)) {
+	terms := s.options.Host.AppendTerms(make([]consensus.ReplicaTerm, 0, 16))
+	messages := make([]wire.ReplicaTerm, len(terms))
+	response := &wire.GetTermsResponse{Replicas: make([]*wire.ReplicaTerm, len(terms))}
+	for index, term := range terms {
+		message := &messages[index]
+		message.GroupId, message.ReplicaId, message.Term = term.GroupID, term.ReplicaID, term.Term
+		response.Replicas[index] = message
+	}
+	reply(response, nil)
+}
+
+// lookup is a request in progress. Each key's ownership, expiry and head come from one state. Different
+// keys may come from different states, all of which are current at some time during the request.
+type lookup struct {
+	group    *group
+	keys     [][]byte
+	reply    func(*wire.LookupResponse, error)
+	response wire.LookupResponse
+	// hasDueKey reports a head that has expired by response.TimeMs, but not by its state's group time.
+	hasDueKey bool
+}
+
+func (l *lookup) fail(err error) { l.reply(nil, err) }
+
+// readCache continues after a step that ended with err.
+func (l *lookup) readCache(err error) {
+	if err != nil {
+		l.fail(err)
+		return
+	}
+	l.hasDueKey, l.response.UnownedIndexes = false, nil
+	current, missingIndexes, err := l.group.machine.readCachedHeads(l.keys, l.response.Heads)
+	if err != nil {
+		l.fail(err)
+		return
+	}
+	laterMisses := missingIndexes
+	for index := range l.keys {
+		if len(laterMisses) > 0 && laterMisses[0] == index {
+			laterMisses = laterMisses[1:]
+		} else {
+			l.resolveKey(&current, index)
+		}
+	}
+	if len(missingIndexes) == 0 {
+		l.finish()
+		return
+	}
+	l.readDatabase(missingIndexes)
+}
+
+func (l *lookup) readDatabase(indexes []int) {
+	service, machine := l.group.service, l.group.machine
+	service.metrics.lookupMisses.Add(float64(len(indexes)))
+	service.lookupWorkers.submit(job{fail: l.fail, run: func() {
+		read, err := machine.loadHeads(l.keys, l.response.Heads, indexes)
+		if err != nil {
+			l.fail(err)
+			return
+		}
+		machine.fillCache(&read, l.keys, l.response.Heads, indexes)
+		for _, index := range indexes {
+			l.resolveKey(&read, index)
+		}
+		l.finish()
+	}})
+}
+
+// resolveKey turns the stored head at index into the answer.
+func (l *lookup) resolveKey(read *state, index int) {
+	switch expiresAtMs := parseExpiry(l.response.Heads[index]); {
+	case !read.owns(l.keys[index]):
+		l.response.Heads[index] = nil
+		l.response.UnownedIndexes = append(l.response.UnownedIndexes, uint32(index))
+	case isExpired(expiresAtMs, read.timeMs):
+		l.response.Heads[index] = nil
+	case isExpired(expiresAtMs, l.response.TimeMs):
+		l.hasDueKey = true
+	}
+}
+
+func (l *lookup) finish() {
+	if l.hasDueKey {
+		// Reporting the key as absent without a commit would let a leader with a slower clock revive it.
+		l.group.committer.advanceTime(l.response.TimeMs, l.readCache)
+		return
+	}
+	slices.Sort(l.response.UnownedIndexes)
+	l.reply(&l.response, nil)
+}

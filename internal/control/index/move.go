@@ -1,0 +1,134 @@
+package index
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/corvane/certkv/internal/control/keyspan"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	// These keep the import of one chunk from delaying the target's writes by more than a few milliseconds.
+	maxChunkKeyCount = 1024
+	maxChunkBytes    = 512 << 10
+)
+
+// StepMove serves wire.StepMove.
+func (s *Service) StepMove(request *wire.StepMoveRequest, reply func(*wire.StepMoveResponse, error)) {
+	g, _, err := s.getLedGroup(request.GroupId)
+	if err == nil {
+		err = checkMoveStep(request)
+	}
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	g.maintainer.recordMoveActivity()
+	s.listWorkers.submit(job{fail: func(err error) { reply(nil, err) }, run: func() {
+		entry := &wire.IndexEntry{MoveStep: request}
+		g.attachPreviousHeads(entry, request.Chunk.GetKeys(), false)
+		g.propose(entry, func(result any, err error) {
+			response, _ := result.(*wire.StepMoveResponse)
+			if isPurging(response.GetProgress()) {
+				g.maintainer.task.Schedule(sweepInterval)
+			}
+			reply(response, err)
+		})
+	}})
+}
+
+func checkMoveStep(step *wire.StepMoveRequest) error {
+	chunk := step.Chunk
+	switch {
+	case step.Number == 0 || step.Span == nil || !keyspan.IsBeforeEnd(step.Span.Start, step.Span.End):
+		return rpc.Errorf(rpc.CodeInvalid, "move has number %d and span %v, expected a positive number and a span that is not empty", step.Number, step.Span)
+	case step.Phase == phasePurged || step.Phase == phaseDiscarded:
+		return rpc.Errorf(rpc.CodeInvalid, "only the group itself enters phase %s", step.Phase)
+	case step.Phase == phaseActive && step.Handover == nil:
+		return rpc.Errorf(rpc.CodeInvalid, "phase %s requires a handover", step.Phase)
+	case len(chunk.GetKeys()) != len(chunk.GetHeads()) || len(chunk.GetResults())%resultRecordSize != 0:
+		return rpc.Errorf(rpc.CodeInvalid, "chunk has %d keys, %d heads and %d bytes of results", len(chunk.Keys), len(chunk.Heads), len(chunk.Results))
+	}
+	return checkKeys(chunk.GetKeys()...)
+}
+
+// ExportMove serves wire.ExportMove. It fails with rpc.CodeInvalid once the move is decided.
+func (s *Service) ExportMove(request *wire.ExportMoveRequest, reply func(*wire.MoveChunk, error)) {
+	g, _, err := s.getLedGroup(request.GroupId)
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	g.maintainer.recordMoveActivity()
+	serveAfterBarrier(g, s.listWorkers, func(read *snapshot) (*wire.MoveChunk, error) { return read.exportChunk(request) }, reply)
+}
+
+// exportChunk continues a scan of the span's heads, then of the stored results, and then of the change
+// log. Every write since the move began is in the change log, so the chunks need not share a snapshot.
+func (s *snapshot) exportChunk(request *wire.ExportMoveRequest) (*wire.MoveChunk, error) {
+	move := s.ownership.Move
+	if move.GetNumber() != request.Number || !isServingExports(move) {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "cannot export move %d: the group has move %d in phase %s", request.Number, move.GetNumber(), move.GetPhase())
+	}
+	chunk := &wire.MoveChunk{Cursor: request.Cursor, NextCursor: request.Cursor, IsCaughtUp: true}
+	e := &exporter{snapshot: s, span: move.Span, chunk: chunk}
+	e.scanSection(getHeadBounds(move.Span), e.addHead)
+	e.scanSection(getPrefixBounds(resultPrefix), e.addResults)
+	e.scanSection(getPrefixBounds(changePrefix), e.addChange)
+	if e.err != nil {
+		return nil, e.err
+	}
+	chunk.IsFinal = chunk.IsCaughtUp && move.Phase == phaseFrozen
+	return chunk, s.readHeads(chunk.Keys, chunk.Heads, e.changedIndexes)
+}
+
+type exporter struct {
+	snapshot *snapshot
+	span     *wire.Span
+	chunk    *wire.MoveChunk
+	copies   arena
+	// changedIndexes are the positions in chunk.Keys whose heads must still be read.
+	changedIndexes []int
+	scannedBytes   int
+	err            error
+}
+
+func (e *exporter) scanSection(section bounds, add func(key, value []byte)) {
+	if e.err != nil || !e.chunk.IsCaughtUp {
+		return
+	}
+	section.lower = slices.MaxFunc([][]byte{section.lower, e.chunk.NextCursor}, bytes.Compare)
+	cursor := bytes.Clone(section.lower)
+	e.err = e.snapshot.scan(section, func(key, value []byte) bool {
+		if len(e.chunk.Keys) >= maxChunkKeyCount || e.scannedBytes >= maxChunkBytes {
+			e.chunk.IsCaughtUp = false
+			return false
+		}
+		add(key, value)
+		e.scannedBytes += len(key) + len(value)
+		cursor = append(append(cursor[:0], key...), 0)
+		return true
+	})
+	e.chunk.NextCursor = cursor
+}
+
+func (e *exporter) addHead(key, head []byte) {
+	e.chunk.Keys, e.chunk.Heads = append(e.chunk.Keys, e.copies.clone(key[1:])), append(e.chunk.Heads, e.copies.clone(head))
+}
+
+// addResults selects by tenant, because results do not store their keys. A result is true in any group.
+func (e *exporter) addResults(_, packed []byte) {
+	for record := range parseResultRecords(packed) {
+		if record.keepUntilMs >= e.snapshot.timeMs && keyspan.Overlaps(e.span, keyspan.ForTenant(record.tenantID)) {
+			e.chunk.Results = record.appendTo(e.chunk.Results)
+		}
+	}
+}
+
+func (e *exporter) addChange(_, change []byte) {
+	e.chunk.Results = append(e.chunk.Results, change[:resultRecordSize]...)
+	e.changedIndexes = append(e.changedIndexes, len(e.chunk.Keys))
+	e.chunk.Keys, e.chunk.Heads = append(e.chunk.Keys, e.copies.clone(change[resultRecordSize:])), append(e.chunk.Heads, nil)
+}

@@ -1,0 +1,96 @@
+package index
+
+import (
+	"bytes"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	referenceSize = body.HashSize + 4
+	// A reply ends with the prefix that reaches this size.
+	maxReferenceBytes = 4 << 20
+	maxFoundKeyCount  = 10_000
+)
+
+// ListReferences serves wire.ListReferences.
+func (s *Service) ListReferences(request *wire.ListReferencesRequest, reply func(*wire.ListReferencesResponse, error)) {
+	serveScan(s, request.GroupId, reply, func(read *snapshot) (*wire.ListReferencesResponse, error) {
+		response := &wire.ListReferencesResponse{EpochFloor: read.epochFloor, OwnedSpans: read.getOwnedSpans()}
+		byteCount := 0
+		for _, encoded := range request.Prefixes {
+			prefix, err := body.DecodePrefix(encoded)
+			if err != nil {
+				return nil, rpc.Errorf(rpc.CodeInvalid, "%v", err)
+			}
+			references, err := read.listReferences(prefix)
+			if err != nil {
+				return nil, err
+			}
+			response.References = append(response.References, references)
+			if byteCount += len(references); byteCount >= maxReferenceBytes {
+				break
+			}
+		}
+		s.metrics.scannedReferences.Add(float64(byteCount / referenceSize))
+		return response, nil
+	})
+}
+
+func (s *snapshot) listReferences(prefix body.Prefix) (references []byte, err error) {
+	err = s.scan(getReferenceBounds(prefix), func(key, size []byte) bool {
+		hash := key[1:referenceKeyOffset]
+		isListed := len(references) > 0 && bytes.HasPrefix(references[len(references)-referenceSize:], hash)
+		if !isListed && s.owns(key[referenceKeyOffset:]) {
+			references = append(append(references, hash...), size...)
+		}
+		return true
+	})
+	return references, err
+}
+
+// FindKeys serves wire.FindKeys, on any replica. A limit of 0 selects the largest limit.
+func (s *Service) FindKeys(request *wire.FindKeysRequest, reply func(*wire.FindKeysResponse, error)) {
+	limit := int(request.Limit)
+	if limit == 0 || limit > maxFoundKeyCount {
+		limit = maxFoundKeyCount
+	}
+	serveScan(s, request.GroupId, reply, func(read *snapshot) (*wire.FindKeysResponse, error) {
+		response := &wire.FindKeysResponse{}
+		for _, hash := range request.Hashes {
+			if _, err := body.HashFromBytes(hash); err != nil {
+				return nil, rpc.Errorf(rpc.CodeInvalid, "%v", err)
+			}
+			if err := read.findKeys(hash, limit, response); err != nil {
+				return nil, err
+			}
+		}
+		return response, nil
+	})
+}
+
+func (s *snapshot) findKeys(hash []byte, limit int, response *wire.FindKeysResponse) error {
+	keys := bounds{appendReferenceKey(nil, hash, nil), []byte{referencePrefix + 1}}
+	return s.scan(keys, func(databaseKey, _ []byte) bool {
+		key, hasHash := bytes.CutPrefix(databaseKey, keys.lower)
+		if !hasHash || len(response.Keys) >= limit {
+			return false
+		}
+		if s.owns(key) {
+			response.Keys, response.Hashes = append(response.Keys, bytes.Clone(key)), append(response.Hashes, hash)
+		}
+		return true
+	})
+}
+
+// serveScan answers on any replica, after a read barrier, with the throttled workers.
+func serveScan[R any](s *Service, groupID uint32, reply func(*R, error), read func(*snapshot) (*R, error)) {
+	g := s.getGroup(groupID)
+	if g == nil {
+		reply(nil, rpc.NewNotLeaderError(groupID, 0))
+		return
+	}
+	serveAfterBarrier(g, s.scanWorkers, read, reply)
+}

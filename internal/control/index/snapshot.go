@@ -1,0 +1,145 @@
+package index
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/corvane/certkv/internal/rpc"
+)
+
+// snapshot reads the database and the state at one log index.
+type snapshot struct {
+	state
+	iterator *pebble.Iterator
+}
+
+// checkReadable requires one of the machine's mutexes.
+func (m *machine) checkReadable() error {
+	if m.published.store == nil || m.published.appliedIndex < m.highestIndex {
+		return rpc.Errorf(rpc.CodeUnavailable, "index is closed or recovering: applied_index=%d, highest_index=%d", m.published.appliedIndex, m.highestIndex)
+	}
+	return nil
+}
+
+// getState returns the published state. It does not wait for I/O.
+func (m *machine) getState() state {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.published
+}
+
+// readSnapshot calls read with the published state. It may wait for I/O.
+func (m *machine) readSnapshot(read func(*snapshot) error) error {
+	opened, err := m.openSnapshot()
+	if err != nil {
+		return err
+	}
+	defer opened.store.Release()
+	return errors.Join(read(&opened), opened.iterator.Close())
+}
+
+func (m *machine) openSnapshot() (snapshot, error) {
+	m.commitMutex.RLock()
+	defer m.commitMutex.RUnlock()
+	if err := m.checkReadable(); err != nil {
+		return snapshot{}, err
+	}
+	// Lookups of absent keys and puts of new keys are common, so the last level's filters pay off.
+	iterator, err := m.published.store.DB.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return snapshot{}, err
+	}
+	m.published.store.Retain()
+	return snapshot{m.published, iterator}, nil
+}
+
+// scanBounds visits records in order until visit returns false. key and value are valid during the call.
+func scanBounds(iterator *pebble.Iterator, keys bounds, visit func(key, value []byte) bool) error {
+	if bytes.Compare(keys.lower, keys.upper) >= 0 {
+		return nil
+	}
+	iterator.SetBounds(keys.lower, keys.upper)
+	for ok := iterator.First(); ok; ok = iterator.Next() {
+		value, err := iterator.ValueAndErr()
+		if err != nil || !visit(iterator.Key(), value) {
+			return err
+		}
+	}
+	return iterator.Error()
+}
+
+func (s *snapshot) scan(keys bounds, visit func(key, value []byte) bool) error {
+	return scanBounds(s.iterator, keys, visit)
+}
+
+// readHeads sets heads[index] to the stored head of keys[index] for each of indexes, which it reorders.
+func (s *snapshot) readHeads(keys, heads [][]byte, indexes []int) error {
+	slices.SortFunc(indexes, func(a, b int) int { return bytes.Compare(keys[a], keys[b]) })
+	s.iterator.SetBounds(nil, nil)
+	var copies arena
+	databaseKey := make([]byte, 0, 128)
+	for _, index := range indexes {
+		heads[index], databaseKey = nil, appendHeadKey(databaseKey[:0], keys[index])
+		// The default comparer's prefix is the whole key.
+		if s.iterator.SeekPrefixGE(databaseKey) {
+			head, err := s.iterator.ValueAndErr()
+			if err != nil {
+				return err
+			}
+			heads[index] = copies.clone(head)
+		} else if err := s.iterator.Error(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readCachedHeads sets heads[index] to the stored head of keys[index] for every cached key, and returns
+// the indexes of the others. It does not wait for I/O.
+func (m *machine) readCachedHeads(keys, heads [][]byte) (current state, missingIndexes []int, err error) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	if err := m.checkReadable(); err != nil {
+		return state{}, nil, err
+	}
+	for index, key := range keys {
+		var ok bool
+		if heads[index], ok = m.cache.get(key); !ok {
+			missingIndexes = append(missingIndexes, index)
+		}
+	}
+	return m.published, missingIndexes, nil
+}
+
+// loadHeads is snapshot.readHeads on a new snapshot, whose state it returns.
+func (m *machine) loadHeads(keys, heads [][]byte, indexes []int) (read state, err error) {
+	err = m.readSnapshot(func(s *snapshot) error {
+		read = s.state
+		return s.readHeads(keys, heads, indexes)
+	})
+	return read, err
+}
+
+// fillCache adds heads that were read in the given state, except those that an entry may have changed
+// since. An entry that is applied later finds them in the cache when it is published.
+func (m *machine) fillCache(read *state, keys, heads [][]byte, indexes []int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if read.generation != m.published.generation {
+		return
+	}
+	for _, index := range indexes {
+		if m.getModifiedIndex(keys[index]).Load() <= read.appliedIndex {
+			m.cache.put(keys[index], heads[index])
+		}
+	}
+}
+
+func (m *machine) clearCache() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.cache.clear()
+}
