@@ -38,7 +38,7 @@ type Client struct {
 // NewClient returns a client that dials from sourceIP, unless that is nil. authorize may be nil.
 func NewClient(node *credentials.Node, sourceIP net.IP, authorize Authorize) *Client {
 	client := &Client{
-		dialer:      net.Dialer{Timeout: dialTimeout, KeepAliveConfig: keepAlive, Control: setUnacknowledgedTimeout},
+		dialer:      net.Dialer{Timeout: dialTimeout, KeepAliveConfig: keepAlive, Control: limitUnacknowledgedTime(unacknowledgedTimeout)},
 		tlsConfig:   newTLSConfig(node),
 		authorize:   authorize,
 		connections: map[connectionKey]*clientConnection{},

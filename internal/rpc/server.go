@@ -52,9 +52,7 @@ type Server struct {
 
 // Listen binds address. authorize may be nil.
 func Listen(address string, node *credentials.Node, authorize Authorize, logger *slog.Logger) (*Server, error) {
-	config := net.ListenConfig{KeepAliveConfig: keepAlive, Control: setUnacknowledgedTimeout}
-	config.SetMultipathTCP(false) // multipath sockets lack TCP_USER_TIMEOUT
-	listener, err := config.Listen(context.Background(), "tcp", address)
+	listener, err := NewListenConfig(unacknowledgedTimeout).Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -29,14 +30,23 @@ var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 15 * time.Second, Interv
 // Authorize decides whether a node with a valid certificate may still communicate.
 type Authorize func(peer credentials.Identity) error
 
-func setUnacknowledgedTimeout(_, _ string, raw syscall.RawConn) error {
-	var optionErr error
-	if err := raw.Control(func(descriptor uintptr) {
-		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds()))
-	}); err != nil {
-		return err
+// limitUnacknowledgedTime makes the kernel close a socket whose peer accepts no bytes for timeout.
+func limitUnacknowledgedTime(timeout time.Duration) func(_, _ string, raw syscall.RawConn) error {
+	return func(_, _ string, raw syscall.RawConn) error {
+		var optionErr error
+		err := raw.Control(func(descriptor uintptr) {
+			optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+		})
+		return errors.Join(err, optionErr)
 	}
-	return optionErr
+}
+
+// NewListenConfig returns the configuration of a listener whose connections close when the peer is gone,
+// or accepts no bytes for stallTimeout.
+func NewListenConfig(stallTimeout time.Duration) *net.ListenConfig {
+	config := &net.ListenConfig{KeepAliveConfig: keepAlive, Control: limitUnacknowledgedTime(stallTimeout)}
+	config.SetMultipathTCP(false) // multipath sockets lack TCP_USER_TIMEOUT
+	return config
 }
 
 func newTLSConfig(node *credentials.Node) *tls.Config {

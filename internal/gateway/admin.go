@@ -1,0 +1,139 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	verifyTimeout    = 3 * time.Second
+	reconcileTarget  = "/v1/admin/reconcile"
+	reconcileTimeout = 24 * time.Hour
+)
+
+// CallAdmin forwards a request of the admin API to the root leader.
+func (g *Gateway) CallAdmin(request *wire.AdminRequest) (*wire.AdminResponse, error) {
+	isReconcile := request.Target == reconcileTarget
+	isRepeatable := isReconcile || request.Method == http.MethodGet
+	deadline := time.Now().Add(answerTimeout)
+	for {
+		attemptDeadline := deadline
+		if isReconcile {
+			attemptDeadline = time.Now().Add(reconcileTimeout)
+		}
+		response, err := callLeader(g.leaders, clustermap.RootGroupID, wire.CallAdmin, request, attemptDeadline)
+		if err == nil {
+			return response, nil
+		}
+		isUnknown := rpc.Classify(err).Code == rpc.CodeUnknown
+		if isUnknown && !isRepeatable {
+			return nil, Errorf(http.StatusGatewayTimeout, "outcome_unknown", "the request may or may not have taken effect: %v", err)
+		}
+		if isUnknown && isReconcile {
+			deadline = time.Now().Add(answerTimeout) // the next leader continues the pass
+		}
+		if time.Until(deadline) <= routing.RetryDelay {
+			return nil, newUnavailableError("the root group did not answer: %v", err)
+		}
+		time.Sleep(routing.RetryDelay)
+	}
+}
+
+// FindTenant returns the active tenant with that name, or 404.
+func (g *Gateway) FindTenant(name string) (*wire.Tenant, error) {
+	if g.auth.tenants.FindByName(name) == nil {
+		if err := g.RefreshTenants(); err != nil {
+			return nil, err
+		}
+	}
+	if tenant := g.auth.tenants.FindByName(name); tenant != nil {
+		return tenant, nil
+	}
+	return nil, Errorf(http.StatusNotFound, "tenant_not_found", "tenant %q does not exist", name)
+}
+
+// Locate returns the hash of the key's value, and the nodes that re-hashed their copy for this call.
+func (o *Operation) Locate(key []byte) (body.Hash, []*wire.Node, error) {
+	head, err := o.GetHead(key)
+	if err != nil {
+		return body.Hash{}, nil, err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), verifyTimeout)
+	defer cancel()
+	current := o.gateway.Maps.Get()
+	sources := o.gateway.listSources(current, head)
+	slices.Sort(sources)
+	holders := make([]*wire.Node, len(sources))
+	var calls sync.WaitGroup
+	for index, nodeID := range sources {
+		calls.Go(func() {
+			response, err := wire.VerifyBody.Call(ctx, o.gateway.Client, current.GetTarget(nodeID), &wire.VerifyBodyRequest{Hash: head.Hash})
+			if err == nil && response.IsIntact {
+				holders[index] = current.Nodes[nodeID]
+			}
+		})
+	}
+	calls.Wait()
+	return body.Hash(head.Hash), slices.DeleteFunc(holders, func(node *wire.Node) bool { return node == nil }), nil
+}
+
+// GetUsage returns the number of the tenant's keys and the sum of their values' sizes.
+func (o *Operation) GetUsage() (keyCount, valueBytes uint64, err error) {
+	ctx, cancel := context.WithDeadline(context.Background(), o.deadline)
+	defer cancel()
+	var mutex sync.Mutex
+	var calls errgroup.Group
+	for _, groupID := range listTenantGroups(o.gateway.Maps.Get(), o.tenant.Id) {
+		calls.Go(func() error {
+			request := &wire.GetUsageRequest{GroupId: groupID, TenantIds: []uint64{o.tenant.Id}}
+			response, err := routing.CallLeader(ctx, o.gateway.Router, groupID, wire.GetUsage, request, verifyTimeout)
+			if err != nil || len(response.KeyCounts) != 1 || len(response.ValueBytes) != 1 {
+				return newUnavailableError("index group %d did not report usage: %v", groupID, err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			keyCount, valueBytes = keyCount+response.KeyCounts[0], valueBytes+response.ValueBytes[0]
+			return nil
+		})
+	}
+	err = calls.Wait()
+	return keyCount, valueBytes, err
+}
+
+func listTenantGroups(current *clustermap.Map, tenantID uint64) []uint32 {
+	prefix := wire.AppendIndexKey(nil, tenantID, nil)
+	groupIDs := []uint32{current.FindIndexGroup(prefix)}
+	for _, route := range current.Routes {
+		if bytes.HasPrefix(route.Start, prefix) {
+			groupIDs = append(groupIDs, route.GroupId)
+		}
+	}
+	slices.Sort(groupIDs)
+	return slices.Compact(groupIDs)
+}
+
+// GetNodeDiagnostics returns the metrics or a profile of a control or storage node, or of this gateway if name is empty.
+func (g *Gateway) GetNodeDiagnostics(ctx context.Context, name, target string) (*wire.DiagnosticsResponse, error) {
+	if name == "" || name == g.Identity.Name {
+		return g.GetDiagnostics(ctx, target)
+	}
+	current := g.Maps.Get()
+	for _, node := range current.Nodes {
+		if node.Name == name && node.Role != wire.Role_ROLE_GATEWAY {
+			return wire.GetDiagnostics.Call(ctx, g.Client, current.GetTarget(node.Id), &wire.DiagnosticsRequest{Target: target})
+		}
+	}
+	return nil, Errorf(http.StatusNotFound, "node_not_found", "node %q is not a control or storage node of this cluster", name)
+}

@@ -1,0 +1,172 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	// Larger bodies travel alone, on the bulk lane.
+	maxBatchedBodySize = 256 << 10
+	maxBatchBytes      = 1 << 20
+	transferTimeout    = 5 * time.Second
+
+	minHedgeDelay = 3 * time.Millisecond
+	// A hedge repeats the transfer, so a large body gets the time that it needs at this rate.
+	hedgeBytesPerMillisecond = 32 << 10
+)
+
+var errNoCopy = errors.New("the node has no intact copy")
+
+type fetchTask struct {
+	nodeID  uint32
+	hash    body.Hash
+	size    int
+	results chan<- fetchResult // has room for every task's result
+}
+
+type fetchResult struct {
+	nodeID uint32
+	data   []byte
+	err    error
+}
+
+// fetchBody asks one node after another, without waiting longer than the hedge delay for any.
+func (g *Gateway) fetchBody(head *wire.Head, deadline time.Time) ([]byte, error) {
+	hash, size := body.Hash(head.Hash), int(head.Size)
+	sources := g.listSources(g.Maps.Get(), head)
+	results := make(chan fetchResult, len(sources))
+	hedgeDelay := max(minHedgeDelay, 4*g.fetchLatency.get()) + time.Duration(size/hedgeBytesPerMillisecond)*time.Millisecond
+	timer := time.NewTimer(hedgeDelay)
+	defer timer.Stop()
+	lastErr := errNoCopy
+	for next, pendingCount := 0, 0; (next < len(sources) || pendingCount > 0) && time.Now().Before(deadline); {
+		wait := time.Until(deadline)
+		if next < len(sources) {
+			g.startFetch(fetchTask{sources[next], hash, size, results})
+			next, pendingCount, wait = next+1, pendingCount+1, min(wait, hedgeDelay)
+		}
+		timer.Reset(wait)
+		select {
+		case result := <-results:
+			pendingCount--
+			if lastErr = g.verifyFetch(result, hash); lastErr == nil {
+				return result.data, nil
+			}
+		case <-timer.C:
+			g.metrics.hedges.Inc()
+			g.health.record(sources[next-1], false)
+		}
+	}
+	return nil, Errorf(http.StatusServiceUnavailable, "body_unavailable", "none of %d storage nodes supplied body %s: %v", len(sources), hash, lastErr)
+}
+
+func (g *Gateway) verifyFetch(result fetchResult, hash body.Hash) error {
+	if result.err != nil {
+		return result.err
+	}
+	err := body.Verify(result.data, hash)
+	if err != nil {
+		g.Logger.Warn("storage node returned a corrupt body", "node_id", result.nodeID, "error", err)
+		// The node re-hashes its copy, which drops it and starts its repair.
+		wire.VerifyBody.Start(g.Client, g.Maps.Get().GetTarget(result.nodeID), &wire.VerifyBodyRequest{Hash: hash[:]}, nil, transferTimeout,
+			func(*wire.VerifyBodyResponse, []byte, error) {})
+	}
+	return err
+}
+
+// listSources returns every node that may hold the body, the most promising first.
+func (g *Gateway) listSources(current *clustermap.Map, head *wire.Head) []uint32 {
+	group := current.FindPlacementGroup(body.Hash(head.Hash))
+	var ranked []uint64
+	for position, nodeID := range slices.Concat(head.Witnesses, group.GetMembers(), group.GetPreviousMembers()) {
+		node := current.Nodes[nodeID]
+		if node == nil || node.State == wire.NodeState_NODE_STATE_REMOVED || slices.ContainsFunc(ranked, func(entry uint64) bool { return uint32(entry) == nodeID }) {
+			continue
+		}
+		rank := uint64(position)
+		if node.Domain != g.Identity.Domain {
+			rank |= 1 << 20
+		}
+		if !slices.Contains(group.GetMembers(), nodeID) {
+			rank |= 1 << 21
+		}
+		if !current.IsUp(nodeID) || g.isSlowSource(nodeID) {
+			rank |= 1 << 22
+		}
+		ranked = append(ranked, rank<<32|uint64(nodeID))
+	}
+	slices.Sort(ranked)
+	sources := make([]uint32, len(ranked))
+	for index, entry := range ranked {
+		sources[index] = uint32(entry)
+	}
+	return sources
+}
+
+// isSlowSource also probes a slow node, with a fetch of nothing, so that it is used again once it answers.
+func (g *Gateway) isSlowSource(nodeID uint32) bool {
+	isSlow := g.health.isSlow(nodeID)
+	if isSlow && g.health.takeProbe(nodeID) {
+		g.sendFetchRequest(rpc.LaneData, nodeID, nil)
+	}
+	return isSlow
+}
+
+func (g *Gateway) startFetch(task fetchTask) {
+	if task.size > maxBatchedBodySize {
+		g.sendFetchRequest(rpc.LaneBulk, task.nodeID, []fetchTask{task})
+	} else {
+		g.fetches.add(task)
+	}
+}
+
+func (g *Gateway) sendFetches(tasks []fetchTask) {
+	describe := func(task fetchTask) (uint32, int) { return task.nodeID, task.size + batchItemOverhead }
+	splitBatch(tasks, maxBatchBytes, describe, func(nodeID uint32, tasks []fetchTask) { g.sendFetchRequest(rpc.LaneData, nodeID, tasks) })
+}
+
+func (g *Gateway) sendFetchRequest(lane rpc.Lane, nodeID uint32, tasks []fetchTask) {
+	request := &wire.FetchBodiesRequest{Hashes: make([]byte, 0, len(tasks)*body.HashSize)}
+	for _, task := range tasks {
+		request.Hashes = append(request.Hashes, task.hash[:]...)
+	}
+	start := time.Now()
+	wire.FetchBodies.On(lane).Start(g.Client, g.Maps.Get().GetTarget(nodeID), request, nil, transferTimeout, func(response *wire.FetchBodiesResponse, attachment []byte, err error) {
+		g.health.record(nodeID, err == nil)
+		if err == nil && lane == rpc.LaneData {
+			g.fetchLatency.observe(time.Since(start))
+		}
+		sizes := response.GetSizes()
+		for index, task := range tasks {
+			result := fetchResult{nodeID: nodeID, err: cmp.Or(err, errNoCopy)}
+			if index < len(sizes) && sizes[index] >= 0 && int(sizes[index]) <= len(attachment) {
+				result.data, attachment, result.err = attachment[:sizes[index]], attachment[sizes[index]:], nil
+				if len(tasks) > 1 {
+					result.data = bytes.Clone(result.data) // a cached body must not keep the whole batch alive
+				}
+			}
+			task.results <- result
+		}
+	})
+}
+
+// latencyAverage is a moving average that one slow node cannot raise much. Lost updates are harmless.
+type latencyAverage struct{ nanoseconds atomic.Int64 }
+
+func (a *latencyAverage) get() time.Duration { return time.Duration(a.nanoseconds.Load()) }
+
+func (a *latencyAverage) observe(latency time.Duration) {
+	mean := a.get()
+	a.nanoseconds.Store(int64(mean + (min(latency, 4*mean+minHedgeDelay)-mean)/64))
+}

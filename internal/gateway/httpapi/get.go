@@ -1,0 +1,86 @@
+package httpapi
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/hex"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/httpio"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+func serveGet(ctx *fasthttp.RequestCtx, operation *gateway.Operation, key []byte) error {
+	headers := &ctx.Request.Header
+	ifMatch, ifNoneMatch, err := parseTagHeaders(headers)
+	if err != nil {
+		return err
+	}
+	head, value, err := operation.Get(key, func(head *wire.Head) bool {
+		return ctx.IsGet() && !ifNoneMatch.contains(head.Version) && (!ifMatch.isPresent || ifMatch.contains(head.Version))
+	})
+	if err != nil {
+		return err
+	}
+	if ifMatch.isPresent && !ifMatch.contains(head.Version) {
+		return gateway.Errorf(http.StatusPreconditionFailed, "precondition_failed", "If-Match is %.100s, but the version is %d", headers.Peek("If-Match"), head.Version)
+	}
+	if rangeHeader := headers.Peek("Range"); value != nil && len(rangeHeader) > 0 && matchesIfRange(headers, head.Version) {
+		if value, err = selectRange(ctx, rangeHeader, value); err != nil {
+			return err
+		}
+	}
+	setHeadHeaders(&ctx.Response.Header, head)
+	switch {
+	case ifNoneMatch.contains(head.Version):
+		ctx.SetStatusCode(http.StatusNotModified)
+	case ctx.IsHead():
+		ctx.Response.Header.SetContentLength(int(head.Size))
+	default:
+		ctx.Response.SetBodyRaw(value)
+	}
+	return nil
+}
+
+func setHeadHeaders(headers *fasthttp.ResponseHeader, head *wire.Head) {
+	var scratch [2 * len(body.Hash{})]byte
+	headers.SetCanonical([]byte("ETag"), appendETag(scratch[:0], head.Version))
+	headers.SetCanonical([]byte("X-Content-Hash"), hex.AppendEncode(scratch[:0], head.Hash))
+	headers.SetContentType(cmp.Or(head.ContentType, "application/octet-stream"))
+	if len(head.Metadata) > 0 {
+		headers.SetCanonical([]byte("X-Metadata"), httpio.AppendASCIIJSON(nil, head.Metadata))
+	}
+	if head.ExpiresAtMs != 0 {
+		headers.SetCanonical([]byte("X-Expires-At"), strconv.AppendInt(scratch[:0], gateway.ConvertExpiry(head.ExpiresAtMs), 10))
+	}
+}
+
+func appendETag(destination []byte, version uint64) []byte {
+	return append(strconv.AppendUint(append(destination, '"'), version, 10), '"')
+}
+
+func matchesIfRange(headers *fasthttp.RequestHeader, version uint64) bool {
+	ifRange := headers.Peek("If-Range")
+	return len(ifRange) == 0 || bytes.Equal(ifRange, appendETag(nil, version))
+}
+
+// selectRange serves a single byte range. As HTTP permits, several ranges or another unit get the whole value.
+func selectRange(ctx *fasthttp.RequestCtx, rangeHeader, value []byte) ([]byte, error) {
+	if !bytes.HasPrefix(rangeHeader, []byte("bytes=")) || bytes.ContainsRune(rangeHeader, ',') {
+		return value, nil
+	}
+	first, last, err := fasthttp.ParseByteRange(rangeHeader, len(value))
+	if err != nil || first > last {
+		ctx.Response.Header.Set("Content-Range", fmt.Sprintf("bytes */%d", len(value)))
+		return nil, gateway.Errorf(http.StatusRequestedRangeNotSatisfiable, "range_invalid", "Range %.100q selects no bytes of a value of %d bytes", rangeHeader, len(value))
+	}
+	ctx.SetStatusCode(http.StatusPartialContent)
+	ctx.Response.Header.SetContentRange(first, last, len(value))
+	return value[first : last+1], nil
+}

@@ -1,0 +1,51 @@
+package httpapi
+
+import (
+	"encoding/hex"
+	"net/url"
+	"strconv"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/httpio"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+func serveList(ctx *fasthttp.RequestCtx, operation *gateway.Operation, query url.Values) error {
+	if !ctx.IsGet() {
+		return refuseMethod(ctx, "GET")
+	}
+	listQuery, err := httpio.ParseListQuery(query)
+	if err != nil {
+		return err
+	}
+	entry, separator := make([]byte, 0, 512), ""
+	ctx.SetContentType(httpio.JSONContentType)
+	ctx.SetBodyString(`{"keys":[`)
+	cursor, err := operation.List(listQuery, func(key []byte, head *wire.Head) {
+		entry = append(append(entry[:0], separator...), `{"key":`...)
+		entry = appendHeadFields(append(httpio.AppendJSONString(entry, key), ','), head)
+		entry = httpio.AppendJSONOrNull(append(entry, `,"metadata":`...), head.Metadata)
+		ctx.Response.AppendBody(append(entry, '}'))
+		separator = ","
+	})
+	if cursor == "" {
+		ctx.Response.AppendBodyString(`],"cursor":null}`)
+	} else {
+		ctx.Response.AppendBodyString(`],"cursor":"` + cursor + `"}`)
+	}
+	return err
+}
+
+// appendHeadFields appends the JSON members that a put response and a list entry share.
+func appendHeadFields(destination []byte, head *wire.Head) []byte {
+	destination = strconv.AppendUint(append(destination, `"version":"`...), head.Version, 10)
+	destination = hex.AppendEncode(append(destination, `","hash":"`...), head.Hash)
+	destination = strconv.AppendUint(append(destination, `","size":`...), uint64(head.Size), 10)
+	destination = append(destination, `,"expires_at":`...)
+	if head.ExpiresAtMs == 0 {
+		return append(destination, "null"...)
+	}
+	return strconv.AppendInt(destination, gateway.ConvertExpiry(head.ExpiresAtMs), 10)
+}

@@ -1,0 +1,187 @@
+// Package httpapi serves the native tenant API and the admin API over HTTP.
+package httpapi
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/httpio"
+	"github.com/corvane/certkv/internal/node"
+)
+
+const (
+	// A key of 1,024 bytes is 3,072 when percent-encoded, and a list has a prefix, a start and a cursor.
+	maxHeaderBytes  = 16 << 10
+	maxConnections  = 16384
+	headerTimeout   = 10 * time.Second
+	idleTimeout     = 2 * time.Minute
+	responseTimeout = 2 * time.Minute
+	shutdownTimeout = 15 * time.Second
+)
+
+// Options configures a gateway process. Zero values select the defaults.
+type Options struct {
+	CacheBytes        int64
+	MemoryBudgetBytes int64
+	// With both files, the gateway serves HTTPS only.
+	TLSCertificateFile string
+	TLSKeyFile         string
+}
+
+type server struct {
+	gateway *gateway.Gateway
+}
+
+// Run serves until ctx ends, and then finishes the requests in progress.
+func Run(ctx context.Context, config node.Config, options Options) error {
+	base, err := node.Start(config, credentials.RoleGateway)
+	if err != nil {
+		return err
+	}
+	defer base.Close()
+	listener, err := httpio.Listen(ctx, config.ListenAddress)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = listener.Close() }()
+	if options.TLSCertificateFile != "" || options.TLSKeyFile != "" {
+		certificate, err := tls.LoadX509KeyPair(options.TLSCertificateFile, options.TLSKeyFile)
+		if err != nil {
+			return fmt.Errorf("load TLS certificate %q and key %q: %w", options.TLSCertificateFile, options.TLSKeyFile, err)
+		}
+		listener = tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12})
+	}
+	core, err := gateway.Start(base, gateway.Options{CacheBytes: options.CacheBytes, MemoryBudgetBytes: options.MemoryBudgetBytes})
+	if err != nil {
+		return err
+	}
+	httpServer := (&server{gateway: core}).newHTTPServer()
+	stopped := make(chan error, 1)
+	go func() { stopped <- httpServer.Serve(listener) }()
+	config.Logger.Info("gateway is listening", "address", listener.Addr().String())
+	select {
+	case err := <-stopped:
+		return err
+	case <-ctx.Done():
+	}
+	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	return httpServer.ShutdownWithContext(shutdownCtx)
+}
+
+func (s *server) newHTTPServer() *fasthttp.Server {
+	return &fasthttp.Server{
+		Handler:                      s.serveRequest,
+		ExpectHandler:                s.checkExpectation,
+		ErrorHandler:                 serveProtocolError,
+		Logger:                       slog.NewLogLogger(s.gateway.Logger.Handler(), slog.LevelDebug),
+		Concurrency:                  maxConnections,
+		ReadBufferSize:               maxHeaderBytes,
+		WriteBufferSize:              16 << 10,
+		ReadTimeout:                  headerTimeout,
+		IdleTimeout:                  idleTimeout,
+		WriteTimeout:                 responseTimeout,
+		StreamRequestBody:            true,
+		DisablePreParseMultipartForm: true,
+		SecureErrorLogMessage:        true,
+		NoDefaultServerHeader:        true,
+		NoDefaultContentType:         true,
+		CloseOnShutdown:              true,
+	}
+}
+
+func (s *server) serveRequest(ctx *fasthttp.RequestCtx) {
+	httpio.SetCommonHeaders(ctx)
+	// The original path is used throughout, because normalization would merge distinct keys.
+	if err := s.route(ctx, ctx.URI().PathOriginal()); err != nil {
+		writeError(ctx, err)
+	}
+	httpio.PrepareForUnreadBody(ctx)
+}
+
+func (s *server) route(ctx *fasthttp.RequestCtx, path []byte) error {
+	if bytes.HasPrefix(path, []byte(keyPathPrefix)) {
+		return s.serveTenant(ctx, path)
+	}
+	switch string(path) {
+	case listPath, keyQueryPath, usagePath:
+		return s.serveTenant(ctx, path)
+	case "/healthz":
+		return httpio.WriteJSON(ctx, http.StatusOK, map[string]string{"status": "ok"})
+	case "/readyz":
+		if err := s.gateway.CheckReadiness(); err != nil {
+			return err
+		}
+		return httpio.WriteJSON(ctx, http.StatusOK, map[string]string{"status": "ready"})
+	case "/metrics":
+		return s.serveDiagnostics(ctx)
+	}
+	switch {
+	case bytes.HasPrefix(path, []byte("/v1/admin/")):
+		return s.serveAdmin(ctx, path)
+	case bytes.HasPrefix(path, []byte("/debug/pprof/")):
+		return s.serveDiagnostics(ctx)
+	}
+	// 404 is reserved for absent keys, so that a wrong base URL cannot look like one.
+	return gateway.Invalidf("path_unknown", "path %.200q is not part of the API", path)
+}
+
+// checkExpectation refuses an upload that cannot succeed before the client sends it.
+func (s *server) checkExpectation(ctx *fasthttp.RequestCtx) int {
+	if !bytes.HasPrefix(ctx.URI().PathOriginal(), []byte(keyQueryPath)) {
+		return http.StatusContinue
+	}
+	_, err := s.authenticateTenant(ctx, time.Now())
+	if err == nil {
+		err = gateway.ValidateValueSize(ctx.Request.Header.ContentLength())
+	}
+	if err == nil {
+		return http.StatusContinue
+	}
+	httpio.SetCommonHeaders(ctx)
+	writeError(ctx, err)
+	return ctx.Response.StatusCode()
+}
+
+func serveProtocolError(ctx *fasthttp.RequestCtx, err error) {
+	httpio.SetCommonHeaders(ctx)
+	httpio.DrainOnClose(ctx)
+	if _, ok := errors.AsType[*fasthttp.ErrSmallBuffer](err); ok {
+		writeError(ctx, gateway.Invalidf("headers_too_long", "the request line and headers exceed the limit of %d bytes; the limit of a key is %d", maxHeaderBytes, gateway.MaxKeySize))
+		return
+	}
+	writeError(ctx, gateway.Invalidf("request_malformed", "the request cannot be read: %.200v", err.Error()))
+}
+
+var notFoundBody = encodeError(gateway.ErrNotFound)
+
+func encodeError(failure *gateway.Error) []byte {
+	encoded, _ := json.Marshal(map[string]*gateway.Error{"error": failure}) // strings always encode
+	return encoded
+}
+
+func writeError(ctx *fasthttp.RequestCtx, err error) {
+	failure := gateway.Classify(err)
+	httpio.SetFailureStatus(ctx, failure.Status)
+	if failure == gateway.ErrNotFound {
+		ctx.Response.SetBodyRaw(notFoundBody)
+	} else {
+		ctx.Response.SetBodyRaw(encodeError(failure))
+	}
+}
+
+func refuseMethod(ctx *fasthttp.RequestCtx, allowed string) error {
+	ctx.Response.Header.Set("Allow", allowed)
+	return gateway.Errorf(http.StatusMethodNotAllowed, "method_not_allowed", "method is %.20q; expected %s", ctx.Method(), allowed)
+}

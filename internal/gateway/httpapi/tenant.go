@@ -1,0 +1,95 @@
+package httpapi
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/httpio"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	keyPathPrefix = "/v1/keys/"
+	listPath      = "/v1/keys"
+	// keyQueryPath takes the key as a parameter, for keys such as ".." that URL parsers rewrite in a path.
+	keyQueryPath = "/v1/key"
+	usagePath    = "/v1/usage"
+)
+
+func (s *server) authenticateTenant(ctx *fasthttp.RequestCtx, now time.Time) (clustermap.Grant, error) {
+	grant, err := s.gateway.Authenticate(httpio.GetBearerToken(ctx), now)
+	if err == nil && grant.Tenant == nil {
+		err = gateway.Errorf(http.StatusForbidden, "tenant_token_required", "token %s is an admin token; expected a tenant's token", grant.Token.Id)
+	}
+	return grant, err
+}
+
+// serveTenant writes its own errors, so that it can record the status.
+func (s *server) serveTenant(ctx *fasthttp.RequestCtx, path []byte) error {
+	kind := gateway.KindWrite
+	if string(path) == listPath {
+		kind = gateway.KindList
+	} else if ctx.IsGet() || ctx.IsHead() {
+		kind = gateway.KindRead
+	}
+	if err := s.runOperation(ctx, path); err != nil {
+		writeError(ctx, err)
+	}
+	s.gateway.RecordRequest(kind, ctx.Response.StatusCode(), time.Since(ctx.Time()))
+	return nil
+}
+
+func (s *server) runOperation(ctx *fasthttp.RequestCtx, path []byte) error {
+	grant, err := s.authenticateTenant(ctx, ctx.Time())
+	if err != nil {
+		return err
+	}
+	operation, err := s.gateway.Begin(grant.Tenant, ctx.Time())
+	if err != nil {
+		return err
+	}
+	defer httpio.CloseAfterResponse(ctx, operation)
+	query, err := httpio.ParseQuery(ctx)
+	if err != nil {
+		return err
+	}
+	var key []byte
+	switch string(path) {
+	case listPath:
+		return serveList(ctx, operation, query)
+	case usagePath:
+		return serveUsage(ctx, operation, grant.Tenant)
+	case keyQueryPath:
+		key = []byte(query.Get("key"))
+	default:
+		if key, err = httpio.DecodeKey(ctx, path[len(keyPathPrefix):]); err != nil {
+			return err
+		}
+	}
+	switch {
+	case ctx.IsGet() || ctx.IsHead():
+		return serveGet(ctx, operation, key)
+	case ctx.IsPut():
+		return servePut(ctx, operation, grant, key, query)
+	case ctx.IsDelete():
+		return serveDelete(ctx, operation, grant, key)
+	}
+	return refuseMethod(ctx, "GET, HEAD, PUT, DELETE")
+}
+
+func serveUsage(ctx *fasthttp.RequestCtx, operation *gateway.Operation, tenant *wire.Tenant) error {
+	if !ctx.IsGet() {
+		return refuseMethod(ctx, "GET")
+	}
+	keyCount, valueBytes, err := operation.GetUsage()
+	if err != nil {
+		return err
+	}
+	return httpio.WriteJSON(ctx, http.StatusOK, map[string]uint64{
+		"key_count": keyCount, "value_bytes": valueBytes, "quota_bytes": tenant.QuotaBytes, "requests_per_second": uint64(tenant.RequestsPerSecond),
+	})
+}

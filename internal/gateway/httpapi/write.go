@@ -1,0 +1,88 @@
+package httpapi
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/base64"
+	"net/http"
+	"net/url"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/httpio"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+func servePut(ctx *fasthttp.RequestCtx, operation *gateway.Operation, grant clustermap.Grant, key []byte, query url.Values) error {
+	headers := &ctx.Request.Header
+	attributes, attributesErr := parseAttributes(headers, query)
+	options, optionsErr := parseWriteOptions(headers)
+	// Whatever can be refused without the value is refused before it takes memory.
+	if err := cmp.Or(gateway.CheckWritable(grant.Token), gateway.ValidateKey(key), attributesErr, optionsErr, gateway.CheckQuota(grant.Tenant)); err != nil {
+		return err
+	}
+	upload, err := operation.ReadValue(httpio.OpenBody(ctx))
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(checkContentHash(headers.Peek("X-Content-Hash"), upload.Hash), checkContentDigest(headers, upload.Data)); err != nil {
+		return err
+	}
+	result, err := operation.Put(key, upload, attributes, options)
+	if err != nil {
+		return err
+	}
+	var scratch [192]byte
+	ctx.Response.Header.SetCanonical([]byte("ETag"), appendETag(scratch[:0], result.Version))
+	head := wire.Head{Version: result.Version, Hash: upload.Hash[:], Size: uint32(len(upload.Data)), ExpiresAtMs: result.ExpiresAtMs}
+	ctx.SetContentType(httpio.JSONContentType)
+	ctx.SetBody(append(appendHeadFields(append(scratch[:0], '{'), &head), '}'))
+	return nil
+}
+
+func serveDelete(ctx *fasthttp.RequestCtx, operation *gateway.Operation, grant clustermap.Grant, key []byte) error {
+	options, err := parseWriteOptions(&ctx.Request.Header)
+	if err := cmp.Or(gateway.CheckWritable(grant.Token), err); err != nil {
+		return err
+	}
+	ctx.SetStatusCode(http.StatusNoContent)
+	return operation.Delete(key, options)
+}
+
+func parseAttributes(headers *fasthttp.RequestHeader, query url.Values) (gateway.Attributes, error) {
+	ttl, ttlErr := httpio.ParsePositive(query, "ttl", 0)
+	expiresAt, expiresErr := httpio.ParsePositive(query, "expires_at", 0)
+	attributes := gateway.Attributes{ContentType: string(headers.ContentType()), Metadata: headers.Peek("X-Metadata"), TTLSeconds: ttl, ExpiresAt: expiresAt}
+	return attributes, cmp.Or(ttlErr, expiresErr, attributes.Validate())
+}
+
+func checkContentHash(header []byte, actual body.Hash) error {
+	if len(header) == 0 {
+		return nil
+	}
+	if expected, err := body.ParseHash(string(header)); err != nil || expected != actual {
+		return gateway.Invalidf("hash_mismatch", "X-Content-Hash is %.100q, but the value has hash %s", header, actual)
+	}
+	return nil
+}
+
+// checkContentDigest checks the sha-256 member of an RFC 9530 field, which lets a recipient ignore other algorithms.
+func checkContentDigest(headers *fasthttp.RequestHeader, value []byte) error {
+	for _, line := range headers.PeekAll("Content-Digest") {
+		for member := range bytes.SplitSeq(line, []byte(",")) {
+			algorithm, claimed, _ := bytes.Cut(bytes.TrimSpace(member), []byte("="))
+			if !bytes.EqualFold(algorithm, []byte("sha-256")) {
+				continue
+			}
+			digest := sha256.Sum256(value)
+			if actual := base64.StdEncoding.EncodeToString(digest[:]); string(bytes.Trim(claimed, ":")) != actual {
+				return gateway.Invalidf("hash_mismatch", "Content-Digest is %.100q, but the value has sha-256=:%s:", line, actual)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,124 @@
+package httpio
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/corvane/certkv/internal/gateway"
+)
+
+const (
+	// fasthttp reads this much of a body before it calls the handler.
+	prefetchedBodyBytes = 8 << 10
+	chunkedLength       = -1
+)
+
+// GetBearerToken returns the token of the Authorization header, or nil.
+func GetBearerToken(ctx *fasthttp.RequestCtx) []byte {
+	scheme, token, _ := bytes.Cut(ctx.Request.Header.Peek(fasthttp.HeaderAuthorization), []byte(" "))
+	if !bytes.EqualFold(scheme, []byte("Bearer")) {
+		return nil
+	}
+	return bytes.TrimLeft(token, " ")
+}
+
+// DecodeKey percent-decodes the part of the request's path that is a key, exactly once.
+func DecodeKey(ctx *fasthttp.RequestCtx, encoded []byte) ([]byte, error) {
+	// The parser has cut the path at the #, so the rest would name another key.
+	if bytes.IndexByte(ctx.RequestURI(), '#') >= 0 {
+		return nil, gateway.Invalidf("key_invalid", "the request target %.200q contains #; write it as %%23", ctx.RequestURI())
+	}
+	if bytes.IndexByte(encoded, '%') < 0 {
+		return encoded, nil
+	}
+	key, err := url.PathUnescape(string(encoded))
+	if err != nil {
+		return nil, gateway.Invalidf("key_invalid", "key %.200q is not percent-encoded: %v", encoded, err)
+	}
+	return []byte(key), nil
+}
+
+// ParseQuery returns the request's parameters, or nil if it has none.
+func ParseQuery(ctx *fasthttp.RequestCtx) (query url.Values, err error) {
+	if raw := ctx.URI().QueryString(); len(raw) > 0 {
+		if query, err = url.ParseQuery(string(raw)); err != nil {
+			err = gateway.Invalidf("query_invalid", "query %.200q cannot be decoded: %v", raw, err)
+		}
+	}
+	return query, err
+}
+
+// ParsePositive returns an integer parameter, or fallback if it is absent.
+func ParsePositive(query url.Values, name string, fallback int64) (int64, error) {
+	if !query.Has(name) {
+		return fallback, nil
+	}
+	value, err := strconv.ParseInt(query.Get(name), 10, 64)
+	if err != nil || value < 1 {
+		return 0, gateway.Invalidf(name+"_invalid", "%s is %.100q; expected an integer of 1 or more", name, query.Get(name))
+	}
+	return value, nil
+}
+
+// ParseListQuery reads the parameters of a list. An empty parameter counts as absent.
+func ParseListQuery(query url.Values) (gateway.ListQuery, error) {
+	if query.Get("limit") == "" {
+		query.Del("limit")
+	}
+	limit, err := ParsePositive(query, "limit", gateway.MaxListLimit)
+	return gateway.ListQuery{
+		Prefix: []byte(query.Get("prefix")), StartAfter: []byte(query.Get("start_after")), Cursor: []byte(query.Get("cursor")), Limit: int(limit),
+	}, err
+}
+
+// OpenBody returns the request's body and its length, which is negative for a chunked body. Reads fail
+// once the client falls behind gateway.GetUploadTimeout.
+func OpenBody(ctx *fasthttp.RequestCtx) (io.Reader, int) {
+	stream, length := ctx.RequestBodyStream(), ctx.Request.Header.ContentLength()
+	switch {
+	case stream == nil:
+		return http.NoBody, 0
+	case length >= 0 && length <= prefetchedBodyBytes:
+		return stream, length
+	}
+	return &timedReader{source: stream, connection: ctx.Conn()}, length
+}
+
+type timedReader struct {
+	source     io.Reader
+	connection net.Conn
+	start      time.Time // of the first read, because waiting for memory is not the client's delay
+	byteCount  int
+}
+
+func (r *timedReader) Read(destination []byte) (int, error) {
+	if r.start.IsZero() {
+		r.start = time.Now()
+	}
+	if err := r.connection.SetReadDeadline(r.start.Add(gateway.GetUploadTimeout(r.byteCount))); err != nil {
+		return 0, err
+	}
+	count, err := r.source.Read(destination)
+	r.byteCount += count
+	return count, err
+}
+
+// ReadBody returns a small request body.
+func ReadBody(ctx *fasthttp.RequestCtx, maxBytes int) ([]byte, error) {
+	source, length := OpenBody(ctx)
+	content, err := io.ReadAll(io.LimitReader(source, int64(maxBytes)+1))
+	switch {
+	case len(content) > maxBytes:
+		return nil, gateway.Errorf(http.StatusRequestEntityTooLarge, "body_too_large", "the request body exceeds the limit of %d bytes", maxBytes)
+	case err != nil || len(content) < length:
+		return nil, gateway.Invalidf("upload_incomplete", "the request body ended after %d bytes", len(content))
+	}
+	return content, nil
+}

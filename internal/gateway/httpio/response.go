@@ -1,0 +1,105 @@
+package httpio
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"unicode/utf16"
+	"unicode/utf8"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/corvane/certkv/internal/gateway"
+)
+
+// JSONContentType is the type of every response that is not a value.
+const JSONContentType = "application/json"
+
+// A smaller response needs no memory reservation while it is sent.
+const maxUntrackedResponseBytes = 32 << 10
+
+// SetCommonHeaders adds the request id, and keeps stored content from running in a browser.
+func SetCommonHeaders(ctx *fasthttp.RequestCtx) {
+	var id [8]byte
+	var text [16]byte
+	binary.LittleEndian.PutUint64(id[:], rand.Uint64())
+	headers := &ctx.Response.Header
+	headers.SetCanonical([]byte("X-Request-Id"), hex.AppendEncode(text[:0], id[:]))
+	headers.SetCanonical([]byte("X-Content-Type-Options"), []byte("nosniff"))
+	headers.SetCanonical([]byte("Content-Security-Policy"), []byte("sandbox"))
+}
+
+// SetFailureStatus sets the status of a JSON response, with the headers that the status requires.
+func SetFailureStatus(ctx *fasthttp.RequestCtx, status int) {
+	ctx.SetStatusCode(status)
+	ctx.SetContentType(JSONContentType)
+	switch status {
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		ctx.Response.Header.Set("Retry-After", "1")
+	case http.StatusUnauthorized:
+		ctx.Response.Header.Set("WWW-Authenticate", "Bearer")
+	}
+}
+
+// WriteJSON sets the response to content.
+func WriteJSON(ctx *fasthttp.RequestCtx, status int, content any) error {
+	ctx.SetStatusCode(status)
+	ctx.SetContentType(JSONContentType)
+	return json.NewEncoder(ctx).Encode(content)
+}
+
+type operationCloser struct{ *gateway.Operation }
+
+func (c operationCloser) Close() error {
+	c.Operation.Close()
+	return nil
+}
+
+// CloseAfterResponse closes operation once a large response has been sent, so that a slow download stays
+// inside the memory budget, and at once otherwise.
+func CloseAfterResponse(ctx *fasthttp.RequestCtx, operation *gateway.Operation) {
+	if len(ctx.Response.Body()) <= maxUntrackedResponseBytes {
+		operation.Close()
+		return
+	}
+	ctx.SetUserValue(operation, operationCloser{operation}) // fasthttp closes user values when it resets the request
+}
+
+// AppendJSONString appends text, which is valid UTF-8, as a JSON string.
+func AppendJSONString(destination, text []byte) []byte {
+	for _, character := range text {
+		if character < ' ' || character == '"' || character == '\\' {
+			encoded, _ := json.Marshal(string(text)) // strings always encode
+			return append(destination, encoded...)
+		}
+	}
+	return append(append(append(destination, '"'), text...), '"')
+}
+
+// AppendJSONOrNull appends a JSON document, or null if it is empty.
+func AppendJSONOrNull(destination, document []byte) []byte {
+	if len(document) == 0 {
+		return append(destination, "null"...)
+	}
+	return append(destination, document...)
+}
+
+// AppendASCIIJSON appends a valid JSON document in a form that fits a header: one line of ASCII.
+func AppendASCIIJSON(destination, document []byte) []byte {
+	for _, character := range string(document) {
+		switch {
+		case character < ' ':
+			destination = append(destination, ' ') // valid JSON has these only as whitespace
+		case character < utf8.RuneSelf-1:
+			destination = append(destination, byte(character))
+		default:
+			for _, unit := range utf16.AppendRune(nil, character) {
+				destination = fmt.Appendf(destination, `\u%04x`, unit)
+			}
+		}
+	}
+	return destination
+}

@@ -1,0 +1,104 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/base64"
+
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const cursorVersion = 1
+
+// ListQuery selects one page of keys.
+type ListQuery struct {
+	Prefix     []byte
+	StartAfter []byte
+	Cursor     []byte // from the previous page, or empty
+	Limit      int
+}
+
+func encodeCursor(lastKey []byte) string {
+	return base64.RawURLEncoding.EncodeToString(append([]byte{cursorVersion}, lastKey...))
+}
+
+func decodeCursor(cursor []byte) (lastKey []byte, err error) {
+	decoded, err := base64.RawURLEncoding.Strict().AppendDecode(nil, cursor)
+	if err != nil || len(decoded) == 0 || decoded[0] != cursorVersion || ValidateKey(decoded[1:]) != nil {
+		return nil, Invalidf("cursor_invalid", "cursor %.100q is not one that a list returned", cursor)
+	}
+	return decoded[1:], nil
+}
+
+// findSpan returns the index keys [start, end) that the query covers.
+func (q *ListQuery) findSpan(tenantID uint64) (start, end []byte, err error) {
+	if q.Limit < 1 || q.Limit > MaxListLimit {
+		return nil, nil, Invalidf("limit_invalid", "limit is %d; expected 1 to %d", q.Limit, MaxListLimit)
+	}
+	if err := cmp.Or(validateKeyText("prefix", q.Prefix), validateKeyText("start_after", q.StartAfter)); err != nil {
+		return nil, nil, err
+	}
+	after := q.StartAfter
+	if len(q.Cursor) > 0 {
+		lastKey, err := decodeCursor(q.Cursor)
+		if err != nil {
+			return nil, nil, err
+		}
+		if bytes.Compare(lastKey, after) > 0 {
+			after = lastKey
+		}
+	}
+	start = wire.AppendIndexKey(nil, tenantID, q.Prefix)
+	end = append(bytes.Clone(start), 0xff) // UTF-8 has no such byte
+	if bytes.Compare(after, q.Prefix) >= 0 {
+		start = append(wire.AppendIndexKey(start[:0], tenantID, after), 0)
+	}
+	return start, end, nil
+}
+
+// List calls visit for each key of one page, in byte order, and returns the cursor of the next page, or
+// "" if the scan is complete. A page is full unless it is the last. visit must not keep its arguments.
+func (o *Operation) List(query ListQuery, visit func(key []byte, head *wire.Head)) (cursor string, err error) {
+	start, end, err := query.findSpan(o.tenant.Id)
+	if err != nil {
+		return "", err
+	}
+	var lastKey []byte
+	for remaining := query.Limit; bytes.Compare(start, end) < 0; {
+		// One key beyond the page shows whether another page exists.
+		response, err := o.listSpan(start, end, remaining+1)
+		if err != nil {
+			return "", err
+		}
+		for index, indexKey := range response.Keys {
+			if remaining == 0 {
+				return encodeCursor(lastKey), nil
+			}
+			o.head.Reset()
+			if err := decodeHead(&o.head, response.Heads[index]); err != nil {
+				return "", err
+			}
+			_, lastKey = wire.SplitIndexKey(indexKey)
+			visit(lastKey, &o.head)
+			remaining--
+		}
+		// The group's own span decides where to continue, because the map may be out of date.
+		start = response.NextStart
+	}
+	return "", nil
+}
+
+// listSpan returns a response that makes progress.
+func (o *Operation) listSpan(start, end []byte, limit int) (*wire.ListKeysResponse, error) {
+	for attempt := 0; ; attempt++ {
+		groupID := o.gateway.Maps.Get().FindIndexGroup(start)
+		request := &wire.ListKeysRequest{GroupId: groupID, Start: start, End: end, Limit: uint32(limit)}
+		response, err := callLeader(o.gateway.leaders, groupID, wire.ListKeys, request, o.deadline)
+		if err == nil && bytes.Compare(response.NextStart, start) > 0 && len(response.Heads) == len(response.Keys) {
+			return response, nil
+		}
+		if !o.waitToRetry(attempt) {
+			return nil, newUnavailableError("index group %d did not answer: %v", groupID, cmp.Or(err, errNotOwned))
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package gateway
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const maxLookupsPerRequest = 1024
+
+var errNotOwned = errors.New("the key's range is moving between index groups")
+
+// lookup is one linearizable read of a head.
+type lookup struct {
+	groupID  uint32
+	indexKey []byte
+	deadline time.Time
+
+	encodedHead []byte // empty if the key is absent
+	finished    chan error
+}
+
+// lookupBatch is the lookups of one request to one group.
+type lookupBatch struct {
+	groupID  uint32
+	leader   rpc.Target
+	lookups  []*lookup
+	deadline time.Time // the earliest of the lookups'; the others then retry
+	request  wire.LookupRequest
+}
+
+func (g *Gateway) sendLookups(lookups []*lookup) {
+	round := &readRound{gateway: g}
+	describe := func(item *lookup) (uint32, int) { return item.groupID, 1 }
+	splitBatch(lookups, maxLookupsPerRequest, describe, func(groupID uint32, items []*lookup) {
+		batch := &lookupBatch{groupID: groupID, leader: g.Router.GetLeader(groupID), lookups: items, deadline: items[0].deadline}
+		batch.request.GroupId, batch.request.Keys = groupID, make([][]byte, len(items))
+		for index, item := range items {
+			batch.request.Keys[index] = item.indexKey
+			if item.deadline.Before(batch.deadline) {
+				batch.deadline = item.deadline
+			}
+		}
+		round.batches = append(round.batches, batch)
+	})
+	round.start()
+}
+
+// sendWithBarrier has the leader confirm its own leadership.
+func (g *Gateway) sendWithBarrier(batch *lookupBatch) {
+	g.metrics.readBarriers.Inc()
+	request := &wire.LookupRequest{GroupId: batch.groupID, Keys: batch.request.Keys}
+	startLeaderCall(g.leaders, batch.groupID, batch.leader, wire.Lookup, request, batch.deadline, batch.finish)
+}
+
+// finish delivers a response that is known to be linearizable, or a failure.
+func (b *lookupBatch) finish(response *wire.LookupResponse, err error) {
+	if err == nil && len(response.Heads) != len(b.lookups) {
+		err = rpc.Errorf(rpc.CodeUnknown, "group %d returned %d heads for %d keys", b.groupID, len(response.Heads), len(b.lookups))
+	}
+	for index, item := range b.lookups {
+		switch {
+		case err != nil:
+			item.finished <- err
+		case slices.Contains(response.UnownedIndexes, uint32(index)):
+			item.finished <- errNotOwned
+		default:
+			item.encodedHead = response.Heads[index]
+			item.finished <- nil
+		}
+	}
+}

@@ -1,0 +1,124 @@
+package gateway
+
+import (
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	dto "github.com/prometheus/client_model/go"
+
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// RequestKind labels a tenant request in the metrics.
+type RequestKind int
+
+// The kinds of tenant requests.
+const (
+	KindRead RequestKind = iota
+	KindWrite
+	KindList
+	kindCount
+)
+
+var (
+	kindNames      = [kindCount]string{"read", "write", "list"}
+	latencyBuckets = prometheus.ExponentialBucketsRange(0.0005, 10, 30)
+)
+
+type metrics struct {
+	cacheHits, cacheMisses, hedges, retries, readBarriers prometheus.Counter
+
+	latencies [kindCount]prometheus.Histogram
+	failures  *prometheus.CounterVec
+	errors    prometheus.Counter
+
+	previous metricsSample // used only by takeStats
+}
+
+type metricsSample struct {
+	takenAt    time.Time
+	latencies  [kindCount]*dto.Histogram
+	errorCount float64
+}
+
+func newMetrics(registry prometheus.Registerer) *metrics {
+	factory := promauto.With(prometheus.WrapRegistererWithPrefix("certkv_gateway_", registry))
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	m := &metrics{
+		cacheHits:    newCounter("body_cache_hits_total", "Gets whose body was cached."),
+		cacheMisses:  newCounter("body_cache_misses_total", "Gets whose body came from a storage node."),
+		hedges:       newCounter("hedges_total", "Body fetches that outlasted the hedge delay."),
+		retries:      newCounter("retries_total", "Attempts repeated inside the cluster."),
+		readBarriers: newCounter("read_barriers_total", "Lookup batches whose term the gateway could not confirm itself."),
+		errors:       newCounter("errors_total", "Tenant requests answered with a 5xx status."),
+		failures:     factory.NewCounterVec(prometheus.CounterOpts{Name: "failures_total", Help: "Tenant requests that failed, except with 404."}, []string{"status"}),
+	}
+	for kind, name := range kindNames {
+		m.latencies[kind] = factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "request_seconds", Help: "Time from a tenant request's headers to its response.",
+			ConstLabels: prometheus.Labels{"kind": name}, Buckets: latencyBuckets,
+		})
+	}
+	m.previous = m.takeSample()
+	return m
+}
+
+// RecordRequest counts a tenant request that was answered with status.
+func (g *Gateway) RecordRequest(kind RequestKind, status int, duration time.Duration) {
+	g.metrics.latencies[kind].Observe(duration.Seconds())
+	if status >= http.StatusBadRequest && status != http.StatusNotFound {
+		g.metrics.failures.WithLabelValues(strconv.Itoa(status)).Inc()
+	}
+	if status >= http.StatusInternalServerError {
+		g.metrics.errors.Inc()
+	}
+}
+
+func (m *metrics) takeSample() metricsSample {
+	read := func(metric prometheus.Metric) *dto.Metric {
+		value := &dto.Metric{}
+		_ = metric.Write(value) // counters and histograms never fail
+		return value
+	}
+	sample := metricsSample{takenAt: time.Now(), errorCount: read(m.errors).GetCounter().GetValue()}
+	for kind, histogram := range m.latencies {
+		sample.latencies[kind] = read(histogram).GetHistogram()
+	}
+	return sample
+}
+
+// takeStats summarizes the requests since the previous call.
+func (m *metrics) takeStats() *wire.GatewayStats {
+	before, after := m.previous, m.takeSample()
+	m.previous = after
+	seconds := after.takenAt.Sub(before.takenAt).Seconds()
+	getRate := func(kind RequestKind) float64 {
+		return float64(after.latencies[kind].GetSampleCount()-before.latencies[kind].GetSampleCount()) / seconds
+	}
+	return &wire.GatewayStats{
+		ReadsPerSecond: getRate(KindRead) + getRate(KindList), WritesPerSecond: getRate(KindWrite),
+		ErrorsPerSecond: (after.errorCount - before.errorCount) / seconds,
+		ReadP99Seconds:  findP99(before.latencies[KindRead], after.latencies[KindRead]),
+		WriteP99Seconds: findP99(before.latencies[KindWrite], after.latencies[KindWrite]),
+	}
+}
+
+// findP99 returns the upper bound of the bucket that holds the 99th percentile of the new samples.
+func findP99(before, after *dto.Histogram) (bound float64) {
+	total := after.GetSampleCount() - before.GetSampleCount()
+	if total == 0 {
+		return 0
+	}
+	for index, bucket := range after.GetBucket() {
+		bound = bucket.GetUpperBound()
+		if 100*(bucket.GetCumulativeCount()-before.GetBucket()[index].GetCumulativeCount()) >= 99*total {
+			break
+		}
+	}
+	return bound
+}

@@ -1,0 +1,75 @@
+package gateway
+
+import (
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// Operation is one admitted request of a tenant. It belongs to one goroutine. Whatever its methods
+// return is valid until its next method call or Close.
+type Operation struct {
+	gateway  *Gateway
+	tenant   *wire.Tenant
+	share    *tenantShare
+	deadline time.Time
+
+	lookup lookup
+	head   wire.Head
+	loaded *loadedBody
+	upload *Upload
+}
+
+var operationPool = sync.Pool{New: func() any { return &Operation{lookup: lookup{finished: make(chan error, 1)}} }}
+
+// Begin admits a request that arrived at now, or refuses it with 429 or 503. The caller closes the Operation.
+func (g *Gateway) Begin(tenant *wire.Tenant, now time.Time) (*Operation, error) {
+	share, err := g.admission.admitRequest(tenant, now)
+	if err != nil {
+		return nil, err
+	}
+	operation := operationPool.Get().(*Operation)
+	operation.gateway, operation.tenant, operation.share, operation.deadline = g, tenant, share, now.Add(answerTimeout)
+	return operation, nil
+}
+
+// Close releases the operation's memory and its admission.
+func (o *Operation) Close() {
+	o.releaseBody()
+	o.releaseUpload()
+	o.gateway.admission.finishRequest(o.share)
+	o.lookup.encodedHead = nil
+	o.head.Reset()
+	operationPool.Put(o)
+}
+
+// setKey validates key and makes it the operation's index key.
+func (o *Operation) setKey(key []byte) error {
+	if err := ValidateKey(key); err != nil {
+		return err
+	}
+	o.lookup.indexKey = wire.AppendIndexKey(o.lookup.indexKey[:0], o.tenant.Id, key)
+	return nil
+}
+
+// waitToRetry reports false if the operation's time is used up. The first retries follow a leader hint at once.
+func (o *Operation) waitToRetry(attempt int) bool {
+	delay := min(time.Duration(attempt/2)*2*time.Millisecond, routing.RetryDelay)
+	if time.Until(o.deadline) <= delay {
+		return false
+	}
+	o.gateway.metrics.retries.Inc()
+	time.Sleep(delay)
+	return true
+}
+
+// CheckWritable refuses a write with a read-only token.
+func CheckWritable(token *wire.Token) error {
+	if token.IsReadOnly {
+		return Errorf(http.StatusForbidden, "token_read_only", "token %s is read-only", token.Id)
+	}
+	return nil
+}

@@ -1,0 +1,140 @@
+package gateway
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// After this long, the batches that still need a node's term fall back to the leader's read barrier.
+const termTimeout = 100 * time.Millisecond
+
+// readRound makes a set of lookups linearizable in one round trip. Each leader reports the term in which
+// it read the heads, and in parallel other control nodes report their terms for all groups at once. If a
+// quorum of a group's voters is still in the leader's term after the lookups arrived, no newer leader can
+// have committed anything before they arrived. This is the check of Raft's ReadIndex, made by the
+// gateway: it uses no clock, and one message per node serves every group.
+type readRound struct {
+	gateway *Gateway
+	batches []*lookupBatch
+
+	mutex            sync.Mutex
+	terms            []*wire.ReplicaTerm
+	pendingTermCount int
+	unconfirmed      []answeredBatch
+}
+
+type answeredBatch struct {
+	*lookupBatch
+	response *wire.LookupResponse
+}
+
+func (r *readRound) start() {
+	g := r.gateway
+	current := g.Maps.Get()
+	var witnesses []uint32
+	var confirmable []*lookupBatch
+	for _, batch := range r.batches {
+		if extended, ok := r.selectWitnesses(current, batch, witnesses); ok {
+			witnesses, confirmable = extended, append(confirmable, batch)
+		} else {
+			g.sendWithBarrier(batch)
+		}
+	}
+	r.pendingTermCount = len(witnesses)
+	for _, nodeID := range witnesses {
+		g.requestTerms(current, nodeID, r.addTerms)
+	}
+	for _, batch := range confirmable {
+		batch.request.CallerConfirmsTerm = true
+		startLeaderCall(g.leaders, batch.groupID, batch.leader, wire.Lookup, &batch.request, batch.deadline, func(response *wire.LookupResponse, err error) {
+			if err != nil || len(response.Voters) == 0 {
+				batch.finish(response, err)
+				return
+			}
+			r.update(func() { r.unconfirmed = append(r.unconfirmed, answeredBatch{batch, response}) })
+		})
+	}
+}
+
+// selectWitnesses extends witnesses until they and the leader are a quorum of the batch's group. It
+// prefers nodes that this round contacts anyway.
+func (r *readRound) selectWitnesses(current *clustermap.Map, batch *lookupBatch, witnesses []uint32) ([]uint32, bool) {
+	replicaIDs := current.Groups[batch.groupID].GetReplicaIds()
+	missingCount := len(replicaIDs) / 2
+	var candidates []uint32
+	for _, replicaID := range replicaIDs {
+		switch nodeID := clustermap.GetReplicaNodeID(replicaID); {
+		case nodeID == batch.leader.NodeID || !current.IsUp(nodeID):
+		case slices.Contains(witnesses, nodeID):
+			missingCount--
+		case r.gateway.health.isSlow(nodeID):
+			if r.gateway.health.takeProbe(nodeID) {
+				r.gateway.requestTerms(current, nodeID, func([]*wire.ReplicaTerm) {})
+			}
+		case slices.ContainsFunc(r.batches, func(other *lookupBatch) bool { return other.leader.NodeID == nodeID }):
+			candidates = slices.Insert(candidates, 0, nodeID)
+		default:
+			candidates = append(candidates, nodeID)
+		}
+	}
+	if len(candidates) < missingCount {
+		return nil, false
+	}
+	return append(witnesses, candidates[:max(missingCount, 0)]...), true
+}
+
+func (g *Gateway) requestTerms(current *clustermap.Map, nodeID uint32, done func([]*wire.ReplicaTerm)) {
+	wire.GetTerms.Start(g.Client, current.GetTarget(nodeID), &wire.Empty{}, nil, termTimeout, func(response *wire.GetTermsResponse, _ []byte, err error) {
+		g.health.record(nodeID, len(response.GetReplicas()) > 0 && err == nil)
+		done(response.GetReplicas())
+	})
+}
+
+func (r *readRound) addTerms(terms []*wire.ReplicaTerm) {
+	r.update(func() {
+		r.terms = append(r.terms, terms...)
+		r.pendingTermCount--
+	})
+}
+
+// update applies change and then settles every batch whose outcome it decided.
+func (r *readRound) update(change func()) {
+	var confirmed, refuted []answeredBatch
+	r.mutex.Lock()
+	change()
+	r.unconfirmed = slices.DeleteFunc(r.unconfirmed, func(batch answeredBatch) bool {
+		switch {
+		case hasQuorumInTerm(batch.groupID, batch.leader.NodeID, batch.response, r.terms):
+			confirmed = append(confirmed, batch)
+		case r.pendingTermCount == 0:
+			refuted = append(refuted, batch)
+		default:
+			return false
+		}
+		return true
+	})
+	r.mutex.Unlock()
+	for _, batch := range confirmed {
+		batch.finish(batch.response, nil)
+	}
+	for _, batch := range refuted {
+		r.gateway.sendWithBarrier(batch.lookupBatch)
+	}
+}
+
+// hasQuorumInTerm reports whether a majority of the voters that the leader named are in its term.
+func hasQuorumInTerm(groupID, leaderNodeID uint32, response *wire.LookupResponse, terms []*wire.ReplicaTerm) bool {
+	confirmedCount := 0
+	for _, voter := range response.Voters {
+		if clustermap.GetReplicaNodeID(voter) == leaderNodeID || slices.ContainsFunc(terms, func(reported *wire.ReplicaTerm) bool {
+			return reported.GroupId == groupID && reported.ReplicaId == voter && reported.Term == response.Term
+		}) {
+			confirmedCount++
+		}
+	}
+	return confirmedCount > len(response.Voters)/2
+}

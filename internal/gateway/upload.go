@@ -1,0 +1,100 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane/certkv/internal/body"
+)
+
+const (
+	uploadBaseTimeout       = 10 * time.Second
+	minUploadBytesPerSecond = 256 << 10
+)
+
+// GetUploadTimeout returns the time within which a client must have sent byteCount bytes of a value.
+func GetUploadTimeout(byteCount int) time.Duration {
+	return uploadBaseTimeout + time.Duration(byteCount)*time.Second/minUploadBytesPerSecond
+}
+
+// Upload is a value in memory, counted against the memory budget until the operation is closed and
+// every storage node has answered.
+type Upload struct {
+	Data []byte // must not be modified
+	Hash body.Hash
+
+	userCount   atomic.Int32
+	reservation reservation
+}
+
+func (u *Upload) release() {
+	if u.userCount.Add(-1) == 0 {
+		u.reservation.release()
+	}
+}
+
+func (o *Operation) releaseUpload() {
+	if o.upload != nil {
+		o.upload.release()
+		o.upload = nil
+	}
+}
+
+// ReadValue reads and hashes a value of size bytes, or up to the end of source if size is negative.
+// The operation's time to answer starts again afterwards.
+func (o *Operation) ReadValue(source io.Reader, size int) (*Upload, error) {
+	if err := ValidateValueSize(size); err != nil {
+		return nil, err
+	}
+	o.releaseUpload()
+	upload := &Upload{}
+	upload.userCount.Store(1)
+	o.upload = upload
+	var err error
+	if size >= 0 {
+		err = o.readInto(upload, source, size)
+	} else {
+		err = o.readUnknownSize(upload, source)
+	}
+	if _, isRefusal := errors.AsType[*Error](err); isRefusal {
+		return nil, err
+	} else if err != nil {
+		return nil, Invalidf("upload_incomplete", "the upload ended after %d bytes: %v", len(upload.Data), err)
+	}
+	upload.Hash = body.Sum(upload.Data)
+	o.deadline = time.Now().Add(answerTimeout)
+	return upload, nil
+}
+
+func (o *Operation) readInto(upload *Upload, source io.Reader, size int) (err error) {
+	if upload.reservation, err = o.gateway.admission.reserveMemory(o.share, size, o.deadline); err != nil {
+		return err
+	}
+	data := make([]byte, size)
+	count, err := io.ReadFull(source, data)
+	upload.Data = data[:count]
+	return err
+}
+
+// readUnknownSize reserves the largest size in one step: uploads that grew their reservations could deadlock.
+func (o *Operation) readUnknownSize(upload *Upload, source io.Reader) (err error) {
+	var content bytes.Buffer
+	_, err = content.ReadFrom(io.LimitReader(source, maxUnreservedBytes+1))
+	if err == nil && content.Len() > maxUnreservedBytes {
+		if upload.reservation, err = o.gateway.admission.reserveMemory(o.share, body.MaxSize, o.deadline); err == nil {
+			_, err = content.ReadFrom(io.LimitReader(source, int64(body.MaxSize+1-content.Len())))
+		}
+	}
+	if upload.Data = content.Bytes(); err != nil {
+		return err
+	}
+	if content.Len() > body.MaxSize {
+		return Errorf(http.StatusRequestEntityTooLarge, "value_too_large", "value is more than %d bytes, which is the limit", body.MaxSize)
+	}
+	upload.Data = bytes.Clone(upload.Data) // drops the spare capacity
+	return nil
+}

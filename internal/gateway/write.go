@@ -1,0 +1,98 @@
+package gateway
+
+import (
+	"cmp"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	requestIDSize     = 16
+	idempotencyWindow = 60 * time.Second
+)
+
+// Attributes are stored with a value. A put replaces all of them.
+type Attributes struct {
+	ContentType string
+	Metadata    []byte // JSON, or empty
+	// At most one of these is not 0.
+	TTLSeconds int64
+	ExpiresAt  int64 // Unix seconds
+}
+
+// WriteOptions apply to puts and deletes.
+type WriteOptions struct {
+	Condition      *wire.Condition
+	IdempotencyKey []byte
+}
+
+// ConvertExpiry returns an expiry time in Unix seconds, rounded up so that the key is absent from then on.
+func ConvertExpiry(expiresAtMs int64) int64 { return (expiresAtMs + 999) / 1000 }
+
+// CheckQuota refuses a put of a tenant that is over its quota.
+func CheckQuota(tenant *wire.Tenant) error {
+	if tenant.IsOverQuota {
+		return Errorf(http.StatusForbidden, "quota_exceeded", "tenant %s has reached its quota_bytes of %d; delete keys first", tenant.Name, tenant.QuotaBytes)
+	}
+	return nil
+}
+
+// Put stores upload, which this operation read, and returns once its head is committed.
+func (o *Operation) Put(key []byte, upload *Upload, attributes Attributes, options WriteOptions) (*wire.WriteResult, error) {
+	if err := cmp.Or(attributes.Validate(), CheckQuota(o.tenant)); err != nil {
+		return nil, err
+	}
+	write := &wire.Write{
+		Hash: upload.Hash[:], Size: uint32(len(upload.Data)), ContentType: attributes.ContentType, Metadata: attributes.Metadata,
+		TtlMs: attributes.TTLSeconds * 1000, ExpiresAtMs: attributes.ExpiresAt * 1000,
+	}
+	if err := o.identifyWrite(write, key, options); err != nil {
+		return nil, err
+	}
+	result, err := o.commitWrite(write, &certification{upload: upload, epoch: o.gateway.settledEpoch.Load()})
+	if err == nil {
+		o.gateway.bodies.entries.Set(upload.Hash, upload.Data)
+	}
+	return result, err
+}
+
+// Delete removes the key. An absent key is a success.
+func (o *Operation) Delete(key []byte, options WriteOptions) error {
+	write := &wire.Write{}
+	err := o.identifyWrite(write, key, options)
+	if err == nil {
+		_, err = o.commitWrite(write, nil)
+	}
+	return err
+}
+
+// identifyWrite sets the key, the condition, and the request id under which the write takes effect at most once.
+func (o *Operation) identifyWrite(write *wire.Write, key []byte, options WriteOptions) error {
+	if err := o.setKey(key); err != nil {
+		return err
+	}
+	write.Key, write.Condition = o.lookup.indexKey, options.Condition
+	if size := len(options.IdempotencyKey); size > MaxIdempotencyKeySize {
+		return Invalidf("idempotency_key_too_long", "Idempotency-Key is %d bytes; the limit is %d", size, MaxIdempotencyKeySize)
+	} else if size == 0 {
+		write.RequestId = make([]byte, requestIDSize)
+		rand.Read(write.RequestId)
+		return nil
+	}
+	content, err := write.MarshalVT()
+	if err != nil {
+		return err
+	}
+	fingerprint := sha256.Sum256(content)
+	requestID := sha256.Sum256(slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(len(write.Key))), write.Key, options.IdempotencyKey))
+	write.RequestId, write.Fingerprint = requestID[:requestIDSize], binary.BigEndian.Uint64(fingerprint[:])|1
+	// A repeat that starts at the end of the window may still wait for memory, upload and commit.
+	write.RetentionMs = uint32((idempotencyWindow + maxMemoryWait + GetUploadTimeout(int(write.Size)) + answerTimeout).Milliseconds())
+	return nil
+}
