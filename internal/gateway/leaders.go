@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/corvane/certkv/internal/clustermap"
@@ -33,6 +34,7 @@ type leaderTracker struct {
 type leaderCall struct {
 	groupID    uint32
 	target     rpc.Target
+	isEncoded  atomic.Bool // until then, abandoning the call would let its caller change the request
 	wasChecked bool
 	abandon    func(error)
 }
@@ -74,6 +76,7 @@ func startLeaderCall[Q, R any, PQ rpc.Message[Q], PR rpc.Message[R]](t *leaderTr
 		}
 		done(response, err)
 	})
+	call.isEncoded.Store(true)
 }
 
 // callLeader makes one attempt and waits for it.
@@ -96,7 +99,7 @@ func (t *leaderTracker) checkOverdueCalls() {
 	for call := range t.calls {
 		switch {
 		case !call.wasChecked:
-			call.wasChecked = true
+			call.wasChecked = call.isEncoded.Load()
 		case t.router.GetLeader(call.groupID) == call.target:
 			silentLeaders[call.groupID] = call.target
 		default:

@@ -113,8 +113,10 @@ func (c *clientConnection) startCall(methodID uint8, request Encodable, attachme
 		})
 	}
 	c.calls[callID] = call
+	// Encoding under the mutex keeps a timeout from handing request back to the caller meanwhile.
+	err := c.queue.push(callID, methodID, request, attachments, nil)
 	c.mutex.Unlock()
-	if err := c.queue.push(callID, methodID, request, attachments, nil); err != nil {
+	if err != nil {
 		c.failCall(callID, err)
 	}
 	return callID
