@@ -147,9 +147,11 @@ func (m *Map) FindIndexGroup(indexKey []byte) uint32 {
 	return m.Routes[after-1].GroupId
 }
 
-// ListIndexGroups returns the ids of all index groups in ascending order.
+// ListIndexGroups returns the ids of the index groups whose creation is complete, in ascending order.
 func (m *Map) ListIndexGroups() []uint32 {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.Groups)), func(id uint32) bool { return id == RootGroupID })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.Groups)), func(id uint32) bool {
+		return id == RootGroupID || m.Groups[id].Phase == wire.GroupPhase_GROUP_PHASE_CREATING
+	})
 }
 
 // GetTarget returns the RPC target of a node. Its address is empty if the map lacks the node.

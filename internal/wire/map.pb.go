@@ -128,6 +128,57 @@ func (NodeState) EnumDescriptor() ([]byte, []int) {
 	return file_internal_wire_map_proto_rawDescGZIP(), []int{1}
 }
 
+type GroupPhase int32
+
+const (
+	GroupPhase_GROUP_PHASE_STABLE GroupPhase = 0
+	// The group has had no leader yet, and must store nothing.
+	GroupPhase_GROUP_PHASE_CREATING GroupPhase = 1
+	// The group's leader is moving its membership to voters.
+	GroupPhase_GROUP_PHASE_CHANGING GroupPhase = 2
+)
+
+// Enum value maps for GroupPhase.
+var (
+	GroupPhase_name = map[int32]string{
+		0: "GROUP_PHASE_STABLE",
+		1: "GROUP_PHASE_CREATING",
+		2: "GROUP_PHASE_CHANGING",
+	}
+	GroupPhase_value = map[string]int32{
+		"GROUP_PHASE_STABLE":   0,
+		"GROUP_PHASE_CREATING": 1,
+		"GROUP_PHASE_CHANGING": 2,
+	}
+)
+
+func (x GroupPhase) Enum() *GroupPhase {
+	p := new(GroupPhase)
+	*p = x
+	return p
+}
+
+func (x GroupPhase) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (GroupPhase) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_wire_map_proto_enumTypes[2].Descriptor()
+}
+
+func (GroupPhase) Type() protoreflect.EnumType {
+	return &file_internal_wire_map_proto_enumTypes[2]
+}
+
+func (x GroupPhase) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use GroupPhase.Descriptor instead.
+func (GroupPhase) EnumDescriptor() ([]byte, []int) {
+	return file_internal_wire_map_proto_rawDescGZIP(), []int{2}
+}
+
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -181,9 +232,13 @@ type Node struct {
 	CapacityBytes   uint64 `protobuf:"varint,9,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	IsDraining      bool   `protobuf:"varint,10,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	IsInMaintenance bool   `protobuf:"varint,11,opt,name=is_in_maintenance,json=isInMaintenance,proto3" json:"is_in_maintenance,omitempty"`
-	ModifiedEpoch   uint64 `protobuf:"varint,15,opt,name=modified_epoch,json=modifiedEpoch,proto3" json:"modified_epoch,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The epoch in which the node last became up again after missing heartbeats, and so perhaps writes.
+	ReturnedEpoch uint64 `protobuf:"varint,12,opt,name=returned_epoch,json=returnedEpoch,proto3" json:"returned_epoch,omitempty"`
+	// The root group's clock at the last change of state.
+	StateChangedMs int64  `protobuf:"varint,13,opt,name=state_changed_ms,json=stateChangedMs,proto3" json:"state_changed_ms,omitempty"`
+	ModifiedEpoch  uint64 `protobuf:"varint,15,opt,name=modified_epoch,json=modifiedEpoch,proto3" json:"modified_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -293,6 +348,20 @@ func (x *Node) GetIsInMaintenance() bool {
 	return false
 }
 
+func (x *Node) GetReturnedEpoch() uint64 {
+	if x != nil {
+		return x.ReturnedEpoch
+	}
+	return 0
+}
+
+func (x *Node) GetStateChangedMs() int64 {
+	if x != nil {
+		return x.StateChangedMs
+	}
+	return 0
+}
+
 func (x *Node) GetModifiedEpoch() uint64 {
 	if x != nil {
 		return x.ModifiedEpoch
@@ -383,11 +452,19 @@ func (x *PlacementGroup) GetModifiedEpoch() uint64 {
 type Group struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// The replicas that control nodes must run: generation << 32 | node id.
-	ReplicaIds    []uint64 `protobuf:"varint,2,rep,packed,name=replica_ids,json=replicaIds,proto3" json:"replica_ids,omitempty"`
-	ModifiedEpoch uint64   `protobuf:"varint,15,opt,name=modified_epoch,json=modifiedEpoch,proto3" json:"modified_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The replicas that control nodes must run: generation << 32 | node id. The generation is the epoch
+	// that added the replica.
+	ReplicaIds []uint64 `protobuf:"varint,2,rep,packed,name=replica_ids,json=replicaIds,proto3" json:"replica_ids,omitempty"`
+	// The replicas that remain when the phase is stable.
+	Voters []uint64   `protobuf:"varint,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Phase  GroupPhase `protobuf:"varint,4,opt,name=phase,proto3,enum=certkv.GroupPhase" json:"phase,omitempty"`
+	// The epoch of the last change of voters.
+	ChangedEpoch uint64 `protobuf:"varint,5,opt,name=changed_epoch,json=changedEpoch,proto3" json:"changed_epoch,omitempty"`
+	// The node to which an index group's leader transfers leadership.
+	PreferredLeader uint32 `protobuf:"varint,6,opt,name=preferred_leader,json=preferredLeader,proto3" json:"preferred_leader,omitempty"`
+	ModifiedEpoch   uint64 `protobuf:"varint,15,opt,name=modified_epoch,json=modifiedEpoch,proto3" json:"modified_epoch,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -432,6 +509,34 @@ func (x *Group) GetReplicaIds() []uint64 {
 		return x.ReplicaIds
 	}
 	return nil
+}
+
+func (x *Group) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *Group) GetPhase() GroupPhase {
+	if x != nil {
+		return x.Phase
+	}
+	return GroupPhase_GROUP_PHASE_STABLE
+}
+
+func (x *Group) GetChangedEpoch() uint64 {
+	if x != nil {
+		return x.ChangedEpoch
+	}
+	return 0
+}
+
+func (x *Group) GetPreferredLeader() uint32 {
+	if x != nil {
+		return x.PreferredLeader
+	}
+	return 0
 }
 
 func (x *Group) GetModifiedEpoch() uint64 {
@@ -501,6 +606,7 @@ type Settings struct {
 	// Per storage node and direction; 0 selects the default.
 	RepairBytesPerSecond uint64 `protobuf:"varint,3,opt,name=repair_bytes_per_second,json=repairBytesPerSecond,proto3" json:"repair_bytes_per_second,omitempty"`
 	IsCollectionPaused   bool   `protobuf:"varint,4,opt,name=is_collection_paused,json=isCollectionPaused,proto3" json:"is_collection_paused,omitempty"`
+	TenantRetentionMs    uint64 `protobuf:"varint,5,opt,name=tenant_retention_ms,json=tenantRetentionMs,proto3" json:"tenant_retention_ms,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -561,6 +667,13 @@ func (x *Settings) GetIsCollectionPaused() bool {
 		return x.IsCollectionPaused
 	}
 	return false
+}
+
+func (x *Settings) GetTenantRetentionMs() uint64 {
+	if x != nil {
+		return x.TenantRetentionMs
+	}
+	return 0
 }
 
 // The records that changed after base_epoch. With base_epoch 0 it is the whole map.
@@ -684,11 +797,13 @@ func (x *MapDelta) GetSettings() *Settings {
 
 // Any control node answers, as soon as it has a newer map or after wait_ms.
 type WatchMapRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	KnownEpoch    uint64                 `protobuf:"varint,1,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
-	WaitMs        uint32                 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	KnownEpoch uint64                 `protobuf:"varint,1,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	WaitMs     uint32                 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// Answer at once after a read barrier of the root group, or fail with rpc.CodeNotLeader.
+	IsLinearizable bool `protobuf:"varint,3,opt,name=is_linearizable,json=isLinearizable,proto3" json:"is_linearizable,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WatchMapRequest) Reset() {
@@ -733,6 +848,13 @@ func (x *WatchMapRequest) GetWaitMs() uint32 {
 		return x.WaitMs
 	}
 	return 0
+}
+
+func (x *WatchMapRequest) GetIsLinearizable() bool {
+	if x != nil {
+		return x.IsLinearizable
+	}
+	return false
 }
 
 type WatchMapResponse struct {
@@ -899,7 +1021,7 @@ var File_internal_wire_map_proto protoreflect.FileDescriptor
 const file_internal_wire_map_proto_rawDesc = "" +
 	"\n" +
 	"\x17internal/wire/map.proto\x12\x06certkv\"\a\n" +
-	"\x05Empty\"\x8f\x03\n" +
+	"\x05Empty\"\xe0\x03\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -914,26 +1036,33 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"isDraining\x12*\n" +
 	"\x11is_in_maintenance\x18\v \x01(\bR\x0fisInMaintenance\x12%\n" +
+	"\x0ereturned_epoch\x18\f \x01(\x04R\rreturnedEpoch\x12(\n" +
+	"\x10state_changed_ms\x18\r \x01(\x03R\x0estateChangedMs\x12%\n" +
 	"\x0emodified_epoch\x18\x0f \x01(\x04R\rmodifiedEpoch\"\xb9\x01\n" +
 	"\x0ePlacementGroup\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\rR\x06prefix\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\rR\amembers\x12)\n" +
 	"\x10previous_members\x18\x03 \x03(\rR\x0fpreviousMembers\x12#\n" +
 	"\rchanged_epoch\x18\x04 \x01(\x04R\fchangedEpoch\x12%\n" +
-	"\x0emodified_epoch\x18\x0f \x01(\x04R\rmodifiedEpoch\"_\n" +
+	"\x0emodified_epoch\x18\x0f \x01(\x04R\rmodifiedEpoch\"\xf1\x01\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1f\n" +
 	"\vreplica_ids\x18\x02 \x03(\x04R\n" +
-	"replicaIds\x12%\n" +
+	"replicaIds\x12\x16\n" +
+	"\x06voters\x18\x03 \x03(\x04R\x06voters\x12(\n" +
+	"\x05phase\x18\x04 \x01(\x0e2\x12.certkv.GroupPhaseR\x05phase\x12#\n" +
+	"\rchanged_epoch\x18\x05 \x01(\x04R\fchangedEpoch\x12)\n" +
+	"\x10preferred_leader\x18\x06 \x01(\rR\x0fpreferredLeader\x12%\n" +
 	"\x0emodified_epoch\x18\x0f \x01(\x04R\rmodifiedEpoch\"8\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x19\n" +
-	"\bgroup_id\x18\x02 \x01(\rR\agroupId\"\xcf\x01\n" +
+	"\bgroup_id\x18\x02 \x01(\rR\agroupId\"\xff\x01\n" +
 	"\bSettings\x12&\n" +
 	"\x0frepair_delay_ms\x18\x01 \x01(\x04R\rrepairDelayMs\x122\n" +
 	"\x15reconcile_interval_ms\x18\x02 \x01(\x04R\x13reconcileIntervalMs\x125\n" +
 	"\x17repair_bytes_per_second\x18\x03 \x01(\x04R\x14repairBytesPerSecond\x120\n" +
-	"\x14is_collection_paused\x18\x04 \x01(\bR\x12isCollectionPaused\"\x8b\x03\n" +
+	"\x14is_collection_paused\x18\x04 \x01(\bR\x12isCollectionPaused\x12.\n" +
+	"\x13tenant_retention_ms\x18\x05 \x01(\x04R\x11tenantRetentionMs\"\x8b\x03\n" +
 	"\bMapDelta\x12\x1d\n" +
 	"\n" +
 	"base_epoch\x18\x01 \x01(\x04R\tbaseEpoch\x12\x14\n" +
@@ -947,11 +1076,12 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"\x06routes\x18\b \x03(\v2\r.certkv.RouteR\x06routes\x12!\n" +
 	"\froutes_epoch\x18\t \x01(\x04R\vroutesEpoch\x12,\n" +
 	"\bsettings\x18\n" +
-	" \x01(\v2\x10.certkv.SettingsR\bsettings\"K\n" +
+	" \x01(\v2\x10.certkv.SettingsR\bsettings\"t\n" +
 	"\x0fWatchMapRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"R\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x12'\n" +
+	"\x0fis_linearizable\x18\x03 \x01(\bR\x0eisLinearizable\"R\n" +
 	"\x10WatchMapResponse\x12\x14\n" +
 	"\x05delta\x18\x01 \x01(\fR\x05delta\x12(\n" +
 	"\x10has_root_contact\x18\x02 \x01(\bR\x0ehasRootContact\",\n" +
@@ -970,7 +1100,12 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"\rNODE_STATE_UP\x10\x00\x12\x16\n" +
 	"\x12NODE_STATE_SUSPECT\x10\x01\x12\x13\n" +
 	"\x0fNODE_STATE_DEAD\x10\x02\x12\x16\n" +
-	"\x12NODE_STATE_REMOVED\x10\x03B)Z'github.com/corvane/certkv/internal/wireb\x06proto3"
+	"\x12NODE_STATE_REMOVED\x10\x03*X\n" +
+	"\n" +
+	"GroupPhase\x12\x16\n" +
+	"\x12GROUP_PHASE_STABLE\x10\x00\x12\x18\n" +
+	"\x14GROUP_PHASE_CREATING\x10\x01\x12\x18\n" +
+	"\x14GROUP_PHASE_CHANGING\x10\x02B)Z'github.com/corvane/certkv/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_map_proto_rawDescOnce sync.Once
@@ -984,36 +1119,38 @@ func file_internal_wire_map_proto_rawDescGZIP() []byte {
 	return file_internal_wire_map_proto_rawDescData
 }
 
-var file_internal_wire_map_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_wire_map_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_internal_wire_map_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_wire_map_proto_goTypes = []any{
 	(Role)(0),                   // 0: certkv.Role
 	(NodeState)(0),              // 1: certkv.NodeState
-	(*Empty)(nil),               // 2: certkv.Empty
-	(*Node)(nil),                // 3: certkv.Node
-	(*PlacementGroup)(nil),      // 4: certkv.PlacementGroup
-	(*Group)(nil),               // 5: certkv.Group
-	(*Route)(nil),               // 6: certkv.Route
-	(*Settings)(nil),            // 7: certkv.Settings
-	(*MapDelta)(nil),            // 8: certkv.MapDelta
-	(*WatchMapRequest)(nil),     // 9: certkv.WatchMapRequest
-	(*WatchMapResponse)(nil),    // 10: certkv.WatchMapResponse
-	(*DiagnosticsRequest)(nil),  // 11: certkv.DiagnosticsRequest
-	(*DiagnosticsResponse)(nil), // 12: certkv.DiagnosticsResponse
+	(GroupPhase)(0),             // 2: certkv.GroupPhase
+	(*Empty)(nil),               // 3: certkv.Empty
+	(*Node)(nil),                // 4: certkv.Node
+	(*PlacementGroup)(nil),      // 5: certkv.PlacementGroup
+	(*Group)(nil),               // 6: certkv.Group
+	(*Route)(nil),               // 7: certkv.Route
+	(*Settings)(nil),            // 8: certkv.Settings
+	(*MapDelta)(nil),            // 9: certkv.MapDelta
+	(*WatchMapRequest)(nil),     // 10: certkv.WatchMapRequest
+	(*WatchMapResponse)(nil),    // 11: certkv.WatchMapResponse
+	(*DiagnosticsRequest)(nil),  // 12: certkv.DiagnosticsRequest
+	(*DiagnosticsResponse)(nil), // 13: certkv.DiagnosticsResponse
 }
 var file_internal_wire_map_proto_depIdxs = []int32{
 	0, // 0: certkv.Node.role:type_name -> certkv.Role
 	1, // 1: certkv.Node.state:type_name -> certkv.NodeState
-	3, // 2: certkv.MapDelta.nodes:type_name -> certkv.Node
-	4, // 3: certkv.MapDelta.placement_groups:type_name -> certkv.PlacementGroup
-	5, // 4: certkv.MapDelta.groups:type_name -> certkv.Group
-	6, // 5: certkv.MapDelta.routes:type_name -> certkv.Route
-	7, // 6: certkv.MapDelta.settings:type_name -> certkv.Settings
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2, // 2: certkv.Group.phase:type_name -> certkv.GroupPhase
+	4, // 3: certkv.MapDelta.nodes:type_name -> certkv.Node
+	5, // 4: certkv.MapDelta.placement_groups:type_name -> certkv.PlacementGroup
+	6, // 5: certkv.MapDelta.groups:type_name -> certkv.Group
+	7, // 6: certkv.MapDelta.routes:type_name -> certkv.Route
+	8, // 7: certkv.MapDelta.settings:type_name -> certkv.Settings
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_map_proto_init() }
@@ -1026,7 +1163,7 @@ func file_internal_wire_map_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_map_proto_rawDesc), len(file_internal_wire_map_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,

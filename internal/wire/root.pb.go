@@ -394,6 +394,112 @@ func (x *GatewayStats) GetWriteP99Seconds() float64 {
 	return 0
 }
 
+type LedGroup struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// The Group.changed_epoch whose voters the group has reached, or 0.
+	ConvergedEpoch uint64 `protobuf:"varint,2,opt,name=converged_epoch,json=convergedEpoch,proto3" json:"converged_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *LedGroup) Reset() {
+	*x = LedGroup{}
+	mi := &file_internal_wire_root_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedGroup) ProtoMessage() {}
+
+func (x *LedGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_root_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedGroup.ProtoReflect.Descriptor instead.
+func (*LedGroup) Descriptor() ([]byte, []int) {
+	return file_internal_wire_root_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LedGroup) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *LedGroup) GetConvergedEpoch() uint64 {
+	if x != nil {
+		return x.ConvergedEpoch
+	}
+	return 0
+}
+
+type ControlStats struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	LedGroups []*LedGroup            `protobuf:"bytes,1,rep,name=led_groups,json=ledGroups,proto3" json:"led_groups,omitempty"`
+	// Some replica has not caught up.
+	IsRecovering  bool `protobuf:"varint,2,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ControlStats) Reset() {
+	*x = ControlStats{}
+	mi := &file_internal_wire_root_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ControlStats) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ControlStats) ProtoMessage() {}
+
+func (x *ControlStats) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_root_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ControlStats.ProtoReflect.Descriptor instead.
+func (*ControlStats) Descriptor() ([]byte, []int) {
+	return file_internal_wire_root_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ControlStats) GetLedGroups() []*LedGroup {
+	if x != nil {
+		return x.LedGroups
+	}
+	return nil
+}
+
+func (x *ControlStats) GetIsRecovering() bool {
+	if x != nil {
+		return x.IsRecovering
+	}
+	return false
+}
+
 // Every node sends one each second. A storage node sends another as soon as it has finished its orders.
 type HeartbeatRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -404,14 +510,15 @@ type HeartbeatRequest struct {
 	Reports []*ReconcileReport `protobuf:"bytes,4,rep,name=reports,proto3" json:"reports,omitempty"`
 	// Placement groups (body.Prefix.Encode) in which a member may lack a copy: a gateway's third write
 	// failed, or a storage node dropped a corrupt copy. They are reconciled after the next fence.
-	DamagedPrefixes []uint32 `protobuf:"varint,5,rep,packed,name=damaged_prefixes,json=damagedPrefixes,proto3" json:"damaged_prefixes,omitempty"`
+	DamagedPrefixes []uint32      `protobuf:"varint,5,rep,packed,name=damaged_prefixes,json=damagedPrefixes,proto3" json:"damaged_prefixes,omitempty"`
+	Control         *ControlStats `protobuf:"bytes,6,opt,name=control,proto3" json:"control,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_internal_wire_root_proto_msgTypes[5]
+	mi := &file_internal_wire_root_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +530,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_root_proto_msgTypes[5]
+	mi := &file_internal_wire_root_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +543,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_root_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_root_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HeartbeatRequest) GetIncarnation() uint64 {
@@ -474,6 +581,13 @@ func (x *HeartbeatRequest) GetDamagedPrefixes() []uint32 {
 	return nil
 }
 
+func (x *HeartbeatRequest) GetControl() *ControlStats {
+	if x != nil {
+		return x.Control
+	}
+	return nil
+}
+
 type ReconcileOrder struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Prefix uint32                 `protobuf:"varint,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
@@ -488,7 +602,7 @@ type ReconcileOrder struct {
 
 func (x *ReconcileOrder) Reset() {
 	*x = ReconcileOrder{}
-	mi := &file_internal_wire_root_proto_msgTypes[6]
+	mi := &file_internal_wire_root_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +614,7 @@ func (x *ReconcileOrder) String() string {
 func (*ReconcileOrder) ProtoMessage() {}
 
 func (x *ReconcileOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_root_proto_msgTypes[6]
+	mi := &file_internal_wire_root_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +627,7 @@ func (x *ReconcileOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconcileOrder.ProtoReflect.Descriptor instead.
 func (*ReconcileOrder) Descriptor() ([]byte, []int) {
-	return file_internal_wire_root_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_root_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReconcileOrder) GetPrefix() uint32 {
@@ -549,7 +663,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_internal_wire_root_proto_msgTypes[7]
+	mi := &file_internal_wire_root_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +675,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_root_proto_msgTypes[7]
+	mi := &file_internal_wire_root_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +688,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_root_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_root_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HeartbeatResponse) GetOrders() []*ReconcileOrder {
@@ -596,16 +710,19 @@ type AdminRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Method string                 `protobuf:"bytes,1,opt,name=method,proto3" json:"method,omitempty"`
 	// Path and query.
-	Target        string `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
-	Body          []byte `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
-	Token         string `protobuf:"bytes,4,opt,name=token,proto3" json:"token,omitempty"`
+	Target string `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
+	Body   []byte `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
+	Token  string `protobuf:"bytes,4,opt,name=token,proto3" json:"token,omitempty"`
+	// 32 bytes from crypto/rand, the same in every attempt of one request. New ids and tokens derive from
+	// it, so a repeated creation takes effect once and gets the same answer. Optional.
+	Seed          []byte `protobuf:"bytes,5,opt,name=seed,proto3" json:"seed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdminRequest) Reset() {
 	*x = AdminRequest{}
-	mi := &file_internal_wire_root_proto_msgTypes[8]
+	mi := &file_internal_wire_root_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +734,7 @@ func (x *AdminRequest) String() string {
 func (*AdminRequest) ProtoMessage() {}
 
 func (x *AdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_root_proto_msgTypes[8]
+	mi := &file_internal_wire_root_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +747,7 @@ func (x *AdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminRequest.ProtoReflect.Descriptor instead.
 func (*AdminRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_root_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_root_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AdminRequest) GetMethod() string {
@@ -661,6 +778,13 @@ func (x *AdminRequest) GetToken() string {
 	return ""
 }
 
+func (x *AdminRequest) GetSeed() []byte {
+	if x != nil {
+		return x.Seed
+	}
+	return nil
+}
+
 type AdminResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status uint32                 `protobuf:"varint,1,opt,name=status,proto3" json:"status,omitempty"`
@@ -672,7 +796,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_internal_wire_root_proto_msgTypes[9]
+	mi := &file_internal_wire_root_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +808,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_root_proto_msgTypes[9]
+	mi := &file_internal_wire_root_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +821,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_root_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_root_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AdminResponse) GetStatus() uint32 {
@@ -710,6 +834,59 @@ func (x *AdminResponse) GetStatus() uint32 {
 func (x *AdminResponse) GetBody() []byte {
 	if x != nil {
 		return x.Body
+	}
+	return nil
+}
+
+// Tells a surviving voter that the group's voters on node_ids will never return.
+type DeclareLostRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupId       uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	NodeIds       []uint32               `protobuf:"varint,2,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeclareLostRequest) Reset() {
+	*x = DeclareLostRequest{}
+	mi := &file_internal_wire_root_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeclareLostRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeclareLostRequest) ProtoMessage() {}
+
+func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_root_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
+func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_root_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *DeclareLostRequest) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *DeclareLostRequest) GetNodeIds() []uint32 {
+	if x != nil {
+		return x.NodeIds
 	}
 	return nil
 }
@@ -752,28 +929,40 @@ const file_internal_wire_root_proto_rawDesc = "" +
 	"\x11writes_per_second\x18\x02 \x01(\x01R\x0fwritesPerSecond\x12*\n" +
 	"\x11errors_per_second\x18\x03 \x01(\x01R\x0ferrorsPerSecond\x12(\n" +
 	"\x10read_p99_seconds\x18\x04 \x01(\x01R\x0ereadP99Seconds\x12*\n" +
-	"\x11write_p99_seconds\x18\x05 \x01(\x01R\x0fwriteP99Seconds\"\xf2\x01\n" +
+	"\x11write_p99_seconds\x18\x05 \x01(\x01R\x0fwriteP99Seconds\"N\n" +
+	"\bLedGroup\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12'\n" +
+	"\x0fconverged_epoch\x18\x02 \x01(\x04R\x0econvergedEpoch\"d\n" +
+	"\fControlStats\x12/\n" +
+	"\n" +
+	"led_groups\x18\x01 \x03(\v2\x10.certkv.LedGroupR\tledGroups\x12#\n" +
+	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\xa2\x02\n" +
 	"\x10HeartbeatRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12.\n" +
 	"\astorage\x18\x02 \x01(\v2\x14.certkv.StorageStatsR\astorage\x12.\n" +
 	"\agateway\x18\x03 \x01(\v2\x14.certkv.GatewayStatsR\agateway\x121\n" +
 	"\areports\x18\x04 \x03(\v2\x17.certkv.ReconcileReportR\areports\x12)\n" +
-	"\x10damaged_prefixes\x18\x05 \x03(\rR\x0fdamagedPrefixes\"m\n" +
+	"\x10damaged_prefixes\x18\x05 \x03(\rR\x0fdamagedPrefixes\x12.\n" +
+	"\acontrol\x18\x06 \x01(\v2\x14.certkv.ControlStatsR\acontrol\"m\n" +
 	"\x0eReconcileOrder\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\rR\x06prefix\x12&\n" +
 	"\x0fmin_epoch_floor\x18\x02 \x01(\x04R\rminEpochFloor\x12\x1b\n" +
 	"\tis_repair\x18\x03 \x01(\bR\bisRepair\"h\n" +
 	"\x11HeartbeatResponse\x12.\n" +
 	"\x06orders\x18\x01 \x03(\v2\x16.certkv.ReconcileOrderR\x06orders\x12#\n" +
-	"\rmust_register\x18\x02 \x01(\bR\fmustRegister\"h\n" +
+	"\rmust_register\x18\x02 \x01(\bR\fmustRegister\"|\n" +
 	"\fAdminRequest\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12\x12\n" +
 	"\x04body\x18\x03 \x01(\fR\x04body\x12\x14\n" +
-	"\x05token\x18\x04 \x01(\tR\x05token\";\n" +
+	"\x05token\x18\x04 \x01(\tR\x05token\x12\x12\n" +
+	"\x04seed\x18\x05 \x01(\fR\x04seed\";\n" +
 	"\rAdminResponse\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x12\n" +
-	"\x04body\x18\x02 \x01(\fR\x04bodyB)Z'github.com/corvane/certkv/internal/wireb\x06proto3"
+	"\x04body\x18\x02 \x01(\fR\x04body\"J\n" +
+	"\x12DeclareLostRequest\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x19\n" +
+	"\bnode_ids\x18\x02 \x03(\rR\anodeIdsB)Z'github.com/corvane/certkv/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_root_proto_rawDescOnce sync.Once
@@ -787,29 +976,34 @@ func file_internal_wire_root_proto_rawDescGZIP() []byte {
 	return file_internal_wire_root_proto_rawDescData
 }
 
-var file_internal_wire_root_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_wire_root_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_wire_root_proto_goTypes = []any{
-	(*RegisterRequest)(nil),   // 0: certkv.RegisterRequest
-	(*RegisterResponse)(nil),  // 1: certkv.RegisterResponse
-	(*ReconcileReport)(nil),   // 2: certkv.ReconcileReport
-	(*StorageStats)(nil),      // 3: certkv.StorageStats
-	(*GatewayStats)(nil),      // 4: certkv.GatewayStats
-	(*HeartbeatRequest)(nil),  // 5: certkv.HeartbeatRequest
-	(*ReconcileOrder)(nil),    // 6: certkv.ReconcileOrder
-	(*HeartbeatResponse)(nil), // 7: certkv.HeartbeatResponse
-	(*AdminRequest)(nil),      // 8: certkv.AdminRequest
-	(*AdminResponse)(nil),     // 9: certkv.AdminResponse
+	(*RegisterRequest)(nil),    // 0: certkv.RegisterRequest
+	(*RegisterResponse)(nil),   // 1: certkv.RegisterResponse
+	(*ReconcileReport)(nil),    // 2: certkv.ReconcileReport
+	(*StorageStats)(nil),       // 3: certkv.StorageStats
+	(*GatewayStats)(nil),       // 4: certkv.GatewayStats
+	(*LedGroup)(nil),           // 5: certkv.LedGroup
+	(*ControlStats)(nil),       // 6: certkv.ControlStats
+	(*HeartbeatRequest)(nil),   // 7: certkv.HeartbeatRequest
+	(*ReconcileOrder)(nil),     // 8: certkv.ReconcileOrder
+	(*HeartbeatResponse)(nil),  // 9: certkv.HeartbeatResponse
+	(*AdminRequest)(nil),       // 10: certkv.AdminRequest
+	(*AdminResponse)(nil),      // 11: certkv.AdminResponse
+	(*DeclareLostRequest)(nil), // 12: certkv.DeclareLostRequest
 }
 var file_internal_wire_root_proto_depIdxs = []int32{
-	3, // 0: certkv.HeartbeatRequest.storage:type_name -> certkv.StorageStats
-	4, // 1: certkv.HeartbeatRequest.gateway:type_name -> certkv.GatewayStats
-	2, // 2: certkv.HeartbeatRequest.reports:type_name -> certkv.ReconcileReport
-	6, // 3: certkv.HeartbeatResponse.orders:type_name -> certkv.ReconcileOrder
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 0: certkv.ControlStats.led_groups:type_name -> certkv.LedGroup
+	3, // 1: certkv.HeartbeatRequest.storage:type_name -> certkv.StorageStats
+	4, // 2: certkv.HeartbeatRequest.gateway:type_name -> certkv.GatewayStats
+	2, // 3: certkv.HeartbeatRequest.reports:type_name -> certkv.ReconcileReport
+	6, // 4: certkv.HeartbeatRequest.control:type_name -> certkv.ControlStats
+	8, // 5: certkv.HeartbeatResponse.orders:type_name -> certkv.ReconcileOrder
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_root_proto_init() }
@@ -823,7 +1017,7 @@ func file_internal_wire_root_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_root_proto_rawDesc), len(file_internal_wire_root_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

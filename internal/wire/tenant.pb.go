@@ -28,6 +28,8 @@ const (
 	// Its tokens are refused, and its data is kept until the retention period ends.
 	TenantState_TENANT_STATE_DELETED TenantState = 1
 	TenantState_TENANT_STATE_PURGED  TenantState = 2
+	// The retention period has ended, and some index group may still lack the tombstone.
+	TenantState_TENANT_STATE_PURGING TenantState = 3
 )
 
 // Enum value maps for TenantState.
@@ -36,11 +38,13 @@ var (
 		0: "TENANT_STATE_ACTIVE",
 		1: "TENANT_STATE_DELETED",
 		2: "TENANT_STATE_PURGED",
+		3: "TENANT_STATE_PURGING",
 	}
 	TenantState_value = map[string]int32{
 		"TENANT_STATE_ACTIVE":  0,
 		"TENANT_STATE_DELETED": 1,
 		"TENANT_STATE_PURGED":  2,
+		"TENANT_STATE_PURGING": 3,
 	}
 )
 
@@ -151,7 +155,9 @@ type Tenant struct {
 	RequestsPerSecond uint32 `protobuf:"varint,5,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
 	QuotaBytes        uint64 `protobuf:"varint,6,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
 	// Set while the tenant's stored bytes are at or above quota_bytes.
-	IsOverQuota     bool   `protobuf:"varint,7,opt,name=is_over_quota,json=isOverQuota,proto3" json:"is_over_quota,omitempty"`
+	IsOverQuota bool `protobuf:"varint,7,opt,name=is_over_quota,json=isOverQuota,proto3" json:"is_over_quota,omitempty"`
+	// The root group's clock at the deletion.
+	DeletedAtMs     int64  `protobuf:"varint,8,opt,name=deleted_at_ms,json=deletedAtMs,proto3" json:"deleted_at_ms,omitempty"`
 	ModifiedVersion uint64 `protobuf:"varint,15,opt,name=modified_version,json=modifiedVersion,proto3" json:"modified_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -234,6 +240,13 @@ func (x *Tenant) GetIsOverQuota() bool {
 		return x.IsOverQuota
 	}
 	return false
+}
+
+func (x *Tenant) GetDeletedAtMs() int64 {
+	if x != nil {
+		return x.DeletedAtMs
+	}
+	return 0
 }
 
 func (x *Tenant) GetModifiedVersion() uint64 {
@@ -439,7 +452,7 @@ const file_internal_wire_tenant_proto_rawDesc = "" +
 	"\fis_read_only\x18\x03 \x01(\bR\n" +
 	"isReadOnly\x12\x1d\n" +
 	"\n" +
-	"created_at\x18\x04 \x01(\x03R\tcreatedAt\"\x9e\x02\n" +
+	"created_at\x18\x04 \x01(\x03R\tcreatedAt\"\xc2\x02\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
@@ -448,7 +461,8 @@ const file_internal_wire_tenant_proto_rawDesc = "" +
 	"\x13requests_per_second\x18\x05 \x01(\rR\x11requestsPerSecond\x12\x1f\n" +
 	"\vquota_bytes\x18\x06 \x01(\x04R\n" +
 	"quotaBytes\x12\"\n" +
-	"\ris_over_quota\x18\a \x01(\bR\visOverQuota\x12)\n" +
+	"\ris_over_quota\x18\a \x01(\bR\visOverQuota\x12\"\n" +
+	"\rdeleted_at_ms\x18\b \x01(\x03R\vdeletedAtMs\x12)\n" +
 	"\x10modified_version\x18\x0f \x01(\x04R\x0fmodifiedVersion\"\xa6\x01\n" +
 	"\vTenantDelta\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x18\n" +
@@ -461,11 +475,12 @@ const file_internal_wire_tenant_proto_rawDesc = "" +
 	"\x0fis_linearizable\x18\x03 \x01(\bR\x0eisLinearizable\"k\n" +
 	"\x14WatchTenantsResponse\x12)\n" +
 	"\x05delta\x18\x01 \x01(\v2\x13.certkv.TenantDeltaR\x05delta\x12(\n" +
-	"\x10has_root_contact\x18\x02 \x01(\bR\x0ehasRootContact*Y\n" +
+	"\x10has_root_contact\x18\x02 \x01(\bR\x0ehasRootContact*s\n" +
 	"\vTenantState\x12\x17\n" +
 	"\x13TENANT_STATE_ACTIVE\x10\x00\x12\x18\n" +
 	"\x14TENANT_STATE_DELETED\x10\x01\x12\x17\n" +
-	"\x13TENANT_STATE_PURGED\x10\x02B)Z'github.com/corvane/certkv/internal/wireb\x06proto3"
+	"\x13TENANT_STATE_PURGED\x10\x02\x12\x18\n" +
+	"\x14TENANT_STATE_PURGING\x10\x03B)Z'github.com/corvane/certkv/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_tenant_proto_rawDescOnce sync.Once

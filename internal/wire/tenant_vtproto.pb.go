@@ -56,6 +56,7 @@ func (m *Tenant) CloneVT() *Tenant {
 	r.RequestsPerSecond = m.RequestsPerSecond
 	r.QuotaBytes = m.QuotaBytes
 	r.IsOverQuota = m.IsOverQuota
+	r.DeletedAtMs = m.DeletedAtMs
 	r.ModifiedVersion = m.ModifiedVersion
 	if rhs := m.Tokens; rhs != nil {
 		tmpContainer := make([]*Token, len(rhs))
@@ -211,6 +212,9 @@ func (this *Tenant) EqualVT(that *Tenant) bool {
 		return false
 	}
 	if this.IsOverQuota != that.IsOverQuota {
+		return false
+	}
+	if this.DeletedAtMs != that.DeletedAtMs {
 		return false
 	}
 	if this.ModifiedVersion != that.ModifiedVersion {
@@ -425,6 +429,11 @@ func (m *Tenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ModifiedVersion))
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.DeletedAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletedAtMs))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.IsOverQuota {
 		i--
@@ -706,6 +715,9 @@ func (m *Tenant) SizeVT() (n int) {
 	}
 	if m.IsOverQuota {
 		n += 2
+	}
+	if m.DeletedAtMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeletedAtMs))
 	}
 	if m.ModifiedVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ModifiedVersion))
@@ -1132,6 +1144,25 @@ func (m *Tenant) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsOverQuota = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedAtMs", wireType)
+			}
+			m.DeletedAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletedAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ModifiedVersion", wireType)
@@ -1929,6 +1960,25 @@ func (m *Tenant) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsOverQuota = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedAtMs", wireType)
+			}
+			m.DeletedAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletedAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ModifiedVersion", wireType)

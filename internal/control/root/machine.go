@@ -1,0 +1,182 @@
+package root
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const formatVersion = 1
+
+// A database key is one of these kinds, followed by a big-endian 8-byte id or index.
+const (
+	kindHeader byte = iota + consensus.ReservedKeyPrefix + 1
+	kindNode
+	kindGroup
+	kindPlacementGroup
+	kindProgress
+	kindRoutes
+	kindMoves
+	kindTenant
+)
+
+// Machine is the consensus.StateMachine of the root group. It answers all reads from memory. The
+// result of an entry is an []error with one element per command.
+type Machine struct {
+	applied   *State
+	published atomic.Pointer[State]
+	onChange  func(*State)
+}
+
+// NewMachine returns a machine that calls onChange, which must not block, with each state that it publishes.
+func NewMachine(onChange func(*State)) *Machine {
+	machine := &Machine{applied: NewState(), onChange: onChange}
+	machine.published.Store(machine.applied)
+	return machine
+}
+
+// GetState returns the state after the last commit.
+func (m *Machine) GetState() *State { return m.published.Load() }
+
+// Apply implements consensus.StateMachine.
+func (m *Machine) Apply(batch *pebble.Batch, logEntry consensus.Entry) (any, error) {
+	entry := &Entry{}
+	if err := entry.UnmarshalVT(logEntry.Data); err != nil {
+		return nil, fmt.Errorf("decode root entry %d: %w", logEntry.Index, err)
+	}
+	t, results := m.applied.execute(entry)
+	m.applied = t.State
+	return results, t.writeChanges(batch)
+}
+
+// Commit implements consensus.StateMachine.
+func (m *Machine) Commit(commitBatch func() error) error {
+	err := commitBatch()
+	if err == nil {
+		m.publish()
+	}
+	return err
+}
+
+// Restore implements consensus.StateMachine.
+func (m *Machine) Restore(store *consensus.Store) error {
+	state, err := readState(store.DB)
+	if err != nil {
+		return fmt.Errorf("restore the root group: %w", err)
+	}
+	m.applied = state
+	m.publish()
+	return nil
+}
+
+// Close implements consensus.StateMachine.
+func (m *Machine) Close() {}
+
+func (m *Machine) publish() {
+	m.published.Store(m.applied)
+	m.onChange(m.applied)
+}
+
+func (t *transaction) writeChanges(batch *pebble.Batch) (err error) {
+	write := func(kind byte, id uint64, record interface{ MarshalVT() ([]byte, error) }) {
+		value, marshalErr := record.MarshalVT()
+		err = errors.Join(err, marshalErr, batch.Set(binary.BigEndian.AppendUint64([]byte{kind}, id), value, nil))
+	}
+	write(kindHeader, 0, t.Header)
+	if t.Map != t.previous.Map {
+		delta := t.Map.BuildDelta(t.previous.Map.Epoch)
+		for _, node := range delta.Nodes {
+			write(kindNode, uint64(node.Id), node)
+		}
+		for _, group := range delta.Groups {
+			write(kindGroup, uint64(group.Id), group)
+		}
+		// After a doubling every index is written again, so no parent's record remains.
+		for _, group := range delta.PlacementGroups {
+			index, _ := t.ResolvePrefix(group.Prefix)
+			write(kindPlacementGroup, uint64(index), group)
+		}
+		if len(delta.Routes) > 0 {
+			write(kindRoutes, 0, &wire.MapDelta{Routes: delta.Routes, RoutesEpoch: delta.RoutesEpoch})
+		}
+	}
+	for _, index := range t.changedProgress {
+		write(kindProgress, uint64(index), t.Progress[index])
+	}
+	if t.Moves != t.previous.Moves {
+		write(kindMoves, 0, t.Moves)
+	}
+	for _, tenant := range t.changedTenants {
+		write(kindTenant, tenant.Id, tenant)
+	}
+	return err
+}
+
+// stateReader collects the records of a database in key order.
+type stateReader struct {
+	state   *State
+	delta   wire.MapDelta
+	tenants []*wire.Tenant
+}
+
+func readState(database *pebble.DB) (*State, error) {
+	iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: []byte{kindHeader}})
+	if err != nil {
+		return nil, err
+	}
+	reader := &stateReader{state: NewState()}
+	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
+		err = reader.readRecord(iterator.Key()[0], iterator.Value())
+	}
+	if err := errors.Join(err, iterator.Close()); err != nil {
+		return nil, err
+	}
+	state, header, delta := reader.state, reader.state.Header, &reader.delta
+	delta.Epoch, delta.EpochFloor, delta.PrefixLength, delta.Settings = header.Epoch, header.EpochFloor, header.PrefixLength, header.Settings
+	slices.SortFunc(reader.tenants, compareTenants)
+	state.Tenants.merge(header, reader.tenants)
+	state.Map, err = state.Map.Apply(delta)
+	return state, err
+}
+
+func (r *stateReader) readRecord(kind byte, value []byte) error {
+	switch kind {
+	case kindHeader:
+		err := r.state.Header.UnmarshalVT(value)
+		if version := r.state.Header.FormatVersion; version > formatVersion {
+			return fmt.Errorf("state has format version %d; this release reads version %d", version, formatVersion)
+		}
+		return err
+	case kindNode:
+		return appendRecord(&r.delta.Nodes, value)
+	case kindGroup:
+		return appendRecord(&r.delta.Groups, value)
+	case kindPlacementGroup:
+		return appendRecord(&r.delta.PlacementGroups, value)
+	case kindProgress:
+		return appendRecord(&r.state.Progress, value)
+	case kindRoutes:
+		return r.delta.UnmarshalVT(value)
+	case kindMoves:
+		return r.state.Moves.UnmarshalVT(value)
+	case kindTenant:
+		return appendRecord(&r.tenants, value)
+	}
+	return fmt.Errorf("state has a record of kind %d, which this release does not know", kind)
+}
+
+func appendRecord[T any, P interface {
+	*T
+	UnmarshalVT([]byte) error
+}](records *[]P, value []byte) error {
+	record := P(new(T))
+	*records = append(*records, record)
+	return record.UnmarshalVT(value)
+}

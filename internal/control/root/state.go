@@ -1,0 +1,118 @@
+// Package root is the deterministic state machine of the root group: the cluster map, the
+// reconciliation state of every placement group, and the tenants.
+//
+// It decides nothing. The scheduler and the admin API propose commands from a state that may be stale,
+// and the machine checks each command against the current state before it applies it.
+package root
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// State is the root group's state after one entry. Except for Tenants, it is immutable.
+type State struct {
+	Header *Header
+	Map    *clustermap.Map
+	// Progress is indexed like Map.PlacementGroups.
+	Progress []*Progress
+	Moves    *MoveState
+	// Tenants is shared with the later states, and so may be ahead of the other fields.
+	Tenants *Tenants
+}
+
+// NewState returns the state before the first entry.
+func NewState() *State {
+	return &State{Header: &Header{}, Map: &clustermap.Map{}, Moves: &MoveState{}, Tenants: newTenants()}
+}
+
+// GetRequiredFloor returns the lowest floor with which a report of a member counts. index selects the
+// placement group, and slot the member.
+func (s *State) GetRequiredFloor(index, slot int) uint64 {
+	group := s.Map.PlacementGroups[index]
+	member := s.Map.Nodes[group.Members[slot]]
+	return max(group.ChangedEpoch, member.RegisteredEpoch, member.ReturnedEpoch, s.Progress[index].DamagedEpoch)
+}
+
+// IsReconciled reports whether a member is known to hold every body of the placement group.
+func (s *State) IsReconciled(index, slot int) bool {
+	return s.Progress[index].ReconciledFloors[slot] >= s.GetRequiredFloor(index, slot)
+}
+
+// IsDegraded reports whether some member of the placement group is not up or not reconciled.
+func (s *State) IsDegraded(index int) bool {
+	for slot, nodeID := range s.Map.PlacementGroups[index].Members {
+		if !s.Map.IsUp(nodeID) || !s.IsReconciled(index, slot) {
+			return true
+		}
+	}
+	return false
+}
+
+// ResolvePrefix returns the indexes [first, end) of the placement groups that an encoded prefix covers.
+// A prefix from before a doubling covers several; an invalid one covers none.
+func (s *State) ResolvePrefix(encoded uint32) (first, end int) {
+	prefix, err := body.DecodePrefix(encoded)
+	if err != nil || prefix.Length > s.Map.PrefixLength || len(s.Progress) == 0 {
+		return 0, 0
+	}
+	shift := s.Map.PrefixLength - prefix.Length
+	return int(prefix.Value) << shift, int(prefix.Value+1) << shift
+}
+
+// FindNode returns the node with that name, or nil if there is none or it was removed.
+func (s *State) FindNode(name string) *wire.Node {
+	for _, node := range s.Map.Nodes {
+		if node.Name == name && node.State != wire.NodeState_NODE_STATE_REMOVED {
+			return node
+		}
+	}
+	return nil
+}
+
+// ListReplicaNodes returns the nodes that run replicaIDs.
+func ListReplicaNodes(replicaIDs []uint64) []uint32 {
+	nodeIDs := make([]uint32, len(replicaIDs))
+	for index, replicaID := range replicaIDs {
+		nodeIDs[index] = clustermap.GetReplicaNodeID(replicaID)
+	}
+	return nodeIDs
+}
+
+// FindReplica returns the id among replicaIDs that nodeID runs, or 0.
+func FindReplica(replicaIDs []uint64, nodeID uint32) uint64 {
+	if index := slices.Index(ListReplicaNodes(replicaIDs), nodeID); index >= 0 {
+		return replicaIDs[index]
+	}
+	return 0
+}
+
+// GetReplicaEpoch returns the epoch that added a replica to the map.
+func GetReplicaEpoch(replicaID uint64) uint64 { return replicaID >> 32 }
+
+// Reason classifies a Refusal.
+type Reason int
+
+// The reasons.
+const (
+	ReasonInvalid Reason = iota
+	ReasonNotFound
+	ReasonConflict
+)
+
+// Refusal is the result of a command that changed nothing.
+type Refusal struct {
+	Reason  Reason
+	Message string
+}
+
+func (r *Refusal) Error() string { return r.Message }
+
+// Refuse returns a *Refusal with a formatted message.
+func Refuse(reason Reason, format string, arguments ...any) error {
+	return &Refusal{reason, fmt.Sprintf(format, arguments...)}
+}
