@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -21,13 +22,30 @@ func main() {
 	}
 }
 
+// version is set by the Makefile.
+var version string
+
+func getVersion() string {
+	if information, ok := debug.ReadBuildInfo(); ok && version == "" {
+		return information.Main.Version
+	}
+	return version
+}
+
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
-		Use:           "certkv",
-		Short:         "A replicated key-value store with certified writes",
-		SilenceUsage:  true,
-		SilenceErrors: true,
+		Use: "certkv", Short: "A replicated key-value store with certified writes", Version: getVersion(),
+		SilenceUsage: true, SilenceErrors: true,
 	}
-	root.AddCommand(newBenchCommand())
+	addGroup(root, "Local cluster", newClusterCommand(), newBenchCommand())
+	addGroup(root, "Deployment", newInitCommand(), newCredentialsCommand(), newControlCommand(), newStorageCommand(), newGatewayCommand())
 	return root
+}
+
+func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
 }

@@ -47,9 +47,12 @@ type Node struct {
 	// SourceIP is the address that the node dials from. It is the host of Address, except on a gateway.
 	SourceIP string `json:"source_ip"`
 	// PID is the id of the process that was started last, which may have exited since. It is 0 after Down.
-	PID           int    `json:"pid"`
-	DataDirectory string `json:"data_dir"`
-	LogFile       string `json:"log_file"`
+	PID int `json:"pid"`
+	// StartTicks is when that process started, in clock ticks since boot. It tells the process from a later one with its id.
+	StartTicks      uint64 `json:"start_ticks"`
+	CredentialsFile string `json:"credentials_file"`
+	DataDirectory   string `json:"data_dir"`
+	LogFile         string `json:"log_file"`
 	// Arguments are appended to the node's command line.
 	Arguments []string `json:"arguments,omitempty"`
 }

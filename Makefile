@@ -1,0 +1,62 @@
+PREFIX ?= /usr/local
+VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo devel)
+# Flags for `certkv cluster up`, such as UP_FLAGS='--port 8400 --storage-nodes 12'.
+UP_FLAGS ?=
+TEST_FLAGS ?=
+
+GO_BUILD = CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)'
+DIST_NAME = certkv-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
+LINTER_VERSION = 2.15.0
+LINTER = .tools/golangci-lint-$(LINTER_VERSION)
+
+.PHONY: build install up down test fault-test lint generate dist clean
+
+build:
+	$(GO_BUILD) -o bin/certkv ./cmd/certkv
+
+install: build
+	install -d '$(DESTDIR)$(PREFIX)/bin'
+	install -m 755 bin/certkv '$(DESTDIR)$(PREFIX)/bin/certkv'
+
+up: build
+	@bin/certkv cluster up --detach $(UP_FLAGS)
+	@printf '\nor:\n\n  %s\n  %s\n  %s\n\n%s\n' "bin/certkv put greeting 'hello, world'" 'bin/certkv get greeting' 'bin/certkv status' \
+		'`make down` stops the cluster and keeps its data.'
+
+down:
+	@test -x bin/certkv || $(MAKE) build
+	bin/certkv cluster down
+
+test:
+	@scripts/require-command.sh "$$(go env CC)" gcc libc6-dev
+	CGO_ENABLED=1 go test -race $(TEST_FLAGS) ./...
+
+fault-test: build
+	go test -tags faulttest -count=1 -timeout 60m $(TEST_FLAGS) ./test/...
+
+lint: $(LINTER)
+	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}' ./...)); test -z "$$unformatted" || { echo "not formatted by gofmt: $$unformatted"; exit 1; }
+	go vet ./...
+	$(LINTER) run ./...
+
+$(LINTER):
+	@mkdir -p .tools
+	@if golangci-lint version --short 2>/dev/null | grep -qx 'v\?$(LINTER_VERSION)'; then \
+		ln -sf "$$(command -v golangci-lint)" $@; \
+	else \
+		GOBIN='$(CURDIR)/.tools' go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v$(LINTER_VERSION) && mv .tools/golangci-lint $@; \
+	fi
+
+generate:
+	@scripts/require-command.sh protoc protobuf-compiler
+	scripts/generate.sh
+
+dist:
+	rm -rf 'dist/$(DIST_NAME)'
+	$(GO_BUILD) -o 'dist/$(DIST_NAME)/certkv' ./cmd/certkv
+	cp -R $(wildcard README.md LICENSE docs deploy) 'dist/$(DIST_NAME)/'
+	tar -C dist --owner=0 --group=0 -czf 'dist/$(DIST_NAME).tar.gz' '$(DIST_NAME)'
+	rm -rf 'dist/$(DIST_NAME)'
+
+clean:
+	rm -rf bin dist .tools

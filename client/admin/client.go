@@ -1,0 +1,150 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/url"
+
+	"github.com/corvane/certkv/client"
+	"github.com/corvane/certkv/client/internal/transport"
+)
+
+const maxResponseBytes = 256 << 20
+
+// Client calls the admin API. It is safe for concurrent use, and returns the errors of package client.
+//
+// It repeats a request that was refused. After an attempt with an unknown outcome it repeats only requests that set
+// a value; those that create or remove something fail with client.ErrOutcomeUnknown.
+type Client struct {
+	transport *transport.Transport
+}
+
+// New returns a client for config, whose Token is an admin token.
+func New(config client.Config) (*Client, error) {
+	sender, err := transport.New(config)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{sender}, nil
+}
+
+// Close closes idle connections.
+func (c *Client) Close() { c.transport.Close() }
+
+type route struct {
+	method, path                string
+	isIdempotent, isLongRunning bool
+}
+
+func (c *Client) send(ctx context.Context, target route, input any, decode func(*transport.Response) error) error {
+	request := &transport.Request{
+		Method: target.method, Target: "/v1/admin" + target.path, Decode: decode, MaxResponseBytes: maxResponseBytes,
+		IsIdempotent: target.isIdempotent, IsLongRunning: target.isLongRunning,
+	}
+	if input != nil {
+		encoded, err := json.Marshal(input)
+		if err != nil {
+			return err
+		}
+		request.Body, request.Header = encoded, http.Header{"Content-Type": {"application/json"}}
+	}
+	return c.transport.Send(ctx, request)
+}
+
+func call[Result any](ctx context.Context, c *Client, target route, input any) (*Result, error) {
+	var result *Result
+	err := c.send(ctx, target, input, func(response *transport.Response) error {
+		result = new(Result)
+		return json.Unmarshal(response.Body, result)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return result, nil
+}
+
+func get[Result any](ctx context.Context, c *Client, path string) (*Result, error) {
+	return call[Result](ctx, c, route{method: http.MethodGet, path: path}, nil)
+}
+
+func post[Result any](ctx context.Context, c *Client, path string, input any) (*Result, error) {
+	return call[Result](ctx, c, route{method: http.MethodPost, path: path}, input)
+}
+
+func (c *Client) remove(ctx context.Context, path string) error {
+	return c.send(ctx, route{method: http.MethodDelete, path: path}, nil, nil)
+}
+
+// GetStatus returns the state of nodes, groups and repair.
+func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
+	return get[Status](ctx, c, "/status")
+}
+
+// Locate returns the nodes that hold a verified copy of a key's value.
+func (c *Client) Locate(ctx context.Context, tenant, key string) (*Location, error) {
+	return get[Location](ctx, c, "/locate?"+url.Values{"tenant": {tenant}, "key": {key}}.Encode())
+}
+
+// ListMissing returns the keys whose body no reachable node holds.
+func (c *Client) ListMissing(ctx context.Context) (*MissingList, error) {
+	return get[MissingList](ctx, c, "/missing")
+}
+
+// Reconcile repairs and collects every placement group, and returns when all are done.
+// The pass continues if ctx ends.
+func (c *Client) Reconcile(ctx context.Context) (*ReconcileResult, error) {
+	return call[ReconcileResult](ctx, c, route{method: http.MethodPost, path: "/reconcile", isIdempotent: true, isLongRunning: true}, nil)
+}
+
+// SetDraining starts or cancels moving all data and replicas off a node.
+func (c *Client) SetDraining(ctx context.Context, node string, enabled bool) error {
+	target := route{method: http.MethodPost, path: "/nodes/" + url.PathEscape(node) + "/drain", isIdempotent: true}
+	return c.send(ctx, target, DrainRequest{Enabled: enabled}, nil)
+}
+
+// RemoveNode removes a node permanently. Its credentials stop working.
+func (c *Client) RemoveNode(ctx context.Context, node string) error {
+	return c.remove(ctx, "/nodes/"+url.PathEscape(node))
+}
+
+// SetMaintenance starts or ends maintenance, during which the absence of a node or domain starts no repair.
+func (c *Client) SetMaintenance(ctx context.Context, request MaintenanceRequest) error {
+	return c.send(ctx, route{method: http.MethodPost, path: "/maintenance", isIdempotent: true}, request, nil)
+}
+
+// GetSettings returns the cluster's settings.
+func (c *Client) GetSettings(ctx context.Context) (*Settings, error) {
+	return get[Settings](ctx, c, "/settings")
+}
+
+// UpdateSettings changes the settings that request names, and returns all.
+func (c *Client) UpdateSettings(ctx context.Context, request UpdateSettingsRequest) (*Settings, error) {
+	return call[Settings](ctx, c, route{method: http.MethodPatch, path: "/settings", isIdempotent: true}, request)
+}
+
+// DoublePlacementGroups splits every placement group in two.
+func (c *Client) DoublePlacementGroups(ctx context.Context) (*PlacementGroups, error) {
+	return post[PlacementGroups](ctx, c, "/placement-groups/double", nil)
+}
+
+// AddIndexGroup creates an index group that owns no range yet.
+func (c *Client) AddIndexGroup(ctx context.Context) (*Group, error) {
+	return post[Group](ctx, c, "/groups", nil)
+}
+
+// DeclareLost removes control nodes from groups that cannot recover by themselves.
+// Without request.Confirm it only reports what may be lost.
+func (c *Client) DeclareLost(ctx context.Context, request DeclareLostRequest) (*DeclareLostResponse, error) {
+	return post[DeclareLostResponse](ctx, c, "/groups/declare-lost", request)
+}
+
+// ListRanges returns the key ranges and their groups.
+func (c *Client) ListRanges(ctx context.Context) (*RangeList, error) {
+	return get[RangeList](ctx, c, "/ranges")
+}
+
+// MoveRange moves keys to another index group, and returns when the move is complete.
+func (c *Client) MoveRange(ctx context.Context, request MoveRangeRequest) error {
+	return c.send(ctx, route{method: http.MethodPost, path: "/ranges/move", isLongRunning: true}, request, nil)
+}

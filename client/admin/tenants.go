@@ -1,0 +1,64 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+)
+
+func buildTenantPath(name string) string { return "/tenants/" + url.PathEscape(name) }
+
+// CreateTenant creates a tenant with one read-write token. It returns client.ErrConflict if the name is taken.
+func (c *Client) CreateTenant(ctx context.Context, name string) (*CreateTenantResponse, error) {
+	return post[CreateTenantResponse](ctx, c, "/tenants", CreateTenantRequest{Name: name})
+}
+
+// ListTenants returns the active and deleted tenants.
+func (c *Client) ListTenants(ctx context.Context) (*TenantList, error) {
+	return get[TenantList](ctx, c, "/tenants")
+}
+
+// GetTenant returns a tenant with its usage.
+func (c *Client) GetTenant(ctx context.Context, name string) (*Tenant, error) {
+	return get[Tenant](ctx, c, buildTenantPath(name))
+}
+
+// UpdateTenant changes the limits that request names.
+func (c *Client) UpdateTenant(ctx context.Context, name string, request UpdateTenantRequest) (*Tenant, error) {
+	return call[Tenant](ctx, c, route{method: http.MethodPatch, path: buildTenantPath(name), isIdempotent: true}, request)
+}
+
+// DeleteTenant disables a tenant. Its data is purged after the retention period.
+func (c *Client) DeleteTenant(ctx context.Context, name string) (*Tenant, error) {
+	return call[Tenant](ctx, c, route{method: http.MethodDelete, path: buildTenantPath(name)}, nil)
+}
+
+// RestoreTenant undoes DeleteTenant during the retention period.
+func (c *Client) RestoreTenant(ctx context.Context, name string) (*Tenant, error) {
+	return post[Tenant](ctx, c, buildTenantPath(name)+"/restore", nil)
+}
+
+// CreateTenantToken adds a token to a tenant.
+func (c *Client) CreateTenantToken(ctx context.Context, tenant string, request CreateTokenRequest) (*Token, error) {
+	return post[Token](ctx, c, buildTenantPath(tenant)+"/tokens", request)
+}
+
+// RevokeTenantToken revokes one of a tenant's tokens.
+func (c *Client) RevokeTenantToken(ctx context.Context, tenant, tokenID string) error {
+	return c.remove(ctx, buildTenantPath(tenant)+"/tokens/"+url.PathEscape(tokenID))
+}
+
+// ListAdminTokens returns the ids of the admin tokens.
+func (c *Client) ListAdminTokens(ctx context.Context) (*TokenList, error) {
+	return get[TokenList](ctx, c, "/tokens")
+}
+
+// CreateAdminToken adds an admin token.
+func (c *Client) CreateAdminToken(ctx context.Context) (*Token, error) {
+	return post[Token](ctx, c, "/tokens", nil)
+}
+
+// RevokeAdminToken revokes an admin token.
+func (c *Client) RevokeAdminToken(ctx context.Context, tokenID string) error {
+	return c.remove(ctx, "/tokens/"+url.PathEscape(tokenID))
+}

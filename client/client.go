@@ -1,0 +1,148 @@
+// Package client is the Go client of certkv's tenant API.
+//
+// It spreads requests over gateways, fails over between them, gives every write an idempotency key so that a retry
+// takes effect once, and checks every whole value against its hash.
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/corvane/certkv/client/internal/transport"
+)
+
+// Limits of the API.
+const (
+	MaxKeyBytes      = 1024
+	MaxValueBytes    = 25 << 20
+	MaxMetadataBytes = 1024
+	MaxListLimit     = 1000
+)
+
+// Errors to test for with errors.Is. A write that fails with any error but ErrOutcomeUnknown did not take effect.
+var (
+	// ErrInvalid means that the request is malformed or exceeds a limit.
+	ErrInvalid = transport.ErrInvalid
+	// ErrUnauthorized means that the token is unknown or revoked.
+	ErrUnauthorized = transport.ErrUnauthorized
+	// ErrForbidden means that the token is read-only or the tenant's quota is exhausted.
+	ErrForbidden = transport.ErrForbidden
+	// ErrNotFound means that the key is absent.
+	ErrNotFound = transport.ErrNotFound
+	// ErrConflict means that an admin request contradicts the cluster's state.
+	ErrConflict = transport.ErrConflict
+	// ErrPreconditionFailed means that a write's condition did not hold.
+	ErrPreconditionFailed = transport.ErrPreconditionFailed
+	// ErrRateLimited means that the tenant was still over its request rate at the last attempt.
+	ErrRateLimited = transport.ErrRateLimited
+	// ErrUnavailable means that no gateway served the request within the retry timeout.
+	ErrUnavailable = transport.ErrUnavailable
+	// ErrOutcomeUnknown means that a write may have taken effect, or may still do so.
+	ErrOutcomeUnknown = transport.ErrOutcomeUnknown
+	// ErrNotModified means that the key still has the version in GetOptions.IfNotVersion.
+	ErrNotModified = errors.New("not modified")
+	// ErrCorruptValue means that the bytes received in the last attempt did not match their hash.
+	ErrCorruptValue = errors.New("value does not match its hash")
+)
+
+// Config says how to reach a cluster. Only Endpoints and Token are required.
+type Config = transport.Config
+
+// Error is a gateway's error response. Retrieve it with errors.As.
+type Error = transport.Error
+
+// Entry describes one version of a key.
+type Entry struct {
+	Key string `json:"key"`
+	// Version increases with each write of the key. It is never 0.
+	Version uint64 `json:"version,string"`
+	// Hash is the BLAKE3-256 of the whole value, in hexadecimal.
+	Hash string `json:"hash"`
+	// Size is the length of the whole value in bytes.
+	Size int64 `json:"size"`
+	// ExpiresAt is in Unix seconds, or 0 if the key does not expire.
+	ExpiresAt int64           `json:"expires_at,omitempty"`
+	Metadata  json.RawMessage `json:"metadata,omitempty"`
+	// ContentType is empty in list results.
+	ContentType string `json:"content_type,omitempty"`
+}
+
+// GetExpiryTime returns ExpiresAt as a time, which is zero if the key does not expire.
+func (e *Entry) GetExpiryTime() time.Time {
+	if e.ExpiresAt == 0 {
+		return time.Time{}
+	}
+	return time.Unix(e.ExpiresAt, 0)
+}
+
+// Usage is what a tenant stores, and its limits. A limit of 0 means none.
+type Usage struct {
+	KeyCount          uint64  `json:"key_count"`
+	ValueBytes        uint64  `json:"value_bytes"`
+	QuotaBytes        uint64  `json:"quota_bytes"`
+	RequestsPerSecond float64 `json:"requests_per_second"`
+}
+
+// Client acts for the tenant of one token. It is safe for concurrent use and keeps connections open, so share one.
+type Client struct {
+	transport *transport.Transport
+}
+
+// New checks config and returns a client. It opens no connection.
+func New(config Config) (*Client, error) {
+	sender, err := transport.New(config)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{sender}, nil
+}
+
+// Close closes idle connections.
+func (c *Client) Close() { c.transport.Close() }
+
+// GetUsage returns the tenant's usage and limits.
+func (c *Client) GetUsage(ctx context.Context) (*Usage, error) {
+	return getJSON[Usage](ctx, c, "/v1/usage")
+}
+
+func (c *Client) send(ctx context.Context, request *transport.Request) error {
+	request.IsIdempotent, request.MaxResponseBytes = true, MaxValueBytes
+	return c.transport.Send(ctx, request)
+}
+
+func getJSON[Result any](ctx context.Context, c *Client, target string) (*Result, error) {
+	var result *Result
+	err := c.send(ctx, &transport.Request{Method: http.MethodGet, Target: target, Decode: func(response *transport.Response) error {
+		result = new(Result)
+		return json.Unmarshal(response.Body, result)
+	}})
+	if err != nil {
+		return nil, err
+	}
+	return result, nil
+}
+
+// ValidateKey returns ErrInvalid unless key is 1 to MaxKeyBytes bytes of UTF-8.
+func ValidateKey(key string) error {
+	if key == "" || len(key) > MaxKeyBytes {
+		return fmt.Errorf("%w: key is %d bytes; expected 1 to %d", ErrInvalid, len(key), MaxKeyBytes)
+	}
+	if !utf8.ValidString(key) {
+		return fmt.Errorf("%w: key %q is not UTF-8", ErrInvalid, key)
+	}
+	return nil
+}
+
+// buildKeyTarget puts the key in the query, where no proxy rewrites ".." or "//".
+func buildKeyTarget(key string) (string, error) {
+	return "/v1/key?key=" + escapeQuery(key), ValidateKey(key)
+}
+
+func escapeQuery(text string) string { return strings.ReplaceAll(url.QueryEscape(text), "+", "%20") }

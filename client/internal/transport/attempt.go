@@ -1,0 +1,130 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptrace"
+	"sync/atomic"
+	"time"
+)
+
+type attemptResult struct {
+	err            error
+	isRetryable    bool
+	mayHaveApplied bool
+	// isGatewayFault means that another gateway may do better at once.
+	isGatewayFault bool
+	retryAfter     time.Duration
+}
+
+func (t *Transport) attempt(ctx context.Context, baseURL string, request *Request) attemptResult {
+	// net/http repeats some requests by itself on a new connection, so count the connections that carried this one.
+	var connectionCount atomic.Int32
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connectionCount.Add(1) }})
+	response, err := t.exchange(ctx, baseURL, request)
+	if err == nil && response.StatusCode >= http.StatusBadRequest {
+		result := classifyResponse(parseError(response))
+		result.mayHaveApplied = result.mayHaveApplied || connectionCount.Load() > 1
+		return result
+	}
+	if err == nil {
+		err = decodeResponse(request, response)
+	}
+	if err == nil {
+		return attemptResult{}
+	}
+	_, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err)
+	return attemptResult{
+		err:         fmt.Errorf("gateway %s is %w: %w", baseURL, ErrUnavailable, err),
+		isRetryable: !isCertificateError, isGatewayFault: true, mayHaveApplied: connectionCount.Load() > 0,
+	}
+}
+
+func decodeResponse(request *Request, response *Response) error {
+	if response.StatusCode >= http.StatusMultipleChoices && response.StatusCode != http.StatusNotModified {
+		return fmt.Errorf("status %d redirects to %q, and redirects are not followed", response.StatusCode, response.Header.Get("Location"))
+	}
+	if request.Decode == nil {
+		return nil
+	}
+	return request.Decode(response)
+}
+
+func classifyResponse(err *Error) attemptResult {
+	isServerError := err.StatusCode >= http.StatusInternalServerError
+	// Only a gateway's own 503, which has a code, promises that nothing happened. A proxy's does not.
+	isRefusal := err.StatusCode == http.StatusServiceUnavailable && err.Code != ""
+	return attemptResult{
+		err: err, retryAfter: err.RetryAfter, isGatewayFault: isServerError, mayHaveApplied: isServerError && !isRefusal,
+		isRetryable: isServerError || err.StatusCode == http.StatusTooManyRequests || err.StatusCode == http.StatusRequestTimeout,
+	}
+}
+
+func (t *Transport) exchange(ctx context.Context, baseURL string, request *Request) (*Response, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	onProgress := func() {}
+	if !request.IsLongRunning {
+		timer := time.AfterFunc(t.config.StallTimeout, func() { cancel(fmt.Errorf("no progress for %s", t.config.StallTimeout)) })
+		defer timer.Stop()
+		onProgress = func() { timer.Reset(t.config.StallTimeout) }
+	}
+	outgoing, err := http.NewRequestWithContext(ctx, request.Method, baseURL+request.Target, http.NoBody)
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(outgoing.Header, request.Header)
+	outgoing.Header["Authorization"] = t.authorization
+	if len(request.Body) > 0 {
+		outgoing.ContentLength, outgoing.Body = int64(len(request.Body)), newRequestBody(request.Body, onProgress)
+	}
+	incoming, err := t.connections.RoundTrip(outgoing)
+	if err != nil {
+		return nil, err
+	}
+	defer incoming.Body.Close()
+	response := &Response{StatusCode: incoming.StatusCode, Header: incoming.Header}
+	if request.Method != http.MethodHead {
+		response.Body, err = readBody(progressReader{incoming.Body, onProgress}, incoming.ContentLength, request.MaxResponseBytes)
+	}
+	return response, err
+}
+
+func newRequestBody(content []byte, onProgress func()) io.ReadCloser {
+	// net/http sends the header in a write of its own unless it recognizes an in-memory reader.
+	const maxUntrackedBytes = 32 << 10
+	if len(content) <= maxUntrackedBytes {
+		return io.NopCloser(bytes.NewReader(content))
+	}
+	return io.NopCloser(progressReader{bytes.NewReader(content), onProgress})
+}
+
+func readBody(source io.Reader, declaredBytes, maxBytes int64) ([]byte, error) {
+	if declaredBytes >= 0 && declaredBytes <= maxBytes {
+		content := make([]byte, declaredBytes)
+		_, err := io.ReadFull(source, content)
+		return content, err
+	}
+	content, err := io.ReadAll(io.LimitReader(source, maxBytes+1))
+	if int64(len(content)) > maxBytes {
+		return nil, fmt.Errorf("response exceeds the limit of %d bytes", maxBytes)
+	}
+	return content, err
+}
+
+type progressReader struct {
+	source     io.Reader
+	onProgress func()
+}
+
+func (r progressReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.source.Read(buffer)
+	r.onProgress()
+	return byteCount, err
+}

@@ -1,0 +1,84 @@
+package transport
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+// Package client documents these errors.
+var (
+	ErrInvalid            = errors.New("invalid request")
+	ErrUnauthorized       = errors.New("token not accepted")
+	ErrForbidden          = errors.New("not permitted")
+	ErrNotFound           = errors.New("not found")
+	ErrConflict           = errors.New("conflict")
+	ErrPreconditionFailed = errors.New("precondition failed")
+	ErrRateLimited        = errors.New("rate limited")
+	ErrUnavailable        = errors.New("unavailable")
+	ErrOutcomeUnknown     = errors.New("outcome unknown")
+)
+
+// Error is a gateway's error response.
+type Error struct {
+	StatusCode int
+	// Code is the machine-readable cause, such as key_too_long. It is empty if the response had no JSON error.
+	Code       string
+	Message    string
+	RequestID  string
+	RetryAfter time.Duration
+}
+
+func (e *Error) Error() string {
+	if e.Code == "" {
+		return fmt.Sprintf("%s (status %d)", e.Message, e.StatusCode)
+	}
+	return fmt.Sprintf("%s (status %d, %s)", e.Message, e.StatusCode, e.Code)
+}
+
+// Unwrap returns the sentinel error of the status code.
+func (e *Error) Unwrap() error {
+	switch e.StatusCode {
+	case http.StatusUnauthorized:
+		return ErrUnauthorized
+	case http.StatusForbidden:
+		return ErrForbidden
+	case http.StatusNotFound:
+		if e.Code == "" {
+			return ErrInvalid // A 404 from a proxy says nothing about the key.
+		}
+		return ErrNotFound
+	case http.StatusConflict:
+		return ErrConflict
+	case http.StatusPreconditionFailed:
+		return ErrPreconditionFailed
+	case http.StatusTooManyRequests:
+		return ErrRateLimited
+	}
+	if e.StatusCode >= http.StatusInternalServerError {
+		return ErrUnavailable
+	}
+	return ErrInvalid
+}
+
+func parseError(response *Response) *Error {
+	var document struct {
+		Error struct{ Code, Message string }
+	}
+	if json.Unmarshal(response.Body, &document) != nil || document.Error.Message == "" {
+		document.Error.Message = http.StatusText(response.StatusCode)
+	}
+	seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16)
+	result := &Error{
+		StatusCode: response.StatusCode, Code: document.Error.Code, Message: document.Error.Message,
+		RequestID: response.Header.Get("X-Request-Id"), RetryAfter: time.Duration(seconds) * time.Second,
+	}
+	// The response to HEAD has no body, but only a gateway sets a request id.
+	if result.Code == "" && result.StatusCode == http.StatusNotFound && result.RequestID != "" {
+		result.Code = "not_found"
+	}
+	return result
+}

@@ -1,0 +1,195 @@
+// Package transport sends requests to a set of gateways, with retries and failover.
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	defaultRetryTimeout = 30 * time.Second
+	// maxRetryTimeout keeps every attempt inside the 60 s for which the cluster remembers an Idempotency-Key.
+	maxRetryTimeout = 50 * time.Second
+	// defaultStallTimeout exceeds the 10 s within which a gateway answers.
+	defaultStallTimeout = 15 * time.Second
+	dialTimeout         = 3 * time.Second
+	initialBackoff      = 25 * time.Millisecond
+	maxBackoff          = time.Second
+	avoidanceDuration   = 10 * time.Second
+	maxIdleConnections  = 256
+)
+
+// Config says how to reach a cluster. Only Endpoints and Token are required.
+type Config struct {
+	// Endpoints are the base URLs of gateways, such as http://127.0.0.1:7400. Requests rotate over those that work.
+	Endpoints []string
+	Token     string
+	// TLSConfig is for https endpoints. Nil trusts the system's certificate authorities.
+	TLSConfig *tls.Config
+	// RetryTimeout is how long after the first attempt another may start: 30 s by default, 50 s at most.
+	// A negative value disables retries.
+	RetryTimeout time.Duration
+	// StallTimeout ends an attempt that has sent and received nothing for this long: 15 s by default.
+	StallTimeout time.Duration
+	// OnRetry, if set, is called with the error of each attempt that will be repeated.
+	OnRetry func(error)
+}
+
+// Request is one API request.
+type Request struct {
+	Method string
+	// Target is the escaped path and query.
+	Target string
+	Header http.Header
+	Body   []byte
+	// IsIdempotent permits another attempt after one that may have taken effect. GET and HEAD always are.
+	IsIdempotent bool
+	// IsLongRunning disables the stall timeout.
+	IsLongRunning bool
+	// MaxResponseBytes bounds the response body.
+	MaxResponseBytes int64
+	// Decode, if set, receives a response with a status below 400. An error fails the attempt.
+	Decode func(*Response) error
+}
+
+func (r *Request) isWrite() bool { return r.Method != http.MethodGet && r.Method != http.MethodHead }
+
+// Response is a response that was read to its end.
+type Response struct {
+	StatusCode int
+	Header     http.Header
+	Body       []byte
+}
+
+type endpoint struct {
+	baseURL      string
+	avoidedUntil atomic.Int64 // Unix nanoseconds
+}
+
+// Transport is safe for concurrent use.
+type Transport struct {
+	config        Config
+	authorization []string
+	connections   *http.Transport
+	endpoints     []endpoint
+	nextIndex     atomic.Uint64
+}
+
+// New checks config. It opens no connection.
+func New(config Config) (*Transport, error) {
+	switch {
+	case len(config.Endpoints) == 0:
+		return nil, errors.New("endpoints is empty; expected the URL of at least one gateway")
+	case config.Token == "":
+		return nil, errors.New("token is empty")
+	case strings.ContainsFunc(config.Token, func(character rune) bool { return character <= ' ' || character > '~' }):
+		return nil, errors.New("token contains a space or a character that is not printable ASCII")
+	case config.RetryTimeout > maxRetryTimeout:
+		return nil, fmt.Errorf("retry timeout is %s; the limit is %s", config.RetryTimeout, maxRetryTimeout)
+	}
+	config.RetryTimeout = cmp.Or(config.RetryTimeout, defaultRetryTimeout)
+	config.StallTimeout = cmp.Or(config.StallTimeout, defaultStallTimeout)
+	t := &Transport{config: config, authorization: []string{"Bearer " + config.Token}, endpoints: make([]endpoint, len(config.Endpoints))}
+	for index, text := range config.Endpoints {
+		parsed, err := url.Parse(text)
+		if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" || strings.ContainsAny(text, "?#") {
+			return nil, fmt.Errorf("endpoint is %q; expected a URL such as http://127.0.0.1:7400", text)
+		}
+		t.endpoints[index].baseURL = strings.TrimRight(text, "/")
+	}
+	t.nextIndex.Store(uint64(rand.Uint32()))
+	t.connections = &http.Transport{
+		Proxy: http.ProxyFromEnvironment, DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		TLSClientConfig: config.TLSConfig, TLSHandshakeTimeout: config.StallTimeout,
+		MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: 30 * time.Second, DisableCompression: true,
+	}
+	return t, nil
+}
+
+// Close closes idle connections.
+func (t *Transport) Close() { t.connections.CloseIdleConnections() }
+
+// Send makes attempts until one gives a definite result, the retry timeout passes or ctx ends.
+// Once an attempt of a write may have taken effect, only the cluster's recorded result, which is success or a failed
+// precondition, is definite: every other error becomes ErrOutcomeUnknown and matches no other sentinel error.
+func (t *Transport) Send(ctx context.Context, request *Request) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	deadline := time.Now().Add(t.config.RetryTimeout)
+	mayHaveApplied := false
+	for attemptCount := 1; ; attemptCount++ {
+		gateway := t.chooseEndpoint()
+		result := t.attempt(ctx, gateway.baseURL, request)
+		if result.err == nil || errors.Is(result.err, ErrPreconditionFailed) {
+			return result.err
+		}
+		mayHaveApplied = mayHaveApplied || request.isWrite() && result.mayHaveApplied
+		if result.isGatewayFault && ctx.Err() == nil {
+			gateway.avoidedUntil.Store(time.Now().Add(avoidanceDuration).UnixNano())
+		}
+		isRetryable := result.isRetryable && (request.IsIdempotent || !mayHaveApplied)
+		if !isRetryable || !t.waitToRetry(ctx, result, attemptCount, deadline) {
+			return buildFinalError(ctx, result.err, mayHaveApplied)
+		}
+	}
+}
+
+func buildFinalError(ctx context.Context, lastError error, mayHaveApplied bool) error {
+	if mayHaveApplied {
+		lastError = fmt.Errorf("%w: the request may have taken effect; last attempt: %s", ErrOutcomeUnknown, lastError.Error())
+	}
+	if err := ctx.Err(); err != nil && !errors.Is(lastError, err) {
+		return fmt.Errorf("%w: %w", err, lastError)
+	}
+	return lastError
+}
+
+// waitToRetry reports whether another attempt may start. Each gateway gets one attempt before the first delay.
+func (t *Transport) waitToRetry(ctx context.Context, result attemptResult, attemptCount int, deadline time.Time) bool {
+	var delay time.Duration
+	if !result.isGatewayFault || attemptCount >= len(t.endpoints) {
+		backoff := min(initialBackoff<<min(attemptCount, 10), maxBackoff)
+		delay = result.retryAfter + backoff/2 + rand.N(backoff/2)
+	}
+	if ctx.Err() != nil || time.Until(deadline) <= delay {
+		return false
+	}
+	if t.config.OnRetry != nil {
+		t.config.OnRetry(result.err)
+	}
+	select {
+	case <-time.After(delay):
+		return time.Now().Before(deadline)
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// chooseEndpoint rotates over the gateways that did not fail recently. If all did, it takes the oldest failure.
+func (t *Transport) chooseEndpoint() *endpoint {
+	now := time.Now().UnixNano()
+	first := t.nextIndex.Add(1)
+	var oldest *endpoint
+	for offset := range uint64(len(t.endpoints)) {
+		candidate := &t.endpoints[(first+offset)%uint64(len(t.endpoints))]
+		if candidate.avoidedUntil.Load() <= now {
+			t.nextIndex.Add(offset)
+			return candidate
+		}
+		if oldest == nil || candidate.avoidedUntil.Load() < oldest.avoidedUntil.Load() {
+			oldest = candidate
+		}
+	}
+	return oldest
+}

@@ -1,0 +1,138 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/corvane/certkv/client/internal/transport"
+	"github.com/corvane/certkv/internal/body"
+)
+
+// Item is a value with its description.
+type Item struct {
+	Entry
+	// Value is the whole value, or the requested range of it.
+	Value []byte
+}
+
+// GetOptions modify a get. Nil and the zero value read the whole value.
+type GetOptions struct {
+	// IfNotVersion, unless 0, makes the get fail with ErrNotModified if the key has this version.
+	IfNotVersion uint64
+	// Offset and Length select a range of bytes; a Length of 0 means the rest. The gateway verifies the whole value
+	// before it sends a range, but the client cannot verify a part.
+	Offset, Length int64
+}
+
+func (o *GetOptions) buildHeader() (http.Header, error) {
+	header := http.Header{}
+	if o.IfNotVersion != 0 {
+		header.Set("If-None-Match", formatETag(o.IfNotVersion))
+	}
+	switch {
+	case o.Offset < 0 || o.Length < 0 || o.Offset > MaxValueBytes:
+		return nil, fmt.Errorf("%w: offset is %d and length is %d; expected 0 to %d", ErrInvalid, o.Offset, o.Length, MaxValueBytes)
+	case o.Length > 0:
+		header.Set("Range", fmt.Sprintf("bytes=%d-%d", o.Offset, o.Offset+min(o.Length, MaxValueBytes)-1))
+	case o.Offset > 0:
+		header.Set("Range", fmt.Sprintf("bytes=%d-", o.Offset))
+	}
+	return header, nil
+}
+
+// Get returns the value of key, or ErrNotFound.
+func (c *Client) Get(ctx context.Context, key string, options *GetOptions) (*Item, error) {
+	if options == nil {
+		options = &GetOptions{}
+	}
+	header, err := options.buildHeader()
+	if err != nil {
+		return nil, err
+	}
+	target, err := buildKeyTarget(key)
+	if err != nil {
+		return nil, err
+	}
+	var item *Item
+	err = c.send(ctx, &transport.Request{Method: http.MethodGet, Target: target, Header: header, Decode: func(response *transport.Response) (err error) {
+		if response.StatusCode != http.StatusNotModified {
+			item, err = decodeItem(key, response, options)
+		}
+		return err
+	}})
+	if err == nil && item == nil {
+		return nil, ErrNotModified
+	}
+	return item, err
+}
+
+func decodeItem(key string, response *transport.Response, options *GetOptions) (*Item, error) {
+	entry, err := parseEntry(key, response)
+	if err != nil {
+		return nil, err
+	}
+	item := &Item{Entry: *entry, Value: response.Body}
+	if response.StatusCode == http.StatusPartialContent && int64(len(item.Value)) < item.Size {
+		if options.Offset == 0 && options.Length == 0 {
+			return nil, errors.New("status is 206, but no range was requested")
+		}
+		return item, nil
+	}
+	if actual := body.Sum(item.Value).String(); actual != item.Hash {
+		return nil, fmt.Errorf("%w: hash is %s, expected %s", ErrCorruptValue, actual, item.Hash)
+	}
+	// A server may answer a range request with the whole value.
+	item.Value = item.Value[min(options.Offset, int64(len(item.Value))):]
+	if options.Length > 0 {
+		item.Value = item.Value[:min(options.Length, int64(len(item.Value)))]
+	}
+	return item, nil
+}
+
+// Head describes the current version of key without reading its value, or returns ErrNotFound.
+func (c *Client) Head(ctx context.Context, key string) (*Entry, error) {
+	target, err := buildKeyTarget(key)
+	if err != nil {
+		return nil, err
+	}
+	var entry *Entry
+	err = c.send(ctx, &transport.Request{Method: http.MethodHead, Target: target, Decode: func(response *transport.Response) (err error) {
+		entry, err = parseEntry(key, response)
+		return err
+	}})
+	return entry, err
+}
+
+func parseEntry(key string, response *transport.Response) (*Entry, error) {
+	header := response.Header
+	entry := &Entry{Key: key, Hash: header.Get("X-Content-Hash"), ContentType: header.Get("Content-Type"), Size: int64(len(response.Body))}
+	var err error
+	if entry.Version, err = strconv.ParseUint(strings.Trim(header.Get("ETag"), `W/"`), 10, 64); err != nil {
+		return nil, fmt.Errorf("parse ETag: %w", err)
+	}
+	size := header.Get("Content-Length")
+	if response.StatusCode == http.StatusPartialContent {
+		_, size, _ = strings.Cut(header.Get("Content-Range"), "/")
+	}
+	if size != "" {
+		if entry.Size, err = strconv.ParseInt(size, 10, 64); err != nil {
+			return nil, fmt.Errorf("parse size: %w", err)
+		}
+	}
+	if expiry := header.Get("X-Expires-At"); expiry != "" {
+		if entry.ExpiresAt, err = strconv.ParseInt(expiry, 10, 64); err != nil {
+			return nil, fmt.Errorf("parse X-Expires-At: %w", err)
+		}
+	}
+	if metadata := header.Get("X-Metadata"); metadata != "" {
+		entry.Metadata = json.RawMessage(metadata)
+	}
+	return entry, nil
+}
+
+func formatETag(version uint64) string { return `"` + strconv.FormatUint(version, 10) + `"` }

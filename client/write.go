@@ -1,0 +1,163 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/corvane/certkv/client/internal/transport"
+	"github.com/corvane/certkv/internal/body"
+)
+
+// PutOptions modify a put. A put replaces the content type, metadata and expiry along with the value.
+type PutOptions struct {
+	ContentType string
+	// Metadata is JSON of up to MaxMetadataBytes.
+	Metadata json.RawMessage
+	// TTL is rounded up to whole seconds. At most one of TTL and ExpiresAt may be set.
+	TTL time.Duration
+	// ExpiresAt is in Unix seconds.
+	ExpiresAt int64
+	// IfVersion, unless 0, makes the put fail with ErrPreconditionFailed unless the key has this version.
+	IfVersion uint64
+	// IfAbsent makes the put fail with ErrPreconditionFailed if the key exists.
+	IfAbsent bool
+	// IdempotencyKey replaces the random one, so that the caller can repeat the put within 60 s after ErrOutcomeUnknown.
+	IdempotencyKey string
+}
+
+// DeleteOptions modify a delete. The fields mean the same as in PutOptions.
+type DeleteOptions struct {
+	IfVersion      uint64
+	IdempotencyKey string
+}
+
+// Put stores value under key. When it returns nil, the value is durable in at least two failure domains.
+// options may be nil.
+func (c *Client) Put(ctx context.Context, key string, value []byte, options *PutOptions) (*Entry, error) {
+	if options == nil {
+		options = &PutOptions{}
+	}
+	if len(value) > MaxValueBytes {
+		return nil, fmt.Errorf("%w: value is %d bytes; the limit is %d", ErrInvalid, len(value), MaxValueBytes)
+	}
+	target, err := buildKeyTarget(key)
+	if err != nil {
+		return nil, err
+	}
+	query, err := options.buildExpiryQuery()
+	if err != nil {
+		return nil, err
+	}
+	header, err := options.buildHeader()
+	if err != nil {
+		return nil, err
+	}
+	header.Set("X-Content-Hash", body.Sum(value).String())
+	entry := &Entry{Key: key, ContentType: options.ContentType, Metadata: options.Metadata}
+	err = c.send(ctx, &transport.Request{
+		Method: http.MethodPut, Target: target + query, Header: header, Body: value,
+		Decode: func(response *transport.Response) error { return json.Unmarshal(response.Body, entry) },
+	})
+	if err != nil {
+		return nil, err
+	}
+	return entry, nil
+}
+
+// Delete removes key. It succeeds if the key is absent. options may be nil.
+func (c *Client) Delete(ctx context.Context, key string, options *DeleteOptions) error {
+	if options == nil {
+		options = &DeleteOptions{}
+	}
+	target, err := buildKeyTarget(key)
+	if err != nil {
+		return err
+	}
+	header, err := (&PutOptions{IfVersion: options.IfVersion, IdempotencyKey: options.IdempotencyKey}).buildHeader()
+	if err != nil {
+		return err
+	}
+	return c.send(ctx, &transport.Request{Method: http.MethodDelete, Target: target, Header: header})
+}
+
+func (o *PutOptions) buildExpiryQuery() (string, error) {
+	switch {
+	case o.TTL < 0:
+		return "", fmt.Errorf("%w: ttl is %s; expected a positive duration", ErrInvalid, o.TTL)
+	case o.TTL > 0 && o.ExpiresAt != 0:
+		return "", fmt.Errorf("%w: ttl is %s and expires_at is %d; expected only one of them", ErrInvalid, o.TTL, o.ExpiresAt)
+	case o.TTL > 0:
+		return "&ttl=" + strconv.FormatInt(int64((o.TTL-1)/time.Second)+1, 10), nil
+	case o.ExpiresAt != 0:
+		return "&expires_at=" + strconv.FormatInt(o.ExpiresAt, 10), nil
+	}
+	return "", nil
+}
+
+func (o *PutOptions) buildHeader() (http.Header, error) {
+	if strings.ContainsFunc(o.ContentType+o.IdempotencyKey, unicode.IsControl) {
+		return nil, fmt.Errorf("%w: content type %q or idempotency key %q has a control character", ErrInvalid, o.ContentType, o.IdempotencyKey)
+	}
+	header := http.Header{"Idempotency-Key": {cmp.Or(o.IdempotencyKey, rand.Text())}}
+	if o.ContentType != "" {
+		header.Set("Content-Type", o.ContentType)
+	}
+	if o.IfVersion != 0 {
+		header.Set("If-Match", formatETag(o.IfVersion))
+	}
+	if o.IfAbsent {
+		header.Set("If-None-Match", "*")
+	}
+	if len(o.Metadata) > 0 {
+		metadata, err := EncodeMetadata(o.Metadata)
+		if err != nil {
+			return nil, err
+		}
+		header.Set("X-Metadata", metadata)
+	}
+	return header, nil
+}
+
+var escapePattern = regexp.MustCompile(`\\u[dD][89abAB][[:xdigit:]]{2}\\u[dD][c-fC-F][[:xdigit:]]{2}|\\u[[:xdigit:]]{4}|\\.`)
+
+// EncodeMetadata returns metadata as Put sends it, or ErrInvalid if it is not JSON or is too long.
+// The gateway returns non-ASCII characters as \u escapes, which can take metadata past the limit;
+// they are then turned back into UTF-8, so that whatever Get returned can be put again.
+func EncodeMetadata(metadata json.RawMessage) (string, error) {
+	var compact bytes.Buffer
+	if err := json.Compact(&compact, metadata); err != nil || !utf8.Valid(metadata) {
+		return "", fmt.Errorf("%w: metadata %.80q is not UTF-8 JSON", ErrInvalid, metadata)
+	}
+	// DEL is the one character that a JSON string permits and an HTTP header does not.
+	encoded := strings.ReplaceAll(compact.String(), "\x7f", `\u007f`)
+	if len(encoded) > MaxMetadataBytes {
+		encoded = escapePattern.ReplaceAllStringFunc(encoded, unescapeCharacter)
+	}
+	if len(encoded) > MaxMetadataBytes {
+		return "", fmt.Errorf("%w: metadata is %d bytes; the limit is %d", ErrInvalid, len(encoded), MaxMetadataBytes)
+	}
+	return encoded, nil
+}
+
+// unescapeCharacter decodes the escape of a non-ASCII character. It keeps other escapes and unpaired surrogates.
+func unescapeCharacter(escape string) string {
+	var decoded string
+	if json.Unmarshal([]byte(`"`+escape+`"`), &decoded) != nil || decoded[0] < utf8.RuneSelf {
+		return escape
+	}
+	if decoded == string(utf8.RuneError) && !strings.EqualFold(escape, `\ufffd`) {
+		return escape
+	}
+	return decoded
+}

@@ -1,0 +1,91 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/corvane/certkv/internal/control"
+	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/deployment"
+	"github.com/corvane/certkv/internal/gateway/httpapi"
+	"github.com/corvane/certkv/internal/node"
+	"github.com/corvane/certkv/internal/storage"
+)
+
+func newControlCommand() *cobra.Command {
+	var options control.Options
+	command := newRoleCommand(credentials.RoleControl, "Run a control node", "127.0.0.1:7500", func(ctx context.Context, config node.Config) error {
+		return control.Run(ctx, config, options)
+	})
+	command.Flags().StringVar(&options.DataDirectory, "data-dir", "", "directory of the Raft logs and the key index")
+	command.Flags().Var((*byteSize)(&options.CacheBytes), "cache", "memory for caching the key index (default: chosen by the node)")
+	markRequired(command, "data-dir")
+	command.AddCommand(newControlInitCommand())
+	return command
+}
+
+func newStorageCommand() *cobra.Command {
+	var options storage.Options
+	command := newRoleCommand(credentials.RoleStorage, "Run a storage node", "127.0.0.1:7600", func(ctx context.Context, config node.Config) error {
+		return storage.Run(ctx, config, options)
+	})
+	command.Flags().StringVar(&options.DataDirectory, "data-dir", "", "directory of the stored bodies")
+	command.Flags().Var((*byteSize)(&options.CapacityBytes), "capacity", "limit of the node's files (default: the size of the filesystem)")
+	markRequired(command, "data-dir")
+	return command
+}
+
+func newGatewayCommand() *cobra.Command {
+	var options httpapi.Options
+	command := newRoleCommand(credentials.RoleGateway, "Run a gateway", "127.0.0.1:7400", func(ctx context.Context, config node.Config) error {
+		return httpapi.Run(ctx, config, options)
+	})
+	flags := command.Flags()
+	flags.Var((*byteSize)(&options.CacheBytes), "cache", "memory for caching values (default 1GiB)")
+	flags.Var((*byteSize)(&options.MemoryBudgetBytes), "memory-budget", "memory for uploads and downloads in progress (default: chosen by the gateway)")
+	flags.StringVar(&options.TLSCertificateFile, "tls-certificate", "", "PEM certificate chain with which to serve HTTPS")
+	flags.StringVar(&options.TLSKeyFile, "tls-key", "", "PEM private key of --tls-certificate")
+	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
+	return command
+}
+
+// newRoleCommand returns a command with the flags that all roles share.
+func newRoleCommand(role credentials.Role, summary, defaultListenAddress string, run func(context.Context, node.Config) error) *cobra.Command {
+	var config node.Config
+	var credentialsPath string
+	var logLevel slog.Level
+	command := &cobra.Command{
+		Use: string(role), Short: summary, Args: cobra.NoArgs,
+		Long: summary + ". It logs JSON to standard error, and shuts down gracefully on SIGTERM or Ctrl-C.",
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			for _, address := range config.ControlAddresses {
+				if err := deployment.ValidateAddress(address); err != nil {
+					return fmt.Errorf("--control: %w", err)
+				}
+			}
+			if config.Credentials, err = credentials.LoadNode(credentialsPath); err != nil {
+				return fmt.Errorf("--credentials: %w", err)
+			}
+			handler := slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel})
+			config.Logger = slog.New(handler).With("node", config.Credentials.Identity.Name)
+			config.Logger.Info("starting", "role", role, "listen", config.ListenAddress, "version", getVersion())
+			if err := run(command.Context(), config); err != nil {
+				return err
+			}
+			config.Logger.Info("stopped")
+			return nil
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&credentialsPath, "credentials", "", "the node's credentials file")
+	flags.StringVar(&config.ListenAddress, "listen", defaultListenAddress, "host:port to listen on")
+	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "host:port at which others reach this node (default: --listen)")
+	flags.IPVar(&config.SourceIP, "source-ip", nil, "address to dial from (default: chosen by the kernel)")
+	flags.StringSliceVar(&config.ControlAddresses, "control", nil, "host:port of control nodes to contact at start (default: those in the credentials)")
+	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")
+	markRequired(command, "credentials")
+	return command
+}
