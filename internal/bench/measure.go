@@ -99,12 +99,15 @@ func (c *collector) addUnsent(unsent ticket, now int64) {
 }
 
 func (c *collector) addSample(added *sample) {
+	if answeredAt := added.during.end; added.err == nil && answeredAt >= c.measured.start && answeredAt < c.measured.end {
+		c.getSecond(answeredAt).CompletedCount++
+	}
 	if added.scheduledAt < c.measured.start {
 		return
 	}
 	measurement := c.measurement
 	statistics := measurement.Classes[classNames[added.class]]
-	second := &measurement.Series[min(int((added.scheduledAt-c.measured.start)/int64(time.Second)), len(measurement.Series)-1)]
+	second := c.getSecond(added.scheduledAt)
 	latency := time.Duration(added.during.end - added.scheduledAt)
 	statistics.Count++
 	if added.err == nil {
@@ -132,6 +135,11 @@ func (c *collector) addSample(added *sample) {
 	measurement.Generator.ScheduleLag.record(time.Duration(added.during.start - added.scheduledAt))
 }
 
+func (c *collector) getSecond(at int64) *Second {
+	series := c.measurement.Series
+	return &series[min(int((at-c.measured.start)/int64(time.Second)), len(series)-1)]
+}
+
 func classifyError(err error) string {
 	switch status := getStatus(err); {
 	case status != 0:
@@ -157,7 +165,7 @@ func (c *collector) printStatus() {
 	if index >= 0 {
 		second := &measurement.Series[min(index, len(measurement.Series)-1)]
 		status = fmt.Sprintf("%.0f of %.0f s, %d correct/s, %d errors/s, p50 %.2f ms, p99 %.2f ms", elapsed.Seconds(), measurement.DurationSeconds,
-			second.CorrectCount, second.ErrorCount, second.Latency.GetMilliseconds(50), second.Latency.GetMilliseconds(99))
+			second.CompletedCount, second.ErrorCount, second.Latency.GetMilliseconds(50), second.Latency.GetMilliseconds(99))
 	}
 	c.mutex.Unlock()
 	c.printProgress(false, "rate %.0f: %s, %d wrong", measurement.TargetRate, status, c.wrongAnswers.count.Load())

@@ -118,6 +118,7 @@ func (c *ClassStatistics) merge(other *ClassStatistics) {
 }
 
 func (s *Second) merge(other *Second) {
+	s.CompletedCount += other.CompletedCount
 	s.CorrectCount += other.CorrectCount
 	s.ErrorCount += other.ErrorCount
 	s.Latency.merge(other.Latency)

@@ -51,9 +51,10 @@ type Measurement struct {
 
 // Summary holds the figures that are derived from a measurement's other fields.
 type Summary struct {
-	MeetsLimits       bool    `json:"meets_limits"`
-	CorrectCount      int64   `json:"correct_count"`
-	ErrorCount        int64   `json:"error_count"`
+	MeetsLimits  bool  `json:"meets_limits"`
+	CorrectCount int64 `json:"correct_count"`
+	ErrorCount   int64 `json:"error_count"`
+	// CorrectRate counts the answers that arrived within the measurement, so a backlog that drains later does not raise it.
 	CorrectRate       float64 `json:"correct_rate"`
 	AbsentGetFraction float64 `json:"absent_get_fraction"`
 	// CacheHitFraction is nil if no gateway reported a cache lookup.
@@ -97,9 +98,11 @@ type ErrorStatistics struct {
 
 // Second describes the requests that were scheduled in one second of a measurement.
 type Second struct {
-	CorrectCount int64     `json:"correct_count"`
-	ErrorCount   int64     `json:"error_count"`
-	Latency      Histogram `json:"latency"`
+	// CompletedCount is the exception: it counts the correct answers that arrived in this second, whenever scheduled.
+	CompletedCount int64     `json:"completed_count"`
+	CorrectCount   int64     `json:"correct_count"`
+	ErrorCount     int64     `json:"error_count"`
+	Latency        Histogram `json:"latency"`
 	// GetLatency covers the classes get_small and get_absent, and WriteLatency covers put_small and delete.
 	GetLatency   Histogram `json:"get_latency"`
 	WriteLatency Histogram `json:"write_latency"`
@@ -139,7 +142,11 @@ func (m *Measurement) summarize() {
 		m.MeetsLimits = m.MeetsLimits && statistics.meetsLimit()
 	}
 	m.MeetsLimits = m.MeetsLimits && m.CorrectCount > 0
-	m.CorrectRate = float64(m.CorrectCount) / m.DurationSeconds
+	var completedCount int64
+	for i := range m.Series {
+		completedCount += m.Series[i].CompletedCount
+	}
+	m.CorrectRate = float64(completedCount) / m.DurationSeconds
 	countCorrect := func(requestClass class) float64 {
 		statistics := m.Classes[classNames[requestClass]]
 		return float64(statistics.Count - statistics.ErrorCount)
@@ -164,7 +171,7 @@ func (m *Measurement) summarizeProcesses() {
 		role := m.Roles[process.Role]
 		role.ProcessCount++
 		role.Cores += process.CPUSeconds / m.DurationSeconds
-		role.CPUMicrosecondsPerOperation += divideOrZero(1e6*process.CPUSeconds, float64(m.CorrectCount))
+		role.CPUMicrosecondsPerOperation += divideOrZero(1e6*process.CPUSeconds, m.CorrectRate*m.DurationSeconds)
 		role.ResidentBytes += process.ResidentBytes
 		role.MaxResidentBytes = max(role.MaxResidentBytes, process.ResidentBytes)
 		m.ServerCores += process.CPUSeconds / m.DurationSeconds

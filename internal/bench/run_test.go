@@ -189,6 +189,7 @@ func TestLatencyCountsFromScheduledTime(t *testing.T) {
 	m := requireCleanRun(t, options).Measurements[0]
 	require.InDelta(t, 600, m.CorrectCount+m.ErrorCount, 100)
 	require.Greater(t, m.Classes["get_small"].Latency.GetMilliseconds(50), 100.0)
+	require.Less(t, m.CorrectRate, 1000.0)
 	require.False(t, m.MeetsLimits)
 }
 
