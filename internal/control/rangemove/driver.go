@@ -1,0 +1,179 @@
+package rangemove
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/corvane/certkv/internal/control/keyspan"
+	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	// A move is canceled if one chunk, the whole copy, or the part during which writes wait takes this long.
+	chunkTimeout  = 10 * time.Second
+	copyTimeout   = 30 * time.Minute
+	frozenTimeout = time.Second
+
+	purgePollInterval = 100 * time.Millisecond
+)
+
+// ErrCanceled reports a move that ended with the span still in its source group.
+var ErrCanceled = errors.New("range move was canceled")
+
+// driver takes one recorded move to its end. It keeps no state that the groups and the root group do
+// not have, so a new driver can start at any point, also while an old one still runs.
+type driver struct {
+	*Mover
+	revision uint64
+	record   *wire.MoveRecord
+}
+
+// finishMove returns nil or ErrCanceled once the record says that the move has finished.
+func (d *driver) finishMove(ctx context.Context) error {
+	source, err := d.decideMove(ctx)
+	if err != nil {
+		return err
+	}
+	var outcome error
+	if source.Handover != nil {
+		err = d.completeMove(ctx, source.Handover)
+	} else {
+		outcome = ErrCanceled
+		err = d.waitForPhase(ctx, d.record.TargetGroupId, wire.MovePhase_MOVE_PHASE_DISCARDING, wire.MovePhase_MOVE_PHASE_DISCARDED)
+	}
+	if err != nil {
+		return err
+	}
+	d.record.IsFinished = true
+	if err := d.saveRecord(ctx, nil); err != nil {
+		return err
+	}
+	return outcome
+}
+
+// decideMove returns the source's response once it has released the span or canceled the move.
+func (d *driver) decideMove(ctx context.Context) (*wire.StepMoveResponse, error) {
+	source, err := d.requestPhase(ctx, d.record.SourceGroupId, &wire.StepMoveRequest{Phase: wire.MovePhase_MOVE_PHASE_EXPORTING})
+	if err != nil || isDecided(source) {
+		return source, err
+	}
+	decision := wire.MovePhase_MOVE_PHASE_RELEASED
+	if err := d.copySpan(ctx); err != nil {
+		d.options.Logger.Warn("range move failed to copy", "move_number", d.record.Number, "error", err)
+		decision = wire.MovePhase_MOVE_PHASE_CANCELED
+	}
+	source, err = d.requestPhase(ctx, d.record.SourceGroupId, &wire.StepMoveRequest{Phase: decision})
+	if err == nil && !isDecided(source) {
+		err = fmt.Errorf("source is in phase %s after a request for %s", source.Progress.Phase, decision)
+	}
+	return source, err
+}
+
+func isDecided(source *wire.StepMoveResponse) bool {
+	return source.Handover != nil || source.Progress.Phase == wire.MovePhase_MOVE_PHASE_CANCELED
+}
+
+// copySpan returns nil once the target has the final chunk. It freezes the source only after the target
+// has caught up, so that writes wait only for the changes of the last few milliseconds.
+func (d *driver) copySpan(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
+	defer cancel()
+	target, err := d.importChunk(ctx, nil)
+	if err != nil {
+		return err
+	}
+	if target, err = d.copyChunks(ctx, target, (*wire.MoveChunk).GetIsCaughtUp); err != nil {
+		return err
+	}
+	ctx, cancel = context.WithTimeout(ctx, frozenTimeout)
+	defer cancel()
+	if _, err = d.requestPhase(ctx, d.record.SourceGroupId, &wire.StepMoveRequest{Phase: wire.MovePhase_MOVE_PHASE_FROZEN}); err != nil {
+		return err
+	}
+	target, err = d.copyChunks(ctx, target, func(*wire.MoveChunk) bool { return false })
+	if err == nil && target.Phase != wire.MovePhase_MOVE_PHASE_IMPORTED {
+		err = fmt.Errorf("target is in phase %s after the final chunk", target.Phase)
+	}
+	return err
+}
+
+// copyChunks continues until the target accepts no more chunks, or isLast is true for a chunk.
+func (d *driver) copyChunks(ctx context.Context, target *wire.MoveProgress, isLast func(*wire.MoveChunk) bool) (*wire.MoveProgress, error) {
+	for target.Phase == wire.MovePhase_MOVE_PHASE_IMPORTING {
+		exportCtx, cancel := context.WithTimeout(ctx, chunkTimeout)
+		chunk, err := d.options.Groups.ExportMove(exportCtx, &wire.ExportMoveRequest{GroupId: d.record.SourceGroupId, Number: d.record.Number, Cursor: target.Cursor})
+		cancel()
+		if err != nil {
+			return nil, fmt.Errorf("export from group %d: %w", d.record.SourceGroupId, err)
+		}
+		if target, err = d.importChunk(ctx, chunk); err != nil || isLast(chunk) {
+			return target, err
+		}
+	}
+	return target, nil
+}
+
+func (d *driver) importChunk(ctx context.Context, chunk *wire.MoveChunk) (*wire.MoveProgress, error) {
+	ctx, cancel := context.WithTimeout(ctx, chunkTimeout)
+	defer cancel()
+	response, err := d.requestPhase(ctx, d.record.TargetGroupId, &wire.StepMoveRequest{Phase: wire.MovePhase_MOVE_PHASE_IMPORTING, Chunk: chunk})
+	return response.GetProgress(), err
+}
+
+// completeMove follows the release. It waits for the purge, so that no later move finds old heads.
+func (d *driver) completeMove(ctx context.Context, handover *wire.Handover) error {
+	target, err := d.requestPhase(ctx, d.record.TargetGroupId, &wire.StepMoveRequest{Phase: wire.MovePhase_MOVE_PHASE_ACTIVE, Handover: handover})
+	if err != nil {
+		return err
+	}
+	if target.Progress.Phase != wire.MovePhase_MOVE_PHASE_ACTIVE {
+		return fmt.Errorf("target is in phase %s after its activation", target.Progress.Phase)
+	}
+	if !d.record.IsRouted {
+		d.record.IsRouted = true
+		if err := d.saveRecord(ctx, keyspan.Reroute(d.options.Maps.Get().Routes, d.record.Span, d.record.TargetGroupId)); err != nil {
+			return err
+		}
+	}
+	return d.waitForPhase(ctx, d.record.SourceGroupId, wire.MovePhase_MOVE_PHASE_RELEASED, wire.MovePhase_MOVE_PHASE_PURGED)
+}
+
+func (d *driver) waitForPhase(ctx context.Context, groupID uint32, requested, expected wire.MovePhase) error {
+	for {
+		response, err := d.requestPhase(ctx, groupID, &wire.StepMoveRequest{Phase: requested})
+		if err != nil || response.Progress.Phase == expected {
+			return err
+		}
+		if !routing.Sleep(ctx, purgePollInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
+// requestPhase completes and sends step. It fails unless the group's progress belongs to this move.
+func (d *driver) requestPhase(ctx context.Context, groupID uint32, step *wire.StepMoveRequest) (*wire.StepMoveResponse, error) {
+	step.GroupId, step.Number, step.Span = groupID, d.record.Number, d.record.Span
+	response, err := d.options.Groups.StepMove(ctx, step)
+	if err != nil {
+		return nil, fmt.Errorf("request phase %s from group %d: %w", step.Phase, groupID, err)
+	}
+	if progress := response.Progress; progress.GetNumber() != step.Number {
+		return nil, fmt.Errorf("group %d has move %d in phase %s, expected move %d", groupID, progress.GetNumber(), progress.GetPhase(), step.Number)
+	}
+	return response, nil
+}
+
+func (d *driver) saveRecord(ctx context.Context, routes []*wire.Route) error {
+	encoded, err := d.record.MarshalVT()
+	if err == nil {
+		err = d.options.Store.SaveMoveState(ctx, d.revision, encoded, routes)
+	}
+	if err != nil {
+		return fmt.Errorf("save move %d at revision %d: %w", d.record.Number, d.revision, err)
+	}
+	d.revision++
+	return nil
+}

@@ -1,0 +1,172 @@
+// Package rangemove moves spans of keys between index groups, one at a time, on the root group's leader.
+//
+// The target copies the span while the source still serves it. Then the source freezes writes, the
+// target imports the last changes, the source releases the span, the target activates it, the routes
+// change, and the source purges its heads. Until the release, a failure cancels the move.
+package rangemove
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/control/keyspan"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// An unfinished move may have released a span that nobody serves yet, so it is resumed soon.
+const resumeDelay = 100 * time.Millisecond
+
+// ErrInvalidMove reports a request for a move that cannot be made.
+var ErrInvalidMove = errors.New("invalid range move")
+
+// Store is a replicated cell in the root group.
+type Store interface {
+	// LoadMoveState reads the cell linearizably. Afterwards Options.Maps has the routes of that revision
+	// or a later one.
+	LoadMoveState(ctx context.Context) (revision uint64, state []byte, err error)
+	// SaveMoveState fails unless the revision is expectedRevision. Otherwise it atomically increments the
+	// revision, stores state and, if routes is not nil, publishes a map with those routes.
+	SaveMoveState(ctx context.Context, expectedRevision uint64, state []byte, routes []*wire.Route) error
+}
+
+// Options configures a Mover.
+type Options struct {
+	Store  Store
+	Groups Groups
+	Maps   *clustermap.Holder
+	// ListGroups returns the index groups that may store keys.
+	ListGroups func() []uint32
+	Policy     Policy
+	Logger     *slog.Logger
+}
+
+// Mover plans and drives moves.
+type Mover struct {
+	options  Options
+	requests chan moveRequest
+}
+
+type moveRequest struct {
+	span    *wire.Span
+	groupID uint32
+	result  chan error
+}
+
+// New returns a Mover that is idle until Run.
+func New(options Options) *Mover {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.Policy = options.Policy.withDefaults()
+	return &Mover{options, make(chan moveRequest)}
+}
+
+// Run resumes an unfinished move, and then makes requested and planned moves until ctx ends. The caller
+// runs it while its node leads the root group.
+func (m *Mover) Run(ctx context.Context) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for isResuming := true; ; {
+		var err error
+		delay := m.options.Policy.Interval
+		select {
+		case <-ctx.Done():
+			return
+		case request := <-m.requests:
+			err = m.moveSpan(ctx, request.span, request.groupID)
+			request.result <- err
+		case <-timer.C:
+			if isResuming {
+				_, err = m.resumeMove(ctx)
+			} else {
+				delay, err = m.rebalance(ctx)
+			}
+		}
+		if err != nil && ctx.Err() == nil {
+			m.options.Logger.Warn("range move failed", "error", err)
+		}
+		if isResuming = err != nil; isResuming {
+			delay = resumeDelay
+		}
+		timer.Reset(delay)
+	}
+}
+
+// Move returns nil once groupID owns all of span and the previous owners have purged it. It needs Run,
+// and continues there if ctx ends after the move has started.
+func (m *Mover) Move(ctx context.Context, span *wire.Span, groupID uint32) error {
+	if !keyspan.IsBeforeEnd(span.Start, span.End) {
+		return fmt.Errorf("%w: start %q is not before end %q", ErrInvalidMove, span.Start, span.End)
+	}
+	if groupIDs := m.options.ListGroups(); !slices.Contains(groupIDs, groupID) {
+		return fmt.Errorf("%w: group_id is %d, expected one of %v", ErrInvalidMove, groupID, groupIDs)
+	}
+	request := moveRequest{span, groupID, make(chan error, 1)}
+	for requests := m.requests; ; requests = nil {
+		select {
+		case requests <- request:
+		case err := <-request.result:
+			return err
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// moveSpan makes one move for each route that overlaps span and belongs to another group.
+func (m *Mover) moveSpan(ctx context.Context, span *wire.Span, groupID uint32) error {
+	for {
+		previous, err := m.resumeMove(ctx)
+		if err != nil {
+			return err
+		}
+		record := findNextMove(m.options.Maps.Get().Routes, span, groupID)
+		if record == nil {
+			return nil
+		}
+		record.Number = previous.record.Number + 1
+		next, start := &driver{m, previous.revision, record}, time.Now()
+		if err := next.saveRecord(ctx, nil); err != nil {
+			return err
+		}
+		if err := next.finishMove(ctx); err != nil {
+			return fmt.Errorf("move %d from group %d to group %d: %w", record.Number, record.SourceGroupId, groupID, err)
+		}
+		m.options.Logger.Info("moved a range", "move_number", record.Number, "source_group_id", record.SourceGroupId,
+			"target_group_id", groupID, "duration", time.Since(start))
+	}
+}
+
+func findNextMove(routes []*wire.Route, span *wire.Span, groupID uint32) *wire.MoveRecord {
+	for index, route := range routes {
+		if routed := keyspan.GetRouteSpan(routes, index); route.GroupId != groupID && keyspan.Overlaps(routed, span) {
+			start := slices.MaxFunc([][]byte{routed.Start, span.Start}, bytes.Compare)
+			return &wire.MoveRecord{Span: &wire.Span{Start: start, End: keyspan.MinEnd(routed.End, span.End)}, SourceGroupId: route.GroupId, TargetGroupId: groupID}
+		}
+	}
+	return nil
+}
+
+// resumeMove finishes the recorded move if necessary, and returns its driver.
+func (m *Mover) resumeMove(ctx context.Context) (*driver, error) {
+	revision, state, err := m.options.Store.LoadMoveState(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("load the move record: %w", err)
+	}
+	recorded := &driver{m, revision, &wire.MoveRecord{}}
+	if err := recorded.record.UnmarshalVT(state); err != nil {
+		return nil, fmt.Errorf("decode the move record of revision %d: %w", revision, err)
+	}
+	if recorded.record.Number == 0 || recorded.record.IsFinished {
+		return recorded, nil
+	}
+	if err := recorded.finishMove(ctx); err != nil && !errors.Is(err, ErrCanceled) {
+		return nil, fmt.Errorf("resume move %d: %w", recorded.record.Number, err)
+	}
+	return recorded, nil
+}

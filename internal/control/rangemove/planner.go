@@ -1,0 +1,115 @@
+package rangemove
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/corvane/certkv/internal/control/index"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	statsTimeout = time.Second
+	// The largest or busiest group must also exceed the other by these shares of its own size or load.
+	minSizeImbalance = 0.2
+	minLoadImbalance = 0.3
+	// A move that sheds a smaller share of the source's load is not worth two more routes.
+	minMovedLoadShare = 0.03
+	// Measured rates lag, so planning pauses for this many intervals after a move by load.
+	loadCooldownIntervals = 3
+)
+
+// Policy says when spans move by themselves. Zero fields select the defaults, which are high: a move
+// costs as much as writing its keys twice, and load spread over more groups makes smaller batches.
+type Policy struct {
+	// Interval separates the plans. The default is 5 s.
+	Interval time.Duration
+	// MinKeyDifference is the difference in size between two groups that starts a move. The default is 1 million.
+	MinKeyDifference uint64
+	// MaxKeyCount bounds one move. The default is 500,000.
+	MaxKeyCount uint64
+	// MinLoad is the load of a group that starts a move, in reads per second; a write counts as
+	// index.WriteCost reads. The default is 600,000.
+	MinLoad float64
+}
+
+func (p Policy) withDefaults() Policy {
+	return Policy{cmp.Or(p.Interval, 5*time.Second), cmp.Or(p.MinKeyDifference, 1_000_000), cmp.Or(p.MaxKeyCount, 500_000), cmp.Or(p.MinLoad, 600_000)}
+}
+
+type groupStats struct {
+	id        uint32
+	keyCount  uint64
+	load      float64
+	hasRoutes bool
+}
+
+// plan is a move whose span the source still has to suggest.
+type plan struct {
+	request       *wire.SuggestSpanRequest
+	targetGroupID uint32
+}
+
+// planMoves returns the moves that are worth making, the most urgent first.
+func (p Policy) planMoves(groups []groupStats) (plans []plan) {
+	if len(groups) < 2 {
+		return nil
+	}
+	compareLoad := func(a, b groupStats) int { return cmp.Compare(a.load, b.load) }
+	source, target := slices.MaxFunc(groups, compareLoad), slices.MinFunc(groups, compareLoad)
+	if difference := source.load - target.load; source.load >= p.MinLoad && difference >= minLoadImbalance*source.load {
+		plans = append(plans, plan{&wire.SuggestSpanRequest{GroupId: source.id, MaxKeyCount: p.MaxKeyCount, LoadShare: difference / 2 / source.load}, target.id})
+	}
+
+	compareSize := func(a, b groupStats) int { return cmp.Compare(a.keyCount, b.keyCount) }
+	source, target = slices.MaxFunc(groups, compareSize), slices.MinFunc(groups, compareSize)
+	minDifference := max(p.MinKeyDifference, uint64(minSizeImbalance*float64(source.keyCount)))
+	if unused := slices.IndexFunc(groups, func(group groupStats) bool { return !group.hasRoutes }); unused >= 0 {
+		target, minDifference = groups[unused], 0 // A new group gets a share however small the cluster is.
+	}
+	if difference := source.keyCount - target.keyCount; difference >= max(minDifference, 2) {
+		plans = append(plans, plan{&wire.SuggestSpanRequest{GroupId: source.id, MaxKeyCount: min(difference/2, p.MaxKeyCount)}, target.id})
+	}
+	return plans
+}
+
+// rebalance makes one planned move at most, and returns the delay until the next plan.
+func (m *Mover) rebalance(ctx context.Context) (time.Duration, error) {
+	policy := m.options.Policy
+	for _, planned := range policy.planMoves(m.collectStats(ctx)) {
+		suggestCtx, cancel := context.WithTimeout(ctx, suggestionTimeout)
+		suggestion, err := m.options.Groups.SuggestSpan(suggestCtx, planned.request)
+		cancel()
+		switch isByLoad := planned.request.LoadShare > 0; {
+		case err != nil:
+			return 0, err
+		case isByLoad && suggestion.LoadShare >= minMovedLoadShare:
+			return loadCooldownIntervals * policy.Interval, m.moveSpan(ctx, suggestion.Span, planned.targetGroupID)
+		case !isByLoad && suggestion.KeyCount > 0:
+			return 0, m.moveSpan(ctx, suggestion.Span, planned.targetGroupID)
+		}
+	}
+	return policy.Interval, nil
+}
+
+// collectStats leaves out the groups that do not answer.
+func (m *Mover) collectStats(ctx context.Context) []groupStats {
+	ctx, cancel := context.WithTimeout(ctx, statsTimeout)
+	defer cancel()
+	groupIDs, routes := m.options.ListGroups(), m.options.Maps.Get().Routes
+	groups := make([]groupStats, len(groupIDs))
+	var calls sync.WaitGroup
+	for position, id := range groupIDs {
+		calls.Go(func() {
+			if stats, err := m.options.Groups.GetGroupStats(ctx, &wire.GetGroupStatsRequest{GroupId: id}); err == nil {
+				hasRoutes := slices.ContainsFunc(routes, func(route *wire.Route) bool { return route.GroupId == id })
+				groups[position] = groupStats{id, stats.KeyCount, stats.ReadsPerSecond + index.WriteCost*stats.WritesPerSecond, hasRoutes}
+			}
+		})
+	}
+	calls.Wait()
+	return slices.DeleteFunc(groups, func(group groupStats) bool { return group.id == 0 })
+}
