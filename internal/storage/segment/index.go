@@ -14,7 +14,9 @@ import (
 
 const (
 	shardPrefixLength = 12
-	chunkSlotCount    = 1 << 16
+	chunkSlotCount    = 1 << 17 // a whole number of 2 MiB pages
+	prefetchCount     = 128
+	prefetchDepth     = 3
 	chunkBytes        = chunkSlotCount * int(unsafe.Sizeof(slot{}))
 )
 
@@ -40,6 +42,8 @@ type index struct {
 	chunks    []*[chunkSlotCount]slot
 	slotCount uint32 // slots ever used, slot 0 included
 	freeSlot  uint32
+
+	prefetchSink byte // keeps the compiler from removing the reads of prefetchChains
 }
 
 func newIndex() *index {
@@ -79,6 +83,25 @@ func (x *index) getLocation(hash body.Hash) (location, bool) {
 		}
 	}
 	return location{}, false
+}
+
+// prefetchChains reads the hash chains of at most prefetchCount entries in step, so that their cache
+// misses overlap. Inserting the entries one by one would wait for each miss in turn.
+func (x *index) prefetchChains(entries []entry) {
+	links := make([]*uint32, 0, prefetchCount)
+	for entryIndex := range entries {
+		if table := x.shards[getShardKey(&entries[entryIndex].hash)]; table != nil && table.entryCount > 0 {
+			links = append(links, x.getBucket(table, &entries[entryIndex].hash))
+		}
+	}
+	for range prefetchDepth {
+		for linkIndex, link := range links {
+			// The end of a chain leads to slot 0, which leads to itself: no branch depends on a miss.
+			next := x.getSlot(*link)
+			x.prefetchSink += next.hash[0]
+			links[linkIndex] = &next.next
+		}
+	}
 }
 
 // setEntry returns the location that stored replaces, which has fileID 0 if there was none.
@@ -127,9 +150,8 @@ func (x *index) allocateSlot() (uint32, error) {
 		if err != nil {
 			return 0, fmt.Errorf("map %d bytes for the index: %w", chunkBytes, err)
 		}
-		if len(x.chunks) == 0 {
-			disableHugePages(memory) // A nearly empty store would otherwise occupy 2 MiB.
-		}
+		// Huge pages save TLB misses in a large index, but a nearly empty one would occupy 2 MiB.
+		adviseHugePages(memory, len(x.chunks) > 0)
 		x.chunks = append(x.chunks, (*[chunkSlotCount]slot)(unsafe.Pointer(&memory[0]))) //nolint:gosec // A slot has no pointers.
 	}
 	x.slotCount++

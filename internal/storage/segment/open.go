@@ -159,7 +159,7 @@ func (s *Store) verifyMarker() error {
 	if err != nil {
 		return err
 	}
-	defer file.Close() //nolint:errcheck // The file was only read.
+	defer file.Close()
 	content, _, err := readExtent(file, 0, 2*identitySize, false)
 	if err != nil {
 		return err
@@ -176,7 +176,7 @@ func (s *Store) probeDirectIO() bool {
 	if err != nil {
 		return false
 	}
-	defer file.Close() //nolint:errcheck // The file was only read.
+	defer file.Close()
 	if !enableDirectIO(file) {
 		return false
 	}
@@ -191,7 +191,7 @@ func (s *Store) loadSegment(fileID uint32, scratch []entry) ([]entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close() //nolint:errcheck // Any write is followed by an fsync.
+	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
@@ -262,7 +262,7 @@ func (s *Store) readWholeSegment(loaded *segmentWriter) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close() //nolint:errcheck // The file was only read.
+	defer file.Close()
 	content, _, err := readExtent(file, 0, loaded.fileBytes, s.directIO)
 	if !isDamage(err) {
 		return content, err

@@ -191,7 +191,7 @@ func (s *Store) syncDirectory() error {
 	if err != nil {
 		return s.classifyWriteError("open directory", err)
 	}
-	defer directory.Close() //nolint:errcheck // The fsync reports any error.
+	defer directory.Close()
 	if err := directory.Sync(); err != nil {
 		return s.failDisk("fsync directory", err)
 	}

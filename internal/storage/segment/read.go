@@ -75,7 +75,7 @@ func (s *Store) readFileExtent(stored entry, start, end int64, direct bool) (ext
 		if err != nil {
 			return nil, nil, err
 		}
-		defer file.Close() //nolint:errcheck // The file was only read.
+		defer file.Close()
 		return readExtent(file, start, end, direct)
 	}
 	shared, err := s.files.acquireFile(fileKey{stored.fileID, direct})

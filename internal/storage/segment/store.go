@@ -124,6 +124,9 @@ func (s *Store) publishCopies(entries []entry, isCurrent func(entryIndex int) bo
 	var obsolete []entry
 	s.mutex.Lock()
 	for entryIndex, stored := range entries {
+		if entryIndex%prefetchCount == 0 && len(entries)-entryIndex >= prefetchCount {
+			s.index.prefetchChains(entries[entryIndex:][:prefetchCount])
+		}
 		if isCurrent != nil && !isCurrent(entryIndex) {
 			continue
 		}

@@ -21,4 +21,10 @@ func dropCachedPages(file vfs.File) {
 	}
 }
 
-func disableHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_NOHUGEPAGE) }
+func adviseHugePages(memory []byte, enabled bool) {
+	advice := unix.MADV_NOHUGEPAGE
+	if enabled {
+		advice = unix.MADV_HUGEPAGE
+	}
+	_ = unix.Madvise(memory, advice)
+}

@@ -8,4 +8,4 @@ func enableDirectIO(vfs.File) bool { return false }
 
 func dropCachedPages(vfs.File) {}
 
-func disableHugePages([]byte) {}
+func adviseHugePages([]byte, bool) {}

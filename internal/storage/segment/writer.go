@@ -107,7 +107,7 @@ func (s *Store) writeRecords(records []record, byteCount int64) error {
 	start, end := alignDown(active.end), active.end+byteCount
 	staging, pooled := getAlignedBuffer(alignUp(end) - start)
 	defer buffer.Put(pooled)
-	filled := append(staging[:0], active.lastBlock...)
+	filled := staging[:copy(staging, active.lastBlock)]
 	active.entries = active.entries[:0]
 	for _, next := range records {
 		offset := uint32(start) + uint32(len(filled))
