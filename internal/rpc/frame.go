@@ -6,9 +6,10 @@ import (
 	"io"
 )
 
+const headerSize = 13
+
+// The limits of the two parts of a frame.
 const (
-	headerSize = 13
-	// MaxMessageSize and MaxAttachmentSize bound the two parts of a frame.
 	MaxMessageSize    = 64 << 20
 	MaxAttachmentSize = 64 << 20
 )

@@ -1,0 +1,174 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/node"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const testGroupID = 2
+
+var (
+	controlIDs = []uint32{1, 2, 3}
+	storageIDs = []uint32{4, 5, 6}
+)
+
+// fakeCluster is three control nodes and three storage nodes whose answers a test scripts. Its fields
+// are guarded by mutex, which is held while the hooks run.
+type fakeCluster struct {
+	gateway *Gateway
+
+	mutex    sync.Mutex
+	terms    map[uint32]uint64
+	bodies   map[uint32]map[body.Hash][]byte
+	stores   []*wire.StoreItem
+	onLookup func(nodeID uint32, request *wire.LookupRequest) (*wire.Head, error)
+	onWrite  func(write *wire.Write) (wire.WriteStatus, error)
+	// brokenNodes fail every store, and silentNodes never answer a fetch.
+	brokenNodes, silentNodes map[uint32]bool
+}
+
+// startFakeCluster calls configure before the gateway can send a request.
+func startFakeCluster(t *testing.T, configure func(*fakeCluster)) *fakeCluster {
+	t.Helper()
+	c := &fakeCluster{
+		terms:  map[uint32]uint64{1: 1, 2: 1, 3: 1},
+		bodies: map[uint32]map[body.Hash][]byte{4: {}, 5: {}, 6: {}},
+	}
+	authority, err := credentials.NewAuthority(nil)
+	require.NoError(t, err)
+	logger := slog.New(slog.DiscardHandler)
+	delta := &wire.MapDelta{
+		Epoch: 1, Groups: []*wire.Group{{Id: testGroupID, ReplicaIds: []uint64{1, 2, 3}}}, Routes: []*wire.Route{{GroupId: testGroupID}},
+		PlacementGroups: []*wire.PlacementGroup{{Prefix: body.Prefix{}.Encode(), Members: storageIDs, ChangedEpoch: 1}},
+	}
+	configure(c)
+	for _, nodeID := range append(controlIDs[:3:3], storageIDs...) {
+		issued, err := authority.Issue(fmt.Sprint("node-", nodeID), credentials.RoleControl, fmt.Sprint("domain-", nodeID))
+		require.NoError(t, err)
+		server, err := rpc.Listen("127.0.0.1:0", issued, nil, logger)
+		require.NoError(t, err)
+		c.registerIndex(server, nodeID)
+		c.registerStorage(server, nodeID)
+		server.Serve()
+		t.Cleanup(server.Close)
+		delta.Nodes = append(delta.Nodes, &wire.Node{Id: nodeID, Name: issued.Identity.Name, Domain: issued.Identity.Domain, Address: server.Address()})
+	}
+	issued, err := authority.Issue("gateway", credentials.RoleGateway, "domain-4")
+	require.NoError(t, err)
+	base, err := node.Start(node.Config{Credentials: issued, ListenAddress: "127.0.0.1:0", ControlAddresses: []string{delta.Nodes[0].Address}, Logger: logger}, credentials.RoleGateway)
+	require.NoError(t, err)
+	t.Cleanup(base.Close)
+	require.NoError(t, base.Maps.Apply(delta))
+	c.gateway, err = Start(base, Options{})
+	require.NoError(t, err)
+	base.Router.ReportFailure(testGroupID, base.Router.GetLeader(testGroupID), rpc.NewNotLeaderError(testGroupID, 2))
+	base.Router.ReportFailure(testGroupID, base.Router.GetLeader(testGroupID), rpc.NewNotLeaderError(testGroupID, 1))
+	return c
+}
+
+func (c *fakeCluster) registerIndex(server *rpc.Server, nodeID uint32) {
+	wire.GetTerms.HandleInline(server, func(_ *credentials.Identity, _ *wire.Empty, reply func(*wire.GetTermsResponse, error)) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		reply(&wire.GetTermsResponse{Replicas: []*wire.ReplicaTerm{{GroupId: testGroupID, ReplicaId: uint64(nodeID), Term: c.terms[nodeID]}}}, nil)
+	})
+	wire.Lookup.HandleInline(server, func(_ *credentials.Identity, request *wire.LookupRequest, reply func(*wire.LookupResponse, error)) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		head, err := c.onLookup(nodeID, request)
+		encoded, _ := head.MarshalVT()
+		response := &wire.LookupResponse{Heads: [][]byte{encoded}}
+		if request.CallerConfirmsTerm {
+			response.Term, response.Voters = c.terms[nodeID], []uint64{1, 2, 3}
+		}
+		reply(response, err)
+	})
+	wire.Commit.HandleInline(server, func(_ *credentials.Identity, request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		response := &wire.CommitResponse{TimeMs: time.Now().UnixMilli(), MapEpoch: c.gateway.Maps.Get().Epoch}
+		for _, write := range request.Writes {
+			status, err := c.onWrite(write)
+			if err != nil {
+				reply(nil, err)
+				return
+			}
+			response.Results = append(response.Results, &wire.WriteResult{Status: status, Version: 1})
+		}
+		reply(response, nil)
+	})
+}
+
+func (c *fakeCluster) registerStorage(server *rpc.Server, nodeID uint32) {
+	wire.StoreBodies.Handle(server, func(_ context.Context, call *rpc.Incoming, request *wire.StoreBodiesRequest) (*wire.StoreBodiesResponse, error) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if c.brokenNodes[nodeID] {
+			return nil, rpc.Errorf(rpc.CodeUnavailable, "disk failed")
+		}
+		response := &wire.StoreBodiesResponse{}
+		for _, item := range request.Items {
+			c.stores = append(c.stores, item)
+			if !item.IsRenewal {
+				c.bodies[nodeID][body.Hash(item.Hash)], call.Attachment = bytes.Clone(call.Attachment[:item.Size]), call.Attachment[item.Size:]
+			}
+			response.Results = append(response.Results, &wire.StoreResult{Signature: []byte{byte(item.Epoch)}})
+		}
+		return response, nil
+	})
+	wire.FetchBodies.Handle(server, func(ctx context.Context, call *rpc.Incoming, request *wire.FetchBodiesRequest) (*wire.FetchBodiesResponse, error) {
+		if c.silentNodes[nodeID] {
+			<-ctx.Done()
+		}
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		response := &wire.FetchBodiesResponse{}
+		for hash := range slices.Chunk(request.Hashes, body.HashSize) {
+			data, size := c.bodies[nodeID][body.Hash(hash)], int32(-1)
+			if data != nil {
+				size = int32(len(data))
+			}
+			response.Sizes, call.ReplyAttachments = append(response.Sizes, size), append(call.ReplyAttachments, data)
+		}
+		return response, nil
+	})
+}
+
+func (c *fakeCluster) beginOperation(t *testing.T) *Operation {
+	t.Helper()
+	operation, err := c.gateway.Begin(&wire.Tenant{Id: 1}, time.Now())
+	require.NoError(t, err)
+	t.Cleanup(operation.Close)
+	return operation
+}
+
+// putValue gives up after timeout.
+func (c *fakeCluster) putValue(t *testing.T, value string, timeout time.Duration) error {
+	t.Helper()
+	operation := c.beginOperation(t)
+	upload, err := operation.ReadValue(strings.NewReader(value), len(value))
+	require.NoError(t, err)
+	operation.deadline = time.Now().Add(timeout)
+	_, err = operation.Put([]byte("key"), upload, Attributes{}, WriteOptions{})
+	return err
+}
+
+func newHead(version uint64, value string) *wire.Head {
+	hash := body.Sum([]byte(value))
+	return &wire.Head{Version: version, Hash: hash[:], Size: uint32(len(value))}
+}

@@ -1,0 +1,153 @@
+package gateway
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const failingTimeout = 2 * time.Second
+
+func TestDeposedLeaderCannotAnswerARead(t *testing.T) {
+	c := startFakeCluster(t, func(c *fakeCluster) {
+		c.terms[2], c.terms[3] = 2, 2
+		c.onLookup = func(nodeID uint32, request *wire.LookupRequest) (*wire.Head, error) {
+			switch {
+			case nodeID == 2:
+				return newHead(2, "new"), nil
+			case nodeID == 1 && request.CallerConfirmsTerm:
+				return newHead(1, "old"), nil
+			}
+			return nil, rpc.NewNotLeaderError(testGroupID, 2)
+		}
+	})
+	head, err := c.beginOperation(t).GetHead([]byte("key"))
+	require.NoError(t, err)
+	require.EqualValues(t, 2, head.Version)
+}
+
+func TestQuorumCountsOnlyTheLeadersVotersInItsTerm(t *testing.T) {
+	response := &wire.LookupResponse{Term: 5, Voters: []uint64{1, 2, 3, 4, 5}}
+	second := &wire.ReplicaTerm{GroupId: testGroupID, ReplicaId: 2, Term: 5}
+	require.True(t, hasQuorumInTerm(testGroupID, 1, response, []*wire.ReplicaTerm{second, {GroupId: testGroupID, ReplicaId: 3, Term: 5}}))
+	for name, third := range map[string]*wire.ReplicaTerm{
+		"the same voter again": second,
+		"the leader itself":    {GroupId: testGroupID, ReplicaId: 1, Term: 5},
+		"a newer term":         {GroupId: testGroupID, ReplicaId: 3, Term: 6},
+		"another group":        {GroupId: 9, ReplicaId: 3, Term: 5},
+		"another generation":   {GroupId: testGroupID, ReplicaId: 1<<32 | 3, Term: 5},
+	} {
+		require.False(t, hasQuorumInTerm(testGroupID, 1, response, []*wire.ReplicaTerm{second, third}), name)
+	}
+}
+
+func TestGetSkipsCorruptAndSilentCopies(t *testing.T) {
+	c := startFakeCluster(t, func(c *fakeCluster) {
+		hash := body.Sum([]byte("value"))
+		c.bodies[4][hash], c.bodies[6][hash], c.silentNodes = []byte("valuE"), []byte("value"), map[uint32]bool{5: true}
+		c.onLookup = func(uint32, *wire.LookupRequest) (*wire.Head, error) { return newHead(1, "value"), nil }
+	})
+	_, value, err := c.beginOperation(t).Get([]byte("key"), nil)
+	require.NoError(t, err)
+	require.Equal(t, "value", string(value))
+}
+
+func TestGetOfACollectedBodyReadsTheHeadAgain(t *testing.T) {
+	c := startFakeCluster(t, func(c *fakeCluster) {
+		c.bodies[5][body.Sum([]byte("new"))] = []byte("new")
+		next := newHead(1, "old")
+		c.onLookup = func(uint32, *wire.LookupRequest) (head *wire.Head, _ error) {
+			head, next = next, newHead(2, "new")
+			return head, nil
+		}
+	})
+	head, value, err := c.beginOperation(t).Get([]byte("key"), nil)
+	require.NoError(t, err)
+	require.Equal(t, "new", string(value))
+	require.EqualValues(t, 2, head.Version)
+}
+
+func TestGetOfAMissingBodyIsUnavailableAndNotAbsent(t *testing.T) {
+	c := startFakeCluster(t, func(c *fakeCluster) {
+		c.onLookup = func(uint32, *wire.LookupRequest) (*wire.Head, error) { return newHead(1, "lost"), nil }
+	})
+	_, _, err := c.beginOperation(t).Get([]byte("key"), nil)
+	require.Equal(t, http.StatusServiceUnavailable, Classify(err).Status)
+}
+
+func TestPutWithOneCopyIsNeverCommitted(t *testing.T) {
+	c := startFakeCluster(t, func(c *fakeCluster) {
+		c.brokenNodes = map[uint32]bool{4: true, 5: true}
+		c.onWrite = func(*wire.Write) (wire.WriteStatus, error) {
+			t.Error("a write reached the index")
+			return wire.WriteStatus_WRITE_STATUS_COMMITTED, nil
+		}
+	})
+	require.Equal(t, http.StatusServiceUnavailable, Classify(c.putValue(t, "value", failingTimeout)).Status)
+	heartbeat := &wire.HeartbeatRequest{}
+	c.gateway.damage.addToHeartbeat(heartbeat)
+	require.Equal(t, []uint32{body.Prefix{}.Encode()}, heartbeat.DamagedPrefixes)
+}
+
+func TestRetriesAfterALostReplyAreTheSameWriteAndEndIn504(t *testing.T) {
+	var writes []*wire.Write
+	c := startFakeCluster(t, func(c *fakeCluster) {
+		c.onWrite = func(write *wire.Write) (wire.WriteStatus, error) {
+			if writes = append(writes, write); len(writes) == 1 {
+				return 0, errors.New("leadership was lost after the append")
+			}
+			return wire.WriteStatus_WRITE_STATUS_NOT_OWNED, nil
+		}
+	})
+	require.Equal(t, http.StatusGatewayTimeout, Classify(c.putValue(t, "value", failingTimeout)).Status)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	require.Greater(t, len(writes), 1)
+	for _, write := range writes {
+		require.True(t, writes[0].EqualVT(write), "a retry changed the request id or the deadline")
+	}
+}
+
+func TestStaleEpochRenewsReceiptsWithoutAnotherUpload(t *testing.T) {
+	c := startFakeCluster(t, func(c *fakeCluster) {
+		c.brokenNodes = map[uint32]bool{6: true}
+		c.onWrite = func(write *wire.Write) (wire.WriteStatus, error) {
+			if write.Epoch == 2 && write.Receipts[0].Signature[0] == 2 && write.Receipts[1].Signature[0] == 2 {
+				return wire.WriteStatus_WRITE_STATUS_COMMITTED, nil
+			}
+			return wire.WriteStatus_WRITE_STATUS_STALE_EPOCH, c.gateway.Maps.Apply(&wire.MapDelta{BaseEpoch: 1, Epoch: 2})
+		}
+	})
+	require.NoError(t, c.putValue(t, "value", answerTimeout))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	require.Len(t, slices.DeleteFunc(c.stores, (*wire.StoreItem).GetIsRenewal), 2)
+}
+
+func TestOneTenantCannotTakeAllMemory(t *testing.T) {
+	limits, err := newAdmission(minMemoryBudget)
+	require.NoError(t, err)
+	now := time.Now()
+	first, err := limits.admitRequest(&wire.Tenant{Id: 1}, now)
+	require.NoError(t, err)
+	second, err := limits.admitRequest(&wire.Tenant{Id: 2}, now)
+	require.NoError(t, err)
+
+	held, err := limits.reserveMemory(first, body.MaxSize, now)
+	require.NoError(t, err)
+	_, err = limits.reserveMemory(first, body.MaxSize, now)
+	require.Equal(t, "overloaded", Classify(err).Code)
+	_, err = limits.reserveMemory(second, body.MaxSize, now)
+	require.NoError(t, err)
+	held.release()
+	_, err = limits.reserveMemory(first, body.MaxSize, now)
+	require.NoError(t, err)
+}
