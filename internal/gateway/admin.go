@@ -3,6 +3,8 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
+	"fmt"
 	"net/http"
 	"slices"
 	"sync"
@@ -18,6 +20,7 @@ import (
 )
 
 const (
+	adminSeedSize    = 32
 	verifyTimeout    = 3 * time.Second
 	reconcileTarget  = "/v1/admin/reconcile"
 	reconcileTimeout = 24 * time.Hour
@@ -25,27 +28,27 @@ const (
 
 // CallAdmin forwards a request of the admin API to the root leader.
 func (g *Gateway) CallAdmin(request *wire.AdminRequest) (*wire.AdminResponse, error) {
-	isReconcile := request.Target == reconcileTarget
-	isRepeatable := isReconcile || request.Method == http.MethodGet
-	deadline := time.Now().Add(answerTimeout)
+	// The root group derives new ids and tokens from the seed, which makes every request repeatable.
+	request.Seed = make([]byte, adminSeedSize)
+	rand.Read(request.Seed)
+	deadline, mayHaveApplied := time.Now().Add(answerTimeout), false
 	for {
 		attemptDeadline := deadline
-		if isReconcile {
+		if request.Target == reconcileTarget {
 			attemptDeadline = time.Now().Add(reconcileTimeout)
 		}
 		response, err := callLeader(g.leaders, clustermap.RootGroupID, wire.CallAdmin, request, attemptDeadline)
 		if err == nil {
 			return response, nil
 		}
-		isUnknown := rpc.Classify(err).Code == rpc.CodeUnknown
-		if isUnknown && !isRepeatable {
-			return nil, Errorf(http.StatusGatewayTimeout, "outcome_unknown", "the request may or may not have taken effect: %v", err)
-		}
-		if isUnknown && isReconcile {
-			deadline = time.Now().Add(answerTimeout) // the next leader continues the pass
+		if rpc.Classify(err).Code == rpc.CodeUnknown {
+			mayHaveApplied = request.Method != http.MethodGet
+			if request.Target == reconcileTarget {
+				deadline = time.Now().Add(answerTimeout) // the next leader continues the pass
+			}
 		}
 		if time.Until(deadline) <= routing.RetryDelay {
-			return nil, newUnavailableError("the root group did not answer: %v", err)
+			return nil, newWriteFailure(mayHaveApplied, fmt.Errorf("the root group did not answer: %w", err))
 		}
 		time.Sleep(routing.RetryDelay)
 	}

@@ -39,13 +39,9 @@ func (o *Operation) commitWrite(write *wire.Write, c *certification) (*wire.Writ
 		if retryErr == nil {
 			return attempts.result, convertWriteStatus(attempts.result.Status, write)
 		}
-		if o.waitToRetry(attempt) {
-			continue
+		if !o.waitToRetry(attempt) {
+			return nil, newWriteFailure(attempts.mayHaveApplied, retryErr)
 		}
-		if attempts.mayHaveApplied {
-			return nil, Errorf(http.StatusGatewayTimeout, "outcome_unknown", "the write may or may not have taken effect: %v", retryErr)
-		}
-		return nil, newUnavailableError("the write did not take effect: %v", retryErr)
 	}
 }
 

@@ -33,6 +33,13 @@ func newUnavailableError(format string, arguments ...any) error {
 	return Errorf(http.StatusServiceUnavailable, "unavailable", format, arguments...)
 }
 
+func newWriteFailure(mayHaveApplied bool, cause error) error {
+	if mayHaveApplied {
+		return Errorf(http.StatusGatewayTimeout, "outcome_unknown", "the request may or may not have taken effect: %v", cause)
+	}
+	return newUnavailableError("the request did not take effect: %v", cause)
+}
+
 // Classify returns the *Error in err's chain. Any other error is from a request without effect.
 func Classify(err error) *Error {
 	if classified, ok := errors.AsType[*Error](err); ok {
