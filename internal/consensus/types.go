@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -42,7 +41,8 @@ type Entry struct {
 type StateMachine interface {
 	// Restore replaces all in-memory state by that of store. The host calls it when the replica
 	// starts, after it installed a snapshot, and after it replaced a damaged database by an empty
-	// one. The previous store is closed once Restore has returned and its readers have released it.
+	// one, whose state must not answer reads. The previous store is closed once Restore has returned
+	// and its readers have released it.
 	Restore(store *Store) error
 
 	// Apply adds the effects of entry to batch, and returns the result for the proposer. It must be
@@ -96,39 +96,25 @@ type Status struct {
 	Membership   Membership // the newest committed configuration that the replica has processed
 }
 
-// PeerProgress is the leader's view of one member of its group, itself included.
-type PeerProgress struct {
-	ReplicaID    uint64
-	MatchIndex   uint64 // the last entry known to be durable there
-	IsResponsive bool   // it has sent a Raft message within the last election timeout
-}
+// PeerProgress is the leader's view of one member of its group: ReplicaID, MatchIndex and IsResponsive.
+type PeerProgress = protocol.PeerProgress
+
+// NotLeaderError reports a request that only a leader accepts. It matches ErrNotAppended, and its
+// LeaderNode is a hint, or 0.
+type NotLeaderError = protocol.NotLeaderError
 
 var (
 	// ErrNotAppended matches every error after which a proposal will certainly never be applied.
-	ErrNotAppended = errors.New("proposal has no effect")
+	ErrNotAppended = protocol.ErrNotAppended
 	// ErrOutcomeUnknown reports a proposal that may have been applied, or may be applied later.
-	ErrOutcomeUnknown = errors.New("outcome of the proposal is unknown")
+	ErrOutcomeUnknown = protocol.ErrOutcomeUnknown
 	// ErrOverloaded reports that a bounded queue is full. It matches ErrNotAppended.
-	ErrOverloaded = fmt.Errorf("replica is overloaded: %w", ErrNotAppended)
+	ErrOverloaded = protocol.ErrOverloaded
 	// ErrStopped reports that the replica or its host has stopped. It matches ErrNotAppended.
-	ErrStopped = fmt.Errorf("replica has stopped: %w", ErrNotAppended)
-	// ErrUnavailable reports a read barrier that did not complete within its timeout, or a replica
-	// that has not caught up.
-	ErrUnavailable = errors.New("read barrier is unavailable")
+	ErrStopped = protocol.ErrStopped
+	// ErrUnavailable reports a read barrier that did not complete within its timeout.
+	ErrUnavailable = protocol.ErrUnavailable
 	// ErrReplicaConflict reports that the directory holds another replica of the group, or records
 	// that the requested replica was removed.
 	ErrReplicaConflict = errors.New("replica id conflicts with the data directory")
 )
-
-// NotLeaderError reports a request that only a leader accepts. It matches ErrNotAppended.
-type NotLeaderError struct {
-	GroupID    uint32
-	LeaderNode uint32 // 0 if unknown
-}
-
-func (e *NotLeaderError) Error() string {
-	return fmt.Sprintf("not the leader of group %d: leader_node=%d", e.GroupID, e.LeaderNode)
-}
-
-// Unwrap returns ErrNotAppended.
-func (e *NotLeaderError) Unwrap() error { return ErrNotAppended }

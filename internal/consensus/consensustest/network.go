@@ -31,14 +31,19 @@ func NewNetwork() *Network {
 // Transport returns the transport for the host on nodeID.
 func (n *Network) Transport(nodeID uint32) consensus.Transport { return endpoint{n, nodeID} }
 
-// Attach delivers the frames for nodeID to host, replacing any earlier host of that node.
+// Attach delivers the frames for nodeID to host, replacing any earlier host of that node. nil drops
+// the frames from and to nodeID.
 func (n *Network) Attach(nodeID uint32, host *consensus.Host) {
-	inbox := make(chan packet, inboxCapacity)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if previous := n.inboxes[nodeID]; previous != nil {
 		close(previous)
 	}
+	if host == nil {
+		n.inboxes[nodeID] = nil
+		return
+	}
+	inbox := make(chan packet, inboxCapacity)
 	n.inboxes[nodeID] = inbox
 	n.workers.Go(func() {
 		for p := range inbox {
@@ -60,7 +65,9 @@ func (n *Network) SetIsolated(nodeID uint32, isIsolated bool) {
 func (n *Network) Close() {
 	n.mu.Lock()
 	for _, inbox := range n.inboxes {
-		close(inbox)
+		if inbox != nil {
+			close(inbox)
+		}
 	}
 	clear(n.inboxes)
 	n.mu.Unlock()
@@ -78,7 +85,7 @@ func (e endpoint) Send(to uint32, frame []byte) {
 	n := e.network
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.isolated[e.nodeID] || n.isolated[to] {
+	if inbox, ok := n.inboxes[e.nodeID]; ok && inbox == nil || n.isolated[e.nodeID] || n.isolated[to] {
 		return
 	}
 	select {

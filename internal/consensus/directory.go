@@ -1,0 +1,168 @@
+package consensus
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/corvane/certkv/internal/consensus/wal"
+)
+
+// The data directory holds:
+//
+//	consensus.json          format version, cluster id and node id
+//	consensus.lock
+//	log/                    the write-ahead log, which also names the current store of each group
+//	state/<group>-<store>/  one Pebble database per replica, and snapshots in transit
+//	damaged/                the last log, and the last store of each group, that was set aside
+const (
+	formatVersion        = 1
+	markerName           = "consensus.json"
+	lockName             = "consensus.lock"
+	logDirectoryName     = "log"
+	stateDirectoryName   = "state"
+	damagedDirectoryName = "damaged"
+	storeNameFormat      = "%d-%016x"
+	maxMarkerBytes       = 4096
+)
+
+type marker struct {
+	FormatVersion int    `json:"format_version"`
+	ClusterID     string `json:"cluster_id"`
+	NodeID        uint32 `json:"node_id"`
+	Checksum      uint32 `json:"checksum"`
+}
+
+func (m marker) computeChecksum() uint32 {
+	return crc32.ChecksumIEEE(fmt.Appendf(nil, "%d/%s/%d", m.FormatVersion, m.ClusterID, m.NodeID))
+}
+
+// directory is a locked data directory.
+type directory struct {
+	fs       vfs.FS
+	path     string
+	identity marker
+	lock     io.Closer
+}
+
+func lockDirectory(options Options) (*directory, error) {
+	d := &directory{fs: options.FS, path: options.Directory, identity: marker{formatVersion, options.ClusterID, options.NodeID, 0}}
+	d.identity.Checksum = d.identity.computeChecksum()
+	if err := d.makeDirectory(d.path); err != nil {
+		return nil, err
+	}
+	var err error
+	if d.lock, err = d.fs.Lock(d.join(lockName)); err != nil {
+		return nil, fmt.Errorf("lock directory=%s, which another process may be using: %w", d.path, err)
+	}
+	return d, nil
+}
+
+func (d *directory) join(names ...string) string {
+	return d.fs.PathJoin(append([]string{d.path}, names...)...)
+}
+
+func (d *directory) getStorePath(groupID uint32, storeID uint64) string {
+	return d.join(stateDirectoryName, fmt.Sprintf(storeNameFormat, groupID, storeID))
+}
+
+// makeDirectory durably creates path and its missing parents.
+func (d *directory) makeDirectory(path string) error {
+	parent := d.fs.PathDir(path)
+	if _, err := d.fs.Stat(path); err == nil || parent == path {
+		return nil
+	}
+	if err := d.makeDirectory(parent); err != nil {
+		return err
+	}
+	if err := d.fs.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return wal.SyncDirectory(d.fs, parent)
+}
+
+// checkMarker refuses a directory of another version, cluster or node. A missing or corrupt marker
+// is not an error, because the log files carry the same identity.
+func (d *directory) checkMarker() (isIntact bool, err error) {
+	file, err := d.fs.Open(d.join(markerName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	data, err := io.ReadAll(io.LimitReader(file, maxMarkerBytes))
+	if err = errors.Join(err, file.Close()); err != nil {
+		return false, err
+	}
+	var found marker
+	switch isIntact = json.Unmarshal(data, &found) == nil && found.Checksum == found.computeChecksum(); {
+	case !isIntact:
+	case found.FormatVersion != formatVersion:
+		err = fmt.Errorf("directory=%s has format_version=%d, but this program supports %d", d.path, found.FormatVersion, formatVersion)
+	case found != d.identity:
+		err = fmt.Errorf("directory=%s belongs to cluster_id=%s node_id=%d, expected cluster_id=%s node_id=%d",
+			d.path, found.ClusterID, found.NodeID, d.identity.ClusterID, d.identity.NodeID)
+	}
+	return isIntact, err
+}
+
+func (d *directory) writeMarker() error {
+	file, err := d.fs.Create(d.join(markerName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(json.NewEncoder(file).Encode(d.identity), file.Sync(), file.Close(), wal.SyncDirectory(d.fs, d.path))
+}
+
+// setAside moves path to the damaged directory for inspection, replacing an earlier entry called name.
+func (d *directory) setAside(path, name string) error {
+	if _, err := d.fs.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	target := d.join(damagedDirectoryName, name)
+	if err := errors.Join(d.makeDirectory(d.join(damagedDirectoryName)), d.fs.RemoveAll(target)); err != nil {
+		return err
+	}
+	if err := d.fs.Rename(path, target); err != nil {
+		return err
+	}
+	return errors.Join(wal.SyncDirectory(d.fs, d.join(damagedDirectoryName)), wal.SyncDirectory(d.fs, d.fs.PathDir(path)))
+}
+
+func (d *directory) setAsideStore(groupID uint32, storeID uint64) error {
+	return d.setAside(d.getStorePath(groupID, storeID), fmt.Sprintf("group-%d", groupID))
+}
+
+// removeUnusedStores deletes the stores that a crash left behind. A store whose group has lost its
+// log or its current store may be the only copy of something, and is set aside instead.
+func (d *directory) removeUnusedStores(groups map[uint32]*logRecord) error {
+	names, err := d.fs.List(d.join(stateDirectoryName))
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		var groupID uint32
+		var storeID uint64
+		if _, scanErr := fmt.Sscanf(name, storeNameFormat, &groupID, &storeID); scanErr != nil {
+			continue
+		}
+		switch group := groups[groupID]; {
+		case group != nil && group.storeID == storeID:
+		case group != nil && (group.kind == recordRemoval || d.hasStore(groupID, group.storeID)):
+			err = errors.Join(err, d.fs.RemoveAll(d.getStorePath(groupID, storeID)))
+		default:
+			err = errors.Join(err, d.setAsideStore(groupID, storeID))
+		}
+	}
+	return err
+}
+
+func (d *directory) hasStore(groupID uint32, storeID uint64) bool {
+	_, err := d.fs.Stat(d.getStorePath(groupID, storeID))
+	return err == nil
+}

@@ -1,0 +1,192 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/corvane/certkv/internal/consensus/protocol"
+	"github.com/corvane/certkv/internal/consensus/wal"
+	"github.com/corvane/certkv/internal/pace"
+)
+
+const (
+	// maxLogFiles is the number of log files above which all groups flush and write a checkpoint.
+	maxLogFiles        = 4
+	diskRetryInterval  = 500 * time.Millisecond
+	maxRetainedBuffer  = 4 << 20
+	syncDelayPerRecord = 500 * time.Microsecond
+	maxSyncInterval    = 2 * time.Millisecond
+)
+
+// logBatch is the content of one sync.
+type logBatch struct {
+	frame          []byte
+	completions    []func() // run under Host.mu once frame is durable
+	truncateBefore uint64   // a log file whose predecessors frame makes obsolete, or 0
+}
+
+// logWriter is the state of the host's group commit. Its lock precedes Host.mu.
+type logWriter struct {
+	mu      sync.Mutex
+	wal     *wal.Log
+	pacer   pace.Pacer
+	writing logBatch // stays set after an error, and is then written again
+}
+
+// openLog replays the write-ahead log into h.dormant. A damaged log is set aside with all stores.
+func (h *Host) openLog() error {
+	path := h.directory.join(logDirectoryName)
+	open := func() (err error) {
+		if err := h.directory.makeDirectory(path); err != nil {
+			return err
+		}
+		h.dormant = map[uint32]*logRecord{}
+		h.writer.wal, err = wal.Open(wal.Options{
+			FS: h.options.FS, Directory: path, FileBytes: h.options.LogFileBytes,
+			Owner: fmt.Sprintf("cluster_id=%s node_id=%d", h.options.ClusterID, h.options.NodeID),
+		}, func(frame []byte) error { return replayFrame(h.dormant, frame) })
+		return err
+	}
+	h.writer.pacer = pace.Pacer{PerItem: syncDelayPerRecord, Max: maxSyncInterval}
+	err := open()
+	if !errors.Is(err, wal.ErrDamaged) {
+		return err
+	}
+	h.options.Logger.Error("setting aside the damaged log; all replicas start empty", "error", err)
+	h.metrics.damage.Inc()
+	if err := h.directory.setAside(path, logDirectoryName); err != nil {
+		return err
+	}
+	return open()
+}
+
+// enqueueRecord adds record to the next sync. onDurable may be nil. The caller holds h.mu.
+func (h *Host) enqueueRecord(record *logRecord, onDurable func()) {
+	if len(h.queued.frame) == 0 {
+		h.logTask.Schedule(0)
+	}
+	h.queued.frame = record.appendTo(h.queued.frame)
+	if onDurable != nil {
+		h.queued.completions = append(h.queued.completions, onDurable)
+	}
+}
+
+// runLogTask syncs the queued records. After an error the host behaves as if its disk had stalled,
+// so it gives up leadership, and it recovers by itself when space is freed.
+func (h *Host) runLogTask() {
+	h.writer.mu.Lock()
+	delay := h.writer.pacer.Delay(h.options.Runtime.Now())
+	h.writer.mu.Unlock()
+	if delay > 0 {
+		h.logTask.Schedule(delay)
+	} else if err := h.syncLog(); err != nil {
+		h.options.Logger.Error("writing the log failed", "error", err)
+	}
+}
+
+// syncLog returns nil once all queued records are durable. The caller must not hold h.mu.
+func (h *Host) syncLog() error {
+	for {
+		isRetry, err := h.writeBatch()
+		if err != nil {
+			h.logTask.Schedule(diskRetryInterval)
+		}
+		if err != nil || !isRetry {
+			return err
+		}
+	}
+}
+
+func (h *Host) writeBatch() (isRetry bool, err error) {
+	w := &h.writer
+	w.mu.Lock()
+	if isRetry = len(w.writing.frame) > 0; !isRetry {
+		h.mu.Lock()
+		w.writing, h.queued = h.queued, w.writing
+		h.mu.Unlock()
+	}
+	if len(w.writing.frame) == 0 {
+		w.mu.Unlock()
+		return false, nil
+	}
+	if err := h.appendBatch(); err != nil {
+		w.mu.Unlock()
+		return isRetry, err
+	}
+	h.mu.Lock()
+	h.logSequence = w.wal.LastSequence()
+	if w.wal.FileCount() > maxLogFiles && !h.isTruncating {
+		h.isTruncating = true
+		h.checkpointTask.Schedule(0)
+	}
+	for _, complete := range w.writing.completions {
+		complete()
+	}
+	if w.writing.truncateBefore != 0 {
+		h.isTruncating = false
+	}
+	clear(w.writing.completions)
+	w.writing = logBatch{frame: recycleBuffer(w.writing.frame), completions: w.writing.completions[:0]}
+	w.mu.Unlock()
+	h.unlock()
+	return isRetry, nil
+}
+
+func (h *Host) appendBatch() error {
+	w := &h.writer
+	start := h.options.Runtime.Now()
+	w.pacer.Record(start, max(len(w.writing.completions), 1))
+	if err := w.wal.Append(w.writing.frame); err != nil {
+		return err
+	}
+	h.metrics.syncSeconds.Observe(h.options.Runtime.Now().Sub(start).Seconds())
+	h.metrics.logBytes.Add(float64(len(w.writing.frame)))
+	if err := w.wal.TruncateBefore(w.writing.truncateBefore); err != nil {
+		h.options.Logger.Error("truncating the log failed", "error", err)
+	}
+	return nil
+}
+
+func recycleBuffer(buffer []byte) []byte {
+	if cap(buffer) > maxRetainedBuffer {
+		return nil
+	}
+	return buffer[:0]
+}
+
+// runCheckpointTask makes the old log files obsolete: it flushes every store, and writes the little
+// that remains of each group's log again. An idle group therefore pins no file.
+func (h *Host) runCheckpointTask() {
+	flushed := map[*Store]protocol.Position{}
+	for _, r := range h.listRunning() {
+		if store := r.retainStore(); store != nil {
+			if position, err := store.flush(h.closing); err == nil {
+				flushed[store] = position
+			}
+			store.Release()
+		}
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var records []*logRecord
+	for _, r := range h.listRunning() {
+		position, isFlushed := flushed[r.store]
+		log, isRetained := r.node.CopyLogAfter(position)
+		if !isFlushed || !isRetained {
+			h.checkpointTask.Schedule(h.options.TickInterval)
+			return
+		}
+		records = append(records, r.makeCheckpoint(log))
+	}
+	for _, groupID := range slices.Sorted(maps.Keys(h.dormant)) {
+		records = append(records, h.dormant[groupID])
+	}
+	for _, record := range records {
+		h.enqueueRecord(record, nil)
+	}
+	h.queued.truncateBefore = h.logSequence
+}

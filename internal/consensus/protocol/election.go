@@ -1,0 +1,177 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	// leaseTicks is the library's election timeout: a follower refuses votes for this long after it
+	// heard from its leader, and a leader steps down after one such period without a quorum.
+	leaseTicks = 4
+	// firstCampaignTicks exceeds leaseTicks, so the first candidate finds the other leases expired
+	// whatever the phase of their ticks.
+	firstCampaignTicks = leaseTicks + 1
+	retryTicks         = 2
+	maxBackoffExponent = 4
+
+	maxWriteStallTicks = 8
+	maxApplyStallTicks = 30
+	// maxTransferLag bounds, in entries, what a transferee must fetch while proposals are refused.
+	maxTransferLag = 1024
+)
+
+// electionState replaces the library's randomized timer. Voters campaign one tick apart, in an
+// order that all of them compute alike, which makes the first timeout short and split votes rare.
+type electionState struct {
+	idleTicks       int
+	timeoutTicks    int // 0 selects the timeout of this voter's rank
+	attemptCount    int // elections, not pre-votes, since the last contact with a leader
+	lastLeader      uint64
+	lastLeadingTick uint64
+	writeStallTicks int
+	applyStallTicks int
+}
+
+func (n *Node) recordLeaderContact(leader uint64) {
+	e := &n.election
+	e.idleTicks, e.timeoutTicks, e.attemptCount, e.lastLeader = 0, 0, 0, leader
+}
+
+// recordVote restarts the timer. Its range doubles with each attempt, so that an election completes
+// even if a round trip or a sync takes several ticks.
+func (n *Node) recordVote() {
+	e := &n.election
+	e.idleTicks, e.timeoutTicks = 0, retryTicks+n.config.Random.IntN(retryTicks<<min(e.attemptCount, maxBackoffExponent))
+	if n.log.HardState.Vote != n.config.ID {
+		e.timeoutTicks += retryTicks
+	}
+	e.attemptCount++
+}
+
+func (n *Node) getElectionTimeout() int {
+	if n.election.timeoutTicks != 0 {
+		return n.election.timeoutTicks
+	}
+	voters := n.membership.ListVoters()
+	if len(voters) == 1 && voters[0] == n.config.ID {
+		return 1
+	}
+	voters = slices.DeleteFunc(voters, func(id uint64) bool { return id == n.election.lastLeader && id != n.config.ID })
+	position := slices.Index(voters, n.config.ID)
+	if position < 0 {
+		return firstCampaignTicks
+	}
+	return firstCampaignTicks + int((uint64(position)+n.getTerm()+uint64(n.config.GroupID))%uint64(len(voters)))
+}
+
+func (n *Node) tickElection() {
+	e := &n.election
+	if len(n.writes) > 0 {
+		e.writeStallTicks++
+	}
+	if n.applied.Index < n.emittedIndex {
+		e.applyStallTicks++
+	}
+	if n.IsLeader() {
+		n.recordLeaderContact(n.config.ID)
+		e.lastLeadingTick = n.tickCount
+		n.raw.Tick()
+		n.drainReady()
+		if n.isStalled() && n.HandOverLeadership() {
+			n.config.Logger.Warn("handing over leadership because the disk has stalled")
+		}
+		return
+	}
+	n.raw.TickQuiesced() //nolint:staticcheck // It is the only way to age the vote lease without the library's timer.
+	if e.idleTicks++; e.idleTicks < n.getElectionTimeout() {
+		return
+	}
+	if n.rejoin.isCaughtUp && n.membership.IsVoter(n.config.ID) && !n.isStalled() {
+		n.Campaign()
+	} else {
+		n.ForgetLeader()
+	}
+}
+
+func (n *Node) isStalled() bool {
+	return n.election.writeStallTicks > maxWriteStallTicks || n.election.applyStallTicks > maxApplyStallTicks
+}
+
+// Campaign starts a pre-vote now.
+func (n *Node) Campaign() {
+	if n.isStopped || !n.rejoin.isActive {
+		return
+	}
+	n.election.idleTicks, n.election.timeoutTicks = 0, retryTicks+n.config.Random.IntN(retryTicks)
+	_ = n.raw.Campaign() // It never fails.
+	n.advance()
+}
+
+// ForgetLeader ends a follower's vote lease.
+func (n *Node) ForgetLeader() {
+	_ = n.raw.ForgetLeader() // It never fails.
+	n.advance()
+}
+
+// ListProgress returns the progress of all members in the order of their ids, or nil on a follower.
+func (n *Node) ListProgress() (peers []PeerProgress) {
+	if !n.IsLeader() {
+		return nil
+	}
+	n.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		peers = append(peers, PeerProgress{id, progress.Match, n.IsResponsive(id)})
+	})
+	return peers
+}
+
+// IsResponsive reports whether replicaID is this replica or has recently sent it a Raft message.
+func (n *Node) IsResponsive(replicaID uint64) bool {
+	tick, ok := n.lastHeard[replicaID]
+	return replicaID == n.config.ID || ok && n.tickCount-tick <= firstCampaignTicks
+}
+
+// isUpToDate reports whether peer could take part in the next commit without a long delay.
+func (n *Node) isUpToDate(peer PeerProgress) bool {
+	return peer.IsResponsive && peer.MatchIndex > 0 && peer.MatchIndex >= n.log.Base.Index &&
+		peer.MatchIndex+maxTransferLag >= n.log.HardState.Commit
+}
+
+// TransferLeadership starts a transfer to the voter on nodeID.
+func (n *Node) TransferLeadership(nodeID uint32) error {
+	if err := n.requireLeader(); err != nil || nodeID == NodeOf(n.config.ID) {
+		return err
+	}
+	if !n.transferToBest(func(peer PeerProgress) bool { return NodeOf(peer.ReplicaID) == nodeID }) {
+		return fmt.Errorf("node_id=%d hosts no responsive, up-to-date voter of group %d", nodeID, n.config.GroupID)
+	}
+	return nil
+}
+
+// HandOverLeadership starts a transfer to the most up-to-date voter, and reports whether it did.
+func (n *Node) HandOverLeadership() bool {
+	if !n.IsLeader() || n.raw.BasicStatus().LeadTransferee != raft.None {
+		return false
+	}
+	// A stalled leader hands over only to a voter whose disk has proved faster than its own.
+	return n.transferToBest(func(peer PeerProgress) bool { return !n.isStalled() || peer.MatchIndex > n.applied.Index })
+}
+
+func (n *Node) transferToBest(isEligible func(PeerProgress) bool) bool {
+	var best PeerProgress
+	for _, peer := range n.ListProgress() {
+		isOtherVoter := peer.ReplicaID != n.config.ID && slices.Contains(n.membership.Voters, peer.ReplicaID)
+		if isOtherVoter && n.isUpToDate(peer) && isEligible(peer) && peer.MatchIndex > best.MatchIndex {
+			best = peer
+		}
+	}
+	if best.ReplicaID == raft.None {
+		return false
+	}
+	n.raw.TransferLeader(best.ReplicaID)
+	n.advance()
+	return true
+}

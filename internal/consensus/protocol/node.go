@@ -1,0 +1,239 @@
+package protocol
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	maxMessageBytes     = 256 << 10
+	maxInflightMessages = 512
+	maxInflightBytes    = 4 << 20
+	maxApplyingBytes    = 4 << 20
+	maxUnappliedBytes   = 64 << 20 // of proposals on a leader
+	// maxPendingResponses bounds the responses that wait for a stalled disk. Beyond it, input is dropped.
+	maxPendingResponses = 16384
+)
+
+// Config configures a Node.
+type Config struct {
+	GroupID          uint32
+	ID               uint64
+	Peers            []uint32 // nodes to poll besides the known members
+	IsEager          bool     // announce each commit at once
+	RetainedLogBytes int
+	Random           *rand.Rand // must differ between starts: it supplies the nonces
+	Logger           *slog.Logger
+	Output           Output
+}
+
+// Recovered is what a replica found on disk. Log contains Applied. The zero value is an empty replica.
+type Recovered struct {
+	Log        Log
+	Applied    Position
+	Membership Membership // as of Applied
+}
+
+// Node is one replica. It is not safe for concurrent use.
+//
+// A configuration change takes effect when its entry is handed to Output.Apply, not when the state
+// machine has applied it. Apply lag therefore never delays the membership that rejoin reports, and
+// a late batch cannot change a configuration that a snapshot has replaced.
+type Node struct {
+	config    Config
+	raw       *raft.RawNode
+	tickCount uint64
+	isStopped bool
+
+	role   raft.StateType
+	leader uint64
+
+	log                  Log // includes writes in progress
+	bytesSinceCompaction int
+	durableLast          Position
+	writes               []pendingWrite
+	pendingResponseCount int
+	emittedIndex         uint64 // the last entry handed to Output.Apply, or covered by a snapshot
+	applied              Position
+	membership           Membership // as of emittedIndex
+
+	rejoin      rejoinState
+	responder   pollResponder
+	election    electionState
+	reads       readQueue
+	convergence convergenceState
+	override    overrideState
+	proposals   map[uint64]proposal // by log index
+	lastHeard   map[uint64]uint64   // tick of the last Raft message from each peer
+	withheld    []*pb.Message       // the newest empty MsgApp for each follower
+}
+
+// NewNode starts a replica and its rejoin.
+func NewNode(config Config, recovered Recovered) (*Node, error) {
+	n := &Node{
+		config: config, log: recovered.Log, durableLast: recovered.Log.Last(),
+		emittedIndex: recovered.Applied.Index, applied: recovered.Applied, membership: recovered.Membership,
+		proposals: map[uint64]proposal{}, lastHeard: map[uint64]uint64{}, bytesSinceCompaction: config.RetainedLogBytes,
+	}
+	state := &n.log.HardState
+	state.Commit = max(state.Commit, n.applied.Index)
+	if state.Term < n.applied.Term {
+		state.Term, state.Vote = n.applied.Term, raft.None
+	}
+	var err error
+	n.raw, err = raft.NewRawNode(&raft.Config{
+		ID: config.ID, ElectionTick: leaseTicks, HeartbeatTick: 1, Storage: raftStorage{n}, Applied: n.applied.Index,
+		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true, ReadOnlyOption: raft.ReadOnlySafe,
+		StepDownOnRemoval: true, DisableProposalForwarding: true, Logger: raftLogger{config.Logger},
+		MaxSizePerMsg: maxMessageBytes, MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
+		MaxCommittedSizePerReady: maxApplyingBytes, MaxUncommittedEntriesSize: maxUnappliedBytes,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("start replica_id=%#x: %w", config.ID, err)
+	}
+	n.reads.nonce = config.Random.Uint64()
+	n.beginRejoin()
+	n.advance()
+	return n, nil
+}
+
+// Status returns the current status.
+func (n *Node) Status() Status {
+	return Status{
+		Term: n.getTerm(), LeaderNode: NodeOf(n.leader), IsCaughtUp: n.rejoin.isCaughtUp && !n.isStopped,
+		IsServingLeader: n.isServingLeader(), IsRemoved: n.isRemoved(), AppliedIndex: n.applied.Index, Membership: n.membership,
+	}
+}
+
+// IsLeader reports whether the replica leads its current term.
+func (n *Node) IsLeader() bool { return n.role == raft.StateLeader }
+
+// NeedsPromptApply reports whether anything waits for committed entries to be applied.
+func (n *Node) NeedsPromptApply() bool {
+	return n.config.IsEager || n.IsLeader() || n.leader == raft.None || len(n.reads.batches) > 0
+}
+
+// SetPeers replaces Config.Peers.
+func (n *Node) SetPeers(nodeIDs []uint32) { n.config.Peers = nodeIDs }
+
+func (n *Node) getTerm() uint64       { return n.log.HardState.Term }
+func (n *Node) isServingLeader() bool { return n.IsLeader() && n.applied.Term == n.getTerm() }
+
+// Stop fails all pending requests. Afterwards the Node ignores its input.
+func (n *Node) Stop() {
+	n.isStopped, n.role, n.leader = true, raft.StateFollower, raft.None
+	n.expireProposals()
+	n.failReads()
+}
+
+// Tick advances time by one heartbeat interval. The caller must not make up for missed ticks: time
+// in which this process did not run says nothing about its peers.
+func (n *Node) Tick() {
+	if n.isStopped {
+		return
+	}
+	n.tickCount++
+	n.tickRejoin()
+	n.tickOverride()
+	if n.rejoin.isActive {
+		n.releaseWithheld(raft.None)
+		n.tickElection()
+		n.advance()
+		n.convergeMembership()
+	}
+	n.tickReads()
+	n.expireProposals()
+	n.advance()
+}
+
+// Receive processes an envelope other than a Chunk or ChunkReply.
+func (n *Node) Receive(e *Envelope) {
+	if n.isStopped || n.override.isLost(e.From) || n.pendingResponseCount > maxPendingResponses {
+		return
+	}
+	previousRole, previousTerm := n.role, n.getTerm()
+	switch {
+	case e.Raft != nil:
+		n.receiveRaftMessage(e.Raft)
+	case e.Poll != nil:
+		n.receivePoll(e.From, *e.Poll)
+	case e.Report != nil:
+		n.receiveReport(e.From, e.Report)
+	case e.Confirmation != nil:
+		n.receiveConfirmation(*e.Confirmation)
+	default:
+		n.addLostVoters(e.Lost)
+	}
+	n.advance()
+	// A leader or candidate deposed by a rejoin campaigns at once, so that the group does not wait
+	// for an election timeout. A follower's higher term reaches the leader as a MsgAppResp.
+	isFenced := e.Poll != nil && previousRole != raft.StateFollower ||
+		e.Raft.GetType() == pb.MsgAppResp && previousRole == raft.StateLeader
+	if isFenced && n.getTerm() > previousTerm {
+		n.Campaign()
+	}
+}
+
+func (n *Node) receiveRaftMessage(m *pb.Message) {
+	if !n.admitRaftMessage(m) {
+		return
+	}
+	n.lastHeard[m.GetFrom()] = n.tickCount
+	switch m.GetType() {
+	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap:
+		if m.GetTerm() >= n.getTerm() {
+			n.recordLeaderContact(m.GetFrom())
+		}
+	case pb.MsgTimeoutNow:
+		if n.isStalled() {
+			return
+		}
+	case pb.MsgReadIndex:
+		if !n.canConfirmReads() {
+			return
+		}
+	}
+	n.step(m)
+}
+
+func (n *Node) step(m *pb.Message) {
+	_ = n.raw.Step(m) // The only possible error is a response from a replica that was removed.
+	n.mirrorForLostVoters(m)
+}
+
+// CanReceiveSnapshot reports whether a snapshot from the leader of term would be considered.
+func (n *Node) CanReceiveSnapshot(term uint64) bool {
+	return !n.isStopped && n.rejoin.isActive && term >= n.getTerm()
+}
+
+// ReceiveSnapshot offers a state machine that the leader of term has sent and that is durable. If
+// the Node accepts it, it calls Output.Persist with IsSnapshot before it returns.
+func (n *Node) ReceiveSnapshot(from, term uint64, position Position, membership Membership) {
+	n.Receive(&Envelope{From: from, Raft: &pb.Message{
+		Type: pb.MsgSnap.Enum(), From: &from, To: &n.config.ID, Term: &term, Snapshot: makeSnapshot(position, membership),
+	}})
+}
+
+// CompleteSnapshot ends a transfer that Output.StartSnapshot started.
+func (n *Node) CompleteSnapshot(replicaID uint64, isDelivered bool) {
+	if n.isStopped {
+		return
+	}
+	status := raft.SnapshotFailure
+	if isDelivered {
+		status = raft.SnapshotFinish
+	}
+	n.raw.ReportSnapshot(replicaID, status)
+	n.advance()
+}
+
+func (n *Node) send(e Envelope) {
+	if !n.override.isLost(e.To) {
+		e.GroupID, e.From = n.config.GroupID, n.config.ID
+		n.config.Output.Send(e)
+	}
+}

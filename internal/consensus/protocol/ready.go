@@ -1,0 +1,211 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// pendingWrite holds the messages that may be delivered only after a write is durable.
+type pendingWrite struct {
+	last      Position
+	responses []Envelope
+}
+
+// advance runs the protocol until it needs more input.
+func (n *Node) advance() {
+	for {
+		n.drainReady()
+		n.advanceRejoin()
+		n.answerPolls()
+		n.advanceReads()
+		if !n.raw.HasReady() {
+			return
+		}
+	}
+}
+
+func (n *Node) drainReady() {
+	for n.raw.HasReady() {
+		ready := n.raw.Ready()
+		if ready.SoftState != nil {
+			n.role, n.leader = ready.RaftState, ready.Lead
+		}
+		for _, m := range ready.Messages {
+			switch m.GetTo() {
+			case raft.LocalAppendThread:
+				n.startWrite(m)
+			case raft.LocalApplyThread:
+				n.startApply(m)
+			default:
+				n.sendRaftMessage(m)
+			}
+		}
+		for _, state := range ready.ReadStates {
+			n.confirmReads(state)
+		}
+	}
+}
+
+func (n *Node) sendRaftMessage(m *pb.Message) {
+	to := m.GetTo()
+	switch m.GetType() {
+	case pb.MsgSnap:
+		if n.override.isLost(to) || !n.config.Output.StartSnapshot(to) {
+			n.raw.ReportSnapshot(to, raft.SnapshotFailure)
+		}
+		return
+	case pb.MsgApp:
+		// An append without entries mostly announces a commit, and would double the messages per
+		// entry. It is superseded by the next append, or leaves with the next heartbeat.
+		n.withheld = slices.DeleteFunc(n.withheld, func(old *pb.Message) bool { return old.GetTo() == to })
+		if len(m.GetEntries()) == 0 && !n.config.IsEager {
+			n.withheld = append(n.withheld, m)
+			return
+		}
+	case pb.MsgReadIndexResp:
+		n.releaseWithheld(to) // The follower needs the commit index to reach the read index.
+	case pb.MsgHeartbeat:
+		n.mirrorOwnHeartbeat(m)
+	}
+	n.send(Envelope{To: to, Raft: m})
+}
+
+// releaseWithheld sends the withheld append for one follower, or for all if to is raft.None.
+func (n *Node) releaseWithheld(to uint64) {
+	n.withheld = slices.DeleteFunc(n.withheld, func(m *pb.Message) bool {
+		isReleased := to == raft.None || m.GetTo() == to
+		if isReleased {
+			n.send(Envelope{To: m.GetTo(), Raft: m})
+		}
+		return isReleased
+	})
+}
+
+// startWrite handles a MsgStorageAppend. A change of the commit index alone is not written: it is
+// saved with the next write.
+func (n *Node) startWrite(m *pb.Message) {
+	previous := n.log.HardState
+	if m.Term != nil {
+		n.log.HardState = HardState{m.GetTerm(), m.GetVote(), m.GetCommit()}
+	}
+	write := Write{Log: Log{HardState: n.log.HardState, Entries: m.GetEntries()}}
+	if snapshot := m.GetSnapshot(); !raft.IsEmptySnap(snapshot) {
+		write.IsSnapshot, write.Base = true, Position{snapshot.GetMetadata().GetTerm(), snapshot.GetMetadata().GetIndex()}
+		n.log.Base, n.log.Entries, n.emittedIndex = write.Base, nil, write.Base.Index
+		n.setMembership(NewDecoder(snapshot.GetData()).ReadMembership())
+	}
+	if !n.log.Append(write.Entries) {
+		panic(fmt.Sprintf("append at index=%d does not connect to the log (%v, %v]", write.Entries[0].GetIndex(), n.log.Base, n.log.Last()))
+	}
+	for _, entry := range write.Entries {
+		n.bytesSinceCompaction += getEntrySize(entry)
+	}
+	hasNewVote := write.HardState.Vote != raft.None && (write.HardState.Vote != previous.Vote || write.HardState.Term != previous.Term)
+	if hasNewVote {
+		n.recordVote()
+	}
+	if write.IsSnapshot || len(write.Entries) > 0 || hasNewVote || write.HardState.Term != previous.Term {
+		n.writes = append(n.writes, pendingWrite{last: n.log.Last()})
+		n.config.Output.Persist(write)
+	}
+	for _, response := range m.GetResponses() {
+		n.sendWhenDurable(Envelope{To: response.GetTo(), Raft: response})
+	}
+}
+
+// sendWhenDurable delivers e after all writes that have started.
+func (n *Node) sendWhenDurable(e Envelope) {
+	switch {
+	case len(n.writes) > 0:
+		last := &n.writes[len(n.writes)-1]
+		last.responses = append(last.responses, e)
+		n.pendingResponseCount++
+	case e.To == n.config.ID:
+		n.step(e.Raft)
+	default:
+		n.send(e)
+	}
+}
+
+// CompleteWrite reports that the oldest pending write is durable.
+func (n *Node) CompleteWrite() {
+	if n.isStopped {
+		return
+	}
+	write := n.writes[0]
+	n.writes = slices.Delete(n.writes, 0, 1)
+	n.pendingResponseCount -= len(write.responses)
+	n.durableLast, n.election.writeStallTicks = write.last, 0
+	for _, e := range write.responses {
+		if e.To == n.config.ID {
+			n.step(e.Raft)
+		} else {
+			n.send(e)
+		}
+	}
+	n.advance()
+}
+
+// startApply handles a MsgStorageApply.
+func (n *Node) startApply(m *pb.Message) {
+	batch := Batch{Entries: make([]Committed, len(m.GetEntries())), responses: m.GetResponses()}
+	for i, entry := range m.GetEntries() {
+		committed := &batch.Entries[i]
+		committed.Position = Position{entry.GetTerm(), entry.GetIndex()}
+		committed.Done = n.takeProposal(committed.Position)
+		if entry.GetType() == pb.EntryNormal {
+			committed.Data = entry.GetData()
+		} else {
+			n.applyMembershipChange(entry)
+			committed.Membership = new(n.membership)
+		}
+		n.emittedIndex = entry.GetIndex()
+	}
+	n.config.Output.Apply(batch)
+}
+
+func (n *Node) applyMembershipChange(entry *pb.Entry) {
+	change := &pb.ConfChangeV2{}
+	if err := proto.Unmarshal(entry.GetData(), change); err != nil {
+		panic(fmt.Sprintf("committed configuration change at index=%d: %v", entry.GetIndex(), err))
+	}
+	state := n.raw.ApplyConfChange(change)
+	n.setMembership(Membership{
+		Index: entry.GetIndex(), Voters: sortIDs(state.GetVoters()),
+		Outgoing: sortIDs(state.GetVotersOutgoing()), Learners: sortIDs(state.GetLearners()),
+	})
+}
+
+func (n *Node) setMembership(membership Membership) {
+	n.membership = membership
+	for id := range n.lastHeard {
+		if !membership.Contains(id) {
+			delete(n.lastHeard, id)
+		}
+	}
+}
+
+// CompleteApply reports that the state machine has committed the oldest pending batch.
+func (n *Node) CompleteApply(batch Batch) {
+	if n.isStopped {
+		return
+	}
+	for _, response := range batch.responses {
+		n.step(response)
+	}
+	n.CompleteRestore(batch.Entries[len(batch.Entries)-1].Position)
+}
+
+// CompleteRestore reports that the state machine is at position, after it loaded a snapshot.
+func (n *Node) CompleteRestore(position Position) {
+	if n.isStopped {
+		return
+	}
+	n.applied, n.election.applyStallTicks = position, 0
+	n.advance()
+	n.compactLog()
+}

@@ -1,0 +1,196 @@
+package consensus
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/corvane/certkv/internal/consensus/protocol"
+	"github.com/corvane/certkv/internal/pace"
+)
+
+const (
+	readDelayPerBarrier = 100 * time.Microsecond
+	// maxReadInterval is the longest that barriers wait for the next round, also when the previous
+	// round is still in flight on a slow network.
+	maxReadInterval = time.Millisecond
+)
+
+func newReplica(h *Host, options ReplicaOptions) *Replica {
+	options.Peers = slices.Clone(options.Peers)
+	r := &Replica{
+		host: h, options: options, logger: h.options.Logger.With("group", options.GroupID),
+		readPacer: pace.Pacer{PerItem: readDelayPerBarrier, Max: maxReadInterval},
+	}
+	r.status.Store(&Status{})
+	r.applyTask = h.options.Runtime.NewTask("apply", r.runApplyTask)
+	r.snapshotTask = h.options.Runtime.NewTask("snapshot", r.runSnapshotTask)
+	r.readTask = h.options.Runtime.NewTask("read", func() {
+		r.lock()
+		h.unlock()
+	})
+	return r
+}
+
+// startNode starts the protocol, and with it a rejoin. The caller holds Host.mu.
+func (r *Replica) startNode(recovered protocol.Recovered) {
+	node, err := protocol.NewNode(protocol.Config{
+		GroupID: r.GroupID(), ID: r.ID(), Peers: r.options.Peers, IsEager: r.options.IsEager,
+		RetainedLogBytes: r.host.options.RetainedLogBytes, Logger: r.logger, Output: (*replicaOutput)(r),
+		Random: rand.New(rand.NewPCG(drawRandomID(), drawRandomID())), //nolint:gosec // Nonces must be unique, not secret.
+	}, recovered)
+	if err != nil {
+		panic(err) // The library fails only on an invalid configuration, which is constant.
+	}
+	r.node = node
+	r.touch()
+}
+
+// touch returns the protocol state and has Host.unlock settle it. The caller holds Host.mu.
+func (r *Replica) touch() *protocol.Node {
+	if !r.isTouched {
+		r.isTouched = true
+		r.host.touched = append(r.host.touched, r)
+	}
+	return r.node
+}
+
+func (r *Replica) receive(e *protocol.Envelope) {
+	switch {
+	case e.Chunk != nil:
+		r.receiveChunk(e.From, e.Chunk)
+	case e.ChunkReply != nil:
+		r.receiveChunkReply(e.ChunkReply)
+	default:
+		r.touch().Receive(e)
+	}
+}
+
+func (r *Replica) tick() {
+	r.touch().Tick()
+	r.tickSnapshots()
+	if len(r.applyQueue.items) > 0 || r.machineStore.isDamaged.Load() {
+		r.applyTask.Schedule(0)
+	}
+}
+
+// settle starts the work that the protocol's new state calls for, and publishes that state.
+func (r *Replica) settle() {
+	r.isTouched = false
+	r.paceReads()
+	if queue := &r.applyQueue; len(queue.items) > 0 && (queue.isUrgent || r.node.NeedsPromptApply()) {
+		r.applyTask.Schedule(0)
+	}
+	previous, status := r.Status(), Status(r.node.Status())
+	hasNewRole := status.LeaderNode != previous.LeaderNode || status.IsCaughtUp != previous.IsCaughtUp ||
+		status.IsRemoved != previous.IsRemoved || status.Membership.Index != previous.Membership.Index
+	hasChanged := hasNewRole || status.Term != previous.Term || status.IsServingLeader != previous.IsServingLeader
+	if hasChanged || status.AppliedIndex != previous.AppliedIndex {
+		r.status.Store(new(status))
+	}
+	if hasNewRole {
+		r.host.callbacks = append(r.host.callbacks, r.logStatus)
+	}
+	if hasChanged && r.options.OnStatusChange != nil {
+		r.host.callbacks = append(r.host.callbacks, r.options.OnStatusChange)
+	}
+}
+
+func (r *Replica) logStatus() {
+	status := r.Status()
+	r.logger.Info("replica status changed", "term", status.Term, "leader_node", status.LeaderNode,
+		"is_caught_up", status.IsCaughtUp, "is_removed", status.IsRemoved, "membership_index", status.Membership.Index)
+}
+
+func (r *Replica) paceReads() {
+	count := r.node.UnsentReadCount()
+	if count == 0 {
+		return
+	}
+	now := r.host.options.Runtime.Now()
+	delay := r.readPacer.Delay(now)
+	if r.node.HasUnconfirmedReads() {
+		delay = maxReadInterval - now.Sub(r.lastReadStart)
+	}
+	if delay > 0 {
+		r.readTask.Schedule(delay)
+		return
+	}
+	r.readPacer.Record(now, count)
+	r.lastReadStart = now
+	r.host.metrics.readRounds.Inc()
+	r.node.StartReadBatch()
+}
+
+func (r *Replica) makeCheckpoint(log protocol.Log) *logRecord {
+	return &logRecord{kind: recordCheckpoint, groupID: r.GroupID(), replicaID: r.ID(), storeID: r.store.id, log: log}
+}
+
+// retainStore returns a new reference to the current store, or nil if the replica has stopped.
+func (r *Replica) retainStore() *Store {
+	r.host.mu.Lock()
+	defer r.host.mu.Unlock()
+	if r.isStopped {
+		return nil
+	}
+	r.store.Retain()
+	return r.store
+}
+
+// stop ends all activity and releases everything except the reference of r.store.
+func (r *Replica) stop() {
+	r.lock().Stop()
+	r.isStopped = true
+	r.host.unlock()
+	r.stopTasks()
+	r.lock()
+	r.abandonApplyQueue()
+	r.host.unlock()
+	r.closeSnapshots()
+	r.options.Machine.Close()
+	r.machineStore.Release()
+	r.releaseStaleStores()
+}
+
+func (r *Replica) stopTasks() {
+	r.applyTask.Stop()
+	r.readTask.Stop()
+	r.snapshotTask.Stop()
+}
+
+// replicaOutput performs the effects of a replica's protocol. Its methods run under Host.mu.
+type replicaOutput Replica
+
+func (o *replicaOutput) Send(e protocol.Envelope) { o.host.outbox.add(&e) }
+func (o *replicaOutput) Notify(callback func()) {
+	o.host.callbacks = append(o.host.callbacks, callback)
+}
+func (o *replicaOutput) Apply(batch protocol.Batch) { o.applyQueue.addBatch(batch) }
+
+func (o *replicaOutput) StartSnapshot(replicaID uint64) bool {
+	return (*Replica)(o).startSnapshot(replicaID)
+}
+
+func (o *replicaOutput) Persist(write protocol.Write) {
+	r := (*Replica)(o)
+	// A damaged store replaces r.node, and the new node must not see the old one's completions.
+	generation := r.nodeGeneration
+	complete := func() {
+		if r.nodeGeneration == generation {
+			r.touch().CompleteWrite()
+		}
+	}
+	if !write.IsSnapshot {
+		r.host.enqueueRecord(&logRecord{kind: recordAppend, groupID: r.GroupID(), log: write.Log}, complete)
+		return
+	}
+	store, position := r.incoming.takeStore(), write.Base
+	r.host.metrics.snapshots.Inc()
+	r.replaceStore(store, write.Log, func() {
+		if r.nodeGeneration == generation && !r.isStopped {
+			store.Retain()
+			r.applyQueue.addRestore(store, position)
+		}
+		complete()
+	})
+}

@@ -1,0 +1,134 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/corvane/certkv/internal/consensus/protocol"
+)
+
+// incomingSnapshot builds a new store from chunks. No log record names that store before it is
+// complete and flushed, so a crash at any point leaves the previous store in effect.
+type incomingSnapshot struct {
+	// Guarded by Host.mu.
+	from      uint64
+	chunk     *protocol.Chunk // waits for the snapshot task
+	idleTicks int
+
+	// Owned by the snapshot task.
+	store        *Store
+	transferID   uint64
+	nextSequence uint64
+}
+
+func (s *incomingSnapshot) takeStore() *Store {
+	store := s.store
+	s.store = nil
+	return store
+}
+
+func (s *incomingSnapshot) discardStore() {
+	if store := s.takeStore(); store != nil {
+		store.discard()
+	}
+}
+
+func (s *incomingSnapshot) abort() {
+	s.discardStore()
+	s.transferID = 0
+}
+
+// receiveChunk runs under Host.mu.
+func (r *Replica) receiveChunk(from uint64, chunk *protocol.Chunk) {
+	if r.node.CanReceiveSnapshot(chunk.Term) {
+		r.incoming.from, r.incoming.chunk, r.incoming.idleTicks = from, chunk, 0
+		r.snapshotTask.Schedule(0)
+	}
+}
+
+func (r *Replica) advanceIncomingSnapshot() {
+	h, s := r.host, &r.incoming
+	h.mu.Lock()
+	from, chunk, hasTimedOut := s.from, s.chunk, s.idleTicks >= snapshotTimeoutTicks
+	s.chunk = nil
+	h.mu.Unlock()
+	if chunk == nil {
+		if hasTimedOut {
+			s.abort()
+		}
+		return
+	}
+	isAccepted, err := r.storeChunk(from, chunk)
+	if err != nil {
+		r.logger.Error("receiving a snapshot failed", "error", err)
+		s.abort()
+	}
+	h.mu.Lock()
+	h.outbox.add(&protocol.Envelope{GroupID: r.GroupID(), From: r.ID(), To: from, ChunkReply: &protocol.ChunkReply{
+		TransferID: chunk.TransferID, Sequence: chunk.Sequence, IsRejected: !isAccepted || err != nil,
+	}})
+	h.unlock()
+}
+
+func (r *Replica) storeChunk(from uint64, chunk *protocol.Chunk) (isAccepted bool, err error) {
+	s := &r.incoming
+	if chunk.TransferID != s.transferID {
+		if chunk.Sequence != 0 {
+			return false, nil
+		}
+		s.abort()
+		if s.store, err = r.host.createStore(r.GroupID()); err != nil {
+			return false, err
+		}
+		s.transferID, s.nextSequence = chunk.TransferID, 0
+	}
+	if chunk.Sequence != s.nextSequence || s.store == nil {
+		return chunk.Sequence < s.nextSequence, nil // A duplicate is acknowledged again.
+	}
+	if err := writeChunk(s.store.DB, chunk.Data); err != nil {
+		return false, err
+	}
+	s.nextSequence++
+	if chunk.IsLast {
+		err = r.installSnapshot(from, chunk.Term)
+	}
+	return true, err
+}
+
+// writeChunk adds sorted keys, so the tables that Pebble flushes hardly overlap.
+func writeChunk(db *pebble.DB, data []byte) (err error) {
+	batch := db.NewBatchWithSize(len(data) + len(data)/8)
+	defer func() { err = errors.Join(err, batch.Close()) }()
+	decoder := protocol.NewDecoder(data)
+	for decoder.HasMore() {
+		if err := batch.Set(decoder.ReadBytes(), decoder.ReadBytes(), nil); err != nil {
+			return err
+		}
+	}
+	if err := decoder.Err(); err != nil {
+		return err
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+// installSnapshot offers the complete store to the protocol, which takes it through Output.Persist
+// unless the log has meanwhile made it unnecessary.
+func (r *Replica) installSnapshot(from, term uint64) error {
+	h, s := r.host, &r.incoming
+	if _, err := s.store.flush(h.closing); err != nil {
+		return err
+	}
+	position, membership, err := s.store.readMetadata(h.options.ClusterID)
+	if err != nil {
+		return err
+	}
+	if position.Index == 0 || membership.Index == 0 {
+		return fmt.Errorf("snapshot has applied_index=%d and membership_index=%d, expected neither to be 0", position.Index, membership.Index)
+	}
+	r.lock().ReceiveSnapshot(from, term, position, membership)
+	h.unlock()
+	s.discardStore()
+	return nil
+}

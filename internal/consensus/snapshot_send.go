@@ -1,0 +1,158 @@
+package consensus
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/corvane/certkv/internal/consensus/protocol"
+)
+
+const (
+	chunkRetryTicks      = 10
+	snapshotTimeoutTicks = 300 // without progress, on either side
+)
+
+// outgoingSnapshot streams one view of the whole store, with one chunk in flight. A replica sends
+// one snapshot at a time. The transfer survives a re-election of its sender, because the view
+// contains only committed entries.
+type outgoingSnapshot struct {
+	// Guarded by Host.mu.
+	to          uint64
+	chunk       protocol.Chunk // the last one read
+	needsChunk  bool
+	idleTicks   int
+	isFinished  bool
+	isDelivered bool
+
+	// Owned by the snapshot task.
+	store    *Store
+	iterator *pebble.Iterator
+}
+
+// startSnapshot runs under Host.mu.
+func (r *Replica) startSnapshot(to uint64) bool {
+	if r.outgoing != nil {
+		return r.outgoing.to == to && !r.outgoing.isFinished
+	}
+	r.machineStore.Retain()
+	r.outgoing = &outgoingSnapshot{to: to, store: r.machineStore, needsChunk: true, chunk: protocol.Chunk{TransferID: drawRandomID()}}
+	r.snapshotTask.Schedule(0)
+	return true
+}
+
+func (r *Replica) runSnapshotTask() {
+	r.advanceOutgoingSnapshot()
+	r.advanceIncomingSnapshot()
+}
+
+func (r *Replica) advanceOutgoingSnapshot() {
+	h := r.host
+	h.mu.Lock()
+	s := r.outgoing
+	isFinished, needsChunk := s != nil && s.isFinished, s != nil && s.needsChunk
+	h.mu.Unlock()
+	if isFinished {
+		s.close()
+		node := r.lock()
+		r.outgoing = nil
+		node.CompleteSnapshot(s.to, s.isDelivered)
+		h.unlock()
+	} else if needsChunk {
+		data, isLast, err := s.readChunk(h.options.SnapshotChunkBytes)
+		if err != nil {
+			r.logger.Error("reading a snapshot failed", "error", err, "is_damaged", s.store.isDamagedBy(err))
+		}
+		r.lock()
+		s.chunk.Data, s.chunk.IsLast, s.needsChunk = data, isLast, false
+		if err != nil {
+			r.finishOutgoingSnapshot(false)
+		} else {
+			r.sendChunk()
+		}
+		h.unlock()
+	}
+}
+
+// readChunk returns the next keys and values. The host's own keys carry the snapshot's metadata.
+func (s *outgoingSnapshot) readChunk(targetBytes int) (data []byte, isLast bool, err error) {
+	if s.iterator == nil {
+		if s.iterator, err = s.store.DB.NewIter(nil); err != nil {
+			return nil, false, err
+		}
+		s.iterator.First()
+	}
+	for ; s.iterator.Valid() && len(data) < targetBytes; s.iterator.Next() {
+		value, err := s.iterator.ValueAndErr()
+		if err != nil {
+			return nil, false, err
+		}
+		data = protocol.AppendBytes(protocol.AppendBytes(data, s.iterator.Key()), value)
+	}
+	if s.store.isDamaged.Load() {
+		err = errStoreDamaged
+	}
+	return data, !s.iterator.Valid(), errors.Join(err, s.iterator.Error())
+}
+
+func (s *outgoingSnapshot) close() {
+	if s.iterator != nil {
+		_ = s.iterator.Close() // readChunk has reported its error.
+	}
+	s.store.Release()
+}
+
+func (r *Replica) sendChunk() {
+	if s := r.outgoing; r.node.IsLeader() && !s.needsChunk && !s.isFinished {
+		s.chunk.Term = r.node.Status().Term
+		r.host.outbox.add(&protocol.Envelope{GroupID: r.GroupID(), From: r.ID(), To: s.to, Chunk: &s.chunk})
+	}
+}
+
+func (r *Replica) receiveChunkReply(reply *protocol.ChunkReply) {
+	s := r.outgoing
+	switch {
+	case s == nil || s.needsChunk || s.isFinished || reply.TransferID != s.chunk.TransferID || reply.Sequence != s.chunk.Sequence:
+	case reply.IsRejected || s.chunk.IsLast:
+		r.finishOutgoingSnapshot(!reply.IsRejected)
+	default:
+		s.chunk.Sequence++
+		s.needsChunk, s.idleTicks = true, 0
+		r.snapshotTask.Schedule(0)
+	}
+}
+
+func (r *Replica) finishOutgoingSnapshot(isDelivered bool) {
+	r.outgoing.isFinished, r.outgoing.isDelivered = true, isDelivered
+	r.snapshotTask.Schedule(0)
+}
+
+func (r *Replica) tickSnapshots() {
+	if r.incoming.idleTicks++; r.incoming.idleTicks == snapshotTimeoutTicks {
+		r.snapshotTask.Schedule(0)
+	}
+	s := r.outgoing
+	if s == nil || s.isFinished {
+		return
+	}
+	if s.idleTicks++; s.idleTicks%chunkRetryTicks != 0 {
+		return
+	}
+	if s.idleTicks >= snapshotTimeoutTicks || !r.node.IsLeader() || !r.node.IsResponsive(s.to) {
+		r.finishOutgoingSnapshot(false)
+	} else {
+		r.sendChunk()
+	}
+}
+
+// closeSnapshots releases the transfers of a replica whose tasks have stopped.
+func (r *Replica) closeSnapshots() {
+	r.host.mu.Lock()
+	outgoing := r.outgoing
+	r.outgoing = nil
+	r.host.mu.Unlock()
+	if outgoing != nil {
+		outgoing.close()
+	}
+	r.incoming.discardStore()
+}
