@@ -1,0 +1,221 @@
+package index
+
+import (
+	"fmt"
+	"hash/maphash"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+func TestCachedLookupRepliesInline(t *testing.T) {
+	h := newHarness(t)
+	require.False(t, h.startLookup(firstGroup, "k").isDone)
+	h.runUntilIdle()
+	absent := h.startLookup(firstGroup, "k")
+	require.True(t, absent.isDone)
+	require.Empty(t, absent.response.Heads[0])
+
+	h.putKeys("k")
+	h.replicas[firstGroup].machine.commitMutex.Lock() // as during a stalled write
+	present := h.startLookup(firstGroup, "k")
+	h.replicas[firstGroup].machine.commitMutex.Unlock()
+	require.True(t, present.isDone)
+	require.Equal(t, uint64(1), decodeHead(t, present.response.Heads[0]).Version)
+}
+
+func TestLookupSkipsTheBarrierOnlyIfTheCallerCanConfirmTheTerm(t *testing.T) {
+	h := newHarness(t)
+	replica := h.replicas[firstGroup]
+	response := h.startLookup(firstGroup, "k").waitForResponse()
+	require.Equal(t, uint64(1), response.Term)
+	require.Equal(t, []uint64{1, 2, 3}, response.Voters)
+	require.Zero(t, replica.barrierCount)
+
+	require.Empty(t, call(h, h.service.Lookup, &wire.LookupRequest{GroupId: firstGroup, Keys: [][]byte{makeKey("k")}}).Voters)
+	replica.status.Membership.Outgoing = []uint64{1, 2, 4}
+	require.Empty(t, h.startLookup(firstGroup, "k").waitForResponse().Voters)
+	require.Equal(t, 2, replica.barrierCount)
+
+	replica.status.IsServingLeader, replica.status.LeaderNode = false, 3
+	refusal := rpc.Classify(h.startLookup(firstGroup, "k").waitForError())
+	require.Equal(t, rpc.CodeNotLeader, refusal.Code)
+	require.Equal(t, uint32(3), refusal.LeaderNodeID)
+}
+
+func TestHeadReadBeforeAnOverwriteIsNotCached(t *testing.T) {
+	h := newHarness(t)
+	h.putKeys("k")
+	m, keys, heads := h.replicas[firstGroup].machine, [][]byte{makeKey("k")}, make([][]byte, 1)
+	for _, shouldRestart := range []bool{false, true} {
+		read, err := m.loadHeads(keys, heads, []int{0})
+		require.NoError(t, err)
+		version := h.requireStatus(committed, firstGroup, h.newPut("k", "new")).Version
+		if shouldRestart {
+			h.restart(firstGroup)
+		}
+		m.fillCache(&read, keys, heads, []int{0})
+		require.Equal(t, version, h.getHead(firstGroup, "k").Version)
+	}
+}
+
+func TestOlderDatabaseIsNotRead(t *testing.T) {
+	h := newHarness(t)
+	h.putKeys("k")
+	require.NoError(t, h.replicas[firstGroup].machine.Restore(newMemoryStore(t)))
+	require.Equal(t, rpc.CodeUnavailable, rpc.Classify(h.startLookup(firstGroup, "k").waitForError()).Code)
+}
+
+func TestCacheEvictsTheOldestHeads(t *testing.T) {
+	cache := newHeadCache(3*cacheChunkCost, maphash.MakeSeed())
+	names := makeKeyNames(50_000)
+	for _, name := range names {
+		cache.put([]byte(name), []byte("head of "+name))
+		cache.replaceAll(map[string][]byte{names[0]: []byte(name), "uncached": nil})
+	}
+	require.Less(t, len(cache.positions), 3*cacheChunkSize/30)
+	for name, expected := range map[string]string{names[0]: names[49_999], names[49_000]: "head of " + names[49_000], names[1]: "", "uncached": ""} {
+		head, ok := cache.get([]byte(name))
+		require.Equal(t, expected != "", ok, name)
+		require.Equal(t, expected, string(head))
+	}
+}
+
+func TestExpiredKeyStaysAbsentUnderASlowerClock(t *testing.T) {
+	for name, isPresent := range map[string]func(*harness) bool{
+		"get":  func(h *harness) bool { return h.getHead(firstGroup, "k") != nil },
+		"list": func(h *harness) bool { return len(h.listNames("", 10)) > 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			h.runtime.setPaused("index maintenance", true)
+			h.requireStatus(committed, firstGroup, h.newExpiringPut("k", time.Second))
+			h.advanceClock(999 * time.Millisecond)
+			require.True(t, isPresent(h))
+			h.advanceClock(time.Millisecond)
+			require.False(t, isPresent(h))
+
+			h.replicas[firstGroup].clockOffset = -time.Hour
+			h.restart(firstGroup)
+			require.Nil(t, h.getHead(firstGroup, "k"))
+			require.Empty(t, h.listNames("", 10))
+			create := h.newPut("k", "new")
+			create.Condition = &wire.Condition{MustNotExist: true}
+			require.Equal(t, uint64(2), h.requireStatus(committed, firstGroup, create).Version)
+		})
+	}
+}
+
+func TestDeleteUnderAnEarlierClockWins(t *testing.T) {
+	h := newHarness(t)
+	h.putKeys("k")
+	h.replicas[firstGroup].clockOffset = -time.Hour
+	h.requireStatus(committed, firstGroup, h.newDelete("k"))
+	require.Nil(t, h.getHead(firstGroup, "k"))
+
+	write := h.newPut("k", "v")
+	write.ExpiresAtMs = h.runtime.now.Add(-time.Minute).UnixMilli()
+	h.requireStatus(wire.WriteStatus_WRITE_STATUS_EXPIRY_IN_PAST, firstGroup, write)
+}
+
+func TestDelayedSweepKeepsAnOverwrittenKey(t *testing.T) {
+	h := newHarness(t)
+	h.requireStatus(committed, firstGroup, h.newExpiringPut("k", time.Second))
+	g := h.service.getGroup(firstGroup)
+	sweep := &wire.IndexEntry{TimeMs: h.runtime.now.Add(time.Second).UnixMilli(), SweepKeys: [][]byte{makeKey("k")}}
+	g.attachPreviousHeads(sweep, sweep.SweepKeys, false)
+	h.putKeys("k")
+	g.propose(sweep, func(any, error) {})
+	h.runUntilIdle()
+	require.Equal(t, uint64(2), h.getHead(firstGroup, "k").Version)
+}
+
+func TestSweepRemovesExpiredHeadsAndThenLogsNothing(t *testing.T) {
+	h := newHarness(t)
+	writes := []*wire.Write{h.newExpiringPut("later", time.Hour)}
+	for _, name := range makeKeyNames(3*maxSweepKeyCount + 1) {
+		writes = append(writes, h.newExpiringPut(name, time.Second))
+	}
+	h.commitAll(writes)
+	h.advanceClock(3 * time.Second)
+	require.Equal(t, encodeReferences("later"), h.listReferences(firstGroup).References[0])
+	entryCount := len(h.replicas[firstGroup].log)
+	h.advanceClock(time.Minute)
+	require.Len(t, h.replicas[firstGroup].log, entryCount)
+}
+
+func TestListIsInByteOrder(t *testing.T) {
+	h := newHarness(t)
+	names := []string{"!", ",", "/a", "Z", "a", "a\x00", "a b", "a%2Fb", "a+b", "a.b/x", "a/", "a/../b", "a//b", "a/x", "\uFF3A", "\U0001D655"}
+	reversed := slices.Clone(names)
+	slices.Reverse(reversed)
+	h.putKeys(reversed...)
+	require.Equal(t, names, h.listNames("", 3))
+}
+
+func TestListContinuesAfterItsLastKeyIsDeletedAndTheRangeMoves(t *testing.T) {
+	h := newHarness(t)
+	names := makeKeyNames(25)
+	h.putKeys(names...)
+	page, _ := h.listPage(makeKey(""), 10)
+	h.requireStatus(committed, firstGroup, h.newDelete(page[9]))
+	h.beginMove(1, firstGroup, secondGroup, names[9], names[15]).finish()
+	require.Equal(t, names, append(page, h.listNames(page[9]+"\x00", 10)...))
+}
+
+func TestListSkipsManyExpiredKeys(t *testing.T) {
+	h := newHarness(t)
+	h.runtime.setPaused("index maintenance", true)
+	writes := []*wire.Write{h.newPut("a", ""), h.newPut("z", "")}
+	for _, name := range makeKeyNames(maxListScanCount + 100) {
+		writes = append(writes, h.newExpiringPut(name, time.Second))
+	}
+	h.commitAll(writes)
+	h.advanceClock(2 * time.Second)
+	page, _ := h.listPage(makeKey(""), 1000)
+	require.Equal(t, []string{"a"}, page)
+	require.Equal(t, []string{"a", "z"}, h.listNames("", 1000))
+}
+
+func TestListReplyIsBoundedInBytes(t *testing.T) {
+	h := newHarness(t)
+	var names []string
+	for _, name := range makeKeyNames(1000) {
+		names = append(names, name+strings.Repeat("x", 1024-len(name)))
+	}
+	h.putKeys(names...)
+	page, _ := h.listPage(makeKey(""), 1000)
+	require.Less(t, len(page), 1000)
+	require.Equal(t, names, h.listNames("", 1000))
+}
+
+func TestReferencesAreDistinctAndSplitByPrefix(t *testing.T) {
+	h := newHarness(t)
+	valuesByPrefix := map[uint32][]string{}
+	for index := range 40 {
+		value := fmt.Sprint(index)
+		h.commitAll([]*wire.Write{h.newPut("a"+value, "overwritten"), h.newPut("a"+value, value), h.newPut("b"+value, value)})
+		prefix := body.Sum([]byte(value)).Prefix(2).Encode()
+		valuesByPrefix[prefix] = append(valuesByPrefix[prefix], value)
+	}
+	h.replicas[firstGroup].status.IsServingLeader = false
+	request := &wire.ListReferencesRequest{GroupId: firstGroup, Prefixes: []uint32{7, 4, 5, 6}}
+	response := call(h, h.service.ListReferences, request)
+	require.Equal(t, 1, h.replicas[firstGroup].barrierCount)
+	for index, prefix := range request.Prefixes {
+		require.Equal(t, encodeReferences(valuesByPrefix[prefix]...), response.References[index])
+	}
+
+	found, absent := body.Sum([]byte("3")), body.Sum([]byte("overwritten"))
+	findRequest := &wire.FindKeysRequest{GroupId: firstGroup, Hashes: [][]byte{absent[:], found[:]}, Limit: 10}
+	require.Equal(t, [][]byte{makeKey("a3"), makeKey("b3")}, call(h, h.service.FindKeys, findRequest).Keys)
+	findRequest.Limit = 1
+	require.Equal(t, [][]byte{found[:]}, call(h, h.service.FindKeys, findRequest).Hashes)
+}
