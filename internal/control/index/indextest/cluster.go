@@ -1,0 +1,129 @@
+// Package indextest runs index groups on real consensus hosts in one process, for tests and benchmarks.
+package indextest
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/consensus/consensustest"
+	"github.com/corvane/certkv/internal/control/index"
+	"github.com/corvane/certkv/internal/receipt"
+	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	masterKey    = "test master key"
+	writeTimeout = 30 * time.Second
+	witnessCount = 2
+)
+
+// Cluster has one replica of each group on each node. The first group owns every key at the start.
+type Cluster struct {
+	Maps      *clustermap.Holder
+	Network   *consensustest.Network
+	Directory string
+	// Services and Hosts are indexed by node id minus 1.
+	Services []*index.Service
+	Hosts    []*consensus.Host
+
+	signers      [witnessCount]*receipt.Signer
+	requestCount atomic.Uint64
+	leaderIndex  atomic.Uint32
+}
+
+// Start starts a cluster that runs until the end of the test.
+func Start(t testing.TB, nodeCount uint32, groupIDs ...uint32) *Cluster {
+	c := &Cluster{Maps: clustermap.NewHolder(), Network: consensustest.NewNetwork(), Directory: t.TempDir()}
+	t.Cleanup(c.Network.Close)
+	first := &clustermap.Map{
+		Epoch: 1, Nodes: map[uint32]*wire.Node{}, Routes: []*wire.Route{{GroupId: groupIDs[0]}},
+		PlacementGroups: []*wire.PlacementGroup{{Prefix: 1, Members: []uint32{1, 2}}},
+	}
+	for id := uint32(1); id <= witnessCount; id++ {
+		first.Nodes[id] = &wire.Node{Id: id, Domain: fmt.Sprint(id)}
+		c.signers[id-1] = receipt.NewSigner(receipt.DeriveNodeKey([]byte(masterKey), id))
+	}
+	c.Maps.Publish(first)
+	var voters []uint64
+	for id := uint32(1); id <= nodeCount; id++ {
+		voters = append(voters, consensus.MakeReplicaID(1, id))
+	}
+	groups := map[uint32]consensus.Genesis{}
+	for _, groupID := range groupIDs {
+		groups[groupID] = consensus.Genesis{Voters: voters, Entries: index.BuildGenesisEntries(groupID, first.Routes)}
+	}
+	for _, replicaID := range voters {
+		c.startNode(t, replicaID, groups)
+	}
+	return c
+}
+
+func (c *Cluster) startNode(t testing.TB, replicaID uint64, groups map[uint32]consensus.Genesis) {
+	nodeID := consensus.NodeOf(replicaID)
+	options := consensus.Options{
+		Directory: filepath.Join(c.Directory, fmt.Sprint(nodeID)), ClusterID: "test", NodeID: nodeID,
+		Transport: c.Network.Transport(nodeID), Logger: slog.New(slog.DiscardHandler),
+	}
+	require.NoError(t, consensus.Initialize(options, groups))
+	host, err := consensus.Open(options)
+	require.NoError(t, err)
+	c.Network.Attach(nodeID, host)
+	service := index.NewService(index.Options{Host: host, Maps: c.Maps, Verifier: receipt.NewVerifier([]byte(masterKey)), Logger: options.Logger})
+	t.Cleanup(func() {
+		service.Close()
+		require.NoError(t, host.Close(t.Context()))
+	})
+	for groupID := range groups {
+		_, err := service.StartReplica(consensus.ReplicaOptions{GroupID: groupID, ReplicaID: replicaID})
+		require.NoError(t, err)
+	}
+	c.Services, c.Hosts = append(c.Services, service), append(c.Hosts, host)
+}
+
+// NewPut returns a write of value with valid receipts and a new request id.
+func (c *Cluster) NewPut(key, value []byte) *wire.Write {
+	hash := body.Sum(value)
+	write := &wire.Write{
+		Key: key, RequestId: binary.BigEndian.AppendUint64(make([]byte, 8, 16), c.requestCount.Add(1)),
+		DeadlineMs: time.Now().Add(writeTimeout).UnixMilli(), Hash: hash[:], Size: uint32(len(value)), Epoch: 1,
+	}
+	for position, signer := range c.signers {
+		signature := signer.Sign(receipt.Claim{Hash: hash, Size: write.Size, Epoch: write.Epoch})
+		write.Receipts = append(write.Receipts, &wire.Receipt{NodeId: uint32(position + 1), Signature: signature[:]})
+	}
+	return write
+}
+
+// Call tries method on each node in turn until one answers or refuses the request as invalid, or ctx ends.
+func Call[Q, R any](ctx context.Context, c *Cluster, method func(*index.Service, *Q, func(*R, error)), request *Q) (*R, error) {
+	type reply struct {
+		response *R
+		err      error
+	}
+	first, nodeCount := c.leaderIndex.Load(), uint32(len(c.Services))
+	for attempt := uint32(0); ctx.Err() == nil; attempt++ {
+		replies, nodeIndex := make(chan reply, 1), (first+attempt)%nodeCount
+		method(c.Services[nodeIndex], request, func(response *R, err error) { replies <- reply{response, err} })
+		if received := <-replies; received.err == nil || rpc.Classify(received.err).Code == rpc.CodeInvalid {
+			c.leaderIndex.Store(nodeIndex)
+			return received.response, received.err
+		}
+		if attempt >= nodeCount {
+			routing.Sleep(ctx, time.Millisecond)
+		}
+	}
+	return nil, ctx.Err()
+}
