@@ -5,8 +5,25 @@ package storage
 import (
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
 
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/node"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/storage/segment"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	// shutdownTimeout bounds the wait for requests in progress.
+	shutdownTimeout = 5 * time.Second
+	// assumedBodySize stands in for the size of a corrupt copy in repair limits and timeouts.
+	assumedBodySize = 64 << 10
 )
 
 // Options configures a storage node.
@@ -16,7 +33,153 @@ type Options struct {
 	CapacityBytes int64
 }
 
+// process connects a Service to its disk, its peers and its background goroutines.
+type process struct {
+	*node.Base
+	options Options
+	store   *segment.Store
+	service *Service
+	// stats is the store's state at the last heartbeat.
+	stats         atomic.Pointer[segment.Stats]
+	scrubbedBytes atomic.Int64
+
+	// requestGate is held exclusively while the node does not serve. A request shares it until its response is written.
+	requestGate   sync.RWMutex
+	finishRequest func()
+
+	heartbeatSignal, passSignal, restoreSignal, dropSignal, compactionSignal, scrubSignal signal
+}
+
 // Run serves until ctx ends, and then finishes the requests in progress.
-func Run(context.Context, node.Config, Options) error {
-	return errors.New("the storage node is not implemented yet")
+func Run(ctx context.Context, config node.Config, options Options) (err error) {
+	if options.DataDirectory == "" || options.CapacityBytes < 0 {
+		return fmt.Errorf("data directory is %q and capacity is %d bytes; expected a path and a capacity of at least 0", options.DataDirectory, options.CapacityBytes)
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	base, err := node.Start(config, credentials.RoleStorage)
+	if err != nil {
+		return err
+	}
+	running, err := openProcess(base, options)
+	if err != nil {
+		base.Close()
+		return err
+	}
+	defer func() {
+		base.Close()
+		err = errors.Join(err, running.store.Close())
+	}()
+	return running.serve(ctx)
+}
+
+func openProcess(base *node.Base, options Options) (*process, error) {
+	p := &process{
+		Base: base, options: options, heartbeatSignal: newSignal(), passSignal: newSignal(), restoreSignal: newSignal(),
+		dropSignal: newSignal(), compactionSignal: newSignal(), scrubSignal: newSignal(),
+	}
+	var err error
+	p.store, err = segment.Open(segment.Options{
+		Directory: options.DataDirectory, ClusterID: base.Identity.ClusterID, NodeID: base.Identity.NodeID,
+		CapacityBytes: options.CapacityBytes, OnCorrupt: p.restoreCorruptCopy, Logger: base.Logger,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open data directory %s: %w", options.DataDirectory, err)
+	}
+	remote := peers{base.Client, base.Maps}
+	p.service = NewService(ServiceConfig{
+		NodeID: base.Identity.NodeID, Incarnation: base.Incarnation, ReceiptKey: base.Credentials.ReceiptKey, Maps: base.Maps,
+		Store: p.store, Lister: remote, Source: remote, Runtime: systemRuntime{}, Logger: base.Logger,
+	})
+	p.finishRequest = p.requestGate.RUnlock
+	p.refreshStats()
+	p.registerMetrics()
+	return p, nil
+}
+
+func (p *process) restoreCorruptCopy(hash body.Hash) {
+	// A copy that is dropped while the store opens is found by the reconciliation that follows every start.
+	if p.service != nil {
+		p.service.Reconciler.QueueRestore(hash, assumedBodySize)
+		p.restoreSignal.notify()
+	}
+}
+
+func (p *process) serve(ctx context.Context) error {
+	server, err := p.Listen()
+	if err != nil {
+		return err
+	}
+	// The server runs before the registration, so that callers get a refusal and not a timeout.
+	p.requestGate.Lock()
+	p.registerHandlers(server)
+	server.Serve()
+	if err := p.register(ctx); err != nil {
+		if ctx.Err() != nil {
+			return nil
+		}
+		return fmt.Errorf("register with the root group: %w", err)
+	}
+	p.requestGate.Unlock()
+	p.Logger.Info("storage node is serving", "address", p.AdvertiseAddress, "body_count", p.stats.Load().BodyCount)
+
+	var background sync.WaitGroup
+	for _, task := range p.listBackgroundTasks() {
+		background.Go(func() { task(ctx) })
+	}
+	<-ctx.Done()
+	p.drainRequests()
+	background.Wait()
+	return nil
+}
+
+// drainRequests refuses new requests, and waits until the responses to the others are written.
+func (p *process) drainRequests() {
+	drained := make(chan struct{})
+	go func() {
+		p.requestGate.Lock() // Closing the server ends the requests that outlast the timeout.
+		close(drained)
+	}()
+	select {
+	case <-drained:
+	case <-time.After(shutdownTimeout):
+		p.Logger.Warn("requests were still in progress at shutdown", "timeout", shutdownTimeout)
+	}
+}
+
+// admitRequest fails before the registration and during shutdown.
+func (p *process) admitRequest(call *rpc.Incoming) error {
+	if !p.requestGate.TryRLock() {
+		return rpc.Errorf(rpc.CodeUnavailable, "node %s is starting or stopping", p.Identity.Name)
+	}
+	call.Release = p.finishRequest
+	return nil
+}
+
+func (p *process) registerHandlers(server *rpc.Server) {
+	wire.StoreBodies.Handle(server, func(ctx context.Context, call *rpc.Incoming, request *wire.StoreBodiesRequest) (*wire.StoreBodiesResponse, error) {
+		if err := p.admitRequest(call); err != nil {
+			return nil, err
+		}
+		return p.service.StoreBodies(ctx, request, call.Attachment)
+	})
+	wire.FetchBodies.Handle(server, func(ctx context.Context, call *rpc.Incoming, request *wire.FetchBodiesRequest) (*wire.FetchBodiesResponse, error) {
+		if err := p.admitRequest(call); err != nil {
+			return nil, err
+		}
+		response, attachments, err := p.service.FetchBodies(ctx, request)
+		call.ReplyAttachments, call.Release = attachments.Bodies, func() {
+			attachments.Release()
+			p.finishRequest()
+		}
+		return response, err
+	})
+	wire.VerifyBody.Handle(server, func(ctx context.Context, call *rpc.Incoming, request *wire.VerifyBodyRequest) (*wire.VerifyBodyResponse, error) {
+		if err := p.admitRequest(call); err != nil {
+			return nil, err
+		}
+		defer p.restoreSignal.notify()
+		return p.service.VerifyBody(ctx, request)
+	})
 }

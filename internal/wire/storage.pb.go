@@ -25,7 +25,8 @@ type StoreStatus int32
 
 const (
 	StoreStatus_STORE_STATUS_STORED StoreStatus = 0
-	// The node is no member in its own map, or the epoch is below its floor.
+	// The node is no member in its own map, or the epoch is below the floor or the placement group's
+	// changed_epoch, or the node's map did not reach the epoch in time.
 	StoreStatus_STORE_STATUS_STALE_EPOCH StoreStatus = 1
 	StoreStatus_STORE_STATUS_ABSENT      StoreStatus = 2
 	// The disk is full or out of service, or the bytes do not match the hash.
@@ -404,7 +405,8 @@ func (x *FetchBodiesRequest) GetIsRepair() bool {
 // The attachment is the concatenation of the bodies that were found. The caller verifies them.
 type FetchBodiesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One per hash; -1 if the node has no intact copy.
+	// One per hash: SizeAbsent (-1) if the node has no intact copy, and SizeDeferred (-2) if it has one that
+	// it did not send, because the response reached 32 MiB or the repair limit is exhausted.
 	Sizes         []int32 `protobuf:"zigzag32,1,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -536,51 +538,6 @@ func (x *VerifyBodyResponse) GetIsIntact() bool {
 	return false
 }
 
-// Tells a member that it lacks bodies that were committed with the other members' receipts.
-type RestoreBodiesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Items         []*StoreItem           `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RestoreBodiesRequest) Reset() {
-	*x = RestoreBodiesRequest{}
-	mi := &file_internal_wire_storage_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RestoreBodiesRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RestoreBodiesRequest) ProtoMessage() {}
-
-func (x *RestoreBodiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_storage_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RestoreBodiesRequest.ProtoReflect.Descriptor instead.
-func (*RestoreBodiesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_storage_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *RestoreBodiesRequest) GetItems() []*StoreItem {
-	if x != nil {
-		return x.Items
-	}
-	return nil
-}
-
 var File_internal_wire_storage_proto protoreflect.FileDescriptor
 
 const file_internal_wire_storage_proto_rawDesc = "" +
@@ -611,9 +568,7 @@ const file_internal_wire_storage_proto_rawDesc = "" +
 	"\x11VerifyBodyRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\"1\n" +
 	"\x12VerifyBodyResponse\x12\x1b\n" +
-	"\tis_intact\x18\x01 \x01(\bR\bisIntact\"?\n" +
-	"\x14RestoreBodiesRequest\x12'\n" +
-	"\x05items\x18\x01 \x03(\v2\x11.certkv.StoreItemR\x05items*v\n" +
+	"\tis_intact\x18\x01 \x01(\bR\bisIntact*v\n" +
 	"\vStoreStatus\x12\x17\n" +
 	"\x13STORE_STATUS_STORED\x10\x00\x12\x1c\n" +
 	"\x18STORE_STATUS_STALE_EPOCH\x10\x01\x12\x17\n" +
@@ -633,30 +588,28 @@ func file_internal_wire_storage_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_storage_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_wire_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_wire_storage_proto_goTypes = []any{
-	(StoreStatus)(0),             // 0: certkv.StoreStatus
-	(*Receipt)(nil),              // 1: certkv.Receipt
-	(*StoreItem)(nil),            // 2: certkv.StoreItem
-	(*StoreBodiesRequest)(nil),   // 3: certkv.StoreBodiesRequest
-	(*StoreResult)(nil),          // 4: certkv.StoreResult
-	(*StoreBodiesResponse)(nil),  // 5: certkv.StoreBodiesResponse
-	(*FetchBodiesRequest)(nil),   // 6: certkv.FetchBodiesRequest
-	(*FetchBodiesResponse)(nil),  // 7: certkv.FetchBodiesResponse
-	(*VerifyBodyRequest)(nil),    // 8: certkv.VerifyBodyRequest
-	(*VerifyBodyResponse)(nil),   // 9: certkv.VerifyBodyResponse
-	(*RestoreBodiesRequest)(nil), // 10: certkv.RestoreBodiesRequest
+	(StoreStatus)(0),            // 0: certkv.StoreStatus
+	(*Receipt)(nil),             // 1: certkv.Receipt
+	(*StoreItem)(nil),           // 2: certkv.StoreItem
+	(*StoreBodiesRequest)(nil),  // 3: certkv.StoreBodiesRequest
+	(*StoreResult)(nil),         // 4: certkv.StoreResult
+	(*StoreBodiesResponse)(nil), // 5: certkv.StoreBodiesResponse
+	(*FetchBodiesRequest)(nil),  // 6: certkv.FetchBodiesRequest
+	(*FetchBodiesResponse)(nil), // 7: certkv.FetchBodiesResponse
+	(*VerifyBodyRequest)(nil),   // 8: certkv.VerifyBodyRequest
+	(*VerifyBodyResponse)(nil),  // 9: certkv.VerifyBodyResponse
 }
 var file_internal_wire_storage_proto_depIdxs = []int32{
 	2, // 0: certkv.StoreBodiesRequest.items:type_name -> certkv.StoreItem
 	0, // 1: certkv.StoreResult.status:type_name -> certkv.StoreStatus
 	4, // 2: certkv.StoreBodiesResponse.results:type_name -> certkv.StoreResult
-	2, // 3: certkv.RestoreBodiesRequest.items:type_name -> certkv.StoreItem
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_storage_proto_init() }
@@ -670,7 +623,7 @@ func file_internal_wire_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_storage_proto_rawDesc), len(file_internal_wire_storage_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

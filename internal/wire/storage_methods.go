@@ -4,8 +4,13 @@ import "github.com/corvane/certkv/internal/rpc"
 
 // Methods of storage nodes.
 var (
-	StoreBodies   = rpc.NewMethod[StoreBodiesRequest, StoreBodiesResponse](70, "StoreBodies", rpc.LaneData, rpc.FromGateway)
-	FetchBodies   = rpc.NewMethod[FetchBodiesRequest, FetchBodiesResponse](71, "FetchBodies", rpc.LaneData, rpc.FromGateway|rpc.FromStorage)
-	VerifyBody    = rpc.NewMethod[VerifyBodyRequest, VerifyBodyResponse](72, "VerifyBody", rpc.LaneData, rpc.FromAny)
-	RestoreBodies = rpc.NewMethod[RestoreBodiesRequest, Empty](73, "RestoreBodies", rpc.LaneData, rpc.FromGateway)
+	StoreBodies = rpc.NewMethod[StoreBodiesRequest, StoreBodiesResponse](70, "StoreBodies", rpc.LaneData, rpc.FromGateway)
+	FetchBodies = rpc.NewMethod[FetchBodiesRequest, FetchBodiesResponse](71, "FetchBodies", rpc.LaneData, rpc.FromGateway|rpc.FromStorage)
+	VerifyBody  = rpc.NewMethod[VerifyBodyRequest, VerifyBodyResponse](72, "VerifyBody", rpc.LaneData, rpc.FromAny)
+)
+
+// Values of FetchBodiesResponse.Sizes for a body that is not attached.
+const (
+	SizeAbsent   = -1
+	SizeDeferred = -2
 )

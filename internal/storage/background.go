@@ -1,0 +1,135 @@
+package storage
+
+import (
+	"context"
+	"time"
+
+	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/storage/segment"
+	"github.com/corvane/certkv/internal/storage/throttle"
+)
+
+const (
+	// With several workers, one batch lists while another pulls, and a timeout stalls only one of them.
+	passWorkerCount = 3
+
+	compactionBytesPerSecond = 256 << 20
+	compactionRetryDelay     = 10 * time.Second
+	// A collection deletes from every segment, so compaction waits for its end and copies each body once.
+	// It waits no longer than maxCompactionDelay, and not at all with less than minFreeFraction free.
+	maxCompactionDelay = 30 * time.Second
+	minFreeFraction    = 0.05
+)
+
+// signal wakes one goroutine. Notifications that arrive while it works are merged into one.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// newWorker returns a task that calls work after each notification.
+func (s signal) newWorker(work func(context.Context)) func(context.Context) {
+	return func(ctx context.Context) {
+		for {
+			select {
+			case <-s:
+				work(ctx)
+			case <-ctx.Done():
+				return
+			}
+		}
+	}
+}
+
+func (p *process) listBackgroundTasks() []func(context.Context) {
+	reconciler := p.service.Reconciler
+	tasks := []func(context.Context){
+		p.sendHeartbeats,
+		p.followMap,
+		p.restoreSignal.newWorker(func(ctx context.Context) { reconciler.RunRestores(ctx) }),
+		p.dropSignal.newWorker(reconciler.RunDrops),
+		p.compactionSignal.newWorker(p.compactSegments),
+		p.scrubSignal.newWorker(newScrubber(p).scrubIfDue),
+	}
+	for range passWorkerCount {
+		tasks = append(tasks, p.passSignal.newWorker(p.runPasses))
+	}
+	return tasks
+}
+
+// followMap starts the passes that wait for a floor or a membership, without waiting for a heartbeat.
+func (p *process) followMap(ctx context.Context) {
+	for {
+		_, replaced := p.Maps.Watch()
+		if p.service.Reconciler.HasOrders() {
+			p.passSignal.notify()
+		}
+		select {
+		case <-replaced:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (p *process) runPasses(ctx context.Context) {
+	for ctx.Err() == nil {
+		batch := p.service.Reconciler.ClaimBatch()
+		if batch == nil {
+			return
+		}
+		p.passSignal.notify() // another worker takes the next batch
+		batch.Run(ctx)
+		p.heartbeatSignal.notify()
+	}
+}
+
+// maintenanceSchedule belongs to the heartbeat goroutine.
+type maintenanceSchedule struct {
+	deletedCount     int64
+	lastDeletionTime time.Time
+	// lastCompactTime is when compaction was last started or had nothing to do.
+	lastCompactTime time.Time
+}
+
+func newMaintenanceSchedule(now time.Time) *maintenanceSchedule {
+	return &maintenanceSchedule{lastCompactTime: now}
+}
+
+// isCompactionDue takes the number of bodies deleted since the node started.
+func (m *maintenanceSchedule) isCompactionDue(stats *segment.Stats, deletedCount int64, now time.Time) bool {
+	if deletedCount != m.deletedCount {
+		m.deletedCount, m.lastDeletionTime = deletedCount, now
+	}
+	isDue := stats.ReclaimableBytes > 0 && (now.Sub(m.lastDeletionTime) >= routing.HeartbeatInterval ||
+		now.Sub(m.lastCompactTime) >= maxCompactionDelay || float64(stats.FreeBytes) < minFreeFraction*float64(stats.CapacityBytes))
+	if isDue || stats.ReclaimableBytes == 0 {
+		m.lastCompactTime = now
+	}
+	return isDue && stats.Failure == nil
+}
+
+func (p *process) scheduleMaintenance(schedule *maintenanceSchedule, stats *segment.Stats, now time.Time) {
+	p.service.governor.UpdateShare(now, false) // learns the latency without background work
+	if schedule.isCompactionDue(stats, p.service.Reconciler.Counters.DeletedBodies.Load(), now) {
+		p.compactionSignal.notify()
+	}
+	p.restoreSignal.notify()
+	p.dropSignal.notify()
+	p.scrubSignal.notify()
+}
+
+func (p *process) compactSegments(ctx context.Context) {
+	limiter := throttle.Limiter{Governor: &p.service.governor, Clock: systemRuntime{}, GetBytesPerSecond: func() float64 { return compactionBytesPerSecond }}
+	err := p.store.Compact(func(byteCount int) error { return limiter.Wait(ctx, byteCount) })
+	if err != nil && ctx.Err() == nil {
+		p.Logger.Warn("compaction failed", "error", err)
+		routing.Sleep(ctx, compactionRetryDelay)
+	}
+}

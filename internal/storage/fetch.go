@@ -1,0 +1,115 @@
+package storage
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/buffer"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/storage/reconcile"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	maxResponseBytes      = 32 << 20
+	maxSmallResponseBytes = 1 << 20
+	// These bound the bodies that have been read and not yet written to a socket.
+	smallResponseMemory = 64 << 20
+	largeResponseMemory = 256 << 20
+	maxMemoryWait       = 2 * time.Second
+	// A repair fetch that waits this long for the limit is deferred, so that it tries another source and does not time out.
+	maxRepairWait = 500 * time.Millisecond
+)
+
+// Attachments holds the bodies of a response until Release.
+type Attachments struct {
+	Bodies [][]byte
+
+	memory    *semaphore.Weighted
+	byteCount int
+}
+
+// Release recycles Bodies.
+func (a *Attachments) Release() {
+	for _, data := range a.Bodies {
+		buffer.Put(data)
+	}
+	if a.memory != nil {
+		a.memory.Release(int64(a.byteCount))
+	}
+}
+
+// FetchBodies returns the requested bodies that the node has, up to maxResponseBytes.
+func (s *Service) FetchBodies(ctx context.Context, request *wire.FetchBodiesRequest) (*wire.FetchBodiesResponse, Attachments, error) {
+	if len(request.Hashes)%body.HashSize != 0 {
+		return nil, Attachments{}, rpc.Errorf(rpc.CodeInvalid, "hashes is %d bytes, expected a multiple of %d", len(request.Hashes), body.HashSize)
+	}
+	startTime := s.config.Runtime.Now()
+	sizes, bodyCount, byteCount := s.planResponse(request.Hashes)
+	response := &wire.FetchBodiesResponse{Sizes: sizes}
+	if request.IsRepair && bodyCount > 0 && !s.sourceLimiter.TryWait(ctx, byteCount+bodyCount*reconcile.BodyOverheadBytes, maxRepairWait) {
+		for index, size := range sizes {
+			if size >= 0 {
+				sizes[index] = wire.SizeDeferred
+			}
+		}
+		return response, Attachments{}, nil
+	}
+	memory, err := s.acquireMemory(ctx, byteCount)
+	if err != nil {
+		return nil, Attachments{}, err
+	}
+	attachments := Attachments{make([][]byte, 0, bodyCount), memory, byteCount}
+	for index, size := range sizes {
+		if size < 0 {
+			continue
+		}
+		sizes[index] = wire.SizeAbsent
+		if data, isFound := s.readCopy(body.Hash(request.Hashes[index*body.HashSize:])); isFound {
+			sizes[index], attachments.Bodies = int32(len(data)), append(attachments.Bodies, data)
+		}
+	}
+	if !request.IsRepair && bodyCount > 0 && byteCount <= maxTimedRequestBytes {
+		s.governor.Reads.Record(s.config.Runtime.Now().Sub(startTime))
+	}
+	s.sentBodies.Add(int64(len(attachments.Bodies)))
+	s.sentBytes.Add(int64(byteCount))
+	return response, attachments, nil
+}
+
+// planResponse returns the sizes from the index, and the totals of the bodies that fit into one response.
+func (s *Service) planResponse(hashes []byte) (sizes []int32, bodyCount, byteCount int) {
+	sizes = make([]int32, len(hashes)/body.HashSize)
+	for index := range sizes {
+		switch size, isFound := s.config.Store.Size(body.Hash(hashes[index*body.HashSize:])); {
+		case !isFound:
+			sizes[index] = wire.SizeAbsent
+			s.absentCount.Add(1)
+		case byteCount+size > maxResponseBytes:
+			sizes[index] = wire.SizeDeferred
+		default:
+			sizes[index], bodyCount, byteCount = int32(size), bodyCount+1, byteCount+size
+		}
+	}
+	return sizes, bodyCount, byteCount
+}
+
+// acquireMemory returns the semaphore to which the caller releases byteCount.
+func (s *Service) acquireMemory(ctx context.Context, byteCount int) (*semaphore.Weighted, error) {
+	memory := s.smallResponseMemory
+	if byteCount > maxSmallResponseBytes {
+		memory = s.largeResponseMemory
+	}
+	if memory.TryAcquire(int64(byteCount)) {
+		return memory, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxMemoryWait)
+	defer cancel()
+	if memory.Acquire(ctx, int64(byteCount)) != nil {
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "no memory for a response of %d bytes within %s", byteCount, maxMemoryWait)
+	}
+	return memory, nil
+}

@@ -1,0 +1,72 @@
+package storage
+
+import (
+	"context"
+	"time"
+
+	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/storage/segment"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// minHeartbeatSpacing bounds the extra heartbeats that finished passes cause.
+const minHeartbeatSpacing = 50 * time.Millisecond
+
+// register records the incarnation in the root group, and pins every copy.
+func (p *process) register(ctx context.Context) error {
+	registered, err := p.Router.Register(ctx, p.NewRegistration(uint64(p.stats.Load().CapacityBytes)))
+	if err == nil {
+		p.service.PinAll(registered)
+	}
+	return err
+}
+
+// sendHeartbeats has the node's only periodic timer. All other background work waits for its signals.
+func (p *process) sendHeartbeats(ctx context.Context) {
+	ticker := time.NewTicker(routing.HeartbeatInterval)
+	defer ticker.Stop()
+	for schedule := newMaintenanceSchedule(time.Now()); ; {
+		stats := p.refreshStats()
+		p.exchangeHeartbeat(ctx, stats)
+		p.scheduleMaintenance(schedule, stats, time.Now())
+		select {
+		case <-ticker.C:
+		case <-p.heartbeatSignal:
+			routing.Sleep(ctx, minHeartbeatSpacing)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (p *process) refreshStats() *segment.Stats {
+	stats := p.store.Stats()
+	p.stats.Store(&stats)
+	return &stats
+}
+
+func (p *process) exchangeHeartbeat(ctx context.Context, stats *segment.Stats) {
+	reconciler := p.service.Reconciler
+	counters := &reconciler.Counters
+	request := &wire.HeartbeatRequest{Incarnation: p.Incarnation, Storage: &wire.StorageStats{
+		BodyCount: uint64(stats.BodyCount), BodyBytes: uint64(stats.BodyBytes), DiskBytes: uint64(stats.DiskBytes),
+		FreeBytes: uint64(stats.FreeBytes), IsDiskFailed: stats.Failure != nil,
+		RepairBacklogBodies: uint64(counters.BacklogBodies.Load()), RepairBacklogBytes: uint64(counters.BacklogBytes.Load()),
+		RepairedBodies: uint64(counters.RepairedBodies.Load()), RepairedBytes: uint64(counters.RepairedBytes.Load()),
+	}}
+	reconciler.FillHeartbeat(request)
+	response, err := p.Router.SendHeartbeat(ctx, request)
+	switch {
+	case err != nil:
+		p.Logger.Debug("heartbeat failed", "error", err)
+	case response.MustRegister:
+		if err := p.register(ctx); err != nil && ctx.Err() == nil {
+			p.Logger.Warn("cannot register again", "error", err)
+		}
+	default:
+		reconciler.ApplyHeartbeat(request, response.Orders)
+	}
+	if reconciler.HasOrders() {
+		p.passSignal.notify()
+	}
+}

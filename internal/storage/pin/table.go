@@ -1,0 +1,123 @@
+// Package pin records, for each body, the newest epoch of a put that may hold a receipt for it.
+package pin
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/corvane/certkv/internal/body"
+)
+
+const (
+	shardCount = 256
+	// A shard merges pins when it has doubled since its last merge, within these bounds.
+	minShardPinCount = 256
+	maxShardPinCount = 4096
+	// deleteBatchSize bounds how long a deletion blocks the puts of one shard.
+	deleteBatchSize = 32
+)
+
+// Table holds the pins of one node, at most about a million. The zero Table is empty, and pins every
+// body at epoch 0. It is safe for concurrent use.
+//
+// A body's pin never decreases. To free memory, a shard merges old pins into its base pin, which
+// applies to all of its bodies. A pin that is too high only postpones a deletion, so a merge is safe
+// at any time, also during a reconciliation that started with an older floor.
+type Table struct{ shards [shardCount]shard }
+
+// shard holds the pins of the hashes that share their first byte.
+type shard struct {
+	mutex      sync.Mutex
+	baseEpoch  uint64
+	epochs     map[uint64]uint64 // by getKey; hashes with the same key share a pin
+	mergeCount int
+}
+
+func getKey(hash *body.Hash) uint64 { return binary.LittleEndian.Uint64(hash[8:]) }
+
+// Raise pins hash at epoch or later. Once it returns, no DeleteUnpinned call with a minEpoch of at most
+// epoch deletes the body. Pins below epochFloor are the first to be merged.
+func (t *Table) Raise(hash body.Hash, epoch, epochFloor uint64) {
+	shard, key := &t.shards[hash[0]], getKey(&hash)
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if epoch <= max(shard.baseEpoch, shard.epochs[key]) {
+		return
+	}
+	if shard.epochs == nil {
+		shard.epochs = map[uint64]uint64{}
+	}
+	shard.epochs[key] = epoch
+	if len(shard.epochs) >= max(shard.mergeCount, minShardPinCount) {
+		shard.mergePins(epochFloor)
+	}
+}
+
+// mergePins merges the pins below epochFloor and, if fences lag, as many more as leave the shard half full.
+func (s *shard) mergePins(epochFloor uint64) {
+	if len(s.epochs) >= maxShardPinCount {
+		epochs := slices.Sorted(maps.Values(s.epochs))
+		epochFloor = max(epochFloor, epochs[len(epochs)/2]+1)
+	}
+	for key, epoch := range s.epochs {
+		if epoch < epochFloor {
+			s.baseEpoch = max(s.baseEpoch, epoch)
+			delete(s.epochs, key)
+		}
+	}
+	s.mergeCount = min(2*len(s.epochs), maxShardPinCount)
+}
+
+// RaiseAll pins every body at epoch or later.
+func (t *Table) RaiseAll(epoch uint64) {
+	for index := range t.shards {
+		shard := &t.shards[index]
+		shard.mutex.Lock()
+		shard.baseEpoch = max(shard.baseEpoch, epoch)
+		shard.mutex.Unlock()
+	}
+}
+
+// DeleteUnpinned passes to deleteBodies, in batches, the hashes that are not pinned at minEpoch or later.
+// deleteBodies runs under the lock that Raise takes, and its error ends the call. hashes should be sorted.
+func (t *Table) DeleteUnpinned(hashes []body.Hash, minEpoch uint64, deleteBodies func([]body.Hash) error) error {
+	for len(hashes) > 0 {
+		count := 1
+		for count < min(len(hashes), deleteBatchSize) && hashes[count][0] == hashes[0][0] {
+			count++
+		}
+		if err := t.shards[hashes[0][0]].deleteUnpinned(hashes[:count], minEpoch, deleteBodies); err != nil {
+			return err
+		}
+		hashes = hashes[count:]
+	}
+	return nil
+}
+
+func (s *shard) deleteUnpinned(hashes []body.Hash, minEpoch uint64, deleteBodies func([]body.Hash) error) error {
+	unpinned := make([]body.Hash, 0, len(hashes))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, hash := range hashes {
+		if max(s.baseEpoch, s.epochs[getKey(&hash)]) < minEpoch {
+			unpinned = append(unpinned, hash)
+		}
+	}
+	if len(unpinned) == 0 {
+		return nil
+	}
+	return deleteBodies(unpinned)
+}
+
+// CountPins returns the number of pins that have not been merged.
+func (t *Table) CountPins() (count int) {
+	for index := range t.shards {
+		shard := &t.shards[index]
+		shard.mutex.Lock()
+		count += len(shard.epochs)
+		shard.mutex.Unlock()
+	}
+	return count
+}

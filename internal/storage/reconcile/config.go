@@ -1,0 +1,67 @@
+// Package reconcile makes a storage node's copies match the references that the index groups hold:
+// it pulls the bodies that are missing and deletes those that nothing needs.
+//
+// The package starts no goroutine, reads no clock and holds no lock while it waits, except through
+// Config. With sequential implementations of those dependencies it is deterministic.
+package reconcile
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/storage/pin"
+	"github.com/corvane/certkv/internal/storage/segment"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// Store holds the node's copies. *segment.Store implements it.
+type Store interface {
+	// Has reports whether the node has an fsynced copy.
+	Has(hash body.Hash) bool
+	// List returns the hashes with the prefix in ascending order.
+	List(prefix body.Prefix) []body.Hash
+	// Put returns nil only when every body is fsynced.
+	Put(bodies []segment.Body) error
+	Delete(hashes []body.Hash) (deletedCount int, err error)
+}
+
+// ReferenceLister reads the reverse index.
+type ReferenceLister interface {
+	// ListReferences returns the answer of any replica of the group, from a snapshot that includes every
+	// write committed before the call. It returns within timeout.
+	ListReferences(ctx context.Context, request *wire.ListReferencesRequest, timeout time.Duration) (*wire.ListReferencesResponse, error)
+}
+
+// BodySource reads other nodes' copies.
+type BodySource interface {
+	// FetchBodies returns a node's response and its unverified attachment, within timeout.
+	FetchBodies(ctx context.Context, nodeID uint32, request *wire.FetchBodiesRequest, timeout time.Duration) (*wire.FetchBodiesResponse, []byte, error)
+}
+
+// Runtime supplies time and parallelism.
+type Runtime interface {
+	Now() time.Time
+	// Sleep reports false if ctx ended first.
+	Sleep(ctx context.Context, duration time.Duration) bool
+	// RunAll starts task for each index below count, in order and at most limit at a time, and waits for all.
+	RunAll(count, limit int, task func(index int))
+}
+
+// Config holds the dependencies of a Reconciler. All are required.
+type Config struct {
+	NodeID uint32
+	// GetMap returns the newest map. Its epoch never decreases.
+	GetMap func() *clustermap.Map
+	Store  Store
+	// Pins is the table in which the node pins a body before it issues a receipt.
+	Pins    *pin.Table
+	Lister  ReferenceLister
+	Source  BodySource
+	Runtime Runtime
+	// Throttle blocks until the node may pull byteCount bytes.
+	Throttle func(ctx context.Context, byteCount int) error
+	Logger   *slog.Logger
+}

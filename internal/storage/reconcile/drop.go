@@ -1,0 +1,69 @@
+package reconcile
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// dropRescanInterval bounds the life of a copy whose write finished after the drop of its placement group.
+const dropRescanInterval = time.Minute
+
+// dropProgress belongs to the caller of RunDrops.
+type dropProgress struct {
+	// settled holds, for each placement group, the record under which it needs no further drop.
+	settled []*wire.PlacementGroup
+	// settledGroups is the first element of a map's PlacementGroups in which all were settled.
+	settledGroups **wire.PlacementGroup
+	rescanTime    time.Time
+}
+
+// RunDrops deletes the copies of the placement groups of which the node is neither a member nor a previous
+// member. It is cheap when the placement is unchanged. It must not run concurrently with itself.
+func (r *Reconciler) RunDrops(ctx context.Context) {
+	current, progress := r.config.GetMap(), &r.drops
+	groups := current.PlacementGroups
+	if len(groups) == 0 || current.Settings.GetIsCollectionPaused() {
+		return
+	}
+	if now := r.config.Runtime.Now(); len(progress.settled) != len(groups) || !now.Before(progress.rescanTime) {
+		*progress = dropProgress{settled: make([]*wire.PlacementGroup, len(groups)), rescanTime: now.Add(dropRescanInterval)}
+	}
+	if progress.settledGroups == &groups[0] {
+		return
+	}
+	progress.settledGroups = &groups[0]
+	for index, group := range groups {
+		prefix := body.Prefix{Value: uint32(index), Length: current.PrefixLength}
+		if progress.settled[index] == group || r.isHolder(group) || ctx.Err() == nil && r.dropCopies(prefix) {
+			progress.settled[index] = group
+		} else {
+			progress.settledGroups = nil
+		}
+	}
+}
+
+// isHolder is also true for a placement group without members, which has no other node to rely on.
+func (r *Reconciler) isHolder(group *wire.PlacementGroup) bool {
+	return len(group.Members) == 0 || slices.Contains(group.Members, r.config.NodeID) || slices.Contains(group.PreviousMembers, r.config.NodeID)
+}
+
+// dropCopies reports false if the drop must be repeated.
+func (r *Reconciler) dropCopies(prefix body.Prefix) bool {
+	r.mutex.Lock()
+	current := r.config.GetMap()
+	isClaimed := current.PrefixLength == prefix.Length && !r.isHolder(current.PlacementGroups[prefix.Value]) && r.tryClaim(prefix)
+	r.mutex.Unlock()
+	if !isClaimed {
+		return false
+	}
+	// A later map may make the node a member again. The puts that it then accepts have later epochs.
+	err := r.deleteUnpinned(r.config.Store.List(prefix), current.Epoch+1)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.releaseClaim(prefix)
+	return err == nil
+}

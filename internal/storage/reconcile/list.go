@@ -1,0 +1,219 @@
+package reconcile
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	encodedReferenceSize = body.HashSize + 4
+	maxConcurrentLists   = 16
+	// The timeout doubles with each consecutive failure, in case the group is slow and not unreachable.
+	minListTimeout   = 4 * time.Second
+	maxListDoublings = 3
+	// After a failure, passes skip the group for this long.
+	groupRetryDelay = time.Second
+	// A list that does not cover the key space is read again after this long: a range was moving.
+	relistDelay    = 100 * time.Millisecond
+	maxRelistCount = 2
+)
+
+// reference names a body that a head needs.
+type reference struct {
+	hash body.Hash
+	size uint32
+}
+
+func compareHashes(a, b *body.Hash) int { return bytes.Compare(a[:], b[:]) }
+
+func compareReferences(a, b reference) int { return compareHashes(&a.hash, &b.hash) }
+
+func sumSizes(references []reference) (byteCount int64) {
+	for index := range references {
+		byteCount += int64(references[index].size)
+	}
+	return byteCount
+}
+
+func concatenateHashes(references []reference) []byte {
+	hashes := make([]byte, 0, len(references)*body.HashSize)
+	for index := range references {
+		hashes = append(hashes, references[index].hash[:]...)
+	}
+	return hashes
+}
+
+// referenceList holds the references of one placement group.
+type referenceList struct {
+	references []reference // sorted and distinct
+	// fencedSpans are the spans of the snapshots that had applied the pass's floor. A snapshot with a
+	// lower floor contributes references, but may lack a put that is not pinned either.
+	fencedSpans []*wire.Span
+	isComplete  bool
+}
+
+// groupAnswer is what one snapshot says about one prefix.
+type groupAnswer struct {
+	encodedReferences []byte
+	snapshot          *wire.ListReferencesResponse
+}
+
+// listReferences returns one list per pass. A group that does not answer leaves the lists incomplete.
+func (r *Reconciler) listReferences(ctx context.Context, passes []*pass, epochFloor uint64) []referenceList {
+	lists := make([]referenceList, len(passes))
+	for relistCount := 0; ; relistCount++ {
+		var prefixes []body.Prefix
+		var incomplete []*referenceList
+		for index := range lists {
+			if !lists[index].isComplete {
+				prefixes, incomplete = append(prefixes, passes[index].order.prefix), append(incomplete, &lists[index])
+			}
+		}
+		if len(prefixes) == 0 || relistCount > 0 && !r.config.Runtime.Sleep(ctx, relistDelay) {
+			return lists
+		}
+		if haveAllAnswered := r.extendLists(ctx, prefixes, incomplete, epochFloor); !haveAllAnswered || relistCount == maxRelistCount {
+			return lists
+		}
+	}
+}
+
+// extendLists adds one answer of every index group to each list.
+func (r *Reconciler) extendLists(ctx context.Context, prefixes []body.Prefix, lists []*referenceList, epochFloor uint64) (haveAllAnswered bool) {
+	groupIDs := r.config.GetMap().ListIndexGroups()
+	answers := make([][]groupAnswer, len(groupIDs))
+	r.config.Runtime.RunAll(len(groupIDs), maxConcurrentLists, func(index int) {
+		// Nodes start at different groups, so that a repair storm does not arrive at one group after another.
+		index = (index + int(r.config.NodeID)) % len(groupIDs)
+		answers[index] = r.queryGroup(ctx, groupIDs[index], prefixes)
+	})
+	haveAllAnswered = true
+	for index, list := range lists {
+		for _, groupAnswers := range answers {
+			if index >= len(groupAnswers) {
+				haveAllAnswered = false
+				continue
+			}
+			answer := groupAnswers[index]
+			for encoded := range slices.Chunk(answer.encodedReferences, encodedReferenceSize) {
+				list.references = append(list.references, reference{body.Hash(encoded), binary.BigEndian.Uint32(encoded[body.HashSize:])})
+			}
+			if answer.snapshot.EpochFloor >= epochFloor {
+				list.fencedSpans = append(list.fencedSpans, answer.snapshot.OwnedSpans...)
+			}
+		}
+		slices.SortFunc(list.references, compareReferences)
+		list.references = slices.CompactFunc(list.references, func(a, b reference) bool { return a.hash == b.hash })
+		list.isComplete = coversKeySpace(list.fencedSpans)
+		r.Counters.ListedReferences.Add(int64(len(list.references)))
+	}
+	return haveAllAnswered
+}
+
+// coversKeySpace reports whether every index key is in one of spans, which it sorts.
+func coversKeySpace(spans []*wire.Span) bool {
+	slices.SortFunc(spans, func(a, b *wire.Span) int { return bytes.Compare(a.Start, b.Start) })
+	var coveredEnd []byte
+	for _, span := range spans {
+		switch {
+		case bytes.Compare(span.Start, coveredEnd) > 0:
+			return false
+		case len(span.End) == 0:
+			return true
+		case bytes.Compare(span.End, coveredEnd) > 0:
+			coveredEnd = span.End
+		}
+	}
+	return false
+}
+
+// queryGroup returns answers for the first prefixes: for all of them, unless the group failed.
+func (r *Reconciler) queryGroup(ctx context.Context, groupID uint32, prefixes []body.Prefix) (answers []groupAnswer) {
+	for len(prefixes) > 0 {
+		timeout, isAllowed := r.groups.startCall(groupID, r.config.Runtime.Now())
+		if !isAllowed {
+			break
+		}
+		request := &wire.ListReferencesRequest{GroupId: groupID}
+		for _, prefix := range prefixes {
+			request.Prefixes = append(request.Prefixes, prefix.Encode())
+		}
+		response, err := r.config.Lister.ListReferences(ctx, request, timeout)
+		if err == nil {
+			err = validateReferences(response, prefixes)
+		}
+		r.groups.finishCall(groupID, r.config.Runtime.Now(), err == nil)
+		if err != nil {
+			r.Counters.FailedListings.Add(1)
+			r.config.Logger.Debug("cannot list references", "group_id", groupID, "error", err)
+			break
+		}
+		for _, encoded := range response.References {
+			answers = append(answers, groupAnswer{encoded, response})
+		}
+		prefixes = prefixes[len(response.References):]
+	}
+	return answers
+}
+
+// validateReferences rejects a malformed response, which must not lead to a deletion.
+func validateReferences(response *wire.ListReferencesResponse, prefixes []body.Prefix) error {
+	if count := len(response.References); count == 0 || count > len(prefixes) {
+		return fmt.Errorf("response has %d reference lists, expected 1 to %d", count, len(prefixes))
+	}
+	for index, list := range response.References {
+		for encoded := range slices.Chunk(list, encodedReferenceSize) {
+			if len(encoded) != encodedReferenceSize || !prefixes[index].Contains(body.Hash(encoded)) {
+				return fmt.Errorf("reference %x is truncated or outside prefix %s", encoded, prefixes[index])
+			}
+		}
+	}
+	return nil
+}
+
+// groupHealth lets only one call at a time wait for an index group that has failed, so that the other
+// passes go on pulling the remaining groups' references.
+type groupHealth struct {
+	mutex    sync.Mutex
+	failures map[uint32]groupFailure
+}
+
+type groupFailure struct {
+	count     int
+	retryTime time.Time
+}
+
+func (h *groupHealth) startCall(groupID uint32, now time.Time) (timeout time.Duration, isAllowed bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	failure, hasFailed := h.failures[groupID]
+	timeout = minListTimeout << min(failure.count, maxListDoublings)
+	if hasFailed {
+		if now.Before(failure.retryTime) {
+			return 0, false
+		}
+		h.failures[groupID] = groupFailure{failure.count, now.Add(timeout)}
+	}
+	return timeout, true
+}
+
+func (h *groupHealth) finishCall(groupID uint32, now time.Time, hasSucceeded bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if hasSucceeded {
+		delete(h.failures, groupID)
+		return
+	}
+	if h.failures == nil {
+		h.failures = map[uint32]groupFailure{}
+	}
+	h.failures[groupID] = groupFailure{h.failures[groupID].count + 1, now.Add(groupRetryDelay)}
+}

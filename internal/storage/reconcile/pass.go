@@ -1,0 +1,133 @@
+package reconcile
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// maxReportedHashes bounds the missing bodies that one report names. Its count includes them all.
+const maxReportedHashes = 8192
+
+var errCollectionPaused = errors.New("collection is paused")
+
+// pass is one reconciliation of one placement group.
+type pass struct {
+	order *order // its prefix is constant; the rest is guarded by Reconciler.mutex
+	// isComplete: the list was complete, and each listed body is fsynced here, in missing, or no longer referenced.
+	isComplete bool
+	missing    []reference
+}
+
+func (p *pass) buildReport(epochFloor uint64) *wire.ReconcileReport {
+	return &wire.ReconcileReport{
+		Prefix: p.order.prefix.Encode(), EpochFloor: epochFloor, IsComplete: p.isComplete,
+		MissingCount: uint32(len(p.missing)), MissingHashes: concatenateHashes(p.missing[:min(len(p.missing), maxReportedHashes)]),
+	}
+}
+
+// runPasses lists, pulls and deletes for each pass, and returns the weight of the batch. epochFloor was
+// read before any list, and stays fixed.
+func (r *Reconciler) runPasses(ctx context.Context, passes []*pass, epochFloor uint64) (weight int64) {
+	lists := r.listReferences(ctx, passes, epochFloor)
+	for index, current := range passes {
+		current.isComplete, current.missing = lists[index].isComplete, r.selectAbsent(lists[index].references)
+		weight += int64(len(lists[index].references))*referenceWeight + sumSizes(current.missing)
+	}
+	err := r.pullMissing(ctx, passes, healthySources)
+	// Deletion goes on after a failed pull, because it makes room on a full disk.
+	for index, current := range passes {
+		if lists[index].isComplete && ctx.Err() == nil {
+			if !r.deleteUnlisted(current.order.prefix, lists[index].references, epochFloor) {
+				current.isComplete = false
+			}
+		}
+	}
+	unfinished := slices.DeleteFunc(slices.Clone(passes), func(current *pass) bool { return len(current.missing) == 0 })
+	if err == nil && len(unfinished) > 0 {
+		// The slow second pull goes between two fresh lists: the first spares it the bodies that were
+		// collected meanwhile, and the second keeps those out of the report.
+		r.forgetUnreferenced(ctx, unfinished, epochFloor)
+		err = r.pullMissing(ctx, unfinished, allSources)
+		r.forgetUnreferenced(ctx, unfinished, epochFloor)
+	}
+	if err != nil && ctx.Err() == nil {
+		r.config.Logger.Warn("cannot store pulled bodies", "error", err)
+		for _, current := range unfinished {
+			current.isComplete, current.missing = false, nil // other nodes may well have them
+		}
+	}
+	return weight
+}
+
+func (r *Reconciler) selectAbsent(references []reference) (absent []reference) {
+	for _, candidate := range references {
+		if !r.config.Store.Has(candidate.hash) {
+			absent = append(absent, candidate)
+		}
+	}
+	return absent
+}
+
+// pullMissing leaves in each pass the bodies that it could not pull.
+func (r *Reconciler) pullMissing(ctx context.Context, passes []*pass, policy sourcePolicy) error {
+	var chunks [][]reference
+	for _, current := range passes {
+		chunks = append(chunks, splitIntoChunks(current.missing, r.config.GetMap().PrefixLength)...)
+	}
+	err := r.pullChunks(ctx, chunks, policy)
+	for _, current := range passes {
+		current.missing = r.selectAbsent(current.missing)
+	}
+	return err
+}
+
+// forgetUnreferenced keeps only the missing bodies that a fresh list names. If that list is incomplete,
+// the others may still be referenced, and the pass cannot be done.
+func (r *Reconciler) forgetUnreferenced(ctx context.Context, passes []*pass, epochFloor uint64) {
+	passes = slices.DeleteFunc(slices.Clone(passes), func(current *pass) bool { return len(current.missing) == 0 })
+	if len(passes) == 0 {
+		return
+	}
+	for index, list := range r.listReferences(ctx, passes, epochFloor) {
+		current := passes[index]
+		current.isComplete = current.isComplete && list.isComplete
+		current.missing = slices.DeleteFunc(current.missing, func(candidate reference) bool {
+			_, isListed := slices.BinarySearchFunc(list.references, candidate, compareReferences)
+			return !isListed
+		})
+	}
+}
+
+// deleteUnlisted deletes the copies that a complete list lacks. It reports false if the store failed.
+func (r *Reconciler) deleteUnlisted(prefix body.Prefix, references []reference, epochFloor uint64) bool {
+	var unlisted []body.Hash
+	for _, hash := range r.config.Store.List(prefix) {
+		for len(references) > 0 && compareHashes(&references[0].hash, &hash) < 0 {
+			references = references[1:]
+		}
+		if len(references) == 0 || references[0].hash != hash {
+			unlisted = append(unlisted, hash)
+		}
+	}
+	err := r.deleteUnpinned(unlisted, epochFloor)
+	return err == nil || errors.Is(err, errCollectionPaused)
+}
+
+// deleteUnpinned is the only path on which the node deletes an intact copy.
+func (r *Reconciler) deleteUnpinned(hashes []body.Hash, minEpoch uint64) error {
+	return r.config.Pins.DeleteUnpinned(hashes, minEpoch, func(unpinned []body.Hash) error {
+		if r.config.GetMap().Settings.GetIsCollectionPaused() {
+			return errCollectionPaused
+		}
+		deletedCount, err := r.config.Store.Delete(unpinned)
+		r.Counters.DeletedBodies.Add(int64(deletedCount))
+		if err != nil {
+			r.config.Logger.Warn("cannot delete bodies", "error", err)
+		}
+		return err
+	})
+}

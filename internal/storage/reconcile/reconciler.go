@@ -1,0 +1,202 @@
+package reconcile
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	// A batch of passes shares its ListReferences calls. Its length follows the weight of the previous
+	// batch: the bytes to pull, and referenceWeight for each reference.
+	initialBatchLength = 4
+	maxBatchLength     = 64
+	targetBatchWeight  = 1 << 30
+	referenceWeight    = 4 << 10
+
+	minRetryDelay = 500 * time.Millisecond
+	maxRetryDelay = 16 * time.Second
+	// An audit that waits this long for its fence pulls without one, as a repair does at once.
+	auditFenceWait = 10 * time.Second
+	// An order that outlives its delivered report by this long runs again: a new root leader may lack the report.
+	repeatDelay = 3 * time.Second
+)
+
+// Counters describes a Reconciler's work. The backlog is current, and the others are totals.
+type Counters struct {
+	BacklogBodies, BacklogBytes         atomic.Int64
+	RepairedBodies, RepairedBytes       atomic.Int64
+	DeletedBodies, MissingBodies        atomic.Int64
+	DonePasses, UnfinishedPasses        atomic.Int64
+	ListedReferences, FailedFetches     atomic.Int64
+	FailedListings, RejectedCorruptions atomic.Int64
+}
+
+// order is the progress of one wire.ReconcileOrder.
+type order struct {
+	prefix        body.Prefix
+	minEpochFloor uint64
+	isRepair      bool
+	receiveTime   time.Time
+	retryTime     time.Time
+	retryDelay    time.Duration
+	attemptFloor  uint64 // the floor of the last pass
+	hasPulled     bool   // a pass below minEpochFloor left nothing to pull
+	isReporting   bool   // done, but the root group has not received the report
+}
+
+// Reconciler carries out the root group's orders. It is safe for concurrent use.
+//
+// A pass or a drop claims its prefix, and reads the map that it works from, under one lock. So work
+// on overlapping prefixes is serialized, also across a doubling, and never follows work under a newer map.
+type Reconciler struct {
+	Counters Counters
+
+	config  Config
+	groups  groupHealth
+	sources sourceHealth
+
+	mutex       sync.Mutex
+	orders      []*order // most urgent first
+	claims      []body.Prefix
+	batchLength int
+	outbox      outbox
+	restores    restoreQueue
+	drops       dropProgress
+}
+
+// New returns a Reconciler without orders. Before it runs, config.Pins must pin every body at the
+// epoch that registered the node's incarnation.
+func New(config Config) *Reconciler {
+	return &Reconciler{config: config, batchLength: initialBatchLength}
+}
+
+// replaceOrders keeps the progress of the orders that are unchanged. The caller holds the mutex.
+func (r *Reconciler) replaceOrders(received []*wire.ReconcileOrder) {
+	previous := make(map[body.Prefix]*order, len(r.orders))
+	for _, existing := range r.orders {
+		previous[existing.prefix] = existing
+	}
+	now := r.config.Runtime.Now()
+	r.orders = make([]*order, 0, len(received))
+	for _, message := range received {
+		prefix, err := body.DecodePrefix(message.Prefix)
+		if err != nil {
+			r.config.Logger.Warn("ignored an invalid order", "error", err)
+			continue
+		}
+		next := previous[prefix]
+		if next == nil || next.minEpochFloor != message.MinEpochFloor {
+			next = &order{prefix: prefix, minEpochFloor: message.MinEpochFloor, receiveTime: now}
+		}
+		next.isRepair = message.IsRepair
+		if next.isReporting && r.outbox.findReport(message.Prefix) < 0 {
+			next.isReporting, next.retryTime = false, now.Add(repeatDelay)
+		}
+		r.orders = append(r.orders, next)
+	}
+}
+
+// HasOrders reports whether the root group has outstanding orders for the node.
+func (r *Reconciler) HasOrders() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.orders) > 0
+}
+
+func (o *order) isDue(now time.Time, epochFloor uint64) bool {
+	switch {
+	case o.isReporting:
+		return false
+	case epochFloor >= o.minEpochFloor:
+		return o.attemptFloor < o.minEpochFloor || !now.Before(o.retryTime)
+	default:
+		return !o.hasPulled && !now.Before(o.retryTime) && (o.isRepair || now.Sub(o.receiveTime) >= auditFenceWait)
+	}
+}
+
+// Batch is a set of claimed passes that share their floor and their ListReferences calls.
+type Batch struct {
+	reconciler *Reconciler
+	passes     []*pass
+	epochFloor uint64
+}
+
+// ClaimBatch returns the most urgent passes that are due, or nil. The caller must run the batch.
+// An order can become due after a heartbeat or a new map.
+func (r *Reconciler) ClaimBatch() *Batch {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	current, now := r.config.GetMap(), r.config.Runtime.Now()
+	var passes []*pass
+	for _, candidate := range r.orders {
+		// A repair does not wait for the lists of audits.
+		if len(passes) == r.batchLength || len(passes) > 0 && passes[0].order.isRepair && !candidate.isRepair {
+			break
+		}
+		// An order for another prefix length waits for the next map or is replaced by the next heartbeat.
+		if candidate.prefix.Length == current.PrefixLength && r.isMember(current, candidate.prefix.FirstHash()) &&
+			candidate.isDue(now, current.EpochFloor) && r.tryClaim(candidate.prefix) {
+			passes = append(passes, &pass{order: candidate})
+		}
+	}
+	if len(passes) == 0 {
+		return nil
+	}
+	return &Batch{r, passes, current.EpochFloor}
+}
+
+// Run reconciles the batch's placement groups, and queues their reports for the next heartbeat.
+func (b *Batch) Run(ctx context.Context) {
+	r := b.reconciler
+	weight := r.runPasses(ctx, b.passes, b.epochFloor)
+
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.batchLength = int(max(1, min(targetBatchWeight*int64(len(b.passes))/max(weight, 1), maxBatchLength)))
+	for _, finished := range b.passes {
+		r.releaseClaim(finished.order.prefix)
+		if ctx.Err() == nil {
+			r.recordPass(finished, b.epochFloor)
+		}
+	}
+}
+
+func (r *Reconciler) isMember(current *clustermap.Map, hash body.Hash) bool {
+	return slices.Contains(current.FindPlacementGroup(hash).GetMembers(), r.config.NodeID)
+}
+
+func (r *Reconciler) tryClaim(prefix body.Prefix) bool {
+	for _, claimed := range r.claims {
+		if claimed.Contains(prefix.FirstHash()) || prefix.Contains(claimed.FirstHash()) {
+			return false
+		}
+	}
+	r.claims = append(r.claims, prefix)
+	return true
+}
+
+func (r *Reconciler) releaseClaim(prefix body.Prefix) {
+	r.claims = slices.DeleteFunc(r.claims, func(claimed body.Prefix) bool { return claimed == prefix })
+}
+
+func (r *Reconciler) recordPass(finished *pass, epochFloor uint64) {
+	r.outbox.addReport(finished.buildReport(epochFloor))
+	r.Counters.MissingBodies.Add(int64(len(finished.missing)))
+	progress := finished.order
+	progress.attemptFloor = epochFloor
+	if finished.isComplete && len(finished.missing) == 0 {
+		r.Counters.DonePasses.Add(1)
+		progress.hasPulled, progress.isReporting, progress.retryDelay = true, epochFloor >= progress.minEpochFloor, 0
+		return
+	}
+	r.Counters.UnfinishedPasses.Add(1)
+	progress.retryDelay = min(max(2*progress.retryDelay, minRetryDelay), maxRetryDelay)
+	progress.retryTime = r.config.Runtime.Now().Add(progress.retryDelay)
+}
