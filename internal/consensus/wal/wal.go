@@ -217,20 +217,24 @@ func (l *Log) FileCount() int { return len(l.sequences) }
 // TruncateBefore recycles or deletes the files numbered below sequence, except the last file.
 func (l *Log) TruncateBefore(sequence uint64) error {
 	for len(l.sequences) > 1 && l.sequences[0] < sequence {
-		oldest := l.sequences[0]
+		oldest, isRecycled := l.sequences[0], len(l.spares) < maxSpareFiles
 		var err error
-		if len(l.spares) >= maxSpareFiles {
+		if isRecycled {
+			err = l.options.FS.Rename(l.getPath(logNameFormat, oldest), l.getPath(spareNameFormat, oldest))
+		} else {
 			err = l.options.FS.Remove(l.getPath(logNameFormat, oldest))
-		} else if err = l.options.FS.Rename(l.getPath(logNameFormat, oldest), l.getPath(spareNameFormat, oldest)); err == nil {
-			l.spares = append(l.spares, oldest)
 		}
 		if err != nil {
 			return err
 		}
 		l.sequences = l.sequences[1:]
-		// One sync per file, so that a crash leaves no gap in the sequence.
+		// One sync per file, so that a crash leaves neither a gap in the sequence nor an overwritten
+		// spare under its old name.
 		if err := SyncDirectory(l.options.FS, l.options.Directory); err != nil {
 			return err
+		}
+		if isRecycled {
+			l.spares = append(l.spares, oldest)
 		}
 	}
 	return nil

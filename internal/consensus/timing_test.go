@@ -1,0 +1,206 @@
+package consensus_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/cryptotest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/consensus/consensustest"
+)
+
+// These tests run in virtual time, so their limits do not depend on the machine.
+
+// slowNetwork has 20 ms round trips, tasks that are up to 5 ms late, and an optional isolated node.
+type slowNetwork struct {
+	*cluster
+	simulator  *consensustest.Simulator
+	random     *rand.Rand
+	isolated   uint32
+	stalled    uint32
+	stalledJob string
+	frameCount int
+}
+
+func newSlowNetwork(t *testing.T, voterCount, groupCount int) *slowNetwork {
+	n := &slowNetwork{simulator: consensustest.NewSimulator(), random: rand.New(rand.NewPCG(1, 1))}
+	n.simulator.FrameDelays = func(from, to uint32) []time.Duration {
+		if n.frameCount++; from == n.isolated || to == n.isolated {
+			return nil
+		}
+		return []time.Duration{10 * time.Millisecond}
+	}
+	n.simulator.TaskDelay = func(nodeID uint32, name string) time.Duration {
+		if nodeID == n.stalled && name == n.stalledJob {
+			return 10 * time.Second
+		}
+		return time.Duration(n.random.Int64N(int64(5 * time.Millisecond)))
+	}
+	n.cluster = newCluster(t, n.simulator, voterCount, groupCount, nil)
+	for groupID := range n.histories {
+		n.requireConvergence(groupID, n.listRunning()...)
+	}
+	return n
+}
+
+// measureFailover returns the time until a node other than oldLeader has committed an entry.
+func (n *slowNetwork) measureFailover(oldLeader uint32) time.Duration {
+	start := n.simulator.Now()
+	n.waitUntil("another node leads", func() bool { leader := n.findLeader(testGroup); return leader != 0 && leader != oldLeader })
+	n.commit(testGroup, 1)
+	return n.simulator.Now().Sub(start)
+}
+
+func TestFailoverTakesLessThanOneSecond(t *testing.T) {
+	faults := map[string]func(n *slowNetwork, leader uint32) (undo func()){
+		"crash": func(n *slowNetwork, leader uint32) func() {
+			n.crash(leader)
+			return func() { n.start(leader) }
+		},
+		"pause": func(n *slowNetwork, leader uint32) func() {
+			n.simulator.Pause(leader, 2*time.Second)
+			return func() { n.simulator.RunFor(2 * time.Second) }
+		},
+		"partition": func(n *slowNetwork, leader uint32) func() {
+			n.isolated = leader
+			return func() { n.isolated = 0 }
+		},
+	}
+	for name, inject := range faults {
+		t.Run(name, func(t *testing.T) {
+			cryptotest.SetGlobalRandom(t, 1)
+			n := newSlowNetwork(t, 5, 1)
+			var durations []time.Duration
+			for range 100 {
+				n.simulator.RunFor(2*time.Second + time.Duration(n.random.Int64N(int64(time.Second))))
+				leader := n.waitForLeader(testGroup)
+				n.propose(leader, testGroup)
+				undo := inject(n, leader)
+				durations = append(durations, n.measureFailover(leader))
+				undo()
+			}
+			slices.Sort(durations)
+			t.Logf("failover: median=%v maximum=%v", durations[50], durations[99])
+			require.Less(t, durations[99], time.Second)
+		})
+	}
+}
+
+func TestNoElectionUnderLoadOrAfterPauses(t *testing.T) {
+	t.Parallel()
+	n := newSlowNetwork(t, 5, 1)
+	leader := n.waitForLeader(testGroup)
+	term := n.getReplica(leader).Status().Term
+	for step := range 2000 {
+		n.propose(leader, testGroup)
+		n.read(leader, testGroup)
+		n.simulator.RunFor(2 * time.Millisecond)
+		if step%500 == 100 {
+			n.simulator.Pause(leader%5+1, 800*time.Millisecond)
+		}
+	}
+	for _, nodeID := range n.listRunning() { // The whole machine freezes.
+		n.simulator.Pause(nodeID, time.Minute)
+	}
+	n.simulator.RunFor(time.Minute + 5*time.Second)
+	n.requireConvergence(testGroup, n.listRunning()...)
+	require.Equal(t, term, n.getReplica(leader).Status().Term)
+}
+
+func TestStalledLeaderHandsOver(t *testing.T) {
+	t.Parallel()
+	for task, limit := range map[string]time.Duration{"log": 1200 * time.Millisecond, "apply": 3500 * time.Millisecond} {
+		n := newSlowNetwork(t, 5, 1)
+		n.stalled, n.stalledJob = n.waitForLeader(testGroup), task
+		n.propose(n.stalled, testGroup)
+		require.Less(t, n.measureFailover(n.stalled), limit, "task=%s", task)
+	}
+}
+
+func TestIsolatedLeaderFailsItsRequests(t *testing.T) {
+	t.Parallel()
+	n := newSlowNetwork(t, 3, 1)
+	n.isolated = n.waitForLeader(testGroup)
+	proposal, read := n.propose(n.isolated, testGroup), n.read(n.isolated, testGroup)
+	require.ErrorIs(t, n.waitFor(proposal), consensus.ErrOutcomeUnknown)
+	require.NotErrorIs(t, proposal.err, consensus.ErrNotAppended)
+	require.ErrorIs(t, n.waitFor(read), consensus.ErrUnavailable)
+
+	n.commit(testGroup, 1)
+	leader := n.waitForLeader(testGroup)
+	var refusal *consensus.NotLeaderError
+	require.ErrorAs(t, n.waitFor(n.propose(6-leader-n.isolated, testGroup)), &refusal)
+	require.Equal(t, leader, refusal.LeaderNode)
+}
+
+func TestEntryCostsOneFrameEachWayPerFollower(t *testing.T) {
+	t.Parallel()
+	n := newSlowNetwork(t, 5, 1)
+	start, initialFrameCount := n.simulator.Now(), n.frameCount
+	const entryCount, framesPerRound = 200, 8
+	n.commit(testGroup, entryCount)
+	tickCount := int(n.simulator.Now().Sub(start)/(100*time.Millisecond)) + 1
+	require.LessOrEqual(t, n.frameCount-initialFrameCount, (entryCount+2*tickCount)*framesPerRound)
+}
+
+func TestGroupsShareFrames(t *testing.T) {
+	t.Parallel()
+	n := newSlowNetwork(t, 3, 20)
+	n.simulator.RunFor(time.Second)
+	initialFrameCount := n.frameCount
+	n.simulator.RunFor(time.Second)
+	const orderedPairCount, tickCount = 6, 11
+	require.LessOrEqual(t, n.frameCount-initialFrameCount, 2*orderedPairCount*tickCount)
+}
+
+func TestReadBarriersShareRounds(t *testing.T) {
+	t.Parallel()
+	n := newSlowNetwork(t, 3, 1)
+	n.commit(testGroup, 1)
+	follower := n.waitForLeader(testGroup)%3 + 1
+	start, initialFrameCount := n.simulator.Now(), n.frameCount
+	var last *outcome
+	for range 1000 {
+		last = n.read(follower, testGroup)
+	}
+	require.NoError(t, n.waitFor(last))
+	require.Less(t, n.frameCount-initialFrameCount, 30)
+	require.Less(t, n.simulator.Now().Sub(start), 60*time.Millisecond, "two round trips must suffice, without waiting for a heartbeat")
+}
+
+func TestOneWrongClockDoesNotAdvanceMedianTime(t *testing.T) {
+	t.Parallel()
+	for _, voterCount := range []int{3, 5} {
+		offsets := map[uint32]time.Duration{}
+		c, simulator := newSimulatedCluster(t, voterCount, func(options *consensus.Options) {
+			runtime, nodeID := options.Runtime, options.NodeID
+			options.WallClock = func() time.Time { return runtime.Now().Add(offsets[nodeID]) }
+		})
+		c.requireConvergence(testGroup, c.listRunning()...)
+		leader := c.waitForLeader(testGroup)
+		getSkew := func(wrongNode uint32, offset time.Duration) int64 {
+			clear(offsets)
+			offsets[wrongNode] = offset
+			simulator.RunFor(2550 * time.Millisecond)
+			median, ok := c.getReplica(leader).MedianTime()
+			require.True(t, ok)
+			return median - simulator.Now().UnixMilli()
+		}
+		for _, nodeID := range c.listRunning() {
+			require.InDelta(t, -2, getSkew(nodeID, -time.Hour), 2)
+		}
+		for len(c.listRunning()) > voterCount/2 {
+			for _, nodeID := range c.listRunning() {
+				require.InDelta(t, -2, getSkew(nodeID, time.Hour), 2)
+			}
+			c.crash(c.listOthers(leader)[0])
+		}
+		simulator.RunFor(3 * time.Second)
+		_, ok := c.getReplica(leader).MedianTime()
+		require.False(t, ok, "samples of a minority must not suffice")
+	}
+}
