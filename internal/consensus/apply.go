@@ -100,7 +100,7 @@ func (r *Replica) applyBatches(items []applyItem) error {
 	} else {
 		batch = r.machineStore.DB.NewIndexedBatch()
 	}
-	defer batch.Close() //nolint:errcheck // It only returns the batch to a pool.
+	defer batch.Close()
 	notifications, proposalCount, err := r.applyEntries(batch, items)
 	if err != nil {
 		return err

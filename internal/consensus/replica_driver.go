@@ -37,7 +37,7 @@ func (r *Replica) startNode(recovered protocol.Recovered) {
 	node, err := protocol.NewNode(protocol.Config{
 		GroupID: r.GroupID(), ID: r.ID(), Peers: r.options.Peers, IsEager: r.options.IsEager,
 		RetainedLogBytes: r.host.options.RetainedLogBytes, Logger: r.logger, Output: (*replicaOutput)(r),
-		Random: rand.New(rand.NewPCG(drawRandomID(), drawRandomID())), //nolint:gosec // Nonces must be unique, not secret.
+		Random: rand.New(rand.NewPCG(drawRandomID(), drawRandomID())),
 	}, recovered)
 	if err != nil {
 		panic(err) // The library fails only on an invalid configuration, which is constant.

@@ -7,9 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/corvane/certkv/internal/consensus"
 	"github.com/corvane/certkv/internal/consensus/protocol"
-	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // schedule is an environment in which a test chooses every tick and delivers every envelope. Log

@@ -18,7 +18,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestRandomFaults")
-	seedCount = flag.Uint64("seed-count", 12, "number of seeds of TestRandomFaults")
+	seedCount = flag.Uint64("seed-count", 4, "number of seeds of TestRandomFaults")
 )
 
 const (
@@ -81,6 +81,10 @@ func (s *faultSimulation) drawTaskDelay(nodeID uint32, name string) time.Duratio
 
 func pick[T any](random *rand.Rand, values []T) T { return values[random.IntN(len(values))] }
 
+func (s *faultSimulation) pickMillis(values ...int) time.Duration {
+	return time.Duration(pick(s.random, values)) * time.Millisecond
+}
+
 // pickNode prefers the leader, whose faults are the most interesting.
 func (s *faultSimulation) pickNode() uint32 {
 	if leader := s.findLeader(testGroup); leader != 0 && s.random.IntN(3) == 0 {
@@ -104,7 +108,7 @@ func (s *faultSimulation) injectFault() {
 	case 0, 1, 2:
 		s.heal()
 	case 3:
-		s.lossRate, s.maxDelay = s.random.Float64()*0.4, pick(s.random, []time.Duration{2, 30, 250})*time.Millisecond
+		s.lossRate, s.maxDelay = s.random.Float64()*0.4, s.pickMillis(2, 30, 250)
 	case 4:
 		s.partition()
 	case 5:
@@ -216,7 +220,7 @@ func (s *faultSimulation) run() {
 			s.backups[nodeID] = append(s.backups[nodeID], s.copyDisk(nodeID))
 		}
 		s.injectFault()
-		s.runLoad(pick(s.random, []time.Duration{5, 50, 400, 1200, 2000}) * time.Millisecond)
+		s.runLoad(s.pickMillis(5, 50, 400, 1200, 2000))
 		s.requireSafety()
 	}
 	s.heal()

@@ -86,7 +86,7 @@ func (n *Node) tickElection() {
 		}
 		return
 	}
-	n.raw.TickQuiesced() //nolint:staticcheck // It is the only way to age the vote lease without the library's timer.
+	n.raw.TickQuiesced() // It ages the vote lease without the library's timer.
 	if e.idleTicks++; e.idleTicks < n.getElectionTimeout() {
 		return
 	}
