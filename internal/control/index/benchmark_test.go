@@ -22,7 +22,10 @@ import (
 	"github.com/corvane/certkv/internal/wire"
 )
 
-var preloadCount = flag.Int("keys", 200_000, "number of keys that a benchmark stores first")
+var (
+	preloadCount = flag.Int("keys", 200_000, "number of keys that a benchmark stores first")
+	replicaCount = flag.Uint("replicas", 5, "number of replicas of the benchmark's group")
+)
 
 const (
 	groupID       = 2
@@ -64,12 +67,6 @@ func putKeys(b *testing.B, cluster *indextest.Cluster, count int, getNumber func
 	})
 }
 
-func startLoadedCluster(b *testing.B, nodeCount uint32) *indextest.Cluster {
-	cluster := indextest.Start(b, nodeCount, groupID)
-	putKeys(b, cluster, *preloadCount, func(position int) int { return position })
-	return cluster
-}
-
 // measureCPU reports the CPU time of the process, which includes compactions and the clients.
 func measureCPU(b *testing.B, run func()) {
 	getCPUTime := func() time.Duration {
@@ -84,31 +81,32 @@ func measureCPU(b *testing.B, run func()) {
 	b.ReportMetric(float64(getCPUTime()-start)/float64(b.N), "cpu-ns/op")
 }
 
-// BenchmarkPut commits through five replicas with logs and databases on disk.
-func BenchmarkPut(b *testing.B) {
-	cluster, keyCount := startLoadedCluster(b, 5), *preloadCount
+// BenchmarkGroup runs one group with logs and databases on disk. Give -benchtime a count, such as 1000000x.
+func BenchmarkGroup(b *testing.B) {
+	cluster, keyCount := indextest.Start(b, uint32(*replicaCount), groupID), *preloadCount
+	putKeys(b, cluster, keyCount, func(position int) int { return position })
 	b.Run("overwrite", func(b *testing.B) {
 		measureCPU(b, func() { putKeys(b, cluster, b.N, func(int) int { return rand.IntN(keyCount) }) })
 	})
+	benchmarkReads(b, cluster)
 	b.Run("insert", func(b *testing.B) {
 		measureCPU(b, func() { putKeys(b, cluster, b.N, func(position int) int { return keyCount + position }) })
 		keyCount += b.N
+		b.ReportMetric(float64(measureTableBytes(b, cluster.Directory))/float64(keyCount)/float64(*replicaCount), "table-bytes/key")
 	})
 }
 
-// BenchmarkReplica measures one replica. Its lookups have 16 keys each, and are reported per key.
-func BenchmarkReplica(b *testing.B) {
-	cluster := startLoadedCluster(b, 1)
+// benchmarkReads reports per key. A lookup has 16 keys, and a list page 100.
+func benchmarkReads(b *testing.B, cluster *indextest.Cluster) {
 	lookUpKeys := func(b *testing.B, count int, getKey func(position int) []byte) {
 		request := &wire.LookupRequest{GroupId: groupID, CallerConfirmsTerm: true, Keys: make([][]byte, 16)}
-		done := make(chan error, 1)
-		reply := func(_ *wire.LookupResponse, err error) { done <- err }
 		for position := 0; position < count; {
 			for index := range request.Keys {
 				request.Keys[index], position = getKey(position), position+1
 			}
-			cluster.Services[0].Lookup(request, reply)
-			require.NoError(b, <-done)
+			if _, err := indextest.Call(b.Context(), cluster, (*index.Service).Lookup, request); err != nil {
+				b.Fatal(err)
+			}
 		}
 	}
 	b.Run("cached lookup", func(b *testing.B) {
@@ -146,7 +144,6 @@ func BenchmarkReplica(b *testing.B) {
 				count += len(response.References[0]) / (body.HashSize + 4)
 			}
 		})
-		b.ReportMetric(float64(measureTableBytes(b, cluster.Directory))/float64(*preloadCount), "table-bytes/key")
 	})
 }
 
