@@ -70,7 +70,7 @@ func (m *machine) applyWrites(entry *wire.IndexEntry) ([]outcome, error) {
 func (m *machine) checkWrite(write *wire.LoggedWrite) (status wire.WriteStatus, isRefused bool) {
 	isPut := len(write.Head) > 0
 	switch {
-	case !m.next.owns(write.Key) || m.next.isMoving(write.Key, wire.MovePhase_MOVE_PHASE_FROZEN):
+	case !m.next.owns(write.Key) || m.next.isMoving(write.Key, phaseFrozen):
 		return wire.WriteStatus_WRITE_STATUS_NOT_OWNED, true
 	case write.DeadlineMs < m.next.timeMs:
 		return wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED, true
@@ -125,7 +125,7 @@ func (m *machine) storeResult(write *wire.LoggedWrite, position int, executed ou
 		outcome: executed, fingerprint: write.Fingerprint, keepUntilMs: max(write.DeadlineMs, m.next.timeMs+int64(write.RetentionMs)),
 	}}
 	m.results.add(record)
-	if m.next.isMoving(write.Key, wire.MovePhase_MOVE_PHASE_EXPORTING) {
+	if m.next.isMoving(write.Key, phaseExporting) {
 		key := appendNumberedKey(nil, changePrefix, m.next.appliedIndex, uint64(position))
 		m.set(key, append(record.appendTo(nil), write.Key...))
 	}

@@ -112,11 +112,10 @@ func benchmarkReads(b *testing.B, cluster *indextest.Cluster) {
 	b.Run("cached lookup", func(b *testing.B) {
 		keys := make([][]byte, 100_000)
 		for position := range keys {
-			keys[position] = makeBenchmarkKey(position)
+			keys[position] = makeBenchmarkKey(position * 7919 % len(keys))
 		}
-		getKey := func(position int) []byte { return keys[position*7919%len(keys)] }
-		lookUpKeys(b, len(keys), getKey)
-		measureCPU(b, func() { lookUpKeys(b, b.N, getKey) })
+		lookUpKeys(b, len(keys), makeBenchmarkKey)
+		measureCPU(b, func() { lookUpKeys(b, b.N, func(position int) []byte { return keys[position%len(keys)] }) })
 	})
 	b.Run("uniform lookup", func(b *testing.B) {
 		measureCPU(b, func() { lookUpKeys(b, b.N, func(int) []byte { return makeBenchmarkKey(rand.IntN(*preloadCount)) }) })

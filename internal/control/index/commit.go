@@ -12,7 +12,7 @@ import (
 
 const (
 	// An entry ends with the request that reaches entryTargetBytes, so it stays below consensus.MaxEntryBytes.
-	entryTargetBytes     = 512 << 10
+	entryTargetBytes     = 64 << 10
 	maxRequestBytes      = 6 << 20
 	maxRequestWriteCount = 8192
 
@@ -149,15 +149,20 @@ func (c *committer) enqueue(pending *pendingCommit) {
 	c.isScheduled = true
 }
 
+// proposeQueued builds the last entry itself and hands the others to workers, because reading the
+// previous heads on one core would limit the group's throughput. Concurrent requests have no order.
 func (c *committer) proposeQueued() {
-	certifier := &certifier{clusterMap: c.group.service.options.Maps.Get(), verifier: c.group.service.options.Verifier}
-	for ready := c.takeReady(certifier.clusterMap.Epoch); len(ready) > 0; {
-		requestCount, byteCount := 0, 0
-		for ; requestCount < len(ready) && byteCount < entryTargetBytes; requestCount++ {
-			byteCount += ready[requestCount].byteCount
+	service := c.group.service
+	for ready := c.takeReady(service.options.Maps.Get().Epoch); len(ready) > 0; {
+		batch := &entryBatch{committer: c}
+		for ; len(ready) > 0 && batch.byteCount < entryTargetBytes; ready = ready[1:] {
+			batch.requests, batch.byteCount = append(batch.requests, ready[0]), batch.byteCount+ready[0].byteCount
 		}
-		c.proposeEntry(certifier, ready[:requestCount], byteCount)
-		ready = ready[requestCount:]
+		if len(ready) == 0 {
+			batch.proposeEntry()
+		} else {
+			service.commitWorkers.submit(job{batch.proposeEntry, func(err error) { batch.finish(nil, err) }})
+		}
 	}
 }
 
@@ -187,43 +192,6 @@ func (c *committer) takeReady(mapEpoch uint64) []*pendingCommit {
 	return ready
 }
 
-func (c *committer) proposeEntry(certifier *certifier, requests []*pendingCommit, byteCount int) {
-	c.group.service.metrics.writeEntries.Inc()
-	c.group.propose(c.buildEntry(certifier, requests), func(result any, err error) {
-		c.mutex.Lock()
-		c.pendingBytes -= byteCount
-		c.mutex.Unlock()
-		outcomes, _ := result.([]outcome)
-		for _, pending := range requests {
-			if err != nil {
-				pending.done(nil, err)
-				continue
-			}
-			pending.done(outcomes[:len(pending.writes)], nil)
-			outcomes = outcomes[len(pending.writes):]
-		}
-	})
-}
-
-func (c *committer) buildEntry(certifier *certifier, requests []*pendingCommit) *wire.IndexEntry {
-	entry, writeCount := &wire.IndexEntry{}, 0
-	for _, pending := range requests {
-		entry.TimeMs, writeCount = max(entry.TimeMs, pending.timeMs), writeCount+len(pending.writes)
-	}
-	loggedWrites, keys := make([]wire.LoggedWrite, writeCount), make([][]byte, 0, writeCount)
-	entry.Writes = make([]*wire.LoggedWrite, 0, writeCount)
-	for _, pending := range requests {
-		for _, write := range pending.writes {
-			logged := &loggedWrites[len(keys)]
-			certifier.fillLoggedWrite(logged, write)
-			entry.Writes, keys = append(entry.Writes, logged), append(keys, write.Key)
-		}
-	}
-	c.group.load.recordWrites(keys)
-	c.group.attachPreviousHeads(entry, keys, true)
-	return entry
-}
-
 func (c *committer) stop() {
 	c.mutex.Lock()
 	discarded := c.queue
@@ -233,4 +201,47 @@ func (c *committer) stop() {
 		c.enqueue(pending) // fails it
 	}
 	c.task.Stop()
+}
+
+// entryBatch is the requests that share one log entry.
+type entryBatch struct {
+	committer *committer
+	requests  []*pendingCommit
+	byteCount int
+}
+
+func (b *entryBatch) proposeEntry() {
+	g, entry, writeCount := b.committer.group, &wire.IndexEntry{}, 0
+	for _, pending := range b.requests {
+		entry.TimeMs, writeCount = max(entry.TimeMs, pending.timeMs), writeCount+len(pending.writes)
+	}
+	checker := certifier{clusterMap: g.service.options.Maps.Get(), verifier: g.service.options.Verifier}
+	loggedWrites, keys := make([]wire.LoggedWrite, writeCount), make([][]byte, 0, writeCount)
+	entry.Writes = make([]*wire.LoggedWrite, 0, writeCount)
+	for _, pending := range b.requests {
+		for _, write := range pending.writes {
+			logged := &loggedWrites[len(keys)]
+			checker.fillLoggedWrite(logged, write)
+			entry.Writes, keys = append(entry.Writes, logged), append(keys, write.Key)
+		}
+	}
+	g.load.recordWrites(keys)
+	g.attachPreviousHeads(entry, keys, true)
+	g.service.metrics.writeEntries.Inc()
+	g.propose(entry, b.finish)
+}
+
+func (b *entryBatch) finish(result any, err error) {
+	b.committer.mutex.Lock()
+	b.committer.pendingBytes -= b.byteCount
+	b.committer.mutex.Unlock()
+	outcomes, _ := result.([]outcome)
+	for _, pending := range b.requests {
+		if err != nil {
+			pending.done(nil, err)
+			continue
+		}
+		pending.done(outcomes[:len(pending.writes)], nil)
+		outcomes = outcomes[len(pending.writes):]
+	}
 }

@@ -46,7 +46,7 @@ type Service struct {
 	options Options
 	metrics *metrics
 	// Separate pools keep slow requests from delaying fast ones.
-	lookupWorkers, listWorkers, scanWorkers *workerPool
+	lookupWorkers, commitWorkers, listWorkers, scanWorkers *workerPool
 
 	mutex  sync.Mutex // serializes changes of groups
 	groups atomic.Pointer[map[uint32]*group]
@@ -64,6 +64,7 @@ func NewService(options Options) *Service {
 	service := &Service{
 		options: options, metrics: newMetrics(options.Registerer),
 		lookupWorkers: newWorkerPool(options.Runtime, "index lookup", readWorkerCount, false),
+		commitWorkers: newWorkerPool(options.Runtime, "index entry", readWorkerCount, false),
 		listWorkers:   newWorkerPool(options.Runtime, "index list", readWorkerCount, false),
 		scanWorkers:   newWorkerPool(options.Runtime, "index scan", max(1, options.CoreCount/coresPerScanWorker), true),
 	}
@@ -143,6 +144,7 @@ func (s *Service) Close() {
 		s.StopGroup(groupID)
 	}
 	s.lookupWorkers.close()
+	s.commitWorkers.close()
 	s.listWorkers.close()
 	s.scanWorkers.close()
 }
