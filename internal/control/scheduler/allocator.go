@@ -1,0 +1,133 @@
+package scheduler
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+)
+
+// allocation is a storage node's share of the placement groups while a plan is made.
+type allocation struct {
+	*observedNode
+	domain *domainAllocation
+	// target is the number of groups that the node's capacity calls for; 0 if it should hold none.
+	target             float64
+	load               int
+	incoming, outgoing int // moves in progress
+	score              float64
+	// tiebreak is drawn again after every change, which spreads a node's groups over many peers.
+	tiebreak uint64
+}
+
+func (a *allocation) getSurplus() float64 { return float64(a.load) - a.target }
+
+func (a *allocation) precedes(other *allocation) bool {
+	return other == nil || a.score < other.score || a.score == other.score && a.tiebreak < other.tiebreak
+}
+
+type domainAllocation struct {
+	nodes    []*allocation
+	capacity float64
+	best     *allocation // the preferred destination, or nil
+}
+
+// scoreFunc ranks a destination, lowest first. ok is false for a node that must not be one.
+type scoreFunc func(node *allocation) (score float64, ok bool)
+
+// allocator selects destinations. It keeps the best one of each domain, so a selection costs one step
+// per domain, and a move one step per node of two domains.
+type allocator struct {
+	nodes   map[uint32]*allocation
+	domains []*domainAllocation
+	random  *rand.Rand
+	rank    scoreFunc
+}
+
+// newAllocator divides copyCount copies of groupCount groups among nodes, by capacity.
+func newAllocator(nodes []*observedNode, groupCount, copyCount int, random *rand.Rand) *allocator {
+	a := &allocator{nodes: make(map[uint32]*allocation, len(nodes)), random: random}
+	domains := map[string]*domainAllocation{}
+	for _, node := range nodes {
+		domain := domains[node.Domain]
+		if domain == nil {
+			domain = &domainAllocation{}
+			domains[node.Domain], a.domains = domain, append(a.domains, domain)
+		}
+		added := &allocation{observedNode: node, domain: domain, load: len(node.memberships), tiebreak: random.Uint64()}
+		a.nodes[node.Id] = added
+		if node.isStorage() && !node.isLost() && !node.IsDraining && !node.isFull() {
+			domain.nodes, domain.capacity = append(domain.nodes, added), domain.capacity+added.getWeight()
+		}
+	}
+	a.domains = slices.DeleteFunc(a.domains, func(domain *domainAllocation) bool { return len(domain.nodes) == 0 })
+	a.assignTargets(float64(groupCount), float64(groupCount*copyCount))
+	return a
+}
+
+func (a *allocation) getWeight() float64 { return float64(max(a.CapacityBytes, 1)) }
+
+// assignTargets gives no domain more than one copy of every group; the others share its excess.
+func (a *allocator) assignTargets(domainLimit, remaining float64) {
+	slices.SortStableFunc(a.domains, func(first, second *domainAllocation) int { return cmp.Compare(second.capacity, first.capacity) })
+	capacity := 0.0
+	for _, domain := range a.domains {
+		capacity += domain.capacity
+	}
+	for _, domain := range a.domains {
+		share := min(remaining*domain.capacity/capacity, domainLimit)
+		remaining, capacity = remaining-share, capacity-domain.capacity
+		for _, node := range domain.nodes {
+			node.target = share * node.getWeight() / domain.capacity
+		}
+	}
+}
+
+func (a *allocator) setRanking(rank scoreFunc) {
+	a.rank = rank
+	for _, domain := range a.domains {
+		a.rankDomain(domain)
+	}
+}
+
+func (a *allocator) rankDomain(domain *domainAllocation) {
+	domain.best = nil
+	for _, node := range domain.nodes {
+		var ok bool
+		if node.score, ok = a.rank(node); ok && node.precedes(domain.best) {
+			domain.best = node
+		}
+	}
+}
+
+// selectDestination returns the best node to take slot, in a domain that no other member uses, or nil.
+// The slot may be one past the end of members.
+func (a *allocator) selectDestination(members []uint32, slot int) (best *allocation) {
+	var used [3]*domainAllocation
+	for index, nodeID := range members {
+		if index != slot {
+			used[index] = a.nodes[nodeID].domain
+		}
+	}
+	for _, domain := range a.domains {
+		candidate := domain.best
+		if candidate != nil && !slices.Contains(used[:], domain) && !slices.Contains(members, candidate.Id) && candidate.precedes(best) {
+			best = candidate
+		}
+	}
+	return best
+}
+
+func (a *allocator) addGroup(destination *allocation) {
+	destination.load++
+	destination.incoming++
+	destination.tiebreak = a.random.Uint64()
+	a.rankDomain(destination.domain)
+}
+
+func (a *allocator) removeGroup(source *allocation) {
+	source.load--
+	source.outgoing++
+	if source.target > 0 {
+		a.rankDomain(source.domain)
+	}
+}

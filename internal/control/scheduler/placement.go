@@ -1,0 +1,236 @@
+package scheduler
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/control/root"
+)
+
+const (
+	// Without a configured node count, the first placement waits for this pause in registrations.
+	registrationPause = 3 * time.Second
+	// Rebalancing stops when every node is within this fraction of its target, or within one group.
+	balanceTolerance = 0.03
+	// Repair ranks an emptier node as if it were this full, so that one new node does not take all of it.
+	minRepairFill = 0.95
+	// A node takes part in voluntary moves of at most a quarter of its groups at a time, or minMoveLimit.
+	moveLimitDivisor = 4
+	minMoveLimit     = 8
+)
+
+func (s *Scheduler) newAllocator(groupCount int) *allocator {
+	return newAllocator(s.nodes, groupCount, clustermap.CopyCount, rand.New(rand.NewPCG(s.state.Map.Epoch, s.scanCount)))
+}
+
+func rankByLoad(node *allocation) (score float64, ok bool) {
+	return (float64(node.load) + 0.5) / node.target, true
+}
+
+func (s *Scheduler) planFirstPlacement(now time.Time) []*root.Command {
+	s.needsScan = true
+	header := s.state.Header
+	allocator := s.newAllocator(int(header.FirstPlacementGroupCount))
+	nodeCount := 0
+	for _, node := range s.nodes {
+		if node.isStorage() {
+			nodeCount++
+		}
+	}
+	if len(allocator.domains) < clustermap.CopyCount || nodeCount < int(header.FirstStorageNodeCount) ||
+		header.FirstStorageNodeCount == 0 && now.Sub(s.lastRegistrationAt) < registrationPause {
+		return nil
+	}
+	allocator.setRanking(rankByLoad)
+	placement := &root.Placement{}
+	for range header.FirstPlacementGroupCount {
+		var members []uint32
+		for slot := range clustermap.CopyCount {
+			member := allocator.selectDestination(members, slot)
+			allocator.addGroup(member)
+			members = append(members, member.Id)
+		}
+		placement.Assignments = append(placement.Assignments, &root.Assignment{Members: members})
+	}
+	return []*root.Command{{Kind: &root.Command_PlaceFirst{PlaceFirst: placement}}}
+}
+
+// placementPlan collects the changes of members of one scan.
+type placementPlan struct {
+	*allocator
+	state       *root.State
+	assignments []*root.Assignment
+	isChanged   []bool
+}
+
+func (s *Scheduler) planPlacement(now time.Time) []*root.Command {
+	groupCount := len(s.state.Progress)
+	plan := &placementPlan{allocator: s.newAllocator(groupCount), state: s.state, isChanged: make([]bool, groupCount)}
+	plan.countMoves()
+	plan.repairGroups()
+	plan.moveGroups(now)
+	if len(plan.assignments) == 0 {
+		return nil
+	}
+	return []*root.Command{{Kind: &root.Command_SetMembers{SetMembers: &root.Placement{Assignments: plan.assignments}}}}
+}
+
+func (p *placementPlan) countMoves() {
+	for index, group := range p.state.Map.PlacementGroups {
+		for slot, floor := range p.state.Progress[index].ReconciledFloors {
+			if floor == 0 {
+				p.nodes[group.Members[slot]].incoming++
+			}
+		}
+		for _, nodeID := range group.PreviousMembers {
+			p.nodes[nodeID].outgoing++
+		}
+	}
+}
+
+// replaceMember returns a copy of members with destination in slot.
+func (p *placementPlan) replaceMember(members []uint32, slot int, destination *allocation) []uint32 {
+	p.removeGroup(p.nodes[members[slot]])
+	p.addGroup(destination)
+	members = slices.Clone(members)
+	members[slot] = destination.Id
+	return members
+}
+
+func (p *placementPlan) assign(index int, members []uint32) {
+	group := p.state.Map.PlacementGroups[index]
+	p.assignments = append(p.assignments, &root.Assignment{Prefix: group.Prefix, Members: members, ChangedEpoch: group.ChangedEpoch})
+	p.isChanged[index] = true
+}
+
+func (p *placementPlan) repairGroups() {
+	p.setRanking(func(node *allocation) (float64, bool) {
+		settled := max(float64(node.load-node.incoming), minRepairFill*node.target)
+		score := (settled + float64(node.incoming) + 0.5) / node.target
+		if node.IsInMaintenance || node.isFilling() {
+			score++
+		}
+		return score, node.isUp() && node.wasHeard
+	})
+	for index, group := range p.state.Map.PlacementGroups {
+		if p.countWritable(group.Members) == len(group.Members) {
+			continue
+		}
+		if members := p.repairGroup(index); !slices.Equal(members, group.Members) {
+			p.assign(index, members)
+		}
+	}
+}
+
+func (p *placementPlan) countWritable(members []uint32) (count int) {
+	for _, nodeID := range members {
+		if p.nodes[nodeID].isWritable() {
+			count++
+		}
+	}
+	return count
+}
+
+// repairGroup replaces the members that are lost or cannot complete their copy. It then replaces as few
+// of the other unavailable members as puts need, those in maintenance last: they may all return soon.
+func (p *placementPlan) repairGroup(index int) []uint32 {
+	members := p.state.Map.PlacementGroups[index].Members
+	replaceWhere := func(mustLeave func(member *allocation, slot int) bool) {
+		for slot := range members {
+			if !mustLeave(p.nodes[members[slot]], slot) {
+				continue
+			}
+			if destination := p.selectDestination(members, slot); destination != nil {
+				members = p.replaceMember(members, slot, destination)
+			}
+		}
+	}
+	blocksPuts := func(member *allocation) bool {
+		return !member.isWritable() && p.countWritable(members) < clustermap.MinDomainCount
+	}
+	replaceWhere(func(member *allocation, slot int) bool {
+		return member.isLost() || member.isFull() && p.state.Progress[index].ReconciledFloors[slot] == 0
+	})
+	replaceWhere(func(member *allocation, _ int) bool { return !member.IsInMaintenance && blocksPuts(member) })
+	replaceWhere(func(member *allocation, _ int) bool { return blocksPuts(member) })
+	return members
+}
+
+func canMove(moveCount int, groupCount float64) bool {
+	return moveCount < max(minMoveLimit, int(groupCount)/moveLimitDivisor)
+}
+
+// moveGroups plans the voluntary changes: off draining and full nodes first, then toward the targets.
+func (p *placementPlan) moveGroups(now time.Time) {
+	p.setRanking(func(node *allocation) (float64, bool) {
+		score, _ := rankByLoad(node)
+		return score, node.isStable(now) && !node.isFilling() && canMove(node.incoming, node.target)
+	})
+	hasEvacuation, hasImbalance := false, false
+	for _, node := range p.nodes {
+		hasEvacuation = hasEvacuation || node.load > 0 && node.mustEvacuate()
+		hasImbalance = hasImbalance || node.target > 0 && node.isImbalanced()
+	}
+	if hasEvacuation {
+		p.visitMovableGroups(p.evacuateGroup)
+	}
+	if hasImbalance {
+		p.visitMovableGroups(p.rebalanceGroup)
+	}
+}
+
+func (a *allocation) mustEvacuate() bool { return a.IsDraining || a.isFull() }
+
+func (a *allocation) isImbalanced() bool {
+	return max(a.getSurplus(), -a.getSurplus()) > max(1, balanceTolerance*a.target)
+}
+
+func (a *allocation) canSend() bool { return canMove(a.outgoing, float64(a.load+a.outgoing)) }
+
+// visitMovableGroups visits the groups with no change in progress, from a random one on.
+func (p *placementPlan) visitMovableGroups(visit func(index int, members []uint32)) {
+	groups := p.state.Map.PlacementGroups
+	offset := p.random.IntN(len(groups))
+	for position := range groups {
+		index := (offset + position) % len(groups)
+		if !p.isChanged[index] && len(groups[index].PreviousMembers) == 0 {
+			visit(index, groups[index].Members)
+		}
+	}
+}
+
+func (p *placementPlan) evacuateGroup(index int, members []uint32) {
+	for slot, nodeID := range members {
+		if source := p.nodes[nodeID]; source.mustEvacuate() && source.canSend() {
+			if destination := p.selectDestination(members, slot); destination != nil {
+				p.assign(index, p.replaceMember(members, slot, destination))
+				return
+			}
+		}
+	}
+}
+
+// rebalanceGroup moves a copy only from above a target to below one, and only if that reduces the sum
+// of the squared deviations. So rebalancing ends, and moves few copies twice.
+func (p *placementPlan) rebalanceGroup(index int, members []uint32) {
+	var bestDestination *allocation
+	bestSlot, bestGain := 0, 1.0
+	for slot, nodeID := range members {
+		source := p.nodes[nodeID]
+		if source.target == 0 || source.getSurplus() <= 0 || !source.canSend() {
+			continue
+		}
+		destination := p.selectDestination(members, slot)
+		if destination == nil || destination.getSurplus() >= 0 || !source.isImbalanced() && !destination.isImbalanced() {
+			continue
+		}
+		if gain := source.getSurplus() - destination.getSurplus(); gain > bestGain {
+			bestDestination, bestSlot, bestGain = destination, slot, gain
+		}
+	}
+	if bestDestination != nil && !p.state.IsDegraded(index) {
+		p.assign(index, p.replaceMember(members, bestSlot, bestDestination))
+	}
+}

@@ -1,0 +1,119 @@
+package scheduler
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/control/root"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// BuildStatus returns the cluster's status, without the Raft groups, the settings and the tenant count.
+func (s *Scheduler) BuildStatus(state *root.State, now time.Time) *admin.Status {
+	s.observeState(state, now)
+	current := s.state.Map
+	status := &admin.Status{Epoch: current.Epoch, EpochFloor: current.EpochFloor, Nodes: []admin.Node{}}
+	status.MissingBodyCount, _ = s.ListMissing(0)
+	previousCounts := s.countPlacementGroups(&status.PlacementGroups)
+	replicaCounts := map[uint32]int{}
+	for _, group := range current.Groups {
+		for _, nodeID := range root.ListReplicaNodes(group.ReplicaIds) {
+			replicaCounts[nodeID]++
+		}
+	}
+	for _, node := range s.nodes {
+		if node.isRemoved() {
+			continue
+		}
+		status.Nodes = append(status.Nodes, admin.Node{
+			Name: node.Name, Role: getRoleName(node.Role), Domain: node.Domain, Address: node.Address, State: s.getStateName(node),
+			BodyCount: node.storage.GetBodyCount(), BodyBytes: node.storage.GetBodyBytes(), DiskBytes: node.storage.GetDiskBytes(),
+			FreeBytes: node.storage.GetFreeBytes(), CapacityBytes: node.CapacityBytes, IsDiskFailed: node.storage.GetIsDiskFailed(),
+			IsDraining: node.IsDraining, IsInMaintenance: node.IsInMaintenance,
+			PlacementGroupCount: len(node.memberships) + previousCounts[node.Id], ReplicaCount: replicaCounts[node.Id],
+		})
+		if node.isUp() {
+			addRates(status, node)
+		}
+	}
+	return status
+}
+
+// countPlacementGroups fills counts, and returns how often each node is a previous member.
+func (s *Scheduler) countPlacementGroups(counts *admin.PlacementGroups) map[uint32]int {
+	previousCounts := map[uint32]int{}
+	counts.Total = len(s.state.Progress)
+	for index, group := range s.state.Map.PlacementGroups {
+		if s.state.IsDegraded(index) || s.audits[index].hasFailedWrite || s.audits[index].hasLostCopy {
+			counts.Degraded++
+		}
+		if len(group.PreviousMembers) > 0 {
+			counts.Moving++
+		}
+		writableCount := 0
+		for _, nodeID := range group.Members {
+			if s.nodesByID[nodeID].isWritable() {
+				writableCount++
+			}
+		}
+		if writableCount < clustermap.MinDomainCount {
+			counts.Unwritable++
+		}
+		for _, nodeID := range group.PreviousMembers {
+			previousCounts[nodeID]++
+		}
+	}
+	return previousCounts
+}
+
+func addRates(status *admin.Status, node *observedNode) {
+	repair, traffic := &status.Repair, &status.Traffic
+	repair.BacklogBodies += node.storage.GetRepairBacklogBodies()
+	repair.BacklogBytes += node.storage.GetRepairBacklogBytes()
+	repair.BodiesPerSecond += node.repairedBodiesPerSecond
+	repair.BytesPerSecond += node.repairedBytesPerSecond
+	traffic.ReadsPerSecond += node.gateway.GetReadsPerSecond()
+	traffic.WritesPerSecond += node.gateway.GetWritesPerSecond()
+	traffic.ErrorsPerSecond += node.gateway.GetErrorsPerSecond()
+	traffic.ReadP99Seconds = max(traffic.ReadP99Seconds, node.gateway.GetReadP99Seconds())
+	traffic.WriteP99Seconds = max(traffic.WriteP99Seconds, node.gateway.GetWriteP99Seconds())
+}
+
+func getRoleName(role wire.Role) string {
+	return strings.ToLower(strings.TrimPrefix(role.String(), "ROLE_"))
+}
+
+func (s *Scheduler) getStateName(node *observedNode) string {
+	// A floor of 0 belongs to a group that the node is receiving, not to one that it is recovering.
+	isBehind := func(member membership) bool {
+		floor := s.state.Progress[member.index].ReconciledFloors[member.slot]
+		return floor > 0 && floor < max(node.RegisteredEpoch, node.ReturnedEpoch)
+	}
+	switch {
+	case node.State == wire.NodeState_NODE_STATE_SUSPECT:
+		return admin.NodeSuspect
+	case node.State == wire.NodeState_NODE_STATE_DEAD:
+		return admin.NodeDead
+	case node.IsDraining:
+		return admin.NodeDraining
+	case node.Incarnation == 0 || node.control.GetIsRecovering() || slices.ContainsFunc(node.memberships, isBehind):
+		return admin.NodeRecovering
+	}
+	return admin.NodeUp
+}
+
+// CountLeaderlessGroups counts the Raft groups that no live node has reported leading.
+func (s *Scheduler) CountLeaderlessGroups() int {
+	isLed := map[uint32]bool{}
+	for _, node := range s.nodes {
+		for _, led := range node.control.GetLedGroups() {
+			if node.isUp() && s.state.Map.Groups[led.GroupId] != nil {
+				isLed[led.GroupId] = true
+			}
+		}
+	}
+	return len(s.state.Map.Groups) - len(isLed)
+}

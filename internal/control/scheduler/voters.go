@@ -1,0 +1,228 @@
+package scheduler
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/control/root"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	maxVoterCount = 5
+	minVoterCount = 3
+	// maxVoterChanges bounds the snapshots that are sent at one time.
+	maxVoterChanges = 4
+	// A change that has not settled after this long no longer holds back those of other groups.
+	voterChangeTimeout = time.Minute
+)
+
+// voterLoads counts the replicas and the preferred leaderships of each control node.
+type voterLoads struct {
+	current  *clustermap.Map
+	replicas map[uint32]int
+	leaders  map[uint32]int
+}
+
+func countVoterLoads(current *clustermap.Map) *voterLoads {
+	loads := &voterLoads{current, map[uint32]int{}, map[uint32]int{}}
+	for _, group := range current.Groups {
+		for _, nodeID := range root.ListReplicaNodes(group.Voters) {
+			loads.replicas[nodeID]++
+		}
+		loads.leaders[group.PreferredLeader]++
+	}
+	return loads
+}
+
+// selectVoter returns the candidate with the fewest replicas in a domain that voters do not use, or 0.
+func (l *voterLoads) selectVoter(candidates, voters []uint32) (best uint32) {
+	for _, candidate := range candidates {
+		domain := l.current.Nodes[candidate].Domain
+		isUsed := slices.ContainsFunc(voters, func(voter uint32) bool { return l.current.Nodes[voter].Domain == domain })
+		if !isUsed && (best == 0 || l.replicas[candidate] < l.replicas[best]) {
+			best = candidate
+		}
+	}
+	return best
+}
+
+// completeVoters adds candidates until there are 5 voters, or 3 if the domains do not suffice for 5.
+func (l *voterLoads) completeVoters(candidates, voters []uint32) []uint32 {
+	completed := slices.Clone(voters)
+	for len(completed) < maxVoterCount {
+		added := l.selectVoter(candidates, completed)
+		if added == 0 {
+			return completed[:min(len(completed), max(len(voters), minVoterCount))]
+		}
+		completed = append(completed, added)
+	}
+	return completed
+}
+
+func (l *voterLoads) selectLeader(nodeIDs []uint32) uint32 {
+	return slices.MinFunc(nodeIDs, func(a, b uint32) int { return cmp.Compare(l.leaders[a], l.leaders[b]) })
+}
+
+// SelectVoters returns the control nodes for a new group, its preferred leader first. It returns nil if
+// fewer than 3 domains have a control node that is up.
+func SelectVoters(current *clustermap.Map) []uint32 {
+	candidates := slices.DeleteFunc(slices.Sorted(maps.Keys(current.Nodes)), func(nodeID uint32) bool {
+		node := current.Nodes[nodeID]
+		return node.Role != wire.Role_ROLE_CONTROL || !current.IsUp(nodeID) || node.IsDraining || node.IsInMaintenance
+	})
+	if len(candidates) == 0 {
+		return nil
+	}
+	loads := countVoterLoads(current)
+	leader := loads.selectLeader(candidates)
+	// Starting after the leader varies the nodes that groups share.
+	position := slices.Index(candidates, leader)
+	voters := loads.completeVoters(slices.Concat(candidates[position:], candidates[:position]), []uint32{leader})
+	if len(voters) < minVoterCount {
+		return nil
+	}
+	return voters
+}
+
+// groupPlan collects the changes of Raft groups of one scan.
+type groupPlan struct {
+	*voterLoads
+	nodes       map[uint32]*observedNode
+	candidates  []uint32 // may replace a voter
+	stableNodes []uint32 // may also take a voluntary move
+}
+
+func (s *Scheduler) planGroups(now time.Time) []*root.Command {
+	plan := &groupPlan{voterLoads: countVoterLoads(s.state.Map), nodes: s.nodesByID}
+	var commands []*root.Command
+	for _, node := range s.nodes {
+		if node.control == nil || !node.isUp() {
+			continue
+		}
+		commands = append(commands, s.planSettlements(node)...)
+		if !node.IsDraining && !node.IsInMaintenance {
+			plan.candidates = append(plan.candidates, node.Id)
+		}
+		if node.isStable(now) {
+			plan.stableNodes = append(plan.stableNodes, node.Id)
+		}
+	}
+	groups := slices.SortedFunc(maps.Values(s.state.Map.Groups), func(a, b *wire.Group) int { return cmp.Compare(a.Id, b.Id) })
+	changeCount := s.countVoterChanges(groups, now)
+	for _, group := range groups {
+		voters := root.ListReplicaNodes(group.Voters)
+		planned := voters
+		if group.Phase == wire.GroupPhase_GROUP_PHASE_CHANGING || group.Phase == wire.GroupPhase_GROUP_PHASE_STABLE && changeCount < maxVoterChanges {
+			planned = plan.repairVoters(group, voters)
+		}
+		if changeCount == 0 && group.Phase == wire.GroupPhase_GROUP_PHASE_STABLE && slices.Equal(planned, voters) {
+			planned = plan.balanceVoters(voters)
+		}
+		if !slices.Equal(planned, voters) {
+			changeCount++
+			commands = append(commands, plan.assignVoters(group, planned))
+		} else if leader := plan.balanceLeader(group, voters); leader != group.PreferredLeader {
+			commands = append(commands, plan.assignLeader(group, leader))
+		}
+	}
+	return commands
+}
+
+func (s *Scheduler) planSettlements(node *observedNode) (commands []*root.Command) {
+	for _, led := range node.control.LedGroups {
+		if group := s.state.Map.Groups[led.GroupId]; group.GetPhase() != wire.GroupPhase_GROUP_PHASE_STABLE && led.ConvergedEpoch == group.ChangedEpoch {
+			settle := &root.SettleGroup{GroupId: group.Id, ChangedEpoch: group.ChangedEpoch}
+			commands = append(commands, &root.Command{Kind: &root.Command_SettleGroup{SettleGroup: settle}})
+		}
+	}
+	return commands
+}
+
+func (s *Scheduler) countVoterChanges(groups []*wire.Group, now time.Time) (count int) {
+	for _, group := range groups {
+		if group.Phase == wire.GroupPhase_GROUP_PHASE_STABLE {
+			delete(s.voterChanges, group.Id)
+			continue
+		}
+		if _, ok := s.voterChanges[group.Id]; !ok {
+			s.voterChanges[group.Id] = now
+		}
+		if now.Sub(s.voterChanges[group.Id]) < voterChangeTimeout {
+			count++
+		}
+	}
+	return count
+}
+
+func excludeNodes(nodeIDs, excluded []uint32) []uint32 {
+	return slices.DeleteFunc(slices.Clone(nodeIDs), func(nodeID uint32) bool { return slices.Contains(excluded, nodeID) })
+}
+
+// repairVoters replaces the lost and draining voters for which another node exists, drops removed ones
+// for which none does, and grows the group when there are enough domains.
+func (p *groupPlan) repairVoters(group *wire.Group, voters []uint32) []uint32 {
+	candidates := excludeNodes(p.candidates, root.ListReplicaNodes(group.ReplicaIds))
+	planned := voters
+	for _, nodeID := range voters {
+		voter := p.nodes[nodeID]
+		if !voter.isLost() && !voter.IsDraining {
+			continue
+		}
+		others := excludeNodes(planned, []uint32{nodeID})
+		if added := p.selectVoter(candidates, others); added != 0 {
+			planned = append(others, added)
+		} else if voter.isRemoved() && len(others) > 0 {
+			planned = others
+		}
+	}
+	return p.completeVoters(candidates, planned)
+}
+
+// balanceVoters moves one replica of a healthy group to a node that has at least 2 fewer.
+func (p *groupPlan) balanceVoters(voters []uint32) []uint32 {
+	if slices.ContainsFunc(voters, func(nodeID uint32) bool { return !p.nodes[nodeID].isUp() || p.nodes[nodeID].control.GetIsRecovering() }) {
+		return voters
+	}
+	planned, bestGain, candidates := voters, 1, excludeNodes(p.stableNodes, voters)
+	for _, nodeID := range voters {
+		others := excludeNodes(voters, []uint32{nodeID})
+		if added := p.selectVoter(candidates, others); added != 0 && p.replicas[nodeID]-p.replicas[added] > bestGain {
+			planned, bestGain = append(others, added), p.replicas[nodeID]-p.replicas[added]
+		}
+	}
+	return planned
+}
+
+// balanceLeader keeps the preference for a node that is merely suspect, so that a restart moves only its own groups.
+func (p *groupPlan) balanceLeader(group *wire.Group, voters []uint32) uint32 {
+	eligible := slices.DeleteFunc(slices.Clone(voters), func(nodeID uint32) bool { return !slices.Contains(p.stableNodes, nodeID) })
+	if group.Id == clustermap.RootGroupID || len(eligible) == 0 {
+		return group.PreferredLeader
+	}
+	best, preferred := p.selectLeader(eligible), p.nodes[group.PreferredLeader]
+	if !slices.Contains(voters, group.PreferredLeader) || preferred.isLost() || preferred.IsDraining || preferred.IsInMaintenance ||
+		p.leaders[preferred.Id]-p.leaders[best] > 1 {
+		return best
+	}
+	return preferred.Id
+}
+
+func (p *groupPlan) assignVoters(group *wire.Group, nodeIDs []uint32) *root.Command {
+	for _, nodeID := range root.ListReplicaNodes(group.Voters) {
+		p.replicas[nodeID]--
+	}
+	for _, nodeID := range nodeIDs {
+		p.replicas[nodeID]++
+	}
+	return &root.Command{Kind: &root.Command_SetVoters{SetVoters: &root.SetVoters{GroupId: group.Id, NodeIds: nodeIDs, ChangedEpoch: group.ChangedEpoch}}}
+}
+
+func (p *groupPlan) assignLeader(group *wire.Group, nodeID uint32) *root.Command {
+	p.leaders[group.PreferredLeader]--
+	p.leaders[nodeID]++
+	return &root.Command{Kind: &root.Command_SetPreferredLeader{SetPreferredLeader: &root.SetPreferredLeader{GroupId: group.Id, NodeId: nodeID}}}
+}
