@@ -68,6 +68,13 @@ func (t *Tenants) FindByID(id uint64) *wire.Tenant {
 	return t.byID[id]
 }
 
+// CountActive returns the number of active tenants.
+func (t *Tenants) CountActive() int {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return len(t.byName)
+}
+
 // Apply merges delta, whose tenants are sorted by ModifiedVersion. An older delta changes nothing.
 func (t *Tenants) Apply(delta *wire.TenantDelta) error {
 	t.mutex.Lock()

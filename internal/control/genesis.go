@@ -4,14 +4,21 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"math"
 	"math/bits"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/google/renameio/v2"
 
 	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/control/index"
+	"github.com/corvane/certkv/internal/control/root"
+	"github.com/corvane/certkv/internal/control/scheduler"
 	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/wire"
 )
 
 const (
@@ -24,8 +31,6 @@ const (
 	minDefaultPlacementGroups = 256
 	// With 3 members each, a node then belongs to 48 to 96 placement groups.
 	placementGroupsPerNode = 16
-	maxPlacementGroups     = 1 << 16
-	maxIndexGroups         = 256
 )
 
 // GenesisNode is a control node of a new cluster.
@@ -56,7 +61,7 @@ type Genesis struct {
 
 // NewGenesis checks options and fills in the defaults.
 func NewGenesis(options GenesisOptions) (*Genesis, error) {
-	options.IndexGroupCount = cmp.Or(options.IndexGroupCount, min(len(options.ControlNodes), maxIndexGroups))
+	options.IndexGroupCount = cmp.Or(options.IndexGroupCount, min(len(options.ControlNodes), root.MaxIndexGroups))
 	options.PlacementGroupCount = cmp.Or(options.PlacementGroupCount, selectPlacementGroupCount(options.StorageNodeCount))
 	options.RepairDelay = cmp.Or(options.RepairDelay, defaultRepairDelay)
 	options.ReconcileInterval = cmp.Or(options.ReconcileInterval, defaultReconcileInterval)
@@ -68,7 +73,7 @@ func NewGenesis(options GenesisOptions) (*Genesis, error) {
 }
 
 func selectPlacementGroupCount(storageNodeCount int) int {
-	count := min(max(storageNodeCount*placementGroupsPerNode, minDefaultPlacementGroups), maxPlacementGroups)
+	count := min(max(storageNodeCount*placementGroupsPerNode, minDefaultPlacementGroups), root.MaxPlacementGroups)
 	return 1 << bits.Len(uint(count-1))
 }
 
@@ -85,10 +90,10 @@ func (o GenesisOptions) validate() error {
 		return fmt.Errorf("the control nodes are in %d failure domains, expected at least %d", len(domains), clustermap.CopyCount)
 	case o.AdminTokenHash == clustermap.TokenHash{}:
 		return fmt.Errorf("admin_token_hash is %x, expected the hash of a token", o.AdminTokenHash)
-	case o.IndexGroupCount < 1 || o.IndexGroupCount > maxIndexGroups:
-		return fmt.Errorf("index_group_count is %d, expected 1 to %d", o.IndexGroupCount, maxIndexGroups)
-	case o.PlacementGroupCount > maxPlacementGroups || bits.OnesCount(uint(o.PlacementGroupCount)) != 1 || o.PlacementGroupCount < 0:
-		return fmt.Errorf("placement_group_count is %d, expected a power of 2 up to %d", o.PlacementGroupCount, maxPlacementGroups)
+	case o.IndexGroupCount < 1 || o.IndexGroupCount > root.MaxIndexGroups:
+		return fmt.Errorf("index_group_count is %d, expected 1 to %d", o.IndexGroupCount, root.MaxIndexGroups)
+	case o.PlacementGroupCount > root.MaxPlacementGroups || bits.OnesCount(uint(o.PlacementGroupCount)) != 1 || o.PlacementGroupCount < 0:
+		return fmt.Errorf("placement_group_count is %d, expected a power of 2 up to %d", o.PlacementGroupCount, root.MaxPlacementGroups)
 	case o.StorageNodeCount != 0 && o.StorageNodeCount < clustermap.CopyCount:
 		return fmt.Errorf("storage_node_count is %d, expected at least %d", o.StorageNodeCount, clustermap.CopyCount)
 	case o.RepairDelay < time.Millisecond || o.ReconcileInterval < time.Millisecond:
@@ -123,4 +128,54 @@ func LoadGenesis(path string) (*Genesis, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return genesis, nil
+}
+
+// buildMap returns the map of epoch 1.
+func (g *Genesis) buildMap() *clustermap.Map {
+	first := &clustermap.Map{Epoch: 1, RoutesEpoch: 1, Nodes: map[uint32]*wire.Node{}, Groups: map[uint32]*wire.Group{}, Settings: &wire.Settings{
+		RepairDelayMs:       uint64(g.RepairDelay.Milliseconds()),
+		ReconcileIntervalMs: uint64(g.ReconcileInterval.Milliseconds()),
+		TenantRetentionMs:   uint64(defaultTenantRetention.Milliseconds()),
+	}}
+	for _, member := range g.ControlNodes {
+		identity := member.Identity
+		first.Nodes[identity.NodeID] = &wire.Node{
+			Id: identity.NodeID, Name: identity.Name, Role: wire.Role_ROLE_CONTROL, Domain: identity.Domain, Address: member.Address, ModifiedEpoch: 1,
+		}
+	}
+	for position := range uint32(g.IndexGroupCount) {
+		route := &wire.Route{GroupId: clustermap.RootGroupID + 1 + position}
+		if position > 0 {
+			route.Start = wire.AppendIndexKey(nil, math.MaxUint64/uint64(g.IndexGroupCount)*uint64(position), nil)
+		}
+		first.Routes = append(first.Routes, route)
+		addFirstGroup(first, route.GroupId)
+	}
+	addFirstGroup(first, clustermap.RootGroupID).PreferredLeader = 0
+	return first
+}
+
+func addFirstGroup(first *clustermap.Map, groupID uint32) *wire.Group {
+	nodeIDs := scheduler.SelectVoters(first)
+	group := &wire.Group{Id: groupID, PreferredLeader: nodeIDs[0], ChangedEpoch: 1, ModifiedEpoch: 1}
+	for _, nodeID := range slices.Sorted(slices.Values(nodeIDs)) {
+		group.Voters = append(group.Voters, consensus.MakeReplicaID(1, nodeID))
+	}
+	group.ReplicaIds, first.Groups[groupID] = group.Voters, group
+	return group
+}
+
+// buildGroups returns the first voters and log entries of every group of first.
+func (g *Genesis) buildGroups(first *clustermap.Map) (map[uint32]consensus.Genesis, error) {
+	entry, err := (&root.Entry{Commands: []*root.Command{{Kind: &root.Command_Initialize{Initialize: &root.Initialize{
+		Map:                 first.BuildDelta(0),
+		AdminToken:          &wire.Token{Id: "initial", Hash: g.AdminTokenHash[:], CreatedAt: g.CreatedAt.Unix()},
+		PlacementGroupCount: uint32(g.PlacementGroupCount),
+		StorageNodeCount:    uint32(g.StorageNodeCount),
+	}}}}}).MarshalVT()
+	groups := map[uint32]consensus.Genesis{clustermap.RootGroupID: {Voters: first.Groups[clustermap.RootGroupID].Voters, Entries: [][]byte{entry}}}
+	for _, groupID := range first.ListIndexGroups() {
+		groups[groupID] = consensus.Genesis{Voters: first.Groups[groupID].Voters, Entries: index.BuildGenesisEntries(groupID, first.Routes)}
+	}
+	return groups, err
 }

@@ -3,22 +3,204 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
 
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/consensus/rpctransport"
+	"github.com/corvane/certkv/internal/control/admin"
+	"github.com/corvane/certkv/internal/control/index"
+	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/node"
+	"github.com/corvane/certkv/internal/receipt"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	defaultCacheBytes = 512 << 20
+	// A node typically leads up to this many index groups, each with a head cache.
+	expectedLedGroups = 2
+	shutdownTimeout   = 3 * time.Second
 )
 
 // Options configures a control node.
 type Options struct {
 	DataDirectory string
-	// CacheBytes bounds the caches of all replicas together. 0 selects the default.
+	// CacheBytes is divided between the block cache and the head caches. 0 selects the default.
 	CacheBytes int64
 }
 
-// InitializeDirectory writes the first replicas of a new cluster. It refuses a directory that is not empty.
-func InitializeDirectory(string, *credentials.Node, *Genesis) error { return errors.ErrUnsupported }
+type controlNode struct {
+	*node.Base
+	options  Options
+	host     *consensus.Host
+	index    *index.Service
+	admin    *admin.Server
+	replicas *supervisor
 
-// Run serves until ctx ends.
-func Run(context.Context, node.Config, Options) error { return errors.ErrUnsupported }
+	// tenants, like Base.Maps, has the newest state from the local root replica or from any peer.
+	tenants         *clustermap.Tenants
+	deltas          deltaCache
+	lastHeartbeatAt atomic.Pointer[time.Time]
+	fallback        fallbackGate
+
+	root        atomic.Pointer[rootReplica] // nil if the node runs none
+	rootChanged signal
+	leader      atomic.Pointer[leader] // nil unless the node leads the root group
+}
+
+type rootReplica struct {
+	*consensus.Replica
+	machine *root.Machine
+}
+
+// signal wakes one goroutine. Notifications that arrive before it wakes are merged.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// Run serves until ctx ends, and then hands over leadership. A node with an empty directory joins the
+// running cluster; only InitializeDirectory creates one.
+func Run(ctx context.Context, config node.Config, options Options) error {
+	if options.DataDirectory == "" {
+		return errors.New("data directory is empty, expected a path")
+	}
+	base, err := node.Start(config, credentials.RoleControl)
+	if err != nil {
+		return err
+	}
+	defer base.Close()
+	options.CacheBytes = cmp.Or(options.CacheBytes, defaultCacheBytes)
+	n := &controlNode{Base: base, options: options, tenants: clustermap.NewTenants(), rootChanged: newSignal(), admin: admin.NewServer(base.Router, base.Logger)}
+	n.replicas = newSupervisor(n)
+	server, err := base.Listen()
+	if err != nil {
+		return err
+	}
+	if err := n.openReplicas(); err != nil {
+		return err
+	}
+	err = n.serve(ctx, server)
+	n.index.Close()
+	closeCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	return errors.Join(err, n.host.Close(closeCtx))
+}
+
+func (n *controlNode) openReplicas() (err error) {
+	if err := loadMap(n.options.DataDirectory, n.Identity.ClusterID, n.Maps); errors.Is(err, errDamagedMap) {
+		n.Logger.Warn("ignoring the saved map", "error", err)
+	} else if err != nil {
+		return err
+	}
+	options := newHostOptions(n.options.DataDirectory, n.Identity, n.Logger)
+	options.Registerer, options.BlockCacheBytes = n.Registry, n.options.CacheBytes/2
+	options.Transport = rpctransport.New(n.Client, func(nodeID uint32) (string, bool) {
+		address := n.Maps.Get().Nodes[nodeID].GetAddress()
+		return address, address != ""
+	})
+	if n.host, err = consensus.Open(options); err != nil {
+		return err
+	}
+	n.index = index.NewService(index.Options{
+		Host: n.host, Maps: n.Maps, Verifier: receipt.NewVerifier(n.Credentials.ReceiptKey),
+		Logger: n.Logger, Registerer: n.Registry, CacheBytes: n.options.CacheBytes / 2 / expectedLedGroups,
+	})
+	return nil
+}
+
+func (n *controlNode) serve(ctx context.Context, server *rpc.Server) error {
+	if err := n.replicas.startStored(); err != nil {
+		return err
+	}
+	n.Registry.MustRegister(clusterCollector{n})
+	n.registerMethods(server)
+	server.Serve()
+	n.Logger.Info("control node started", "address", n.AdvertiseAddress, "replica_count", len(n.host.ListReplicas()))
+
+	ctx, cancel := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	for _, task := range []func(context.Context){n.replicas.run, n.leadWhenElected, n.keepMapSaved, n.sendHeartbeats, n.followTenants} {
+		tasks.Go(func() { task(ctx) })
+	}
+	select {
+	case <-ctx.Done():
+	case <-n.host.Failed():
+	}
+	cancel()
+	tasks.Wait()
+	return n.host.Err()
+}
+
+func (n *controlNode) registerMethods(server *rpc.Server) {
+	rpctransport.Register(server, n.host)
+	n.index.Register(server)
+	wire.WatchMap.Handle(server, n.watchMap)
+	wire.WatchTenants.Handle(server, n.watchTenants)
+	wire.Register.Handle(server, n.registerNode)
+	wire.Heartbeat.Handle(server, n.receiveHeartbeat)
+	wire.CallAdmin.Handle(server, n.callAdmin)
+	wire.RecordLoss.Handle(server, n.recordLoss)
+	wire.DeclareLost.Handle(server, n.declareLost)
+}
+
+func (n *controlNode) sendHeartbeats(ctx context.Context) {
+	n.Router.KeepRegistered(ctx, n.NewRegistration(0), func(request *wire.HeartbeatRequest) func() {
+		request.Control = n.replicas.stats.Load()
+		return func() { n.lastHeartbeatAt.Store(new(time.Now())) }
+	})
+}
+
+func (n *controlNode) followTenants(ctx context.Context) {
+	n.Router.FollowTenants(ctx, n.Logger, n.tenants, func() {})
+}
+
+func (n *controlNode) startRootReplica(options consensus.ReplicaOptions) (*consensus.Replica, error) {
+	machine := root.NewMachine(func(state *root.State) {
+		n.Maps.Publish(state.Map)
+		n.publishTenants()
+	})
+	notifyCaller := options.OnStatusChange
+	options.Machine, options.IsEager, options.IsBatchUnindexed = machine, true, true
+	options.OnStatusChange = func() {
+		n.rootChanged.notify()
+		notifyCaller()
+	}
+	replica, err := n.host.StartReplica(options)
+	if err == nil {
+		n.setRootReplica(&rootReplica{replica, machine})
+	}
+	return replica, err
+}
+
+func (n *controlNode) setRootReplica(replica *rootReplica) {
+	n.root.Store(replica)
+	n.rootChanged.notify()
+}
+
+// publishTenants skips a replica that has not caught up: an old map costs a retry, but an old
+// directory would accept revoked tokens.
+func (n *controlNode) publishTenants() {
+	replica := n.root.Load()
+	if replica == nil || !replica.Status().IsCaughtUp {
+		return
+	}
+	version, _ := n.tenants.Watch()
+	if err := n.tenants.Apply(replica.machine.GetState().Tenants.BuildDelta(version)); err != nil {
+		n.Logger.Error("cannot publish the tenant directory", "error", err)
+	}
+}

@@ -211,7 +211,9 @@ func (s *Scheduler) planDamage(now time.Time) []*root.Command {
 
 // RequestPass orders every member to reconcile with at least floor, an epoch that calls for a fence.
 func (s *Scheduler) RequestPass(floor uint64) {
-	s.passFloor, s.needsScan = max(s.passFloor, floor), true
+	if floor > s.passFloor {
+		s.passFloor, s.needsScan = floor, true
+	}
 }
 
 // IsPassComplete reports whether every member has finished the pass of RequestPass(floor). It does not

@@ -1,0 +1,119 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	api "github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/control/root"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// Longer durations could overflow when the scheduler multiplies them.
+const maxSettingDuration = 10 * 365 * 24 * time.Hour
+
+func describeSettings(settings *wire.Settings) api.Settings {
+	convert := func(milliseconds uint64) api.Duration {
+		return api.Duration(time.Duration(milliseconds) * time.Millisecond)
+	}
+	return api.Settings{
+		RepairDelay: convert(settings.RepairDelayMs), ReconcileInterval: convert(settings.ReconcileIntervalMs), TenantRetention: convert(settings.TenantRetentionMs),
+		RepairBytesPerSecond: settings.RepairBytesPerSecond, IsCollectionPaused: settings.IsCollectionPaused,
+	}
+}
+
+func getSettings(c *call) (int, any, error) {
+	return http.StatusOK, describeSettings(c.state.Map.Settings), nil
+}
+
+func updateSettings(c *call) (int, any, error) {
+	var request api.UpdateSettingsRequest
+	err := c.decodeBody(&request)
+	convert := func(name string, value *api.Duration, minimum time.Duration) *uint64 {
+		if value == nil {
+			return nil
+		}
+		if duration := time.Duration(*value); duration < minimum || duration > maxSettingDuration {
+			err = cmp.Or(err, root.Refuse(root.ReasonInvalid, "%s is %s, expected %s to %s", name, duration, minimum, maxSettingDuration))
+		}
+		return new(uint64(time.Duration(*value).Milliseconds()))
+	}
+	update := &root.UpdateSettings{
+		RepairDelayMs:        convert("repair_delay", request.RepairDelay, 0),
+		ReconcileIntervalMs:  convert("reconcile_interval", request.ReconcileInterval, time.Second),
+		TenantRetentionMs:    convert("tenant_retention", request.TenantRetention, 0),
+		RepairBytesPerSecond: request.RepairBytesPerSecond, IsCollectionPaused: request.IsCollectionPaused,
+	}
+	if err == nil {
+		err = c.propose(&root.Command{Kind: &root.Command_UpdateSettings{UpdateSettings: update}})
+	}
+	return http.StatusOK, describeSettings(c.state.Map.Settings), err
+}
+
+func (c *call) findNode(name string) (*wire.Node, error) {
+	if node := c.state.FindNode(name); node != nil {
+		return node, nil
+	}
+	return nil, &httpError{http.StatusNotFound, "node_not_found", fmt.Sprintf("node %q is not in the cluster", name)}
+}
+
+func (c *call) updateNodes(update *root.UpdateNodes) (int, any, error) {
+	return http.StatusNoContent, nil, c.propose(&root.Command{Kind: &root.Command_UpdateNodes{UpdateNodes: update}})
+}
+
+func drainNode(c *call) (int, any, error) {
+	request := api.DrainRequest{Enabled: true}
+	node, err := c.findNode(c.PathValue("name"))
+	if err = cmp.Or(err, c.decodeBody(&request)); err != nil {
+		return 0, nil, err
+	}
+	if node.Role == wire.Role_ROLE_GATEWAY {
+		return 0, nil, root.Refuse(root.ReasonInvalid, "node %s is a gateway, which holds nothing to drain", node.Name)
+	}
+	return c.updateNodes(&root.UpdateNodes{NodeIds: []uint32{node.Id}, IsDraining: &request.Enabled})
+}
+
+func setMaintenance(c *call) (int, any, error) {
+	request := api.MaintenanceRequest{Enabled: true}
+	if err := c.decodeBody(&request); err != nil {
+		return 0, nil, err
+	}
+	if (request.Node == "") == (request.Domain == "") {
+		return 0, nil, root.Refuse(root.ReasonInvalid, "node is %q and domain is %q; expected exactly one of them", request.Node, request.Domain)
+	}
+	var nodeIDs []uint32
+	for _, node := range c.state.Map.Nodes {
+		if node.State != wire.NodeState_NODE_STATE_REMOVED && (node.Name == request.Node || node.Domain == request.Domain) {
+			nodeIDs = append(nodeIDs, node.Id)
+		}
+	}
+	if len(nodeIDs) == 0 {
+		return 0, nil, &httpError{http.StatusNotFound, "node_not_found", fmt.Sprintf("no node has the name or domain %q", request.Node+request.Domain)}
+	}
+	return c.updateNodes(&root.UpdateNodes{NodeIds: nodeIDs, IsInMaintenance: &request.Enabled})
+}
+
+// removeNode refuses a node that is up and holds data, unless the query has force=true.
+func removeNode(c *call) (int, any, error) {
+	node, err := c.findNode(c.PathValue("name"))
+	if err != nil {
+		return 0, nil, err
+	}
+	nodes := c.leader.BuildStatus().Nodes
+	index := slices.IndexFunc(nodes, func(listed api.Node) bool {
+		return listed.Name == node.Name && listed.PlacementGroupCount+listed.ReplicaCount > 0
+	})
+	if index >= 0 && c.state.Map.IsUp(node.Id) && c.URL.Query().Get("force") != "true" {
+		return 0, nil, root.Refuse(root.ReasonConflict, "node %s is up and holds %d placement groups and %d replicas; drain or stop it first, or set force=true",
+			node.Name, nodes[index].PlacementGroupCount, nodes[index].ReplicaCount)
+	}
+	return http.StatusNoContent, nil, c.propose(&root.Command{Kind: &root.Command_RemoveNode{RemoveNode: &root.RemoveNode{NodeId: node.Id}}})
+}
+
+func doublePlacementGroups(c *call) (int, any, error) {
+	err := c.propose(&root.Command{RequestId: c.deriveID("request id"), Kind: &root.Command_DoublePlacementGroups{DoublePlacementGroups: &wire.Empty{}}})
+	return http.StatusOK, c.leader.BuildStatus().PlacementGroups, err
+}

@@ -1,0 +1,66 @@
+package admin
+
+import (
+	"cmp"
+	"encoding/hex"
+	"net/http"
+
+	api "github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/control/keyspan"
+	"github.com/corvane/certkv/internal/control/root"
+	"github.com/corvane/certkv/internal/control/scheduler"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+func addGroup(c *call) (int, any, error) {
+	nodeIDs := scheduler.SelectVoters(c.state.Map)
+	if nodeIDs == nil {
+		return 0, nil, root.Refuse(root.ReasonConflict, "fewer than 3 domains have a control node that is up")
+	}
+	if err := c.propose(&root.Command{RequestId: c.deriveID("request id"), Kind: &root.Command_AddGroup{AddGroup: &root.SetVoters{NodeIds: nodeIDs}}}); err != nil {
+		return 0, nil, err
+	}
+	added := c.state.Map.Groups[uint32(len(c.state.Map.Groups))]
+	return http.StatusCreated, c.describeGroup(added.Id, added.Voters), nil
+}
+
+func listRanges(c *call) (int, any, error) {
+	var list api.RangeList
+	for _, route := range c.state.Map.Routes {
+		list.Ranges = append(list.Ranges, api.Range{Start: hex.EncodeToString(route.Start), GroupID: route.GroupId})
+	}
+	return http.StatusOK, list, nil
+}
+
+func moveRange(c *call) (int, any, error) {
+	var request api.MoveRangeRequest
+	if err := c.decodeBody(&request); err != nil {
+		return 0, nil, err
+	}
+	span, err := c.parseSpan(request)
+	if err != nil {
+		return 0, nil, err
+	}
+	return http.StatusNoContent, nil, c.leader.MoveRange(c.Context(), span, request.GroupID)
+}
+
+func (c *call) parseSpan(request api.MoveRangeRequest) (*wire.Span, error) {
+	if request.Tenant == "" {
+		start, startErr := hex.DecodeString(request.Start)
+		end, endErr := hex.DecodeString(request.End)
+		if cmp.Or(startErr, endErr) != nil {
+			return nil, root.Refuse(root.ReasonInvalid, "start is %q and end is %q; without tenant, expected hexadecimal index keys", request.Start, request.End)
+		}
+		return &wire.Span{Start: start, End: end}, nil
+	}
+	tenant, err := c.findActiveTenant(request.Tenant)
+	if err != nil {
+		return nil, err
+	}
+	span := keyspan.ForTenant(tenant.Id)
+	span.Start = append(span.Start, request.Start...)
+	if request.End != "" {
+		span.End = wire.AppendIndexKey(nil, tenant.Id, []byte(request.End))
+	}
+	return span, nil
+}

@@ -1,0 +1,233 @@
+// Package admin serves the admin API, whose requests gateways forward to the root leader.
+package admin
+
+import (
+	"bytes"
+	"context"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+
+	api "github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/control/root"
+	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	pathPrefix      = "/v1/admin"
+	statusPath      = "/status"
+	declareLostPath = "/groups/declare-lost"
+	seedSize        = 32
+)
+
+// Leader is the root leader. Its errors are a *root.Refusal, or failures that rpc.Classify describes.
+type Leader interface {
+	// GetState returns a state that contains every command for which Propose has returned.
+	GetState() *root.State
+	// GetClockMs returns the root group's clock.
+	GetClockMs() int64
+	// GetMembership returns the leader's node and the root group's current voters.
+	GetMembership() (nodeID uint32, voters []uint64)
+	Propose(ctx context.Context, command *root.Command) error
+	// BuildStatus and ListMissing are those of the scheduler.
+	BuildStatus() *api.Status
+	ListMissing(maxBytes int) (count uint64, hashes []byte)
+	// Reconcile fences a new epoch, and returns it when every placement group has been reconciled.
+	Reconcile(ctx context.Context) (floor uint64, err error)
+	// MoveRange returns when groupID owns span.
+	MoveRange(ctx context.Context, span *wire.Span, groupID uint32) error
+}
+
+// Server routes admin requests. It is safe for concurrent use.
+type Server struct {
+	router *routing.Router
+	logger *slog.Logger
+	mux    *http.ServeMux
+}
+
+// endpoint returns the status and the JSON value of a successful response. A nil value has no body.
+type endpoint func(*call) (status int, value any, err error)
+
+type methods map[string]endpoint
+
+// NewServer returns a server that reaches other control nodes through router.
+func NewServer(router *routing.Router, logger *slog.Logger) *Server {
+	server := &Server{router, logger, http.NewServeMux()}
+	for path, endpoints := range map[string]methods{
+		statusPath:                    {http.MethodGet: getStatus},
+		"/missing":                    {http.MethodGet: listMissing},
+		"/reconcile":                  {http.MethodPost: reconcileAll},
+		"/settings":                   {http.MethodGet: getSettings, http.MethodPatch: updateSettings},
+		"/nodes/{name}":               {http.MethodDelete: removeNode},
+		"/nodes/{name}/drain":         {http.MethodPost: drainNode},
+		"/maintenance":                {http.MethodPost: setMaintenance},
+		"/placement-groups/double":    {http.MethodPost: doublePlacementGroups},
+		"/groups":                     {http.MethodPost: addGroup},
+		declareLostPath:               {http.MethodPost: declareLost},
+		"/ranges":                     {http.MethodGet: listRanges},
+		"/ranges/move":                {http.MethodPost: moveRange},
+		"/tenants":                    {http.MethodGet: listTenants, http.MethodPost: createTenant},
+		"/tenants/{name}":             {http.MethodGet: getTenant, http.MethodPatch: updateTenant, http.MethodDelete: deleteTenant},
+		"/tenants/{name}/restore":     {http.MethodPost: restoreTenant},
+		"/tenants/{name}/tokens":      {http.MethodPost: createToken},
+		"/tenants/{name}/tokens/{id}": {http.MethodDelete: revokeToken},
+		"/tokens":                     {http.MethodGet: listAdminTokens, http.MethodPost: createToken},
+		"/tokens/{id}":                {http.MethodDelete: revokeToken},
+	} {
+		server.mux.HandleFunc(pathPrefix+path, func(writer http.ResponseWriter, _ *http.Request) { writer.(*routeMatch).endpoints = endpoints })
+	}
+	return server
+}
+
+// routeMatch is an http.ResponseWriter that only records which route the mux selected.
+type routeMatch struct{ endpoints methods }
+
+func (*routeMatch) Header() http.Header            { return http.Header{} }
+func (*routeMatch) Write(data []byte) (int, error) { return len(data), nil }
+func (*routeMatch) WriteHeader(int)                {}
+
+// NeedsLeader reports whether only the root leader can answer request.
+func NeedsLeader(request *wire.AdminRequest) bool {
+	path, _, _ := strings.Cut(request.Target, "?")
+	return path != pathPrefix+statusPath && path != pathPrefix+declareLostPath
+}
+
+// call is one authenticated request.
+type call struct {
+	*http.Request
+	router *routing.Router
+	// state is the one at the start of the request, or after its last command.
+	state *root.State
+	// leader is nil if the root group has none.
+	leader Leader
+	seed   []byte
+	body   []byte
+}
+
+// Serve answers request from state. leader may be nil unless NeedsLeader. An error is a failure of the
+// root group, which the gateway may retry.
+func (s *Server) Serve(ctx context.Context, request *wire.AdminRequest, state *root.State, leader Leader) (*wire.AdminResponse, error) {
+	grant, isKnown := state.Tenants.FindGrant(clustermap.HashToken([]byte(request.Token)))
+	if !isKnown {
+		return encodeFailure(&httpError{http.StatusUnauthorized, "invalid_token", "the token is not an admin token of this cluster"})
+	}
+	if grant.Tenant != nil {
+		return encodeFailure(&httpError{http.StatusForbidden, "forbidden", "the token is a tenant token; the admin API needs an admin token"})
+	}
+	response, err := s.dispatch(ctx, request, &call{router: s.router, state: state, leader: leader, seed: request.Seed, body: request.Body})
+	if err != nil {
+		response, err = encodeFailure(err)
+	}
+	if request.Method != http.MethodGet {
+		// No request body of this API contains a secret.
+		s.logger.Info("admin action", "token_id", grant.Token.Id, "method", request.Method, "target", request.Target,
+			"body", string(request.Body[:min(len(request.Body), 512)]), "status", response.GetStatus(), "error", err)
+	}
+	return response, err
+}
+
+func (s *Server) dispatch(ctx context.Context, request *wire.AdminRequest, c *call) (response *wire.AdminResponse, err error) {
+	if c.Request, err = http.NewRequestWithContext(ctx, request.Method, request.Target, http.NoBody); err != nil {
+		return nil, root.Refuse(root.ReasonInvalid, "target %q is not a valid path", request.Target)
+	}
+	match := &routeMatch{}
+	s.mux.ServeHTTP(match, c.Request)
+	if match.endpoints == nil {
+		return nil, root.Refuse(root.ReasonNotFound, "path %q is not part of the admin API", c.URL.Path)
+	}
+	serve := match.endpoints[c.Method]
+	if serve == nil {
+		message := fmt.Sprintf("method is %s, expected %s", c.Method, strings.Join(slices.Sorted(maps.Keys(match.endpoints)), " or "))
+		return nil, &httpError{http.StatusMethodNotAllowed, "method_not_allowed", message}
+	}
+	if len(c.seed) != seedSize {
+		c.seed = []byte(rand.Text() + rand.Text())
+	}
+	status, value, err := serve(c)
+	if err != nil {
+		return nil, err
+	}
+	return encodeResponse(status, value)
+}
+
+type httpError struct {
+	status        int
+	code, message string
+}
+
+func (e *httpError) Error() string { return e.message }
+
+// encodeFailure returns err itself unless it is a final answer.
+func encodeFailure(err error) (*wire.AdminResponse, error) {
+	failure, isFinal := errors.AsType[*httpError](err)
+	if refusal, ok := errors.AsType[*root.Refusal](err); ok {
+		failure, isFinal = convertRefusal(refusal), true
+	}
+	if !isFinal {
+		return nil, err
+	}
+	return encodeResponse(failure.status, api.ErrorResponse{Error: api.ErrorDetail{Code: failure.code, Message: failure.message}})
+}
+
+func convertRefusal(refusal *root.Refusal) *httpError {
+	switch refusal.Reason {
+	case root.ReasonNotFound:
+		return &httpError{http.StatusNotFound, "not_found", refusal.Message}
+	case root.ReasonConflict:
+		return &httpError{http.StatusConflict, "conflict", refusal.Message}
+	default:
+		return &httpError{http.StatusBadRequest, "invalid_request", refusal.Message}
+	}
+}
+
+func encodeResponse(status int, value any) (response *wire.AdminResponse, err error) {
+	response = &wire.AdminResponse{Status: uint32(status)}
+	if value != nil {
+		response.Body, err = json.Marshal(value)
+	}
+	return response, err
+}
+
+// decodeBody treats an empty body as an empty object.
+func (c *call) decodeBody(destination any) error {
+	if len(bytes.TrimSpace(c.body)) == 0 {
+		return nil
+	}
+	decoder := json.NewDecoder(bytes.NewReader(c.body))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(destination); err != nil {
+		return root.Refuse(root.ReasonInvalid, "request body: %v", err)
+	}
+	if decoder.More() {
+		return root.Refuse(root.ReasonInvalid, "request body has more data after byte %d, expected one JSON object", decoder.InputOffset())
+	}
+	return nil
+}
+
+// deriveBytes returns 32 secret bytes that are the same in every attempt of the request.
+func (c *call) deriveBytes(purpose string) []byte {
+	digest := hmac.New(sha256.New, c.seed)
+	digest.Write([]byte(purpose))
+	return digest.Sum(nil)
+}
+
+func (c *call) deriveID(purpose string) uint64 {
+	return binary.BigEndian.Uint64(c.deriveBytes(purpose))
+}
+
+func (c *call) propose(command *root.Command) error {
+	err := c.leader.Propose(c.Context(), command)
+	c.state = c.leader.GetState()
+	return err
+}

@@ -1,0 +1,131 @@
+package admin
+
+import (
+	"cmp"
+	"encoding/hex"
+	"net/http"
+	"slices"
+	"time"
+
+	api "github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/control/broadcast"
+	"github.com/corvane/certkv/internal/control/root"
+	"github.com/corvane/certkv/internal/control/scheduler"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	groupStatsTimeout = 900 * time.Millisecond
+	findKeysTimeout   = 6 * time.Second
+	maxMissingHashes  = 100_000
+	maxMissingKeys    = 20_000
+)
+
+func getStatus(c *call) (int, any, error) {
+	groups := c.describeGroups()
+	var status *api.Status
+	if c.leader != nil {
+		status = c.leader.BuildStatus()
+	} else {
+		now := time.Now()
+		status = scheduler.New(c.state, now).BuildStatus(c.state, now)
+		status.IsStale = true
+	}
+	status.Groups, status.Settings, status.TenantCount = groups, describeSettings(c.state.Map.Settings), c.state.Tenants.CountActive()
+	return http.StatusOK, status, nil
+}
+
+func (c *call) listNodeNames(nodeIDs []uint32) []string {
+	names := make([]string, len(nodeIDs))
+	for index, nodeID := range nodeIDs {
+		names[index] = c.state.Map.Nodes[nodeID].GetName()
+	}
+	return names
+}
+
+func getGroupKind(groupID uint32) string {
+	if groupID == clustermap.RootGroupID {
+		return api.GroupRoot
+	}
+	return api.GroupIndex
+}
+
+func (c *call) describeGroup(groupID uint32, voters []uint64) api.Group {
+	return api.Group{ID: groupID, Kind: getGroupKind(groupID), Voters: c.listNodeNames(root.ListReplicaNodes(voters))}
+}
+
+// fetchGroupStats returns nil for each group whose leader did not answer.
+func (c *call) fetchGroupStats(groupIDs []uint32) []*wire.GetGroupStatsResponse {
+	responses, _ := broadcast.Call(c.Context(), c.router, groupIDs, wire.GetGroupStats, groupStatsTimeout, func(groupID uint32) *wire.GetGroupStatsRequest {
+		return &wire.GetGroupStatsRequest{GroupId: groupID}
+	})
+	return responses
+}
+
+// describeGroups lists the voters that each leader reports, and those of the map where none answered.
+func (c *call) describeGroups() []api.Group {
+	current := c.state.Map
+	groups := make([]api.Group, len(current.Groups))
+	for groupID, group := range current.Groups {
+		groups[groupID-1] = c.describeGroup(groupID, group.Voters)
+	}
+	if c.leader != nil {
+		nodeID, voters := c.leader.GetMembership()
+		groups[0] = c.describeGroup(clustermap.RootGroupID, voters)
+		groups[0].Leader = current.Nodes[nodeID].GetName()
+	}
+	groupIDs := current.ListIndexGroups()
+	for index, stats := range c.fetchGroupStats(groupIDs) {
+		if stats == nil {
+			continue
+		}
+		group := c.describeGroup(groupIDs[index], stats.Voters)
+		group.Leader = current.Nodes[c.router.GetLeader(group.ID).NodeID].GetName()
+		group.KeyCount, group.ValueBytes, group.ReadsPerSecond, group.WritesPerSecond = stats.KeyCount, stats.ValueBytes, stats.ReadsPerSecond, stats.WritesPerSecond
+		groups[group.ID-1] = group
+	}
+	return groups
+}
+
+func listMissing(c *call) (int, any, error) {
+	count, concatenated := c.leader.ListMissing(maxMissingHashes * body.HashSize)
+	hashes := slices.Collect(slices.Chunk(concatenated, body.HashSize))
+	list := api.MissingList{MissingBodyCount: count, Keys: []api.MissingKey{}, IsTruncated: uint64(len(hashes)) < count}
+	if len(hashes) == 0 {
+		return http.StatusOK, list, nil
+	}
+	groupIDs := c.state.Map.ListIndexGroups()
+	responses, err := broadcast.Call(c.Context(), c.router, groupIDs, wire.FindKeys, findKeysTimeout, func(groupID uint32) *wire.FindKeysRequest {
+		return &wire.FindKeysRequest{GroupId: groupID, Hashes: hashes, Limit: maxMissingKeys}
+	})
+	for _, response := range responses {
+		for index, indexKey := range response.GetKeys() {
+			tenantID, key := wire.SplitIndexKey(indexKey)
+			tenant := c.state.Tenants.FindByID(tenantID).GetName()
+			list.Keys = append(list.Keys, api.MissingKey{Tenant: tenant, Key: string(key), Hash: hex.EncodeToString(response.Hashes[index])})
+		}
+	}
+	slices.SortFunc(list.Keys, func(a, b api.MissingKey) int {
+		return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Key, b.Key))
+	})
+	list.IsTruncated = list.IsTruncated || err != nil || len(list.Keys) >= maxMissingKeys
+	list.Keys = list.Keys[:min(len(list.Keys), maxMissingKeys)]
+	return http.StatusOK, list, nil
+}
+
+func reconcileAll(c *call) (int, any, error) {
+	floor, err := c.leader.Reconcile(c.Context())
+	if err != nil {
+		return 0, nil, err
+	}
+	status := c.leader.BuildStatus()
+	result := api.ReconcileResult{EpochFloor: floor, MissingBodyCount: status.MissingBodyCount, SkippedNodes: []string{}}
+	for _, node := range status.Nodes {
+		if node.PlacementGroupCount > 0 && (node.State == api.NodeSuspect || node.State == api.NodeDead) {
+			result.SkippedNodes = append(result.SkippedNodes, node.Name)
+		}
+	}
+	return http.StatusOK, result, nil
+}

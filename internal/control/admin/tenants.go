@@ -1,0 +1,198 @@
+package admin
+
+import (
+	"cmp"
+	"encoding/hex"
+	"fmt"
+	"net/http"
+	"regexp"
+	"slices"
+	"time"
+
+	api "github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/control/broadcast"
+	"github.com/corvane/certkv/internal/control/root"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	usageTimeout    = 2 * time.Second
+	tokenSecretSize = 24
+	tokenIDSize     = 6
+)
+
+var tenantNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
+
+func (c *call) findActiveTenant(name string) (*wire.Tenant, error) {
+	if tenant := c.state.Tenants.FindByName(name); tenant != nil {
+		return tenant, nil
+	}
+	return nil, &httpError{http.StatusNotFound, "tenant_not_found", fmt.Sprintf("tenant %q does not exist or is deleted", name)}
+}
+
+// findTenant returns the active tenant with the name in the path, or else the deleted one.
+func (c *call) findTenant() (*wire.Tenant, error) {
+	tenant, err := c.findActiveTenant(c.PathValue("name"))
+	if err == nil {
+		return tenant, nil
+	}
+	if tenant = c.state.Tenants.FindDeleted(c.PathValue("name")); tenant != nil {
+		return tenant, nil
+	}
+	return nil, &httpError{http.StatusNotFound, "tenant_not_found", fmt.Sprintf("tenant %q does not exist", c.PathValue("name"))}
+}
+
+func describeToken(token *wire.Token) api.Token {
+	return api.Token{ID: token.Id, ReadOnly: token.IsReadOnly, CreatedAt: time.Unix(token.CreatedAt, 0).UTC()}
+}
+
+func describeTokens(tokens []*wire.Token) []api.Token {
+	described := make([]api.Token, len(tokens))
+	for index, token := range tokens {
+		described[index] = describeToken(token)
+	}
+	return described
+}
+
+func (c *call) describeTenant(tenant *wire.Tenant) api.Tenant {
+	described := api.Tenant{
+		ID: fmt.Sprintf("%016x", tenant.Id), Name: tenant.Name, State: api.TenantActive, Tokens: describeTokens(tenant.Tokens),
+		RequestsPerSecond: tenant.RequestsPerSecond, QuotaBytes: tenant.QuotaBytes, IsOverQuota: tenant.IsOverQuota,
+	}
+	if tenant.State != wire.TenantState_TENANT_STATE_ACTIVE {
+		remaining := time.Duration(c.state.GetRetentionRemainingMs(tenant, c.leader.GetClockMs())) * time.Millisecond
+		described.State, described.RetentionRemaining = api.TenantDeleted, api.Duration(remaining.Round(time.Second))
+	}
+	return described
+}
+
+func (c *call) generateToken(isReadOnly bool) (text string, token *wire.Token) {
+	text = "ckv_" + hex.EncodeToString(c.deriveBytes("token")[:tokenSecretSize])
+	hash := clustermap.HashToken([]byte(text))
+	return text, &wire.Token{Id: hex.EncodeToString(c.deriveBytes("token id")[:tokenIDSize]), Hash: hash[:], IsReadOnly: isReadOnly, CreatedAt: time.Now().Unix()}
+}
+
+func createTenant(c *call) (int, any, error) {
+	var request api.CreateTenantRequest
+	if err := c.decodeBody(&request); err != nil {
+		return 0, nil, err
+	}
+	if !tenantNamePattern.MatchString(request.Name) {
+		return 0, nil, root.Refuse(root.ReasonInvalid,
+			"name is %.140q; expected 1 to 128 ASCII letters, digits, '.', '_' or '-', starting with a letter or digit", request.Name)
+	}
+	text, token := c.generateToken(false)
+	tenant := &wire.Tenant{Id: c.deriveID("tenant id"), Name: request.Name, Tokens: []*wire.Token{token}}
+	err := c.propose(&root.Command{Kind: &root.Command_CreateTenant{CreateTenant: tenant}})
+	return http.StatusCreated, api.CreateTenantResponse{Name: request.Name, Token: text, TokenID: token.Id}, err
+}
+
+func listTenants(c *call) (int, any, error) {
+	list := api.TenantList{Tenants: []api.Tenant{}}
+	for _, tenant := range c.state.Tenants.BuildDelta(0).Tenants {
+		if tenant.State == wire.TenantState_TENANT_STATE_ACTIVE || tenant.State == wire.TenantState_TENANT_STATE_DELETED {
+			list.Tenants = append(list.Tenants, c.describeTenant(tenant))
+		}
+	}
+	slices.SortFunc(list.Tenants, func(a, b api.Tenant) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.State, b.State)) })
+	return http.StatusOK, list, nil
+}
+
+// measureUsage returns nil if an index group did not answer.
+func (c *call) measureUsage(tenantID uint64) *api.Usage {
+	if usage, ok := broadcast.MeasureUsage(c.Context(), c.router, []uint64{tenantID}, usageTimeout)[tenantID]; ok {
+		return new(api.Usage(usage))
+	}
+	return nil
+}
+
+func getTenant(c *call) (int, any, error) {
+	tenant, err := c.findTenant()
+	if err != nil {
+		return 0, nil, err
+	}
+	described := c.describeTenant(tenant)
+	described.Usage = c.measureUsage(tenant.Id)
+	return http.StatusOK, described, nil
+}
+
+func (c *call) changeTenant(tenantID uint64, command *root.Command) (int, any, error) {
+	if err := c.propose(command); err != nil {
+		return 0, nil, err
+	}
+	return http.StatusOK, c.describeTenant(c.state.Tenants.FindByID(tenantID)), nil
+}
+
+func updateTenant(c *call) (int, any, error) {
+	var request api.UpdateTenantRequest
+	tenant, err := c.findActiveTenant(c.PathValue("name"))
+	if err = cmp.Or(err, c.decodeBody(&request)); err != nil {
+		return 0, nil, err
+	}
+	update := &root.UpdateTenant{TenantId: tenant.Id, RequestsPerSecond: request.RequestsPerSecond, QuotaBytes: request.QuotaBytes}
+	if request.QuotaBytes != nil {
+		if usage := c.measureUsage(tenant.Id); usage != nil {
+			update.ValueBytes = &usage.ValueBytes
+		}
+	}
+	return c.changeTenant(tenant.Id, &root.Command{Kind: &root.Command_UpdateTenant{UpdateTenant: update}})
+}
+
+func (c *call) setTenantState(tenantID uint64, state wire.TenantState) (int, any, error) {
+	return c.changeTenant(tenantID, &root.Command{Kind: &root.Command_SetTenantState{SetTenantState: &root.SetTenantState{TenantId: tenantID, State: state}}})
+}
+
+func deleteTenant(c *call) (int, any, error) {
+	tenant, err := c.findTenant()
+	if err != nil {
+		return 0, nil, err
+	}
+	return c.setTenantState(tenant.Id, wire.TenantState_TENANT_STATE_DELETED)
+}
+
+func restoreTenant(c *call) (int, any, error) {
+	tenant, err := c.findTenant()
+	if err != nil {
+		return 0, nil, err
+	}
+	// The state machine refuses the deleted tenant if an active one has taken its name.
+	return c.setTenantState(cmp.Or(c.state.Tenants.FindDeleted(tenant.Name), tenant).Id, wire.TenantState_TENANT_STATE_ACTIVE)
+}
+
+// findTokenOwner returns the id of the tenant in the path, or 0 on the routes of admin tokens.
+func (c *call) findTokenOwner() (uint64, error) {
+	if c.PathValue("name") == "" {
+		return 0, nil
+	}
+	tenant, err := c.findActiveTenant(c.PathValue("name"))
+	return tenant.GetId(), err
+}
+
+func createToken(c *call) (int, any, error) {
+	var request api.CreateTokenRequest
+	tenantID, err := c.findTokenOwner()
+	if err = cmp.Or(err, c.decodeBody(&request)); err != nil {
+		return 0, nil, err
+	}
+	if tenantID == 0 && request.ReadOnly {
+		return 0, nil, root.Refuse(root.ReasonInvalid, "read_only is true, but an admin token cannot be read-only")
+	}
+	text, token := c.generateToken(request.ReadOnly)
+	described := describeToken(token)
+	described.Token = text
+	return http.StatusCreated, described, c.propose(&root.Command{Kind: &root.Command_AddToken{AddToken: &root.AddToken{TenantId: tenantID, Token: token}}})
+}
+
+func revokeToken(c *call) (int, any, error) {
+	tenantID, err := c.findTokenOwner()
+	if err != nil {
+		return 0, nil, err
+	}
+	revoke := &root.RevokeToken{TenantId: tenantID, TokenId: c.PathValue("id")}
+	return http.StatusNoContent, nil, c.propose(&root.Command{RequestId: c.deriveID("request id"), Kind: &root.Command_RevokeToken{RevokeToken: revoke}})
+}
+
+func listAdminTokens(c *call) (int, any, error) {
+	return http.StatusOK, api.TokenList{Tokens: describeTokens(c.state.Header.AdminTokens)}, nil
+}

@@ -1,0 +1,141 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/control/admin"
+	"github.com/corvane/certkv/internal/control/root"
+	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	// A registration waits this long for others, so that many nodes that start together cost few epochs.
+	registrationLinger = 50 * time.Millisecond
+
+	minFallbackDelay = time.Second
+	maxFallbackDelay = 10 * time.Second
+)
+
+func (n *controlNode) newNotLeaderError() error {
+	var leaderNodeID uint32
+	if replica := n.root.Load(); replica != nil {
+		leaderNodeID = replica.Status().LeaderNode
+	}
+	return rpc.NewNotLeaderError(clustermap.RootGroupID, leaderNodeID)
+}
+
+func (n *controlNode) getLeader() (*leader, error) {
+	if current := n.leader.Load(); current != nil && current.isCurrent() {
+		return current, nil
+	}
+	return nil, n.newNotLeaderError()
+}
+
+// convertRefusal tells an RPC caller not to repeat a command that the state machine refused.
+func convertRefusal(err error) error {
+	if refusal, ok := errors.AsType[*root.Refusal](err); ok {
+		return rpc.Errorf(rpc.CodeInvalid, "%s", refusal.Message)
+	}
+	return err
+}
+
+func convertRole(role credentials.Role) wire.Role {
+	return wire.Role(wire.Role_value["ROLE_"+strings.ToUpper(string(role))])
+}
+
+func (n *controlNode) registerNode(ctx context.Context, call *rpc.Incoming, request *wire.RegisterRequest) (*wire.RegisterResponse, error) {
+	leader, err := n.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	peer := call.Peer
+	record := &wire.Node{
+		Id: peer.NodeID, Name: peer.Name, Role: convertRole(peer.Role), Domain: peer.Domain,
+		Address: request.Address, Incarnation: request.Incarnation, CapacityBytes: request.CapacityBytes,
+	}
+	if err := leader.proposer.propose(ctx, registrationLinger, &root.Command{Kind: &root.Command_RegisterNode{RegisterNode: record}}); err != nil {
+		return nil, convertRefusal(err)
+	}
+	registered := leader.GetState().Map.Nodes[peer.NodeID]
+	if registered.GetIncarnation() != request.Incarnation {
+		return nil, rpc.Errorf(rpc.CodeUnknown, "node %s has since registered incarnation %x", peer.Name, registered.GetIncarnation())
+	}
+	return &wire.RegisterResponse{RegisteredEpoch: registered.RegisteredEpoch}, nil
+}
+
+func (n *controlNode) receiveHeartbeat(_ context.Context, call *rpc.Incoming, request *wire.HeartbeatRequest) (*wire.HeartbeatResponse, error) {
+	leader, err := n.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	leader.mutex.Lock()
+	defer leader.mutex.Unlock()
+	return leader.scheduler.HandleHeartbeat(leader.GetState(), call.Peer.NodeID, request, time.Now()), nil
+}
+
+func (n *controlNode) callAdmin(ctx context.Context, _ *rpc.Incoming, request *wire.AdminRequest) (*wire.AdminResponse, error) {
+	leader, err := n.getLeader()
+	if err == nil {
+		// The barrier makes the token check and every read linearizable.
+		if _, err := n.waitForRootBarrier(ctx); err != nil {
+			return nil, err
+		}
+		return n.admin.Serve(ctx, request, leader.GetState(), leader)
+	}
+	replica := n.root.Load()
+	if replica == nil || replica.Status().LeaderNode != 0 || admin.NeedsLeader(request) {
+		return nil, err
+	}
+	if state := replica.machine.GetState(); state.Map.Epoch > 0 && n.fallback.admit(time.Now()) {
+		return n.admin.Serve(ctx, request, state, nil)
+	}
+	return nil, err
+}
+
+// fallbackGate delays the answers of a node that knows no root leader. The gateway tries the other
+// voters meanwhile, so an election, or a partition of this node alone, produces no stale answer.
+type fallbackGate struct {
+	mutex          sync.Mutex
+	firstRefusedAt time.Time
+}
+
+func (g *fallbackGate) admit(now time.Time) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	switch age := now.Sub(g.firstRefusedAt); {
+	case age > maxFallbackDelay:
+		g.firstRefusedAt = now
+	case age >= minFallbackDelay:
+		g.firstRefusedAt = time.Time{}
+		return true
+	}
+	return false
+}
+
+func (n *controlNode) recordLoss(ctx context.Context, _ *rpc.Incoming, request *wire.DeclareLostRequest) (*wire.Empty, error) {
+	leader, err := n.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	err = leader.Propose(ctx, &root.Command{Kind: &root.Command_RecordLoss{RecordLoss: &root.RecordLoss{NodeIds: request.NodeIds}}})
+	return &wire.Empty{}, convertRefusal(err)
+}
+
+func (n *controlNode) declareLost(_ context.Context, _ *rpc.Incoming, request *wire.DeclareLostRequest) (*wire.Empty, error) {
+	replica := n.host.Replica(request.GroupId)
+	if replica == nil {
+		return nil, rpc.NewNotLeaderError(request.GroupId, 0)
+	}
+	n.Logger.Warn("declaring voters lost", "group_id", request.GroupId, "node_ids", request.NodeIds)
+	if err := replica.DeclareLost(request.NodeIds); err != nil {
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "declare nodes %v lost in group %d: %v", request.NodeIds, request.GroupId, err)
+	}
+	return &wire.Empty{}, nil
+}

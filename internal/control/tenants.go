@@ -1,0 +1,80 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"github.com/corvane/certkv/internal/control/broadcast"
+	"github.com/corvane/certkv/internal/control/root"
+	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	tenantCheckInterval = time.Second
+	// Each tenant with a quota lengthens the interval, which bounds the cost: 40,000 are measured every 5 s.
+	quotaIntervalPerTenant = 100 * time.Microsecond
+)
+
+// enforceQuotas keeps Tenant.IsOverQuota in line with the usage that the index groups report.
+func (l *leader) enforceQuotas(ctx context.Context) {
+	var tenantIDs []uint64
+	for routing.Sleep(ctx, tenantCheckInterval+time.Duration(len(tenantIDs))*quotaIntervalPerTenant) {
+		tenants := l.GetState().Tenants
+		tenantIDs = tenantIDs[:0]
+		for _, tenant := range tenants.ListMonitored() {
+			if tenant.State == wire.TenantState_TENANT_STATE_ACTIVE {
+				tenantIDs = append(tenantIDs, tenant.Id)
+			}
+		}
+		var commands []*root.Command
+		for tenantID, usage := range broadcast.MeasureUsage(ctx, l.node.Router, tenantIDs, broadcastTimeout) {
+			if tenant := tenants.FindByID(tenantID); tenant.IsOverQuota != root.IsOverQuota(tenant, usage.ValueBytes) {
+				update := &root.UpdateTenant{TenantId: tenantID, ValueBytes: &usage.ValueBytes}
+				commands = append(commands, &root.Command{Kind: &root.Command_UpdateTenant{UpdateTenant: update}})
+			}
+		}
+		if len(commands) == 0 {
+			continue
+		}
+		if err := l.proposer.propose(ctx, 0, commands...); err != nil {
+			l.node.Logger.Debug("cannot update quota flags", "error", err)
+		}
+	}
+}
+
+// purgeTenants purges each deleted tenant whose retention period has ended.
+func (l *leader) purgeTenants(ctx context.Context) {
+	for routing.Sleep(ctx, tenantCheckInterval) {
+		state := l.GetState()
+		for _, tenant := range state.Tenants.ListMonitored() {
+			isDue := tenant.State == wire.TenantState_TENANT_STATE_DELETED && state.GetRetentionRemainingMs(tenant, l.GetClockMs()) == 0
+			if !isDue && tenant.State != wire.TenantState_TENANT_STATE_PURGING {
+				continue
+			}
+			if err := l.purgeTenant(ctx, tenant.Id); err != nil {
+				l.node.Logger.Warn("cannot purge a tenant yet", "tenant", tenant.Name, "error", err)
+				break
+			}
+			l.node.Logger.Info("purged a tenant", "tenant", tenant.Name)
+		}
+	}
+}
+
+func (l *leader) purgeTenant(ctx context.Context, tenantID uint64) error {
+	groupIDs := l.GetState().Map.ListIndexGroups()
+	setState := func(state wire.TenantState) error {
+		change := &root.SetTenantState{TenantId: tenantID, State: state, GroupIds: groupIDs}
+		return l.Propose(ctx, &root.Command{Kind: &root.Command_SetTenantState{SetTenantState: change}})
+	}
+	if err := setState(wire.TenantState_TENANT_STATE_PURGING); err != nil {
+		return err
+	}
+	_, err := broadcast.Call(ctx, l.node.Router, groupIDs, wire.PurgeTenant, broadcastTimeout, func(groupID uint32) *wire.PurgeTenantRequest {
+		return &wire.PurgeTenantRequest{GroupId: groupID, TenantId: tenantID}
+	})
+	if err != nil {
+		return err
+	}
+	return setState(wire.TenantState_TENANT_STATE_PURGED)
+}

@@ -1,0 +1,127 @@
+package control
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	maxWatchWait = 30 * time.Second
+	// A watcher that will try another node next waits only long enough not to spin.
+	noContactWait      = 100 * time.Millisecond
+	rootContactTimeout = 3 * routing.HeartbeatInterval
+	readBarrierTimeout = 2 * time.Second
+	maxCachedDeltas    = 16
+)
+
+// deltaCache shares the encoded deltas of the newest map between watchers.
+type deltaCache struct {
+	mutex   sync.Mutex
+	epoch   uint64
+	encoded map[uint64][]byte // by base epoch
+}
+
+func (c *deltaCache) getDelta(holder *clustermap.Holder, baseEpoch uint64) ([]byte, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	current := holder.Get()
+	if current.Epoch <= baseEpoch {
+		return nil, nil
+	}
+	if current.Epoch != c.epoch || len(c.encoded) >= maxCachedDeltas {
+		c.epoch, c.encoded = current.Epoch, map[uint64][]byte{}
+	}
+	if c.encoded[baseEpoch] == nil {
+		encoded, err := current.BuildDelta(baseEpoch).MarshalVT()
+		if err != nil {
+			return nil, err
+		}
+		c.encoded[baseEpoch] = encoded
+	}
+	return c.encoded[baseEpoch], nil
+}
+
+// hasRootContact reports whether peer should keep watching this node. Control nodes stay only with
+// replicas of the root group, so that they cannot form a cycle that receives no update.
+func (n *controlNode) hasRootContact(peer *credentials.Identity) bool {
+	if replica := n.root.Load(); replica != nil {
+		status := replica.Status()
+		return status.IsCaughtUp && status.LeaderNode != 0 && !status.IsRemoved
+	}
+	lastAt := n.lastHeartbeatAt.Load()
+	return peer.Role != credentials.RoleControl && lastAt != nil && time.Since(*lastAt) < rootContactTimeout
+}
+
+// waitForChange returns once getVersion exceeds known, the watcher's wait has passed, or ctx has ended.
+func (n *controlNode) waitForChange(ctx context.Context, peer *credentials.Identity, known uint64, waitMs uint32, getVersion func() (uint64, <-chan struct{})) {
+	wait := min(time.Duration(waitMs)*time.Millisecond, maxWatchWait)
+	if peer.Role == credentials.RoleControl && !n.hasRootContact(peer) {
+		wait = min(wait, noContactWait)
+	}
+	timer := time.NewTimer(wait)
+	defer timer.Stop()
+	for version, replaced := getVersion(); version <= known; version, replaced = getVersion() {
+		select {
+		case <-replaced:
+		case <-timer.C:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// waitForRootBarrier returns once the local root replica has applied every entry committed before the call.
+func (n *controlNode) waitForRootBarrier(ctx context.Context) (*rootReplica, error) {
+	replica := n.root.Load()
+	if replica == nil || replica.Status().LeaderNode == 0 {
+		return nil, n.newNotLeaderError()
+	}
+	ctx, cancel := context.WithTimeout(ctx, readBarrierTimeout)
+	defer cancel()
+	if err := replica.WaitForReadBarrier(ctx); err != nil {
+		return nil, rpc.Errorf(rpc.CodeNotLeader, "read barrier of the root group: %v", err)
+	}
+	return replica, nil
+}
+
+func (n *controlNode) watchMap(ctx context.Context, call *rpc.Incoming, request *wire.WatchMapRequest) (*wire.WatchMapResponse, error) {
+	if !request.IsLinearizable {
+		n.waitForChange(ctx, call.Peer, request.KnownEpoch, request.WaitMs, func() (uint64, <-chan struct{}) {
+			current, replaced := n.Maps.Watch()
+			return current.Epoch, replaced
+		})
+	} else if _, err := n.waitForRootBarrier(ctx); err != nil {
+		return nil, err
+	}
+	delta, err := n.deltas.getDelta(n.Maps, request.KnownEpoch)
+	return &wire.WatchMapResponse{Delta: delta, HasRootContact: n.hasRootContact(call.Peer)}, err
+}
+
+func (n *controlNode) watchTenants(ctx context.Context, call *rpc.Incoming, request *wire.WatchTenantsRequest) (*wire.WatchTenantsResponse, error) {
+	tenants := n.tenants
+	if request.IsLinearizable {
+		replica, err := n.waitForRootBarrier(ctx)
+		if err != nil {
+			return nil, err
+		}
+		tenants = replica.machine.GetState().Tenants.Tenants
+	} else {
+		n.waitForChange(ctx, call.Peer, request.KnownVersion, request.WaitMs, tenants.Watch)
+	}
+	response := &wire.WatchTenantsResponse{HasRootContact: n.hasRootContact(call.Peer)}
+	switch version, _ := tenants.Watch(); {
+	case version == 0:
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "node %s has no tenant directory yet", n.Identity.Name)
+	case version > request.KnownVersion:
+		response.Delta = tenants.BuildDelta(request.KnownVersion)
+	}
+	return response, nil
+}
