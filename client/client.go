@@ -84,10 +84,10 @@ func (e *Entry) GetExpiryTime() time.Time {
 
 // Usage is what a tenant stores, and its limits. A limit of 0 means none.
 type Usage struct {
-	KeyCount          uint64  `json:"key_count"`
-	ValueBytes        uint64  `json:"value_bytes"`
-	QuotaBytes        uint64  `json:"quota_bytes"`
-	RequestsPerSecond float64 `json:"requests_per_second"`
+	KeyCount          uint64 `json:"key_count"`
+	ValueBytes        uint64 `json:"value_bytes"`
+	QuotaBytes        uint64 `json:"quota_bytes"`
+	RequestsPerSecond uint32 `json:"requests_per_second"`
 }
 
 // Client acts for the tenant of one token. It is safe for concurrent use and keeps connections open, so share one.

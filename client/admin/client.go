@@ -3,8 +3,11 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
+	"time"
 
 	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/client/internal/transport"
@@ -101,6 +104,32 @@ func (c *Client) Reconcile(ctx context.Context) (*ReconcileResult, error) {
 func (c *Client) SetDraining(ctx context.Context, node string, enabled bool) error {
 	target := route{method: http.MethodPost, path: "/nodes/" + url.PathEscape(node) + "/drain", isIdempotent: true}
 	return c.send(ctx, target, DrainRequest{Enabled: enabled}, nil)
+}
+
+// WaitUntilDrained polls the status until a draining node belongs to no placement group and no Raft group.
+func (c *Client) WaitUntilDrained(ctx context.Context, name string) error {
+	const pollInterval = 500 * time.Millisecond
+	for {
+		status, err := c.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		index := slices.IndexFunc(status.Nodes, func(node Node) bool { return node.Name == name })
+		switch {
+		case status.IsStale:
+		case index < 0:
+			return fmt.Errorf("node %q: %w", name, client.ErrNotFound)
+		case !status.Nodes[index].IsDraining:
+			return fmt.Errorf("%w: node %q is not draining", client.ErrConflict, name)
+		case status.Nodes[index].PlacementGroupCount+status.Nodes[index].ReplicaCount == 0:
+			return nil
+		}
+		select {
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 // RemoveNode removes a node permanently. Its credentials stop working.

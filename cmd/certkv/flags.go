@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -55,4 +57,56 @@ func newParentCommand(name, summary string, children ...*cobra.Command) *cobra.C
 	}
 	command.AddCommand(children...)
 	return command
+}
+
+// The following flag values refuse 0, which would silently turn the option off.
+
+// timeToLive is a number of seconds or a duration.
+type timeToLive time.Duration
+
+func (t *timeToLive) Type() string   { return "duration" }
+func (t *timeToLive) String() string { return "" }
+
+func (t *timeToLive) Set(text string) error {
+	if _, err := strconv.ParseUint(text, 10, 64); err == nil {
+		text += "s"
+	}
+	duration, err := time.ParseDuration(text)
+	if err != nil || duration <= 0 {
+		return errors.New("expected a positive number of seconds, or a duration such as 12h")
+	}
+	*t = timeToLive(duration)
+	return nil
+}
+
+// unixTime is given in RFC 3339 or Unix seconds.
+type unixTime int64
+
+func (t *unixTime) Type() string   { return "time" }
+func (t *unixTime) String() string { return "" }
+
+func (t *unixTime) Set(text string) error {
+	seconds, err := strconv.ParseInt(text, 10, 64)
+	if instant, timeErr := time.Parse(time.RFC3339, text); timeErr == nil {
+		seconds, err = instant.Unix(), nil
+	}
+	if err != nil || seconds <= 0 {
+		return errors.New("expected Unix seconds or a time such as 2030-01-31T12:00:00Z")
+	}
+	*t = unixTime(seconds)
+	return nil
+}
+
+type keyVersion uint64
+
+func (v *keyVersion) Type() string   { return "version" }
+func (v *keyVersion) String() string { return "" }
+
+func (v *keyVersion) Set(text string) error {
+	parsed, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || parsed == 0 {
+		return errors.New("expected a positive decimal number")
+	}
+	*v = keyVersion(parsed)
+	return nil
 }

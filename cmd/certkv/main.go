@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -10,6 +11,9 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/corvane/certkv/client"
+	"github.com/corvane/certkv/internal/display"
 )
 
 func main() {
@@ -17,9 +21,22 @@ func main() {
 	// After the first signal, a second one ends the process at once.
 	context.AfterFunc(ctx, stop)
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "certkv:", err)
-		os.Exit(1)
+		fmt.Fprintln(os.Stderr, "certkv:", display.Escape(err.Error()))
+		os.Exit(getExitStatus(err))
 	}
+}
+
+// getExitStatus lets a script tell the results that it may act on from other failures.
+func getExitStatus(err error) int {
+	switch {
+	case errors.Is(err, client.ErrOutcomeUnknown):
+		return 4
+	case errors.Is(err, client.ErrPreconditionFailed):
+		return 3
+	case errors.Is(err, client.ErrNotFound):
+		return 2
+	}
+	return 1
 }
 
 // version is set by the Makefile.
@@ -37,7 +54,11 @@ func newRootCommand() *cobra.Command {
 		Use: "certkv", Short: "A replicated key-value store with certified writes", Version: getVersion(),
 		SilenceUsage: true, SilenceErrors: true,
 	}
-	addGroup(root, "Local cluster", newClusterCommand(), newBenchCommand())
+	addGroup(root, "Keys", newPutCommand(), newGetCommand(), newHeadCommand(), newDeleteCommand(), newListCommand(),
+		newUsageCommand(), newImportCommand(), newExportCommand())
+	addGroup(root, "Administration", newStatusCommand(), newTenantsCommand(), newAdminTokenCommand(), newLocateCommand(), newReconcileCommand(),
+		newMissingCommand(), newNodeCommand(), newMaintenanceCommand(), newSettingsCommand(), newPlacementGroupsCommand(), newGroupCommand(), newRangeCommand())
+	addGroup(root, "Development", newClusterCommand(), newBenchCommand())
 	addGroup(root, "Deployment", newInitCommand(), newCredentialsCommand(), newControlCommand(), newStorageCommand(), newGatewayCommand())
 	return root
 }

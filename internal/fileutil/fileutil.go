@@ -2,26 +2,46 @@
 package fileutil
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"syscall"
 )
 
 // Lock creates the file at path if needed and waits for an exclusive advisory lock on it, which ends with the process at the latest.
 func Lock(path string) (unlock func(), err error) {
+	file, err := openLocked(path, syscall.LOCK_EX)
+	if err != nil {
+		return nil, err
+	}
+	return func() { _ = file.Close() }, nil
+}
+
+// OpenExclusive opens or creates the file at path with an exclusive advisory lock, and fails if another has the lock.
+func OpenExclusive(path string) (*os.File, error) {
+	file, err := openLocked(path, syscall.LOCK_EX|syscall.LOCK_NB)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		return nil, fmt.Errorf("%s is in use by another process", path)
+	}
+	return file, err
+}
+
+func openLocked(path string, operation int) (*os.File, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	for err = syscall.EINTR; errors.Is(err, syscall.EINTR); {
-		err = syscall.Flock(int(file.Fd()), syscall.LOCK_EX)
+		err = syscall.Flock(int(file.Fd()), operation)
 	}
 	if err != nil {
 		_ = file.Close()
 		return nil, fmt.Errorf("lock %s: %w", path, err)
 	}
-	return func() { _ = file.Close() }, nil
+	return file, nil
 }
 
 // SyncDirectory makes the creations and renames in directory durable.
@@ -37,4 +57,17 @@ func SyncDirectory(directory string) error {
 func Exists(path string) bool {
 	_, err := os.Lstat(path)
 	return err == nil
+}
+
+// NewCancelableReader returns a reader of source that fails when ctx ends, even while a read of source blocks.
+// It is for standard input, whose reads cannot be interrupted. source must not be used afterwards.
+func NewCancelableReader(ctx context.Context, source io.Reader) io.Reader {
+	reader, writer := io.Pipe()
+	stop := context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })
+	go func() {
+		defer stop()
+		_, err := io.Copy(writer, source)
+		writer.CloseWithError(cmp.Or(ctx.Err(), err))
+	}()
+	return reader
 }

@@ -1,0 +1,75 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/spf13/cobra"
+
+	"github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/display"
+	"github.com/corvane/certkv/internal/fileutil"
+)
+
+func newGroupCommand() *cobra.Command {
+	return newParentCommand("group", "Manage the Raft groups of the control layer",
+		newAdminCommand("list", "List groups with their leaders and voters", cobra.NoArgs, func(call *adminCall) error {
+			status, err := call.client.GetStatus(call.ctx)
+			if err != nil {
+				return err
+			}
+			return show(call, display.AddGroups)(&status.Groups, nil)
+		}),
+		newAdminCommand("add", "Add an index group", cobra.NoArgs, func(call *adminCall) error {
+			addGroup := func(table *display.Table, group *admin.Group) { display.AddGroups(table, &[]admin.Group{*group}) }
+			return show(call, addGroup)(call.client.AddIndexGroup(call.ctx))
+		}),
+		newDeclareLostCommand(),
+	)
+}
+
+func newDeclareLostCommand() *cobra.Command {
+	var isConfirmed bool
+	summary := "Continue groups without control nodes that will never return; may lose acknowledged writes"
+	command := newAdminCommand("declare-lost NODE...", summary, expectArguments(1, math.MaxInt), func(call *adminCall) error {
+		if !isConfirmed {
+			if err := show(call, display.AddDeclaredLost)(call.client.DeclareLost(call.ctx, admin.DeclareLostRequest{Nodes: call.arguments})); err != nil {
+				return err
+			}
+			if !askForConfirmation(call) {
+				return errors.New("nothing was changed; answer yes at a terminal, or pass --yes")
+			}
+		}
+		return show(call, display.AddDeclaredLost)(call.client.DeclareLost(call.ctx, admin.DeclareLostRequest{Nodes: call.arguments, Confirm: true}))
+	})
+	command.Flags().BoolVar(&isConfirmed, "yes", false, "do not ask for confirmation")
+	return command
+}
+
+func askForConfirmation(call *adminCall) bool {
+	if !display.IsTerminal(call.command.InOrStdin()) {
+		return false
+	}
+	fmt.Fprint(call.command.ErrOrStderr(), "Type yes to declare these nodes lost: ")
+	var answer string
+	_, err := fmt.Fscanln(fileutil.NewCancelableReader(call.ctx, call.command.InOrStdin()), &answer)
+	return err == nil && answer == "yes"
+}
+
+func newRangeCommand() *cobra.Command {
+	var request admin.MoveRangeRequest
+	move := newAdminCommand("move", "Move keys to another index group, and wait for it", cobra.NoArgs, func(call *adminCall) error {
+		return call.confirm(call.client.MoveRange(call.ctx, request), "Moved the range to group %d.", request.GroupID)
+	})
+	move.Flags().StringVar(&request.Tenant, "tenant", "", "tenant whose keys --start and --end are; without it they are index keys in hexadecimal")
+	move.Flags().StringVar(&request.Start, "start", "", "first key to move")
+	move.Flags().StringVar(&request.End, "end", "", "first key not to move (default: the end)")
+	move.Flags().Uint32Var(&request.GroupID, "group", 0, "id of the target group")
+	markRequired(move, "group")
+	move.MarkFlagsOneRequired("tenant", "start", "end")
+	return newParentCommand("range", "List and move key ranges", move,
+		newAdminCommand("list", "List key ranges and their groups", cobra.NoArgs, func(call *adminCall) error {
+			return show(call, display.AddRanges)(call.client.ListRanges(call.ctx))
+		}))
+}

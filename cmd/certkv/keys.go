@@ -1,0 +1,168 @@
+package main
+
+import (
+	"errors"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/corvane/certkv/client"
+	"github.com/corvane/certkv/internal/display"
+	"github.com/corvane/certkv/internal/fileutil"
+	"github.com/corvane/certkv/internal/transfer"
+)
+
+const (
+	ifVersionUsage      = "fail unless the key has this version"
+	idempotencyKeyUsage = "makes a repetition within 60 s take effect once (default: random)"
+)
+
+func newPutCommand() *cobra.Command {
+	var options client.PutOptions
+	var path, metadata string
+	command := newTenantCommand("put KEY [VALUE]", "Store a value from an argument, a file or standard input", expectArguments(1, 2), func(call *tenantCall) error {
+		value, err := readValue(call, path)
+		if err != nil {
+			return err
+		}
+		options.Metadata = []byte(metadata)
+		return show(call, display.AddEntry)(call.client.Put(call.ctx, call.arguments[0], value, &options))
+	})
+	command.Example = "  certkv put greeting 'hello, world' --ttl 1h\n  certkv put logo.png --file logo.png --content-type image/png\n  date | certkv put now"
+	flags := command.Flags()
+	flags.StringVarP(&path, "file", "f", "", "file with the value")
+	flags.StringVar(&options.ContentType, "content-type", "", "Content-Type to return with the value")
+	flags.StringVar(&metadata, "metadata", "", "JSON of up to 1024 bytes to keep with the key")
+	flags.Var((*timeToLive)(&options.TTL), "ttl", "time until the key expires, such as 90 (seconds) or 12h")
+	flags.Var((*unixTime)(&options.ExpiresAt), "expires-at", "when the key expires, in RFC 3339 or Unix seconds")
+	flags.Var((*keyVersion)(&options.IfVersion), "if-version", ifVersionUsage)
+	flags.BoolVar(&options.IfAbsent, "if-absent", false, "fail if the key exists")
+	flags.StringVar(&options.IdempotencyKey, "idempotency-key", "", idempotencyKeyUsage)
+	command.MarkFlagsMutuallyExclusive("if-version", "if-absent")
+	return command
+}
+
+func readValue(call *tenantCall, path string) ([]byte, error) {
+	input := call.command.InOrStdin()
+	switch {
+	case len(call.arguments) == 2 && call.command.Flags().Changed("file"):
+		return nil, errors.New("got both VALUE and --file; expected one of them")
+	case len(call.arguments) == 2:
+		return []byte(call.arguments[1]), nil
+	case call.command.Flags().Changed("file") && path != "-":
+		return transfer.ReadValueFile(path)
+	case display.IsTerminal(input):
+		return nil, errors.New("no value: pass VALUE or --file, or redirect standard input")
+	}
+	return transfer.ReadValue(fileutil.NewCancelableReader(call.ctx, input))
+}
+
+func newGetCommand() *cobra.Command {
+	var options client.GetOptions
+	var path string
+	command := newTenantCommand("get KEY", "Write a key's value to standard output or a file", expectArguments(1, 1), func(call *tenantCall) error {
+		item, err := call.client.Get(call.ctx, call.arguments[0], &options)
+		switch {
+		case err != nil:
+			return err
+		case call.isJSON:
+			return display.WriteJSON(call.command.OutOrStdout(), transfer.NewRecord(item))
+		case path != "" && path != "-":
+			return os.WriteFile(path, item.Value, 0o666)
+		}
+		return display.WriteValue(call.command.OutOrStdout(), item.Value)
+	})
+	command.Flags().StringVarP(&path, "output", "o", "", "file to write the value to")
+	command.Flags().Var((*byteSize)(&options.Offset), "offset", "first byte to read")
+	command.Flags().Var((*byteSize)(&options.Length), "length", "number of bytes to read (default: the rest)")
+	for _, name := range []string{"output", "offset", "length"} {
+		command.MarkFlagsMutuallyExclusive("json", name)
+	}
+	return command
+}
+
+func newHeadCommand() *cobra.Command {
+	return newTenantCommand("head KEY", "Show a key's version, size, hash, expiry and metadata", expectArguments(1, 1), func(call *tenantCall) error {
+		return show(call, display.AddEntry)(call.client.Head(call.ctx, call.arguments[0]))
+	})
+}
+
+func newDeleteCommand() *cobra.Command {
+	var options client.DeleteOptions
+	command := newTenantCommand("delete KEY", "Delete a key, if it exists", expectArguments(1, 1), func(call *tenantCall) error {
+		return call.confirm(call.client.Delete(call.ctx, call.arguments[0], &options), "Deleted %s.", display.Quote(call.arguments[0]))
+	})
+	command.Flags().Var((*keyVersion)(&options.IfVersion), "if-version", ifVersionUsage)
+	command.Flags().StringVar(&options.IdempotencyKey, "idempotency-key", "", idempotencyKeyUsage)
+	return command
+}
+
+func newListCommand() *cobra.Command {
+	var options client.ListOptions
+	var limit uint64
+	var isKeysOnly bool
+	command := newTenantCommand("list [PREFIX]", "List keys in byte order", expectArguments(0, 1), func(call *tenantCall) error {
+		if len(call.arguments) == 1 {
+			if options.Prefix != "" {
+				return errors.New("got both PREFIX and --prefix; expected one of them")
+			}
+			options.Prefix = call.arguments[0]
+		}
+		format := display.ListTable
+		if call.isJSON {
+			format = display.ListJSON
+		} else if isKeysOnly {
+			format = display.ListKeysOnly
+		}
+		options.PageSize = int(min(limit, client.MaxListLimit))
+		return display.WriteList(call.command.OutOrStdout(), call.client.List(call.ctx, options), format, limit)
+	})
+	flags := command.Flags()
+	flags.StringVar(&options.Prefix, "prefix", "", "list only keys with this prefix")
+	flags.StringVar(&options.StartAfter, "start-after", "", "skip keys up to and including this one")
+	flags.Uint64Var(&limit, "limit", 0, "stop after this many keys (default: all)")
+	flags.BoolVarP(&isKeysOnly, "keys-only", "q", false, "write one key per line")
+	command.MarkFlagsMutuallyExclusive("json", "keys-only")
+	return command
+}
+
+func newUsageCommand() *cobra.Command {
+	return newTenantCommand("usage", "Show the tenant's usage and limits", cobra.NoArgs, func(call *tenantCall) error {
+		return show(call, display.AddUsage)(call.client.GetUsage(call.ctx))
+	})
+}
+
+func newImportCommand() *cobra.Command {
+	var options transfer.ImportOptions
+	command := newTenantCommand("import PATH", "Store the keys of an export, a wrangler bulk file or a directory tree", expectArguments(1, 1), func(call *tenantCall) error {
+		options.Path, options.Input = call.arguments[0], call.command.InOrStdin()
+		options.Token, options.Messages = call.config.Token, call.command.ErrOrStderr()
+		return show(call, transfer.AddSummary)(transfer.Import(call.ctx, call.client, options))
+	})
+	command.Long = command.Short + ". A PATH of - is standard input.\n" +
+		"The whole input is checked before the first write. After an interruption, the same command continues where it stopped."
+	addTransferFlags(command, &options.Options, "text to put before every key")
+	return command
+}
+
+func newExportCommand() *cobra.Command {
+	var options transfer.Options
+	command := newTenantCommand("export PATH", "Write keys with their values, metadata and expiry as JSON Lines", expectArguments(1, 1), func(call *tenantCall) error {
+		options.Path, options.Token, options.Messages = call.arguments[0], call.config.Token, call.command.ErrOrStderr()
+		if options.Path == "-" {
+			_, err := transfer.ExportToStream(call.ctx, call.client, call.command.OutOrStdout(), options)
+			return err
+		}
+		return show(call, transfer.AddSummary)(transfer.Export(call.ctx, call.client, options))
+	})
+	command.Long = command.Short + ". A PATH of - is standard output.\n" +
+		"PATH appears when the export is complete. After an interruption, the same command continues PATH.partial."
+	addTransferFlags(command, &options, "export only keys with this prefix")
+	return command
+}
+
+func addTransferFlags(command *cobra.Command, options *transfer.Options, prefixUsage string) {
+	command.Flags().StringVar(&options.Prefix, "prefix", "", prefixUsage)
+	command.Flags().IntVar(&options.Concurrency, "concurrency", transfer.DefaultConcurrency, "number of requests in flight")
+	command.Flags().BoolVar(&options.IsRestart, "restart", false, "start from the beginning after an interruption")
+}

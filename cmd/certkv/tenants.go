@@ -1,0 +1,79 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/display"
+)
+
+func newTenantsCommand() *cobra.Command {
+	return newParentCommand("tenant", "Manage tenants, their limits and their tokens",
+		newAdminCommand("create NAME", "Create a tenant and show its first token, once", expectArguments(1, 1), func(call *adminCall) error {
+			return show(call, display.AddCreatedTenant)(call.client.CreateTenant(call.ctx, call.arguments[0]))
+		}),
+		newAdminCommand("list", "List tenants", cobra.NoArgs, func(call *adminCall) error {
+			return show(call, display.AddTenants)(call.client.ListTenants(call.ctx))
+		}),
+		newAdminCommand("show NAME", "Show a tenant's usage, limits and tokens", expectArguments(1, 1), func(call *adminCall) error {
+			return show(call, display.AddTenant)(call.client.GetTenant(call.ctx, call.arguments[0]))
+		}),
+		newTenantSetCommand(),
+		newAdminCommand("delete NAME", "Disable a tenant, and purge its data after the retention period", expectArguments(1, 1), func(call *adminCall) error {
+			return show(call, display.AddTenant)(call.client.DeleteTenant(call.ctx, call.arguments[0]))
+		}),
+		newAdminCommand("restore NAME", "Undo a deletion during the retention period", expectArguments(1, 1), func(call *adminCall) error {
+			return show(call, display.AddTenant)(call.client.RestoreTenant(call.ctx, call.arguments[0]))
+		}),
+		newTenantTokenCommand(),
+	)
+}
+
+func newTenantSetCommand() *cobra.Command {
+	var requestsPerSecond uint32
+	var quota byteSize
+	command := newAdminCommand("set NAME", "Change a tenant's limits", expectArguments(1, 1), func(call *adminCall) error {
+		return show(call, display.AddTenant)(call.client.UpdateTenant(call.ctx, call.arguments[0], admin.UpdateTenantRequest{
+			RequestsPerSecond: selectIfChanged(call.command, "rate-limit", requestsPerSecond),
+			QuotaBytes:        selectIfChanged(call.command, "quota", uint64(quota)),
+		}))
+	})
+	command.Flags().Uint32Var(&requestsPerSecond, "rate-limit", 0, "requests per second; 0 means unlimited")
+	command.Flags().Var(&quota, "quota", "total size of values, such as 10GiB; 0 means unlimited")
+	command.MarkFlagsOneRequired("rate-limit", "quota")
+	return command
+}
+
+func newTenantTokenCommand() *cobra.Command {
+	var request admin.CreateTokenRequest
+	create := newAdminCommand("create TENANT", "Add a token and show it, once", expectArguments(1, 1), func(call *adminCall) error {
+		return show(call, display.AddCreatedToken)(call.client.CreateTenantToken(call.ctx, call.arguments[0], request))
+	})
+	create.Flags().BoolVar(&request.ReadOnly, "read-only", false, "permit only get and list")
+	return newParentCommand("token", "Manage a tenant's tokens", create,
+		newAdminCommand("list TENANT", "List a tenant's tokens", expectArguments(1, 1), func(call *adminCall) error {
+			tenant, err := call.client.GetTenant(call.ctx, call.arguments[0])
+			if err != nil {
+				return err
+			}
+			return show(call, display.AddTokens)(&admin.TokenList{Tokens: tenant.Tokens}, nil)
+		}),
+		newAdminCommand("revoke TENANT TOKEN_ID", "Revoke a token", expectArguments(2, 2), func(call *adminCall) error {
+			return call.confirm(call.client.RevokeTenantToken(call.ctx, call.arguments[0], call.arguments[1]), "Revoked token %s.", call.arguments[1])
+		}),
+	)
+}
+
+func newAdminTokenCommand() *cobra.Command {
+	return newParentCommand("admin-token", "Manage admin tokens; to rotate, create a new one and revoke the old",
+		newAdminCommand("create", "Add an admin token and show it, once", cobra.NoArgs, func(call *adminCall) error {
+			return show(call, display.AddCreatedToken)(call.client.CreateAdminToken(call.ctx))
+		}),
+		newAdminCommand("list", "List admin tokens", cobra.NoArgs, func(call *adminCall) error {
+			return show(call, display.AddTokens)(call.client.ListAdminTokens(call.ctx))
+		}),
+		newAdminCommand("revoke TOKEN_ID", "Revoke an admin token", expectArguments(1, 1), func(call *adminCall) error {
+			return call.confirm(call.client.RevokeAdminToken(call.ctx, call.arguments[0]), "Revoked admin token %s.", call.arguments[0])
+		}),
+	)
+}

@@ -1,0 +1,185 @@
+package display
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/credentials"
+)
+
+// MaxListedNodes is the size of the largest cluster whose status lists healthy nodes by default.
+const MaxListedNodes = 50
+
+// AddStatus shows a summary, the nodes and the groups. Unless listsAllNodes is set, a large cluster gets a row per
+// domain, and only the nodes that need attention are listed.
+func AddStatus(table *Table, status *admin.Status, listsAllNodes bool) {
+	addSummary(table, status)
+	nodes := status.Nodes
+	if len(nodes) > MaxListedNodes && !listsAllNodes {
+		table.AddRow()
+		addDomains(table, nodes)
+		nodes = slices.DeleteFunc(slices.Clone(nodes), func(node admin.Node) bool { return describeNodeState(node) == admin.NodeUp })
+	}
+	if len(nodes) > 0 {
+		table.AddRow()
+		addNodes(table, nodes)
+	}
+	table.AddRow()
+	AddGroups(table, &status.Groups)
+}
+
+func addSummary(table *Table, status *admin.Status) {
+	if status.IsStale {
+		table.AddRow("warning", "the root group has no leader; this is one control node's last known state")
+	}
+	stateCounts := map[string]int{}
+	for _, node := range status.Nodes {
+		stateCounts[node.State]++
+	}
+	var states []string
+	for _, state := range slices.Backward(slices.Sorted(maps.Keys(stateCounts))) {
+		states = append(states, fmt.Sprintf("%d %s", stateCounts[state], state))
+	}
+	repair, traffic := status.Repair, status.Traffic
+	table.AddRow("nodes", strings.Join(states, ", "))
+	AddPlacementGroups(table, &status.PlacementGroups)
+	table.AddRow("missing bodies", status.MissingBodyCount)
+	table.AddRow("repair", fmt.Sprintf("%d bodies (%s) to copy, at %s/s", repair.BacklogBodies, humanize.IBytes(repair.BacklogBytes), humanize.IBytes(uint64(repair.BytesPerSecond))))
+	if status.Settings.IsCollectionPaused {
+		table.AddRow("collection", "paused")
+	}
+	table.AddRow("traffic", fmt.Sprintf("%.0f reads/s (p99 %.1f ms), %.0f writes/s (p99 %.1f ms), %.0f errors/s",
+		traffic.ReadsPerSecond, 1000*traffic.ReadP99Seconds, traffic.WritesPerSecond, 1000*traffic.WriteP99Seconds, traffic.ErrorsPerSecond))
+	table.AddRow("tenants", status.TenantCount)
+	table.AddRow("epoch", fmt.Sprintf("%d (floor %d)", status.Epoch, status.EpochFloor))
+}
+
+func addDomains(table *Table, nodes []admin.Node) {
+	domains := map[string][]admin.Node{}
+	for _, node := range nodes {
+		domains[node.Domain] = append(domains[node.Domain], node)
+	}
+	table.AddRow("DOMAIN", "NODES", "UP", "BODIES", "SIZE")
+	for _, domain := range slices.Sorted(maps.Keys(domains)) {
+		var upCount, bodyCount, bodyBytes uint64
+		for _, node := range domains[domain] {
+			bodyCount, bodyBytes = bodyCount+node.BodyCount, bodyBytes+node.BodyBytes
+			if node.State == admin.NodeUp {
+				upCount++
+			}
+		}
+		table.AddRow(domain, len(domains[domain]), upCount, bodyCount, humanize.IBytes(bodyBytes))
+	}
+}
+
+func addNodes(table *Table, nodes []admin.Node) {
+	table.AddRow("NODE", "ROLE", "DOMAIN", "ADDRESS", "STATE", "GROUPS", "BODIES", "SIZE", "FREE")
+	for _, node := range slices.SortedStableFunc(slices.Values(nodes), func(left, right admin.Node) int { return cmp.Compare(left.Role, right.Role) }) {
+		load := []any{"", "", "", ""}
+		switch credentials.Role(node.Role) {
+		case credentials.RoleStorage:
+			load = []any{node.PlacementGroupCount, node.BodyCount, humanize.IBytes(node.BodyBytes), humanize.IBytes(node.FreeBytes)}
+		case credentials.RoleControl:
+			load[0] = node.ReplicaCount
+		case credentials.RoleGateway:
+		}
+		table.AddRow(append([]any{node.Name, node.Role, node.Domain, node.Address, describeNodeState(node)}, load...)...)
+	}
+}
+
+func describeNodeState(node admin.Node) string {
+	state := node.State
+	if node.IsDraining && state != admin.NodeDraining {
+		state += ", draining"
+	}
+	if node.IsInMaintenance {
+		state += ", maintenance"
+	}
+	if node.IsDiskFailed {
+		state += ", disk failed"
+	}
+	return state
+}
+
+// AddGroups shows one row per Raft group.
+func AddGroups(table *Table, groups *[]admin.Group) {
+	table.AddRow("GROUP", "KIND", "LEADER", "KEYS", "VOTERS")
+	for _, group := range *groups {
+		table.AddRow(group.ID, group.Kind, cmp.Or(group.Leader, "none"), group.KeyCount, strings.Join(group.Voters, " "))
+	}
+}
+
+// AddPlacementGroups shows the counts of placement groups.
+func AddPlacementGroups(table *Table, groups *admin.PlacementGroups) {
+	table.AddRow("placement groups", fmt.Sprintf("%d (%d degraded, %d unwritable, %d moving)", groups.Total, groups.Degraded, groups.Unwritable, groups.Moving))
+}
+
+// AddSettings shows the settings under the names of their flags.
+func AddSettings(table *Table, settings *admin.Settings) {
+	repairRate := "default"
+	if settings.RepairBytesPerSecond != 0 {
+		repairRate = humanize.IBytes(settings.RepairBytesPerSecond) + "/s"
+	}
+	table.AddRow("repair-delay", settings.RepairDelay)
+	table.AddRow("repair-rate", repairRate)
+	table.AddRow("reconcile-interval", settings.ReconcileInterval)
+	table.AddRow("tenant-retention", settings.TenantRetention)
+	table.AddRow("pause-collection", settings.IsCollectionPaused)
+}
+
+// AddLocation shows the verified copies of a body.
+func AddLocation(table *Table, location *admin.Location) {
+	table.AddRow("hash", location.Hash)
+	table.AddRow()
+	table.AddRow("NODE", "DOMAIN")
+	for _, verified := range location.Copies {
+		table.AddRow(verified.Node, verified.Domain)
+	}
+}
+
+// AddMissing shows the keys whose body is missing.
+func AddMissing(table *Table, list *admin.MissingList) {
+	table.AddRow("missing bodies", list.MissingBodyCount)
+	if list.IsTruncated {
+		table.AddRow("warning", "more keys are affected than are listed")
+	}
+	if len(list.Keys) > 0 {
+		table.AddRow()
+		table.AddRow("TENANT", "HASH", "KEY")
+	}
+	for _, key := range list.Keys {
+		table.AddRow(key.Tenant, key.Hash, key.Key)
+	}
+}
+
+// AddReconcileResult shows the outcome of a reconciliation pass.
+func AddReconcileResult(table *Table, result *admin.ReconcileResult) {
+	table.AddRow("epoch floor", result.EpochFloor)
+	table.AddRow("missing bodies", result.MissingBodyCount)
+	table.AddRow("skipped nodes", cmp.Or(strings.Join(result.SkippedNodes, " "), "none"))
+}
+
+// AddDeclaredLost shows the groups that lose voters, and what may be lost.
+func AddDeclaredLost(table *Table, response *admin.DeclareLostResponse) {
+	table.AddRow("GROUP", "KIND", "MAY LOSE WRITES", "LOST", "SURVIVORS")
+	for _, group := range response.Groups {
+		table.AddRow(group.ID, group.Kind, group.MayLoseWrites, strings.Join(group.Lost, " "), strings.Join(group.Survivors, " "))
+	}
+	table.AddRow()
+	table.AddRow("applied", response.IsApplied)
+	table.AddRow("warning", response.Warning)
+}
+
+// AddRanges shows one row per key range.
+func AddRanges(table *Table, list *admin.RangeList) {
+	table.AddRow("GROUP", "START")
+	for _, keyRange := range list.Ranges {
+		table.AddRow(keyRange.GroupID, keyRange.Start)
+	}
+}

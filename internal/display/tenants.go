@@ -1,0 +1,71 @@
+package display
+
+import (
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/corvane/certkv/client/admin"
+)
+
+// AddCreatedTenant shows a new tenant and its token.
+func AddCreatedTenant(table *Table, tenant *admin.CreateTenantResponse) {
+	table.AddRow("name", tenant.Name)
+	table.AddRow("token id", tenant.TokenID)
+	table.AddRow("token", tenant.Token)
+}
+
+// AddTenants shows one row per tenant.
+func AddTenants(table *Table, list *admin.TenantList) {
+	table.AddRow("NAME", "STATE", "TOKENS", "QUOTA", "RATE LIMIT")
+	for _, tenant := range list.Tenants {
+		table.AddRow(tenant.Name, describeTenantState(&tenant), len(tenant.Tokens), formatQuota(tenant.QuotaBytes), formatRateLimit(tenant.RequestsPerSecond))
+	}
+}
+
+// AddTenant shows one tenant and its tokens.
+func AddTenant(table *Table, tenant *admin.Tenant) {
+	table.AddRow("name", tenant.Name)
+	table.AddRow("id", tenant.ID)
+	table.AddRow("state", describeTenantState(tenant))
+	if tenant.Usage != nil {
+		table.AddRow("keys", tenant.Usage.KeyCount)
+		table.AddRow("size", humanize.IBytes(tenant.Usage.ValueBytes))
+	}
+	table.AddRow("quota", formatQuota(tenant.QuotaBytes))
+	table.AddRow("rate limit", formatRateLimit(tenant.RequestsPerSecond))
+	table.AddRow()
+	AddTokens(table, &admin.TokenList{Tokens: tenant.Tokens})
+}
+
+func describeTenantState(tenant *admin.Tenant) string {
+	switch {
+	case tenant.State == admin.TenantDeleted:
+		return "deleted, purged in " + time.Duration(tenant.RetentionRemaining).Round(time.Second).String()
+	case tenant.IsOverQuota:
+		return tenant.State + ", over quota"
+	}
+	return tenant.State
+}
+
+// AddTokens shows one row per token.
+func AddTokens(table *Table, list *admin.TokenList) {
+	table.AddRow("TOKEN ID", "ACCESS", "CREATED")
+	for _, token := range list.Tokens {
+		table.AddRow(token.ID, describeAccess(&token), formatTime(token.CreatedAt))
+	}
+}
+
+// AddCreatedToken shows a new token.
+func AddCreatedToken(table *Table, token *admin.Token) {
+	table.AddRow("token id", token.ID)
+	table.AddRow("access", describeAccess(token))
+	table.AddRow("token", token.Token)
+}
+
+func describeAccess(token *admin.Token) string {
+	if token.ReadOnly {
+		return "read-only"
+	}
+	return "read-write"
+}

@@ -1,0 +1,70 @@
+package transfer
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+)
+
+const checkpointInterval = time.Second
+
+// checkpoint records how many keys at the start of an import's input are finished. The file's name is a fingerprint
+// of the tenant and the content, so a changed input starts from the beginning. Losing the file costs only time.
+type checkpoint struct {
+	FormatVersion int   `json:"format_version"`
+	FinishedCount int64 `json:"finished_count"`
+
+	path      string
+	savedAt   time.Time
+	messages  io.Writer
+	hasFailed bool
+}
+
+func openCheckpoint(options ImportOptions, digest []byte) *checkpoint {
+	directory := options.CheckpointDirectory
+	if directory == "" {
+		cacheDirectory, err := os.UserCacheDir()
+		if err != nil {
+			cacheDirectory = os.TempDir()
+		}
+		directory = filepath.Join(cacheDirectory, "certkv")
+	}
+	opened := &checkpoint{path: filepath.Join(directory, "import-"+options.computeFingerprint(digest)+".json"), savedAt: time.Now(), messages: options.Messages}
+	encoded, err := os.ReadFile(opened.path)
+	if options.IsRestart || err != nil || json.Unmarshal(encoded, opened) != nil || opened.FormatVersion != formatVersion {
+		opened.FormatVersion, opened.FinishedCount = formatVersion, 0
+	}
+	return opened
+}
+
+func (c *checkpoint) advance() {
+	if c.FinishedCount++; time.Since(c.savedAt) >= checkpointInterval {
+		c.save()
+	}
+}
+
+// save reports only its first failure, and the import continues.
+func (c *checkpoint) save() {
+	encoded, err := json.Marshal(c)
+	if err == nil {
+		err = errors.Join(os.MkdirAll(filepath.Dir(c.path), 0o700), renameio.WriteFile(c.path, encoded, 0o600))
+	}
+	if err != nil && !c.hasFailed {
+		fmt.Fprintf(c.messages, "an interrupted import will start from the beginning: %v\n", err)
+	}
+	c.savedAt, c.hasFailed = time.Now(), err != nil
+}
+
+func (c *checkpoint) remove() error {
+	if err := os.Remove(c.path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
