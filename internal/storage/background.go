@@ -120,7 +120,6 @@ func (p *process) scheduleMaintenance(schedule *maintenanceSchedule, stats *segm
 	if schedule.isCompactionDue(stats, p.service.Reconciler.Counters.DeletedBodies.Load(), now) {
 		p.compactionSignal.notify()
 	}
-	p.restoreSignal.notify()
 	p.dropSignal.notify()
 	p.scrubSignal.notify()
 }

@@ -179,7 +179,6 @@ func (p *process) registerHandlers(server *rpc.Server) {
 		if err := p.admitRequest(call); err != nil {
 			return nil, err
 		}
-		defer p.restoreSignal.notify()
 		return p.service.VerifyBody(ctx, request)
 	})
 }

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/receipt"
 	"github.com/corvane/certkv/internal/rpc"
@@ -39,6 +38,8 @@ type BodyStore interface {
 	Size(hash body.Hash) (size int, found bool)
 	// Read returns a slice from buffer.Get if destination is nil. It drops a copy that fails its checksum.
 	Read(hash body.Hash, destination []byte) ([]byte, error)
+	// Verify re-hashes a copy, and drops it if it is corrupt.
+	Verify(hash body.Hash) (size int, err error)
 }
 
 // ServiceConfig holds the dependencies of a Service. All are required.
@@ -208,38 +209,19 @@ func (s *Service) admitItem(current *clustermap.Map, item *wire.StoreItem, data 
 	}
 	s.pins.Raise(hash, item.Epoch, current.EpochFloor)
 	if item.IsRenewal {
-		if size, isIntact := s.verifyCopy(hash); !isIntact || size != int(item.Size) {
+		if size, err := s.config.Store.Verify(hash); !s.checkRead(err) || size != int(item.Size) {
 			return wire.StoreStatus_STORE_STATUS_ABSENT
 		}
 	}
 	return wire.StoreStatus_STORE_STATUS_STORED
 }
 
-// verifyCopy re-hashes the stored copy, and deletes and restores it if it is corrupt.
-func (s *Service) verifyCopy(hash body.Hash) (size int, isIntact bool) {
-	data, isFound := s.readCopy(hash)
-	if !isFound {
-		return 0, false
-	}
-	defer buffer.Put(data)
-	if err := body.Verify(data, hash); err != nil {
-		// The checksum matched, so the bytes were wrong when they were written.
-		s.config.Logger.Warn("stored copy does not match its hash", "error", err)
-		if _, err := s.config.Store.Delete([]body.Hash{hash}); err != nil {
-			s.logFailure("cannot delete a corrupt copy", err)
-		}
-		s.Reconciler.QueueRestore(hash, uint32(len(data)))
-		return 0, false
-	}
-	return len(data), true
-}
-
-func (s *Service) readCopy(hash body.Hash) (data []byte, isFound bool) {
-	data, err := s.config.Store.Read(hash, nil)
+// checkRead reports whether a read succeeded. The store itself reports a corrupt copy for repair.
+func (s *Service) checkRead(err error) bool {
 	if err != nil && !errors.Is(err, segment.ErrNotFound) && !errors.Is(err, body.ErrCorrupt) {
 		s.logFailure("cannot read a body", err)
 	}
-	return data, err == nil
+	return err == nil
 }
 
 // VerifyBody reports whether the node has a copy that matches its hash.
@@ -254,8 +236,8 @@ func (s *Service) VerifyBody(ctx context.Context, request *wire.VerifyBodyReques
 		return nil, err
 	}
 	defer memory.Release(int64(size))
-	_, isIntact := s.verifyCopy(hash)
-	return &wire.VerifyBodyResponse{IsIntact: isIntact}, nil
+	_, err = s.config.Store.Verify(hash)
+	return &wire.VerifyBodyResponse{IsIntact: s.checkRead(err)}, nil
 }
 
 // logFailure logs at most once a second, because a full disk fails every request.

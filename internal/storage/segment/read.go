@@ -30,6 +30,20 @@ func (s *Store) Read(hash body.Hash, destination []byte) ([]byte, error) {
 	return pooled[:len(data)], nil
 }
 
+// Verify re-hashes a copy and returns its size. Its errors are those of Read.
+func (s *Store) Verify(hash body.Hash) (size int, err error) {
+	stored, data, pooled, err := s.readBody(hash)
+	if err != nil {
+		return 0, err
+	}
+	defer buffer.Put(pooled)
+	if err := body.Verify(data, hash); err != nil {
+		s.dropCorruptCopy(stored, err)
+		return 0, err
+	}
+	return len(data), nil
+}
+
 // readBody returns the current copy of hash. data is a part of pooled, which goes to buffer.Put.
 func (s *Store) readBody(hash body.Hash) (stored entry, data, pooled []byte, err error) {
 	for {

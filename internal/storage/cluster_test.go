@@ -1,0 +1,407 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/storage/segment"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	lowGroupID  = 2 // owns the keys before "m"
+	highGroupID = 3
+)
+
+var errUnreachable = errors.New("unreachable")
+
+// testCluster runs the production Service and Reconciler of several nodes on one goroutine, against a
+// scripted root group and two scripted index groups. Nodes 1 to 3 are the initial members.
+type testCluster struct {
+	t       testing.TB
+	now     time.Time
+	current *clustermap.Map
+	nodes   map[uint32]*testNode
+	groups  map[uint32]*testGroup
+	// afterSnapshot runs between a group's snapshot and its response.
+	afterSnapshot func(groupID uint32)
+}
+
+type testHead struct {
+	hash body.Hash
+	size uint32
+}
+
+type testGroup struct {
+	epochFloor    uint64
+	spans         []*wire.Span
+	heads         map[string]testHead
+	isUnreachable bool
+	callCount     int
+	maxPrefixes   int // per response; 0 is unlimited
+	editResponse  func(*wire.ListReferencesResponse)
+}
+
+type testNode struct {
+	*Service
+	cluster    *testCluster
+	id         uint32
+	maps       *clustermap.Holder
+	store      *memoryStore
+	isLagging  bool // it receives no map
+	isPaused   bool // fetches from it time out
+	fetchCount int
+	onFetch    func(attachment []byte)
+}
+
+func newTestCluster(t testing.TB, nodeCount uint32) *testCluster {
+	c := &testCluster{t: t, now: time.Unix(1e9, 0), nodes: map[uint32]*testNode{}, groups: map[uint32]*testGroup{
+		lowGroupID:  {epochFloor: 1, spans: []*wire.Span{{End: []byte("m")}}, heads: map[string]testHead{}},
+		highGroupID: {epochFloor: 1, spans: []*wire.Span{{Start: []byte("m")}}, heads: map[string]testHead{}},
+	}}
+	c.current = &clustermap.Map{
+		Epoch: 1, EpochFloor: 1, Nodes: map[uint32]*wire.Node{},
+		Groups:          map[uint32]*wire.Group{lowGroupID: {Id: lowGroupID}, highGroupID: {Id: highGroupID}},
+		PlacementGroups: []*wire.PlacementGroup{{Prefix: body.Prefix{}.Encode(), Members: []uint32{1, 2, 3}, ChangedEpoch: 1}},
+	}
+	for id := uint32(1); id <= nodeCount; id++ {
+		c.current.Nodes[id] = &wire.Node{Id: id}
+	}
+	for id := range c.current.Nodes {
+		c.nodes[id] = &testNode{cluster: c, id: id, maps: clustermap.NewHolder(), store: &memoryStore{bodies: map[body.Hash][]byte{}}}
+		c.nodes[id].startService()
+	}
+	return c
+}
+
+func (n *testNode) startService() {
+	n.maps.Publish(n.cluster.current)
+	n.Service = NewService(ServiceConfig{
+		NodeID: n.id, Incarnation: n.cluster.current.Epoch, ReceiptKey: []byte{byte(n.id)}, Maps: n.maps, Store: n.store,
+		Lister: n.cluster, Source: n.cluster, Runtime: n.cluster, Logger: slog.New(slog.DiscardHandler),
+	})
+	n.PinAll(n.maps.Get())
+}
+
+// restart loses the node's pins, and registers a new incarnation in a new epoch.
+func (n *testNode) restart() {
+	n.cluster.publishMap(nil)
+	n.startService()
+}
+
+func (c *testCluster) Now() time.Time { return c.now }
+
+func (c *testCluster) Sleep(ctx context.Context, duration time.Duration) bool {
+	c.now = c.now.Add(duration)
+	return ctx.Err() == nil
+}
+
+func (c *testCluster) RunAll(count, _ int, task func(int)) {
+	for index := range count {
+		task(index)
+	}
+}
+
+func (c *testCluster) ListReferences(_ context.Context, request *wire.ListReferencesRequest, timeout time.Duration) (*wire.ListReferencesResponse, error) {
+	group := c.groups[request.GroupId]
+	if group.callCount++; group.isUnreachable {
+		c.now = c.now.Add(timeout)
+		return nil, errUnreachable
+	}
+	heads := slices.SortedFunc(maps.Values(group.heads), func(a, b testHead) int { return bytes.Compare(a.hash[:], b.hash[:]) })
+	response := &wire.ListReferencesResponse{EpochFloor: group.epochFloor, OwnedSpans: group.spans}
+	for _, encoded := range request.Prefixes {
+		prefix, _ := body.DecodePrefix(encoded)
+		var references []byte
+		for _, head := range slices.Compact(slices.Clone(heads)) {
+			if prefix.Contains(head.hash) {
+				references = binary.BigEndian.AppendUint32(append(references, head.hash[:]...), head.size)
+			}
+		}
+		if response.References = append(response.References, references); len(response.References) == group.maxPrefixes {
+			break
+		}
+	}
+	if group.editResponse != nil {
+		group.editResponse(response)
+	}
+	if c.afterSnapshot != nil {
+		c.afterSnapshot(request.GroupId)
+	}
+	return response, nil
+}
+
+func (c *testCluster) FetchBodies(ctx context.Context, nodeID uint32, request *wire.FetchBodiesRequest, timeout time.Duration) (*wire.FetchBodiesResponse, []byte, error) {
+	source := c.nodes[nodeID]
+	if source.fetchCount++; source.isPaused {
+		c.now = c.now.Add(timeout)
+		return nil, nil, errUnreachable
+	}
+	response, attachments, err := source.FetchBodies(ctx, request)
+	defer attachments.Release()
+	attachment := slices.Concat(attachments.Bodies...)
+	if source.onFetch != nil {
+		source.onFetch(attachment)
+	}
+	return response, attachment, err
+}
+
+// runAfterNextList runs action once, when both groups have taken their snapshots for a pass.
+func (c *testCluster) runAfterNextList(action func()) {
+	snapshotCount := 0
+	c.afterSnapshot = func(uint32) {
+		if snapshotCount++; snapshotCount == len(c.groups) {
+			c.afterSnapshot = nil
+			action()
+		}
+	}
+}
+
+// publishMap publishes the next epoch, with the changes of edit if it is not nil.
+func (c *testCluster) publishMap(edit func(*clustermap.Map)) uint64 {
+	next := *c.current
+	next.Epoch++
+	if edit != nil {
+		edit(&next)
+	}
+	c.current = &next
+	for _, node := range c.nodes {
+		if !node.isLagging {
+			node.maps.Publish(c.current)
+		}
+	}
+	return next.Epoch
+}
+
+func (c *testCluster) publishFloor(epochFloor uint64) {
+	c.publishMap(func(next *clustermap.Map) { next.EpochFloor = epochFloor })
+}
+
+// fence makes every earlier put unable to commit.
+func (c *testCluster) fence() {
+	epoch := c.publishMap(nil)
+	for _, group := range c.groups {
+		group.epochFloor = epoch
+	}
+	c.publishFloor(epoch)
+}
+
+// setPlacement changes every placement group.
+func (c *testCluster) setPlacement(members, previousMembers []uint32) {
+	c.publishMap(func(next *clustermap.Map) {
+		next.PlacementGroups = slices.Clone(next.PlacementGroups)
+		for index, group := range next.PlacementGroups {
+			changed := &wire.PlacementGroup{Prefix: group.Prefix, Members: members, PreviousMembers: previousMembers, ChangedEpoch: group.ChangedEpoch}
+			if !slices.Equal(members, group.Members) {
+				changed.ChangedEpoch = next.Epoch
+			}
+			next.PlacementGroups[index] = changed
+		}
+	})
+}
+
+func (c *testCluster) doublePlacementGroups() {
+	c.publishMap(func(next *clustermap.Map) {
+		parents := next.PlacementGroups
+		next.PrefixLength, next.PlacementGroups = next.PrefixLength+1, nil
+		for index := range 2 * len(parents) {
+			child := parents[index/2].CloneVT()
+			child.Prefix = body.Prefix{Value: uint32(index), Length: next.PrefixLength}.Encode()
+			next.PlacementGroups = append(next.PlacementGroups, child)
+		}
+	})
+}
+
+func (c *testCluster) setSettings(settings *wire.Settings) {
+	c.publishMap(func(next *clustermap.Map) { next.Settings = settings })
+}
+
+func (c *testCluster) findGroup(key string) *testGroup {
+	if key < "m" {
+		return c.groups[lowGroupID]
+	}
+	return c.groups[highGroupID]
+}
+
+// commitHead reports false if the key's group refuses the epoch.
+func (c *testCluster) commitHead(key string, value segment.Body, epoch uint64) bool {
+	group := c.findGroup(key)
+	if epoch < group.epochFloor {
+		return false
+	}
+	group.heads[key] = testHead{value.Hash, uint32(len(value.Data))}
+	return true
+}
+
+func (c *testCluster) deleteKey(key string) { delete(c.findGroup(key).heads, key) }
+
+// storeCopies requires a receipt from each node.
+func (c *testCluster) storeCopies(value segment.Body, epoch uint64, nodeIDs ...uint32) {
+	c.t.Helper()
+	for _, id := range nodeIDs {
+		require.Equal(c.t, wire.StoreStatus_STORE_STATUS_STORED, c.nodes[id].storeBody(value, epoch))
+	}
+}
+
+func (c *testCluster) putKey(key string, value segment.Body, nodeIDs ...uint32) {
+	c.t.Helper()
+	c.storeCopies(value, c.current.Epoch, nodeIDs...)
+	require.True(c.t, c.commitHead(key, value, c.current.Epoch))
+}
+
+func newItem(value segment.Body, epoch uint64) *wire.StoreItem {
+	return &wire.StoreItem{Hash: value.Hash[:], Size: uint32(len(value.Data)), Epoch: epoch}
+}
+
+func (n *testNode) storeBody(value segment.Body, epoch uint64) wire.StoreStatus {
+	return n.storeItem(newItem(value, epoch), value.Data)
+}
+
+func (n *testNode) renewReceipt(value segment.Body, epoch uint64) wire.StoreStatus {
+	item := newItem(value, epoch)
+	item.IsRenewal = true
+	return n.storeItem(item, nil)
+}
+
+func (n *testNode) storeItem(item *wire.StoreItem, data []byte) wire.StoreStatus {
+	response, err := n.StoreBodies(context.Background(), &wire.StoreBodiesRequest{Items: []*wire.StoreItem{item}}, data)
+	if err != nil {
+		panic(err)
+	}
+	return response.Results[0].Status
+}
+
+// exchangeHeartbeat delivers the node's reports, and answers with orders.
+func (n *testNode) exchangeHeartbeat(orders ...*wire.ReconcileOrder) *wire.HeartbeatRequest {
+	request := &wire.HeartbeatRequest{}
+	n.Reconciler.FillHeartbeat(request)
+	n.Reconciler.ApplyHeartbeat(request, orders)
+	return request
+}
+
+// buildOrders orders a repair of every placement group.
+func (c *testCluster) buildOrders(minEpochFloor uint64) (orders []*wire.ReconcileOrder) {
+	for _, group := range c.current.PlacementGroups {
+		orders = append(orders, &wire.ReconcileOrder{Prefix: group.Prefix, MinEpochFloor: minEpochFloor, IsRepair: true})
+	}
+	return orders
+}
+
+// runDueBatches runs as many batches as are due now, and returns their number.
+func (n *testNode) runDueBatches() (batchCount int) {
+	for range n.maps.Get().PlacementGroups { // so that a failing pass is not retried
+		batch := n.Reconciler.ClaimBatch()
+		if batch == nil {
+			break
+		}
+		batch.Run(context.Background())
+		batchCount++
+	}
+	return batchCount
+}
+
+// reconcileAll runs one pass of every placement group, and returns the reports.
+func (n *testNode) reconcileAll() []*wire.ReconcileReport {
+	n.exchangeHeartbeat()
+	n.exchangeHeartbeat(n.cluster.buildOrders(1)...)
+	n.runDueBatches()
+	return n.exchangeHeartbeat().Reports
+}
+
+func (n *testNode) reconcileOne() *wire.ReconcileReport {
+	n.cluster.t.Helper()
+	reports := n.reconcileAll()
+	require.Len(n.cluster.t, reports, 1)
+	return reports[0]
+}
+
+func isDone(report *wire.ReconcileReport) bool { return report.IsComplete && report.MissingCount == 0 }
+
+func newBody(seed, size int) segment.Body {
+	var key [32]byte
+	binary.LittleEndian.PutUint64(key[:], uint64(seed))
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8(key).Read(data)
+	return segment.Body{Hash: body.Sum(data), Data: data}
+}
+
+// memoryStore is a BodyStore that calls onStep, if it is set, around the operations that can race.
+type memoryStore struct {
+	bodies map[body.Hash][]byte
+	putErr error
+	onStep func(step string)
+}
+
+func (m *memoryStore) runStep(step string) {
+	if m.onStep != nil {
+		m.onStep(step)
+	}
+}
+
+// runAtNextStep runs action once, at the named step.
+func (m *memoryStore) runAtNextStep(expected string, action func()) {
+	m.onStep = func(step string) {
+		if step == expected {
+			m.onStep = nil
+			action()
+		}
+	}
+}
+
+func (m *memoryStore) Has(hash body.Hash) bool {
+	_, isFound := m.bodies[hash]
+	return isFound
+}
+
+func (m *memoryStore) Size(hash body.Hash) (int, bool) { return len(m.bodies[hash]), m.Has(hash) }
+
+func (m *memoryStore) Read(hash body.Hash, _ []byte) ([]byte, error) {
+	if !m.Has(hash) {
+		return nil, segment.ErrNotFound
+	}
+	return slices.Clone(m.bodies[hash]), nil
+}
+
+func (m *memoryStore) Verify(hash body.Hash) (int, error) {
+	data, err := m.Read(hash, nil)
+	return len(data), err
+}
+
+func (m *memoryStore) List(prefix body.Prefix) []body.Hash {
+	m.runStep("before list")
+	hashes := slices.SortedFunc(maps.Keys(m.bodies), func(a, b body.Hash) int { return bytes.Compare(a[:], b[:]) })
+	return slices.DeleteFunc(hashes, func(hash body.Hash) bool { return !prefix.Contains(hash) })
+}
+
+func (m *memoryStore) Put(bodies []segment.Body) error {
+	m.runStep("before put")
+	if m.putErr != nil {
+		return m.putErr
+	}
+	for _, value := range bodies {
+		m.bodies[value.Hash] = slices.Clone(value.Data)
+	}
+	m.runStep("after put")
+	return nil
+}
+
+func (m *memoryStore) Delete(hashes []body.Hash) (int, error) {
+	m.runStep("before delete")
+	previousCount := len(m.bodies)
+	for _, hash := range hashes {
+		delete(m.bodies, hash)
+	}
+	return previousCount - len(m.bodies), nil
+}

@@ -1,0 +1,221 @@
+package storage
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/storage/segment"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// putBodies spreads keys over both index groups.
+func (c *testCluster) putBodies(count, size int, nodeIDs ...uint32) {
+	for seed := range count {
+		c.putKey(fmt.Sprintf("%c%d", "az"[seed%2], seed), newBody(seed, size), nodeIDs...)
+	}
+}
+
+func TestRepairPullsBeforeTheFenceAndIsDoneAfterIt(t *testing.T) {
+	c := newTestCluster(t, 4)
+	c.putBodies(20, 100, 1, 2)
+	c.setPlacement([]uint32{4, 2, 3}, []uint32{1})
+	node, orders := c.nodes[4], c.buildOrders(c.current.Epoch)
+	node.exchangeHeartbeat(orders...)
+	require.Equal(t, 1, node.runDueBatches())
+	require.Len(t, node.store.bodies, 20)
+	require.EqualValues(t, 1, node.exchangeHeartbeat(orders...).Reports[0].EpochFloor)
+	c.now = c.now.Add(time.Hour)
+	require.Zero(t, node.runDueBatches(), "the order waits for the floor")
+
+	late := newBody(100, 100)
+	require.NoError(t, c.nodes[1].store.Put([]segment.Body{late}))
+	require.True(t, c.commitHead("late", late, 1))
+	c.fence()
+	require.Equal(t, 1, node.runDueBatches())
+	require.True(t, node.store.Has(late.Hash), "only a previous member had it")
+	report := node.exchangeHeartbeat().Reports[0]
+	require.True(t, isDone(report))
+	require.Equal(t, c.current.EpochFloor, report.EpochFloor)
+}
+
+func TestRepairUsesBatchesAndEverySource(t *testing.T) {
+	c := newTestCluster(t, 3)
+	for range 4 {
+		c.doublePlacementGroups()
+	}
+	c.groups[highGroupID].maxPrefixes = 3
+	c.putBodies(2000, 200, 2, 3)
+	reports := c.nodes[1].reconcileAll()
+	require.Len(t, reports, 16)
+	for index, report := range reports {
+		require.True(t, isDone(report))
+		require.Equal(t, c.current.PlacementGroups[index].Prefix, report.Prefix, "passes follow the given order")
+	}
+	require.Equal(t, c.nodes[2].store.bodies, c.nodes[1].store.bodies)
+	require.Equal(t, []int{8, 8}, []int{c.nodes[2].fetchCount, c.nodes[3].fetchCount})
+	require.Equal(t, 2, c.groups[lowGroupID].callCount)
+	require.Zero(t, c.nodes[1].Reconciler.Counters.BacklogBodies.Load())
+	require.EqualValues(t, 2000*200, c.nodes[1].Reconciler.Counters.RepairedBytes.Load())
+}
+
+func TestUnreachableIndexGroupStopsDeletionButNotCopying(t *testing.T) {
+	c, garbage := newTestCluster(t, 3), newBody(100, 10)
+	for range 4 {
+		c.doublePlacementGroups()
+	}
+	node := c.nodes[1]
+	c.putBodies(100, 10, 2, 3)
+	c.storeCopies(garbage, c.current.Epoch, 1)
+	c.fence()
+	c.groups[highGroupID].isUnreachable = true
+	orders := c.buildOrders(1)
+	node.exchangeHeartbeat(orders...)
+	node.runDueBatches()
+	require.Len(t, node.store.bodies, 50+1)
+	require.Equal(t, 1, c.groups[highGroupID].callCount, "later batches skip the group")
+	for _, report := range node.exchangeHeartbeat(orders...).Reports {
+		require.False(t, report.IsComplete)
+	}
+
+	c.groups[highGroupID].isUnreachable = false
+	c.now = c.now.Add(time.Minute)
+	node.runDueBatches()
+	require.Equal(t, c.nodes[2].store.bodies, node.store.bodies)
+}
+
+func TestPausedSourceCostsOneTimeout(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.putBodies(20, 600<<10, 2, 3)
+	c.nodes[2].isPaused = true
+	require.True(t, isDone(c.nodes[1].reconcileOne()))
+	require.Equal(t, 1, c.nodes[2].fetchCount)
+}
+
+func TestRepairRejectsCorruptBodiesAndTriesAnotherSource(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.putBodies(10, 100, 2, 3)
+	c.nodes[2].onFetch = func(attachment []byte) { attachment[150] ^= 1 }
+	require.True(t, isDone(c.nodes[1].reconcileOne()))
+	require.Equal(t, c.nodes[3].store.bodies, c.nodes[1].store.bodies)
+	require.EqualValues(t, 1, c.nodes[1].Reconciler.Counters.RejectedCorruptions.Load())
+}
+
+func TestMissingBodyIsReportedUntilASourceReturns(t *testing.T) {
+	c, value := newTestCluster(t, 3), newBody(1, 10)
+	c.putKey("a", value, 2)
+	c.nodes[2].isPaused = true
+	node, orders := c.nodes[1], c.buildOrders(1)
+	node.exchangeHeartbeat(orders...)
+	node.runDueBatches()
+	report := node.exchangeHeartbeat(orders...).Reports[0]
+	require.EqualValues(t, 1, report.MissingCount)
+	require.Equal(t, value.Hash[:], report.MissingHashes)
+	require.Zero(t, node.runDueBatches(), "the retry is delayed")
+
+	c.nodes[2].isPaused = false
+	c.now = c.now.Add(time.Second)
+	node.runDueBatches()
+	require.True(t, isDone(node.exchangeHeartbeat().Reports[0]))
+	require.True(t, node.store.Has(value.Hash))
+}
+
+func TestBodyCollectedDuringThePassIsNotMissing(t *testing.T) {
+	for name, isFreshListComplete := range map[string]bool{"complete fresh list": true, "incomplete fresh list": false} {
+		t.Run(name, func(t *testing.T) {
+			c, value := newTestCluster(t, 3), newBody(1, 10)
+			c.putKey("a", value, 2)
+			c.runAfterNextList(func() {
+				c.deleteKey("a")
+				clear(c.nodes[2].store.bodies)
+				c.groups[lowGroupID].isUnreachable = !isFreshListComplete
+			})
+			report := c.nodes[1].reconcileOne()
+			require.Zero(t, report.MissingCount)
+			require.Equal(t, isFreshListComplete, report.IsComplete)
+		})
+	}
+}
+
+func TestFullDiskCollectsGarbageAndIsNotDone(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.storeCopies(newBody(100, 10), 1, 1)
+	c.putBodies(5, 10, 2, 3)
+	c.fence()
+	c.nodes[1].store.putErr = segment.ErrFull
+	report := c.nodes[1].reconcileOne()
+	require.False(t, report.IsComplete)
+	require.Zero(t, report.MissingCount)
+	require.Empty(t, c.nodes[1].store.bodies)
+}
+
+func TestRepairRateIsLimitedAtBothEnds(t *testing.T) {
+	for name, unlimitedIDs := range map[string][]uint32{"destination": {2, 3}, "source": {1}} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 3)
+			c.putBodies(11, 1<<20, 2)
+			for _, id := range unlimitedIDs {
+				c.nodes[id].isLagging = true
+			}
+			c.setSettings(&wire.Settings{RepairBytesPerSecond: 1 << 19})
+			startTime := c.now
+			require.True(t, isDone(c.nodes[1].reconcileOne()))
+			require.InDelta(t, 20, c.now.Sub(startTime).Seconds(), 1)
+			require.Zero(t, c.nodes[1].Reconciler.Counters.FailedFetches.Load())
+		})
+	}
+}
+
+func TestOrderWaitsForMembership(t *testing.T) {
+	c := newTestCluster(t, 4)
+	c.nodes[4].exchangeHeartbeat(c.buildOrders(1)...)
+	require.Zero(t, c.nodes[4].runDueBatches())
+	c.setPlacement([]uint32{4, 2, 3}, []uint32{1})
+	require.Equal(t, 1, c.nodes[4].runDueBatches())
+}
+
+func TestReportIsSentUntilDeliveredAndRepeatedIfTheOrderStays(t *testing.T) {
+	c := newTestCluster(t, 3)
+	node, orders := c.nodes[1], c.buildOrders(1)
+	node.exchangeHeartbeat(orders...)
+	inflight := &wire.HeartbeatRequest{}
+	node.Reconciler.FillHeartbeat(inflight)
+	node.runDueBatches()
+	node.Reconciler.ApplyHeartbeat(inflight, orders)
+	node.Reconciler.FillHeartbeat(&wire.HeartbeatRequest{}) // lost
+	c.now = c.now.Add(time.Minute)
+	require.Zero(t, node.runDueBatches())
+
+	require.Len(t, node.exchangeHeartbeat(orders...).Reports, 1)
+	require.Empty(t, node.exchangeHeartbeat(orders...).Reports)
+	require.Zero(t, node.runDueBatches())
+	c.now = c.now.Add(time.Minute)
+	require.Equal(t, 1, node.runDueBatches())
+}
+
+func TestRestorePullsOneBodyOrReportsDamage(t *testing.T) {
+	c, available, lost := newTestCluster(t, 3), newBody(1, 10), newBody(2, 10)
+	c.putKey("a", available, 3)
+	node := c.nodes[1]
+	node.Reconciler.QueueRestore(available.Hash, assumedBodySize)
+	require.True(t, node.Reconciler.RunRestores(context.Background()))
+	require.True(t, node.store.Has(available.Hash))
+	require.Empty(t, node.exchangeHeartbeat().DamagedPrefixes)
+	require.Zero(t, c.groups[lowGroupID].callCount)
+
+	restoreLost := func() {
+		node.Reconciler.QueueRestore(lost.Hash, assumedBodySize)
+		node.Reconciler.RunRestores(context.Background())
+	}
+	restoreLost()
+	inflight := &wire.HeartbeatRequest{}
+	node.Reconciler.FillHeartbeat(inflight)
+	require.Equal(t, []uint32{c.current.PlacementGroups[0].Prefix}, inflight.DamagedPrefixes)
+	restoreLost()
+	node.Reconciler.ApplyHeartbeat(inflight, nil)
+	require.Len(t, node.exchangeHeartbeat().DamagedPrefixes, 1, "damage found during a heartbeat goes with the next one")
+	require.Empty(t, node.exchangeHeartbeat().DamagedPrefixes)
+}
