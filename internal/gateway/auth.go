@@ -92,3 +92,11 @@ func (g *Gateway) Authenticate(token []byte, now time.Time) (clustermap.Grant, e
 	}
 	return clustermap.Grant{}, Errorf(http.StatusUnauthorized, "token_invalid", "the token in the Authorization header is not valid")
 }
+
+// CheckAdmin refuses a tenant's token.
+func CheckAdmin(grant clustermap.Grant) error {
+	if grant.Tenant != nil {
+		return Errorf(http.StatusForbidden, "admin_token_required", "token %s belongs to a tenant; expected an admin token", grant.Token.Id)
+	}
+	return nil
+}

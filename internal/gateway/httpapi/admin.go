@@ -20,18 +20,21 @@ const (
 
 func (s *server) authenticateAdmin(ctx *fasthttp.RequestCtx) error {
 	grant, err := s.gateway.Authenticate(httpio.GetBearerToken(ctx), ctx.Time())
-	if err == nil && grant.Tenant != nil {
-		return gateway.Errorf(http.StatusForbidden, "admin_token_required", "token %s belongs to a tenant; expected an admin token", grant.Token.Id)
+	if err != nil {
+		return err
 	}
-	return err
+	return gateway.CheckAdmin(grant)
 }
 
 func (s *server) serveAdmin(ctx *fasthttp.RequestCtx, path []byte) error {
 	if err := s.authenticateAdmin(ctx); err != nil {
 		return err
 	}
-	if string(path) == "/v1/admin/locate" {
+	switch string(path) {
+	case "/v1/admin/locate":
 		return s.serveLocate(ctx)
+	case scrapeTargetsPath:
+		return s.serveScrapeTargets(ctx)
 	}
 	content, err := httpio.ReadBody(ctx, maxAdminBodyBytes)
 	if err != nil {
@@ -50,7 +53,7 @@ func (s *server) serveAdmin(ctx *fasthttp.RequestCtx, path []byte) error {
 
 func (s *server) serveLocate(ctx *fasthttp.RequestCtx) error {
 	if !ctx.IsGet() {
-		return refuseMethod(ctx, "GET")
+		return httpio.RefuseMethod(ctx, "GET")
 	}
 	query, err := httpio.ParseQuery(ctx)
 	if err != nil {

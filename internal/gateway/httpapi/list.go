@@ -14,7 +14,7 @@ import (
 
 func serveList(ctx *fasthttp.RequestCtx, operation *gateway.Operation, query url.Values) error {
 	if !ctx.IsGet() {
-		return refuseMethod(ctx, "GET")
+		return httpio.RefuseMethod(ctx, "GET")
 	}
 	listQuery, err := httpio.ParseListQuery(query)
 	if err != nil {

@@ -17,6 +17,8 @@ import (
 	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/httpio"
+	"github.com/corvane/certkv/internal/gateway/statuspage"
+	"github.com/corvane/certkv/internal/gateway/workerskv"
 	"github.com/corvane/certkv/internal/node"
 )
 
@@ -128,6 +130,11 @@ func (s *server) route(ctx *fasthttp.RequestCtx, path []byte) error {
 		return s.serveDiagnostics(ctx)
 	}
 	switch {
+	case bytes.HasPrefix(path, []byte(workerskv.PathPrefix)):
+		workerskv.Serve(s.gateway, ctx, path)
+		return nil
+	case statuspage.HasPath(path):
+		return statuspage.Serve(ctx, path)
 	case bytes.HasPrefix(path, []byte("/v1/admin/")):
 		return s.serveAdmin(ctx, path)
 	case bytes.HasPrefix(path, []byte("/debug/pprof/")):
@@ -179,9 +186,4 @@ func writeError(ctx *fasthttp.RequestCtx, err error) {
 	} else {
 		ctx.Response.SetBodyRaw(encodeError(failure))
 	}
-}
-
-func refuseMethod(ctx *fasthttp.RequestCtx, allowed string) error {
-	ctx.Response.Header.Set("Allow", allowed)
-	return gateway.Errorf(http.StatusMethodNotAllowed, "method_not_allowed", "method is %.20q; expected %s", ctx.Method(), allowed)
 }

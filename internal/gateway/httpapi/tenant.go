@@ -78,12 +78,12 @@ func (s *server) runOperation(ctx *fasthttp.RequestCtx, path []byte) error {
 	case ctx.IsDelete():
 		return serveDelete(ctx, operation, grant, key)
 	}
-	return refuseMethod(ctx, "GET, HEAD, PUT, DELETE")
+	return httpio.RefuseMethod(ctx, "GET, HEAD, PUT, DELETE")
 }
 
 func serveUsage(ctx *fasthttp.RequestCtx, operation *gateway.Operation, tenant *wire.Tenant) error {
 	if !ctx.IsGet() {
-		return refuseMethod(ctx, "GET")
+		return httpio.RefuseMethod(ctx, "GET")
 	}
 	keyCount, valueBytes, err := operation.GetUsage()
 	if err != nil {

@@ -103,3 +103,9 @@ func AppendASCIIJSON(destination, document []byte) []byte {
 	}
 	return destination
 }
+
+// RefuseMethod returns the error for a method that is not in the list allowed.
+func RefuseMethod(ctx *fasthttp.RequestCtx, allowed string) error {
+	ctx.Response.Header.Set("Allow", allowed)
+	return gateway.Errorf(http.StatusMethodNotAllowed, "method_not_allowed", "method is %.20q; expected %s", ctx.Method(), allowed)
+}

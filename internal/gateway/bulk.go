@@ -1,0 +1,192 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// A write takes about one commit interval whatever the load, so this many make a full bulk request take under a second.
+const maxBulkConcurrency = 512
+
+// BulkWrite is one put or delete of WriteMany.
+type BulkWrite struct {
+	Key        []byte
+	IsDelete   bool
+	Value      []byte // must not be modified afterwards
+	Attributes Attributes
+	// IsApplied is set once the write is acknowledged.
+	IsApplied bool
+}
+
+// Validate checks the write against the limits, so that a request can be refused before any of it takes effect.
+func (w *BulkWrite) Validate(now time.Time) error {
+	if expiresAt := w.Attributes.ExpiresAt; expiresAt > 0 && expiresAt <= now.Unix() {
+		return Invalidf("expires_at_invalid", "expires_at is %d; expected Unix seconds in the future", expiresAt)
+	}
+	return cmp.Or(ValidateKey(w.Key), ValidateValueSize(len(w.Value)), w.Attributes.Validate())
+}
+
+// WriteMany applies valid writes of distinct keys, concurrently and not atomically. The values count against
+// what ReserveMemory reserved. It stops at the first failure, which is a 504 if any write may have taken effect.
+func (o *Operation) WriteMany(writes []BulkWrite) error {
+	o.chargeRequests(len(writes) - 1)
+	o.deadline = time.Now().Add(answerTimeout)
+	var reservationMutex sync.Mutex
+	var appliedCount atomic.Int64
+	var mayHaveApplied atomic.Bool
+	err := o.runConcurrently(len(writes), func(worker *Operation, index int) (err error) {
+		write := &writes[index]
+		if write.IsDelete {
+			err = worker.Delete(write.Key, WriteOptions{})
+		} else {
+			// The slowest storage node may use the value after the response, so it takes its memory along.
+			upload := &Upload{Data: write.Value, Hash: body.Sum(write.Value)}
+			upload.userCount.Store(1)
+			reservationMutex.Lock()
+			upload.reservation = o.upload.reservation.split(int64(len(write.Value)))
+			reservationMutex.Unlock()
+			_, err = worker.Put(write.Key, upload, write.Attributes, WriteOptions{})
+			upload.release()
+		}
+		if write.IsApplied = err == nil; write.IsApplied {
+			appliedCount.Add(1)
+		} else if Classify(err).Status == http.StatusGatewayTimeout {
+			mayHaveApplied.Store(true)
+		}
+		return err
+	})
+	if err != nil && (appliedCount.Load() > 0 || mayHaveApplied.Load()) {
+		return Errorf(http.StatusGatewayTimeout, "bulk_incomplete", "%d of %d writes took effect, and the others may or may not have: %v", appliedCount.Load(), len(writes), err)
+	}
+	return err
+}
+
+// BulkItem is the result of GetMany for one key. Head is nil if the key is absent.
+type BulkItem struct {
+	Head  *wire.Head
+	Value []byte // must not be modified
+}
+
+// GetMany reads each key linearizably, but not all at one instant. It reserves memory for the values and
+// for a response of the same size.
+func (o *Operation) GetMany(keys [][]byte, maxBytes int) ([]BulkItem, error) {
+	o.chargeRequests(len(keys) - 1)
+	for round := 1; ; round++ {
+		// The heads come first, because the memory for all values must be reserved in one step.
+		items, byteCount, err := o.readHeads(keys)
+		if err != nil {
+			return nil, err
+		}
+		if byteCount > maxBytes {
+			return nil, Errorf(http.StatusRequestEntityTooLarge, "response_too_large", "the values are %d bytes in total; the limit is %d", byteCount, maxBytes)
+		}
+		if err := o.ReserveMemory(2 * byteCount); err != nil {
+			return nil, err
+		}
+		// After a failure, a body may have moved, or its key was overwritten and the body collected.
+		if err = o.loadValues(items); err == nil || round >= maxFetchRounds || !o.waitToRetry(8*(round-1)) {
+			return items, err
+		}
+	}
+}
+
+func (o *Operation) readHeads(keys [][]byte) (items []BulkItem, byteCount int, err error) {
+	items = make([]BulkItem, len(keys))
+	err = o.runConcurrently(len(keys), func(worker *Operation, index int) error {
+		if _, err := worker.GetHead(keys[index]); errors.Is(err, ErrNotFound) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		items[index].Head = &wire.Head{}
+		return decodeHead(items[index].Head, bytes.Clone(worker.lookup.encodedHead))
+	})
+	for _, item := range items {
+		byteCount += int(item.Head.GetSize())
+	}
+	return items, byteCount, err
+}
+
+func (o *Operation) loadValues(items []BulkItem) error {
+	g := o.gateway
+	var uncached []*BulkItem
+	for index := range items {
+		item := &items[index]
+		if item.Head == nil {
+			continue
+		}
+		var isCached bool
+		if item.Value, isCached = g.bodies.entries.GetIfPresent(body.Hash(item.Head.Hash)); isCached {
+			g.metrics.cacheHits.Inc()
+		} else {
+			g.metrics.cacheMisses.Inc()
+			uncached = append(uncached, item)
+		}
+	}
+	return o.runConcurrently(len(uncached), func(_ *Operation, index int) (err error) {
+		item := uncached[index]
+		if item.Value, err = g.fetchBody(item.Head, o.deadline); err == nil {
+			g.bodies.entries.Set(body.Hash(item.Head.Hash), item.Value)
+		}
+		return err
+	})
+}
+
+// chargeRequests counts further requests against the tenant's rate limit. The limiter goes into debt, and
+// later requests get 429 until it is repaid: otherwise a bulk request above the burst could never be admitted.
+func (o *Operation) chargeRequests(count int) {
+	limit := o.tenant.RequestsPerSecond
+	for now := time.Now(); limit > 0 && count > 0; count -= int(limit) {
+		o.share.getLimiter(limit).ReserveN(now, min(count, int(limit)))
+	}
+}
+
+// runConcurrently calls run for the indexes 0 to count-1, until one fails or the deadline passes. Every
+// worker but the first counts as a request in progress, and starts only while the gateway is under half full.
+func (o *Operation) runConcurrently(count int, run func(worker *Operation, index int) error) error {
+	var nextIndex atomic.Int64
+	failures := make([]error, count)
+	work := func(worker *Operation) {
+		for index := int(nextIndex.Add(1) - 1); index < count; index = int(nextIndex.Add(1) - 1) {
+			if time.Now().After(o.deadline) {
+				failures[index] = newUnavailableError("key %d of %d was not started within %s", index+1, count, answerTimeout)
+			} else {
+				failures[index] = run(worker, index)
+			}
+			if failures[index] != nil {
+				nextIndex.Store(int64(count))
+			}
+		}
+	}
+	var workers sync.WaitGroup
+	unlimited := &wire.Tenant{Id: o.tenant.Id, Name: o.tenant.Name}
+	for range min(count, maxBulkConcurrency) - 1 {
+		if o.gateway.admission.requestCount.Load() >= maxRequests/2 {
+			break
+		}
+		worker, err := o.gateway.Begin(unlimited, o.deadline.Add(-answerTimeout))
+		if err != nil {
+			break
+		}
+		worker.tenant = o.tenant
+		workers.Go(func() {
+			defer worker.Close()
+			work(worker)
+		})
+	}
+	work(o)
+	workers.Wait()
+	if index := slices.IndexFunc(failures, func(err error) bool { return err != nil }); index >= 0 {
+		return failures[index]
+	}
+	return nil
+}

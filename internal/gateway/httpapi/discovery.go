@@ -1,0 +1,42 @@
+package httpapi
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/gateway/httpio"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const scrapeTargetsPath = "/v1/admin/scrape-targets"
+
+var scrapedRoles = map[wire.Role]credentials.Role{wire.Role_ROLE_CONTROL: credentials.RoleControl, wire.Role_ROLE_STORAGE: credentials.RoleStorage}
+
+// targetGroup is an element of Prometheus's HTTP service discovery format.
+type targetGroup struct {
+	Targets []string          `json:"targets"`
+	Labels  map[string]string `json:"labels"`
+}
+
+// serveScrapeTargets lists every control and storage node as /metrics?node=NAME at the address that the
+// caller used. It reads the gateway's own map, so that discovery works while the root group has no leader.
+func (s *server) serveScrapeTargets(ctx *fasthttp.RequestCtx) error {
+	if !ctx.IsGet() {
+		return httpio.RefuseMethod(ctx, "GET")
+	}
+	groups := []targetGroup{}
+	for _, node := range s.gateway.Maps.Get().Nodes {
+		if role, ok := scrapedRoles[node.Role]; ok && node.State != wire.NodeState_NODE_STATE_REMOVED {
+			groups = append(groups, targetGroup{
+				Targets: []string{string(ctx.Host())},
+				Labels:  map[string]string{"__param_node": node.Name, "instance": node.Name, "role": string(role), "domain": node.Domain},
+			})
+		}
+	}
+	slices.SortFunc(groups, func(a, b targetGroup) int { return cmp.Compare(a.Labels["instance"], b.Labels["instance"]) })
+	return httpio.WriteJSON(ctx, http.StatusOK, groups)
+}

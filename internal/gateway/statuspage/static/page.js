@@ -1,0 +1,249 @@
+// Polls the admin API and renders it. All data enters the document as text nodes.
+
+const POLL_INTERVAL_MS = 2000;
+const REQUEST_TIMEOUT_MS = 15000;
+const ROLES = ["storage", "control", "gateway"];
+const STATE_SYMBOLS = { up: "", recovering: "R", draining: "D", maintenance: "M", suspect: "?", "disk failed": "!", dead: "×" };
+
+const getElement = (id) => document.getElementById(id);
+const compareNames = new Intl.Collator("en", { numeric: true }).compare;
+const formatCount = new Intl.NumberFormat("en", { maximumFractionDigits: 0 }).format;
+
+/** The signed-in state: the token, and the largest backlog of the current repair. */
+let session = null;
+let selectedNodeName = null;
+
+function formatBytes(byteCount) {
+  const exponent = Math.min(Math.floor(Math.log2(Math.max(byteCount, 1)) / 10), 5);
+  return `${(byteCount / 1024 ** exponent).toFixed(exponent ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB"][exponent]}`;
+}
+
+function formatDuration(seconds) {
+  if (seconds < 1) return `${(seconds * 1000).toFixed(1)} ms`;
+  if (seconds < 120) return `${seconds.toFixed(seconds < 10 ? 1 : 0)} s`;
+  return seconds < 7200 ? `${(seconds / 60).toFixed(0)} min` : `${(seconds / 3600).toFixed(1)} h`;
+}
+
+const sumField = (items, field) => items.reduce((sum, item) => sum + item[field], 0);
+
+function createElement(tag, properties, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children);
+  return element;
+}
+
+/** Leaves unchanged content in the document, so that a poll keeps the focus and text selection. */
+function updateChildren(parent, children) {
+  const isUnchanged = children.length === parent.children.length && children.every((child, index) => child.isEqualNode(parent.children[index]));
+  if (isUnchanged) return;
+  const focusedName = parent.contains(document.activeElement) && document.activeElement.dataset.name;
+  parent.replaceChildren(...children);
+  if (focusedName) parent.querySelector(`[data-name="${CSS.escape(focusedName)}"]`)?.focus({ preventScroll: true });
+}
+
+function renderTable(id, headings, rows, ...footnotes) {
+  const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
+  const table = createElement("table", {},
+    createElement("thead", {}, createRow("th", headings)),
+    createElement("tbody", {}, ...rows.map((row) => createRow("td", row))));
+  getElement(id).hidden = rows.length + footnotes.length === 0;
+  updateChildren(getElement(id).lastElementChild, [table, ...footnotes.map((text) => createElement("p", { className: "muted" }, text))]);
+}
+
+function getNodeState(node) {
+  if (node.is_disk_failed && node.state !== "dead") return "disk failed";
+  return node.is_in_maintenance && node.state === "up" ? "maintenance" : node.state;
+}
+
+function describeNode(node) {
+  const facts = [node.role, node.domain, node.address, getNodeState(node)];
+  if (node.is_in_maintenance && getNodeState(node) !== "maintenance") facts.push("in maintenance");
+  if (node.role === "storage") facts.push(`${formatCount(node.body_count)} bodies`, `${formatBytes(node.body_bytes)} stored`, `${formatBytes(node.free_bytes)} free`);
+  if (node.role === "control") facts.push(`${node.replica_count} replicas`);
+  return `${node.name}: ${facts.join(", ")}`;
+}
+
+function createStateCell(tag, state) {
+  const cell = createElement(tag, { className: "node" }, STATE_SYMBOLS[state] ?? "");
+  cell.dataset.state = state;
+  return cell;
+}
+
+function createNodeCell(node) {
+  const cell = createStateCell("button", getNodeState(node));
+  cell.dataset.name = node.name;
+  cell.title = cell.ariaLabel = `${node.name}: ${getNodeState(node)}`;
+  return cell;
+}
+
+function createDomain(name, nodes) {
+  const sections = ROLES.flatMap((role) => {
+    const members = nodes.filter((node) => node.role === role);
+    if (members.length === 0) return [];
+    const upCount = members.filter((node) => node.state === "up").length;
+    const stored = role === "storage" ? `, ${formatBytes(sumField(members, "body_bytes"))}` : "";
+    return [
+      createElement("div", { className: "role" }, `${role}: ${upCount} of ${members.length} up${stored}`),
+      createElement("div", { className: "cells" }, ...members.map(createNodeCell)),
+    ];
+  });
+  return createElement("div", { className: "domain" }, createElement("h3", {}, name), ...sections);
+}
+
+function renderNodes(nodes) {
+  const domains = [...Map.groupBy(nodes, (node) => node.domain)].sort(([a], [b]) => compareNames(a, b));
+  updateChildren(getElement("domains"), domains.map(([name, members]) => createDomain(name, members)));
+  const byState = Map.groupBy(nodes, getNodeState);
+  updateChildren(getElement("legend"), Object.keys(STATE_SYMBOLS).filter((state) => byState.has(state))
+    .map((state) => createElement("span", {}, createStateCell("span", state), `${state} ${byState.get(state).length}`)));
+  renderTable("attention", ["Node", "Role", "Domain", "State", "Address"],
+    nodes.filter((node) => getNodeState(node) !== "up").map((node) => [node.name, node.role, node.domain, getNodeState(node), node.address]));
+  renderSelectedNode();
+}
+
+function renderSelectedNode() {
+  const node = session?.nodes.find(({ name }) => name === selectedNodeName);
+  if (node) getElement("node-detail").textContent = describeNode(node);
+}
+
+function createFigure(label, value, severity, ...details) {
+  return createElement("div", { className: "panel" },
+    createElement("span", { className: "muted" }, label),
+    createElement("strong", { className: severity }, value),
+    createElement("span", { className: "muted" }, ...details));
+}
+
+function createRepairFigure(repair) {
+  session.peakBacklog = repair.backlog_bodies && Math.max(session.peakBacklog, repair.backlog_bodies);
+  if (repair.backlog_bodies === 0) return createFigure("Bodies to repair", "0", "", `${formatBytes(repair.bytes_per_second)}/s`);
+  const remaining = repair.bodies_per_second > 0 ? `, ${formatDuration(repair.backlog_bodies / repair.bodies_per_second)} left` : "";
+  return createFigure("Bodies to repair", formatCount(repair.backlog_bodies), "warning",
+    `${formatBytes(repair.backlog_bytes)} at ${formatBytes(repair.bytes_per_second)}/s${remaining}`,
+    createElement("progress", { max: session.peakBacklog, value: session.peakBacklog - repair.backlog_bodies, title: "Share of the largest backlog that this page has seen" }));
+}
+
+function renderFigures(status) {
+  const { placement_groups: placement, traffic } = status;
+  const indexGroups = status.groups.filter((group) => group.kind === "index");
+  const formatP99 = (seconds) => `p99 ${seconds ? formatDuration(seconds) : "–"}`;
+  updateChildren(getElement("figures"), [
+    createFigure("Reads/s", formatCount(traffic.reads_per_second), "", formatP99(traffic.read_p99_seconds)),
+    createFigure("Writes/s", formatCount(traffic.writes_per_second), "", formatP99(traffic.write_p99_seconds)),
+    createFigure("Errors/s", traffic.errors_per_second.toFixed(1), traffic.errors_per_second ? "warning" : "", "5xx responses"),
+    createFigure("Keys", formatCount(sumField(indexGroups, "key_count")), "", `${formatBytes(sumField(indexGroups, "value_bytes"))}, tenants: ${formatCount(status.tenant_count)}`),
+    createFigure("Degraded placement groups", formatCount(placement.degraded), placement.unwritable ? "critical" : placement.degraded ? "warning" : "",
+      `of ${formatCount(placement.total)}; ${formatCount(placement.unwritable)} unwritable, ${formatCount(placement.moving)} moving`),
+    createRepairFigure(status.repair),
+    createFigure("Missing bodies", formatCount(status.missing_body_count), status.missing_body_count ? "critical" : "", "on no reachable node"),
+  ]);
+}
+
+/** Returns the severity and text of the most serious condition. */
+function assessHealth(status) {
+  const placement = status.placement_groups;
+  const conditions = [
+    [status.is_stale, "critical", "The root group has no leader; this is the last known state"],
+    [status.missing_body_count > 0, "critical", "Bodies are missing"],
+    [status.groups.some((group) => !group.leader), "critical", "A group has no leader"],
+    [placement.unwritable > 0, "critical", "Some placement groups accept no writes"],
+    [placement.total === 0, "warning", "Waiting for storage nodes"],
+    [placement.degraded > 0 || status.nodes.some((node) => getNodeState(node) !== "up"), "warning", "Degraded"],
+    [true, "good", "Healthy"],
+  ];
+  return conditions.find(([isMet]) => isMet).slice(1);
+}
+
+function renderHealth(className, textContent) {
+  Object.assign(getElement("health"), { className, textContent });
+}
+
+function renderStatus(status) {
+  session.nodes = status.nodes.toSorted((a, b) => compareNames(a.name, b.name));
+  renderHealth(...assessHealth(status));
+  getElement("updated").textContent = `epoch ${status.epoch}, updated ${new Date().toLocaleTimeString()}`;
+  renderFigures(status);
+  renderNodes(session.nodes);
+  renderTable("groups", ["Group", "Leader", "Voters", "Keys", "Reads/s", "Writes/s"], status.groups.map((group) => [
+    `${group.kind} ${group.id}`,
+    group.leader || createElement("strong", { className: "critical" }, "none"),
+    (group.voters ?? []).join(", "),
+    ...[group.key_count, group.reads_per_second, group.writes_per_second].map(formatCount),
+  ]));
+}
+
+/** Finding the keys is a scan, so it is repeated only when the number of missing bodies changes. */
+async function refreshMissingKeys(current, bodyCount) {
+  if (bodyCount === current.missingBodyCount) return;
+  current.missingBodyCount = bodyCount;
+  let rows = [];
+  let footnotes = [];
+  try {
+    const missing = bodyCount ? await fetchAdmin(current, "missing") : {};
+    rows = (missing.keys ?? []).map(({ tenant, key, hash }) => [tenant, key, hash]);
+    if (missing.is_truncated) footnotes = ["More keys are affected than are listed."];
+  } catch (error) {
+    current.missingBodyCount = null;
+    footnotes = [`The keys cannot be listed: ${error.message}`];
+  }
+  if (session === current) renderTable("missing", ["Tenant", "Key", "Hash"], rows, ...footnotes);
+}
+
+async function fetchAdmin({ token }, path) {
+  const response = await fetch(`/v1/admin/${path}`, {
+    headers: { Authorization: `Bearer ${token}` }, cache: "no-store", signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  });
+  const content = await response.json().catch(() => null);
+  if (response.ok && content) return content;
+  throw Object.assign(new Error(content?.error?.message ?? `the response has status ${response.status}`), { status: response.status });
+}
+
+function renderError(message) {
+  Object.assign(getElement("error"), { hidden: !message, textContent: message });
+  getElement("dashboard").classList.toggle("outdated", Boolean(message));
+}
+
+function showDashboard(isVisible) {
+  getElement("dashboard").hidden = getElement("sign-out").hidden = !isVisible;
+  getElement("sign-in").hidden = isVisible;
+}
+
+function signOut(message) {
+  session = null;
+  showDashboard(false);
+  renderHealth("", "");
+  getElement("updated").textContent = "";
+  renderError(message);
+}
+
+async function pollStatus(current) {
+  while (session === current) {
+    try {
+      const status = await fetchAdmin(current, "status");
+      if (session !== current) return;
+      renderError("");
+      renderStatus(status);
+      showDashboard(true);
+      await refreshMissingKeys(current, status.missing_body_count);
+    } catch (error) {
+      if (session !== current) return;
+      if (error.status === 401 || error.status === 403) return signOut(`The token was refused: ${error.message}`);
+      renderHealth("critical", "Unknown");
+      renderError(`The status cannot be read: ${error.message}`);
+    }
+    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+  }
+}
+
+getElement("sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  session = { token: getElement("token").value.trim(), nodes: [], peakBacklog: 0, missingBodyCount: null };
+  getElement("token").value = "";
+  pollStatus(session);
+});
+getElement("sign-out").addEventListener("click", () => signOut(""));
+for (const type of ["mouseover", "focusin"]) {
+  getElement("domains").addEventListener(type, ({ target }) => {
+    selectedNodeName = target.dataset.name ?? selectedNodeName;
+    renderSelectedNode();
+  });
+}

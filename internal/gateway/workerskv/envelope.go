@@ -1,0 +1,76 @@
+package workerskv
+
+import (
+	"net/http"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/httpio"
+)
+
+// successPrefix is followed by the result and a closing brace.
+const successPrefix = `{"success":true,"errors":[],"messages":[],"result":`
+
+// Cloudflare's error codes.
+const (
+	codeNoRoute           = 7003
+	codeAuthentication    = 10000
+	codeGeneric           = 10001
+	codeKeyNotFound       = 10009
+	codeNamespaceNotFound = 10013
+	codeNamespaceExists   = 10014
+	codeTooManyKeys       = 10029
+)
+
+var errorCodes = map[string]int{
+	"path_unknown":         codeNoRoute,
+	"token_missing":        codeAuthentication,
+	"token_invalid":        codeAuthentication,
+	"token_read_only":      codeAuthentication,
+	"admin_token_required": codeAuthentication,
+	"namespace_forbidden":  codeAuthentication,
+	"key_not_found":        codeKeyNotFound,
+	"tenant_not_found":     codeNamespaceNotFound,
+	"tenant_exists":        codeNamespaceExists,
+	"too_many_keys":        codeTooManyKeys,
+}
+
+type envelope struct {
+	Success    bool        `json:"success"`
+	Errors     []errorInfo `json:"errors"`
+	Messages   [0]string   `json:"messages"`
+	Result     any         `json:"result"`
+	ResultInfo any         `json:"result_info,omitempty"`
+}
+
+type errorInfo struct {
+	Code    int    `json:"code"`
+	Message string `json:"message"`
+}
+
+func writeSuccess(ctx *fasthttp.RequestCtx, result, resultInfo any) error {
+	return httpio.WriteJSON(ctx, http.StatusOK, envelope{Success: true, Errors: []errorInfo{}, Result: result, ResultInfo: resultInfo})
+}
+
+// startSuccess starts a response to which the caller appends the result and a closing brace.
+func startSuccess(ctx *fasthttp.RequestCtx) {
+	ctx.SetContentType(httpio.JSONContentType)
+	ctx.SetBodyString(successPrefix)
+}
+
+func writeEmptySuccess(ctx *fasthttp.RequestCtx) {
+	startSuccess(ctx)
+	ctx.Response.AppendBodyString("{}}")
+}
+
+func writeFailure(ctx *fasthttp.RequestCtx, err error, result any) {
+	failure := gateway.Classify(err)
+	code, ok := errorCodes[failure.Code]
+	if !ok {
+		code = codeGeneric
+	}
+	ctx.ResetBody()
+	httpio.SetFailureStatus(ctx, failure.Status)
+	_ = httpio.WriteJSON(ctx, failure.Status, envelope{Errors: []errorInfo{{code, failure.Message}}, Result: result}) // strings and numbers always encode
+}

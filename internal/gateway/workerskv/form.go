@@ -1,0 +1,78 @@
+package workerskv
+
+import (
+	"bufio"
+	"io"
+	"mime"
+	"mime/multipart"
+	"strings"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/httpio"
+)
+
+const (
+	formType = "multipart/form-data"
+	// What a form may hold besides the value: flattened metadata has a part header for every field.
+	maxFormOverheadBytes = 64 << 10
+	maxFormBytes         = body.MaxSize + maxFormOverheadBytes
+	// The multipart reader asks for 4 KiB at a time, which would be a system call each.
+	formBufferBytes = 256 << 10
+)
+
+// readForm returns the value and metadata of a multipart put. Its parts may come in any order.
+func (r *request) readForm(contentType string) (upload *gateway.Upload, metadata []byte, err error) {
+	_, parameters, err := mime.ParseMediaType(contentType)
+	if err != nil || parameters["boundary"] == "" {
+		return nil, nil, gateway.Invalidf("form_invalid", "Content-Type is %.200q; expected a boundary parameter", contentType)
+	}
+	stream, length := httpio.OpenBody(r.RequestCtx)
+	if length > maxFormBytes {
+		return nil, nil, gateway.ValidateValueSize(length)
+	}
+	if length > formBufferBytes {
+		stream = bufio.NewReaderSize(stream, formBufferBytes)
+	}
+	// Until the value starts, only the overhead may be read: no memory is reserved yet.
+	source := &io.LimitedReader{R: stream, N: maxFormOverheadBytes}
+	form := multipart.NewReader(source, parameters["boundary"])
+	var fields metadataFields
+	for {
+		part, err := form.NextRawPart()
+		if err == io.EOF { //nolint:errorlint // A wrapped EOF is a truncated form.
+			break
+		} else if err != nil {
+			return nil, nil, gateway.Invalidf("form_invalid", "the multipart body cannot be read: %.200v", err.Error())
+		}
+		switch name := part.FormName(); {
+		case name == "value" && upload == nil:
+			source.N = maxFormBytes
+			upload, err = r.readValuePart(part, length)
+			source.N = maxFormOverheadBytes
+		case strings.HasPrefix(name, metadataField):
+			err = fields.read(name, part)
+		default:
+			err = gateway.Invalidf("form_invalid", "form field is %.100q; expected one value and optional metadata", name)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	// Bytes left after the last boundary would be taken for the connection's next request.
+	if _, err := io.Copy(io.Discard, source); err != nil || source.N == 0 {
+		return nil, nil, gateway.Invalidf("form_invalid", "the multipart body does not end within %d bytes after the value", maxFormOverheadBytes)
+	}
+	if upload == nil {
+		return nil, nil, gateway.Invalidf("form_invalid", `the multipart body has no field "value"`)
+	}
+	metadata, err = fields.encode()
+	return upload, metadata, err
+}
+
+func (r *request) readValuePart(part io.Reader, formLength int) (*gateway.Upload, error) {
+	if formLength < 0 {
+		return r.operation.ReadValue(part, formLength)
+	}
+	return r.operation.ReadBoundedValue(part, formLength)
+}

@@ -1,0 +1,107 @@
+package workerskv
+
+import (
+	"bytes"
+	"io"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/corvane/certkv/internal/gateway"
+)
+
+const (
+	metadataField = "metadata"
+	// The limit of metadata applies without whitespace, so a field may be longer.
+	maxMetadataFieldBytes = 8 * gateway.MaxMetadataSize
+)
+
+// metadataFields collects the metadata of a form: either one JSON document, or an object that an SDK has
+// flattened into fields such as metadata[a][b], metadata[list][] or metadata.a.b. Flattening has lost the
+// JSON types, so those leaves are strings.
+type metadataFields struct {
+	document  []byte
+	flattened map[string]any
+}
+
+func (m *metadataFields) read(name string, part io.Reader) error {
+	content, err := io.ReadAll(io.LimitReader(part, maxMetadataFieldBytes+1))
+	switch {
+	case err != nil:
+		return gateway.Invalidf("form_invalid", "form field %.100q cannot be read: %v", name, err)
+	case len(content) > maxMetadataFieldBytes:
+		return gateway.Invalidf("metadata_too_long", "form field %.100q is more than %d bytes; the limit of metadata is %d", name, maxMetadataFieldBytes, gateway.MaxMetadataSize)
+	case name == metadataField && m.document == nil && m.flattened == nil:
+		m.document = content
+	case m.document != nil || !m.addLeaf(name[len(metadataField):], string(content)):
+		return gateway.Invalidf("metadata_invalid", "form field %.100q does not fit into one JSON object with the other fields; send metadata as one JSON string", name)
+	}
+	return nil
+}
+
+// addLeaf reports false if suffix is no path, or is ambiguous.
+func (m *metadataFields) addLeaf(suffix, text string) bool {
+	suffix, isElement := strings.CutSuffix(suffix, "[]")
+	var path []string
+	switch {
+	case strings.HasPrefix(suffix, "[") && strings.HasSuffix(suffix, "]"):
+		path = strings.Split(suffix[1:len(suffix)-1], "][")
+	case strings.HasPrefix(suffix, "."):
+		path = strings.Split(suffix[1:], ".")
+	default:
+		return false
+	}
+	if m.flattened == nil {
+		m.flattened = map[string]any{}
+	}
+	parent, leafName := m.flattened, path[len(path)-1]
+	for _, name := range path[:len(path)-1] {
+		if parent[name] == nil {
+			parent[name] = map[string]any{}
+		}
+		child, isObject := parent[name].(map[string]any)
+		if !isObject || name == "" { // in an array of objects, nothing marks where an element ends
+			return false
+		}
+		parent = child
+	}
+	switch previous := parent[leafName].(type) {
+	case nil:
+		if parent[leafName] = text; isElement {
+			parent[leafName] = []string{text}
+		}
+	case string:
+		parent[leafName] = []string{previous, text}
+	case []string:
+		parent[leafName] = append(previous, text)
+	default:
+		return false
+	}
+	return true
+}
+
+func (m *metadataFields) encode() ([]byte, error) {
+	if m.flattened == nil {
+		return compactMetadata(m.document)
+	}
+	document, err := json.Marshal(m.flattened, json.Deterministic(true))
+	if err != nil {
+		return nil, gateway.Invalidf("metadata_invalid", "the metadata fields are not UTF-8: %v", err)
+	}
+	return document, nil
+}
+
+// compactMetadata removes the whitespace of a JSON document. It returns nil for null, which means no metadata.
+func compactMetadata(document jsontext.Value) ([]byte, error) {
+	if len(document) == 0 {
+		return nil, nil
+	}
+	if err := document.Compact(); err != nil {
+		return nil, gateway.Invalidf("metadata_invalid", "metadata %.200q is not JSON: %v", []byte(document), err)
+	}
+	if bytes.Equal(document, []byte("null")) {
+		return nil, nil
+	}
+	return document, nil
+}

@@ -1,0 +1,140 @@
+package workerskv
+
+import (
+	"bytes"
+	"cmp"
+	"strconv"
+
+	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/httpio"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+func (r *request) decodeKey() ([]byte, error) {
+	key, err := httpio.DecodeKey(r.RequestCtx, r.route.encodedKey)
+	if err != nil {
+		return nil, err
+	}
+	return key, gateway.ValidateKey(key)
+}
+
+func (r *request) getValue() error {
+	key, err := r.decodeKey()
+	if err != nil {
+		return err
+	}
+	head, value, err := r.operation.Get(key, nil)
+	if err != nil {
+		return err
+	}
+	if head.ExpiresAtMs != 0 {
+		r.Response.Header.Set("Expiration", strconv.FormatInt(gateway.ConvertExpiry(head.ExpiresAtMs), 10))
+	}
+	// Clients would parse a value that came with a stored JSON type.
+	r.SetContentType("application/octet-stream")
+	r.Response.SetBodyRaw(value)
+	return nil
+}
+
+func (r *request) getMetadata() error {
+	key, err := r.decodeKey()
+	if err != nil {
+		return err
+	}
+	head, err := r.operation.GetHead(key)
+	if err != nil {
+		return err
+	}
+	startSuccess(r.RequestCtx)
+	r.Response.AppendBody(append(httpio.AppendJSONOrNull(nil, head.Metadata), '}'))
+	return nil
+}
+
+func (r *request) putValue() error {
+	key, keyErr := r.decodeKey()
+	attributes, expiryErr := r.parseExpiry()
+	// Whatever can be refused without the value is refused before it takes memory.
+	err := cmp.Or(gateway.CheckWritable(r.grant.Token), keyErr, expiryErr, gateway.CheckQuota(r.tenant))
+	if err != nil {
+		return err
+	}
+	var upload *gateway.Upload
+	if contentType := r.Request.Header.ContentType(); bytes.EqualFold(contentType[:min(len(contentType), len(formType))], []byte(formType)) {
+		upload, attributes.Metadata, err = r.readForm(string(contentType))
+	} else {
+		upload, err = r.operation.ReadValue(httpio.OpenBody(r.RequestCtx))
+	}
+	if err != nil {
+		return err
+	}
+	if _, err := r.operation.Put(key, upload, attributes, gateway.WriteOptions{}); err != nil {
+		return err
+	}
+	writeEmptySuccess(r.RequestCtx)
+	return nil
+}
+
+func (r *request) parseExpiry() (gateway.Attributes, error) {
+	query, queryErr := httpio.ParseQuery(r.RequestCtx)
+	ttlSeconds, ttlErr := httpio.ParsePositive(query, "expiration_ttl", 0)
+	expiresAt, expiresAtErr := httpio.ParsePositive(query, "expiration", 0)
+	attributes := newAttributes(ttlSeconds, expiresAt)
+	return attributes, cmp.Or(queryErr, ttlErr, expiresAtErr, attributes.Validate())
+}
+
+// newAttributes prefers expiration_ttl to expiration, as Workers KV does.
+func newAttributes(ttlSeconds, expiresAt int64) gateway.Attributes {
+	if ttlSeconds != 0 {
+		return gateway.Attributes{TTLSeconds: ttlSeconds}
+	}
+	return gateway.Attributes{ExpiresAt: expiresAt}
+}
+
+func (r *request) deleteValue() error {
+	key, err := r.decodeKey()
+	if err := cmp.Or(gateway.CheckWritable(r.grant.Token), err); err != nil {
+		return err
+	}
+	if err := r.operation.Delete(key, gateway.WriteOptions{}); err != nil {
+		return err
+	}
+	writeEmptySuccess(r.RequestCtx)
+	return nil
+}
+
+// listKeys relies on Operation.List never returning an empty page with a cursor, at which the SDKs would stop.
+func (r *request) listKeys() error {
+	query, err := httpio.ParseQuery(r.RequestCtx)
+	if err != nil {
+		return err
+	}
+	listQuery, err := httpio.ParseListQuery(query)
+	if err != nil {
+		return err
+	}
+	startSuccess(r.RequestCtx)
+	r.Response.AppendBodyString("[")
+	entry, keyCount := make([]byte, 0, 512), 0
+	cursor, err := r.operation.List(listQuery, func(key []byte, head *wire.Head) {
+		if entry = entry[:0]; keyCount > 0 {
+			entry = append(entry, ',')
+		}
+		entry = appendExpiration(httpio.AppendJSONString(append(entry, `{"name":`...), key), head)
+		if len(head.Metadata) > 0 {
+			entry = append(append(entry, `,"metadata":`...), head.Metadata...)
+		}
+		r.Response.AppendBody(append(entry, '}'))
+		keyCount++
+	})
+	// Version 5 of the cloudflare npm package reads cursors.after instead of cursor.
+	r.Response.AppendBodyString(`],"result_info":{"count":` + strconv.Itoa(keyCount) + `,"cursor":"` + cursor + `","cursors":{"after":"` + cursor + `"}}}`)
+	return err
+}
+
+// appendExpiration appends a comma and the JSON member, if the key expires.
+func appendExpiration(destination []byte, head *wire.Head) []byte {
+	if head.ExpiresAtMs == 0 {
+		return destination
+	}
+	return strconv.AppendInt(append(destination, `,"expiration":`...), gateway.ConvertExpiry(head.ExpiresAtMs), 10)
+}
