@@ -9,7 +9,7 @@ DIST_NAME = certkv-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 LINTER_VERSION = 2.15.0
 LINTER = .tools/golangci-lint-$(LINTER_VERSION)
 
-.PHONY: build install up down test fault-test lint generate dist clean
+.PHONY: build install up down test test-typescript fault-test lint generate dist clean
 
 build:
 	$(GO_BUILD) -o bin/certkv ./cmd/certkv
@@ -30,6 +30,10 @@ down:
 test:
 	@scripts/require-command.sh "$$(go env CC)" gcc libc6-dev
 	CGO_ENABLED=1 go test -race $(TEST_FLAGS) ./...
+
+test-typescript: build
+	@scripts/require-command.sh npm nodejs npm
+	cd clients/typescript && npm ci --no-audit --no-fund && npm test
 
 fault-test: build
 	go test -tags faulttest -count=1 -timeout 60m $(TEST_FLAGS) ./test/...
@@ -54,7 +58,7 @@ generate:
 dist:
 	rm -rf 'dist/$(DIST_NAME)'
 	$(GO_BUILD) -o 'dist/$(DIST_NAME)/certkv' ./cmd/certkv
-	cp -R $(wildcard README.md LICENSE docs deploy) 'dist/$(DIST_NAME)/'
+	cp -R $(wildcard README.md LICENSE docs deploy workloads) 'dist/$(DIST_NAME)/'
 	tar -C dist --owner=0 --group=0 -czf 'dist/$(DIST_NAME).tar.gz' '$(DIST_NAME)'
 	rm -rf 'dist/$(DIST_NAME)'
 

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"math"
+	"os"
 	"os/signal"
 	"syscall"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/discovery"
 	"github.com/corvane/certkv/internal/localcluster"
 )
 
@@ -37,7 +40,8 @@ func newClusterCommand() *cobra.Command {
 			},
 		},
 	)
-	command.PersistentFlags().StringVar(&cluster.Directory, "dir", localcluster.DefaultDirectory, "directory of the cluster's data, credentials and logs")
+	command.PersistentFlags().StringVar(&cluster.Directory, "dir", cmp.Or(os.Getenv(discovery.ClusterDirectoryVariable), localcluster.DefaultDirectory),
+		"directory of the cluster's data, credentials and logs (environment: "+discovery.ClusterDirectoryVariable+")")
 	return command
 }
 

@@ -90,7 +90,7 @@ func newHeadCommand() *cobra.Command {
 func newDeleteCommand() *cobra.Command {
 	var options client.DeleteOptions
 	command := newTenantCommand("delete KEY", "Delete a key, if it exists", expectArguments(1, 1), func(call *tenantCall) error {
-		return call.confirm(call.client.Delete(call.ctx, call.arguments[0], &options), "Deleted %s.", display.Quote(call.arguments[0]))
+		return call.confirm(call.client.Delete(call.ctx, call.arguments[0], &options), "Deleted %q.", call.arguments[0])
 	})
 	command.Flags().Var((*keyVersion)(&options.IfVersion), "if-version", ifVersionUsage)
 	command.Flags().StringVar(&options.IdempotencyKey, "idempotency-key", "", idempotencyKeyUsage)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -21,20 +22,20 @@ func main() {
 	// After the first signal, a second one ends the process at once.
 	context.AfterFunc(ctx, stop)
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "certkv:", display.Escape(err.Error()))
+		fmt.Fprintln(os.Stderr, "certkv:", display.Escape(strings.Replace(err.Error(), context.Canceled.Error(), "interrupted", 1)))
 		os.Exit(getExitStatus(err))
 	}
 }
 
-// getExitStatus lets a script tell the results that it may act on from other failures.
+// getExitStatus lets a script tell the results that it may act on from other failures. Go uses 2 for a panic.
 func getExitStatus(err error) int {
 	switch {
 	case errors.Is(err, client.ErrOutcomeUnknown):
-		return 4
+		return 5
 	case errors.Is(err, client.ErrPreconditionFailed):
-		return 3
+		return 4
 	case errors.Is(err, client.ErrNotFound):
-		return 2
+		return 3
 	}
 	return 1
 }

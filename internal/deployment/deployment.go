@@ -156,15 +156,6 @@ func (d Directory) Renew(names []string) (renewedCount int, err error) {
 	return len(names), err
 }
 
-// ListIssued returns the identities of all nodes that were ever issued.
-func (d Directory) ListIssued() ([]credentials.Identity, error) {
-	authority, err := credentials.LoadAuthority(d.GetAuthorityPath())
-	if err != nil {
-		return nil, err
-	}
-	return authority.Nodes, nil
-}
-
 func issueAll(authority *credentials.Authority, nodes []NodeSpec) (issued []*credentials.Node, err error) {
 	for _, spec := range nodes {
 		node, err := authority.Issue(spec.Name, spec.Role, spec.Domain)

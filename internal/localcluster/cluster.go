@@ -199,6 +199,9 @@ func (c *Cluster) StartNodes(ctx context.Context, names ...string) error {
 // AddNode issues credentials for a new, empty node and starts it. An empty domain selects the one with the fewest
 // nodes of role. The node gets the Arguments of the first node of its role.
 func (c *Cluster) AddNode(ctx context.Context, role credentials.Role, domain string) (Node, error) {
+	if !slices.Contains(rolesInStartOrder[:], role) {
+		return Node{}, fmt.Errorf("role is %q; expected control, storage or gateway", role)
+	}
 	var started []Node
 	_, err := c.update(func(description *Description) error {
 		directory, err := c.resolveDirectory()

@@ -27,6 +27,8 @@ const (
 	maxDomainCount  = 16
 )
 
+var rolesInStartOrder = [...]credentials.Role{credentials.RoleControl, credentials.RoleStorage, credentials.RoleGateway}
+
 // Options describe a new cluster. Start from DefaultOptions.
 type Options struct {
 	DomainCount      int
@@ -87,7 +89,7 @@ func planCluster(directory string, options Options) *Description {
 	nodeCounts := map[credentials.Role]int{
 		credentials.RoleControl: options.ControlNodeCount, credentials.RoleStorage: options.StorageNodeCount, credentials.RoleGateway: options.GatewayCount,
 	}
-	for _, role := range []credentials.Role{credentials.RoleControl, credentials.RoleStorage, credentials.RoleGateway} {
+	for _, role := range rolesInStartOrder {
 		arguments := slices.Clone(options.Arguments[role])
 		if role == credentials.RoleStorage && options.StorageCapacityBytes != 0 {
 			arguments = append(arguments, "--capacity", strconv.FormatInt(options.StorageCapacityBytes, 10))

@@ -118,7 +118,7 @@ func killNodes(ctx context.Context, nodes []Node) error {
 // stopNodes stops gateways first and control nodes last, so that requests in progress can finish.
 func stopNodes(ctx context.Context, nodes []Node) error {
 	err := sendSignals(nodes, syscall.SIGCONT)
-	for _, role := range []credentials.Role{credentials.RoleGateway, credentials.RoleStorage, credentials.RoleControl} {
+	for _, role := range slices.Backward(rolesInStartOrder[:]) {
 		selected := (&Description{Nodes: nodes}).SelectRole(role)
 		err = errors.Join(err, sendSignals(selected, syscall.SIGTERM))
 		err = errors.Join(err, killNodes(ctx, waitForExit(ctx, selected, shutdownTimeout)))
