@@ -15,14 +15,15 @@ type allocation struct {
 	load               int
 	incoming, outgoing int // moves in progress
 	score              float64
-	// tiebreak is drawn again after every change, which spreads a node's groups over many peers.
-	tiebreak uint64
+	// jitter, in [0, 1), is added to the load when nodes are ranked, and drawn again with every new group.
+	// Without it the same nodes would come up together, and a node's groups would share few peers.
+	jitter float64
 }
 
 func (a *allocation) getSurplus() float64 { return float64(a.load) - a.target }
 
 func (a *allocation) precedes(other *allocation) bool {
-	return other == nil || a.score < other.score || a.score == other.score && a.tiebreak < other.tiebreak
+	return other == nil || a.score < other.score
 }
 
 type domainAllocation struct {
@@ -41,6 +42,8 @@ type allocator struct {
 	domains []*domainAllocation
 	random  *rand.Rand
 	rank    scoreFunc
+	// meanLoad is the mean target of the nodes that have one.
+	meanLoad float64
 }
 
 // newAllocator divides copyCount copies of groupCount groups among nodes, by capacity.
@@ -53,7 +56,7 @@ func newAllocator(nodes []*observedNode, groupCount, copyCount int, random *rand
 			domain = &domainAllocation{}
 			domains[node.Domain], a.domains = domain, append(a.domains, domain)
 		}
-		added := &allocation{observedNode: node, domain: domain, load: len(node.memberships), tiebreak: random.Uint64()}
+		added := &allocation{observedNode: node, domain: domain, load: len(node.memberships), jitter: random.Float64()}
 		a.nodes[node.Id] = added
 		if node.isStorage() && !node.isLost() && !node.IsDraining && !node.isFull() {
 			domain.nodes, domain.capacity = append(domain.nodes, added), domain.capacity+added.getWeight()
@@ -69,10 +72,11 @@ func (a *allocation) getWeight() float64 { return float64(max(a.CapacityBytes, 1
 // assignTargets gives no domain more than one copy of every group; the others share its excess.
 func (a *allocator) assignTargets(domainLimit, remaining float64) {
 	slices.SortStableFunc(a.domains, func(first, second *domainAllocation) int { return cmp.Compare(second.capacity, first.capacity) })
-	capacity := 0.0
+	capacity, nodeCount := 0.0, 0
 	for _, domain := range a.domains {
-		capacity += domain.capacity
+		capacity, nodeCount = capacity+domain.capacity, nodeCount+len(domain.nodes)
 	}
+	a.meanLoad = remaining / float64(max(nodeCount, 1))
 	for _, domain := range a.domains {
 		share := min(remaining*domain.capacity/capacity, domainLimit)
 		remaining, capacity = remaining-share, capacity-domain.capacity
@@ -120,7 +124,7 @@ func (a *allocator) selectDestination(members []uint32, slot int) (best *allocat
 func (a *allocator) addGroup(destination *allocation) {
 	destination.load++
 	destination.incoming++
-	destination.tiebreak = a.random.Uint64()
+	destination.jitter = a.random.Float64()
 	a.rankDomain(destination.domain)
 }
 

@@ -26,7 +26,7 @@ func (s *Scheduler) newAllocator(groupCount int) *allocator {
 }
 
 func rankByLoad(node *allocation) (score float64, ok bool) {
-	return (float64(node.load) + 0.5) / node.target, true
+	return (float64(node.load) + node.jitter) / node.target, true
 }
 
 func (s *Scheduler) planFirstPlacement(now time.Time) []*root.Command {
@@ -108,7 +108,7 @@ func (p *placementPlan) assign(index int, members []uint32) {
 func (p *placementPlan) repairGroups() {
 	p.setRanking(func(node *allocation) (float64, bool) {
 		settled := max(float64(node.load-node.incoming), minRepairFill*node.target)
-		score := (settled + float64(node.incoming) + 0.5) / node.target
+		score := (settled + float64(node.incoming) + node.jitter) / node.target
 		if node.IsInMaintenance || node.isFilling() {
 			score++
 		}
@@ -177,7 +177,10 @@ func (p *placementPlan) moveGroups(now time.Time) {
 		p.visitMovableGroups(p.evacuateGroup)
 	}
 	if hasImbalance {
-		p.visitMovableGroups(p.rebalanceGroup)
+		// The fullest nodes give first; otherwise they would need moves of their own afterwards.
+		for _, minSurplus := range []float64{1, 0} {
+			p.visitMovableGroups(func(index int, members []uint32) { p.rebalanceGroup(index, members, minSurplus) })
+		}
 	}
 }
 
@@ -187,7 +190,10 @@ func (a *allocation) isImbalanced() bool {
 	return max(a.getSurplus(), -a.getSurplus()) > max(1, balanceTolerance*a.target)
 }
 
-func (a *allocation) canSend() bool { return canMove(a.outgoing, float64(a.load+a.outgoing)) }
+// canSend uses at least the mean load, so that a drain does not slow down as the node empties.
+func (p *placementPlan) canSend(source *allocation) bool {
+	return canMove(source.outgoing, max(float64(source.load+source.outgoing), p.meanLoad))
+}
 
 // visitMovableGroups visits the groups with no change in progress, from a random one on.
 func (p *placementPlan) visitMovableGroups(visit func(index int, members []uint32)) {
@@ -203,7 +209,7 @@ func (p *placementPlan) visitMovableGroups(visit func(index int, members []uint3
 
 func (p *placementPlan) evacuateGroup(index int, members []uint32) {
 	for slot, nodeID := range members {
-		if source := p.nodes[nodeID]; source.mustEvacuate() && source.canSend() {
+		if source := p.nodes[nodeID]; source.mustEvacuate() && p.canSend(source) {
 			if destination := p.selectDestination(members, slot); destination != nil {
 				p.assign(index, p.replaceMember(members, slot, destination))
 				return
@@ -214,12 +220,12 @@ func (p *placementPlan) evacuateGroup(index int, members []uint32) {
 
 // rebalanceGroup moves a copy only from above a target to below one, and only if that reduces the sum
 // of the squared deviations. So rebalancing ends, and moves few copies twice.
-func (p *placementPlan) rebalanceGroup(index int, members []uint32) {
+func (p *placementPlan) rebalanceGroup(index int, members []uint32, minSurplus float64) {
 	var bestDestination *allocation
 	bestSlot, bestGain := 0, 1.0
 	for slot, nodeID := range members {
 		source := p.nodes[nodeID]
-		if source.target == 0 || source.getSurplus() <= 0 || !source.canSend() {
+		if source.target == 0 || source.getSurplus() <= minSurplus || !p.canSend(source) {
 			continue
 		}
 		destination := p.selectDestination(members, slot)

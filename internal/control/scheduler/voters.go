@@ -79,6 +79,10 @@ func SelectVoters(current *clustermap.Map) []uint32 {
 	}
 	loads := countVoterLoads(current)
 	leader := loads.selectLeader(candidates)
+	// Every node gets its turn as a leader, so only the other replicas need balancing.
+	for nodeID, count := range loads.leaders {
+		loads.replicas[nodeID] -= count
+	}
 	// Starting after the leader varies the nodes that groups share.
 	position := slices.Index(candidates, leader)
 	voters := loads.completeVoters(slices.Concat(candidates[position:], candidates[:position]), []uint32{leader})

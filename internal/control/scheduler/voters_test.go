@@ -1,0 +1,118 @@
+package scheduler
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/control/root"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+func (s *simulation) addControl(nodeID uint32, domain int) *simulatedNode {
+	return s.addNode(&wire.Node{Id: nodeID, Role: wire.Role_ROLE_CONTROL, Domain: getDomainName(domain)})
+}
+
+// requireHealthyGroups checks that every group has settled on live voters, with even leaderships.
+func (s *simulation) requireHealthyGroups() {
+	s.t.Helper()
+	loads := countVoterLoads(s.state.Map)
+	for _, group := range s.state.Map.Groups {
+		require.Equal(s.t, group.Voters, group.ReplicaIds)
+		require.Contains(s.t, []int{3, 5}, len(group.Voters))
+		for _, nodeID := range root.ListReplicaNodes(group.Voters) {
+			require.True(s.t, s.state.Map.IsUp(nodeID))
+			if group.PreferredLeader != 0 {
+				require.LessOrEqual(s.t, loads.leaders[group.PreferredLeader], loads.leaders[nodeID]+1)
+			}
+		}
+	}
+}
+
+func TestFirstVotersAreEvenAndStay(t *testing.T) {
+	for _, test := range []struct{ domainCount, controlCount, voterCount int }{{3, 3, 3}, {4, 4, 3}, {3, 7, 3}, {5, 5, 5}, {6, 6, 5}, {6, 30, 5}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			s := newSimulation(t, clusterShape{test.domainCount, test.controlCount, 6, 256})
+			loads := countVoterLoads(s.state.Map)
+			for _, group := range s.state.Map.Groups {
+				require.Len(t, group.Voters, test.voterCount)
+				require.EqualValues(t, 1, group.ChangedEpoch)
+			}
+			for nodeID := range uint32(test.controlCount) {
+				require.Equal(t, 1, loads.leaders[nodeID+1])
+			}
+		})
+	}
+}
+
+func TestDeadVoterIsReplacedAndGetsNewReplicaIDsWhenItReturns(t *testing.T) {
+	s := newSimulation(t, smallShape)
+	dead := s.getNode(1)
+	dead.isSilent = true
+	s.runFor(testRepairDelay)
+	require.NotZero(t, countVoterLoads(s.state.Map).replicas[1])
+	s.runUntil(5*time.Second, func() bool { return len(s.scheduler.voterChanges) > 0 })
+	require.LessOrEqual(t, len(s.scheduler.voterChanges), maxVoterChanges)
+	s.settle()
+	s.requireHealthyGroups()
+
+	epoch := s.state.Map.Epoch
+	s.restart(dead)
+	s.runFor(time.Minute)
+	s.requireHealthyGroups()
+	require.GreaterOrEqual(t, countVoterLoads(s.state.Map).replicas[1], 5)
+	for _, group := range s.state.Map.Groups {
+		if replicaID := root.FindReplica(group.Voters, 1); replicaID != 0 {
+			require.Greater(t, root.GetReplicaEpoch(replicaID), epoch)
+		}
+	}
+}
+
+func TestDrainedVoterWaitsForANodeInAFreeDomain(t *testing.T) {
+	s := newSimulation(t, clusterShape{5, 5, 6, 256})
+	s.updateNode(s.getNode(1), &root.UpdateNodes{IsDraining: new(true)})
+	s.addControl(6, 1)
+	s.runFor(time.Minute)
+	loads := countVoterLoads(s.state.Map)
+	require.Equal(t, 6, loads.replicas[1])
+	require.Zero(t, loads.leaders[1])
+	s.addControl(7, 0)
+	s.runFor(time.Minute)
+	require.Zero(t, countVoterLoads(s.state.Map).replicas[1])
+	s.requireHealthyGroups()
+}
+
+func TestGroupsGrowToFiveVotersWithTheFifthDomain(t *testing.T) {
+	s := newSimulation(t, clusterShape{3, 3, 3, 256})
+	for domain, expected := range []int{3: 3, 4: 5} {
+		if domain >= 3 {
+			s.addControl(uint32(domain+1), domain)
+			s.runFor(time.Minute)
+			for _, group := range s.state.Map.Groups {
+				require.Len(t, group.Voters, expected)
+			}
+		}
+	}
+	s.requireHealthyGroups()
+}
+
+func TestJoiningVoterThatDiesIsReplaced(t *testing.T) {
+	s := newSimulation(t, clusterShape{3, 3, 3, 256})
+	for _, node := range s.nodes {
+		node.isStalled = node.record.Role == wire.Role_ROLE_CONTROL
+	}
+	s.updateNode(s.getNode(1), &root.UpdateNodes{IsDraining: new(true)})
+	joining := s.addControl(4, 0)
+	s.runFor(2 * time.Second)
+	joining.isSilent = true
+	s.addControl(5, 0)
+	s.runFor(2 * testRepairDelay)
+	require.Len(t, s.state.Map.Groups[1].ReplicaIds, 5, "every replica that may be a member keeps running")
+	for _, node := range s.nodes {
+		node.isStalled = false
+	}
+	s.settle()
+	require.Equal(t, []uint32{2, 3, 5}, root.ListReplicaNodes(s.state.Map.Groups[1].ReplicaIds))
+}
