@@ -14,9 +14,11 @@ const (
 	updateInterval = 250 * time.Millisecond
 	minSampleCount = 8
 	shareIncrease  = 0.125
-	// Latency has risen when its mean exceeds riseFactor times the baseline plus riseAllowance.
+	// Latency has risen when its mean exceeds riseFactor times the baseline plus an allowance.
 	riseFactor    = 1.25
-	riseAllowance = 250 * time.Microsecond
+	readAllowance = 500 * time.Microsecond
+	// Any additional writer can make the store space its group commits by this much.
+	writeAllowance = 2 * time.Millisecond
 	// The baseline follows slowly during background work, so that it accepts a lasting change of
 	// load but not the delay that the work itself causes.
 	idleBaselineWeight = 0.25
@@ -37,7 +39,7 @@ func (l *Latency) Record(elapsed time.Duration) {
 }
 
 // consumeSamples reports whether the mean since the last call has risen above the baseline.
-func (l *Latency) consumeSamples(baselineWeight float64) (hasRisen bool) {
+func (l *Latency) consumeSamples(baselineWeight float64, allowance time.Duration) (hasRisen bool) {
 	if l.sampleCount.Load() < minSampleCount {
 		return false
 	}
@@ -45,7 +47,7 @@ func (l *Latency) consumeSamples(baselineWeight float64) (hasRisen bool) {
 	if l.baseline == 0 {
 		l.baseline = mean
 	}
-	hasRisen = mean > riseFactor*l.baseline+float64(riseAllowance)
+	hasRisen = mean > riseFactor*l.baseline+float64(allowance)
 	l.baseline += baselineWeight * (mean - l.baseline)
 	return hasRisen
 }
@@ -74,7 +76,7 @@ func (g *Governor) UpdateShare(now time.Time, isBusy bool) float64 {
 	if g.wasBusy {
 		weight = busyBaselineWeight
 	}
-	haveReadsRisen, haveWritesRisen := g.Reads.consumeSamples(weight), g.Writes.consumeSamples(weight)
+	haveReadsRisen, haveWritesRisen := g.Reads.consumeSamples(weight, readAllowance), g.Writes.consumeSamples(weight, writeAllowance)
 	if g.wasBusy && (haveReadsRisen || haveWritesRisen) {
 		share = max(share/2, MinShare)
 	} else {
