@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/corvane/certkv/client"
@@ -133,8 +134,9 @@ func (c *Client) WaitUntilDrained(ctx context.Context, name string) error {
 }
 
 // RemoveNode removes a node permanently. Its credentials stop working.
-func (c *Client) RemoveNode(ctx context.Context, node string) error {
-	return c.remove(ctx, "/nodes/"+url.PathEscape(node))
+// Unless isForced, it returns client.ErrConflict for a node that is up and has not been drained.
+func (c *Client) RemoveNode(ctx context.Context, node string, isForced bool) error {
+	return c.remove(ctx, "/nodes/"+url.PathEscape(node)+"?force="+strconv.FormatBool(isForced))
 }
 
 // SetMaintenance starts or ends maintenance, during which the absence of a node or domain starts no repair.

@@ -44,7 +44,7 @@ func newMissingCommand() *cobra.Command {
 }
 
 func newNodeCommand() *cobra.Command {
-	var isCancel, isWait bool
+	var isCancel, isWait, isForced bool
 	drain := newAdminCommand("drain NAME", "Move all data and replicas off a node", expectArguments(1, 1), func(call *adminCall) error {
 		name := call.arguments[0]
 		err := call.client.SetDraining(call.ctx, name, !isCancel)
@@ -59,11 +59,11 @@ func newNodeCommand() *cobra.Command {
 	drain.Flags().BoolVar(&isCancel, "cancel", false, "stop draining")
 	drain.Flags().BoolVar(&isWait, "wait", false, "return when the node holds nothing")
 	drain.MarkFlagsMutuallyExclusive("cancel", "wait")
-	return newParentCommand("node", "Drain and remove nodes", drain,
-		newAdminCommand("remove NAME", "Remove a node permanently; its credentials stop working", expectArguments(1, 1), func(call *adminCall) error {
-			return call.confirm(call.client.RemoveNode(call.ctx, call.arguments[0]), "Removed %s.", call.arguments[0])
-		}),
-	)
+	remove := newAdminCommand("remove NAME", "Remove a node permanently; its credentials stop working", expectArguments(1, 1), func(call *adminCall) error {
+		return call.confirm(call.client.RemoveNode(call.ctx, call.arguments[0], isForced), "Removed %s.", call.arguments[0])
+	})
+	remove.Flags().BoolVar(&isForced, "force", false, "remove the node even if it has not been drained, and give up its copies")
+	return newParentCommand("node", "Drain and remove nodes", drain, remove)
 }
 
 func newMaintenanceCommand() *cobra.Command {

@@ -87,14 +87,15 @@ func parsePair(encoded []byte, keyPrefix string) (*pair, error) {
 	}
 	decoder := json.NewDecoder(bytes.NewReader(encoded))
 	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&parsed); err != nil {
+	err := decoder.Decode(&parsed)
+	if parsed.ExportVersion > formatVersion {
+		return nil, fmt.Errorf("the export has format version %d; this release reads version %d", parsed.ExportVersion, formatVersion)
+	}
+	if err != nil {
 		return nil, explainJSONError(err)
 	}
 	if rest := bytes.TrimSpace(encoded[decoder.InputOffset():]); len(rest) > 0 {
 		return nil, fmt.Errorf("%.20q follows the record; expected one record per line, or a JSON array", rest)
-	}
-	if parsed.ExportVersion > formatVersion {
-		return nil, fmt.Errorf("the export has format version %d; this release reads version %d", parsed.ExportVersion, formatVersion)
 	}
 	if result := (&pair{marker: parsed.marker}); result.isMarker() && parsed.Key == nil {
 		return result, nil

@@ -1,0 +1,92 @@
+package main
+
+import (
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/discovery"
+)
+
+func TestAdministrationOnRealCluster(t *testing.T) {
+	sh := newShell(t)
+	sh.startCluster(adminTestPort)
+	sh.run("put", "a b+c", "value")
+	checkTenantCommands(t, sh)
+	checkSettingsCommands(t, sh)
+	checkTopologyCommands(t, sh)
+	require.Equal(t, "value", sh.run("get", "a b+c"))
+
+	rotated := sh.withVariable(discovery.AdminTokenVariable, runJSON[admin.Token](sh, "admin-token", "create").Token)
+	rotated.run("admin-token", "revoke", runJSON[admin.TokenList](rotated, "admin-token", "list").Tokens[0].ID)
+	waitForRefusal(sh, "status")
+	require.Contains(t, rotated.run("status"), "control-0")
+}
+
+func waitForRefusal(sh shell, arguments ...string) {
+	waitUntil(sh.t, "the token is refused", func() bool {
+		_, errorOutput, _ := sh.execute("", arguments...)
+		return strings.Contains(errorOutput, "status 401")
+	})
+}
+
+func checkTenantCommands(t *testing.T, sh shell) {
+	owner := sh.withVariable(discovery.TokenVariable, runJSON[admin.CreateTenantResponse](sh, "tenant", "create", "shop").Token)
+	sh.requireFailure(1, "already exists", "tenant", "create", "shop")
+	owner.run("put", "k", "v")
+	sh.requireFailure(3, "404", "get", "k")
+
+	sh.run("tenant", "set", "shop", "--quota", "1MiB")
+	updated := runJSON[admin.Tenant](sh, "tenant", "set", "shop", "--rate-limit", "500")
+	require.Equal(t, []uint64{1 << 20, 500}, []uint64{updated.QuotaBytes, uint64(updated.RequestsPerSecond)})
+	require.Regexp(t, `shop +active +1 +1.0 MiB +500/s`, sh.run("tenant", "list"))
+
+	token := runJSON[admin.Token](sh, "tenant", "token", "create", "shop", "--read-only")
+	reader := sh.withVariable(discovery.TokenVariable, token.Token)
+	require.Equal(t, "v", reader.run("get", "k"))
+	reader.requireFailure(1, "status 403", "delete", "k")
+	require.Regexp(t, token.ID+" +read-only", sh.run("tenant", "token", "list", "shop"))
+	sh.run("tenant", "token", "revoke", "shop", token.ID)
+	waitForRefusal(reader, "get", "k")
+
+	require.Contains(t, sh.run("tenant", "delete", "shop"), "purged in")
+	waitForRefusal(owner, "get", "k")
+	sh.run("tenant", "restore", "shop")
+	waitUntil(t, "the restored tenant has its key", func() bool {
+		output, _, _ := owner.execute("", "get", "k")
+		return output == "v"
+	})
+}
+
+func checkSettingsCommands(t *testing.T, sh shell) {
+	expected := runJSON[admin.Settings](sh, "settings")
+	expected.RepairBytesPerSecond, expected.IsCollectionPaused = 50<<20, true
+	require.Equal(t, expected, runJSON[admin.Settings](sh, "settings", "--repair-rate", "50MiB", "--pause-collection"))
+	require.False(t, runJSON[admin.Settings](sh, "settings", "--pause-collection=false").IsCollectionPaused)
+
+	sh.run("maintenance", "start", "--domain", "domain-1")
+	require.Regexp(t, `storage-1 .*maintenance`, sh.run("status"))
+	sh.run("maintenance", "end", "--domain", "domain-1")
+	require.NotContains(t, sh.run("status"), "maintenance")
+}
+
+func checkTopologyCommands(t *testing.T, sh shell) {
+	require.Equal(t, 32, runJSON[admin.PlacementGroups](sh, "placement-groups", "double").Total)
+	require.Equal(t, "storage-3\n", sh.run("cluster", "add-node", "--role", "storage", "--domain", "domain-0"))
+	sh.run("node", "drain", "storage-0", "--wait")
+	sh.run("node", "remove", "storage-0")
+	require.Zero(t, runJSON[admin.ReconcileResult](sh, "reconcile").MissingBodyCount)
+	require.Empty(t, runJSON[admin.MissingList](sh, "missing").Keys)
+	require.ElementsMatch(t, []admin.Copy{{Node: "storage-3", Domain: "domain-0"}, {Node: "storage-1", Domain: "domain-1"}, {Node: "storage-2", Domain: "domain-2"}},
+		runJSON[admin.Location](sh, "locate", "a b+c").Copies)
+
+	for _, keyRange := range runJSON[admin.RangeList](sh, "range", "list").Ranges {
+		groupID := strconv.Itoa(int(keyRange.GroupID))
+		sh.run("range", "move", "--tenant", "default", "--group", groupID)
+		require.Regexp(t, `(?m)^`+groupID+` +index +\S+ +[12] `, sh.run("group", "list"))
+	}
+	sh.requireFailure(1, "control-1", "group", "declare-lost", "control-1")
+}

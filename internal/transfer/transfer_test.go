@@ -1,0 +1,225 @@
+package transfer
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/corvane/certkv/client"
+	"github.com/corvane/certkv/internal/body"
+)
+
+// fakeGateway keeps values in memory, and refuses requests for one key.
+type fakeGateway struct {
+	mutex      sync.Mutex
+	values     map[string]string
+	refusedKey string
+}
+
+func startGateway(t *testing.T) (*fakeGateway, *client.Client) {
+	gateway := &fakeGateway{values: map[string]string{}}
+	server := httptest.NewServer(gateway)
+	t.Cleanup(server.Close)
+	tenant, err := client.New(client.Config{Endpoints: []string{server.URL}, Token: "token"})
+	require.NoError(t, err)
+	t.Cleanup(tenant.Close)
+	return gateway, tenant
+}
+
+func (g *fakeGateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	value, _ := io.ReadAll(request.Body)
+	time.Sleep(rand.N(time.Millisecond)) // reorders concurrent requests
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	switch key := request.URL.Query().Get("key"); {
+	case request.URL.Path == "/v1/keys":
+		var page client.Page
+		for _, key := range slices.Sorted(maps.Keys(g.values)) {
+			if key > request.URL.Query().Get("start_after") {
+				page.Entries = append(page.Entries, client.Entry{Key: key})
+			}
+		}
+		_ = json.NewEncoder(writer).Encode(page)
+	case key == g.refusedKey:
+		writer.WriteHeader(http.StatusForbidden)
+	case request.Method == http.MethodPut:
+		g.values[key] = string(value)
+		fmt.Fprint(writer, "{}")
+	default:
+		writer.Header().Set("ETag", `"1"`)
+		writer.Header().Set("X-Content-Hash", body.Sum([]byte(g.values[key])).String())
+		fmt.Fprint(writer, g.values[key])
+	}
+}
+
+func (g *fakeGateway) refuseKey(key string) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.refusedKey = key
+}
+
+func (g *fakeGateway) getValues() map[string]string {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return maps.Clone(g.values)
+}
+
+func newOptions(path string) Options {
+	return Options{Path: path, Concurrency: 8, Token: "token", Messages: io.Discard}
+}
+
+func importText(t *testing.T, tenant *client.Client, checkpointDirectory, text string) (*Summary, error) {
+	return Import(t.Context(), tenant, ImportOptions{Options: newOptions("-"), Input: strings.NewReader(text), CheckpointDirectory: checkpointDirectory})
+}
+
+func buildNumberedRecords(recordCount int) string {
+	var text strings.Builder
+	for index := range recordCount {
+		fmt.Fprintf(&text, `{"key": "k%03d", "value": "v%d"}`+"\n", index, index)
+	}
+	return text.String()
+}
+
+func TestImportAcceptsFilesAsPeopleSaveThem(t *testing.T) {
+	const first, second = `{"key": "é", "value": "a\r\nb"}`, `{"key": "k", "value": "/w==", "base64": true, "metadata": null}`
+	for _, clean := range []string{first + "\n" + second + "\n", "[\n" + first + ",\n" + second + "\n]\n"} {
+		utf16Text, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)
+		require.NoError(t, err)
+		for _, text := range []string{
+			clean, "\ufeff" + clean, strings.ReplaceAll(clean, "\n", "\r\n"), "\n \n" + strings.ReplaceAll(clean, "\n", "\n\t\n"), strings.TrimSpace(clean), utf16Text,
+		} {
+			gateway, tenant := startGateway(t)
+			_, err := importText(t, tenant, t.TempDir(), text)
+			require.NoError(t, err, "%q", text)
+			require.Equal(t, map[string]string{"é": "a\r\nb", "k": "\xff"}, gateway.getValues())
+		}
+	}
+}
+
+func TestImportNamesLineAndWritesNothing(t *testing.T) {
+	const valid = `{"key": "a", "value": "1"}`
+	gateway, tenant := startGateway(t)
+	for text, expected := range map[string]string{
+		"":                                                       "the file is empty",
+		valid + "\n\n" + `{"key": "b"}`:                          `line 3: expected a record with the strings "key" and "value"`,
+		valid + "\n" + `{"key": "b", "va`:                        "line 2: the record is incomplete",
+		valid + valid:                                            "line 1: \"{",
+		"\n" + `{"key": "b", "value": 5}`:                        `line 2: "value" is a JSON number`,
+		`{"key": "", "value": ""}`:                               "key is 0 bytes",
+		`{"key": "\ud800", "value": ""}`:                         "unpaired surrogate",
+		"{\"key\": \"\xe9\"}":                                    "line 1: the text is not UTF-8",
+		`{"key": "b", "value": "", "x": 1}`:                      `unknown field "x"`,
+		`{"key": "b", "value": "!", "base64": true}`:             "illegal base64",
+		`{"key": "b", "value": "", "hash": "00"}`:                "value has hash",
+		`{"key": "b", "value": "", "expiration": 1900000000000}`: "expected Unix seconds",
+		`{"certkv_export": 1}` + "\n" + valid:                    "truncated export",
+		`{"certkv_export": 2, "later_field": 1}`:                 "format version 2",
+		"[\n" + valid + ",\n\n 5]":                               "line 4: the record is a JSON number",
+		"[\n" + valid + "\n" + valid + "]":                       "line 3: expected comma",
+		"[\n" + valid + ",\n{\n\"key\": \"b\",\nvalue: 1}]":      "line 5: invalid character 'v'",
+		"[\n" + valid + ",\n]":                                   "line 3: invalid character ']'",
+		"[\n" + valid + "\n":                                     "line 3: the file ends inside the array",
+		"[" + valid + "]\n[]":                                    "line 2: text follows the end of the array",
+	} {
+		_, err := importText(t, tenant, t.TempDir(), text)
+		require.ErrorContains(t, err, expected, "%q", text)
+	}
+	require.Empty(t, gateway.getValues())
+}
+
+func TestImportKeepsLastValueAndSkipsExpired(t *testing.T) {
+	text := `{"key": "old", "value": "", "expiration": 1000}` + "\n"
+	for index := range 100 {
+		text += fmt.Sprintf(`{"key": "k%d", "value": "%d"}`+"\n", index%2, index)
+	}
+	gateway, tenant := startGateway(t)
+	summary, err := importText(t, tenant, t.TempDir(), text)
+	require.NoError(t, err)
+	require.Equal(t, int64(1), summary.ExpiredCount)
+	require.Equal(t, map[string]string{"k0": "98", "k1": "99"}, gateway.getValues())
+}
+
+func TestImportContinuesOnlySameContent(t *testing.T) {
+	gateway, tenant := startGateway(t)
+	checkpointDirectory := t.TempDir()
+	gateway.refuseKey("k060")
+	_, err := importText(t, tenant, checkpointDirectory, buildNumberedRecords(100))
+	require.ErrorContains(t, err, "60 of 100 keys are imported")
+	gateway.refuseKey("")
+	for _, step := range []struct {
+		recordCount          int
+		expectedResumedCount int64
+	}{{70, 0}, {100, 60}, {100, 0}} {
+		summary, err := importText(t, tenant, checkpointDirectory, buildNumberedRecords(step.recordCount))
+		require.NoError(t, err)
+		require.Equal(t, step.expectedResumedCount, summary.ResumedCount)
+		require.Equal(t, int64(step.recordCount), summary.ResumedCount+summary.KeyCount)
+		require.Len(t, gateway.getValues(), step.recordCount)
+	}
+}
+
+func TestImportDirectoryStaysInsideTree(t *testing.T) {
+	parent := t.TempDir()
+	root := filepath.Join(parent, "site")
+	require.NoError(t, os.MkdirAll(filepath.Join(root, "css"), 0o700))
+	for path, content := range map[string]string{"site/css/a.css": "a", "site/.empty": "", "outside": "secret"} {
+		require.NoError(t, os.WriteFile(filepath.Join(parent, path), []byte(content), 0o600))
+	}
+	require.NoError(t, os.Symlink("../outside", filepath.Join(root, "link")))
+	gateway, tenant := startGateway(t)
+	var messages bytes.Buffer
+	options := ImportOptions{Options: newOptions(root), CheckpointDirectory: t.TempDir()}
+	options.Prefix, options.Messages = "www/", &messages
+	_, err := Import(t.Context(), tenant, options)
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"www/css/a.css": "a", "www/.empty": ""}, gateway.getValues())
+	require.Contains(t, messages.String(), "link: not a regular file")
+}
+
+func TestExportContinuesFromAnyTruncation(t *testing.T) {
+	gateway, tenant := startGateway(t)
+	_, err := importText(t, tenant, t.TempDir(), buildNumberedRecords(4))
+	require.NoError(t, err)
+	var expected bytes.Buffer
+	_, err = ExportToStream(t.Context(), tenant, &expected, newOptions("-"))
+	require.NoError(t, err)
+
+	options := newOptions(filepath.Join(t.TempDir(), "export.jsonl"))
+	gateway.refuseKey("k002")
+	_, err = Export(t.Context(), tenant, options)
+	require.ErrorContains(t, err, "the same command continues")
+	require.NoFileExists(t, options.Path)
+	gateway.refuseKey("")
+
+	otherTenant := options
+	otherTenant.Token = "other"
+	_, err = Export(t.Context(), tenant, otherTenant)
+	require.ErrorContains(t, err, "not started with this token")
+	summary, err := Export(t.Context(), tenant, options)
+	require.NoError(t, err)
+	require.Equal(t, Summary{KeyCount: 2, ValueBytes: 4, ResumedCount: 2}, *summary)
+
+	for sizeBytes := expected.Len(); sizeBytes >= 0; sizeBytes -= 11 {
+		require.NoError(t, os.WriteFile(options.Path+partialSuffix, expected.Bytes()[:sizeBytes], 0o600))
+		_, err := Export(t.Context(), tenant, options)
+		require.NoError(t, err)
+		actual, err := os.ReadFile(options.Path)
+		require.NoError(t, err)
+		require.Equal(t, expected.String(), string(actual), "partial file of %d bytes", sizeBytes)
+	}
+}
