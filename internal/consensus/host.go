@@ -47,6 +47,7 @@ type Host struct {
 	mu           sync.Mutex
 	dormant      map[uint32]*logRecord // the groups in the log that have no running replica
 	superseded   []*Store              // stores whose replacement is not durable yet
+	nextTick     time.Time
 	queued       logBatch
 	logSequence  uint64
 	isTruncating bool
@@ -62,7 +63,9 @@ func Open(options Options) (*Host, error) {
 	}
 	h, err := openHost(options)
 	if err == nil {
-		h.tickTask.Schedule(h.options.TickInterval)
+		h.mu.Lock()
+		h.scheduleTick()
+		h.mu.Unlock()
 	}
 	return h, err
 }
@@ -150,12 +153,16 @@ func (h *Host) Deliver(fromNode uint32, frame []byte) error {
 			return fmt.Errorf("frame from node_id=%d has a message of replica_id=%#x", fromNode, from)
 		}
 	}
-	h.clocks.record(fromNode, unixMillis, h.options.Runtime.Now())
+	now := h.options.Runtime.Now()
+	h.clocks.record(fromNode, unixMillis, now)
 	h.mu.Lock()
 	defer h.unlock()
 	for i := range envelopes {
 		e := &envelopes[i]
 		if r := h.Replica(e.GroupID); r != nil && (e.To == r.ID() || e.Poll != nil) {
+			if !now.Before(h.nextTick) {
+				r.node.MarkTickDue()
+			}
 			r.receive(e)
 		}
 	}
@@ -164,12 +171,24 @@ func (h *Host) Deliver(fromNode uint32, frame []byte) error {
 
 // runTickTask counts one tick however late it runs, so a paused process suspects no peer.
 func (h *Host) runTickTask() {
-	h.tickTask.Schedule(h.options.TickInterval)
 	h.mu.Lock()
 	defer h.unlock()
+	h.scheduleTick()
 	for _, r := range h.listRunning() {
 		r.tick()
 	}
+}
+
+// scheduleTick aligns ticks to multiples of the interval. Where the clocks of the nodes agree, all
+// heartbeats and withheld appends then reach a node together, and share one wakeup and one sync.
+func (h *Host) scheduleTick() {
+	now, interval := h.options.Runtime.Now(), h.options.TickInterval
+	delay := interval - time.Duration(now.UnixNano())%interval
+	if delay < interval/2 {
+		delay += interval
+	}
+	h.nextTick = now.Add(delay)
+	h.tickTask.Schedule(delay)
 }
 
 // unlock releases the effects that were collected under mu, and mu itself.

@@ -58,8 +58,9 @@ type ReplicaOptions struct {
 	// anything in the group, and must pass nil from then on, judged by a linearizable read.
 	Genesis *Genesis
 
-	// IsEager makes followers learn of commits and apply them at once, at the cost of one more
-	// message round per entry. Otherwise a follower lags by up to two ticks, except for read barriers.
+	// IsEager makes all followers receive and apply entries at once, at about three times the CPU per
+	// entry. Otherwise a follower lags by up to two ticks, except for read barriers. Set it for a group
+	// with few writes whose followers serve reads. See journal/consensus-replication-cost.md.
 	IsEager bool
 
 	// IsBatchUnindexed gives Apply a cheaper batch that cannot be read.

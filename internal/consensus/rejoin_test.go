@@ -269,6 +269,19 @@ func TestRaisedTermIsReportedOnlyWhenDurable(t *testing.T) {
 	require.True(t, s.getReplica(3).Status().IsCaughtUp)
 }
 
+func TestCaughtUpReplicaPublishesATermAboveItsOldVotes(t *testing.T) {
+	t.Parallel()
+	s := newSchedule(t, 5, lagNone)
+	backup := s.copyDisk(3)
+	s.runElection(1, 3, 4)
+	votedTerm := s.getTerm(3)
+	s.replaceDisk(3, backup)
+	s.deliverAll(matchRejoin(3, 2, 4, 5))
+	terms := s.nodes[3].host.AppendTerms(nil)
+	require.Len(t, terms, 1)
+	require.Greater(t, terms[0].Term, votedTerm)
+}
+
 func TestReplicaCatchesUpOnlyWhenItsLogIsDurable(t *testing.T) {
 	t.Parallel()
 	s := newSchedule(t, 3, lagNone)

@@ -20,7 +20,7 @@ type Replica struct {
 	logger  *slog.Logger
 	status  atomic.Pointer[Status]
 
-	applyTask, readTask, snapshotTask Task
+	applyTask, readTask, hedgeTask, snapshotTask Task
 
 	// Guarded by Host.mu.
 	node           *protocol.Node
@@ -31,6 +31,7 @@ type Replica struct {
 	applyQueue     applyQueue
 	readPacer      pace.Pacer
 	lastReadStart  time.Time
+	hedgeIndex     uint64 // the entry whose commit hedgeTask checks, or 0
 	outgoing       *outgoingSnapshot
 	incoming       incomingSnapshot
 

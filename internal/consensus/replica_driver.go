@@ -14,6 +14,8 @@ const (
 	// maxReadInterval is the longest that barriers wait for the next round, also when the previous
 	// round is still in flight on a slow network.
 	maxReadInterval = time.Millisecond
+	// hedgeDelay is how long an entry waits for the prompt followers before the others receive it too.
+	hedgeDelay = 5 * time.Millisecond
 )
 
 func newReplica(h *Host, options ReplicaOptions) *Replica {
@@ -27,6 +29,11 @@ func newReplica(h *Host, options ReplicaOptions) *Replica {
 	r.snapshotTask = h.options.Runtime.NewTask("snapshot", r.runSnapshotTask)
 	r.readTask = h.options.Runtime.NewTask("read", func() {
 		r.lock()
+		h.unlock()
+	})
+	r.hedgeTask = h.options.Runtime.NewTask("hedge", func() {
+		r.lock().HedgeAppends(r.hedgeIndex)
+		r.hedgeIndex = 0
 		h.unlock()
 	})
 	return r
@@ -78,6 +85,11 @@ func (r *Replica) tick() {
 func (r *Replica) settle() {
 	r.isTouched = false
 	r.paceReads()
+	if r.hedgeIndex == 0 {
+		if r.hedgeIndex = r.node.HedgeIndex(); r.hedgeIndex != 0 {
+			r.hedgeTask.Schedule(hedgeDelay)
+		}
+	}
 	if queue := &r.applyQueue; len(queue.items) > 0 && (queue.isUrgent || r.node.NeedsPromptApply()) {
 		r.applyTask.Schedule(0)
 	}
@@ -155,6 +167,7 @@ func (r *Replica) stop() {
 func (r *Replica) stopTasks() {
 	r.applyTask.Stop()
 	r.readTask.Stop()
+	r.hedgeTask.Stop()
 	r.snapshotTask.Stop()
 }
 

@@ -1,6 +1,7 @@
 package consensus_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -26,7 +27,19 @@ type slowNetwork struct {
 	frameCount int
 }
 
+// skewedRuntime shifts the phase of a node's ticks.
+type skewedRuntime struct {
+	consensus.Runtime
+	skew time.Duration
+}
+
+func (r skewedRuntime) Now() time.Time { return r.Runtime.Now().Add(r.skew) }
+
 func newSlowNetwork(t *testing.T, voterCount, groupCount int) *slowNetwork {
+	return newSkewedNetwork(t, voterCount, groupCount, 0)
+}
+
+func newSkewedNetwork(t *testing.T, voterCount, groupCount int, maxSkew time.Duration) *slowNetwork {
 	n := &slowNetwork{simulator: consensustest.NewSimulator(), random: rand.New(rand.NewPCG(1, 1))}
 	n.simulator.FrameDelays = func(from, to uint32) []time.Duration {
 		if n.frameCount++; from == n.isolated || to == n.isolated {
@@ -40,7 +53,9 @@ func newSlowNetwork(t *testing.T, voterCount, groupCount int) *slowNetwork {
 		}
 		return time.Duration(n.random.Int64N(int64(5 * time.Millisecond)))
 	}
-	n.cluster = newCluster(t, n.simulator, voterCount, groupCount, nil)
+	n.cluster = newCluster(t, n.simulator, voterCount, groupCount, func(options *consensus.Options) {
+		options.Runtime = skewedRuntime{options.Runtime, time.Duration(n.random.Int64N(int64(maxSkew) + 1))}
+	})
 	for groupID := range n.histories {
 		n.requireConvergence(groupID, n.listRunning()...)
 	}
@@ -71,22 +86,23 @@ func TestFailoverTakesLessThanOneSecond(t *testing.T) {
 		},
 	}
 	for name, inject := range faults {
-		t.Run(name, func(t *testing.T) {
-			cryptotest.SetGlobalRandom(t, 1)
-			n := newSlowNetwork(t, 5, 1)
-			var durations []time.Duration
-			for range 100 {
-				n.simulator.RunFor(2*time.Second + time.Duration(n.random.Int64N(int64(time.Second))))
-				leader := n.waitForLeader(testGroup)
-				n.propose(leader, testGroup)
-				undo := inject(n, leader)
-				durations = append(durations, n.measureFailover(leader))
-				undo()
-			}
-			slices.Sort(durations)
-			t.Logf("failover: median=%v maximum=%v", durations[50], durations[99])
-			require.Less(t, durations[99], time.Second)
-		})
+		for _, maxSkew := range []time.Duration{0, 20 * time.Millisecond, time.Second} {
+			t.Run(fmt.Sprintf("%s/skew=%v", name, maxSkew), func(t *testing.T) {
+				cryptotest.SetGlobalRandom(t, 1)
+				n := newSkewedNetwork(t, 5, 1, maxSkew)
+				var durations []time.Duration
+				for range 50 {
+					n.simulator.RunFor(2*time.Second + time.Duration(n.random.Int64N(int64(time.Second))))
+					leader := n.waitForLeader(testGroup)
+					n.propose(leader, testGroup)
+					undo := inject(n, leader)
+					durations = append(durations, n.measureFailover(leader))
+					undo()
+				}
+				t.Logf("failover: minimum=%v maximum=%v", slices.Min(durations), slices.Max(durations))
+				require.Less(t, slices.Max(durations), time.Second)
+			})
+		}
 	}
 }
 
@@ -137,14 +153,40 @@ func TestIsolatedLeaderFailsItsRequests(t *testing.T) {
 	require.Equal(t, leader, refusal.LeaderNode)
 }
 
-func TestEntryCostsOneFrameEachWayPerFollower(t *testing.T) {
+func TestEntryGoesAtOnceOnlyToAQuorum(t *testing.T) {
 	t.Parallel()
-	n := newSlowNetwork(t, 5, 1)
-	start, initialFrameCount := n.simulator.Now(), n.frameCount
-	const entryCount, framesPerRound = 200, 8
-	n.commit(testGroup, entryCount)
-	tickCount := int(n.simulator.Now().Sub(start)/(100*time.Millisecond)) + 1
-	require.LessOrEqual(t, n.frameCount-initialFrameCount, (entryCount+2*tickCount)*framesPerRound)
+	c, simulator := newSimulatedCluster(t, 5, nil)
+	c.requireConvergence(testGroup, c.listRunning()...)
+	simulator.RunFor(time.Second)
+	frameCount, start := 0, simulator.Now()
+	simulator.FrameDelays = func(uint32, uint32) []time.Duration {
+		frameCount++
+		return []time.Duration{time.Millisecond}
+	}
+	const entryCount, framesPerEntry, framesPerTick = 500, 4, 12
+	c.commit(testGroup, entryCount)
+	tickCount := int(simulator.Now().Sub(start)/(100*time.Millisecond)) + 1
+	require.LessOrEqual(t, frameCount, entryCount*framesPerEntry+tickCount*framesPerTick)
+
+	simulator.RunFor(210 * time.Millisecond)
+	for _, nodeID := range c.listRunning() {
+		require.Equal(t, c.histories[testGroup].getCount(), c.getState(nodeID).count, "node=%d lags by more than two ticks", nodeID)
+	}
+}
+
+func TestPausedFollowerDelaysACommitOnlyBriefly(t *testing.T) {
+	t.Parallel()
+	c, simulator := newSimulatedCluster(t, 5, nil)
+	c.requireConvergence(testGroup, c.listRunning()...)
+	for _, follower := range c.listOthers(c.waitForLeader(testGroup)) {
+		simulator.RunFor(2 * time.Second)
+		simulator.Pause(follower, time.Second)
+		for range 200 {
+			start := simulator.Now()
+			c.commit(testGroup, 1)
+			require.LessOrEqual(t, simulator.Now().Sub(start), 12*time.Millisecond)
+		}
+	}
 }
 
 func TestGroupsShareFrames(t *testing.T) {

@@ -30,6 +30,7 @@ type electionState struct {
 	idleTicks       int
 	timeoutTicks    int // 0 selects the timeout of this voter's rank
 	attemptCount    int // elections, not pre-votes, since the last contact with a leader
+	isTickDue       bool
 	lastLeader      uint64
 	lastLeadingTick uint64
 	writeStallTicks int
@@ -39,7 +40,14 @@ type electionState struct {
 func (n *Node) recordLeaderContact(leader uint64) {
 	e := &n.election
 	e.idleTicks, e.timeoutTicks, e.attemptCount, e.lastLeader = 0, 0, 0, leader
+	if e.isTickDue {
+		e.idleTicks--
+	}
 }
+
+// MarkTickDue tells the Node that the next Tick is late, and belongs before the input that follows.
+// Followers whose ticks coincide with the leader's heartbeat then agree on how long it has been silent.
+func (n *Node) MarkTickDue() { n.election.isTickDue = true }
 
 // recordVote restarts the timer. Its range doubles with each attempt, so that an election completes
 // even if a round trip or a sync takes several ticks.
@@ -56,16 +64,22 @@ func (n *Node) getElectionTimeout() int {
 	if n.election.timeoutTicks != 0 {
 		return n.election.timeoutTicks
 	}
-	voters := n.membership.ListVoters()
-	if len(voters) == 1 && voters[0] == n.config.ID {
+	successors := n.listSuccessors(n.election.lastLeader)
+	switch rank := slices.Index(successors, n.config.ID); {
+	case len(n.membership.Voters) == 1 && len(n.membership.Outgoing) == 0 && n.membership.IsVoter(n.config.ID):
 		return 1
+	case rank < 0:
+		return firstCampaignTicks + len(successors)
+	default:
+		return firstCampaignTicks + rank
 	}
-	voters = slices.DeleteFunc(voters, func(id uint64) bool { return id == n.election.lastLeader && id != n.config.ID })
-	position := slices.Index(voters, n.config.ID)
-	if position < 0 {
-		return firstCampaignTicks
-	}
-	return firstCampaignTicks + int((uint64(position)+n.getTerm()+uint64(n.config.GroupID))%uint64(len(voters)))
+}
+
+// listSuccessors returns the voters other than leader in the order in which they campaign.
+func (n *Node) listSuccessors(leader uint64) []uint64 {
+	voters := slices.DeleteFunc(n.membership.ListVoters(), func(id uint64) bool { return id == leader })
+	first := (n.getTerm() + uint64(n.config.GroupID)) % uint64(max(len(voters), 1))
+	return slices.Concat(voters[first:], voters[:first])
 }
 
 func (n *Node) tickElection() {
@@ -171,6 +185,7 @@ func (n *Node) transferToBest(isEligible func(PeerProgress) bool) bool {
 	if best.ReplicaID == raft.None {
 		return false
 	}
+	n.releaseAppends(raft.None)
 	n.raw.TransferLeader(best.ReplicaID)
 	n.advance()
 	return true

@@ -24,7 +24,7 @@ type Config struct {
 	GroupID          uint32
 	ID               uint64
 	Peers            []uint32 // nodes to poll besides the known members
-	IsEager          bool     // announce each commit at once
+	IsEager          bool     // withhold no append
 	RetainedLogBytes int
 	Random           *rand.Rand // must differ between starts: it supplies the nonces
 	Logger           *slog.Logger
@@ -67,9 +67,9 @@ type Node struct {
 	reads       readQueue
 	convergence convergenceState
 	override    overrideState
+	replication replicationState
 	proposals   map[uint64]proposal // by log index
 	lastHeard   map[uint64]uint64   // tick of the last Raft message from each peer
-	withheld    []*pb.Message       // the newest empty MsgApp for each follower
 }
 
 // NewNode starts a replica and its rejoin.
@@ -137,10 +137,11 @@ func (n *Node) Tick() {
 		return
 	}
 	n.tickCount++
+	n.election.isTickDue = false
 	n.tickRejoin()
 	n.tickOverride()
 	if n.rejoin.isActive {
-		n.releaseWithheld(raft.None)
+		n.tickReplication()
 		n.tickElection()
 		n.advance()
 		n.convergeMembership()
@@ -187,6 +188,9 @@ func (n *Node) receiveRaftMessage(m *pb.Message) {
 	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap:
 		if m.GetTerm() >= n.getTerm() {
 			n.recordLeaderContact(m.GetFrom())
+		}
+		if n.replication.isBacklogged && len(m.GetEntries()) > 0 {
+			return
 		}
 	case pb.MsgTimeoutNow:
 		if n.isStalled() {

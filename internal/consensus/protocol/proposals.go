@@ -34,6 +34,9 @@ func (n *Node) Propose(data []byte, done func(result any, err error)) error {
 	// An entry that this log dropped can still commit from another log.
 	n.failProposal(position.Index, ErrOutcomeUnknown)
 	n.proposals[position.Index] = proposal{position.Term, n.tickCount, done}
+	n.replication.isProposing = true
+	n.drainReady()
+	n.replication.isProposing = false
 	n.advance()
 	return nil
 }

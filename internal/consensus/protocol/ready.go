@@ -59,30 +59,14 @@ func (n *Node) sendRaftMessage(m *pb.Message) {
 		}
 		return
 	case pb.MsgApp:
-		// An append without entries mostly announces a commit, and would double the messages per
-		// entry. It is superseded by the next append, or leaves with the next heartbeat.
-		n.withheld = slices.DeleteFunc(n.withheld, func(old *pb.Message) bool { return old.GetTo() == to })
-		if len(m.GetEntries()) == 0 && !n.config.IsEager {
-			n.withheld = append(n.withheld, m)
-			return
-		}
+		n.sendAppend(m)
+		return
 	case pb.MsgReadIndexResp:
-		n.releaseWithheld(to) // The follower needs the commit index to reach the read index.
+		n.releaseAppends(to) // The follower needs them to reach the read index.
 	case pb.MsgHeartbeat:
 		n.mirrorOwnHeartbeat(m)
 	}
 	n.send(Envelope{To: to, Raft: m})
-}
-
-// releaseWithheld sends the withheld append for one follower, or for all if to is raft.None.
-func (n *Node) releaseWithheld(to uint64) {
-	n.withheld = slices.DeleteFunc(n.withheld, func(m *pb.Message) bool {
-		isReleased := to == raft.None || m.GetTo() == to
-		if isReleased {
-			n.send(Envelope{To: m.GetTo(), Raft: m})
-		}
-		return isReleased
-	})
 }
 
 // startWrite handles a MsgStorageAppend. A change of the commit index alone is not written: it is
@@ -173,6 +157,7 @@ func (n *Node) applyMembershipChange(entry *pb.Entry) {
 	if err := proto.Unmarshal(entry.GetData(), change); err != nil {
 		panic(fmt.Sprintf("committed configuration change at index=%d: %v", entry.GetIndex(), err))
 	}
+	n.releaseAppends(raft.None) // Followers report the membership to rejoining peers, so they learn of it at once.
 	state := n.raw.ApplyConfChange(change)
 	n.setMembership(Membership{
 		Index: entry.GetIndex(), Voters: sortIDs(state.GetVoters()),
