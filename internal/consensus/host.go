@@ -12,8 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/corvane/certkv/internal/consensus/protocol"
 )
 
@@ -28,7 +26,7 @@ const handoverTimeoutTicks = 5
 type Host struct {
 	options    Options
 	directory  *directory
-	blockCache *pebble.Cache
+	blockCache *blockCache // guarded by lifecycleMu
 	metrics    *metrics
 	clocks     clockSamples
 	writer     logWriter
@@ -86,7 +84,7 @@ func openHost(options Options) (*Host, error) {
 	if err != nil {
 		return nil, errors.Join(err, h.directory.lock.Close())
 	}
-	h.blockCache = pebble.NewCache(options.BlockCacheBytes)
+	h.blockCache = newBlockCache(options)
 	h.tickTask = options.Runtime.NewTask("tick", h.runTickTask)
 	h.logTask = options.Runtime.NewTask("log", h.runLogTask)
 	h.checkpointTask = options.Runtime.NewTask("checkpoint", h.runCheckpointTask)

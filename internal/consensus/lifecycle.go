@@ -113,6 +113,7 @@ func (h *Host) StartReplica(options ReplicaOptions) (*Replica, error) {
 	i, _ := slices.BinarySearchFunc(h.listRunning(), options.GroupID, compareGroupID)
 	h.running.Store(new(slices.Insert(slices.Clone(h.listRunning()), i, r)))
 	h.unlock()
+	h.blockCache.setReplicaCount(len(h.listRunning()))
 	if needsCheckpoint {
 		_ = h.syncLog() // The log task repeats a failed write, and the replica promises nothing before it.
 	}
@@ -214,6 +215,7 @@ func (h *Host) RemoveReplica(groupID uint32) error {
 		h.enqueueRecord(h.dormant[groupID], nil)
 	}
 	h.unlock()
+	h.blockCache.setReplicaCount(len(h.listRunning()))
 	err := h.syncLog()
 	if r != nil {
 		r.store.isObsolete.Store(err == nil)

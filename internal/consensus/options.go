@@ -33,9 +33,9 @@ type Options struct {
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 
-	// TickInterval is the heartbeat interval (default 100 ms). An election starts after 5 to 8 ticks.
+	// TickInterval is the heartbeat interval (default 100 ms). An election starts after 5 ticks.
 	TickInterval       time.Duration
-	BlockCacheBytes    int64 // shared by all replicas; default 256 MiB
+	BlockCacheBytes    int64 // shared by all replicas, besides their memtables; default 256 MiB
 	MemTableBytes      int   // per replica; default 32 MiB
 	LogFileBytes       int   // size of one write-ahead log file; default 16 MiB
 	RetainedLogBytes   int   // applied entries kept in memory per replica for slow followers; default 16 MiB

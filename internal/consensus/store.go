@@ -8,8 +8,6 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/corvane/certkv/internal/consensus/protocol"
@@ -72,22 +70,6 @@ func NewMemoryStore() (*Store, error) {
 	return store, nil
 }
 
-func makePebbleOptions(fs vfs.FS, logger *slog.Logger, memTableBytes int) *pebble.Options {
-	options := &pebble.Options{
-		FS: fs, Logger: pebbleLogger{logger}, FormatMajorVersion: pebble.FormatTableFormatV6, DisableWAL: true,
-		MemTableSize: uint64(memTableBytes), MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold: 4, L0StopWritesThreshold: 64, LBaseMaxBytes: 512 << 20,
-		CompactionConcurrencyRange: func() (lower, upper int) { return 2, 2 },
-	}
-	// The default scheduler polls every 100 ms, which only matters if the concurrency limit changes.
-	// With a constant limit, the end of each flush or compaction starts the next one.
-	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
-	options.TargetFileSizes[0] = 8 << 20
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // Lower levels inherit the options of level 0.
-	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
-	return options
-}
-
 // openStore opens a store with one reference. Damage gives an error that matches errStoreDamaged.
 func (h *Host) openStore(groupID uint32, storeID uint64, isNew bool) (*Store, error) {
 	path := h.directory.getStorePath(groupID, storeID)
@@ -105,7 +87,7 @@ func (h *Host) openStore(groupID uint32, storeID uint64, isNew bool) (*Store, er
 		}
 	}
 	options := makePebbleOptions(h.options.FS, logger, h.options.MemTableBytes)
-	options.Cache, options.ErrorIfExists, options.ErrorIfNotExists = h.blockCache, isNew, !isNew
+	options.Cache, options.ErrorIfExists, options.ErrorIfNotExists = h.blockCache.Cache, isNew, !isNew
 	options.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
 		if !store.isDamaged.Swap(true) {
 			logger.Error("store is corrupt", "file", info.Path)
@@ -203,13 +185,3 @@ func (s *Store) flush(cancel <-chan struct{}) (protocol.Position, error) {
 		return applied, ErrStopped
 	}
 }
-
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (pebbleLogger) Infof(string, ...any) {}
-
-func (l pebbleLogger) Errorf(format string, values ...any) {
-	l.logger.Error(fmt.Sprintf(format, values...))
-}
-
-func (pebbleLogger) Fatalf(format string, values ...any) { panic(fmt.Sprintf(format, values...)) }

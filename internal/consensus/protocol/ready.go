@@ -64,6 +64,9 @@ func (n *Node) sendRaftMessage(m *pb.Message) {
 	case pb.MsgReadIndexResp:
 		n.releaseAppends(to) // The follower needs them to reach the read index.
 	case pb.MsgHeartbeat:
+		if n.isHeartbeatSkipped(m) {
+			return
+		}
 		n.mirrorOwnHeartbeat(m)
 	}
 	n.send(Envelope{To: to, Raft: m})
@@ -87,6 +90,9 @@ func (n *Node) startWrite(m *pb.Message) {
 	}
 	for _, entry := range write.Entries {
 		n.bytesSinceCompaction += getEntrySize(entry)
+	}
+	if len(write.Entries) > 0 {
+		n.replication.lastAppendTick = n.tickCount
 	}
 	hasNewVote := write.HardState.Vote != raft.None && (write.HardState.Vote != previous.Vote || write.HardState.Term != previous.Term)
 	if hasNewVote {

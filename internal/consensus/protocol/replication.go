@@ -9,6 +9,7 @@ import (
 
 const (
 	maxWithheldEntries = maxInflightMessages / 4
+	idleAfterTicks     = 20
 	// maxBacklogBytes bounds the committed entries that a follower has not applied.
 	maxBacklogBytes = 128 << 20
 )
@@ -21,10 +22,11 @@ const (
 type replicationState struct {
 	withheld []withheldAppend // at most one per follower
 	// deferred lists the followers whose proposals wait. It is empty until the first tick of a term.
-	deferred     []uint64
-	deferredTerm uint64
-	isProposing  bool
-	isBacklogged bool
+	deferred       []uint64
+	deferredTerm   uint64
+	lastAppendTick uint64
+	isProposing    bool
+	isBacklogged   bool
 }
 
 type withheldAppend struct {
@@ -67,6 +69,11 @@ func (n *Node) releaseAppends(to uint64) {
 		}
 		return isReleased
 	})
+}
+
+// isHeartbeatSkipped halves the heartbeats of a group without writes. Those of reads are all sent.
+func (n *Node) isHeartbeatSkipped(m *pb.Message) bool {
+	return len(m.GetContext()) == 0 && n.tickCount-n.replication.lastAppendTick > idleAfterTicks && n.tickCount%2 == 1
 }
 
 // HedgeIndex returns the last index if it is uncommitted and some entries are withheld, or else 0.
