@@ -9,7 +9,7 @@ DIST_NAME = certkv-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 LINTER_VERSION = 2.15.0
 LINTER = .tools/golangci-lint-$(LINTER_VERSION)
 
-.PHONY: build install up down test test-typescript fault-test lint generate dist clean
+.PHONY: build install up down test test-typescript test-clients fault-test lint generate dist clean
 
 build:
 	$(GO_BUILD) -o bin/certkv ./cmd/certkv
@@ -34,6 +34,9 @@ test:
 test-typescript: build
 	@scripts/require-command.sh npm nodejs npm
 	cd clients/typescript && npm ci --no-audit --no-fund && npm test
+
+test-clients: build
+	test/clients/run.sh
 
 fault-test: build
 	go test -tags faulttest -count=1 -timeout 60m $(TEST_FLAGS) ./test/...

@@ -33,7 +33,7 @@ func (s *server) serveScrapeTargets(ctx *fasthttp.RequestCtx) error {
 		if role, ok := scrapedRoles[node.Role]; ok && node.State != wire.NodeState_NODE_STATE_REMOVED {
 			groups = append(groups, targetGroup{
 				Targets: []string{string(ctx.Host())},
-				Labels:  map[string]string{"__param_node": node.Name, "instance": node.Name, "role": string(role), "domain": node.Domain},
+				Labels:  map[string]string{"__param_node": node.Name, "instance": node.Name, "node_role": string(role), "domain": node.Domain},
 			})
 		}
 	}

@@ -36,7 +36,9 @@ func (r *request) readForm(contentType string) (upload *gateway.Upload, metadata
 	}
 	// Until the value starts, only the overhead may be read: no memory is reserved yet.
 	source := &io.LimitedReader{R: stream, N: maxFormOverheadBytes}
-	form := multipart.NewReader(source, parameters["boundary"])
+	// The reader reports a form that ends inside a part's headers as complete. The blank line ends those
+	// headers, so that the part's content is found truncated.
+	form := multipart.NewReader(io.MultiReader(source, strings.NewReader("\r\n\r\n")), parameters["boundary"])
 	var fields metadataFields
 	for {
 		part, err := form.NextRawPart()

@@ -1,0 +1,1011 @@
+openapi: 3.0.3
+info:
+  title: certkv
+  version: "1"
+  description: The native tenant API and the admin API of a certkv gateway. docs/api.md explains their guarantees.
+servers:
+  - url: http://127.0.0.1:7400
+    description: The first gateway of a local cluster.
+security:
+  - tenantToken: []
+tags:
+  - {name: tenant, description: The token selects the tenant.}
+  - {name: admin, description: Needs an admin token.}
+  - {name: health, description: Needs no token.}
+
+paths:
+  /v1/keys/{key}:
+    parameters:
+      - name: key
+        in: path
+        required: true
+        description: The rest of the path, percent-decoded once and never normalized.
+        schema: {$ref: "#/components/schemas/Key"}
+    get:
+      operationId: getValue
+      summary: Get a value
+      tags: [tenant]
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IfNoneMatch"
+        - $ref: "#/components/parameters/Range"
+        - $ref: "#/components/parameters/IfRange"
+      responses:
+        "200": {$ref: "#/components/responses/Value"}
+        "206": {$ref: "#/components/responses/Value"}
+        "304": {description: The version matches If-None-Match.}
+        default: {$ref: "#/components/responses/Error"}
+    head:
+      operationId: describeValue
+      summary: Get the headers of a value
+      tags: [tenant]
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IfNoneMatch"
+      responses:
+        "200": {$ref: "#/components/responses/Value"}
+        "304": {description: The version matches If-None-Match.}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: putValue
+      summary: Replace a key's value, content type, metadata and expiry
+      tags: [tenant]
+      parameters:
+        - $ref: "#/components/parameters/TTL"
+        - $ref: "#/components/parameters/ExpiresAt"
+        - $ref: "#/components/parameters/Metadata"
+        - $ref: "#/components/parameters/ContentHash"
+        - $ref: "#/components/parameters/ContentDigest"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IfNoneMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody: {$ref: "#/components/requestBodies/Value"}
+      responses:
+        "200": {$ref: "#/components/responses/PutResult"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteValue
+      summary: Delete a key
+      tags: [tenant]
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IfNoneMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      responses:
+        "204": {description: The key is absent now.}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/key:
+    description: The same operations, also for the keys "." and "..", which URL parsers rewrite in a path.
+    parameters:
+      - {name: key, in: query, required: true, schema: {$ref: "#/components/schemas/Key"}}
+    get:
+      operationId: getValueByQuery
+      summary: Get a value
+      tags: [tenant]
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IfNoneMatch"
+        - $ref: "#/components/parameters/Range"
+        - $ref: "#/components/parameters/IfRange"
+      responses:
+        "200": {$ref: "#/components/responses/Value"}
+        "206": {$ref: "#/components/responses/Value"}
+        "304": {description: The version matches If-None-Match.}
+        default: {$ref: "#/components/responses/Error"}
+    head:
+      operationId: describeValueByQuery
+      summary: Get the headers of a value
+      tags: [tenant]
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IfNoneMatch"
+      responses:
+        "200": {$ref: "#/components/responses/Value"}
+        "304": {description: The version matches If-None-Match.}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: putValueByQuery
+      summary: Replace a key's value, content type, metadata and expiry
+      tags: [tenant]
+      parameters:
+        - $ref: "#/components/parameters/TTL"
+        - $ref: "#/components/parameters/ExpiresAt"
+        - $ref: "#/components/parameters/Metadata"
+        - $ref: "#/components/parameters/ContentHash"
+        - $ref: "#/components/parameters/ContentDigest"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IfNoneMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody: {$ref: "#/components/requestBodies/Value"}
+      responses:
+        "200": {$ref: "#/components/responses/PutResult"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteValueByQuery
+      summary: Delete a key
+      tags: [tenant]
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IfNoneMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      responses:
+        "204": {description: The key is absent now.}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/keys:
+    get:
+      operationId: listKeys
+      summary: List keys in byte order
+      tags: [tenant]
+      parameters:
+        - name: prefix
+          in: query
+          description: Lists only the keys that start with it. Repeat it with each cursor.
+          schema: {type: string}
+        - name: start_after
+          in: query
+          description: Lists only greater keys.
+          schema: {type: string}
+        - name: cursor
+          in: query
+          description: The cursor of the previous page.
+          schema: {type: string}
+        - name: limit
+          in: query
+          description: The size of the page.
+          schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}
+      responses:
+        "200":
+          description: One page, which is full unless it is the last.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/KeyPage"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/usage:
+    get:
+      operationId: getUsage
+      summary: Get the tenant's usage and limits
+      tags: [tenant]
+      responses:
+        "200":
+          description: A limit of 0 means unlimited.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/OwnUsage"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /healthz:
+    get:
+      operationId: checkHealth
+      summary: Check that the process answers
+      tags: [health]
+      security: []
+      responses:
+        "200":
+          description: The gateway is running.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Health"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /readyz:
+    get:
+      operationId: checkReadiness
+      summary: Check that the gateway can serve tenants
+      tags: [health]
+      security: []
+      responses:
+        "200":
+          description: The gateway is ready.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Health"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Get Prometheus metrics
+      tags: [admin]
+      security: [{adminToken: []}]
+      parameters:
+        - name: node
+          in: query
+          description: A control or storage node. The default is this gateway.
+          schema: {type: string}
+      responses:
+        "200":
+          description: The text exposition format.
+          content:
+            text/plain:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/admin/status:
+    get:
+      operationId: getStatus
+      summary: Get the state of the cluster
+      tags: [admin]
+      security: [{adminToken: []}]
+      responses:
+        "200":
+          description: The state.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Status"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/admin/missing:
+    get:
+      operationId: listMissing
+      summary: List the keys whose body is on no reachable node
+      tags: [admin]
+      security: [{adminToken: []}]
+      responses:
+        "200":
+          description: The keys.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/MissingList"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/admin/locate:
+    get:
+      operationId: locateKey
+      summary: Find and verify the copies of a key's value
+      tags: [admin]
+      security: [{adminToken: []}]
+      parameters:
+        - name: tenant
+          in: query
+          required: true
+          description: The tenant's name.
+          schema: {type: string}
+        - name: key
+          in: query
+          required: true
+          description: The key.
+          schema: {$ref: "#/components/schemas/Key"}
+      responses:
+        "200":
+          description: The nodes that re-hashed their copy for this request.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Location"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/admin/scrape-targets:
+    get:
+      operationId: listScrapeTargets
+      summary: List control and storage nodes for Prometheus's HTTP service discovery
+      tags: [admin]
+      security: [{adminToken: []}]
+      responses:
+        "200":
+          description: One target group for each node.
+          content:
+            application/json:
+              schema: {type: array, items: {$ref: "#/components/schemas/TargetGroup"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/admin/reconcile:
+    post:
+      operationId: reconcileAll
+      summary: Repair and collect every placement group
+      tags: [admin]
+      security: [{adminToken: []}]
+      responses:
+        "200":
+          description: Every group is done.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ReconcileResult"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/admin/settings:
+    get:
+      operationId: getSettings
+      summary: Get the settings
+      tags: [admin]
+      security: [{adminToken: []}]
+      responses:
+        "200":
+          description: The settings.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Settings"}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: updateSettings
+      summary: Change the given settings
+      tags: [admin]
+      security: [{adminToken: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Settings"}
+      responses:
+        "200":
+          description: All settings.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Settings"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/admin/tenants:
+    get:
+      operationId: listTenants
+      summary: List active and deleted tenants
+      tags: [admin]
+      security: [{adminToken: []}]
+      responses:
+        "200":
+          description: The tenants, ordered by name.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/TenantList"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createTenant
+      summary: Create a tenant
+      tags: [admin]
+      security: [{adminToken: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/CreateTenantRequest"}
+      responses:
+        "201":
+          description: The tenant and its first token, which cannot be read again.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/CreateTenantResponse"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/admin/tenants/{name}:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: getTenant
+      summary: Get a tenant with its usage
+      tags: [admin]
+      security: [{adminToken: []}]
+      responses:
+        "200":
+          description: The tenant.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Tenant"}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: updateTenant
+      summary: Change a tenant's limits
+      tags: [admin]
+      security: [{adminToken: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/UpdateTenantRequest"}
+      responses:
+        "200":
+          description: The tenant.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Tenant"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteTenant
+      summary: Delete a tenant, whose data is purged after tenant_retention
+      tags: [admin]
+      security: [{adminToken: []}]
+      responses:
+        "200":
+          description: The deleted tenant.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Tenant"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/admin/tenants/{name}/restore:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: restoreTenant
+      summary: Restore a deleted tenant
+      tags: [admin]
+      security: [{adminToken: []}]
+      responses:
+        "200":
+          description: The tenant.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Tenant"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/admin/tenants/{name}/tokens:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: createTenantToken
+      summary: Create a tenant's token
+      tags: [admin]
+      security: [{adminToken: []}]
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/CreateTokenRequest"}
+      responses:
+        "201":
+          description: The token, which cannot be read again.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Token"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/admin/tenants/{name}/tokens/{id}:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - $ref: "#/components/parameters/TokenID"
+    delete:
+      operationId: revokeTenantToken
+      summary: Revoke a tenant's token
+      tags: [admin]
+      security: [{adminToken: []}]
+      responses:
+        "204":
+          description: The token is revoked.
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/admin/tokens:
+    get:
+      operationId: listAdminTokens
+      summary: List the admin tokens
+      tags: [admin]
+      security: [{adminToken: []}]
+      responses:
+        "200":
+          description: Their ids.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/TokenList"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createAdminToken
+      summary: Create an admin token
+      tags: [admin]
+      security: [{adminToken: []}]
+      responses:
+        "201":
+          description: The token, which cannot be read again.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Token"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/admin/tokens/{id}:
+    parameters:
+      - $ref: "#/components/parameters/TokenID"
+    delete:
+      operationId: revokeAdminToken
+      summary: Revoke an admin token other than the last
+      tags: [admin]
+      security: [{adminToken: []}]
+      responses:
+        "204":
+          description: The token is revoked.
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/admin/nodes/{name}:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    delete:
+      operationId: removeNode
+      summary: Remove a node and revoke its credentials
+      tags: [admin]
+      security: [{adminToken: []}]
+      parameters:
+        - name: force
+          in: query
+          description: Also removes a node that is up and holds data.
+          schema: {type: boolean}
+      responses:
+        "204":
+          description: The node is removed.
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/admin/nodes/{name}/drain:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: drainNode
+      summary: Start or stop moving everything off a node
+      tags: [admin]
+      security: [{adminToken: []}]
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/DrainRequest"}
+      responses:
+        "204":
+          description: The change is committed.
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/admin/maintenance:
+    post:
+      operationId: setMaintenance
+      summary: Start or end the maintenance of a node or a domain
+      tags: [admin]
+      security: [{adminToken: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/MaintenanceRequest"}
+      responses:
+        "204":
+          description: The change is committed.
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/admin/placement-groups/double:
+    post:
+      operationId: doublePlacementGroups
+      summary: Split every placement group in two
+      tags: [admin]
+      security: [{adminToken: []}]
+      responses:
+        "200":
+          description: The new counts.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/PlacementGroups"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/admin/groups:
+    post:
+      operationId: addGroup
+      summary: Add an index group
+      tags: [admin]
+      security: [{adminToken: []}]
+      responses:
+        "201":
+          description: The new group.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Group"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/admin/groups/declare-lost:
+    post:
+      operationId: declareLost
+      summary: Continue without control nodes that will never return
+      tags: [admin]
+      security: [{adminToken: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/DeclareLostRequest"}
+      responses:
+        "200":
+          description: The affected groups. Without confirm, nothing has changed.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/DeclareLostResponse"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/admin/ranges:
+    get:
+      operationId: listRanges
+      summary: List the key ranges and their index groups
+      tags: [admin]
+      security: [{adminToken: []}]
+      responses:
+        "200":
+          description: The ranges in key order.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/RangeList"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/admin/ranges/move:
+    post:
+      operationId: moveRange
+      summary: Move a key range to another index group
+      tags: [admin]
+      security: [{adminToken: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/MoveRangeRequest"}
+      responses:
+        "204":
+          description: The move is complete.
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    tenantToken: {type: http, scheme: bearer}
+    adminToken: {type: http, scheme: bearer}
+
+  parameters:
+    Name: {name: name, in: path, required: true, schema: {type: string}}
+    TokenID: {name: id, in: path, required: true, schema: {type: string}}
+    TTL:
+      name: ttl
+      in: query
+      description: Seconds until the key expires. Excludes expires_at.
+      schema: {type: integer, format: int64, minimum: 1}
+    ExpiresAt:
+      name: expires_at
+      in: query
+      description: When the key expires, in Unix seconds in the future.
+      schema: {type: integer, format: int64, minimum: 1}
+    Metadata:
+      name: X-Metadata
+      in: header
+      description: UTF-8 JSON of up to 1,024 bytes.
+      schema: {type: string}
+    ContentHash:
+      name: X-Content-Hash
+      in: header
+      description: The put gets 400 unless the value has this hash.
+      schema: {$ref: "#/components/schemas/Hash"}
+    ContentDigest:
+      name: Content-Digest
+      in: header
+      description: The put gets 400 unless the value matches the sha-256 member (RFC 9530).
+      schema: {type: string}
+    IfMatch:
+      name: If-Match
+      in: header
+      description: The request gets 412 unless the key has one of these versions, or exists in the case of *.
+      schema: {type: string}
+    IfNoneMatch:
+      name: If-None-Match
+      in: header
+      description: If the key has one of these versions, or exists in the case of *, a read gets 304 and a write 412.
+      schema: {type: string}
+    Range:
+      name: Range
+      in: header
+      description: One byte range.
+      schema: {type: string}
+    IfRange:
+      name: If-Range
+      in: header
+      description: Range applies only if the key has this ETag.
+      schema: {type: string}
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: A write repeated with it within 60 s takes effect once and gets the first result.
+      schema: {type: string, maxLength: 256}
+
+  headers:
+    ETag: {required: true, description: The version in quotes., schema: {type: string, pattern: '^"[0-9]+"$'}}
+    RequestID: {required: true, description: Every response has it., schema: {type: string}}
+
+  requestBodies:
+    Value:
+      description: 0 to 26,214,400 bytes, stored as sent. Content-Type is kept, up to 256 bytes.
+      content:
+        "*/*":
+          schema: {type: string, format: binary}
+
+  responses:
+    Value:
+      description: The value, or with 206 a part of it, under its stored Content-Type.
+      headers:
+        ETag: {$ref: "#/components/headers/ETag"}
+        X-Request-Id: {$ref: "#/components/headers/RequestID"}
+        X-Content-Hash: {required: true, schema: {$ref: "#/components/schemas/Hash"}}
+        X-Metadata: {description: JSON with non-ASCII characters escaped., schema: {type: string}}
+        X-Expires-At: {description: Unix seconds., schema: {type: integer, format: int64}}
+        Content-Range: {schema: {type: string}}
+      content:
+        "*/*": {}
+    PutResult:
+      description: The head is committed, and the value has verified copies in at least 2 failure domains.
+      headers:
+        ETag: {$ref: "#/components/headers/ETag"}
+        X-Request-Id: {$ref: "#/components/headers/RequestID"}
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/PutResult"}
+    Error:
+      description: |
+        After 504 the outcome of a write is unknown. After any other error, the request has no effect.
+        On a key, 404 means that it is absent. 429 and 503 may be retried.
+      headers:
+        X-Request-Id: {$ref: "#/components/headers/RequestID"}
+        Retry-After: {description: "Seconds, with 429 and 503.", schema: {type: integer}}
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/ErrorResponse"}
+
+  schemas:
+    Key: {type: string, minLength: 1, maxLength: 1024, description: "1 to 1,024 bytes of UTF-8."}
+    Version: {type: string, pattern: "^[0-9]+$", description: "Increases with each write of a key, across deletes too."}
+    Hash: {type: string, pattern: "^[0-9a-f]{64}$", description: BLAKE3-256 of the value.}
+    Duration: {type: string, pattern: "^([0-9.]+(ns|us|µs|ms|s|m|h))+$", example: 1m30s}
+    PutResult:
+      type: object
+      required: [version, hash, size, expires_at]
+      properties:
+        version: {$ref: "#/components/schemas/Version"}
+        hash: {$ref: "#/components/schemas/Hash"}
+        size: {type: integer, format: int64}
+        expires_at: {type: integer, format: int64, nullable: true, description: "Unix seconds."}
+    KeyEntry:
+      type: object
+      required: [key, version, hash, size, expires_at, metadata]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        version: {$ref: "#/components/schemas/Version"}
+        hash: {$ref: "#/components/schemas/Hash"}
+        size: {type: integer, format: int64}
+        expires_at: {type: integer, format: int64, nullable: true, description: "Unix seconds."}
+        metadata: {nullable: true, description: "Any JSON value."}
+    KeyPage:
+      type: object
+      required: [keys, cursor]
+      properties:
+        keys: {type: array, items: {$ref: "#/components/schemas/KeyEntry"}}
+        cursor: {type: string, nullable: true, description: "null once the scan is complete."}
+    OwnUsage:
+      type: object
+      required: [key_count, value_bytes, quota_bytes, requests_per_second]
+      properties:
+        key_count: {type: integer, format: int64}
+        value_bytes: {type: integer, format: int64}
+        quota_bytes: {type: integer, format: int64}
+        requests_per_second: {type: integer, format: int64}
+    Health:
+      type: object
+      required: [status]
+      properties:
+        status: {type: string, enum: [ok, ready]}
+    ErrorResponse:
+      type: object
+      required: [error]
+      properties:
+        error: {$ref: "#/components/schemas/ErrorDetail"}
+    ErrorDetail:
+      type: object
+      required: [code, message]
+      properties:
+        code: {type: string}
+        message: {type: string}
+    Status:
+      type: object
+      required: [epoch, epoch_floor, nodes, groups, placement_groups, missing_body_count, repair, traffic, settings, tenant_count, is_stale]
+      properties:
+        epoch: {type: integer, format: int64}
+        epoch_floor: {type: integer, format: int64}
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        groups: {type: array, items: {$ref: "#/components/schemas/Group"}}
+        placement_groups: {$ref: "#/components/schemas/PlacementGroups"}
+        missing_body_count: {type: integer, format: int64}
+        repair: {$ref: "#/components/schemas/Repair"}
+        traffic: {$ref: "#/components/schemas/Traffic"}
+        settings: {$ref: "#/components/schemas/Settings"}
+        tenant_count: {type: integer, format: int64}
+        is_stale: {type: boolean, description: "The root group has no leader, and this is one node's last known state."}
+    Node:
+      type: object
+      required: [name, role, domain, address, state, body_count, body_bytes, disk_bytes, free_bytes, capacity_bytes, is_disk_failed, is_draining, is_in_maintenance, placement_group_count, replica_count]
+      properties:
+        name: {type: string}
+        role: {type: string, enum: [control, storage, gateway]}
+        domain: {type: string}
+        address: {type: string}
+        state: {type: string, enum: [up, recovering, suspect, dead, draining]}
+        body_count: {type: integer, format: int64}
+        body_bytes: {type: integer, format: int64}
+        disk_bytes: {type: integer, format: int64}
+        free_bytes: {type: integer, format: int64}
+        capacity_bytes: {type: integer, format: int64}
+        is_disk_failed: {type: boolean}
+        is_draining: {type: boolean}
+        is_in_maintenance: {type: boolean}
+        placement_group_count: {type: integer, format: int64}
+        replica_count: {type: integer, format: int64}
+    Group:
+      type: object
+      required: [id, kind, leader, voters, key_count, value_bytes, reads_per_second, writes_per_second]
+      properties:
+        id: {type: integer, format: int64}
+        kind: {type: string, enum: [root, index]}
+        leader: {type: string, description: "Empty if no leader answered."}
+        voters: {type: array, items: {type: string}}
+        key_count: {type: integer, format: int64}
+        value_bytes: {type: integer, format: int64}
+        reads_per_second: {type: number}
+        writes_per_second: {type: number}
+    PlacementGroups:
+      type: object
+      required: [total, degraded, unwritable, moving]
+      properties:
+        total: {type: integer, format: int64}
+        degraded: {type: integer, format: int64}
+        unwritable: {type: integer, format: int64}
+        moving: {type: integer, format: int64}
+    Repair:
+      type: object
+      required: [backlog_bodies, backlog_bytes, bodies_per_second, bytes_per_second]
+      properties:
+        backlog_bodies: {type: integer, format: int64}
+        backlog_bytes: {type: integer, format: int64}
+        bodies_per_second: {type: number}
+        bytes_per_second: {type: number}
+    Traffic:
+      type: object
+      required: [reads_per_second, writes_per_second, errors_per_second, read_p99_seconds, write_p99_seconds]
+      properties:
+        reads_per_second: {type: number}
+        writes_per_second: {type: number}
+        errors_per_second: {type: number}
+        read_p99_seconds: {type: number}
+        write_p99_seconds: {type: number}
+    Settings:
+      type: object
+      properties:
+        repair_delay: {$ref: "#/components/schemas/Duration"}
+        reconcile_interval: {$ref: "#/components/schemas/Duration"}
+        tenant_retention: {$ref: "#/components/schemas/Duration"}
+        repair_bytes_per_second: {type: integer, format: int64, description: "For each storage node and direction; 0 selects the default."}
+        is_collection_paused: {type: boolean}
+    CreateTenantRequest:
+      type: object
+      required: [name]
+      properties:
+        name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$"}
+    CreateTenantResponse:
+      type: object
+      required: [name, token, token_id]
+      properties:
+        name: {type: string}
+        token: {type: string}
+        token_id: {type: string}
+    Tenant:
+      type: object
+      required: [id, name, state, tokens, requests_per_second, quota_bytes, is_over_quota]
+      properties:
+        id: {type: string}
+        name: {type: string}
+        state: {type: string, enum: [active, deleted]}
+        tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
+        requests_per_second: {type: integer, format: int64, description: "0 means unlimited."}
+        quota_bytes: {type: integer, format: int64, description: "0 means unlimited."}
+        is_over_quota: {type: boolean}
+        usage: {$ref: "#/components/schemas/Usage"}
+        retention_remaining: {$ref: "#/components/schemas/Duration"}
+    Usage:
+      type: object
+      required: [key_count, value_bytes]
+      properties:
+        key_count: {type: integer, format: int64}
+        value_bytes: {type: integer, format: int64}
+    TenantList:
+      type: object
+      required: [tenants]
+      properties:
+        tenants: {type: array, items: {$ref: "#/components/schemas/Tenant"}}
+    UpdateTenantRequest:
+      type: object
+      properties:
+        requests_per_second: {type: integer, format: int64, description: "0 means unlimited."}
+        quota_bytes: {type: integer, format: int64, description: "0 means unlimited."}
+    CreateTokenRequest:
+      type: object
+      properties:
+        read_only: {type: boolean}
+    Token:
+      type: object
+      required: [id, read_only, created_at]
+      properties:
+        id: {type: string}
+        token: {type: string, description: "Only when the token is created."}
+        read_only: {type: boolean}
+        created_at: {type: string, format: date-time}
+    TokenList:
+      type: object
+      required: [tokens]
+      properties:
+        tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
+    Location:
+      type: object
+      required: [hash, copies]
+      properties:
+        hash: {$ref: "#/components/schemas/Hash"}
+        copies: {type: array, items: {$ref: "#/components/schemas/Copy"}}
+    Copy:
+      type: object
+      required: [node, domain]
+      properties:
+        node: {type: string}
+        domain: {type: string}
+    MissingList:
+      type: object
+      required: [missing_body_count, keys, is_truncated]
+      properties:
+        missing_body_count: {type: integer, format: int64}
+        keys: {type: array, items: {$ref: "#/components/schemas/MissingKey"}}
+        is_truncated: {type: boolean}
+    MissingKey:
+      type: object
+      required: [tenant, key, hash]
+      properties:
+        tenant: {type: string}
+        key: {$ref: "#/components/schemas/Key"}
+        hash: {$ref: "#/components/schemas/Hash"}
+    TargetGroup:
+      type: object
+      required: [targets, labels]
+      properties:
+        targets: {type: array, items: {type: string}}
+        labels: {type: object, additionalProperties: {type: string}}
+    ReconcileResult:
+      type: object
+      required: [epoch_floor, missing_body_count, skipped_nodes]
+      properties:
+        epoch_floor: {type: integer, format: int64}
+        missing_body_count: {type: integer, format: int64}
+        skipped_nodes: {type: array, items: {type: string}}
+    DrainRequest:
+      type: object
+      properties:
+        enabled: {type: boolean, default: true}
+    MaintenanceRequest:
+      type: object
+      properties:
+        node: {type: string}
+        domain: {type: string, description: "Set either this or node."}
+        enabled: {type: boolean, default: true}
+    DeclareLostRequest:
+      type: object
+      required: [nodes]
+      properties:
+        nodes: {type: array, items: {type: string}}
+        confirm: {type: boolean}
+    DeclareLostResponse:
+      type: object
+      required: [groups, warning, is_applied]
+      properties:
+        groups: {type: array, items: {$ref: "#/components/schemas/AffectedGroup"}}
+        warning: {type: string}
+        is_applied: {type: boolean}
+    AffectedGroup:
+      type: object
+      required: [id, kind, lost, survivors, may_lose_writes]
+      properties:
+        id: {type: integer, format: int64}
+        kind: {type: string, enum: [root, index]}
+        lost: {type: array, items: {type: string}}
+        survivors: {type: array, items: {type: string}}
+        may_lose_writes: {type: boolean}
+    RangeList:
+      type: object
+      required: [ranges]
+      properties:
+        ranges: {type: array, items: {$ref: "#/components/schemas/Range"}}
+    Range:
+      type: object
+      required: [start, group_id]
+      properties:
+        start: {type: string, description: "Hexadecimal: the tenant's 8-byte id, then the key."}
+        group_id: {type: integer, format: int64}
+    MoveRangeRequest:
+      type: object
+      required: [group_id]
+      properties:
+        tenant: {type: string, description: "With it, start and end are this tenant's keys; without, they are hexadecimal as in Range."}
+        start: {type: string}
+        end: {type: string, description: "Exclusive; empty means the end of the tenant."}
+        group_id: {type: integer, format: int64}

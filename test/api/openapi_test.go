@@ -1,0 +1,155 @@
+package api_test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"testing"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/getkin/kin-openapi/openapi3filter"
+	"github.com/getkin/kin-openapi/routers"
+	"github.com/getkin/kin-openapi/routers/legacy"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/credentials"
+)
+
+// specificationChecker sends requests, and validates them and their responses against api/openapi.yaml.
+type specificationChecker struct {
+	t      *testing.T
+	router routers.Router
+	// unchecked holds the ids of the operations that have not succeeded yet.
+	unchecked map[string]bool
+}
+
+func loadSpecification(t *testing.T) *specificationChecker {
+	t.Helper()
+	document, err := openapi3.NewLoader().LoadFromFile("../../api/openapi.yaml")
+	require.NoError(t, err)
+	document.Servers = openapi3.Servers{{URL: description.Gateways[0]}}
+	// Clients must tolerate new fields, but the description must name all present ones.
+	for _, schema := range document.Components.Schemas {
+		schema.Value.WithoutAdditionalProperties()
+	}
+	checker := &specificationChecker{t: t, unchecked: map[string]bool{}}
+	checker.router, err = legacy.NewRouter(document) // also validates the document
+	require.NoError(t, err)
+	for _, item := range document.Paths.Map() {
+		for _, operation := range item.Operations() {
+			checker.unchecked[operation.OperationID] = true
+		}
+	}
+	return checker
+}
+
+func (c *specificationChecker) check(expected int, token, method, target, content string, headers ...string) response {
+	t := c.t
+	t.Helper()
+	request := newRequest(t, token, method, target, content, headers...)
+	route, parameters, err := c.router.FindRoute(request)
+	require.NoError(t, err, "%s %s", method, target)
+	options := &openapi3filter.Options{AuthenticationFunc: openapi3filter.NoopAuthenticationFunc, IncludeResponseStatus: true, SkipSettingDefaults: true}
+	input := &openapi3filter.RequestValidationInput{Request: request, PathParams: parameters, Route: route, Options: options}
+	require.NoError(t, openapi3filter.ValidateRequest(t.Context(), input), "%s %s", method, target)
+	received := requireStatus(t, expected, request)
+	if expected < http.StatusBadRequest {
+		require.NotNil(t, route.Operation.Responses.Status(expected), "%s has no status %d", route.Operation.OperationID, expected)
+		delete(c.unchecked, route.Operation.OperationID)
+	}
+	require.NoError(t, openapi3filter.ValidateResponse(t.Context(), &openapi3filter.ResponseValidationInput{
+		RequestValidationInput: input, Status: received.status, Header: received.header, Body: io.NopCloser(bytes.NewReader(received.body)), Options: options,
+	}), "%s %s", method, target)
+	return received
+}
+
+func (c *specificationChecker) checkAdmin(expected int, method, path, content string) response {
+	c.t.Helper()
+	return c.check(expected, description.AdminToken, method, "/v1/admin"+path, content, "Content-Type", "application/json")
+}
+
+func TestOpenAPIDescribesEveryResponse(t *testing.T) {
+	c := loadSpecification(t)
+	tenant := decodeJSON[admin.CreateTenantResponse](t, c.checkAdmin(201, "POST", "/tenants", `{"name": "openapi"}`))
+	c.checkKeys(tenant.Token)
+	c.checkCluster()
+	c.checkTenants()
+	c.checkNodes()
+	require.Empty(t, c.unchecked)
+}
+
+func (c *specificationChecker) checkKeys(token string) {
+	for _, target := range []string{"/v1/keys/a?", "/v1/key?key=..&"} {
+		put := c.check(200, token, "PUT", target+"ttl=3600", "value", "Content-Type", "text/plain", "X-Metadata", `{"a": 1}`, "Idempotency-Key", "first")
+		c.check(422, token, "PUT", target, "other", "Content-Type", "text/plain", "Idempotency-Key", "first")
+		c.check(200, token, "GET", target, "")
+		c.check(200, token, "HEAD", target, "")
+		c.check(206, token, "GET", target, "", "Range", "bytes=1-2")
+		c.check(304, token, "GET", target, "", "If-None-Match", put.header.Get("ETag"))
+		c.check(200, token, "GET", "/v1/keys", "")
+		c.check(412, token, "DELETE", target, "", "If-None-Match", "*")
+		c.check(204, token, "DELETE", target, "")
+		c.check(404, token, "GET", target, "")
+		c.check(200, token, "PUT", target, "")
+	}
+	c.check(200, token, "GET", "/v1/keys?limit=1", "")
+	c.check(200, token, "GET", "/v1/keys?prefix=absent", "")
+	c.check(200, token, "GET", "/v1/usage", "")
+	c.check(401, "unknown", "GET", "/v1/usage", "")
+	c.check(403, token, "GET", "/v1/admin/scrape-targets", "")
+}
+
+func (c *specificationChecker) checkCluster() {
+	for _, path := range []string{"/healthz", "/readyz", "/metrics?node=storage-0"} {
+		c.check(200, description.AdminToken, "GET", path, "")
+	}
+	for _, path := range []string{"/status", "/missing", "/locate?tenant=openapi&key=a", "/scrape-targets", "/settings", "/ranges"} {
+		c.checkAdmin(200, "GET", path, "")
+	}
+	c.checkAdmin(200, "PATCH", "/settings", `{"tenant_retention": "48h"}`)
+	c.checkAdmin(200, "POST", "/reconcile", "")
+	c.checkAdmin(200, "POST", "/placement-groups/double", "")
+	c.checkAdmin(201, "POST", "/groups", "")
+	c.checkAdmin(204, "POST", "/ranges/move", fmt.Sprintf(`{"tenant": "openapi", "start": "a", "group_id": %d}`, c.findOtherGroup()))
+}
+
+// findOtherGroup returns an index group that does not own the tenant's keys.
+func (c *specificationChecker) findOtherGroup() uint32 {
+	tenant := decodeJSON[admin.Tenant](c.t, c.checkAdmin(200, "GET", "/tenants/openapi", ""))
+	ranges := decodeJSON[admin.RangeList](c.t, c.checkAdmin(200, "GET", "/ranges", "")).Ranges
+	if tenant.ID < ranges[1].Start {
+		return ranges[1].GroupID
+	}
+	return ranges[0].GroupID
+}
+
+func (c *specificationChecker) checkTenants() {
+	c.checkAdmin(409, "POST", "/tenants", `{"name": "openapi"}`)
+	c.checkAdmin(200, "PATCH", "/tenants/openapi", `{"requests_per_second": 100, "quota_bytes": 1000}`)
+	c.checkAdmin(200, "DELETE", "/tenants/openapi", "")
+	c.checkAdmin(200, "GET", "/tenants", "")
+	c.checkAdmin(200, "POST", "/tenants/openapi/restore", "")
+	c.checkAdmin(200, "GET", "/tokens", "")
+	for path, content := range map[string]string{"/tokens": "", "/tenants/openapi/tokens": `{"read_only": true}`} {
+		token := decodeJSON[admin.Token](c.t, c.checkAdmin(201, "POST", path, content))
+		c.checkAdmin(204, "DELETE", path+"/"+token.ID, "")
+	}
+}
+
+// checkNodes leaves the cluster with the nodes that it had.
+func (c *specificationChecker) checkNodes() {
+	t := c.t
+	c.checkAdmin(204, "POST", "/maintenance", `{"domain": "domain-0", "enabled": false}`)
+	c.checkAdmin(204, "POST", "/nodes/storage-0/drain", `{"enabled": false}`)
+	added, err := cluster.AddNode(t.Context(), credentials.RoleControl, "")
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		received, err := fetchResponse(newRequest(t, description.AdminToken, "GET", "/v1/admin/status", ""))
+		return err == nil && bytes.Contains(received.body, []byte(added.Name))
+	}, waitTimeout, pollInterval)
+	require.NoError(t, cluster.StopNodes(t.Context(), added.Name))
+	c.checkAdmin(200, "POST", "/groups/declare-lost", `{"nodes": ["`+added.Name+`"]}`)
+	c.checkAdmin(204, "DELETE", "/nodes/"+added.Name+"?force=true", "")
+}

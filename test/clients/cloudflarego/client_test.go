@@ -1,0 +1,119 @@
+// Package cloudflarego tests the Workers KV API with Cloudflare's Go SDK. It is a module of its own, so that
+// certkv does not depend on the SDK.
+package cloudflarego
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cloudflare/cloudflare-go/v7"
+	"github.com/cloudflare/cloudflare-go/v7/kv"
+	"github.com/cloudflare/cloudflare-go/v7/option"
+	"github.com/cloudflare/cloudflare-go/v7/shared"
+	"github.com/stretchr/testify/require"
+)
+
+// dialLoopback fails a test whose base URL did not take effect: the SDK defaults to Cloudflare's host.
+func dialLoopback(ctx context.Context, network, address string) (net.Conn, error) {
+	if !strings.HasPrefix(address, "127.0.0.1:") {
+		return nil, fmt.Errorf("address is %s; the client tests may connect only to 127.0.0.1", address)
+	}
+	return new(net.Dialer).DialContext(ctx, network, address)
+}
+
+func createNamespace(t *testing.T) (namespaces *kv.NamespaceService, id string) {
+	t.Helper()
+	encoded, err := os.ReadFile(filepath.Join(os.Getenv("CERTKV_CLUSTER_DIRECTORY"), "cluster.json"))
+	require.NoError(t, err, "run `make test-clients`")
+	var cluster struct {
+		Gateways   []string `json:"gateways"`
+		AdminToken string   `json:"admin_token"`
+	}
+	require.NoError(t, json.Unmarshal(encoded, &cluster))
+	namespaces = kv.NewNamespaceService(
+		option.WithBaseURL(cluster.Gateways[0]+"/client/v4/"), option.WithAPIToken(cluster.AdminToken), option.WithMaxRetries(0),
+		option.WithHTTPClient(&http.Client{Transport: &http.Transport{DialContext: dialLoopback}}),
+	)
+	var parameters kv.NamespaceNewParams
+	parameters.AccountID, parameters.Title = account, cloudflare.F("go-"+rand.Text())
+	created, err := namespaces.New(t.Context(), parameters)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		_, err := namespaces.Delete(context.Background(), created.ID, kv.NamespaceDeleteParams{AccountID: account})
+		require.NoError(t, err)
+	})
+	return namespaces, created.ID
+}
+
+var account = cloudflare.F("any-account")
+
+func TestValueRoundTrip(t *testing.T) {
+	namespaces, id := createNamespace(t)
+	key := url.PathEscape("a//b c+d%?#é") // the SDK does not escape keys
+	for _, value := range []string{"line 1\nline 2", ""} {
+		_, err := namespaces.Values.Update(t.Context(), id, key, kv.NamespaceValueUpdateParams{
+			AccountID: account, Value: cloudflare.F[kv.NamespaceValueUpdateParamsValueUnion](shared.UnionString(value)),
+			Metadata: cloudflare.F[any](map[string]any{"a": 1, "b": map[string]any{"c": "x"}}), ExpirationTTL: cloudflare.F(3600.0),
+		})
+		require.NoError(t, err)
+		response, err := namespaces.Values.Get(t.Context(), id, key, kv.NamespaceValueGetParams{AccountID: account})
+		require.NoError(t, err)
+		stored, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, value, string(stored))
+	}
+	page, err := namespaces.Keys.List(t.Context(), id, kv.NamespaceKeyListParams{AccountID: account, Prefix: cloudflare.F("a//b c+")})
+	require.NoError(t, err)
+	require.Len(t, page.Result, 1)
+	require.Equal(t, "a//b c+d%?#é", page.Result[0].Name)
+	require.Equal(t, map[string]any{"a": "1", "b": map[string]any{"c": "x"}}, page.Result[0].Metadata)
+	require.NotZero(t, page.Result[0].Expiration)
+
+	_, err = namespaces.Values.Delete(t.Context(), id, key, kv.NamespaceValueDeleteParams{AccountID: account})
+	require.NoError(t, err)
+	_, err = namespaces.Metadata.Get(t.Context(), id, key, kv.NamespaceMetadataGetParams{AccountID: account})
+	var failure *cloudflare.Error
+	require.ErrorAs(t, err, &failure)
+	require.Equal(t, http.StatusNotFound, failure.StatusCode)
+}
+
+// CLIENT-01: the SDK stops at an empty page, even one with a cursor.
+func TestPaginationContinuesPastDeletedKeys(t *testing.T) {
+	namespaces, id := createNamespace(t)
+	keys := []string{"a", "z"}
+	for index := range 5000 {
+		keys = append(keys, fmt.Sprint("m-", index))
+	}
+	var pairs []kv.NamespaceBulkUpdateParamsBody
+	for _, key := range keys {
+		pairs = append(pairs, kv.NamespaceBulkUpdateParamsBody{Key: cloudflare.F(key), Value: cloudflare.F("value of " + key)})
+	}
+	written, err := namespaces.BulkUpdate(t.Context(), id, kv.NamespaceBulkUpdateParams{AccountID: account, Body: pairs})
+	require.NoError(t, err)
+	require.EqualValues(t, len(keys), written.SuccessfulKeyCount)
+	_, err = namespaces.BulkDelete(t.Context(), id, kv.NamespaceBulkDeleteParams{AccountID: account, Body: keys[2:]})
+	require.NoError(t, err)
+
+	var listed []string
+	pager := namespaces.Keys.ListAutoPaging(t.Context(), id, kv.NamespaceKeyListParams{AccountID: account, Limit: cloudflare.F(1.0)})
+	for pager.Next() {
+		listed = append(listed, pager.Current().Name)
+	}
+	require.NoError(t, pager.Err())
+	require.Equal(t, keys[:2], listed)
+
+	read, err := namespaces.BulkGet(t.Context(), id, kv.NamespaceBulkGetParams{AccountID: account, Keys: cloudflare.F(keys[1:3])})
+	require.NoError(t, err)
+	require.JSONEq(t, `{"values": {"z": "value of z", "m-0": null}}`, read.JSON.RawJSON())
+}

@@ -1,0 +1,106 @@
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { after, test } from "node:test";
+
+import { chromium } from "playwright-core";
+
+import { adminToken, callAdmin, createTenant, origin, signalNode, startNode, waitForHealth } from "./cluster.js";
+
+const browser = await chromium.launch({
+  executablePath: process.env.CHROMIUM_PATH,
+  args: ["--disable-background-networking", "--disable-component-update", "--disable-sync", "--disable-quic", "--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"],
+});
+after(() => browser.close());
+
+/** Opens the page. The test fails on a script error, a policy violation or the admin token in a URL. */
+async function openPage(context) {
+  const page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
+  page.setDefaultTimeout(90_000);
+  const problems = [];
+  page.on("pageerror", (error) => problems.push(error.message));
+  page.on("console", (message) => /Content.Security.Policy|Trusted/i.test(message.text()) && problems.push(message.text()));
+  page.on("request", (request) => request.url().includes(adminToken) && problems.push("a URL contains the token"));
+  context.after(async () => {
+    await page.close();
+    assert.deepEqual(problems, []);
+  });
+  await page.goto(`${origin}/status`);
+  return page;
+}
+
+async function signIn(page, token) {
+  await page.getByLabel("Admin token").fill(token);
+  await page.getByRole("button", { name: "Sign in" }).click();
+}
+
+async function saveScreenshot(page, name) {
+  const directory = process.env.CERTKV_SCREENSHOT_DIRECTORY;
+  if (directory) await page.screenshot({ path: join(directory, `${name}.png`), fullPage: true });
+}
+
+test("only the admin token shows data", async (context) => {
+  const page = await openPage(context);
+  for (const [token, message] of [["wrong", "is not valid"], [(await createTenant()).token, "expected an admin token"]]) {
+    await signIn(page, token);
+    await page.getByRole("alert").getByText(message).waitFor();
+    assert.equal(await page.locator(".node").count(), 0);
+  }
+  await saveScreenshot(page, "sign-in");
+});
+
+test("the page follows a node's failure and return", async (context) => {
+  await waitForHealth();
+  const page = await openPage(context);
+  await signIn(page, adminToken);
+  await page.getByText("Healthy").waitFor();
+  assert.equal(await page.locator("#domains .node").count(), (await callAdmin("GET", "/status")).nodes.length);
+  await saveScreenshot(page, "healthy");
+
+  signalNode("storage-2", "SIGKILL");
+  await page.getByRole("button", { name: "storage-2: dead" }).hover();
+  assert.match(await page.locator("#node-detail").textContent(), /^storage-2: storage, domain-2, .*dead/);
+  assert.equal(await page.locator("#health").textContent(), "Degraded");
+  await saveScreenshot(page, "dead-node");
+  startNode("storage-2");
+  await page.getByText("Healthy").waitFor();
+
+  await page.route("**/v1/admin/status", (route) => route.abort());
+  await page.getByText("The status cannot be read").waitFor();
+  assert.equal(await page.locator("#health").textContent(), "Unknown");
+});
+
+/** Returns the real status with 600 made-up storage nodes, of which one domain's are dead. */
+async function buildLargeStatus() {
+  const status = await callAdmin("GET", "/status");
+  const states = { 7: "suspect", 128: "recovering", 249: "draining" };
+  const storageNodes = Array.from({ length: 600 }, (_, index) => ({
+    ...status.nodes.find((node) => node.role === "storage"),
+    name: `storage-${index}`, domain: `domain-${index % 6}`, body_count: 3e6, body_bytes: 9e11,
+    state: index % 6 === 4 ? "dead" : states[index] ?? "up", is_disk_failed: index === 360, is_in_maintenance: index === 59,
+  }));
+  return {
+    ...status, nodes: [...storageNodes, ...status.nodes.filter((node) => node.role !== "storage")], missing_body_count: 1, tenant_count: 40_000,
+    placement_groups: { total: 65_536, degraded: 32_811, unwritable: 0, moving: 4096 },
+    repair: { backlog_bodies: 28e6, backlog_bytes: 7e12, bodies_per_second: 41_000, bytes_per_second: 1e10 },
+    traffic: { reads_per_second: 301_200, writes_per_second: 19_870, errors_per_second: 0.5, read_p99_seconds: 0.0083, write_p99_seconds: 0.041 },
+  };
+}
+
+test("600 nodes fit on one screen, and names and keys stay text", async (context) => {
+  const page = await openPage(context);
+  const [status, markup] = [await buildLargeStatus(), '<img src=x onerror="document.title=1"><b>key</b>'];
+  await page.route("**/v1/admin/status", (route) => route.fulfill({ json: status }));
+  await page.route("**/v1/admin/missing", (route) => route.fulfill({ json: { keys: [{ tenant: "<b>shop</b>", key: markup, hash: "ab".repeat(32) }], is_truncated: true } }));
+  await signIn(page, adminToken);
+  await page.getByRole("cell", { name: markup }).waitFor();
+  assert.equal(await page.locator("img, b").count(), 0);
+  assert.equal(await page.locator('#domains [data-state="dead"]').count(), 100);
+  const grid = await page.locator("#domains").boundingBox();
+  assert.ok(grid.y + grid.height <= page.viewportSize().height, `the grid ends at y=${grid.y + grid.height}`);
+  await saveScreenshot(page, "600-nodes");
+
+  await page.emulateMedia({ colorScheme: "dark" });
+  await page.setViewportSize({ width: 390, height: 800 });
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
+  await saveScreenshot(page, "600-nodes-narrow");
+});
