@@ -50,3 +50,19 @@ An epoll loop without goroutines was not built: 24 us per request is within the 
 - One 1 s probe at 100,000/s failed on a setup that then passed at 324,000/s, so the search repeats a failed probe once, unless it had many errors.
 - Deletes pick uniformly within a tenant. With the skew of gets, a hot key of `mixed` would be absent 11% of the time (computed from the mix),
   and cheap 404s would raise the score.
+
+## First runs on real processes
+
+Commit e017f0f, the default local cluster, one run each, with fewer keys than the workload files to save disk space. The machine's load average
+was 50 to 90 on 32 cores, so these runs test the generator and the answers; their latencies and CPU costs are not a baseline.
+
+| workload | keys | requests/s | errors | wrong answers | server CPU us per operation (control, gateway, storage) |
+|---|--:|--:|--:|--:|---|
+| `mixed` | 50,000 | 20,000 | 0 | 0 | 144, 120, 85 |
+| `small` | 1,000,000 | 30,000 | 0 | 0 | 139, 93, 32 |
+| `large` | 8,000 | 2,000 | 0 | 0 | 698, 521, 179 |
+| `writes` | 200,000 | 8,000 | 0 | 0 | 412, 177, 120 |
+
+Two shards also ran `writes` on 4,000 keys with TTLs of 1 to 10 s, while a control node and a storage node were killed and restarted, another
+control node was paused for 5 s, and one of two gateways was killed. The checker raised no alarm, and the only errors were 139 connections to the
+killed gateway. One shard's state file was then used after a restart of the whole cluster, again without a wrong answer.

@@ -69,11 +69,14 @@ func (s *session) runMeasurement(ctx context.Context, plan measurementPlan) (*Me
 	stopProgress()
 	stopCollecting()
 	results.collectSamples()
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
 	measurement := results.measurement
 	measurement.Processes, measurement.Gateways, measurement.Generator.CPUSeconds = usage.processes, usage.gateways, usage.generatorCPUSeconds
 	measurement.summarize()
 	s.printProgress(true, "%s", measurement.describe())
-	return measurement, ctx.Err()
+	return measurement, nil
 }
 
 func (c *collector) collectSamples() {
