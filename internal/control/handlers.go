@@ -90,13 +90,10 @@ func (n *controlNode) callAdmin(ctx context.Context, _ *rpc.Incoming, request *w
 		return n.admin.Serve(ctx, request, leader.GetState(), leader)
 	}
 	replica := n.root.Load()
-	if replica == nil || replica.Status().LeaderNode != 0 || admin.NeedsLeader(request) {
+	if replica == nil || replica.Status().LeaderNode != 0 || admin.NeedsLeader(request) || !n.fallback.admit(time.Now()) {
 		return nil, err
 	}
-	if state := replica.machine.GetState(); state.Map.Epoch > 0 && n.fallback.admit(time.Now()) {
-		return n.admin.Serve(ctx, request, state, nil)
-	}
-	return nil, err
+	return n.admin.Serve(ctx, request, replica.machine.GetState(), nil)
 }
 
 // fallbackGate delays the answers of a node that knows no root leader. The gateway tries the other

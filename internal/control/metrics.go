@@ -35,7 +35,7 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	export("cluster_unwritable_placement_groups", "Placement groups with fewer than 2 writable members.", float64(status.PlacementGroups.Unwritable), nil)
 	export("cluster_missing_bodies", "Referenced bodies that no reachable node holds.", float64(status.MissingBodyCount), nil)
 	export("cluster_repair_backlog_bytes", "Bytes that running passes have yet to copy.", float64(status.Repair.BacklogBytes), nil)
-	export("cluster_is_collection_paused", "1 while garbage collection is paused.", convertBool(leader.GetState().Map.Settings.IsCollectionPaused), nil)
+	export("cluster_is_collection_paused", "1 while garbage collection is paused.", convertBool(leader.GetState().Map.Settings.GetIsCollectionPaused()), nil)
 
 	counts, maxFill := map[[2]string]int{}, 0.0
 	for _, member := range status.Nodes {

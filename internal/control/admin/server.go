@@ -21,6 +21,7 @@ import (
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -118,6 +119,9 @@ type call struct {
 // Serve answers request from state. leader may be nil unless NeedsLeader. An error is a failure of the
 // root group, which the gateway may retry.
 func (s *Server) Serve(ctx context.Context, request *wire.AdminRequest, state *root.State, leader Leader) (*wire.AdminResponse, error) {
+	if state.Map.Epoch == 0 {
+		return nil, rpc.Errorf(rpc.CodeNotLeader, "this replica of the root group is empty")
+	}
 	grant, isKnown := state.Tenants.FindGrant(clustermap.HashToken([]byte(request.Token)))
 	if !isKnown {
 		return encodeFailure(&httpError{http.StatusUnauthorized, "invalid_token", "the token is not an admin token of this cluster"})
