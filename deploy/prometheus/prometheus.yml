@@ -11,6 +11,7 @@ scrape_configs:
   # List every gateway by its own address: each has its own metrics.
   - job_name: certkv-gateways
     authorization: &admin_token
+      type: Bearer
       credentials_file: admin-token
     static_configs:
       - targets: ["127.0.0.1:7400"]

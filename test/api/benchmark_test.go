@@ -99,13 +99,18 @@ func BenchmarkWorkersKV(b *testing.B) {
 		run("PUT/multipart", 1, func(key string, index int) *http.Request {
 			return n.newRequest(b, "PUT", "/values/"+key, encodeForm("value", newValue(index), "metadata", "{}"), "Content-Type", formType)
 		})
-		run("PUT/bulk", input.batchSize, func(_ string, first int) *http.Request {
+		buildBulkPut := func(_ string, first int) *http.Request {
 			return n.newRequest(b, "PUT", "/bulk", joinBatch(first, func(key string) string { return `{"key":"` + key + `","value":"` + newValue(0) + `"}` }))
-		})
+		}
+		run("PUT/bulk", input.batchSize, buildBulkPut)
 		runPair("GET", func(int) string { return "" })
-		run("GET/bulk", input.batchSize, func(_ string, first int) *http.Request {
+		buildBulkGet := func(_ string, first int) *http.Request {
 			return n.newRequest(b, "POST", "/bulk/get", `{"keys":`+joinBatch(first, strconv.Quote)+"}")
-		})
+		}
+		run("GET/bulk", input.batchSize, buildBulkGet)
+		filler = strings.Repeat(`xxxxxxxxxxx\"`, len(filler)/12)
+		run("PUT/bulk-with-escapes", input.batchSize, buildBulkPut)
+		run("GET/bulk-with-escapes", input.batchSize, buildBulkGet)
 		if input.keyCount >= 1000 {
 			run("list/native", 100, func(string, int) *http.Request { return newRequest(b, n.Token, "GET", "/v1/keys?limit=100", "") })
 			run("list/workers", 100, func(string, int) *http.Request { return n.newRequest(b, "GET", "/keys?limit=100", "") })

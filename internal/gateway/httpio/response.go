@@ -61,7 +61,7 @@ func (c operationCloser) Close() error {
 // CloseAfterResponse closes operation once a large response has been sent, so that a slow download stays
 // inside the memory budget, and at once otherwise.
 func CloseAfterResponse(ctx *fasthttp.RequestCtx, operation *gateway.Operation) {
-	if len(ctx.Response.Body()) <= maxUntrackedResponseBytes {
+	if !ctx.Response.IsBodyStream() && len(ctx.Response.Body()) <= maxUntrackedResponseBytes {
 		operation.Close()
 		return
 	}

@@ -15,8 +15,6 @@ const (
 	maxBulkGetCount = 100
 	// Every byte of a key may be written as a six-byte escape.
 	maxBulkGetBodyBytes = maxBulkGetCount*(6*gateway.MaxKeySize+16) + 1024
-	// The punctuation and member names of one key in the response, and room for a few escapes.
-	entryOverheadBytes = 64
 )
 
 type bulkGetRequest struct {
@@ -43,12 +41,13 @@ func (r *request) getMany() error {
 	if err != nil {
 		return err
 	}
-	// Escapes can make the response larger than the values, which it no longer needs.
-	if err := r.operation.ResizeReservation(cap(response)); err != nil {
+	// The response holds all that is still needed of the values. Escapes can make it larger than reserved.
+	size := response.finish()
+	if err := r.operation.ResizeReservation(size); err != nil {
 		return err
 	}
 	r.SetContentType(httpio.JSONContentType)
-	r.Response.SetBodyRaw(response)
+	r.Response.SetBodyStream(response, size)
 	return nil
 }
 
@@ -73,43 +72,41 @@ func (q *bulkGetRequest) listDistinctKeys() (keys [][]byte, err error) {
 	return keys, nil
 }
 
-func (q *bulkGetRequest) encodeResponse(keys [][]byte, items []gateway.BulkItem) (response []byte, err error) {
-	size := len(successPrefix)
-	for index, item := range items {
-		size += len(keys[index]) + len(item.Value) + len(item.Head.GetMetadata()) + entryOverheadBytes
-	}
-	response = append(make([]byte, 0, size), successPrefix+`{"values":{`...)
+func (q *bulkGetRequest) encodeResponse(keys [][]byte, items []gateway.BulkItem) (*segmentedBody, error) {
+	response := &segmentedBody{tail: []byte(successPrefix + `{"values":{`)}
 	for index, item := range items {
 		if index > 0 {
-			response = append(response, ',')
+			response.tail = append(response.tail, ',')
 		}
-		response = append(httpio.AppendJSONString(response, keys[index]), ':')
-		if response, err = q.appendItem(response, keys[index], item); err != nil {
+		response.tail = append(httpio.AppendJSONString(response.tail, keys[index]), ':')
+		if err := q.appendItem(response, keys[index], item); err != nil {
 			return nil, err
 		}
 	}
-	return append(response, "}}}"...), nil
+	response.tail = append(response.tail, "}}}"...)
+	return response, nil
 }
 
-func (q *bulkGetRequest) appendItem(response, key []byte, item gateway.BulkItem) (_ []byte, err error) {
+func (q *bulkGetRequest) appendItem(response *segmentedBody, key []byte, item gateway.BulkItem) error {
 	if item.Head == nil {
-		return append(response, "null"...), nil
+		response.tail = append(response.tail, "null"...)
+		return nil
 	}
 	if q.WithMetadata {
-		response = httpio.AppendJSONOrNull(append(response, `{"metadata":`...), item.Head.Metadata)
-		response = append(appendExpiration(response, item.Head), `,"value":`...)
+		response.tail = httpio.AppendJSONOrNull(append(response.tail, `{"metadata":`...), item.Head.Metadata)
+		response.tail = append(appendExpiration(response.tail, item.Head), `,"value":`...)
 	}
 	if q.Type == "json" {
 		if !jsontext.Value(item.Value).IsValid(jsontext.AllowDuplicateNames(true)) {
-			return nil, gateway.Invalidf("value_not_json", `type is "json", but the value of key %q is not JSON`, key)
+			return gateway.Invalidf("value_not_json", `type is "json", but the value of key %q is not JSON`, key)
 		}
-		response = append(response, item.Value...)
-	} else if response, err = jsontext.AppendQuote(response, item.Value); err != nil {
+		response.appendVerbatim(item.Value)
+	} else if err := response.appendString(item.Value); err != nil {
 		// Replacement characters would return a value that was never stored.
-		return nil, gateway.Invalidf("value_not_text", "the value of key %q is not UTF-8; get it by itself", key)
+		return gateway.Invalidf("value_not_text", "the value of key %q is not UTF-8; get it by itself", key)
 	}
 	if q.WithMetadata {
-		response = append(response, '}')
+		response.tail = append(response.tail, '}')
 	}
-	return response, nil
+	return nil
 }

@@ -80,7 +80,7 @@ function createDomain(name, nodes) {
   const sections = ROLES.flatMap((role) => {
     const members = nodes.filter((node) => node.role === role);
     if (members.length === 0) return [];
-    const upCount = members.filter((node) => node.state === "up").length;
+    const upCount = members.filter((node) => getNodeState(node) === "up").length;
     const stored = role === "storage" ? `, ${formatBytes(sumField(members, "body_bytes"))}` : "";
     return [
       createElement("div", { className: "role" }, `${role}: ${upCount} of ${members.length} up${stored}`),
@@ -131,8 +131,8 @@ function renderFigures(status) {
     createFigure("Writes/s", formatCount(traffic.writes_per_second), "", formatP99(traffic.write_p99_seconds)),
     createFigure("Errors/s", traffic.errors_per_second.toFixed(1), traffic.errors_per_second ? "warning" : "", "5xx responses"),
     createFigure("Keys", formatCount(sumField(indexGroups, "key_count")), "", `${formatBytes(sumField(indexGroups, "value_bytes"))}, tenants: ${formatCount(status.tenant_count)}`),
-    createFigure("Degraded placement groups", formatCount(placement.degraded), placement.unwritable ? "critical" : placement.degraded ? "warning" : "",
-      `of ${formatCount(placement.total)}; ${formatCount(placement.unwritable)} unwritable, ${formatCount(placement.moving)} moving`),
+    createFigure("Degraded placement", formatCount(placement.degraded), placement.unwritable ? "critical" : placement.degraded ? "warning" : "",
+      `of ${formatCount(placement.total)} groups`, createElement("div", {}, `${formatCount(placement.unwritable)}\u00a0unwritable, ${formatCount(placement.moving)}\u00a0moving`)),
     createRepairFigure(status.repair),
     createFigure("Missing bodies", formatCount(status.missing_body_count), status.missing_body_count ? "critical" : "", "on no reachable node"),
   ]);
