@@ -87,6 +87,22 @@ func TestUnreachableIndexGroupStopsDeletionButNotCopying(t *testing.T) {
 	require.Equal(t, c.nodes[2].store.bodies, node.store.bodies)
 }
 
+func TestLongOutageOfAnIndexGroupDoesNotDelayANewOrder(t *testing.T) {
+	c := newTestCluster(t, 3)
+	node := c.nodes[1]
+	c.groups[highGroupID].isUnreachable = true
+	measurePass := func(minEpochFloor uint64) time.Duration {
+		c.now = c.now.Add(time.Minute)
+		startTime := c.now
+		node.exchangeHeartbeat(c.buildOrders(minEpochFloor)...)
+		require.Equal(t, 1, node.runDueBatches())
+		return c.now.Sub(startTime)
+	}
+	firstTimeout := measurePass(1)
+	require.Greater(t, measurePass(1), firstTimeout, "a slow group gets more time")
+	require.Equal(t, firstTimeout, measurePass(2))
+}
+
 func TestPausedSourceCostsOneTimeout(t *testing.T) {
 	c := newTestCluster(t, 3)
 	c.putBodies(20, 600<<10, 2, 3)

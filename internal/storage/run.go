@@ -115,6 +115,7 @@ func (p *process) serve(ctx context.Context) error {
 	p.requestGate.Lock()
 	p.registerHandlers(server)
 	server.Serve()
+	p.Logger.Info("registering with the root group", "control_addresses", p.ControlAddresses)
 	if err := p.register(ctx); err != nil {
 		if ctx.Err() != nil {
 			return nil

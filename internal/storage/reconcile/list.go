@@ -16,7 +16,8 @@ import (
 const (
 	encodedReferenceSize = body.HashSize + 4
 	maxConcurrentLists   = 16
-	// The timeout doubles with each consecutive failure, in case the group is slow and not unreachable.
+	// The timeout doubles with each failed pass of an order, in case a group is slow and not unreachable.
+	// A new order starts with the shortest, so that a long outage does not delay its pulls.
 	minListTimeout   = 4 * time.Second
 	maxListDoublings = 3
 	// After a failure, passes skip the group for this long.
@@ -69,6 +70,11 @@ type groupAnswer struct {
 // listReferences returns one list per pass. A group that does not answer leaves the lists incomplete.
 func (r *Reconciler) listReferences(ctx context.Context, passes []*pass, epochFloor uint64) []referenceList {
 	lists := make([]referenceList, len(passes))
+	doublingCount := maxListDoublings
+	for _, current := range passes {
+		doublingCount = min(doublingCount, current.failureCount)
+	}
+	timeout := minListTimeout << doublingCount
 	for relistCount := 0; ; relistCount++ {
 		var prefixes []body.Prefix
 		var incomplete []*referenceList
@@ -80,20 +86,20 @@ func (r *Reconciler) listReferences(ctx context.Context, passes []*pass, epochFl
 		if len(prefixes) == 0 || relistCount > 0 && !r.config.Runtime.Sleep(ctx, relistDelay) {
 			return lists
 		}
-		if haveAllAnswered := r.extendLists(ctx, prefixes, incomplete, epochFloor); !haveAllAnswered || relistCount == maxRelistCount {
+		if haveAllAnswered := r.extendLists(ctx, prefixes, incomplete, epochFloor, timeout); !haveAllAnswered || relistCount == maxRelistCount {
 			return lists
 		}
 	}
 }
 
 // extendLists adds one answer of every index group to each list.
-func (r *Reconciler) extendLists(ctx context.Context, prefixes []body.Prefix, lists []*referenceList, epochFloor uint64) (haveAllAnswered bool) {
+func (r *Reconciler) extendLists(ctx context.Context, prefixes []body.Prefix, lists []*referenceList, epochFloor uint64, timeout time.Duration) (haveAllAnswered bool) {
 	groupIDs := r.config.GetMap().ListIndexGroups()
 	answers := make([][]groupAnswer, len(groupIDs))
 	r.config.Runtime.RunAll(len(groupIDs), maxConcurrentLists, func(index int) {
 		// Nodes start at different groups, so that a repair storm does not arrive at one group after another.
 		index = (index + int(r.config.NodeID)) % len(groupIDs)
-		answers[index] = r.queryGroup(ctx, groupIDs[index], prefixes)
+		answers[index] = r.queryGroup(ctx, groupIDs[index], prefixes, timeout)
 	})
 	haveAllAnswered = true
 	for index, list := range lists {
@@ -136,12 +142,8 @@ func coversKeySpace(spans []*wire.Span) bool {
 }
 
 // queryGroup returns answers for the first prefixes: for all of them, unless the group failed.
-func (r *Reconciler) queryGroup(ctx context.Context, groupID uint32, prefixes []body.Prefix) (answers []groupAnswer) {
-	for len(prefixes) > 0 {
-		timeout, isAllowed := r.groups.startCall(groupID, r.config.Runtime.Now())
-		if !isAllowed {
-			break
-		}
+func (r *Reconciler) queryGroup(ctx context.Context, groupID uint32, prefixes []body.Prefix, timeout time.Duration) (answers []groupAnswer) {
+	for len(prefixes) > 0 && r.groups.tryStartCall(groupID, r.config.Runtime.Now(), timeout) {
 		request := &wire.ListReferencesRequest{GroupId: groupID}
 		for _, prefix := range prefixes {
 			request.Prefixes = append(request.Prefixes, prefix.Encode())
@@ -182,38 +184,31 @@ func validateReferences(response *wire.ListReferencesResponse, prefixes []body.P
 // groupHealth lets only one call at a time wait for an index group that has failed, so that the other
 // passes go on pulling the remaining groups' references.
 type groupHealth struct {
-	mutex    sync.Mutex
-	failures map[uint32]groupFailure
+	mutex      sync.Mutex
+	retryTimes map[uint32]time.Time // of the groups whose last call failed
 }
 
-type groupFailure struct {
-	count     int
-	retryTime time.Time
-}
-
-func (h *groupHealth) startCall(groupID uint32, now time.Time) (timeout time.Duration, isAllowed bool) {
+func (h *groupHealth) tryStartCall(groupID uint32, now time.Time, timeout time.Duration) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	failure, hasFailed := h.failures[groupID]
-	timeout = minListTimeout << min(failure.count, maxListDoublings)
-	if hasFailed {
-		if now.Before(failure.retryTime) {
-			return 0, false
+	if retryTime, hasFailed := h.retryTimes[groupID]; hasFailed {
+		if now.Before(retryTime) {
+			return false
 		}
-		h.failures[groupID] = groupFailure{failure.count, now.Add(timeout)}
+		h.retryTimes[groupID] = now.Add(timeout)
 	}
-	return timeout, true
+	return true
 }
 
 func (h *groupHealth) finishCall(groupID uint32, now time.Time, hasSucceeded bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if hasSucceeded {
-		delete(h.failures, groupID)
+		delete(h.retryTimes, groupID)
 		return
 	}
-	if h.failures == nil {
-		h.failures = map[uint32]groupFailure{}
+	if h.retryTimes == nil {
+		h.retryTimes = map[uint32]time.Time{}
 	}
-	h.failures[groupID] = groupFailure{h.failures[groupID].count + 1, now.Add(groupRetryDelay)}
+	h.retryTimes[groupID] = now.Add(groupRetryDelay)
 }

@@ -17,6 +17,8 @@ var errCollectionPaused = errors.New("collection is paused")
 // pass is one reconciliation of one placement group.
 type pass struct {
 	order *order // its prefix is constant; the rest is guarded by Reconciler.mutex
+	// failureCount is that of the order when the pass started.
+	failureCount int
 	// isComplete: the list was complete, and each listed body is fsynced here, in missing, or no longer referenced.
 	isComplete bool
 	missing    []reference

@@ -20,8 +20,8 @@ const (
 	targetBatchWeight  = 1 << 30
 	referenceWeight    = 4 << 10
 
-	minRetryDelay = 500 * time.Millisecond
-	maxRetryDelay = 16 * time.Second
+	minRetryDelay     = 500 * time.Millisecond
+	maxRetryDoublings = 5
 	// An audit that waits this long for its fence pulls without one, as a repair does at once.
 	auditFenceWait = 10 * time.Second
 	// An order that outlives its delivered report by this long runs again: a new root leader may lack the report.
@@ -45,7 +45,7 @@ type order struct {
 	isRepair      bool
 	receiveTime   time.Time
 	retryTime     time.Time
-	retryDelay    time.Duration
+	failureCount  int    // consecutive passes that were not done
 	attemptFloor  uint64 // the floor of the last pass
 	hasPulled     bool   // a pass below minEpochFloor left nothing to pull
 	isReporting   bool   // done, but the root group has not received the report
@@ -143,7 +143,7 @@ func (r *Reconciler) ClaimBatch() *Batch {
 		// An order for another prefix length waits for the next map or is replaced by the next heartbeat.
 		if candidate.prefix.Length == current.PrefixLength && r.isMember(current, candidate.prefix.FirstHash()) &&
 			candidate.isDue(now, current.EpochFloor) && r.tryClaim(candidate.prefix) {
-			passes = append(passes, &pass{order: candidate})
+			passes = append(passes, &pass{order: candidate, failureCount: candidate.failureCount})
 		}
 	}
 	if len(passes) == 0 {
@@ -193,10 +193,10 @@ func (r *Reconciler) recordPass(finished *pass, epochFloor uint64) {
 	progress.attemptFloor = epochFloor
 	if finished.isComplete && len(finished.missing) == 0 {
 		r.Counters.DonePasses.Add(1)
-		progress.hasPulled, progress.isReporting, progress.retryDelay = true, epochFloor >= progress.minEpochFloor, 0
+		progress.hasPulled, progress.isReporting, progress.failureCount = true, epochFloor >= progress.minEpochFloor, 0
 		return
 	}
 	r.Counters.UnfinishedPasses.Add(1)
-	progress.retryDelay = min(max(2*progress.retryDelay, minRetryDelay), maxRetryDelay)
-	progress.retryTime = r.config.Runtime.Now().Add(progress.retryDelay)
+	progress.retryTime = r.config.Runtime.Now().Add(minRetryDelay << min(progress.failureCount, maxRetryDoublings))
+	progress.failureCount++
 }
