@@ -1,0 +1,148 @@
+package conformance
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/test/history"
+)
+
+const chunkedHeader = "Transfer-Encoding: chunked"
+
+func (c client) formatChunkedPut(key, value string, chunkSize int) string {
+	var text strings.Builder
+	text.WriteString(c.formatHead(http.MethodPut, formatTarget(key), chunkedHeader))
+	for start := 0; start < len(value); start += chunkSize {
+		text.WriteString(formatChunk(value[start:min(len(value), start+chunkSize)]))
+	}
+	return text.String() + formatChunk("")
+}
+
+func checkChunkedUploads(c client) {
+	for _, sizes := range [][2]int{{0, 1}, {5, 1}, {100_000, 777}, {32 << 10, 32 << 10}, {history.MaxValueSize, 1 << 20}} {
+		value := makeValue(sizes[0])
+		require.Equal(c.t, len(value), c.sendText(http.MethodPut, c.formatChunkedPut("key", value, sizes[1])).requireHead().Size)
+		c.selectGateway(1).getKey("key").requireValue(value)
+	}
+	start := c.formatHead(http.MethodPut, formatTarget("key"), chunkedHeader)
+	c.sendText(http.MethodPut, start+"2;name=value\r\nab\r\n0\r\nX-Trailer: 1\r\n\r\n").requireHead()
+	c.sendText(http.MethodPut, c.formatChunkedPut("key", makeValue(history.MaxValueSize+1), 1<<20)).requireError(http.StatusRequestEntityTooLarge, "26214400")
+	for _, malformed := range []string{"zz\r\nab\r\n0\r\n\r\n", "1\r\nab\r\n0\r\n\r\n", "-1\r\n\r\n", "ffffffffffffffffff\r\n"} {
+		c.sendText(http.MethodPut, start+formatChunk("valid")+malformed).requireError(http.StatusBadRequest)
+	}
+	c.getKey("key").requireValue("ab")
+}
+
+func checkExpectContinue(c client) {
+	const expect = "Expect: 100-continue"
+	value := makeValue(1 << 20)
+	for framing, body := range map[string]string{"Content-Length: 1048576": value, chunkedHeader: formatChunk(value) + formatChunk("")} {
+		opened := c.dialGateway()
+		opened.writeText(c.formatHead(http.MethodPut, formatTarget("key"), expect, framing))
+		opened.readResponse(http.MethodPut).requireStatus(http.StatusContinue)
+		opened.writeText(body)
+		require.Equal(c.t, formatHash(value), opened.readResponse(http.MethodPut).requireHead().Hash)
+	}
+	c.sendText(http.MethodPut, c.formatHead(http.MethodPut, formatTarget("key"), expect, "Content-Length: 26214401")).
+		requireError(http.StatusRequestEntityTooLarge, "26214401")
+	c.sendText(http.MethodPut, c.selectToken("wrong").formatHead(http.MethodPut, formatTarget("key"), expect, "Content-Length: 1")).
+		requireError(http.StatusUnauthorized)
+	c.getKey("key").requireValue(value)
+}
+
+// listIncompletePuts returns requests that end at each place where a parser could mistake the end for the body's.
+func (c client) listIncompletePuts() (requests []string) {
+	for _, sizes := range [][2]int{{10, 0}, {10, 9}, {100_000, 8192}, {100_000, 99_999}, {5 << 20, 1 << 20}} {
+		requests = append(requests, c.formatHead(http.MethodPut, formatTarget("key"), fmt.Sprintf("Content-Length: %d", sizes[0]))+makeValue(sizes[1]))
+	}
+	chunked := c.formatHead(http.MethodPut, formatTarget("key"), chunkedHeader)
+	for _, body := range []string{"", "5", "5\r\n", "5\r\nab", "5\r\nabcde", formatChunk("abcde"), formatChunk(makeValue(100_000)), formatChunk("abcde") + "0"} {
+		requests = append(requests, chunked+body)
+	}
+	return append(requests, strings.TrimSuffix(c.formatHead(http.MethodPut, formatTarget("key")), "\r\n"))
+}
+
+// requireClosedWithoutSuccess waits until the gateway closes the connection.
+func (c connection) requireClosedWithoutSuccess(request string) {
+	c.t.Helper()
+	received, err := io.ReadAll(c.reader)
+	require.NotErrorIs(c.t, err, os.ErrDeadlineExceeded, "the connection is still open after %.250q", request)
+	require.NotContains(c.t, string(received), "HTTP/1.1 2", "after %.250q", request)
+}
+
+func checkInterruptedUploads(c client) {
+	c.putKey("key", "original").requireHead()
+	for _, request := range c.listIncompletePuts() {
+		opened := c.dialGateway()
+		opened.writeText(request)
+		require.NoError(c.t, opened.CloseWrite())
+		opened.requireClosedWithoutSuccess(request)
+		c.getKey("key").requireValue("original")
+	}
+}
+
+func checkStalledClients(c client) {
+	large := makeValue(history.MaxValueSize)
+	c.putKey("large", large).requireHead()
+	download := c.dialGateway()
+	require.NoError(c.t, download.SetReadBuffer(4096))
+	download.writeText(c.formatRequest(http.MethodGet, formatTarget("large"), ""))
+	requests, connections := c.listIncompletePuts(), []connection{}
+	for _, request := range requests {
+		opened := c.dialGateway()
+		opened.writeText(request)
+		connections = append(connections, opened)
+	}
+	c.putKey("other", large).requireHead()
+	for i, opened := range connections {
+		opened.requireClosedWithoutSuccess(requests[i])
+	}
+	c.getKey("key").requireError(http.StatusNotFound)
+	// A write fails once the gateway has given up the download that nobody reads.
+	for err := error(nil); err == nil; time.Sleep(200 * time.Millisecond) {
+		_, err = download.Write([]byte("\r\n"))
+		require.NotErrorIs(c.t, err, os.ErrDeadlineExceeded, "the stalled download is still open")
+	}
+}
+
+// A body that the gateway does not need must never be read as the connection's next request.
+func checkConnectionReuse(c client) {
+	c.putKey("key", "original").requireHead()
+	embedded := c.formatRequest(http.MethodDelete, formatTarget("key"), "")
+	for _, paddingBytes := range []int{0, 8192, 100_000} {
+		body := strings.Repeat("\r\n", paddingBytes/2) + embedded
+		for _, first := range [][2]string{
+			{http.MethodPut, formatTarget("key") + "?ttl=0"}, {http.MethodGet, formatTarget("key")}, {http.MethodDelete, formatTarget("absent")},
+			{http.MethodGet, "/v1/keys"}, {http.MethodGet, "/healthz"},
+		} {
+			for _, request := range []string{
+				c.formatRequest(first[0], first[1], body), c.formatHead(first[0], first[1], chunkedHeader) + formatChunk(body) + formatChunk(""),
+			} {
+				opened := c.dialGateway()
+				go func() {
+					_, _ = io.WriteString(opened, request+c.formatRequest(http.MethodGet, formatTarget("key"), ""))
+				}()
+				opened.readResponse(first[0])
+				// The gateway may close the connection, or answer the real second request.
+				if _, err := opened.reader.Peek(1); err == nil {
+					second := opened.readResponse(http.MethodGet)
+					require.Equal(c.t, "original", second.body, "status %d after %.200q with %d bytes of padding", second.status, request, paddingBytes)
+				}
+				c.getKey("key").requireValue("original")
+			}
+		}
+	}
+
+	opened := c.dialGateway()
+	opened.writeText(c.formatRequest(http.MethodPut, formatTarget("pipelined"), "value") +
+		c.formatRequest(http.MethodHead, formatTarget("pipelined"), "") + c.formatRequest(http.MethodGet, formatTarget("pipelined"), ""))
+	opened.readResponse(http.MethodPut).requireHead()
+	opened.readResponse(http.MethodHead).requireStatus(http.StatusOK)
+	opened.readResponse(http.MethodGet).requireValue("value")
+}

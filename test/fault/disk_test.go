@@ -1,0 +1,135 @@
+package fault
+
+import (
+	"testing"
+	"time"
+
+	"github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/test/testcluster"
+)
+
+// damageLeaderDomains damages the control and storage disks of three domains in turn. Three are enough
+// to lose every copy of a body, or a majority of a log, unless each domain was really rebuilt.
+func damageLeaderDomains(inject injector) func(*scenario) {
+	return func(s *scenario) {
+		s.startLoad()
+		for _, kind := range []string{admin.GroupIndex, admin.GroupRoot, admin.GroupIndex} {
+			undo := inject(s, s.listDisks(s.FindBusiestGroup(kind).Leader)...)
+			s.waitForService()
+			undo()
+		}
+		s.clearGatewayCaches(s.ListNodes(testcluster.Gateway)...)
+		s.requireFullRepair()
+	}
+}
+
+func TestWipedDirectories(t *testing.T) {
+	testcluster.RequireFullSuite(t)
+	runScenario(t, damageLeaderDomains(wipeDisks))
+}
+
+func TestRolledBackDirectories(t *testing.T) {
+	testcluster.RequireFullSuite(t)
+	runScenario(t, damageLeaderDomains(rollBackDisks))
+}
+
+// Corruption of a stopped node, as in BUG-08. A corrupt body that nothing has read yet is still a disk
+// fault, so only one domain is damaged.
+func TestCorruptDirectories(t *testing.T) {
+	testcluster.RequireFullSuite(t)
+	runScenario(t, func(s *scenario) {
+		s.startLoad()
+		disks := s.listDisks(s.FindBusiestGroup(admin.GroupIndex).Leader)
+		for range 3 {
+			time.Sleep(faultDuration)
+			corruptDisks(s, disks...)()
+			// Elections that need the repaired voter.
+			others := testcluster.Subtract(s.FindBusiestGroup(admin.GroupIndex).Voters, disks...)[:2]
+			s.PauseNodes(others...)
+			s.waitForService()
+			s.ResumeNodes(others...)
+			s.waitForRecovery()
+		}
+		s.clearGatewayCaches(s.ListNodes(testcluster.Gateway)...)
+		s.requireFullRepair()
+	})
+}
+
+// Most bodies of a running storage node get a flipped bit, and the gateways must read them again.
+func TestBitFlipsNeverReachClients(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.startLoad()
+		time.Sleep(time.Second)
+		s.FlipBits(s.chooseName(s.ListNodes(testcluster.Storage)), s.random, 4<<10, 2<<10)
+		s.clearGatewayCaches(s.ListNodes(testcluster.Gateway)...)
+		s.waitForService()
+		time.Sleep(faultDuration)
+		s.options.DomainCount = 3
+	})
+}
+
+// A voter forgets entries that only it and two unreachable voters hold. It must not form a majority
+// with the two voters that never had them (BUG-16).
+func TestForgetfulVoterJoinsStaleMinority(t *testing.T) {
+	testcluster.RequireFullSuite(t)
+	t.Parallel()
+	useFiveVoters := func(options *testcluster.Options) {
+		options.ControlNodeCount, options.IndexGroupCount, options.RepairDelay = 5, 1, time.Hour
+	}
+	for _, damage := range []string{"rollback", "wipe"} {
+		t.Run(damage, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.RequirePartitions()
+				s.startLoad()
+				voters := s.ListNodes(testcluster.Control)
+				current, forgetful, stale := voters[:2], voters[2], voters[3:]
+				snapshot := s.CopyDirectory(forgetful)
+				s.Partition(testcluster.Symmetric, stale, voters[:3])
+				s.waitForService()
+				time.Sleep(faultDuration)
+
+				s.KillNodes(forgetful)
+				if damage == "wipe" {
+					s.WipeDirectory(forgetful)
+				} else {
+					s.RestoreDirectory(forgetful, snapshot)
+				}
+				s.PauseNodes(current...)
+				s.HealNetwork()
+				s.StartNodes(forgetful)
+				time.Sleep(4 * faultDuration)
+				s.ResumeNodes(current...)
+				s.waitForRecovery()
+			}, useFiveVoters)
+		})
+	}
+}
+
+func TestFullDisks(t *testing.T) {
+	testcluster.RequireFullSuite(t)
+	runScenario(t, func(s *scenario) {
+		control, storage := s.FindBusiestGroup(admin.GroupRoot).Leader, s.ListNodes(testcluster.Storage)
+		s.MoveToMemoryVolumes(append(storage, control)...)
+		s.startLoad()
+		s.startCollection()
+
+		// A control node cannot work without its log and may exit, so it is restarted.
+		s.FillDisk(control)
+		s.FillDisk(storage[0])
+		time.Sleep(2 * faultDuration)
+		s.waitForService()
+		s.GrowDisk(control)
+		killNodes(s, control)()
+
+		// Storage nodes must keep running and reading, and accept bodies again without a restart (BUG-07).
+		for _, name := range storage[1:] {
+			s.FillDisk(name)
+		}
+		s.clearGatewayCaches(s.ListNodes(testcluster.Gateway)...)
+		time.Sleep(3 * faultDuration)
+		for _, name := range storage {
+			s.GrowDisk(name)
+		}
+		s.requireFullRepair()
+	})
+}

@@ -1,0 +1,53 @@
+package planted
+
+import "github.com/corvane/certkv/test/history"
+
+var defects = []defect{
+	{
+		name: "stale read from the head cache", scenario: "TestKillEverything", expected: history.PromiseLinearizable,
+		substitutions: []substitution{{"control/index/cache.go", "maphash.String(c.seed, key)]; ok {", "maphash.String(c.seed, key)]; ok && len(head) > 0 {"}},
+	},
+	{
+		name: "acknowledgement on one copy", scenario: "TestOneStorageDomainAcknowledgesNoPut", expected: history.PromiseCopies,
+		substitutions: []substitution{{"clustermap/map.go", "MinDomainCount = 2", "MinDomainCount = 1"}},
+	},
+	{
+		name: "skipped rejoin", scenario: "TestForgetfulVoterJoinsStaleMinority/rollback", expected: history.PromiseDurable,
+		substitutions: []substitution{{
+			"consensus/protocol/rejoin.go", "	if r.poll.NeedsConfirmation && !n.isConfirmedByAllVoters() {",
+			"	if n.membership.Index != 0 {\nr.isActive, r.isCaughtUp = true, true\nreturn\n}\nif r.poll.NeedsConfirmation && !n.isConfirmedByAllVoters() {",
+		}},
+	},
+	{
+		// Only the gateway's own retries are applied twice: results under an Idempotency-Key are still stored.
+		name: "double apply", scenario: "TestLostCommitReplies", expected: history.PromiseAtMostOnce,
+		substitutions: []substitution{{
+			"control/index/apply.go", "m.storeResult(write, position, outcomes[position])",
+			"if write.RetentionMs > 0 {\nm.storeResult(write, position, outcomes[position])\n}",
+		}},
+	},
+	{
+		name: "key skipped between pages", scenario: "TestKillEverything", expected: history.PromiseScans,
+		substitutions: []substitution{{"gateway/list.go", "return encodeCursor(lastKey), nil", "_, lastKey = wire.SplitIndexKey(indexKey)\nreturn encodeCursor(lastKey), nil"}},
+	},
+	{
+		name: "missing fsync of bodies", scenario: "TestPowerLoss", expected: history.PromiseCopies,
+		substitutions: []substitution{{"storage/segment/writer.go", "err := file.SyncData(); err != nil", "err := error(nil); err != nil"}},
+	},
+	{
+		name: "missing fsync of the log", scenario: "TestPowerLoss", expected: history.PromiseDurable,
+		substitutions: []substitution{{"consensus/wal/wal.go", "	return file.SyncData()\n", "	return nil\n"}},
+	},
+	{
+		name: "collection without pins", scenario: "TestCollectionWithLongPauses", expected: history.PromiseCopies,
+		substitutions: []substitution{{"storage/pin/table.go", "if max(s.baseEpoch, s.epochs[getKey(&hash)]) < minEpoch {", "if true {"}},
+	},
+	{
+		name: "commit below the epoch floor", scenario: "TestCollectionBetweenStoreAndCommit", expected: history.PromiseCopies,
+		substitutions: []substitution{{"control/index/apply.go", " || write.Epoch < m.next.epochFloor)", ")"}},
+	},
+	{
+		name: "collection with an incomplete list", scenario: "TestUnreachableIndexGroupStopsCollectionOnly", expected: history.PromiseCopies,
+		substitutions: []substitution{{"storage/reconcile/pass.go", "if lists[index].isComplete && ctx.Err() == nil {", "if ctx.Err() == nil {"}},
+	},
+}

@@ -1,0 +1,6 @@
+//go:build faulttest
+
+package testcluster
+
+// IsFullSuite is set by the build tag faulttest.
+const IsFullSuite = true
