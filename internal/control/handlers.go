@@ -40,7 +40,7 @@ func (n *controlNode) getLeader() (*leader, error) {
 
 // convertRefusal tells an RPC caller not to repeat a command that the state machine refused.
 func convertRefusal(err error) error {
-	if refusal, ok := errors.AsType[*root.Refusal](err); ok {
+	if refusal, ok := errors.AsType[*root.RefusalError](err); ok {
 		return rpc.Errorf(rpc.CodeInvalid, "%s", refusal.Message)
 	}
 	return err

@@ -32,7 +32,7 @@ const (
 	seedSize        = 32
 )
 
-// Leader is the root leader. Its errors are a *root.Refusal, or failures that rpc.Classify describes.
+// Leader is the root leader. Its errors are a *root.RefusalError, or failures that rpc.Classify describes.
 type Leader interface {
 	// GetState returns a state that contains every command for which Propose has returned.
 	GetState() *root.State
@@ -175,7 +175,7 @@ func (e *httpError) Error() string { return e.message }
 // encodeFailure returns err itself unless it is a final answer.
 func encodeFailure(err error) (*wire.AdminResponse, error) {
 	failure, isFinal := errors.AsType[*httpError](err)
-	if refusal, ok := errors.AsType[*root.Refusal](err); ok {
+	if refusal, ok := errors.AsType[*root.RefusalError](err); ok {
 		failure, isFinal = convertRefusal(refusal), true
 	}
 	if !isFinal {
@@ -184,7 +184,7 @@ func encodeFailure(err error) (*wire.AdminResponse, error) {
 	return encodeResponse(failure.status, api.ErrorResponse{Error: api.ErrorDetail{Code: failure.code, Message: failure.message}})
 }
 
-func convertRefusal(refusal *root.Refusal) *httpError {
+func convertRefusal(refusal *root.RefusalError) *httpError {
 	switch refusal.Reason {
 	case root.ReasonNotFound:
 		return &httpError{http.StatusNotFound, "not_found", refusal.Message}

@@ -98,7 +98,7 @@ func (f *fixture) apply(kind isCommand_Kind) {
 func (f *fixture) requireRefused(reason Reason, kind isCommand_Kind) {
 	f.t.Helper()
 	before := f.getState()
-	var refusal *Refusal
+	var refusal *RefusalError
 	require.ErrorAs(f.t, f.applyEntry(&Command{Kind: kind})[0], &refusal)
 	require.Equal(f.t, reason, refusal.Reason, refusal.Message)
 	require.Same(f.t, before.Map, f.getState().Map)

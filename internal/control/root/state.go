@@ -94,7 +94,7 @@ func FindReplica(replicaIDs []uint64, nodeID uint32) uint64 {
 // GetReplicaEpoch returns the epoch that added a replica to the map.
 func GetReplicaEpoch(replicaID uint64) uint64 { return replicaID >> 32 }
 
-// Reason classifies a Refusal.
+// Reason classifies a RefusalError.
 type Reason int
 
 // The reasons.
@@ -104,15 +104,15 @@ const (
 	ReasonConflict
 )
 
-// Refusal is the result of a command that changed nothing.
-type Refusal struct {
+// RefusalError is the result of a command that changed nothing.
+type RefusalError struct {
 	Reason  Reason
 	Message string
 }
 
-func (r *Refusal) Error() string { return r.Message }
+func (r *RefusalError) Error() string { return r.Message }
 
-// Refuse returns a *Refusal with a formatted message.
+// Refuse returns a *RefusalError with a formatted message.
 func Refuse(reason Reason, format string, arguments ...any) error {
-	return &Refusal{reason, fmt.Sprintf(format, arguments...)}
+	return &RefusalError{reason, fmt.Sprintf(format, arguments...)}
 }

@@ -21,7 +21,7 @@ type transaction struct {
 	changedTenants                             []*wire.Tenant
 }
 
-// Apply returns the state after entry, and for each command nil or a *Refusal.
+// Apply returns the state after entry, and for each command nil or a *RefusalError.
 func (s *State) Apply(entry *Entry) (*State, []error) {
 	t, results := s.execute(entry)
 	return t.State, results

@@ -178,7 +178,7 @@ func (p *groupPlan) repairVoters(group *wire.Group, voters []uint32) []uint32 {
 		}
 		others := excludeNodes(planned, []uint32{nodeID})
 		if added := p.selectVoter(candidates, others); added != 0 {
-			planned = append(others, added)
+			planned = slices.Concat(others, []uint32{added})
 		} else if voter.isRemoved() && len(others) > 0 {
 			planned = others
 		}
@@ -195,7 +195,7 @@ func (p *groupPlan) balanceVoters(voters []uint32) []uint32 {
 	for _, nodeID := range voters {
 		others := excludeNodes(voters, []uint32{nodeID})
 		if added := p.selectVoter(candidates, others); added != 0 && p.replicas[nodeID]-p.replicas[added] > bestGain {
-			planned, bestGain = append(others, added), p.replicas[nodeID]-p.replicas[added]
+			planned, bestGain = slices.Concat(others, []uint32{added}), p.replicas[nodeID]-p.replicas[added]
 		}
 	}
 	return planned
