@@ -171,18 +171,18 @@ func (m *model) stepMove(t *rapid.T) {
 		return
 	}
 	move := m.move
-	switch source := m.h.getMove(move.source).Phase; {
-	case source == phaseExporting:
+	switch m.h.getMove(move.source).Phase {
+	case phaseExporting:
 		if move.copyChunk(); rapid.Bool().Draw(t, "freeze") {
 			move.requirePhase(move.source, phaseFrozen)
 		}
 		return
-	case source == phaseFrozen:
+	case phaseFrozen:
 		move.freezeAndCopy()
 		move.requirePhase(move.source, phaseReleased)
 		m.owner = 0
 		return
-	case source == phaseCanceled:
+	case phaseCanceled:
 		move.sendStep(move.target, phaseDiscarding, nil)
 	default:
 		move.requirePhase(move.target, phaseActive)
