@@ -1,7 +1,10 @@
 // Package pace spaces batches under load, so that one fsync or one round trip serves many requests.
 package pace
 
-import "time"
+import (
+	"math/bits"
+	"time"
+)
 
 // Pacer sets the interval between the starts of batches from their recent sizes. A lone sequential
 // caller produces batches of one and is never delayed. A Pacer belongs to one goroutine.
@@ -21,11 +24,27 @@ func (p *Pacer) Record(now time.Time, itemCount int) {
 
 // Delay returns how long after now the next batch may start, or 0.
 func (p *Pacer) Delay(now time.Time) time.Duration {
-	interval := min(time.Duration((p.meanSize-1)*float64(p.PerItem)), p.Max)
+	interval := p.getInterval()
 	if delay := interval - now.Sub(p.lastStart); interval >= minInterval && delay > 0 {
 		return delay
 	}
 	return 0
+}
+
+// AlignedDelay is Delay for batches that start at multiples of the interval on the wall clock, with the
+// interval rounded down to a power of two milliseconds. The batches of all pacers in a cluster then
+// coincide, and share their receivers' wakeups and log syncs.
+func (p *Pacer) AlignedDelay(now time.Time) time.Duration {
+	milliseconds := p.getInterval().Milliseconds()
+	if milliseconds <= 0 {
+		return 0
+	}
+	interval := time.Millisecond << (bits.Len64(uint64(milliseconds)) - 1)
+	return now.Truncate(interval).Add(interval).Sub(now)
+}
+
+func (p *Pacer) getInterval() time.Duration {
+	return min(time.Duration((p.meanSize-1)*float64(p.PerItem)), p.Max)
 }
 
 // An idle Go runtime rounds a sleep up to 1 ms, so a much shorter interval would overshoot.

@@ -22,9 +22,10 @@ const (
 	// maxResultCount bounds the result table at about 1 GiB.
 	maxResultCount = 10 << 20
 
-	// An entry costs a log sync on every voter, so writes wait for each other under load.
-	paceIntervalPerWrite = time.Millisecond
-	maxPaceInterval      = 8 * time.Millisecond
+	// An entry costs a log sync on every voter, as much CPU time as 30 writes, so concurrent writes wait
+	// for each other. See journal/index-commit-pacing.md.
+	paceIntervalPerWrite = 32 * time.Millisecond
+	maxPaceInterval      = 16 * time.Millisecond
 
 	// A request with an epoch beyond the leader's map waits this long for the map.
 	mapTimeout      = 200 * time.Millisecond
@@ -144,7 +145,7 @@ func (c *committer) enqueue(pending *pendingCommit) {
 	if len(pending.writes) == 0 {
 		c.task.Schedule(0) // A read is waiting.
 	} else if !c.isScheduled {
-		c.task.Schedule(c.pacer.Delay(c.runtime.Now()))
+		c.task.Schedule(c.pacer.AlignedDelay(c.runtime.Now()))
 	}
 	c.isScheduled = true
 }
@@ -170,10 +171,11 @@ func (c *committer) proposeQueued() {
 func (c *committer) takeReady(mapEpoch uint64) []*pendingCommit {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	now, queued, writeCount := c.runtime.Now(), c.queue, 0
+	now, queued, writeCount, proposedBytes := c.runtime.Now(), c.queue, 0, c.pendingBytes
 	ready := queued[:0]
 	c.queue, c.isScheduled = nil, false
 	for _, pending := range queued {
+		proposedBytes -= pending.byteCount
 		if pending.maxEpoch > mapEpoch && pending.mapDeadline.IsZero() {
 			pending.mapDeadline = now.Add(mapTimeout)
 		}
@@ -187,7 +189,8 @@ func (c *committer) takeReady(mapEpoch uint64) []*pendingCommit {
 		c.task.Schedule(mapPollInterval)
 	}
 	if writeCount > 0 {
-		c.pacer.Record(now, writeCount)
+		// An entry in flight shows concurrency even if every batch has one write.
+		c.pacer.Record(now, writeCount+min(proposedBytes, 1))
 	}
 	return ready
 }

@@ -232,3 +232,21 @@ func TestNewerFormatIsRefused(t *testing.T) {
 	require.NoError(t, store.DB.Set([]byte{ownershipPrefix}, encoded, pebble.NoSync))
 	require.ErrorContains(t, newMachine(0, newMetrics(nil)).Restore(store), "format_version 2")
 }
+
+func TestOnlyConcurrentWritersArePaced(t *testing.T) {
+	h := newHarness(t)
+	replica, start := h.replicas[firstGroup], h.runtime.now
+	for range 20 {
+		h.putKeys("k")
+	}
+	require.Equal(t, start, h.runtime.now)
+
+	// The first writes overlap, and then 500 arrive per second.
+	entryCount := len(replica.log)
+	for index := range 500 {
+		replica.isApplyPaused = index < 4
+		h.startCommit(firstGroup, h.newPut("k", "v"))
+		h.advanceClock(2 * time.Millisecond)
+	}
+	require.InDelta(t, float64(time.Second/maxPaceInterval), len(replica.log)-entryCount, 8)
+}
