@@ -29,8 +29,10 @@ These are single runs on 16 cores shared with other work (load average 55 to 75)
 | 0.25 ms for reads and writes | 13.2 s, 4.3 s | not recorded; 0.25 to 0.66 |
 | 0.5 ms for reads, 2 ms for writes (chosen) | 2.1 s | 0.63 to 1 |
 
-The first allowance was a wrong guess: the store spaces group commits by up to 2 ms when writers are concurrent, so repair's own writes could look like overload.
-No request failed in these runs. The effect on p99 was within the noise of the machine, and remains to be measured on separate hosts.
+The larger allowance is reasoned: the store spaces group commits by up to 2 ms when writers are concurrent, so repair's own writes could look like overload.
+The 13.2 s is probably not the allowance's doing: in later runs, one or two placement groups stayed degraded for up to 10 s after the copying had ended,
+until the root group's next reconciliation for failed writes.
+No request failed in the first run; the others were not checked for it. The effect on p99 was within the noise of the machine, and remains to be measured on separate hosts.
 
 ## Sources
 
