@@ -14,7 +14,7 @@ import (
 	"github.com/corvane/certkv/internal/wire"
 )
 
-// A write takes about one commit interval whatever the load, so this many make a full bulk request take under a second.
+// A write waits for one commit whatever the load, so the duration of a bulk request depends on this bound.
 const maxBulkConcurrency = 512
 
 // BulkWrite is one put or delete of WriteMany.
