@@ -35,28 +35,38 @@ func (s *scenario) putOnTwoDomains(key string, value []byte) history.Attempt {
 	return put
 }
 
-func TestTwoMembersDown(t *testing.T) {
-	runScenario(t, func(s *scenario) {
+// takeTwoMembersDown injects one fault into each of two members of a placement group, and then puts a new body there.
+func takeTwoMembersDown(injectFirst, injectSecond injector) func(*scenario) {
+	return func(s *scenario) {
 		s.startLoad()
 		value := s.makeValue(200)
-		require.Equal(t, history.OutcomeOK, s.putOnTwoDomains("members/0", value).Outcome)
+		require.Equal(s.t, history.OutcomeOK, s.putOnTwoDomains("members/0", value).Outcome)
 		copies := s.sendRequest("", history.KindLocate, s.recorder.GetTenants()[0], "members/0", nil).Copies
 		neighbor := s.makeNeighborValue(history.SumValue(value))
 
 		start := s.recorder.GetTime()
-		s.KillNodes(copies[0].Node, copies[1].Node)
+		undoFirst, undoSecond := injectFirst(s, copies[0].Node), injectSecond(s, copies[1].Node)
 		put := s.putOnTwoDomains("members/1", neighbor)
 		for i := 2; put.Outcome != history.OutcomeOK && put.Return-start < testcluster.RecoveryTimeout; i++ {
 			put = s.putOnTwoDomains(fmt.Sprintf("members/%d", i), neighbor)
 		}
-		t.Logf("a put succeeded %s after two of its members were killed", put.Return-start)
-		require.Equal(t, history.OutcomeOK, put.Outcome, put.Error)
+		s.t.Logf("a put succeeded %s after two of its members went down", put.Return-start)
+		require.Equal(s.t, history.OutcomeOK, put.Outcome, put.Error)
 		if testcluster.IsFullSuite { // `go test ./...` shares its cores with every other package.
-			require.Less(t, put.Return-start, 5*time.Second)
+			require.Less(s.t, put.Return-start, 5*time.Second)
 		}
-		s.StartNodes(copies[0].Node, copies[1].Node)
+		undoFirst()
+		undoSecond()
 		s.waitForRecovery()
-	})
+	}
+}
+
+func TestTwoMembersKilled(t *testing.T) { runScenario(t, takeTwoMembersDown(killNodes, killNodes)) }
+
+// Neither member refuses the connection, so the gateway learns nothing from them.
+func TestTwoMembersSilent(t *testing.T) {
+	testcluster.RequireFullSuite(t)
+	runScenario(t, takeTwoMembersDown(cutOffNodes(testcluster.Symmetric), pauseNodes))
 }
 
 func TestOneStorageDomainAcknowledgesNoPut(t *testing.T) {

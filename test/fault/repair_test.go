@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/client/admin"
@@ -121,6 +122,7 @@ func TestUnreachableIndexGroupStopsCollectionOnly(t *testing.T) {
 		s.sendInParallel(2*keysPerTenant, func(i int) history.Attempt {
 			return s.sendRequest("", history.KindPut, tenants[i%2], fmt.Sprintf("kept/%d", i/2), history.MakeValue(*seed+1, uint64(i), 1000))
 		})
+		s.Reconcile()             // The fence passes the puts' pins, so only the reference lists protect the bodies.
 		time.Sleep(faultDuration) // Heartbeats report the body counts.
 
 		status := s.GetStatus()
@@ -141,7 +143,7 @@ func TestUnreachableIndexGroupStopsCollectionOnly(t *testing.T) {
 		require.Error(t, s.Admin.Call(ctx, http.MethodPost, "/v1/admin/reconcile", nil, nil), "a reconcile completed without group %d", groups[0].ID)
 		for name, count := range countBodies(s.GetStatus()) {
 			if name != storage {
-				require.GreaterOrEqual(t, count, countBodies(status)[name], "body_count of %s", name)
+				assert.GreaterOrEqual(t, count, countBodies(status)[name], "body_count of %s", name)
 			}
 		}
 		s.StartNodes(killed...)

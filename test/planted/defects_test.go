@@ -2,17 +2,20 @@ package planted
 
 import "github.com/corvane/certkv/test/history"
 
+// lostBody: the final get of a lost body fails, unless a gateway has cached it; then its locate does.
+var lostBody = []history.Promise{history.PromiseDurable, history.PromiseCopies}
+
 var defects = []defect{
 	{
-		name: "stale read from the head cache", scenario: "TestKillEverything", expected: history.PromiseLinearizable,
+		name: "stale read from the head cache", scenario: "TestKillEverything", expected: []history.Promise{history.PromiseLinearizable},
 		substitutions: []substitution{{"control/index/cache.go", "maphash.String(c.seed, key)]; ok {", "maphash.String(c.seed, key)]; ok && len(head) > 0 {"}},
 	},
 	{
-		name: "acknowledgement on one copy", scenario: "TestOneStorageDomainAcknowledgesNoPut", expected: history.PromiseCopies,
+		name: "acknowledgement on one copy", scenario: "TestOneStorageDomainAcknowledgesNoPut", expected: []history.Promise{history.PromiseCopies},
 		substitutions: []substitution{{"clustermap/map.go", "MinDomainCount = 2", "MinDomainCount = 1"}},
 	},
 	{
-		name: "skipped rejoin", scenario: "TestForgetfulVoterJoinsStaleMinority/rollback", expected: history.PromiseDurable,
+		name: "skipped rejoin", scenario: "TestForgetfulVoterJoinsStaleMinority/rollback", expected: []history.Promise{history.PromiseDurable},
 		substitutions: []substitution{{
 			"consensus/protocol/rejoin.go", "	if r.poll.NeedsConfirmation && !n.isConfirmedByAllVoters() {",
 			"	if n.membership.Index != 0 {\nr.isActive, r.isCaughtUp = true, true\nreturn\n}\nif r.poll.NeedsConfirmation && !n.isConfirmedByAllVoters() {",
@@ -20,34 +23,34 @@ var defects = []defect{
 	},
 	{
 		// Only the gateway's own retries are applied twice: results under an Idempotency-Key are still stored.
-		name: "double apply", scenario: "TestLostCommitReplies", expected: history.PromiseAtMostOnce,
+		name: "double apply", scenario: "TestLostCommitReplies", expected: []history.Promise{history.PromiseAtMostOnce},
 		substitutions: []substitution{{
 			"control/index/apply.go", "m.storeResult(write, position, outcomes[position])",
 			"if write.RetentionMs > 0 {\nm.storeResult(write, position, outcomes[position])\n}",
 		}},
 	},
 	{
-		name: "key skipped between pages", scenario: "TestKillEverything", expected: history.PromiseScans,
+		name: "key skipped between pages", scenario: "TestKillEverything", expected: []history.Promise{history.PromiseScans},
 		substitutions: []substitution{{"gateway/list.go", "return encodeCursor(lastKey), nil", "_, lastKey = wire.SplitIndexKey(indexKey)\nreturn encodeCursor(lastKey), nil"}},
 	},
 	{
-		name: "missing fsync of bodies", scenario: "TestPowerLoss", expected: history.PromiseCopies,
+		name: "missing fsync of bodies", scenario: "TestPowerLoss", expected: lostBody,
 		substitutions: []substitution{{"storage/segment/writer.go", "err := file.SyncData(); err != nil", "err := error(nil); err != nil"}},
 	},
 	{
-		name: "missing fsync of the log", scenario: "TestPowerLoss", expected: history.PromiseDurable,
+		name: "missing fsync of the log", scenario: "TestPowerLoss", expected: []history.Promise{history.PromiseDurable},
 		substitutions: []substitution{{"consensus/wal/wal.go", "	return file.SyncData()\n", "	return nil\n"}},
 	},
 	{
-		name: "collection without pins", scenario: "TestCollectionWithLongPauses", expected: history.PromiseCopies,
+		name: "collection without pins", scenario: "TestCollectionWithLongPauses", expected: lostBody,
 		substitutions: []substitution{{"storage/pin/table.go", "if max(s.baseEpoch, s.epochs[getKey(&hash)]) < minEpoch {", "if true {"}},
 	},
 	{
-		name: "commit below the epoch floor", scenario: "TestCollectionBetweenStoreAndCommit", expected: history.PromiseCopies,
+		name: "commit below the epoch floor", scenario: "TestCollectionBetweenStoreAndCommit", expected: lostBody,
 		substitutions: []substitution{{"control/index/apply.go", " || write.Epoch < m.next.epochFloor)", ")"}},
 	},
 	{
-		name: "collection with an incomplete list", scenario: "TestUnreachableIndexGroupStopsCollectionOnly", expected: history.PromiseCopies,
+		name: "collection with an incomplete list", scenario: "TestUnreachableIndexGroupStopsCollectionOnly", expected: lostBody,
 		substitutions: []substitution{{"storage/reconcile/pass.go", "if lists[index].isComplete && ctx.Err() == nil {", "if ctx.Err() == nil {"}},
 	},
 }

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -23,9 +24,9 @@ type substitution struct{ file, original, replacement string }
 type defect struct {
 	name          string
 	substitutions []substitution
-	// scenario is the test in test/fault that must report expected.
+	// scenario is the test in test/fault that must report one of expected.
 	scenario string
-	expected history.Promise
+	expected []history.Promise
 }
 
 func TestScenariosCatchPlantedDefects(t *testing.T) {
@@ -45,8 +46,9 @@ func TestScenariosCatchPlantedDefects(t *testing.T) {
 				t.Skipf("%s", output)
 			}
 			require.Error(t, err, "%s passed with the defect:\n%s", planted.scenario, output)
-			report := regexp.MustCompile(`violated promises: \[[^]]*` + string(planted.expected) + `[^]]*\]`).Find(output)
-			require.NotNil(t, report, "%s failed without reporting %s:\n%s", planted.scenario, planted.expected, output)
+			report := regexp.MustCompile(`violated promises: \[[^]]*\]`).FindString(string(output))
+			isReported := slices.ContainsFunc(planted.expected, func(promise history.Promise) bool { return strings.Contains(report, string(promise)) })
+			require.True(t, isReported, "%s failed without reporting %s:\n%s", planted.scenario, planted.expected, output)
 			t.Logf("%s: %s", planted.scenario, report)
 		})
 	}
