@@ -29,6 +29,8 @@ type driver struct {
 	*Mover
 	revision uint64
 	record   *wire.MoveRecord
+	// frozenAt is when this driver asked the source to freeze, if it did.
+	frozenAt time.Time
 }
 
 // finishMove returns nil or ErrCanceled once the record says that the move has finished.
@@ -88,6 +90,7 @@ func (d *driver) copySpan(ctx context.Context) error {
 	if target, err = d.copyChunks(ctx, target, (*wire.MoveChunk).GetIsCaughtUp); err != nil {
 		return err
 	}
+	d.frozenAt = time.Now()
 	ctx, cancel = context.WithTimeout(ctx, frozenTimeout)
 	defer cancel()
 	if _, err = d.requestPhase(ctx, d.record.SourceGroupId, &wire.StepMoveRequest{Phase: wire.MovePhase_MOVE_PHASE_FROZEN}); err != nil {
@@ -137,6 +140,9 @@ func (d *driver) completeMove(ctx context.Context, handover *wire.Handover) erro
 		if err := d.saveRecord(ctx, keyspan.Reroute(d.options.Maps.Get().Routes, d.record.Span, d.record.TargetGroupId)); err != nil {
 			return err
 		}
+	}
+	if !d.frozenAt.IsZero() {
+		d.options.Logger.Info("routed a moved range", "move_number", d.record.Number, "frozen_ms", time.Since(d.frozenAt).Milliseconds())
 	}
 	return d.waitForPhase(ctx, d.record.SourceGroupId, wire.MovePhase_MOVE_PHASE_RELEASED, wire.MovePhase_MOVE_PHASE_PURGED)
 }

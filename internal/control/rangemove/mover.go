@@ -130,7 +130,7 @@ func (m *Mover) moveSpan(ctx context.Context, span *wire.Span, groupID uint32) e
 			return nil
 		}
 		record.Number = previous.record.Number + 1
-		next, start := &driver{m, previous.revision, record}, time.Now()
+		next, start := &driver{Mover: m, revision: previous.revision, record: record}, time.Now()
 		if err := next.saveRecord(ctx, nil); err != nil {
 			return err
 		}
@@ -158,7 +158,7 @@ func (m *Mover) resumeMove(ctx context.Context) (*driver, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the move record: %w", err)
 	}
-	recorded := &driver{m, revision, &wire.MoveRecord{}}
+	recorded := &driver{Mover: m, revision: revision, record: &wire.MoveRecord{}}
 	if err := recorded.record.UnmarshalVT(state); err != nil {
 		return nil, fmt.Errorf("decode the move record of revision %d: %w", revision, err)
 	}
