@@ -85,11 +85,7 @@ func (r *Replica) tick() {
 func (r *Replica) settle() {
 	r.isTouched = false
 	r.paceReads()
-	if r.hedgeIndex == 0 {
-		if r.hedgeIndex = r.node.HedgeIndex(); r.hedgeIndex != 0 {
-			r.hedgeTask.Schedule(hedgeDelay)
-		}
-	}
+	r.armHedge()
 	if queue := &r.applyQueue; len(queue.items) > 0 && (queue.isUrgent || r.node.NeedsPromptApply()) {
 		r.applyTask.Schedule(0)
 	}
@@ -112,6 +108,19 @@ func (r *Replica) logStatus() {
 	status := r.Status()
 	r.logger.Info("replica status changed", "term", status.Term, "leader_node", status.LeaderNode,
 		"is_caught_up", status.IsCaughtUp, "is_removed", status.IsRemoved, "membership_index", status.Membership.Index)
+}
+
+// armHedge watches one entry at a time. It cancels the timer at the commit, which saves a wakeup.
+func (r *Replica) armHedge() {
+	if r.hedgeIndex != 0 && r.node.IsCommitted(r.hedgeIndex) {
+		r.hedgeIndex = 0
+		r.hedgeTask.Cancel()
+	}
+	if r.hedgeIndex == 0 {
+		if r.hedgeIndex = r.node.HedgeIndex(); r.hedgeIndex != 0 {
+			r.hedgeTask.Schedule(hedgeDelay)
+		}
+	}
 }
 
 func (r *Replica) paceReads() {

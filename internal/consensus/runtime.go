@@ -18,6 +18,8 @@ type Task interface {
 	// Schedule requests a run that starts after delay. Pending requests merge into the earliest one.
 	// It never blocks and never runs the function synchronously.
 	Schedule(delay time.Duration)
+	// Cancel withdraws a pending request that has a delay. The run may take place nevertheless.
+	Cancel()
 	// Stop discards pending requests and waits for a run in progress. The task must not call it.
 	Stop()
 }
@@ -54,10 +56,7 @@ func (t *goroutineTask) serve(run func()) {
 		case <-t.timer.C:
 		}
 		t.mu.Lock()
-		if !t.deadline.IsZero() {
-			t.timer.Stop()
-			t.deadline = time.Time{}
-		}
+		t.stopTimer()
 		isStopped := t.isStopped
 		t.mu.Unlock()
 		if isStopped {
@@ -80,6 +79,19 @@ func (t *goroutineTask) Schedule(delay time.Duration) {
 	if deadline := time.Now().Add(delay); t.deadline.IsZero() || deadline.Before(t.deadline) {
 		t.deadline = deadline
 		t.timer.Reset(delay)
+	}
+}
+
+func (t *goroutineTask) Cancel() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.stopTimer()
+}
+
+func (t *goroutineTask) stopTimer() {
+	if !t.deadline.IsZero() {
+		t.timer.Stop()
+		t.deadline = time.Time{}
 	}
 }
 

@@ -43,6 +43,7 @@ type manualTask struct {
 }
 
 func (t *manualTask) Schedule(time.Duration) { t.isScheduled = true }
+func (t *manualTask) Cancel()                { t.isScheduled = false }
 func (t *manualTask) Stop()                  { t.isStopped = true }
 
 type scheduleNode struct {
@@ -87,15 +88,20 @@ func (s *schedule) RunUntil(timeout time.Duration, isDone func() bool) bool {
 
 // newSchedule returns a group whose leader is node 2, and whose disks all hold the same log.
 func newSchedule(t testing.TB, voterCount int, lag lagMode) *schedule {
+	s := newConfiguredSchedule(t, voterCount, nil)
+	s.lag = lag
+	return s
+}
+
+func newConfiguredSchedule(t testing.TB, voterCount int, configure func(*consensus.Options)) *schedule {
 	s := &schedule{now: time.Unix(1_800_000_000, 0), hosts: map[uint32]*consensus.Host{}, heldTask: map[uint32]string{}}
-	s.cluster = newCluster(t, s, voterCount, 1, nil)
+	s.cluster = newCluster(t, s, voterCount, 1, configure)
 	s.deliverAll(matchAny)
 	s.campaign(2)
 	s.deliverAll(matchAny)
 	s.tick(2)
 	s.deliverAll(matchAny)
 	require.Equal(t, uint32(2), s.findLeader(testGroup), s.describe())
-	s.lag = lag
 	return s
 }
 

@@ -175,6 +175,20 @@ func TestFailingLogDiskLosesLeadershipAndRecovers(t *testing.T) {
 	c.requireConvergence(testGroup, leader)
 }
 
+func TestFollowerThatCannotApplyStopsAcceptingEntries(t *testing.T) {
+	t.Parallel()
+	s := newConfiguredSchedule(t, 3, func(options *consensus.Options) { options.RetainedLogBytes = 8 << 10 })
+	s.entryBytes, s.heldTask[3] = 8<<10, "apply"
+	for range 3 {
+		s.commit(testGroup, 10)
+		s.tick(1, 2, 3)
+		s.deliverAll(matchAny)
+	}
+	progress := s.getReplica(2).ListProgress()
+	require.Less(t, progress[2].MatchIndex, progress[0].MatchIndex)
+	s.requireProgress()
+}
+
 func TestDeliverRefusesMalformedFrames(t *testing.T) {
 	t.Parallel()
 	s := newSchedule(t, 3, lagNone)

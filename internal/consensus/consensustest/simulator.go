@@ -140,6 +140,13 @@ func (t *simulatedTask) Schedule(delay time.Duration) {
 	})
 }
 
+func (t *simulatedTask) Cancel() {
+	if t.deadline.After(t.node.simulator.now) {
+		t.deadline = time.Time{}
+		t.generation++
+	}
+}
+
 func (t *simulatedTask) Stop() { t.isStopped = true }
 
 type event struct {

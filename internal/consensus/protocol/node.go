@@ -209,9 +209,11 @@ func (n *Node) step(m *pb.Message) {
 	n.mirrorForLostVoters(m)
 }
 
-// CanReceiveSnapshot reports whether a snapshot from the leader of term would be considered.
+// CanReceiveSnapshot reports whether a snapshot from the leader of term would be considered. A
+// replica whose state machine is stuck accepts none, so that snapshots do not accumulate.
 func (n *Node) CanReceiveSnapshot(term uint64) bool {
-	return !n.isStopped && n.rejoin.isActive && term >= n.getTerm()
+	isApplying := n.replication.isBacklogged || n.applied.Index < n.log.Base.Index
+	return !n.isStopped && n.rejoin.isActive && term >= n.getTerm() && !isApplying
 }
 
 // ReceiveSnapshot offers a state machine that the leader of term has sent and that is durable. If

@@ -10,8 +10,8 @@ import (
 const (
 	maxWithheldEntries = maxInflightMessages / 4
 	idleAfterTicks     = 20
-	// maxBacklogBytes bounds the committed entries that a follower has not applied.
-	maxBacklogBytes = 128 << 20
+	// backlogFactor times the retained log bounds the committed entries that a follower has not applied.
+	backlogFactor = 8
 )
 
 // replicationState saves messages and syncs by delaying the appends that no commit waits for.
@@ -76,12 +76,15 @@ func (n *Node) isHeartbeatSkipped(m *pb.Message) bool {
 	return len(m.GetContext()) == 0 && n.tickCount-n.replication.lastAppendTick > idleAfterTicks && n.tickCount%2 == 1
 }
 
+// IsCommitted reports whether the entry at index is known to have committed.
+func (n *Node) IsCommitted(index uint64) bool { return index <= n.log.HardState.Commit }
+
 // HedgeIndex returns the last index if it is uncommitted and some entries are withheld, or else 0.
 // The caller passes it to HedgeAppends after a little more than the usual commit latency.
 func (n *Node) HedgeIndex() uint64 {
 	lastIndex := n.log.Last().Index
 	hasEntries := func(w withheldAppend) bool { return len(w.message.Entries) > 0 }
-	if lastIndex > n.log.HardState.Commit && slices.ContainsFunc(n.replication.withheld, hasEntries) {
+	if !n.IsCommitted(lastIndex) && slices.ContainsFunc(n.replication.withheld, hasEntries) {
 		return lastIndex
 	}
 	return 0
@@ -89,7 +92,7 @@ func (n *Node) HedgeIndex() uint64 {
 
 // HedgeAppends sends all withheld appends, unless index has committed.
 func (n *Node) HedgeAppends(index uint64) {
-	if !n.isStopped && index > n.log.HardState.Commit {
+	if !n.isStopped && !n.IsCommitted(index) {
 		n.releaseAppends(raft.None)
 	}
 }
@@ -98,7 +101,7 @@ func (n *Node) tickReplication() {
 	r := &n.replication
 	n.releaseAppends(raft.None)
 	r.deferred, r.deferredTerm = n.chooseDeferredFollowers(r.deferred[:0]), n.getTerm()
-	backlogBytes := 0
+	backlogBytes, maxBacklogBytes := 0, backlogFactor*n.config.RetainedLogBytes
 	for index := max(n.applied.Index, n.log.Base.Index); index < n.log.HardState.Commit && backlogBytes <= maxBacklogBytes; index++ {
 		backlogBytes += getEntrySize(n.log.Entries[index-n.log.Base.Index])
 	}
