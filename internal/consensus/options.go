@@ -58,7 +58,7 @@ type ReplicaOptions struct {
 	// anything in the group, and must pass nil from then on, judged by a linearizable read.
 	Genesis *Genesis
 
-	// IsEager makes all followers receive and apply entries at once, at about three times the CPU per
+	// IsEager makes all followers receive and apply entries at once, at three times the frames per
 	// entry. Otherwise a follower lags by up to two ticks, except for read barriers. Set it for a group
 	// with few writes whose followers serve reads. See journal/consensus-replication-cost.md.
 	IsEager bool

@@ -114,7 +114,9 @@ func (r *Replica) logStatus() {
 func (r *Replica) armHedge() {
 	if r.hedgeIndex != 0 && r.node.IsCommitted(r.hedgeIndex) {
 		r.hedgeIndex = 0
-		r.hedgeTask.Cancel()
+		if task, ok := r.hedgeTask.(taskCanceler); ok {
+			task.Cancel()
+		}
 	}
 	if r.hedgeIndex == 0 {
 		if r.hedgeIndex = r.node.HedgeIndex(); r.hedgeIndex != 0 {

@@ -18,10 +18,14 @@ type Task interface {
 	// Schedule requests a run that starts after delay. Pending requests merge into the earliest one.
 	// It never blocks and never runs the function synchronously.
 	Schedule(delay time.Duration)
-	// Cancel withdraws a pending request that has a delay. The run may take place nevertheless.
-	Cancel()
 	// Stop discards pending requests and waits for a run in progress. The task must not call it.
 	Stop()
+}
+
+// taskCanceler is an optional extension of Task that saves the wakeup for an obsolete request.
+type taskCanceler interface {
+	// Cancel withdraws a pending request that has a delay. The run may take place nevertheless.
+	Cancel()
 }
 
 // SystemRuntime runs each task on its own goroutine.
