@@ -38,7 +38,7 @@ The remaining lever is the number of entries: fewer groups and larger batches.
 | Ticks aligned to multiples of 100 ms | 0.42, 0.43, 0.41, 0.39 |
 | And every second heartbeat skipped after 2 s without a write | 0.32, 0.32 |
 
-The first guess was that frames dominate. Wakeups do: halving the frames gained 20%, while alignment, which sends the same frames, gained 47%. Quiescence with
+The first guess was that frames dominate. Wakeups do: halving the frames gained 20%, while alignment, which sends the same frames, halved the CPU. Quiescence with
 node-level liveness would remove the rest of the frames, and was not built.
 
 ## Elections

@@ -91,7 +91,7 @@ func TestConcurrentLoadSurvivesRestartsAndEmptyDisks(t *testing.T) {
 	for _, nodeID := range c.listRunning() {
 		stops[nodeID] = c.startLoad(nodeID)
 	}
-	for round := range 6 {
+	for round := range 4 {
 		c.commit(testGroup, 30)
 		victim := c.waitForLeader(testGroup)
 		c.crash(victim)

@@ -267,6 +267,7 @@ func (h *Host) handOverLeadership(ctx context.Context) {
 	for attempt := 0; attempt < handoverTimeoutTicks*pollsPerTick && ctx.Err() == nil; attempt++ {
 		h.mu.Lock()
 		for _, r := range h.listRunning() {
+			r.node.BeginShutdown()
 			if r.touch().HandOverLeadership() {
 				leaders = append(leaders, r)
 			}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/consensus/protocol"
 )
 
 func (c *cluster) convergeVoters(voters []uint64) {
@@ -132,6 +133,16 @@ func TestTransferLeadership(t *testing.T) {
 	c.crash(leader)
 	simulator.RunFor(time.Second)
 	require.ErrorContains(t, c.getReplica(successor).TransferLeadership(leader), "no responsive")
+}
+
+func TestReplicaThatShutsDownDeclinesLeadership(t *testing.T) {
+	t.Parallel()
+	s := newSchedule(t, 3, lagNone)
+	term := s.getTerm(2)
+	s.getReplica(1).WithNode((*protocol.Node).BeginShutdown)
+	require.NoError(t, s.getReplica(2).TransferLeadership(1))
+	s.requireProgress()
+	require.Equal(t, term, s.getTerm(1))
 }
 
 func TestDeclareLostContinuesFromTheMostUpToDateSurvivor(t *testing.T) {

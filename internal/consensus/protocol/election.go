@@ -30,6 +30,7 @@ type electionState struct {
 	idleTicks       int
 	timeoutTicks    int // 0 selects the timeout of this voter's rank
 	attemptCount    int // elections, not pre-votes, since the last contact with a leader
+	isShuttingDown  bool
 	isTickDue       bool
 	lastLeader      uint64
 	lastLeadingTick uint64
@@ -104,7 +105,7 @@ func (n *Node) tickElection() {
 	if e.idleTicks++; e.idleTicks < n.getElectionTimeout() {
 		return
 	}
-	if n.rejoin.isCaughtUp && n.membership.IsVoter(n.config.ID) && !n.isStalled() {
+	if n.rejoin.isCaughtUp && n.membership.IsVoter(n.config.ID) && n.isFitToLead() {
 		n.Campaign()
 	} else {
 		n.ForgetLeader()
@@ -114,6 +115,12 @@ func (n *Node) tickElection() {
 func (n *Node) isStalled() bool {
 	return n.election.writeStallTicks > maxWriteStallTicks || n.election.applyStallTicks > maxApplyStallTicks
 }
+
+func (n *Node) isFitToLead() bool { return !n.isStalled() && !n.election.isShuttingDown }
+
+// BeginShutdown makes the replica decline leadership, so that nodes which stop together do not pass
+// it around. It still votes.
+func (n *Node) BeginShutdown() { n.election.isShuttingDown = true }
 
 // Campaign starts a pre-vote now.
 func (n *Node) Campaign() {

@@ -193,7 +193,7 @@ func (n *Node) receiveRaftMessage(m *pb.Message) {
 			return
 		}
 	case pb.MsgTimeoutNow:
-		if n.isStalled() {
+		if !n.isFitToLead() {
 			return
 		}
 	case pb.MsgReadIndex:
