@@ -120,8 +120,8 @@ func newWaitReporter(output io.Writer) func(string) {
 func printClusterSummary(output io.Writer, directory string, description *localcluster.Description, elapsed time.Duration) {
 	fmt.Fprintf(output, "Cluster in %s is ready after %.1f s (control nodes: %d, storage nodes: %d, gateways: %d).\n\n", directory, elapsed.Seconds(),
 		len(description.SelectRole(credentials.RoleControl)), len(description.SelectRole(credentials.RoleStorage)), len(description.Gateways))
-	fmt.Fprintf(output, "  curl -H 'Authorization: Bearer %s' -X PUT --data-binary 'hello, world' %s/v1/keys/greeting\n", description.Token, description.Gateways[0])
-	fmt.Fprintf(output, "  curl -H 'Authorization: Bearer %s' %s/v1/keys/greeting\n", description.Token, description.Gateways[0])
+	fmt.Fprintf(output, "  curl -sS -w '\\n' -H 'Authorization: Bearer %s' -X PUT --data-binary 'hello, world' %s/v1/keys/greeting\n", description.Token, description.Gateways[0])
+	fmt.Fprintf(output, "  curl -sS -w '\\n' -H 'Authorization: Bearer %s' %s/v1/keys/greeting\n", description.Token, description.Gateways[0])
 }
 
 func newAddNodeCommand(cluster *localcluster.Cluster) *cobra.Command {

@@ -66,7 +66,11 @@ func newGetCommand() *cobra.Command {
 		case err != nil:
 			return err
 		case call.isJSON:
-			return display.WriteJSON(call.command.OutOrStdout(), transfer.NewRecord(item))
+			line, err := transfer.EncodeRecord(item)
+			if err == nil {
+				_, err = call.command.OutOrStdout().Write(line)
+			}
+			return err
 		case path != "" && path != "-":
 			return os.WriteFile(path, item.Value, 0o666)
 		}

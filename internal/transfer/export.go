@@ -86,8 +86,8 @@ func seekToResume(file *os.File, options Options) (position exportPosition, err 
 }
 
 func findResumePosition(partial io.Reader, options Options) (position exportPosition, err error) {
-	for reader := bufio.NewReaderSize(partial, 1<<20); ; {
-		line, err := reader.ReadBytes('\n')
+	for reader := bufio.NewReaderSize(partial, bufferBytes); ; {
+		line, err := readLine(reader)
 		if errors.Is(err, io.EOF) {
 			return position, nil
 		}
@@ -112,7 +112,7 @@ func findResumePosition(partial io.Reader, options Options) (position exportPosi
 // writeExport returns a summary with an error too.
 func writeExport(ctx context.Context, tenant *client.Client, output io.Writer, options Options, position exportPosition) (summary *Summary, err error) {
 	summary = &Summary{ResumedCount: position.keyCount}
-	buffered := bufio.NewWriterSize(output, 256<<10)
+	buffered := bufio.NewWriterSize(output, bufferBytes)
 	if position.sizeBytes == 0 {
 		err = writeMarker(buffered, marker{ExportVersion: formatVersion, Source: options.computeFingerprint(nil)})
 	}
@@ -143,7 +143,7 @@ type exportLine struct {
 }
 
 func writeRecords(ctx context.Context, tenant *client.Client, output io.Writer, options Options, startAfter string, summary *Summary) error {
-	bar := options.newProgressBar("exporting", estimateKeyCount(ctx, tenant, options), summary.ResumedCount)
+	bar := options.newProgressBar("exporting", estimateKeyCount(ctx, tenant, options)-summary.ResumedCount)
 	defer bar.Close()
 	entries := tenant.List(ctx, client.ListOptions{Prefix: options.Prefix, StartAfter: startAfter})
 	prepare := func(entry client.Entry) job[exportLine] {
@@ -186,6 +186,7 @@ func fetchLine(ctx context.Context, tenant *client.Client, key string) (exportLi
 	if err != nil {
 		return exportLine{}, fmt.Errorf("get %.100q: %w", key, err)
 	}
-	text, err := display.EncodeJSON(NewRecord(item), "")
+	item.Version = 0
+	text, err := EncodeRecord(item)
 	return exportLine{text, item.Size}, err
 }

@@ -51,7 +51,7 @@ func Import(ctx context.Context, tenant *client.Client, options ImportOptions) (
 }
 
 func checkSource(ctx context.Context, input source, options Options) (keyCount int64, digest []byte, err error) {
-	bar := options.newProgressBar("checking", 0, 0)
+	bar := options.newProgressBar("checking", 0)
 	defer bar.Close()
 	hasher := xxhash.New()
 	for _, err := range input.readPairs(ctx, hasher, options.Messages) {
@@ -80,7 +80,7 @@ type putResult struct {
 }
 
 func (r *importRun) putAll(ctx context.Context, input source, options Options, keyCount int64) error {
-	bar := options.newProgressBar("importing", keyCount, r.summary.ResumedCount)
+	bar := options.newProgressBar("importing", keyCount-r.summary.ResumedCount)
 	defer bar.Close()
 	// A put that was abandoned could commit after a later one of the same key, so those in flight run to their end.
 	putContext := context.WithoutCancel(ctx)

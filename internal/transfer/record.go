@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -15,10 +17,12 @@ import (
 
 	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/display"
 )
 
 const (
 	formatVersion       = 1
+	valueMember         = `,"value":"`
 	maxContentTypeBytes = 256
 	// maxExpiration is the end of the year 9999. A larger number is probably in milliseconds.
 	maxExpiration = 253402300799
@@ -30,12 +34,14 @@ type Record struct {
 	Key      *string `json:"key"`
 	Value    *string `json:"value"`
 	IsBase64 bool    `json:"base64,omitempty"`
-	// Expiration is in Unix seconds. TTLSeconds overrides it.
-	Expiration  *int64          `json:"expiration,omitempty"`
-	TTLSeconds  *int64          `json:"expiration_ttl,omitempty"`
+	// Expiration is in Unix seconds. TTLSeconds overrides it. Fractions are rounded up.
+	Expiration  *float64        `json:"expiration,omitempty"`
+	TTLSeconds  *float64        `json:"expiration_ttl,omitempty"`
 	Metadata    json.RawMessage `json:"metadata,omitempty"`
 	ContentType string          `json:"content_type,omitempty"`
 	Hash        string          `json:"hash,omitempty"`
+	// Version is for the reader of a single record. An export omits it and an import ignores it.
+	Version uint64 `json:"version,string,omitempty"`
 }
 
 // marker is the first or last line of an export. Without the last, a file cut at a line boundary would look complete.
@@ -46,21 +52,43 @@ type marker struct {
 	IsComplete bool   `json:"certkv_export_complete,omitempty"`
 }
 
-// NewRecord encodes item, with the value as text if it is text.
-func NewRecord(item *client.Item) *Record {
+// EncodeRecord returns the line of item in an export, with the value as text if it is text.
+func EncodeRecord(item *client.Item) ([]byte, error) {
 	isBinary := !utf8.Valid(item.Value) || bytes.ContainsFunc(item.Value, func(character rune) bool {
 		return character < ' ' && character != '\n' && character != '\r' && character != '\t'
 	})
-	record := &Record{Key: &item.Key, IsBase64: isBinary, Metadata: item.Metadata, ContentType: item.ContentType, Hash: item.Hash}
-	if isBinary {
-		record.Value = new(base64.StdEncoding.EncodeToString(item.Value))
-	} else {
-		record.Value = new(string(item.Value))
-	}
+	record := &Record{Key: &item.Key, Value: new(""), IsBase64: isBinary, Metadata: item.Metadata, ContentType: item.ContentType, Hash: item.Hash, Version: item.Version}
 	if item.ExpiresAt != 0 {
-		record.Expiration = &item.ExpiresAt
+		record.Expiration = new(float64(item.ExpiresAt))
 	}
-	return record
+	if !isBinary {
+		record.Value = new(string(item.Value))
+		return display.EncodeJSON(record, "")
+	}
+	// Base64 needs no escapes, so it bypasses the JSON encoder.
+	frame, err := display.EncodeJSON(record, "")
+	if err != nil {
+		return nil, err
+	}
+	valueOffset := bytes.Index(frame, []byte(valueMember)) + len(valueMember)
+	line := append(make([]byte, 0, len(frame)+base64.StdEncoding.EncodedLen(len(item.Value))), frame[:valueOffset]...)
+	return append(base64.StdEncoding.AppendEncode(line, item.Value), frame[valueOffset:]...), nil
+}
+
+// cutPlainValue removes the value from a large record of an export if it has no escapes, so that it bypasses the JSON
+// decoder. It returns any other record whole, with a nil value.
+func cutPlainValue(encoded []byte) (rest, value []byte) {
+	const minRecordBytes = 4096
+	if len(encoded) < minRecordBytes {
+		return encoded, nil
+	}
+	before, remainder, _ := bytes.Cut(encoded, []byte(valueMember))
+	value, after, isClosed := bytes.Cut(remainder, []byte(`"`))
+	// The member belongs to the record, and not to its metadata, if one brace closes the text before it.
+	if !isClosed || len(before) < len(`{"":0`) || bytes.IndexByte(value, '\\') >= 0 || !json.Valid(append(slices.Clip(before), '}')) {
+		return encoded, nil
+	}
+	return slices.Concat(before, after), value
 }
 
 // pair is a checked key and value that is ready to be put, or a marker.
@@ -85,6 +113,7 @@ func parsePair(encoded []byte, keyPrefix string) (*pair, error) {
 		Record
 		marker
 	}
+	encoded, value := cutPlainValue(encoded)
 	decoder := json.NewDecoder(bytes.NewReader(encoded))
 	decoder.DisallowUnknownFields()
 	err := decoder.Decode(&parsed)
@@ -100,13 +129,16 @@ func parsePair(encoded []byte, keyPrefix string) (*pair, error) {
 	if result := (&pair{marker: parsed.marker}); result.isMarker() && parsed.Key == nil {
 		return result, nil
 	}
-	if parsed.Key == nil || parsed.Value == nil {
+	if parsed.Value != nil {
+		value = []byte(*parsed.Value)
+	}
+	if parsed.Key == nil || value == nil {
 		return nil, errors.New(`expected a record with the strings "key" and "value"`)
 	}
 	if hasUnpairedSurrogate(*parsed.Key, encoded) {
 		return nil, fmt.Errorf("key %q has an unpaired surrogate", *parsed.Key)
 	}
-	result, err := parsed.toPair(keyPrefix)
+	result, err := parsed.toPair(keyPrefix, value)
 	if err != nil {
 		return nil, fmt.Errorf("key %.100q: %w", *parsed.Key, err)
 	}
@@ -130,7 +162,7 @@ func explainJSONError(err error) error {
 		if field == "" {
 			return fmt.Errorf("the record is a JSON %s; expected an object", mismatch.Value)
 		}
-		return fmt.Errorf("%q is a JSON %s; expected type %s", field, mismatch.Value, mismatch.Type)
+		return fmt.Errorf("%q is a JSON %s; expected a %s", field, mismatch.Value, strings.Replace(mismatch.Type.String(), "float64", "number", 1))
 	}
 	if errors.Is(err, io.ErrUnexpectedEOF) {
 		return errors.New("the record is incomplete; expected one record per line, or a JSON array")
@@ -138,16 +170,16 @@ func explainJSONError(err error) error {
 	return errors.New(strings.TrimPrefix(err.Error(), "json: "))
 }
 
-func (r *Record) toPair(keyPrefix string) (*pair, error) {
-	result := &pair{key: keyPrefix + *r.Key}
+func (r *Record) toPair(keyPrefix string, value []byte) (*pair, error) {
+	result := &pair{key: keyPrefix + *r.Key, value: value}
 	var err error
 	if result.options, err = r.toPutOptions(); err != nil {
 		return nil, err
 	}
-	if !r.IsBase64 {
-		result.value = []byte(*r.Value)
-	} else if result.value, err = base64.RawStdEncoding.DecodeString(strings.TrimRight(*r.Value, "=\r\n")); err != nil {
-		return nil, fmt.Errorf("value: %w", err)
+	if r.IsBase64 {
+		if result.value, err = base64.RawStdEncoding.AppendDecode(nil, bytes.TrimRight(value, "=\r\n")); err != nil {
+			return nil, fmt.Errorf("value: %w", err)
+		}
 	}
 	if r.Hash != "" {
 		if actual := body.Sum(result.value).String(); actual != r.Hash {
@@ -165,13 +197,13 @@ func (r *Record) toPutOptions() (options client.PutOptions, err error) {
 	}
 	switch {
 	case r.TTLSeconds != nil && (*r.TTLSeconds < 1 || *r.TTLSeconds > maxTTLSeconds):
-		return options, fmt.Errorf("expiration_ttl is %d; expected 1 to %d seconds", *r.TTLSeconds, maxTTLSeconds)
+		return options, fmt.Errorf("expiration_ttl is %.0f; expected 1 to %d seconds", *r.TTLSeconds, maxTTLSeconds)
 	case r.TTLSeconds != nil:
-		options.TTL = time.Duration(*r.TTLSeconds) * time.Second
+		options.TTL = time.Duration(math.Ceil(*r.TTLSeconds)) * time.Second
 	case r.Expiration != nil && (*r.Expiration < 1 || *r.Expiration > maxExpiration):
-		return options, fmt.Errorf("expiration is %d; expected Unix seconds from 1 to %d", *r.Expiration, maxExpiration)
+		return options, fmt.Errorf("expiration is %.0f; expected Unix seconds from 1 to %d", *r.Expiration, maxExpiration)
 	case r.Expiration != nil:
-		options.ExpiresAt = *r.Expiration
+		options.ExpiresAt = int64(math.Ceil(*r.Expiration))
 	}
 	if len(r.Metadata) > 0 && string(r.Metadata) != "null" {
 		options.Metadata = r.Metadata
@@ -188,13 +220,7 @@ func (p *pair) checkLimits() error {
 }
 
 // ReadValue reads source to its end, and fails as soon as it exceeds the limit of a value.
-func ReadValue(source io.Reader) ([]byte, error) {
-	value, err := io.ReadAll(io.LimitReader(source, client.MaxValueBytes+1))
-	if len(value) > client.MaxValueBytes {
-		return nil, fmt.Errorf("value exceeds the limit of %d bytes", client.MaxValueBytes)
-	}
-	return value, err
-}
+func ReadValue(source io.Reader) ([]byte, error) { return readSizedValue(source, 0) }
 
 // ReadValueFile is ReadValue for the file at path.
 func ReadValueFile(path string) ([]byte, error) {
@@ -203,5 +229,20 @@ func ReadValueFile(path string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	return ReadValue(file)
+	information, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	return readSizedValue(file, information.Size())
+}
+
+func readSizedValue(source io.Reader, expectedBytes int64) ([]byte, error) {
+	value := bytes.NewBuffer(make([]byte, 0, min(expectedBytes, client.MaxValueBytes)+bytes.MinRead))
+	if _, err := value.ReadFrom(io.LimitReader(source, client.MaxValueBytes+1)); err != nil {
+		return nil, err
+	}
+	if value.Len() > client.MaxValueBytes {
+		return nil, fmt.Errorf("value exceeds the limit of %d bytes", client.MaxValueBytes)
+	}
+	return value.Bytes(), nil
 }

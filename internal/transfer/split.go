@@ -18,8 +18,11 @@ import (
 const (
 	// maxRecordBytes has room for the largest value with every byte written as a \u escape.
 	maxRecordBytes = 6*client.MaxValueBytes + 1<<20
+	bufferBytes    = 256 << 10
 	jsonWhitespace = " \t\r\n"
 )
+
+var errRecordTooLarge = fmt.Errorf("the record exceeds %d bytes", maxRecordBytes)
 
 // rawRecord is the text of one JSON value and the line on which it starts.
 type rawRecord struct {
@@ -34,7 +37,7 @@ func newLineError(lineNumber int, cause error) error {
 // splitRecords yields the elements of a JSON array, or the lines of JSON Lines that are not blank.
 func splitRecords(source io.Reader) iter.Seq2[rawRecord, error] {
 	return func(yield func(rawRecord, error) bool) {
-		text := bufio.NewReader(transform.NewReader(source, unicode.BOMOverride(transform.Nop)))
+		text := bufio.NewReaderSize(transform.NewReader(bufio.NewReaderSize(source, bufferBytes), unicode.BOMOverride(transform.Nop)), bufferBytes)
 		for lineNumber := 1; ; {
 			character, err := text.ReadByte()
 			switch {
@@ -59,23 +62,32 @@ func splitRecords(source io.Reader) iter.Seq2[rawRecord, error] {
 	}
 }
 
-func newLineScanner(source io.Reader) *bufio.Scanner {
-	scanner := bufio.NewScanner(source)
-	scanner.Buffer(make([]byte, 1<<20), maxRecordBytes)
-	return scanner
+// readLine returns the next line with its newline, or the rest of the input with io.EOF. bufio.Scanner would search
+// a long line from its start after every short read, which takes quadratic time.
+func readLine(source *bufio.Reader) ([]byte, error) {
+	var fragments [][]byte
+	for sizeBytes := 0; sizeBytes <= maxRecordBytes; {
+		fragment, err := source.ReadSlice('\n')
+		if !errors.Is(err, bufio.ErrBufferFull) {
+			return bytes.Join(append(fragments, fragment), nil), err
+		}
+		fragments, sizeBytes = append(fragments, bytes.Clone(fragment)), sizeBytes+len(fragment)
+	}
+	return nil, errRecordTooLarge
 }
 
-func splitLines(source io.Reader, lineNumber int, yield func(rawRecord, error) bool) {
-	scanner := newLineScanner(source)
-	for ; scanner.Scan(); lineNumber++ {
-		// Files that were concatenated have a byte order mark at the start of each part.
-		line := bytes.Trim(scanner.Bytes(), jsonWhitespace+"\ufeff")
-		if len(line) > 0 && !yield(rawRecord{bytes.Clone(line), lineNumber}, nil) {
+func splitLines(source *bufio.Reader, lineNumber int, yield func(rawRecord, error) bool) {
+	for ; ; lineNumber++ {
+		line, err := readLine(source)
+		if err != nil && !errors.Is(err, io.EOF) {
+			yield(rawRecord{}, newLineError(lineNumber, err))
 			return
 		}
-	}
-	if err := scanner.Err(); err != nil {
-		yield(rawRecord{}, newLineError(lineNumber, err))
+		// Files that were concatenated have a byte order mark at the start of each part.
+		line = bytes.Trim(line, jsonWhitespace+"\ufeff")
+		if len(line) > 0 && !yield(rawRecord{line, lineNumber}, nil) || err != nil {
+			return
+		}
 	}
 }
 
@@ -97,7 +109,7 @@ func newArrayReader(source io.Reader, lineNumber int) *arrayReader {
 
 func (r *arrayReader) Read(buffer []byte) (int, error) {
 	if len(r.pending) > maxRecordBytes {
-		return 0, fmt.Errorf("the record exceeds %d bytes", maxRecordBytes)
+		return 0, errRecordTooLarge
 	}
 	byteCount, err := r.source.Read(buffer)
 	r.pending = append(r.pending, buffer[:byteCount]...)

@@ -47,17 +47,15 @@ func (o Options) computeFingerprint(content []byte) string {
 	return hex.EncodeToString(digest[:16])
 }
 
-// newProgressBar returns a bar of keys. A total of 0 means that it is unknown.
-func (o Options) newProgressBar(description string, total, completed int64) *progressbar.ProgressBar {
-	if total == 0 {
-		total = -1
+// newProgressBar returns a bar of the keys that remain. A count below 1 means that it is unknown.
+func (o Options) newProgressBar(description string, remainingCount int64) *progressbar.ProgressBar {
+	if remainingCount < 1 {
+		remainingCount = -1
 	}
-	bar := progressbar.NewOptions64(total,
+	return progressbar.NewOptions64(remainingCount,
 		progressbar.OptionSetWriter(o.Messages), progressbar.OptionSetVisibility(display.IsTerminal(o.Messages)),
 		progressbar.OptionSetDescription(description), progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionSetWidth(25),
 		progressbar.OptionShowCount(), progressbar.OptionShowIts(), progressbar.OptionSetItsString("keys"), progressbar.OptionClearOnFinish())
-	_ = bar.Set64(completed)
-	return bar
 }
 
 // Summary counts the keys of a run.

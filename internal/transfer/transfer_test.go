@@ -142,6 +142,25 @@ func TestImportNamesLineAndWritesNothing(t *testing.T) {
 	require.Empty(t, gateway.getValues())
 }
 
+func TestLargeRecordsRoundTrip(t *testing.T) {
+	large := strings.Repeat("v", 3*bufferBytes)
+	for _, value := range []string{large, large + "\xff", large + `"\`, ""} {
+		line, err := EncodeRecord(&client.Item{Entry: client.Entry{Key: valueMember, Hash: body.Sum([]byte(value)).String()}, Value: []byte(value)})
+		require.NoError(t, err)
+		var standard Record
+		require.NoError(t, json.Unmarshal(line, &standard))
+		require.Equal(t, valueMember, *standard.Key)
+		gateway, tenant := startGateway(t)
+		_, err = importText(t, tenant, t.TempDir(), string(line))
+		require.NoError(t, err)
+		require.Equal(t, map[string]string{valueMember: value}, gateway.getValues())
+	}
+	parsed, err := parsePair([]byte(`{"key":"k","metadata":{"a":1,"value":"inner"},"expiration":1999999999.5,"value":"`+large+`"}`), "")
+	require.NoError(t, err)
+	require.Equal(t, large, string(parsed.value))
+	require.Equal(t, client.PutOptions{Metadata: []byte(`{"a":1,"value":"inner"}`), ExpiresAt: 2000000000}, parsed.options)
+}
+
 func TestImportKeepsLastValueAndSkipsExpired(t *testing.T) {
 	text := `{"key": "old", "value": "", "expiration": 1000}` + "\n"
 	for index := range 100 {
