@@ -20,6 +20,7 @@ type invocation[Client any] struct {
 	ctx       context.Context
 	arguments []string
 	client    Client
+	target    *discovery.Target
 	config    client.Config
 	isJSON    bool
 }
@@ -49,7 +50,7 @@ func newAPICommand[Client interface{ Close() }](
 	isJSON := flags.Bool("json", false, "write the result as JSON")
 	command.MarkFlagsMutuallyExclusive("endpoints", "cluster-dir")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		call := &invocation[Client]{command: command, ctx: command.Context(), arguments: arguments, isJSON: *isJSON}
+		call := &invocation[Client]{command: command, ctx: command.Context(), arguments: arguments, target: target, isJSON: *isJSON}
 		if call.config, err = target.Resolve(); err != nil {
 			return err
 		}

@@ -41,7 +41,11 @@ func newDeclareLostCommand() *cobra.Command {
 				return errors.New("nothing was changed; answer yes at a terminal, or pass --yes")
 			}
 		}
-		return show(call, display.AddDeclaredLost)(call.client.DeclareLost(call.ctx, admin.DeclareLostRequest{Nodes: call.arguments, Confirm: true}))
+		response, err := call.client.DeclareLost(call.ctx, admin.DeclareLostRequest{Nodes: call.arguments, Confirm: true})
+		if err != nil {
+			return err
+		}
+		return show(call, display.AddDeclaredLost)(response, call.target.RecordRemoval(call.arguments...))
 	})
 	command.Flags().BoolVar(&isConfirmed, "yes", false, "do not ask for confirmation")
 	return command

@@ -60,7 +60,10 @@ func newNodeCommand() *cobra.Command {
 	drain.Flags().BoolVar(&isWait, "wait", false, "return when the node holds nothing")
 	drain.MarkFlagsMutuallyExclusive("cancel", "wait")
 	remove := newAdminCommand("remove NAME", "Remove a node permanently; its credentials stop working", expectArguments(1, 1), func(call *adminCall) error {
-		return call.confirm(call.client.RemoveNode(call.ctx, call.arguments[0], isForced), "Removed %s.", call.arguments[0])
+		if err := call.client.RemoveNode(call.ctx, call.arguments[0], isForced); err != nil {
+			return err
+		}
+		return call.confirm(call.target.RecordRemoval(call.arguments[0]), "Removed %s.", call.arguments[0])
 	})
 	remove.Flags().BoolVar(&isForced, "force", false, "remove the node even if it has not been drained, and give up its copies")
 	return newParentCommand("node", "Drain and remove nodes", drain, remove)

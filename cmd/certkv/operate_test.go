@@ -13,11 +13,17 @@ import (
 
 func TestAdministrationOnRealCluster(t *testing.T) {
 	sh := newShell(t)
-	sh.startCluster(adminTestPort)
+	cluster := sh.startCluster(adminTestPort)
 	sh.run("put", "a b+c", "value")
 	checkTenantCommands(t, sh)
 	checkSettingsCommands(t, sh)
 	checkTopologyCommands(t, sh)
+	sh.run("node", "remove", "gateway-1", "--force")
+	sh.run("cluster", "down")
+	sh.run("cluster", "up", "--detach")
+	for _, node := range describeCluster(t, cluster).Nodes {
+		require.Equal(t, node.Name != "storage-0" && node.Name != "gateway-1", node.IsRunning(), node.Name)
+	}
 	require.Equal(t, "value", sh.run("get", "a b+c"))
 
 	rotated := sh.withVariable(discovery.AdminTokenVariable, runJSON[admin.Token](sh, "admin-token", "create").Token)

@@ -35,6 +35,16 @@ type Target struct {
 	TokenFile        string
 	AuthorityFile    string
 	RetryTimeout     time.Duration
+
+	localCluster *localcluster.Cluster
+}
+
+// RecordRemoval tells the local cluster, if Resolve selected one, not to start the named nodes again.
+func (t *Target) RecordRemoval(names ...string) error {
+	if t.localCluster == nil {
+		return nil
+	}
+	return t.localCluster.MarkRemoved(names...)
 }
 
 // GetTokenVariable returns the name of the environment variable with the token.
@@ -99,6 +109,7 @@ func (t *Target) describeLocalCluster() (*localcluster.Description, error) {
 	if !slices.ContainsFunc(description.SelectRole(credentials.RoleGateway), func(node localcluster.Node) bool { return node.PID != 0 }) {
 		return nil, fmt.Errorf("the cluster in %s is down; start it with `certkv cluster up --dir %[1]s`", directory)
 	}
+	t.localCluster = &localcluster.Cluster{Directory: directory}
 	return description, nil
 }
 

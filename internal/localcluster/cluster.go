@@ -83,7 +83,7 @@ func (c *Cluster) update(change func(*Description) error) (*Description, error) 
 	return description, errors.Join(err, description.save(c.Directory))
 }
 
-// Up starts every node that is not running, and returns when the cluster serves. If the directory holds no cluster,
+// Up starts every stopped node that was not removed, and returns when the cluster serves. If the directory holds no cluster,
 // it first creates one from options, which it ignores otherwise. On failure it stops the nodes that it started.
 func (c *Cluster) Up(ctx context.Context, options Options) (*Description, error) {
 	if !c.Exists() {
@@ -95,7 +95,7 @@ func (c *Cluster) Up(ctx context.Context, options Options) (*Description, error)
 	description, err := c.update(func(description *Description) (err error) {
 		var stopped []*Node
 		for index, node := range description.Nodes {
-			if !node.IsRunning() {
+			if !node.IsRemoved && !node.IsRunning() {
 				stopped = append(stopped, &description.Nodes[index])
 			}
 		}
@@ -224,6 +224,20 @@ func (c *Cluster) AddNode(ctx context.Context, role credentials.Role, domain str
 		return Node{}, err
 	}
 	return started[0], waitUntilListening(ctx, started)
+}
+
+// MarkRemoved records that the named nodes have left the cluster, so that Up no longer starts them.
+func (c *Cluster) MarkRemoved(names ...string) error {
+	_, err := c.update(func(description *Description) error {
+		for index := range description.Nodes {
+			if node := &description.Nodes[index]; slices.Contains(names, node.Name) {
+				node.IsRemoved = true
+				description.Gateways = slices.DeleteFunc(description.Gateways, func(gateway string) bool { return gateway == "http://"+node.Address })
+			}
+		}
+		return nil
+	})
+	return err
 }
 
 // SignalNodes sends signal to those of the named nodes that are running.

@@ -53,6 +53,8 @@ type Node struct {
 	CredentialsFile string `json:"credentials_file"`
 	DataDirectory   string `json:"data_dir"`
 	LogFile         string `json:"log_file"`
+	// IsRemoved keeps Up from starting a node that was removed from the cluster or declared lost.
+	IsRemoved bool `json:"is_removed,omitempty"`
 	// Arguments are appended to the node's command line.
 	Arguments []string `json:"arguments,omitempty"`
 }

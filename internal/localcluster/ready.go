@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/corvane/certkv/client"
@@ -57,9 +58,10 @@ func (c *Cluster) waitUntilReady(parent context.Context, description *Descriptio
 	}
 	defer adminClient.Close()
 	check := &readinessCheck{cluster: c, description: description, admin: adminClient, isNew: description.Token == ""}
+	members := slices.DeleteFunc(slices.Clone(description.Nodes), func(node Node) bool { return node.IsRemoved })
 	for lastCause := errors.New("no check finished"); ; {
 		cause := check.run(ctx)
-		if err := findExitError(description.Nodes); err != nil || cause == nil {
+		if err := findExitError(members); err != nil || cause == nil {
 			return err
 		}
 		if errors.Is(cause, client.ErrUnauthorized) && !check.isNew {
