@@ -193,3 +193,20 @@ func TestLoadIsMeasured(t *testing.T) {
 	require.InDelta(t, 10, stats.WritesPerSecond, 1)
 	require.Len(t, h.service.getGroup(firstGroup).load.listSamples(), 1200/sampledLoad+600*WriteCost/sampledLoad)
 }
+
+func TestDelayedChunkOfTheSameMoveIsIgnored(t *testing.T) {
+	h := newHarness(t)
+	h.putKeys("k")
+	move := h.beginMove(1, firstGroup, secondGroup, "a", "m")
+	first := move.copyChunk()
+	h.requireStatus(committed, firstGroup, h.newDelete("k"))
+	cursor := move.copyChunk().NextCursor
+	move.requirePhase(firstGroup, phaseFrozen)
+	final := call(h, h.service.ExportMove, &wire.ExportMoveRequest{GroupId: firstGroup, Number: 1, Cursor: cursor})
+
+	move.sendStep(secondGroup, phaseImporting, first)
+	require.Equal(t, phaseImported, move.sendStep(secondGroup, phaseImporting, final).Phase)
+	move.requirePhase(firstGroup, phaseReleased)
+	move.requirePhase(secondGroup, phaseActive)
+	require.Nil(t, h.getHead(secondGroup, "k"))
+}

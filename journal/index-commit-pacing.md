@@ -1,0 +1,38 @@
+# Pacing the log entries of an index group
+
+## Problem
+
+On the first working cluster the control nodes used more CPU than the gateway: 2.3 cores at 2,000 operations/s.
+A log entry costs about 1.5 ms of CPU over five replicas whatever its size, and a write inside it about 0.1 ms.
+Six groups at 15,000 operations/s see about 160 writes/s each, and the counters showed 1.1 writes per entry.
+
+The pacer grew its interval by 1 ms per write of recent batches. That feedback starts only above 1,000 writes/s per group,
+because below that the next batch is no larger than the last. The guess that 1 ms per write was already aggressive was wrong.
+
+## Options
+
+Local cluster of 6 control nodes, 6 storage nodes and 6 index groups; `small` mix with 20,000 keys at 15,000 operations/s; runs of 4 to 8 s,
+alternated. The cores were shared with other work (load average 33 to 90), so CPU figures vary by 2x between rounds: compare within a column.
+Control CPU in µs per operation:
+
+| Pacer | Rounds 1 to 5 | Rounds 6 and 7 | Rounds 8 and 9, cores saturated | Writes per entry (rounds 6 to 9) |
+|---|---|---|---|---|
+| 1 ms per write, at most 8 ms | 123, 132, 131, 123, 144 | 207, 171 | 101, 78 | 1.1, 1.1, 1.4, 2.2 |
+| 8 ms per write, at most 16 ms; an entry in flight counts as a write | 80, 106, 109, 117, 142 | | | |
+| The same, aligned to the clock | 78, 76, 81, 107, 127 | | | |
+| 32 ms per write, at most 16 ms; an entry in flight counts | | 168, 119 | | 2.7, 2.6 |
+| **The same, aligned to the clock** | | **97, 94** | 97, 73 | 4.1, 2.8, 3.0, 3.3 |
+
+- With 8 ms per write the pacer was bistable: in round 5 it hardly engaged.
+- Alignment starts every group's entries at multiples of the interval on the wall clock. A node follows five groups, so their entries
+  arrive together and share wakeups and log syncs. By itself it gained 3% to 42%, in all seven pairs. A wrong clock loses only this gain.
+- With saturated cores the gain is about 5%, because delay then makes batches anyway.
+
+## Cost
+
+A put waits 8 ms on average and 16 ms at most whenever writes overlap. In the quietest runs, put p50 / p99 went from 3.8 / 17 ms to 11 / 21 ms.
+On saturated cores the tails were dominated by other work; they were worse with pacing in most pairs (put p99 up to 920 ms against up to 116 ms),
+and gets, which are not paced, were worse in most of the same runs. The cause was not isolated. Lower `maxPaceInterval` if the put limit binds first.
+
+A lone sequential writer is never delayed, since its batches have one write and nothing is in flight. Two closed-loop writers on one group are
+limited to about 60 writes/s each (derived). A read that needs a time advance is not paced.
