@@ -8,7 +8,8 @@ Stores now have random names, and a checkpoint record names the current one. One
 so a long scan keeps its reference instead of blocking the install.
 
 Chunks are written as ordinary batches into the new database. Building and ingesting tables would save the memtable insert (about 1.3 µs per key) and some
-compaction; it was not built. Snapshots larger than a few MiB have not been measured.
+compaction; it was not built. An empty replica caught up with 300 MB (50,000 values) over loopback in 3.1 s, in one run.
+Stores of several GB, or with small keys, have not been measured.
 
 ## Truncation
 

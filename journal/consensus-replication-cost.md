@@ -22,7 +22,8 @@ network delay. 6 processes, 6 groups, one 2 KiB entry per group every 16 ms; CPU
 | And the hedge timer cancelled at commit | 2.18 | 2.03 | 1.90 |
 
 The guess was a gain of 40%; it is 13 to 22%. At one entry per 8 ms, quorum first against all at once gave 1.67/2.38, 1.95/2.03 and 1.69/2.09, and in a second
-series 1.46/1.23, 1.46/1.50 and 1.51/1.87. Where it lost, the median commit took 7 to 9 ms, so the hedge fired for most entries. A quiet machine has not been
+series 1.46/1.23, 1.46/1.50 and 1.51/1.87. Where it lost, the median commit took 7 to 9 ms, so the hedge fired for most entries. At a load average of 25, the final
+version against the first gave 2.32/2.89, 1.96/2.81 and 2.46/2.48 at 16 ms, with median commits of 1.3 to 1.6 ms for both. A quiet machine has not been
 measured. The price is that an acknowledged entry can be on exactly three of five disks for 100 ms, and that a slow prompt follower adds 5 ms.
 `ReplicaOptions.IsEager` turns all of this off, and also announces commits at once.
 
@@ -36,7 +37,7 @@ The remaining lever is the number of entries: fewer groups and larger batches.
 |---|---|
 | A heartbeat per 100 ms, each node at its own phase | 0.74, 0.78, 0.87 |
 | Ticks aligned to multiples of 100 ms | 0.42, 0.43, 0.41, 0.39 |
-| And every second heartbeat skipped after 2 s without a write | 0.32, 0.32 |
+| And every second heartbeat skipped after 2 s without a write | 0.32, 0.32, 0.34 |
 
 The first guess was that frames dominate. Wakeups do: halving the frames gained 20%, while alignment, which sends the same frames, halved the CPU. Quiescence with
 node-level liveness would remove the rest of the frames, and was not built.
