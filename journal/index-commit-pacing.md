@@ -32,7 +32,9 @@ Control CPU in µs per operation:
 
 A put waits 8 ms on average and 16 ms at most whenever writes overlap. In the quietest runs, put p50 / p99 went from 3.8 / 17 ms to 11 / 21 ms.
 On saturated cores the tails were dominated by other work; they were worse with pacing in most pairs (put p99 up to 920 ms against up to 116 ms),
-and gets, which are not paced, were worse in most of the same runs. The cause was not isolated. Lower `maxPaceInterval` if the put limit binds first.
+and gets, which are not paced, were worse in most of the same runs. The cause was not isolated. Those runs began within seconds of the cluster's start;
+three later runs in a row on one cluster had put p99 of 60, 25 and 21 ms. They used 160 to 192 µs of control CPU per operation: less loaded cores mean more wakeups,
+so even the comparisons within a column are weak. Writes per entry is the reliable figure. Lower `maxPaceInterval` if the put limit binds first.
 
 A lone sequential writer is never delayed, since its batches have one write and nothing is in flight. Two closed-loop writers on one group are
 limited to about 60 writes/s each (derived). A read that needs a time advance is not paced.
