@@ -3,10 +3,12 @@ package conformance
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/client/admin"
@@ -96,5 +98,32 @@ func TestOutageOfEveryCopy(t *testing.T) {
 			}
 			return nil
 		})
+	})
+}
+
+// The gateway's read deadlines pass while it is paused. Status 400 would tell the client that a valid
+// request must not be repeated.
+func TestPausedGatewayRefusesNoValidRequest(t *testing.T) {
+	testcluster.RequireFullSuite(t)
+	testcluster.RunIsolated(t, func() {
+		c := startClient(t)
+		request := c.formatRequest(http.MethodPut, formatTarget("key"), makeValue(20_000))
+		connections := map[int]connection{}
+		for _, splitIndex := range []int{0, 10, 1000, 15_000} {
+			connections[splitIndex] = c.dialGateway()
+			connections[splitIndex].writeText(request[:splitIndex])
+		}
+		time.Sleep(500 * time.Millisecond)
+		gateway := c.cluster.ListNodes(testcluster.Gateway)[0]
+		c.cluster.PauseNodes(gateway)
+		time.Sleep(15 * time.Second)
+		c.cluster.ResumeNodes(gateway)
+		for splitIndex, opened := range connections {
+			_, _ = io.WriteString(opened, request[splitIndex:]) // The gateway may have closed the connection.
+			if _, err := opened.reader.Peek(1); err == nil {
+				reply := opened.readResponse(http.MethodPut)
+				assert.NotEqual(t, http.StatusBadRequest, reply.status, "paused after %d bytes: %s", splitIndex, reply.body)
+			}
+		}
 	})
 }

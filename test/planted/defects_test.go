@@ -11,6 +11,21 @@ var defects = []defect{
 		substitutions: []substitution{{"control/index/cache.go", "maphash.String(c.seed, key)]; ok {", "maphash.String(c.seed, key)]; ok && len(head) > 0 {"}},
 	},
 	{
+		name: "stale read from a deposed leader", scenario: "TestLeaderCutOffFromVoters", expected: []history.Promise{history.PromiseLinearizable},
+		substitutions: []substitution{
+			{"consensus/protocol/node.go", "CheckQuorum: true", "CheckQuorum: false"},
+			{"consensus/clock.go", "age <= sampleLifetimeTicks*h.options.TickInterval", "age >= 0"},
+			{"gateway/read_round.go", "return confirmedCount > len(response.Voters)/2", "return confirmedCount > 0"},
+		},
+	},
+	{
+		name: "unverified bytes", scenario: "TestBitFlipsNeverReachClients", expected: []history.Promise{history.PromiseHashes},
+		substitutions: []substitution{
+			{"storage/segment/read.go", "	if !valid {\n", "	if !valid {\ndata = extent[len(extent)-int(stored.size):]\n}\nif false {\n"},
+			{"gateway/fetch.go", "err := body.Verify(result.data, hash)", "var err error"},
+		},
+	},
+	{
 		name: "acknowledgement on one copy", scenario: "TestOneStorageDomainAcknowledgesNoPut", expected: []history.Promise{history.PromiseCopies},
 		substitutions: []substitution{{"clustermap/map.go", "MinDomainCount = 2", "MinDomainCount = 1"}},
 	},
