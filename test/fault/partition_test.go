@@ -44,7 +44,8 @@ func TestOneWayPartitions(t *testing.T) {
 	})
 }
 
-// Every gateway still reaches the old leader, which must not answer from its own state.
+// Every gateway still reaches the old leader, which must not answer from its own state (BUG-14). One
+// gateway reaches no other control node, and so cannot learn of the new leader.
 func TestLeaderCutOffFromVoters(t *testing.T) {
 	testcluster.RequireFullSuite(t)
 	runScenario(t, func(s *scenario) {
@@ -52,9 +53,10 @@ func TestLeaderCutOffFromVoters(t *testing.T) {
 		s.startLoad()
 		for _, kind := range slices.Repeat([]testcluster.PartitionKind{testcluster.Symmetric, testcluster.OneWayCalls}, 2) {
 			leader := s.FindBusiestGroup(admin.GroupIndex).Leader
-			s.Partition(kind, []string{leader}, testcluster.Subtract(s.ListNodes(testcluster.Control), leader))
+			gateways := s.ListNodes(testcluster.Gateway)
+			s.Partition(kind, []string{leader, gateways[2]}, testcluster.Subtract(s.ListNodes(testcluster.Control), leader))
 			time.Sleep(faultDuration)
-			s.waitForService()
+			s.waitForService(gateways[:2]...)
 			s.HealNetwork()
 			s.waitForRecovery()
 		}

@@ -16,6 +16,7 @@ var defects = []defect{
 			{"consensus/protocol/node.go", "CheckQuorum: true", "CheckQuorum: false"},
 			{"consensus/clock.go", "age <= sampleLifetimeTicks*h.options.TickInterval", "age >= 0"},
 			{"gateway/read_round.go", "return confirmedCount > len(response.Voters)/2", "return confirmedCount > 0"},
+			{"control/index/lookup.go", "g.replica.ReadBarrier(func(err error) { l.readCache(classifyError(err)) })", "l.readCache(nil)"},
 		},
 	},
 	{

@@ -1,0 +1,71 @@
+# Checking the promises from outside
+
+## Problem
+
+The promises must be checked through the public API, on real processes, by code that shares nothing with the product,
+for runs of up to 30 minutes. A check that cannot fail is worthless, so each must be seen to catch a defect.
+
+## Writes with an unknown outcome
+
+The usual treatment gives such a write an infinite return time. porcupine then tries every subset of the k open writes at
+each later step. This was reasoned from its search order, not measured.
+
+| option | result |
+|---|---|
+| Infinite return time | Up to 2^k states. A partition leaves tens of unknown writes on one hot key. |
+| Drop the unknown writes that nobody read | Unsound: an unread put explains a 412, and a delete leaves no value to read. |
+| Close them after the gateway's deadline | Assumes a bound that the API does not promise. |
+| **Chosen:** a put whose value was read becomes an ordinary operation; the model applies any other only when a reply needs it | The whole unit suite, which has a key with 600 unknown writes, takes 1.1 s under the race detector. |
+
+Every put of a key has a distinct value, so a read identifies its write. porcupine's memory is quadratic in a key's
+operations, so hot keys are replaced after 1,500. List entries are too many for the search, and are compared with real
+time only.
+
+## Keeping the checks from being vacuous
+
+- A gateway's cache answers a get after every copy is lost. So the final pass also locates every live key.
+- A later put of the same value restores a collected body. So a key that keeps a shared value retires it from the pool.
+- A closed loop stops when one group stalls, and then tests nothing. Tasks start on a schedule, up to 512 at once.
+- `net/http` repeats a request with an `Idempotency-Key` by itself. A 503 on a second connection therefore counts as unknown.
+
+Planted defects showed that two scenarios, both passing, did not test what they were written for:
+
+| defect | why it was missed | change |
+|---|---|---|
+| Collection with an incomplete reference list | The bodies were still pinned by their puts, because no fence had passed since. | Reconcile before the index group goes down. |
+| Reads from a deposed leader | Every gateway learned of the new leader before a write committed there. | One gateway reaches only the old leader. |
+
+## Dropping unsynced writes
+
+| option | result |
+|---|---|
+| SIGKILL | Keeps the page cache, so it cannot show a missing fsync. |
+| An in-memory file system inside the process | Not the product's binary; the packages' own tests do this. |
+| A FUSE file system that buffers writes | Another implementation to trust. Not tried. |
+| **Chosen:** ext4 on a loop device per node, stopped with `EXT4_IOC_SHUTDOWN` and no log flush | 0.2 to 0.4 s for 12 nodes. It catches a missing fsync of bodies and of the log. It needs root. |
+
+It does not model a disk that reorders or tears writes in its own cache.
+
+## One-way partitions
+
+Dropping one direction's packets soon stalls TCP in both, so it behaves almost like a symmetric partition. Dropping only
+the connections that one side dials leaves a node that hears everything and can answer no Raft message. Only that kind
+found a defect: such a root voter still named a leader, so nodes kept following its frozen map, and puts on the majority
+side failed with a stale epoch for as long as the partition lasted.
+
+Pausing a gateway found another: its read deadlines passed during the pause, and it answered valid requests with 400.
+
+## Failover gaps
+
+`TestFailover`, 6 control and 6 storage nodes, about 480 requests per second, on 16 cores shared with other clusters
+(load average 30 to 60). A gap is the longest time between two answered requests of any tenant. Without a fault it is
+about 0.2 s, because the least busy tenant is that idle. Three samples each:
+
+| fault | get gap, s | put gap, s |
+|---|---|---|
+| Index leader killed | 0.47 to 0.56 | 0.53 to 0.68 |
+| Index leader paused | 0.55 to 0.66 | 0.56 to 0.71 |
+| Index leader cut off | 0.49 to 0.54 | 0.53 to 0.60 |
+| Storage node killed, paused or cut off | 0.14 to 0.25 | 0.30 to 0.40 |
+
+With two of a body's members down, its put succeeded after 2.1 to 2.7 s (three runs).
