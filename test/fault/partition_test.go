@@ -63,6 +63,26 @@ func TestLeaderCutOffFromVoters(t *testing.T) {
 	})
 }
 
+// Two root voters hear their leader and cannot answer it, so their maps stop advancing. The nodes that
+// follow those maps must turn to other control nodes, or fences leave them behind.
+func TestRootVotersThatCannotDial(t *testing.T) {
+	testcluster.RequireFullSuite(t)
+	runScenario(t, func(s *scenario) {
+		s.RequirePartitions()
+		s.startLoad()
+		for round := range 2 {
+			root := s.FindBusiestGroup(admin.GroupRoot)
+			s.CutOff(testcluster.OneWayCalls, testcluster.Subtract(root.Voters, root.Leader)[2*round:][:2]...)
+			time.Sleep(faultDuration)
+			s.Reconcile()
+			s.Reconcile()
+			s.waitForService()
+			s.HealNetwork()
+			s.waitForRecovery()
+		}
+	})
+}
+
 // The leader applies writes whose replies never reach the gateway, so retries meet stored results (BUG-17).
 func TestLostCommitReplies(t *testing.T) {
 	testcluster.RequireFullSuite(t)
