@@ -11,8 +11,11 @@ import (
 	"github.com/corvane/certkv/internal/wire"
 )
 
-// batchItemOverhead is the weight of an item in a batch beyond its body, which bounds the item count.
-const batchItemOverhead = 1 << 10
+const (
+	// batchItemOverhead is the weight of an item in a batch beyond its body, which bounds the item count.
+	batchItemOverhead = 1 << 10
+	minRoundTimeout   = 250 * time.Millisecond
+)
 
 var errPlacementChanged = errors.New("the body's placement group changed")
 
@@ -23,6 +26,8 @@ type certification struct {
 	epoch uint64
 	// holders stored the body in an earlier round, and are asked only to renew their receipts.
 	holders []uint32
+	// roundCount is the number of rounds that were cut short to ask a failed member again.
+	roundCount int
 }
 
 type storeTask struct {
@@ -55,13 +60,15 @@ func (g *Gateway) collectReceipts(c *certification, deadline time.Time) ([]*wire
 	timer := time.NewTimer(time.Until(deadline))
 	defer timer.Stop()
 
-	receipts, lastErr := make([]*wire.Receipt, 0, clustermap.MinDomainCount), errors.New("too few members are up")
+	receipts, lastErr := make([]*wire.Receipt, 0, clustermap.MinDomainCount), errors.New("too few members answered")
 	for len(receipts) < clustermap.MinDomainCount && len(receipts)+pendingCount >= clustermap.MinDomainCount {
 		select {
 		case result := <-results:
 			pendingCount--
 			if err := c.recordResult(result, current.Epoch); err != nil {
 				lastErr = fmt.Errorf("node %s: %w", current.Nodes[result.nodeID].GetName(), err)
+				// This member may recover sooner than a silent one answers.
+				timer.Reset(min(time.Until(deadline), (minRoundTimeout+estimateTransferTime(len(c.upload.Data)))<<c.roundCount))
 			} else {
 				receipts = append(receipts, &wire.Receipt{NodeId: result.nodeID, Signature: result.signature})
 			}
@@ -70,7 +77,7 @@ func (g *Gateway) collectReceipts(c *certification, deadline time.Time) ([]*wire
 				return nil, errPlacementChanged
 			}
 		case <-timer.C:
-			pendingCount, lastErr = 0, errors.New("timeout")
+			pendingCount, c.roundCount = 0, c.roundCount+1
 		}
 	}
 	// Members are in distinct domains; the index group checks that again.

@@ -22,9 +22,10 @@ const (
 	transferTimeout    = 5 * time.Second
 
 	minHedgeDelay = 3 * time.Millisecond
-	// A hedge repeats the transfer, so a large body gets the time that it needs at this rate.
-	hedgeBytesPerMillisecond = 32 << 10
 )
+
+// estimateTransferTime assumes a slow 32 MB/s, because giving up on a transfer repeats it.
+func estimateTransferTime(size int) time.Duration { return time.Duration(size>>15) * time.Millisecond }
 
 var errNoCopy = errors.New("the node has no intact copy")
 
@@ -46,7 +47,7 @@ func (g *Gateway) fetchBody(head *wire.Head, deadline time.Time) ([]byte, error)
 	hash, size := body.Hash(head.Hash), int(head.Size)
 	sources := g.listSources(g.Maps.Get(), head)
 	results := make(chan fetchResult, len(sources))
-	hedgeDelay := max(minHedgeDelay, 4*g.fetchLatency.get()) + time.Duration(size/hedgeBytesPerMillisecond)*time.Millisecond
+	hedgeDelay := max(minHedgeDelay, 4*g.fetchLatency.get()) + estimateTransferTime(size)
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
 	lastErr := errNoCopy
