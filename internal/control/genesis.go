@@ -61,7 +61,7 @@ type Genesis struct {
 
 // NewGenesis checks options and fills in the defaults.
 func NewGenesis(options GenesisOptions) (*Genesis, error) {
-	options.IndexGroupCount = cmp.Or(options.IndexGroupCount, min(len(options.ControlNodes), root.MaxIndexGroups))
+	options.IndexGroupCount = cmp.Or(options.IndexGroupCount, chooseIndexGroupCount(len(options.ControlNodes)))
 	options.PlacementGroupCount = cmp.Or(options.PlacementGroupCount, selectPlacementGroupCount(options.StorageNodeCount))
 	options.RepairDelay = cmp.Or(options.RepairDelay, defaultRepairDelay)
 	options.ReconcileInterval = cmp.Or(options.ReconcileInterval, defaultReconcileInterval)
@@ -178,4 +178,13 @@ func (g *Genesis) buildGroups(first *clustermap.Map) (map[uint32]consensus.Genes
 		groups[groupID] = consensus.Genesis{Voters: first.Groups[groupID].Voters, Entries: index.BuildGenesisEntries(groupID, first.Routes)}
 	}
 	return groups, err
+}
+
+// chooseIndexGroupCount gives a large cluster one group per node, to spread its keys. A small one gets
+// three, because each group costs its own log entries and read rounds whatever the load.
+func chooseIndexGroupCount(controlNodeCount int) int {
+	if controlNodeCount <= 6 {
+		return 3
+	}
+	return min(controlNodeCount, root.MaxIndexGroups)
 }
