@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -10,7 +11,9 @@ import (
 	"github.com/corvane/certkv/internal/control"
 	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/deployment"
+	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/httpapi"
+	"github.com/corvane/certkv/internal/heap"
 	"github.com/corvane/certkv/internal/node"
 	"github.com/corvane/certkv/internal/storage"
 )
@@ -18,6 +21,8 @@ import (
 func newControlCommand() *cobra.Command {
 	var options control.Options
 	command := newRoleCommand(credentials.RoleControl, "Run a control node", "127.0.0.1:7500", func(ctx context.Context, config node.Config) error {
+		heap.UseHugePages(2 << 30)
+		heap.SetHeadroom(50, 64<<20)
 		return control.Run(ctx, config, options)
 	})
 	command.Flags().StringVar(&options.DataDirectory, "data-dir", "", "directory of the Raft logs and the key index")
@@ -30,6 +35,7 @@ func newControlCommand() *cobra.Command {
 func newStorageCommand() *cobra.Command {
 	var options storage.Options
 	command := newRoleCommand(credentials.RoleStorage, "Run a storage node", "127.0.0.1:7600", func(ctx context.Context, config node.Config) error {
+		heap.SetHeadroom(100, 8<<20)
 		return storage.Run(ctx, config, options)
 	})
 	command.Flags().StringVar(&options.DataDirectory, "data-dir", "", "directory of the stored bodies")
@@ -41,6 +47,8 @@ func newStorageCommand() *cobra.Command {
 func newGatewayCommand() *cobra.Command {
 	var options httpapi.Options
 	command := newRoleCommand(credentials.RoleGateway, "Run a gateway", "127.0.0.1:7400", func(ctx context.Context, config node.Config) error {
+		heap.UseHugePages(2 * cmp.Or(options.CacheBytes, gateway.DefaultCacheBytes))
+		heap.SetHeadroom(40, 256<<20)
 		return httpapi.Run(ctx, config, options)
 	})
 	flags := command.Flags()

@@ -1,0 +1,43 @@
+// Package heap adapts the Go runtime's memory management to a long-running server. Its settings apply to
+// the whole process, so only the command calls it. See journal/heap.md.
+package heap
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+
+	"golang.org/x/sys/unix"
+)
+
+// UseHugePages asks for transparent huge pages in the first byteCount bytes of the heap, which the runtime
+// fills first. It uses address space, not memory. Most systems give huge pages only on request, and a request
+// of a server touches little memory in many places, so its cost is dominated by address translation.
+func UseHugePages(byteCount int64) {
+	const regionBytes = 256 << 20 // small enough for the kernel's overcommit check
+	previousPercent := debug.SetGCPercent(-1)
+	var regions [][]byte
+	for ; byteCount > 0; byteCount -= regionBytes {
+		region := make([]byte, min(byteCount, regionBytes))
+		_ = unix.Madvise(region, unix.MADV_HUGEPAGE) // fails only on a kernel without huge pages
+		regions = append(regions, region)
+	}
+	runtime.KeepAlive(regions)
+	debug.SetGCPercent(previousPercent)
+	debug.FreeOSMemory()
+}
+
+// SetHeadroom makes the heap grow between collections by percent of its live size, and by at least
+// minBytes. The default of 100% collects a small heap too often and doubles a large cache. GOGC overrides it.
+func SetHeadroom(percent int, minBytes uint64) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(sample)
+	// The runtime's smallest heap is 4 MiB times the percentage.
+	liveBytes := max(sample[0].Value.Uint64(), 4<<20)
+	debug.SetGCPercent(max(percent, int(100*minBytes/liveBytes)))
+	runtime.AddCleanup(new([64]byte), func(struct{}) { SetHeadroom(percent, minBytes) }, struct{}{}) // runs after the next collection
+}
