@@ -13,11 +13,14 @@ import (
 // The pacing of each kind of request. A batch costs its destinations a wakeup and, for writes, an fsync,
 // whatever its size. The maxima come from the latency limits: 10 ms for a get and 50 ms for a put.
 var (
-	lookupPacing = pace.Pacer{PerItem: 50 * time.Microsecond, Max: time.Millisecond}
-	fetchPacing  = pace.Pacer{PerItem: 50 * time.Microsecond, Max: 500 * time.Microsecond}
-	storePacing  = pace.Pacer{PerItem: 200 * time.Microsecond, Max: 4 * time.Millisecond}
-	commitPacing = pace.Pacer{PerItem: 200 * time.Microsecond, Max: 4 * time.Millisecond}
+	lookupPacing = pace.Pacer{PerItem: 100 * time.Microsecond, Max: 2 * time.Millisecond}
+	fetchPacing  = pace.Pacer{PerItem: 200 * time.Microsecond, Max: 2 * time.Millisecond}
+	storePacing  = pace.Pacer{PerItem: 500 * time.Microsecond, Max: 8 * time.Millisecond}
+	commitPacing = pace.Pacer{PerItem: 500 * time.Microsecond, Max: 8 * time.Millisecond}
 )
+
+// NewLookupPacer returns the pacing for a caller of SendPrefetches.
+func NewLookupPacer() pace.Pacer { return lookupPacing }
 
 // batcher collects items for all destinations together, so that one timer paces them all and each
 // destination gets one write per batch. An item joins only a batch that has not been sent. Admission

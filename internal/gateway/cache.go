@@ -56,6 +56,7 @@ func (o *Operation) loadBody(head *wire.Head) ([]byte, error) {
 	} else {
 		g.metrics.cacheMisses.Inc()
 	}
+	o.announceWait()
 	// A slow download keeps its body alive after eviction, so a large cached body needs a reservation too.
 	loaded, isFirst := g.bodies.join(hash)
 	o.loaded = loaded

@@ -17,14 +17,12 @@ func (o *Operation) GetHead(key []byte) (*wire.Head, error) {
 }
 
 func (o *Operation) readHead() error {
-	for attempt := 0; ; attempt++ {
+	for attempt, isRead := 0, o.takePrefetchedHead(); !isRead; attempt++ {
+		o.announceWait()
 		o.lookup.groupID, o.lookup.deadline = o.gateway.Maps.Get().FindIndexGroup(o.lookup.indexKey), o.deadline
 		o.gateway.lookups.add(&o.lookup)
 		err := <-o.lookup.finished
-		if err == nil {
-			break
-		}
-		if !o.waitToRetry(attempt) {
+		if isRead = err == nil; !isRead && !o.waitToRetry(attempt) {
 			return newUnavailableError("index group %d did not answer: %v", o.lookup.groupID, err)
 		}
 	}

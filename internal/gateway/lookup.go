@@ -20,7 +20,9 @@ type lookup struct {
 	deadline time.Time
 
 	encodedHead []byte // empty if the key is absent
-	finished    chan error
+	// Either a goroutine waits for finished, or the lookup belongs to prefetch.
+	finished chan error
+	prefetch *Prefetch
 }
 
 // lookupBatch is the lookups of one request to one group.
@@ -61,15 +63,21 @@ func (b *lookupBatch) finish(response *wire.LookupResponse, err error) {
 	if err == nil && len(response.Heads) != len(b.lookups) {
 		err = rpc.Errorf(rpc.CodeUnknown, "group %d returned %d heads for %d keys", b.groupID, len(response.Heads), len(b.lookups))
 	}
+	prefetches := make([]*Prefetch, 0, len(b.lookups))
 	for index, item := range b.lookups {
-		switch {
-		case err != nil:
-			item.finished <- err
-		case slices.Contains(response.UnownedIndexes, uint32(index)):
-			item.finished <- errNotOwned
-		default:
+		itemErr := err
+		if err == nil && slices.Contains(response.UnownedIndexes, uint32(index)) {
+			itemErr = errNotOwned
+		} else if err == nil {
 			item.encodedHead = response.Heads[index]
-			item.finished <- nil
 		}
+		if item.prefetch == nil {
+			item.finished <- itemErr
+		} else {
+			item.prefetch.err, prefetches = itemErr, append(prefetches, item.prefetch)
+		}
+	}
+	if len(prefetches) > 0 {
+		prefetches[0].onFinished(prefetches)
 	}
 }

@@ -21,6 +21,9 @@ type Operation struct {
 	head   wire.Head
 	loaded *loadedBody
 	upload *Upload
+
+	prefetch      *Prefetch
+	beforeWaiting func()
 }
 
 var operationPool = sync.Pool{New: func() any { return &Operation{lookup: lookup{finished: make(chan error, 1)}} }}
@@ -41,7 +44,7 @@ func (o *Operation) Close() {
 	o.releaseBody()
 	o.releaseUpload()
 	o.gateway.admission.finishRequest(o.share)
-	o.lookup.encodedHead = nil
+	o.lookup.encodedHead, o.prefetch, o.beforeWaiting = nil, nil, nil
 	o.head.Reset()
 	operationPool.Put(o)
 }

@@ -53,7 +53,7 @@ func (o *Operation) ReadBoundedValue(source io.Reader, bound int) (*Upload, erro
 		if size += count; err == io.EOF {
 			break
 		} else if err != nil {
-			return nil, Invalidf("upload_incomplete", "the upload ended after %d bytes: %v", size, err)
+			return nil, NewUploadError(size, err)
 		}
 	}
 	if size == bound {

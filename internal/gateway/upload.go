@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"net/http"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +21,15 @@ const (
 // GetUploadTimeout returns the time within which a client must have sent byteCount bytes of a value.
 func GetUploadTimeout(byteCount int) time.Duration {
 	return uploadBaseTimeout + time.Duration(byteCount)*time.Second/minUploadBytesPerSecond
+}
+
+// NewUploadError describes a request that could not be read beyond byteCount bytes of its body. A timeout
+// is not the client's fault if this process was paused, so it gets a status that invites a retry.
+func NewUploadError(byteCount int, cause error) error {
+	if errors.Is(cause, os.ErrDeadlineExceeded) {
+		return Errorf(http.StatusServiceUnavailable, "upload_timeout", "the request stalled after %d bytes of its body; the timeout for those is %s", byteCount, GetUploadTimeout(byteCount))
+	}
+	return Invalidf("upload_incomplete", "the request body ended after %d bytes: %v", byteCount, cmp.Or(cause, io.ErrUnexpectedEOF))
 }
 
 // Upload is a value in memory, counted against the memory budget until the operation is closed and
@@ -63,7 +74,7 @@ func (o *Operation) ReadValue(source io.Reader, size int) (*Upload, error) {
 	if _, isRefusal := errors.AsType[*Error](err); isRefusal {
 		return nil, err
 	} else if err != nil {
-		return nil, Invalidf("upload_incomplete", "the upload ended after %d bytes: %v", len(upload.Data), err)
+		return nil, NewUploadError(len(upload.Data), err)
 	}
 	upload.Hash = body.Sum(upload.Data)
 	o.deadline = time.Now().Add(answerTimeout)

@@ -152,7 +152,7 @@ func (d *Description) findSmallestDomain(role credentials.Role) string {
 func chooseMaxProcs(role credentials.Role, nodeCount int) int {
 	coreCount := runtime.GOMAXPROCS(0)
 	if role == credentials.RoleGateway {
-		return min(max(coreCount/2/nodeCount, 2), coreCount)
+		return min(max(coreCount*3/4/nodeCount, 2), coreCount)
 	}
 	if role == credentials.RoleStorage && nodeCount > 4*coreCount {
 		return 1 // lowers the CPU use of an idle node by about 30%

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/socket"
 )
 
 const dialTimeout = 1500 * time.Millisecond
@@ -26,7 +27,7 @@ type connectionKey struct {
 
 // Client keeps one connection per peer and lane, and dials on demand.
 type Client struct {
-	dialer    net.Dialer
+	sourceIP  net.IP
 	tlsConfig *tls.Config
 	authorize Authorize
 
@@ -37,16 +38,7 @@ type Client struct {
 
 // NewClient returns a client that dials from sourceIP, unless that is nil. authorize may be nil.
 func NewClient(node *credentials.Node, sourceIP net.IP, authorize Authorize) *Client {
-	client := &Client{
-		dialer:      net.Dialer{Timeout: dialTimeout, KeepAliveConfig: keepAlive, Control: limitUnacknowledgedTime(unacknowledgedTimeout)},
-		tlsConfig:   newTLSConfig(node),
-		authorize:   authorize,
-		connections: map[connectionKey]*clientConnection{},
-	}
-	if sourceIP != nil {
-		client.dialer.LocalAddr = &net.TCPAddr{IP: sourceIP}
-	}
-	return client
+	return &Client{sourceIP: sourceIP, tlsConfig: newTLSConfig(node), authorize: authorize, connections: map[connectionKey]*clientConnection{}}
 }
 
 // Close fails the calls in progress and all later ones.
@@ -89,7 +81,7 @@ func (c *Client) getConnection(target Target, lane Lane) *clientConnection {
 }
 
 func (c *Client) dial(target Target) (*secureSocket, error) {
-	connection, err := c.dialer.Dial("tcp", target.Address)
+	connection, err := socket.Dial(target.Address, c.sourceIP, dialTimeout, stallTimeout)
 	if err != nil {
 		return nil, err
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/socket"
 )
 
 const (
@@ -52,7 +53,7 @@ type Server struct {
 
 // Listen binds address. authorize may be nil.
 func Listen(address string, node *credentials.Node, authorize Authorize, logger *slog.Logger) (*Server, error) {
-	listener, err := NewListenConfig(unacknowledgedTimeout).Listen(context.Background(), "tcp", address)
+	listener, err := socket.Listen(address, stallTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -117,21 +118,21 @@ func (s *Server) serveConnection(accepted net.Conn) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = accepted.Close() })
-	socket, err := completeHandshake(accepted, tls.Server, s.tlsConfig, s.authorize)
+	secure, err := completeHandshake(accepted, tls.Server, s.tlsConfig, s.authorize)
 	if err != nil {
 		s.logger.Debug("handshake failed", "remote_address", accepted.RemoteAddr(), "error", err)
 		return
 	}
-	connection := &serverConnection{secureSocket: socket, server: s, queue: newSendQueue(), handlerSlots: semaphore.NewWeighted(maxHandlersPerConnection)}
+	connection := &serverConnection{secureSocket: secure, server: s, queue: newSendQueue(), handlerSlots: semaphore.NewWeighted(maxHandlersPerConnection)}
 	s.mutex.Lock()
 	s.connections[connection] = struct{}{}
 	s.mutex.Unlock()
 	s.running.Go(func() {
-		_ = connection.queue.writeFrames(socket) // the reader fails too
+		_ = connection.queue.writeFrames(secure) // the reader fails too
 		cancel()
 	})
 	err = connection.readRequests(ctx)
-	s.logger.Debug("connection closed", "peer", socket.peer.Name, "error", err)
+	s.logger.Debug("connection closed", "peer", secure.peer.Name, "error", err)
 	connection.queue.close()
 	s.mutex.Lock()
 	delete(s.connections, connection)

@@ -4,14 +4,10 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"net"
 	"sync"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/corvane/certkv/internal/credentials"
 )
@@ -21,33 +17,12 @@ const (
 	protocolName     = "certkv/1"
 	handshakeTimeout = 5 * time.Second
 	// Without this limit, retransmission backoff keeps a connection silent long after a partition heals.
-	unacknowledgedTimeout = 3 * time.Second
-	socketBufferSize      = 256 << 10
+	stallTimeout     = 3 * time.Second
+	socketBufferSize = 256 << 10
 )
-
-var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 15 * time.Second, Interval: 5 * time.Second, Count: 2}
 
 // Authorize decides whether a node with a valid certificate may still communicate.
 type Authorize func(peer credentials.Identity) error
-
-// limitUnacknowledgedTime makes the kernel close a socket whose peer accepts no bytes for timeout.
-func limitUnacknowledgedTime(timeout time.Duration) func(_, _ string, raw syscall.RawConn) error {
-	return func(_, _ string, raw syscall.RawConn) error {
-		var optionErr error
-		err := raw.Control(func(descriptor uintptr) {
-			optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
-		})
-		return errors.Join(err, optionErr)
-	}
-}
-
-// NewListenConfig returns the configuration of a listener whose connections close when the peer is gone,
-// or accepts no bytes for stallTimeout.
-func NewListenConfig(stallTimeout time.Duration) *net.ListenConfig {
-	config := &net.ListenConfig{KeepAliveConfig: keepAlive, Control: limitUnacknowledgedTime(stallTimeout)}
-	config.SetMultipathTCP(false) // multipath sockets lack TCP_USER_TIMEOUT
-	return config
-}
 
 func newTLSConfig(node *credentials.Node) *tls.Config {
 	config := node.NewTLSConfig()

@@ -19,7 +19,7 @@ const (
 )
 
 func (s *server) authenticateAdmin(ctx *fasthttp.RequestCtx) error {
-	grant, err := s.gateway.Authenticate(httpio.GetBearerToken(ctx), ctx.Time())
+	grant, err := s.gateway.Authenticate(httpio.GetBearerToken(&ctx.Request.Header), ctx.Time())
 	if err != nil {
 		return err
 	}
@@ -41,7 +41,7 @@ func (s *server) serveAdmin(ctx *fasthttp.RequestCtx, path []byte) error {
 		return err
 	}
 	response, err := s.gateway.CallAdmin(&wire.AdminRequest{
-		Method: string(ctx.Method()), Target: string(ctx.RequestURI()), Body: content, Token: string(httpio.GetBearerToken(ctx)),
+		Method: string(ctx.Method()), Target: string(ctx.RequestURI()), Body: content, Token: string(httpio.GetBearerToken(&ctx.Request.Header)),
 	})
 	if err != nil {
 		return err

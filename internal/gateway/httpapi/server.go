@@ -9,17 +9,21 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
+	"os"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
 	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/dispatch"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/statuspage"
 	"github.com/corvane/certkv/internal/gateway/workerskv"
 	"github.com/corvane/certkv/internal/node"
+	"github.com/corvane/certkv/internal/socket"
 )
 
 const (
@@ -27,6 +31,7 @@ const (
 	maxHeaderBytes  = 16 << 10
 	maxConnections  = 16384
 	headerTimeout   = 10 * time.Second
+	stallTimeout    = 15 * time.Second
 	idleTimeout     = 2 * time.Minute
 	responseTimeout = 2 * time.Minute
 	shutdownTimeout = 15 * time.Second
@@ -52,23 +57,19 @@ func Run(ctx context.Context, config node.Config, options Options) error {
 		return err
 	}
 	defer base.Close()
-	listener, err := httpio.Listen(ctx, config.ListenAddress)
+	listener, err := socket.Listen(config.ListenAddress, stallTimeout)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = listener.Close() }()
-	if options.TLSCertificateFile != "" || options.TLSKeyFile != "" {
-		certificate, err := tls.LoadX509KeyPair(options.TLSCertificateFile, options.TLSKeyFile)
-		if err != nil {
-			return fmt.Errorf("load TLS certificate %q and key %q: %w", options.TLSCertificateFile, options.TLSKeyFile, err)
-		}
-		listener = tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12})
-	}
+	defer listener.Close()
 	core, err := gateway.Start(base, gateway.Options{CacheBytes: options.CacheBytes, MemoryBudgetBytes: options.MemoryBudgetBytes})
 	if err != nil {
 		return err
 	}
-	httpServer := (&server{gateway: core}).newHTTPServer()
+	httpServer, listener, err := (&server{gateway: core}).newFrontend(listener, options)
+	if err != nil {
+		return err
+	}
 	stopped := make(chan error, 1)
 	go func() { stopped <- httpServer.Serve(listener) }()
 	config.Logger.Info("gateway is listening", "address", listener.Addr().String())
@@ -77,9 +78,34 @@ func Run(ctx context.Context, config node.Config, options Options) error {
 		return err
 	case <-ctx.Done():
 	}
+	_ = listener.Close()
+	<-stopped
 	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
 	defer cancel()
-	return httpServer.ShutdownWithContext(shutdownCtx)
+	if err := httpServer.ShutdownWithContext(shutdownCtx); !errors.Is(err, net.ErrClosed) {
+		return err
+	}
+	return nil
+}
+
+type frontend interface {
+	Serve(listener net.Listener) error
+	ShutdownWithContext(ctx context.Context) error
+}
+
+func (s *server) newFrontend(listener net.Listener, options Options) (frontend, net.Listener, error) {
+	httpServer := s.newHTTPServer()
+	if options.TLSCertificateFile == "" && options.TLSKeyFile == "" {
+		// An idle connection holds no buffer, so a response of up to 64 KiB can take one system call.
+		httpServer.WriteBufferSize = 68 << 10
+		dispatcher, err := dispatch.New(s.gateway, httpServer, findReadKey)
+		return dispatcher, listener, err
+	}
+	certificate, err := tls.LoadX509KeyPair(options.TLSCertificateFile, options.TLSKeyFile)
+	if err != nil {
+		return nil, nil, fmt.Errorf("load TLS certificate %q and key %q: %w", options.TLSCertificateFile, options.TLSKeyFile, err)
+	}
+	return httpServer, tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}), nil
 }
 
 func (s *server) newHTTPServer() *fasthttp.Server {
@@ -109,7 +135,7 @@ func (s *server) serveRequest(ctx *fasthttp.RequestCtx) {
 	if err := s.route(ctx, ctx.URI().PathOriginal()); err != nil {
 		writeError(ctx, err)
 	}
-	httpio.PrepareForUnreadBody(ctx)
+	httpio.PrepareConnection(ctx)
 }
 
 func (s *server) route(ctx *fasthttp.RequestCtx, path []byte) error {
@@ -163,6 +189,10 @@ func (s *server) checkExpectation(ctx *fasthttp.RequestCtx) int {
 
 func serveProtocolError(ctx *fasthttp.RequestCtx, err error) {
 	httpio.SetCommonHeaders(ctx)
+	if netErr, ok := errors.AsType[net.Error](err); ok && netErr.Timeout() {
+		writeError(ctx, gateway.NewUploadError(0, os.ErrDeadlineExceeded))
+		return
+	}
 	httpio.DrainOnClose(ctx)
 	if _, ok := errors.AsType[*fasthttp.ErrSmallBuffer](err); ok {
 		writeError(ctx, gateway.Invalidf("headers_too_long", "the request line and headers exceed the limit of %d bytes; the limit of a key is %d", maxHeaderBytes, gateway.MaxKeySize))

@@ -1,7 +1,9 @@
 package httpapi
 
 import (
+	"bytes"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -9,6 +11,7 @@ import (
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/httpio"
+	"github.com/corvane/certkv/internal/gateway/workerskv"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -21,11 +24,29 @@ const (
 )
 
 func (s *server) authenticateTenant(ctx *fasthttp.RequestCtx, now time.Time) (clustermap.Grant, error) {
-	grant, err := s.gateway.Authenticate(httpio.GetBearerToken(ctx), now)
+	grant, err := s.gateway.Authenticate(httpio.GetBearerToken(&ctx.Request.Header), now)
 	if err == nil && grant.Tenant == nil {
 		err = gateway.Errorf(http.StatusForbidden, "tenant_token_required", "token %s is an admin token; expected a tenant's token", grant.Token.Id)
 	}
 	return grant, err
+}
+
+// findReadKey implements dispatch.KeyFinder.
+func findReadKey(header *fasthttp.RequestHeader) (token, key []byte) {
+	path, rawQuery, _ := bytes.Cut(header.RequestURI(), []byte("?"))
+	encoded, isKeyPath := bytes.CutPrefix(path, []byte(keyPathPrefix))
+	switch {
+	case isKeyPath:
+	case string(path) == keyQueryPath:
+		query, _ := url.ParseQuery(string(rawQuery))
+		return httpio.GetBearerToken(header), []byte(query.Get("key"))
+	case bytes.HasPrefix(path, []byte(workerskv.PathPrefix)):
+		encoded = workerskv.FindReadKey(path)
+	default:
+		return nil, nil
+	}
+	key, _ = httpio.DecodeKey(header, encoded) // the handler reports an error
+	return httpio.GetBearerToken(header), key
 }
 
 // serveTenant writes its own errors, so that it can record the status.
@@ -48,7 +69,7 @@ func (s *server) runOperation(ctx *fasthttp.RequestCtx, path []byte) error {
 	if err != nil {
 		return err
 	}
-	operation, err := s.gateway.Begin(grant.Tenant, ctx.Time())
+	operation, err := httpio.BeginOperation(s.gateway, ctx, grant.Tenant)
 	if err != nil {
 		return err
 	}
@@ -66,7 +87,7 @@ func (s *server) runOperation(ctx *fasthttp.RequestCtx, path []byte) error {
 	case keyQueryPath:
 		key = []byte(query.Get("key"))
 	default:
-		if key, err = httpio.DecodeKey(ctx, path[len(keyPathPrefix):]); err != nil {
+		if key, err = httpio.DecodeKey(&ctx.Request.Header, path[len(keyPathPrefix):]); err != nil {
 			return err
 		}
 	}

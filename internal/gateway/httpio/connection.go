@@ -3,54 +3,29 @@
 package httpio
 
 import (
-	"context"
 	"crypto/tls"
-	"io"
-	"net"
-	"sync/atomic"
-	"time"
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/wire"
 )
 
-const (
-	// The kernel closes a connection whose client accepts no bytes for this long.
-	stalledClientTimeout = 15 * time.Second
-	drainTimeout         = 2 * time.Second
-)
-
-type listener struct{ *net.TCPListener }
-
-// Listen returns a listener whose connections the other functions of this package can control.
-func Listen(ctx context.Context, address string) (net.Listener, error) {
-	bound, err := rpc.NewListenConfig(stalledClientTimeout).Listen(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	return listener{bound.(*net.TCPListener)}, nil
+// Connection is what a dispatched connection offers to the handler of its request.
+type Connection interface {
+	// TakePrefetch returns the request's prefetch, or nil.
+	TakePrefetch() *gateway.Prefetch
+	// IsStopping reports that the gateway is shutting down.
+	IsStopping() bool
 }
 
-func (l listener) Accept() (net.Conn, error) {
-	accepted, err := l.AcceptTCP()
-	if err != nil {
-		return nil, err
+// BeginOperation admits a request. The caller passes the result to CloseAfterResponse.
+func BeginOperation(core *gateway.Gateway, ctx *fasthttp.RequestCtx, tenant *wire.Tenant) (*gateway.Operation, error) {
+	operation, err := core.Begin(tenant, ctx.Time())
+	if connection, ok := ctx.Conn().(Connection); ok && err == nil {
+		operation.UsePrefetch(connection.TakePrefetch())
 	}
-	return &connection{Conn: accepted}, nil
-}
-
-type connection struct {
-	net.Conn
-	mustDrain atomic.Bool
-}
-
-// Close with unread input would reset the connection, and the client could lose the response.
-func (c *connection) Close() error {
-	if c.mustDrain.Load() && c.Conn.(*net.TCPConn).CloseWrite() == nil && c.SetReadDeadline(time.Now().Add(drainTimeout)) == nil {
-		_, _ = io.Copy(io.Discard, c.Conn)
-	}
-	return c.Conn.Close()
+	return operation, err
 }
 
 // DrainOnClose lets a client that is still sending read the response before its connection closes.
@@ -59,15 +34,22 @@ func DrainOnClose(ctx *fasthttp.RequestCtx) {
 	if secure, ok := raw.(*tls.Conn); ok {
 		raw = secure.NetConn()
 	}
-	if own, ok := raw.(*connection); ok {
-		own.mustDrain.Store(true)
+	if connection, ok := raw.(interface{ DrainOnClose() }); ok {
+		connection.DrainOnClose()
 	}
 }
 
-// PrepareForUnreadBody is called after a handler, which may have refused a request without reading its body.
-func PrepareForUnreadBody(ctx *fasthttp.RequestCtx) {
+// PrepareConnection is called between a handler and the sending of its response.
+func PrepareConnection(ctx *fasthttp.RequestCtx) {
+	// A handler may have refused the request without reading its body.
 	if length := ctx.Request.Header.ContentLength(); ctx.Response.StatusCode() >= fasthttp.StatusBadRequest && (length > prefetchedBodyBytes || length == chunkedLength) {
 		ctx.SetConnectionClose()
 		DrainOnClose(ctx)
+	}
+	if connection, ok := ctx.Conn().(Connection); ok {
+		connection.TakePrefetch() // an unused one must not serve a later request
+		if connection.IsStopping() {
+			ctx.SetConnectionClose()
+		}
 	}
 }

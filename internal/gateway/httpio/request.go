@@ -21,8 +21,8 @@ const (
 )
 
 // GetBearerToken returns the token of the Authorization header, or nil.
-func GetBearerToken(ctx *fasthttp.RequestCtx) []byte {
-	scheme, token, _ := bytes.Cut(ctx.Request.Header.Peek(fasthttp.HeaderAuthorization), []byte(" "))
+func GetBearerToken(header *fasthttp.RequestHeader) []byte {
+	scheme, token, _ := bytes.Cut(header.Peek(fasthttp.HeaderAuthorization), []byte(" "))
 	if !bytes.EqualFold(scheme, []byte("Bearer")) {
 		return nil
 	}
@@ -30,10 +30,10 @@ func GetBearerToken(ctx *fasthttp.RequestCtx) []byte {
 }
 
 // DecodeKey percent-decodes the part of the request's path that is a key, exactly once.
-func DecodeKey(ctx *fasthttp.RequestCtx, encoded []byte) ([]byte, error) {
+func DecodeKey(header *fasthttp.RequestHeader, encoded []byte) ([]byte, error) {
 	// The parser has cut the path at the #, so the rest would name another key.
-	if bytes.IndexByte(ctx.RequestURI(), '#') >= 0 {
-		return nil, gateway.Invalidf("key_invalid", "the request target %.200q contains #; write it as %%23", ctx.RequestURI())
+	if bytes.IndexByte(header.RequestURI(), '#') >= 0 {
+		return nil, gateway.Invalidf("key_invalid", "the request target %.200q contains #; write it as %%23", header.RequestURI())
 	}
 	if bytes.IndexByte(encoded, '%') < 0 {
 		return encoded, nil
@@ -118,7 +118,7 @@ func ReadBody(ctx *fasthttp.RequestCtx, maxBytes int) ([]byte, error) {
 	case len(content) > maxBytes:
 		return nil, gateway.Errorf(http.StatusRequestEntityTooLarge, "body_too_large", "the request body exceeds the limit of %d bytes", maxBytes)
 	case err != nil || len(content) < length:
-		return nil, gateway.Invalidf("upload_incomplete", "the request body ended after %d bytes", len(content))
+		return nil, gateway.NewUploadError(len(content), err)
 	}
 	return content, nil
 }

@@ -58,7 +58,7 @@ func (r *request) serve(path []byte) (err error) {
 	if r.tenant, err = r.findTenant(); err != nil {
 		return err
 	}
-	if r.operation, err = r.gateway.Begin(r.tenant, r.Time()); err != nil {
+	if r.operation, err = httpio.BeginOperation(r.gateway, r.RequestCtx, r.tenant); err != nil {
 		return err
 	}
 	defer httpio.CloseAfterResponse(r.RequestCtx, r.operation)
@@ -102,9 +102,15 @@ func (r *request) getKind() gateway.RequestKind {
 	return gateway.KindWrite
 }
 
+// FindReadKey returns the encoded key that a GET of path reads, or nil.
+func FindReadKey(path []byte) []byte {
+	parsed, _ := parseRoute(path)
+	return parsed.encodedKey
+}
+
 // getToken also takes the headers of Cloudflare's older key authentication.
 func getToken(ctx *fasthttp.RequestCtx) []byte {
-	token := httpio.GetBearerToken(ctx)
+	token := httpio.GetBearerToken(&ctx.Request.Header)
 	for _, name := range [...]string{"X-Auth-Key", "X-Auth-User-Service-Key"} {
 		if len(token) == 0 {
 			token = ctx.Request.Header.Peek(name)

@@ -11,7 +11,7 @@ import (
 )
 
 func (r *request) decodeKey() ([]byte, error) {
-	key, err := httpio.DecodeKey(r.RequestCtx, r.route.encodedKey)
+	key, err := httpio.DecodeKey(&r.Request.Header, r.route.encodedKey)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,146 @@
+// Package dispatch feeds plain HTTP connections to a fasthttp server in batches.
+//
+// With a goroutine per connection, a get costs two thread wakeups and touches its connection's cold
+// buffers twice. Here one goroutine polls on the same schedule as lookups are sent, prefetches the heads
+// of the gets that it finds, and then has one goroutine answer many of them with the same warm buffers.
+// The server's handler is the same either way. See journal/http-dispatch.md.
+package dispatch
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/socket"
+)
+
+const (
+	// chunkLength connections are read, or answered, by one goroutine.
+	chunkLength       = 64
+	idleCheckInterval = 2 * time.Second
+	acceptRetryDelay  = 100 * time.Millisecond
+	shutdownInterval  = 20 * time.Millisecond
+)
+
+// KeyFinder returns the token and the key of a GET or HEAD whose handler starts by reading that key, and
+// begins with httpio.BeginOperation. Otherwise it returns nil.
+type KeyFinder func(header *fasthttp.RequestHeader) (token, key []byte)
+
+// Dispatcher takes the place of fasthttp.Server.Serve.
+type Dispatcher struct {
+	gateway    *gateway.Gateway
+	server     *fasthttp.Server
+	findKey    KeyFinder
+	poller     *socket.Poller
+	readers    sync.Pool
+	isStopping atomic.Bool
+}
+
+// New returns a Dispatcher that applies the connection limit and the timeouts of server, and sets its ConnState.
+func New(core *gateway.Gateway, server *fasthttp.Server, findKey KeyFinder) (*Dispatcher, error) {
+	poller, err := socket.NewPoller()
+	if err != nil {
+		return nil, err
+	}
+	server.ConnState = func(connection net.Conn, state fasthttp.ConnState) {
+		connection.(*session).isBetweenRequests = state == fasthttp.StateIdle
+	}
+	d := &Dispatcher{gateway: core, server: server, findKey: findKey, poller: poller}
+	d.readers.New = func() any { return newRequestReader(d) }
+	return d, nil
+}
+
+// Serve accepts connections from a listener of socket.Listen until that is closed.
+func (d *Dispatcher) Serve(listener net.Listener) error {
+	go d.pollConnections()
+	d.gateway.Go(func(ctx context.Context) {
+		for routing.Sleep(ctx, idleCheckInterval) {
+			d.poller.CloseIdle(time.Now())
+		}
+	})
+	for {
+		connection, err := listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return nil
+		case err != nil:
+		case d.poller.Count() >= d.server.Concurrency:
+			err = errors.Join(errors.New("the connection limit is reached"), connection.Close())
+		default:
+			err = d.poller.Add(connection, time.Now().Add(d.server.ReadTimeout))
+		}
+		if err != nil {
+			d.gateway.Logger.Warn("cannot accept a connection", "error", err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+// ShutdownWithContext finishes the requests in progress and closes all connections, after Serve has returned.
+func (d *Dispatcher) ShutdownWithContext(ctx context.Context) error {
+	d.isStopping.Store(true)
+	defer d.poller.Interrupt()
+	// Connections that are in use get a response that closes them, so that their clients lose no request.
+	for idleTime := shutdownInterval; d.poller.Count() > 0; idleTime += shutdownInterval {
+		if !routing.Sleep(ctx, shutdownInterval) {
+			return ctx.Err()
+		}
+		if idleTime > 10*shutdownInterval {
+			d.poller.CloseIdle(time.Now().Add(d.server.IdleTimeout + d.server.ReadTimeout))
+		}
+	}
+	return nil
+}
+
+func (d *Dispatcher) pollConnections() {
+	pacer := gateway.NewLookupPacer()
+	var ready []*socket.PolledConn
+	for {
+		time.Sleep(pacer.Delay(time.Now()))
+		var err error
+		if ready, err = d.poller.Poll(ready[:0]); err != nil {
+			break
+		}
+		pacer.Record(time.Now(), len(ready))
+		if prefetches := d.readRequests(ready); len(prefetches) > 0 {
+			d.gateway.SendPrefetches(prefetches, d.servePrefetched)
+		}
+	}
+	if d.poller.Count() == 0 {
+		d.poller.Close()
+	}
+}
+
+// readRequests starts serving every request that needs no prefetch, and returns the others.
+func (d *Dispatcher) readRequests(ready []*socket.PolledConn) []*gateway.Prefetch {
+	prefetches := make([]*gateway.Prefetch, len(ready))
+	readChunk := func(start int) {
+		reader := d.readers.Get().(*requestReader)
+		defer d.readers.Put(reader)
+		now := time.Now()
+		for index := start; index < min(start+chunkLength, len(ready)); index++ {
+			prefetches[index] = reader.readRequest(ready[index], now)
+		}
+	}
+	var others sync.WaitGroup
+	for start := chunkLength; start < len(ready); start += chunkLength {
+		others.Go(func() { readChunk(start) })
+	}
+	readChunk(0)
+	others.Wait()
+	return slices.DeleteFunc(prefetches, func(prefetch *gateway.Prefetch) bool { return prefetch == nil })
+}
+
+func (d *Dispatcher) servePrefetched(prefetches []*gateway.Prefetch) {
+	for chunk := range slices.Chunk(prefetches, chunkLength) {
+		go d.serveRequests(chunk)
+	}
+}

@@ -1,0 +1,65 @@
+package gateway
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// Prefetch is a lookup that is made for a request after it has arrived and before its Operation begins,
+// so that no goroutine has to wait for it. It serves only that request.
+type Prefetch struct {
+	lookup
+	// Request is the caller's.
+	Request any
+	// BeforeWaiting is called if the Operation has to wait after all.
+	BeforeWaiting func()
+
+	err        error
+	onFinished func([]*Prefetch)
+}
+
+// PreparePrefetch reports false unless token is known to belong to a tenant and key is valid.
+func (g *Gateway) PreparePrefetch(prefetch *Prefetch, token, key []byte, now time.Time) bool {
+	grant, _ := g.auth.tenants.FindGrant(clustermap.HashToken(token))
+	if grant.Tenant == nil || ValidateKey(key) != nil || g.auth.checkContact(now) != nil {
+		return false
+	}
+	indexKey := wire.AppendIndexKey(make([]byte, 0, wire.TenantIDSize+len(key)), grant.Tenant.Id, key)
+	prefetch.lookup = lookup{groupID: g.Maps.Get().FindIndexGroup(indexKey), indexKey: indexKey, deadline: now.Add(answerTimeout), prefetch: prefetch}
+	return true
+}
+
+// SendPrefetches sends prepared lookups at once. onFinished gets each of them once, in batches, and must not block.
+func (g *Gateway) SendPrefetches(prefetches []*Prefetch, onFinished func([]*Prefetch)) {
+	lookups := make([]*lookup, len(prefetches))
+	for index, prefetch := range prefetches {
+		prefetch.onFinished, lookups[index] = onFinished, &prefetch.lookup
+	}
+	g.sendLookups(lookups)
+}
+
+// UsePrefetch lets the operation's first read take the result of a finished prefetch, which may be nil.
+func (o *Operation) UsePrefetch(prefetch *Prefetch) {
+	if prefetch != nil {
+		o.prefetch, o.beforeWaiting, o.deadline = prefetch, prefetch.BeforeWaiting, prefetch.deadline
+	}
+}
+
+func (o *Operation) takePrefetchedHead() bool {
+	prefetch := o.prefetch
+	o.prefetch = nil
+	if prefetch == nil || prefetch.err != nil || !bytes.Equal(prefetch.indexKey, o.lookup.indexKey) {
+		return false
+	}
+	o.lookup.encodedHead = prefetch.encodedHead
+	return true
+}
+
+func (o *Operation) announceWait() {
+	if o.beforeWaiting != nil {
+		o.beforeWaiting()
+	}
+}

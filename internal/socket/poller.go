@@ -1,0 +1,136 @@
+package socket
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	maxEventsPerPoll = 4096
+	inputEvents      = unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET
+)
+
+// Poller watches idle connections in place of the Go runtime, which wakes a thread for every arrival.
+// Input here wakes nobody until the caller asks for it, so the caller can take it in batches.
+type Poller struct {
+	epoll int
+	// gate is an epoll instance that the runtime watches. It forwards epoll's events only while Poll waits.
+	gate    *os.File
+	gateRaw syscall.RawConn
+	events  []unix.EpollEvent
+
+	mutex       sync.Mutex
+	connections map[int32]*PolledConn
+}
+
+// NewPoller returns an empty Poller.
+func NewPoller() (*Poller, error) {
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("create epoll instance: %w", err)
+	}
+	gate, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err == nil {
+		err = errors.Join(unix.SetNonblock(gate, true), unix.EpollCtl(gate, unix.EPOLL_CTL_ADD, epoll, &unix.EpollEvent{}))
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("create epoll instance: %w", err), unix.Close(epoll))
+	}
+	p := &Poller{epoll: epoll, gate: os.NewFile(uintptr(gate), "epoll"), events: make([]unix.EpollEvent, maxEventsPerPoll), connections: map[int32]*PolledConn{}}
+	p.gateRaw, err = p.gate.SyscallConn()
+	return p, err
+}
+
+// Add takes over a connection from Listen, which is closed if it sends nothing before idleDeadline.
+func (p *Poller) Add(accepted net.Conn, idleDeadline time.Time) error {
+	defer accepted.Close() // which removes the socket from the runtime's poller
+	connection := &PolledConn{poller: p}
+	var duplicateErr error
+	err := accepted.(*Conn).raw.Control(func(descriptor uintptr) {
+		connection.descriptor, duplicateErr = duplicateDescriptor(int(descriptor))
+	})
+	if err := errors.Join(err, duplicateErr); err != nil {
+		return err
+	}
+	connection.idleDeadline = idleDeadline
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if err := connection.watchInput(unix.EPOLL_CTL_ADD); err != nil {
+		return errors.Join(err, unix.Close(connection.descriptor))
+	}
+	p.connections[int32(connection.descriptor)] = connection
+	return nil
+}
+
+func duplicateDescriptor(descriptor int) (int, error) {
+	return unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
+}
+
+// Count returns the number of open connections.
+func (p *Poller) Count() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.connections)
+}
+
+// Poll waits for input, and appends the idle connections that have some to ready. The caller owns each
+// until it calls Release or Close. One goroutine calls Poll, which fails after Interrupt.
+func (p *Poller) Poll(ready []*PolledConn) ([]*PolledConn, error) {
+	count, isGateOpen := 0, false
+	setGate := func(gate uintptr, events uint32) {
+		isGateOpen = events != 0
+		_ = unix.EpollCtl(int(gate), unix.EPOLL_CTL_MOD, p.epoll, &unix.EpollEvent{Events: events}) // fails only for invalid arguments
+	}
+	err := p.gateRaw.Read(func(gate uintptr) bool {
+		count, _ = unix.EpollWait(p.epoll, p.events, 0) // without a timeout it cannot be interrupted
+		if hasEvents := count > 0; hasEvents && isGateOpen {
+			setGate(gate, 0)
+		} else if !hasEvents && !isGateOpen {
+			setGate(gate, unix.EPOLLIN)
+		}
+		return count > 0
+	})
+	if err != nil {
+		return ready, err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, event := range p.events[:count] {
+		// An event of a descriptor that was closed and reused costs its new connection one empty read.
+		if connection := p.connections[event.Fd]; connection != nil && connection.state.Swap(stateMayHaveInput) == stateIdle {
+			if event.Events == unix.EPOLLIN { // a hangup behind the input gives no further event
+				connection.state.Store(stateOwned)
+			}
+			ready = append(ready, connection)
+		}
+	}
+	return ready, nil
+}
+
+// CloseIdle closes the idle connections whose idle deadline is before limit.
+func (p *Poller) CloseIdle(limit time.Time) {
+	p.mutex.Lock()
+	expired := slices.DeleteFunc(slices.Collect(maps.Values(p.connections)), func(connection *PolledConn) bool {
+		// Only holders of the mutex take an idle connection.
+		return connection.state.Load() != stateIdle || !connection.idleDeadline.Before(limit) || !connection.state.CompareAndSwap(stateIdle, stateOwned)
+	})
+	p.mutex.Unlock()
+	for _, connection := range expired {
+		connection.Close()
+	}
+}
+
+// Interrupt ends Poll for good.
+func (p *Poller) Interrupt() { _ = p.gate.Close() }
+
+// Close frees the Poller, after Interrupt and once no connection is left.
+func (p *Poller) Close() { _ = unix.Close(p.epoll) }
