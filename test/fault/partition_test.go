@@ -64,15 +64,16 @@ func TestLeaderCutOffFromVoters(t *testing.T) {
 }
 
 // Two root voters hear their leader and cannot answer it, so their maps stop advancing. The nodes that
-// follow those maps must turn to other control nodes, or fences leave them behind.
+// follow those maps must turn to other control nodes, or fences leave them behind. One of the two is
+// the old leader: only a new leader waits for an answer before it sends more entries.
 func TestRootVotersThatCannotDial(t *testing.T) {
 	testcluster.RequireFullSuite(t)
 	runScenario(t, func(s *scenario) {
 		s.RequirePartitions()
 		s.startLoad()
-		for round := range 2 {
+		for range 3 {
 			root := s.FindBusiestGroup(admin.GroupRoot)
-			s.CutOff(testcluster.OneWayCalls, testcluster.Subtract(root.Voters, root.Leader)[2*round:][:2]...)
+			s.CutOff(testcluster.OneWayCalls, root.Leader, s.chooseName(testcluster.Subtract(root.Voters, root.Leader)))
 			time.Sleep(faultDuration)
 			s.Reconcile()
 			s.Reconcile()
