@@ -1,0 +1,69 @@
+package conformance
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+
+	"github.com/stretchr/testify/require"
+)
+
+// pendingRequest is written at once, and its response is checked after all others were written.
+type pendingRequest struct {
+	text      string
+	check     func(connection)
+	isClosing bool
+}
+
+func (c client) listReadVariants(key, value string) []pendingRequest {
+	formatGet := func(headers ...string) string { return c.formatHead(http.MethodGet, formatTarget(key), headers...) }
+	checkValue := func(opened connection) { opened.readResponse(http.MethodGet).requireValue(value) }
+	checkStatus := func(method string, status int) func(connection) {
+		return func(opened connection) { opened.readResponse(method).requireStatus(status) }
+	}
+	return []pendingRequest{
+		{text: formatGet(), check: checkValue},
+		{text: formatGet("Content-Length: 0"), check: checkValue},
+		{text: formatGet() + formatGet(), check: func(opened connection) { checkValue(opened); checkValue(opened) }},
+		{text: formatGet("Connection: close"), check: checkValue, isClosing: true},
+		{text: strings.Replace(formatGet(), "HTTP/1.1", "HTTP/1.0", 1), check: checkValue, isClosing: true},
+		{text: formatGet() + "\r\n", check: checkValue, isClosing: true},
+		{text: formatGet(), check: func(connection) {}, isClosing: true},
+		{text: formatGet("If-None-Match: *"), check: checkStatus(http.MethodGet, http.StatusNotModified)},
+		{text: formatGet("Range: bytes=0-0"), check: checkStatus(http.MethodGet, http.StatusPartialContent)},
+		{text: c.formatHead(http.MethodHead, formatTarget(key)), check: checkStatus(http.MethodHead, http.StatusOK)},
+		{text: c.formatHead(http.MethodGet, formatTarget("absent")), check: checkStatus(http.MethodGet, http.StatusNotFound)},
+		{text: c.selectToken("wrong").formatHead(http.MethodGet, formatTarget(key)), check: checkStatus(http.MethodGet, http.StatusUnauthorized)},
+	}
+}
+
+// A gateway answers the requests of many connections together. Each must get its own tenant's response,
+// also while the client of another leaves a large response unread or disconnects.
+func checkConcurrentConnections(c client) {
+	var variants []pendingRequest
+	for i, size := range []int{10, 200, 3000, 20_000, 100_000, 1 << 20} {
+		tenant, value := c.createTenant(fmt.Sprintf("%s-%d", c.tenant, i)), makeValue(size)
+		tenant.putKey("key", value).requireHead()
+		variants = append(variants, tenant.listReadVariants("key", value)...)
+	}
+	connections := make([]connection, 150)
+	for i := range connections {
+		connections[i] = c.dialGateway()
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 20 {
+		requests := make([]pendingRequest, len(connections))
+		for i, opened := range connections {
+			requests[i] = variants[random.IntN(len(variants))]
+			opened.writeText(requests[i].text)
+		}
+		for _, i := range random.Perm(len(connections)) {
+			requests[i].check(connections[i])
+			if requests[i].isClosing {
+				require.NoError(c.t, connections[i].Close())
+				connections[i] = c.dialGateway()
+			}
+		}
+	}
+}
