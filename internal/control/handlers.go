@@ -77,7 +77,9 @@ func (n *controlNode) receiveHeartbeat(_ context.Context, call *rpc.Incoming, re
 	}
 	leader.mutex.Lock()
 	defer leader.mutex.Unlock()
-	return leader.scheduler.HandleHeartbeat(leader.GetState(), call.Peer.NodeID, request, time.Now()), nil
+	response := leader.scheduler.HandleHeartbeat(leader.GetState(), call.Peer.NodeID, request, time.Now())
+	response.MapEpoch = n.Maps.Get().Epoch
+	return response, nil
 }
 
 func (n *controlNode) callAdmin(ctx context.Context, _ *rpc.Incoming, request *wire.AdminRequest) (*wire.AdminResponse, error) {

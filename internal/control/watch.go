@@ -15,10 +15,11 @@ import (
 const (
 	maxWatchWait = 30 * time.Second
 	// A watcher that will try another node next waits only long enough not to spin.
-	noContactWait      = 100 * time.Millisecond
-	rootContactTimeout = 3 * routing.HeartbeatInterval
-	readBarrierTimeout = 2 * time.Second
-	maxCachedDeltas    = 16
+	noContactWait        = time.Second
+	noContactControlWait = 100 * time.Millisecond
+	rootContactTimeout   = 3 * routing.HeartbeatInterval
+	readBarrierTimeout   = 2 * time.Second
+	maxCachedDeltas      = 16
 )
 
 // deltaCache shares the encoded deltas of the newest map between watchers.
@@ -48,22 +49,28 @@ func (c *deltaCache) getDelta(holder *clustermap.Holder, baseEpoch uint64) ([]by
 	return c.encoded[baseEpoch], nil
 }
 
-// hasRootContact reports whether peer should keep watching this node. Control nodes stay only with
-// replicas of the root group, so that they cannot form a cycle that receives no update.
+// hasRootContact reports whether peer should keep watching this node. A replica that knows a leader
+// may still be unable to answer it, and so to advance; only a delivered heartbeat shows a round trip.
+// Control nodes stay only with replicas of the root group, so that they cannot form a cycle.
 func (n *controlNode) hasRootContact(peer *credentials.Identity) bool {
+	if lastAt := n.lastHeartbeatAt.Load(); lastAt == nil || time.Since(*lastAt) >= rootContactTimeout {
+		return false
+	}
 	if replica := n.root.Load(); replica != nil {
 		status := replica.Status()
 		return status.IsCaughtUp && status.LeaderNode != 0 && !status.IsRemoved
 	}
-	lastAt := n.lastHeartbeatAt.Load()
-	return peer.Role != credentials.RoleControl && lastAt != nil && time.Since(*lastAt) < rootContactTimeout
+	return peer.Role != credentials.RoleControl
 }
 
 // waitForChange returns once getVersion exceeds known, the watcher's wait has passed, or ctx has ended.
 func (n *controlNode) waitForChange(ctx context.Context, peer *credentials.Identity, known uint64, waitMs uint32, getVersion func() (uint64, <-chan struct{})) {
 	wait := min(time.Duration(waitMs)*time.Millisecond, maxWatchWait)
-	if peer.Role == credentials.RoleControl && !n.hasRootContact(peer) {
+	if !n.hasRootContact(peer) {
 		wait = min(wait, noContactWait)
+		if peer.Role == credentials.RoleControl {
+			wait = min(wait, noContactControlWait)
+		}
 	}
 	timer := time.NewTimer(wait)
 	defer timer.Stop()

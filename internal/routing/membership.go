@@ -23,6 +23,7 @@ func (r *Router) Register(ctx context.Context, request *wire.RegisterRequest) (*
 	if err != nil {
 		return nil, err
 	}
+	r.fetchOverdueMap(ctx, response.RegisteredEpoch)
 	return r.Maps.WaitForEpoch(ctx, response.RegisteredEpoch)
 }
 
@@ -30,7 +31,9 @@ func (r *Router) Register(ctx context.Context, request *wire.RegisterRequest) (*
 func (r *Router) SendHeartbeat(ctx context.Context, request *wire.HeartbeatRequest) (*wire.HeartbeatResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, HeartbeatInterval)
 	defer cancel()
-	return CallLeader(ctx, r, clustermap.RootGroupID, wire.Heartbeat, request, heartbeatAttemptTimeout)
+	response, err := CallLeader(ctx, r, clustermap.RootGroupID, wire.Heartbeat, request, heartbeatAttemptTimeout)
+	r.fetchOverdueMap(ctx, response.GetMapEpoch())
+	return response, err
 }
 
 // KeepRegistered registers a gateway or control node and sends its heartbeats until ctx ends. fill

@@ -656,7 +656,9 @@ type HeartbeatResponse struct {
 	// The node's outstanding orders, most urgent first. They replace the previous list.
 	Orders []*ReconcileOrder `protobuf:"bytes,1,rep,name=orders,proto3" json:"orders,omitempty"`
 	// The incarnation is not the registered one.
-	MustRegister  bool `protobuf:"varint,2,opt,name=must_register,json=mustRegister,proto3" json:"must_register,omitempty"`
+	MustRegister bool `protobuf:"varint,2,opt,name=must_register,json=mustRegister,proto3" json:"must_register,omitempty"`
+	// The leader's epoch. A node that is behind fetches the map from the leader.
+	MapEpoch      uint64 `protobuf:"varint,3,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -703,6 +705,13 @@ func (x *HeartbeatResponse) GetMustRegister() bool {
 		return x.MustRegister
 	}
 	return false
+}
+
+func (x *HeartbeatResponse) GetMapEpoch() uint64 {
+	if x != nil {
+		return x.MapEpoch
+	}
+	return 0
 }
 
 // A request of the admin API, which a gateway forwards. The control node checks the token.
@@ -947,10 +956,11 @@ const file_internal_wire_root_proto_rawDesc = "" +
 	"\x0eReconcileOrder\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\rR\x06prefix\x12&\n" +
 	"\x0fmin_epoch_floor\x18\x02 \x01(\x04R\rminEpochFloor\x12\x1b\n" +
-	"\tis_repair\x18\x03 \x01(\bR\bisRepair\"h\n" +
+	"\tis_repair\x18\x03 \x01(\bR\bisRepair\"\x85\x01\n" +
 	"\x11HeartbeatResponse\x12.\n" +
 	"\x06orders\x18\x01 \x03(\v2\x16.certkv.ReconcileOrderR\x06orders\x12#\n" +
-	"\rmust_register\x18\x02 \x01(\bR\fmustRegister\"|\n" +
+	"\rmust_register\x18\x02 \x01(\bR\fmustRegister\x12\x1b\n" +
+	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\"|\n" +
 	"\fAdminRequest\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12\x12\n" +

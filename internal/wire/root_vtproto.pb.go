@@ -228,6 +228,7 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	}
 	r := new(HeartbeatResponse)
 	r.MustRegister = m.MustRegister
+	r.MapEpoch = m.MapEpoch
 	if rhs := m.Orders; rhs != nil {
 		tmpContainer := make([]*ReconcileOrder, len(rhs))
 		for k, v := range rhs {
@@ -629,6 +630,9 @@ func (this *HeartbeatResponse) EqualVT(that *HeartbeatResponse) bool {
 		}
 	}
 	if this.MustRegister != that.MustRegister {
+		return false
+	}
+	if this.MapEpoch != that.MapEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1304,6 +1308,11 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MapEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapEpoch))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.MustRegister {
 		i--
 		if m.MustRegister {
@@ -1727,6 +1736,9 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	}
 	if m.MustRegister {
 		n += 2
+	}
+	if m.MapEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3217,6 +3229,25 @@ func (m *HeartbeatResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.MustRegister = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapEpoch", wireType)
+			}
+			m.MapEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MapEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5147,6 +5178,25 @@ func (m *HeartbeatResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error
 				}
 			}
 			m.MustRegister = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapEpoch", wireType)
+			}
+			m.MapEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MapEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -13,8 +13,10 @@ import (
 
 const (
 	maxOrders = 4096
-	// damageInterval separates the reconciliations that reports of damage start in one placement group.
-	damageInterval = 10 * time.Second
+	// The reconciliations that reports of damage start in one placement group are separated by an
+	// interval that doubles while the reports continue.
+	minDamageInterval = time.Second
+	maxDamageInterval = 16 * time.Second
 	// A filling disk is reconciled this many times more often, and a full one at least every fullAuditInterval.
 	fillingAuditFactor = 8
 	fullAuditInterval  = time.Minute
@@ -28,6 +30,7 @@ type audit struct {
 	// A failed write may be explained by a member that is not up; a lost copy is not.
 	hasFailedWrite, hasLostCopy bool
 	damagedAt                   time.Time
+	damageInterval              time.Duration
 	missingCount                uint32
 	missingHashes               []byte
 }
@@ -197,8 +200,12 @@ func (s *Scheduler) planDamage(now time.Time) []*root.Command {
 		if audit.hasFailedWrite && slices.ContainsFunc(group.Members, func(nodeID uint32) bool { return !s.state.Map.IsUp(nodeID) }) {
 			audit.hasFailedWrite = false
 		}
+		s.needsScan = s.needsScan || (audit.hasFailedWrite || audit.hasLostCopy) && audit.damageInterval < idleScanInterval && len(group.PreviousMembers) == 0
 		// Repeated reports must not keep a change of members from completing.
-		if (audit.hasFailedWrite || audit.hasLostCopy) && now.Sub(audit.damagedAt) >= damageInterval && len(group.PreviousMembers) == 0 {
+		if (audit.hasFailedWrite || audit.hasLostCopy) && now.Sub(audit.damagedAt) >= audit.damageInterval && len(group.PreviousMembers) == 0 {
+			if audit.damageInterval = min(2*audit.damageInterval, maxDamageInterval); now.Sub(audit.damagedAt) > 2*maxDamageInterval {
+				audit.damageInterval = minDamageInterval
+			}
 			audit.hasFailedWrite, audit.hasLostCopy, audit.damagedAt = false, false, now
 			prefixes = append(prefixes, group.Prefix)
 		}

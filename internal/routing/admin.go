@@ -1,0 +1,60 @@
+package routing
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	probeInterval = 100 * time.Millisecond
+	// A node that has answered one probe is given longer for the next ones.
+	firstProbeTimeout = 500 * time.Millisecond
+	probeTimeout      = 2 * time.Second
+)
+
+// AdminCall sends the attempts of one admin request. It visits the root group's replicas in an order of
+// its own: while the group has no leader, heartbeats keep moving the router's guess, and any replica
+// may answer.
+type AdminCall struct {
+	router *Router
+	target rpc.Target
+}
+
+// NewAdminCall returns a call whose first attempt goes to the presumed root leader.
+func (r *Router) NewAdminCall() *AdminCall { return &AdminCall{r, r.GetLeader(clustermap.RootGroupID)} }
+
+// Attempt waits for the answer of one replica until deadline, or until that node stops answering probes.
+func (c *AdminCall) Attempt(request *wire.AdminRequest, deadline time.Time) (*wire.AdminResponse, error) {
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
+	target := c.target
+	go func() {
+		c.router.waitForSilence(ctx, target)
+		cancel()
+	}()
+	response, err := wire.CallAdmin.Call(ctx, c.router.Client, target, request)
+	if err != nil {
+		current := c.router.Maps.Get()
+		if c.target = current.GetTarget(rpc.Classify(err).LeaderNodeID); c.target.Address == "" || c.target == target {
+			c.target = selectNext(c.router.listReplicas(current, clustermap.RootGroupID), target)
+		}
+	}
+	return response, err
+}
+
+// waitForSilence returns when a control node fails a probe, or ctx ends.
+func (r *Router) waitForSilence(ctx context.Context, target rpc.Target) {
+	for timeout := firstProbeTimeout; Sleep(ctx, probeInterval); timeout = probeTimeout {
+		probeCtx, cancel := context.WithTimeout(ctx, timeout)
+		_, err := wire.WatchMap.Call(probeCtx, r.Client, target, &wire.WatchMapRequest{KnownEpoch: math.MaxUint64})
+		cancel()
+		if err != nil {
+			return
+		}
+	}
+}
