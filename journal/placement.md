@@ -1,0 +1,51 @@
+# Choosing members and voters
+
+## Problem
+
+Every node should hold within 10% of its share by capacity, a change should move close to the minimum,
+and a node's groups should have many peers so that repair runs in parallel.
+
+## Options
+
+Rendezvous hashing needs no state, but with about 50 groups per node its standard deviation is 14% of
+the mean, and it cannot limit concurrent moves (reasoned). The map lists members anyway, so the
+scheduler selects the least loaded node greedily, and keeps the best node of each domain so that a
+selection costs one step per domain.
+
+## What the simulation changed
+
+- **Ties.** The first version broke exact ties at random. With 16 domains of unequal size, targets
+  differed by rounding, so there were no ties and the same nodes came up together: a node had 45 peers
+  of 100, where independent choices give about 71 (calculated). Each node now adds a random fraction of
+  one group to its load.
+- **Sources.** Taking groups from any node above its target moved 56 copies to fill one new node that
+  needed 50, because the fullest nodes needed moves of their own afterwards. Visiting them first moves 49.
+- **First voters.** Forcing each group's leader onto the next node left 30 nodes uneven by 2 replicas, so
+  a new cluster began by moving voters. Leaders' own replicas are now left out of the comparison.
+
+| change | moved | exact balance |
+|---|---|---|
+| 60 to 61 nodes, 1,024 groups | 49 | 50 |
+| 60 to 90 nodes, 1,024 groups | 1,021 | 1,024 |
+| 6 to 7 nodes, 256 groups | 107 | 109 |
+| 3 to 6 nodes, 256 groups | 381 | 384 |
+
+## Failures
+
+- A group with fewer than 2 writable members gets only as many new ones as puts need. The others wait
+  for the repair delay. With 2 of 6 storage processes killed, every group was writable after 2.7 s (one run).
+- That rule alone would give a slowly restarting cluster's groups to its first nodes. A new leader
+  therefore suspects no silent storage node while most are silent (15 s at most) or while they keep
+  registering (60 s at most).
+- Holding a flapping node out of service was rejected, since it makes healthy groups unwritable.
+  The node only gets no voluntary moves, for a time that doubles with each return. 15 cycles of a node
+  with 64 groups moved 442 copies; refilling it every time would move about 1,900 (calculated).
+- Reports of failed writes were first limited to one reconciliation per group in 10 s. One restart
+  spreads its reports over two heartbeats, so the cluster stayed degraded for 12 s. The interval now
+  starts at 1 s and doubles.
+
+## Cost
+
+`go test -bench . ./internal/control/scheduler`, 1,000 storage nodes, 16,384 groups, on a shared AMD
+EPYC, 3 iterations, without RPC or Raft: a full scan takes 5.5 ms; an idle leader uses 0.009 cores, and
+0.031 during the 20 s in which it replaces a whole domain.
