@@ -35,7 +35,7 @@ var errDamagedMap = errors.New("saved map is damaged")
 // InitializeDirectory writes the first replicas of a new cluster. It refuses a directory that is not
 // empty. It must run once per node: a node that has lost its directory starts with an empty one.
 func InitializeDirectory(dataDirectory string, nodeCredentials *credentials.Node, genesis *Genesis) error {
-	identity, first := nodeCredentials.Identity, genesis.buildMap()
+	identity, first := nodeCredentials.Identity, genesis.BuildMap()
 	if identity.ClusterID.String() != genesis.ClusterID || first.Nodes[identity.NodeID] == nil {
 		return fmt.Errorf("node %s of cluster %s is not a first control node of cluster %s", identity.Name, identity.ClusterID, genesis.ClusterID)
 	}
@@ -46,7 +46,7 @@ func InitializeDirectory(dataDirectory string, nodeCredentials *credentials.Node
 	if entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == "lost+found" }); len(entries) > 0 {
 		return fmt.Errorf("data directory %s contains %s; expected an empty directory", dataDirectory, entries[0].Name())
 	}
-	groups, err := genesis.buildGroups(first)
+	groups, err := genesis.BuildGroups(first)
 	if err != nil {
 		return err
 	}

@@ -130,8 +130,8 @@ func LoadGenesis(path string) (*Genesis, error) {
 	return genesis, nil
 }
 
-// buildMap returns the map of epoch 1.
-func (g *Genesis) buildMap() *clustermap.Map {
+// BuildMap returns the map of epoch 1.
+func (g *Genesis) BuildMap() *clustermap.Map {
 	first := &clustermap.Map{Epoch: 1, RoutesEpoch: 1, Nodes: map[uint32]*wire.Node{}, Groups: map[uint32]*wire.Group{}, Settings: &wire.Settings{
 		RepairDelayMs:       uint64(g.RepairDelay.Milliseconds()),
 		ReconcileIntervalMs: uint64(g.ReconcileInterval.Milliseconds()),
@@ -165,8 +165,8 @@ func addFirstGroup(first *clustermap.Map, groupID uint32) *wire.Group {
 	return group
 }
 
-// buildGroups returns the first voters and log entries of every group of first.
-func (g *Genesis) buildGroups(first *clustermap.Map) (map[uint32]consensus.Genesis, error) {
+// BuildGroups returns the first voters and log entries of every group of first.
+func (g *Genesis) BuildGroups(first *clustermap.Map) (map[uint32]consensus.Genesis, error) {
 	entry, err := (&root.Entry{Commands: []*root.Command{{Kind: &root.Command_Initialize{Initialize: &root.Initialize{
 		Map:                 first.BuildDelta(0),
 		AdminToken:          &wire.Token{Id: "initial", Hash: g.AdminTokenHash[:], CreatedAt: g.CreatedAt.Unix()},

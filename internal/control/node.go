@@ -43,7 +43,7 @@ type controlNode struct {
 	host     *consensus.Host
 	index    *index.Service
 	admin    *admin.Server
-	replicas *supervisor
+	replicas *replicaSet
 
 	// tenants, like Base.Maps, has the newest state from the local root replica or from any peer.
 	tenants         *clustermap.Tenants
@@ -86,7 +86,6 @@ func Run(ctx context.Context, config node.Config, options Options) error {
 	defer base.Close()
 	options.CacheBytes = cmp.Or(options.CacheBytes, defaultCacheBytes)
 	n := &controlNode{Base: base, options: options, tenants: clustermap.NewTenants(), rootChanged: newSignal(), admin: admin.NewServer(base.Router, base.Logger)}
-	n.replicas = newSupervisor(n)
 	server, err := base.Listen()
 	if err != nil {
 		return err
@@ -124,7 +123,8 @@ func (n *controlNode) openReplicas() (err error) {
 }
 
 func (n *controlNode) serve(ctx context.Context, server *rpc.Server) error {
-	if err := n.replicas.startStored(); err != nil {
+	n.replicas = newReplicaSet(n)
+	if err := n.replicas.StartStored(); err != nil {
 		return err
 	}
 	n.Registry.MustRegister(clusterCollector{n})

@@ -1,35 +1,50 @@
-package control
+// Package supervisor makes a control node's replicas follow the cluster map: it starts and removes
+// them, and on a group's leader it changes the voters and transfers leadership.
+//
+// It starts no goroutine and reads no clock, so a seeded simulation can drive it.
+package supervisor
 
 import (
 	"context"
+	"log/slog"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/consensus"
 	"github.com/corvane/certkv/internal/control/root"
-	"github.com/corvane/certkv/internal/routing"
 	"github.com/corvane/certkv/internal/wire"
 )
 
 const (
-	superviseInterval = 500 * time.Millisecond
-	mapReadTimeout    = 2 * time.Second
+	// Interval is the longest expected time between calls of SuperviseGroups.
+	Interval = 500 * time.Millisecond
 	// The preferred leader must have been responsive for this long. The delay doubles with every
 	// transfer, so that a node that keeps losing leadership does not keep receiving it.
 	minTransferDelay = 2 * time.Second
 	maxTransferDelay = 2 * time.Minute
 )
 
-// supervisor makes the node's replicas follow the map: it starts and removes them, and on a group's
-// leader it changes the voters and transfers leadership. Its map may be arbitrarily old.
-type supervisor struct {
-	node          *controlNode
-	running       map[uint32]*supervisedReplica
-	statusChanged signal
-	stats         atomic.Pointer[wire.ControlStats]
+// Config holds the dependencies of a Supervisor. All are required.
+type Config struct {
+	NodeID uint32
+	Host   *consensus.Host
+	// Maps may be arbitrarily old.
+	Maps *clustermap.Holder
+	// RefreshMap brings Maps up to date with a linearizable read of the root group.
+	RefreshMap func(ctx context.Context) error
+	// StartReplica adds the group's state machine to options, and starts the replica on Host.
+	StartReplica func(options consensus.ReplicaOptions) (*consensus.Replica, error)
+	// StopGroup stops serving a group whose replica is about to be removed.
+	StopGroup func(groupID uint32)
+	Logger    *slog.Logger
+}
+
+// Supervisor owns the replicas of one node. It is not safe for concurrent use.
+type Supervisor struct {
+	config  Config
+	running map[uint32]*supervisedReplica
 }
 
 type supervisedReplica struct {
@@ -41,13 +56,14 @@ type supervisedReplica struct {
 	transferDelay  time.Duration
 }
 
-func newSupervisor(node *controlNode) *supervisor {
-	return &supervisor{node: node, running: map[uint32]*supervisedReplica{}, statusChanged: newSignal()}
+// New returns a Supervisor that runs no replica yet.
+func New(config Config) *Supervisor {
+	return &Supervisor{config, map[uint32]*supervisedReplica{}}
 }
 
-// startStored starts the replicas in the directory, which needs no map.
-func (s *supervisor) startStored() error {
-	for _, stored := range s.node.host.ListReplicas() {
+// StartStored starts the replicas in the directory, which needs no map.
+func (s *Supervisor) StartStored() error {
+	for _, stored := range s.config.Host.ListReplicas() {
 		if err := s.startReplica(stored.GroupID, stored.ReplicaID, nil); err != nil {
 			return err
 		}
@@ -55,28 +71,14 @@ func (s *supervisor) startStored() error {
 	return nil
 }
 
-func (s *supervisor) run(ctx context.Context) {
-	ticker := time.NewTicker(superviseInterval)
-	defer ticker.Stop()
-	for {
-		current, replaced := s.node.Maps.Watch()
-		s.superviseGroups(ctx, current)
-		select {
-		case <-replaced:
-		case <-s.statusChanged:
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-func (s *supervisor) superviseGroups(ctx context.Context, current *clustermap.Map) {
+// SuperviseGroups takes one step toward current in every group, and returns the stats for the next
+// heartbeat. Call it again after a new map, after a change of a replica's status, and every Interval.
+func (s *Supervisor) SuperviseGroups(ctx context.Context, current *clustermap.Map, now time.Time) *wire.ControlStats {
 	stats := &wire.ControlStats{}
 	for _, groupID := range slices.Sorted(maps.Keys(current.Groups)) {
 		group := current.Groups[groupID]
 		if err := s.followAssignment(ctx, current, group); err != nil && ctx.Err() == nil {
-			s.node.Logger.Warn("cannot start or remove a replica", "group_id", groupID, "error", err)
+			s.config.Logger.Warn("cannot start or remove a replica", "group_id", groupID, "error", err)
 			stats.IsRecovering = true
 		}
 		replica := s.running[groupID]
@@ -94,13 +96,13 @@ func (s *supervisor) superviseGroups(ctx context.Context, current *clustermap.Ma
 			continue
 		}
 		stats.LedGroups = append(stats.LedGroups, &wire.LedGroup{GroupId: groupID, ConvergedEpoch: s.convergeVoters(replica, group)})
-		replica.transferToPreferred(current, group, time.Now())
+		replica.transferToPreferred(current, group, now)
 	}
-	s.stats.Store(stats)
+	return stats
 }
 
-func (s *supervisor) followAssignment(ctx context.Context, current *clustermap.Map, group *wire.Group) error {
-	assignedID := root.FindReplica(group.ReplicaIds, s.node.Identity.NodeID)
+func (s *Supervisor) followAssignment(ctx context.Context, current *clustermap.Map, group *wire.Group) error {
+	assignedID := root.FindReplica(group.ReplicaIds, s.config.NodeID)
 	if replica := s.running[group.Id]; replica != nil {
 		// A map from before the replica was added says nothing about it.
 		if replica.ID() == assignedID || current.Epoch < root.GetReplicaEpoch(replica.ID()) {
@@ -122,53 +124,34 @@ func (s *supervisor) followAssignment(ctx context.Context, current *clustermap.M
 
 // findGenesis returns nil unless the root group confirms that the group is still being created. An
 // old map would make a node that has lost its disk create the group again.
-func (s *supervisor) findGenesis(ctx context.Context, group *wire.Group) (*consensus.Genesis, error) {
+func (s *Supervisor) findGenesis(ctx context.Context, group *wire.Group) (*consensus.Genesis, error) {
 	if group.Phase != wire.GroupPhase_GROUP_PHASE_CREATING {
 		return nil, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, mapReadTimeout)
-	defer cancel()
-	request := &wire.WatchMapRequest{KnownEpoch: s.node.Maps.Get().Epoch, IsLinearizable: true}
-	response, err := routing.CallLeader(ctx, s.node.Router, clustermap.RootGroupID, wire.WatchMap, request, mapReadTimeout)
-	if err != nil {
-		return nil, err
-	}
-	delta := &wire.MapDelta{}
-	if err := delta.UnmarshalVT(response.Delta); err != nil {
-		return nil, err
-	}
-	if err := s.node.Maps.Apply(delta); err != nil || s.node.Maps.Get().Groups[group.Id].Phase != wire.GroupPhase_GROUP_PHASE_CREATING {
+	if err := s.config.RefreshMap(ctx); err != nil || s.config.Maps.Get().Groups[group.Id].Phase != wire.GroupPhase_GROUP_PHASE_CREATING {
 		return nil, err
 	}
 	return &consensus.Genesis{Voters: group.Voters}, nil
 }
 
-func (s *supervisor) startReplica(groupID uint32, replicaID uint64, genesis *consensus.Genesis) error {
-	start := s.node.index.StartReplica
-	if groupID == clustermap.RootGroupID {
-		start = s.node.startRootReplica
-	}
-	peers := root.ListReplicaNodes(s.node.Maps.Get().Groups[groupID].GetReplicaIds())
-	replica, err := start(consensus.ReplicaOptions{GroupID: groupID, ReplicaID: replicaID, Peers: peers, Genesis: genesis, OnStatusChange: s.statusChanged.notify})
+func (s *Supervisor) startReplica(groupID uint32, replicaID uint64, genesis *consensus.Genesis) error {
+	peers := root.ListReplicaNodes(s.config.Maps.Get().Groups[groupID].GetReplicaIds())
+	replica, err := s.config.StartReplica(consensus.ReplicaOptions{GroupID: groupID, ReplicaID: replicaID, Peers: peers, Genesis: genesis})
 	if err == nil {
 		s.running[groupID] = &supervisedReplica{Replica: replica, peers: peers}
 	}
 	return err
 }
 
-func (s *supervisor) removeReplica(groupID uint32) error {
-	s.node.Logger.Info("removing a replica that has left its group", "group_id", groupID)
-	if groupID == clustermap.RootGroupID {
-		s.node.setRootReplica(nil)
-	} else {
-		s.node.index.StopGroup(groupID)
-	}
+func (s *Supervisor) removeReplica(groupID uint32) error {
+	s.config.Logger.Info("removing a replica that has left its group", "group_id", groupID)
+	s.config.StopGroup(groupID)
 	delete(s.running, groupID)
-	return s.node.host.RemoveReplica(groupID)
+	return s.config.Host.RemoveReplica(groupID)
 }
 
 // convergeVoters returns the group's ChangedEpoch once the membership matches the map, and 0 before.
-func (s *supervisor) convergeVoters(replica *supervisedReplica, group *wire.Group) uint64 {
+func (s *Supervisor) convergeVoters(replica *supervisedReplica, group *wire.Group) uint64 {
 	if group.Phase != wire.GroupPhase_GROUP_PHASE_CHANGING {
 		return group.ChangedEpoch
 	}
@@ -180,7 +163,7 @@ func (s *supervisor) convergeVoters(replica *supervisedReplica, group *wire.Grou
 	}
 	isDone, err := replica.ConvergeVoters(group.Voters)
 	if err != nil {
-		s.node.Logger.Debug("cannot change the voters", "group_id", group.Id, "error", err)
+		s.config.Logger.Debug("cannot change the voters", "group_id", group.Id, "error", err)
 	}
 	if !isDone {
 		return 0
