@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/control/keyspan"
-	"github.com/corvane/certkv/internal/routing"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -81,7 +80,7 @@ func isDecided(source *wire.StepMoveResponse) bool {
 // copySpan returns nil once the target has the final chunk. It freezes the source only after the target
 // has caught up, so that writes wait only for the changes of the last few milliseconds.
 func (d *driver) copySpan(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
+	ctx, cancel := d.options.Clock.WithTimeout(ctx, copyTimeout)
 	defer cancel()
 	target, err := d.importChunk(ctx, nil)
 	if err != nil {
@@ -91,7 +90,7 @@ func (d *driver) copySpan(ctx context.Context) error {
 		return err
 	}
 	d.frozenAt = time.Now()
-	ctx, cancel = context.WithTimeout(ctx, frozenTimeout)
+	ctx, cancel = d.options.Clock.WithTimeout(ctx, frozenTimeout)
 	defer cancel()
 	if _, err = d.requestPhase(ctx, d.record.SourceGroupId, &wire.StepMoveRequest{Phase: wire.MovePhase_MOVE_PHASE_FROZEN}); err != nil {
 		return err
@@ -106,7 +105,7 @@ func (d *driver) copySpan(ctx context.Context) error {
 // copyChunks continues until the target accepts no more chunks, or isLast is true for a chunk.
 func (d *driver) copyChunks(ctx context.Context, target *wire.MoveProgress, isLast func(*wire.MoveChunk) bool) (*wire.MoveProgress, error) {
 	for target.Phase == wire.MovePhase_MOVE_PHASE_IMPORTING {
-		exportCtx, cancel := context.WithTimeout(ctx, chunkTimeout)
+		exportCtx, cancel := d.options.Clock.WithTimeout(ctx, chunkTimeout)
 		chunk, err := d.options.Groups.ExportMove(exportCtx, &wire.ExportMoveRequest{GroupId: d.record.SourceGroupId, Number: d.record.Number, Cursor: target.Cursor})
 		cancel()
 		if err != nil {
@@ -120,7 +119,7 @@ func (d *driver) copyChunks(ctx context.Context, target *wire.MoveProgress, isLa
 }
 
 func (d *driver) importChunk(ctx context.Context, chunk *wire.MoveChunk) (*wire.MoveProgress, error) {
-	ctx, cancel := context.WithTimeout(ctx, chunkTimeout)
+	ctx, cancel := d.options.Clock.WithTimeout(ctx, chunkTimeout)
 	defer cancel()
 	response, err := d.requestPhase(ctx, d.record.TargetGroupId, &wire.StepMoveRequest{Phase: wire.MovePhase_MOVE_PHASE_IMPORTING, Chunk: chunk})
 	return response.GetProgress(), err
@@ -153,7 +152,7 @@ func (d *driver) waitForPhase(ctx context.Context, groupID uint32, requested, ex
 		if err != nil || response.Progress.Phase == expected {
 			return err
 		}
-		if !routing.Sleep(ctx, purgePollInterval) {
+		if !d.options.Clock.Sleep(ctx, purgePollInterval) {
 			return ctx.Err()
 		}
 	}

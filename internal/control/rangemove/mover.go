@@ -17,6 +17,7 @@ import (
 
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/control/keyspan"
+	"github.com/corvane/certkv/internal/routing"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -36,6 +37,23 @@ type Store interface {
 	SaveMoveState(ctx context.Context, expectedRevision uint64, state []byte, routes []*wire.Route) error
 }
 
+// Clock lets a simulation run ResumeMove and MoveSpan in virtual time.
+type Clock interface {
+	WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc)
+	// Sleep reports false if ctx ended first.
+	Sleep(ctx context.Context, duration time.Duration) bool
+}
+
+type systemClock struct{}
+
+func (systemClock) WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, timeout)
+}
+
+func (systemClock) Sleep(ctx context.Context, duration time.Duration) bool {
+	return routing.Sleep(ctx, duration)
+}
+
 // Options configures a Mover.
 type Options struct {
 	Store  Store
@@ -44,7 +62,9 @@ type Options struct {
 	// ListGroups returns the index groups that may store keys.
 	ListGroups func() []uint32
 	Policy     Policy
-	Logger     *slog.Logger
+	// Clock times the steps of a move. The default is the system's.
+	Clock  Clock
+	Logger *slog.Logger
 }
 
 // Mover plans and drives moves.
@@ -62,6 +82,7 @@ type moveRequest struct {
 // New returns a Mover that is idle until Run.
 func New(options Options) *Mover {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.Clock = cmp.Or[Clock](options.Clock, systemClock{})
 	options.Policy = options.Policy.withDefaults()
 	return &Mover{options, make(chan moveRequest)}
 }
@@ -78,11 +99,11 @@ func (m *Mover) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case request := <-m.requests:
-			err = m.moveSpan(ctx, request.span, request.groupID)
+			err = m.MoveSpan(ctx, request.span, request.groupID)
 			request.result <- err
 		case <-timer.C:
 			if isResuming {
-				_, err = m.resumeMove(ctx)
+				err = m.ResumeMove(ctx)
 			} else {
 				delay, err = m.rebalance(ctx)
 			}
@@ -118,8 +139,15 @@ func (m *Mover) Move(ctx context.Context, span *wire.Span, groupID uint32) error
 	}
 }
 
-// moveSpan makes one move for each route that overlaps span and belongs to another group.
-func (m *Mover) moveSpan(ctx context.Context, span *wire.Span, groupID uint32) error {
+// ResumeMove finishes the recorded move, if there is one. It must not run concurrently with Run.
+func (m *Mover) ResumeMove(ctx context.Context) error {
+	_, err := m.resumeMove(ctx)
+	return err
+}
+
+// MoveSpan makes one move for each route that overlaps span and belongs to another group. It must not
+// run concurrently with Run.
+func (m *Mover) MoveSpan(ctx context.Context, span *wire.Span, groupID uint32) error {
 	for {
 		previous, err := m.resumeMove(ctx)
 		if err != nil {

@@ -222,7 +222,7 @@ func TestNewDriverFinishesAfterACrashAtAnyCall(t *testing.T) {
 			return ctx.Err()
 		}
 		target := firstGroup + secondGroup - e.Maps.Get().FindIndexGroup(makeKey(0))
-		hasCrashed = e.newMover(Policy{}).moveSpan(ctx, keyspan.ForTenant(tenantID), target) != nil
+		hasCrashed = e.newMover(Policy{}).MoveSpan(ctx, keyspan.ForTenant(tenantID), target) != nil
 		crash()
 		e.afterCall = nil
 		_, err := e.newMover(Policy{}).resumeMove(e.ctx)

@@ -87,9 +87,9 @@ func (m *Mover) rebalance(ctx context.Context) (time.Duration, error) {
 		case err != nil:
 			return 0, err
 		case isByLoad && suggestion.LoadShare >= minMovedLoadShare:
-			return loadCooldownIntervals * policy.Interval, m.moveSpan(ctx, suggestion.Span, planned.targetGroupID)
+			return loadCooldownIntervals * policy.Interval, m.MoveSpan(ctx, suggestion.Span, planned.targetGroupID)
 		case !isByLoad && suggestion.KeyCount > 0:
-			return 0, m.moveSpan(ctx, suggestion.Span, planned.targetGroupID)
+			return 0, m.MoveSpan(ctx, suggestion.Span, planned.targetGroupID)
 		}
 	}
 	return policy.Interval, nil
