@@ -1,0 +1,169 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/control/root"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	// Within settleTime after the faults, every request has ended and every TTL has elapsed.
+	settleTime         = 2*requestTimeout + maxCommitStall + maxTTL
+	convergenceTimeout = 3 * time.Minute
+)
+
+// checkConvergence heals every fault. Then every key must be readable, every referenced body must have
+// a copy on exactly its members, and the replicas of each group must agree.
+func (w *world) checkConvergence() {
+	w.healAll()
+	w.faults.clockOffset, w.faults.commitStallRate, w.faults.commitReplyLossRate = 0, 0, 0
+	w.RunFor(settleTime)
+	gateway, isFinished := w.listNodes(wire.Role_ROLE_GATEWAY)[0].process.gateway, false
+	gateway.startCoroutine(func() {
+		if err := gateway.verifyCluster(); err != nil {
+			w.reportViolation(Convergence, "%v\nmap: %v", err, w.oracle.root.Map.BuildDelta(0))
+		}
+		isFinished = true
+	})
+	if !w.RunUntil(2*convergenceTimeout, func() bool { return isFinished }) {
+		w.reportViolation(Convergence, "the final checks did not finish within %s", 2*convergenceTimeout)
+	}
+}
+
+func (g *gatewayProcess) verifyCluster() error {
+	referenced, err := g.readAllKeys()
+	if err != nil {
+		return errors.Join(err, g.verifyGroups())
+	}
+	for deadline := g.Now().Add(convergenceTimeout); ; g.sleepFor(time.Second) {
+		if err = errors.Join(g.verifyGroups(), g.verifyPlacement(referenced)); err == nil {
+			err = g.verifyIndexReplicas(referenced)
+		}
+		if err == nil || g.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+// readAllKeys returns the bodies that the keys reference.
+func (g *gatewayProcess) readAllKeys() (map[body.Hash]bool, error) {
+	referenced := map[body.Hash]bool{}
+	for _, key := range g.history.keys {
+		switch head, ok := g.executeGet(key, false); {
+		case !ok:
+			return nil, fmt.Errorf("key %q is unavailable %s after the faults", key, settleTime)
+		case head == nil:
+		case head.ExpiresAtMs != 0:
+			return nil, fmt.Errorf("key %q has not expired: now_ms=%d, head %v", key, g.Now().UnixMilli(), head)
+		case !g.fetchBody(head):
+			return nil, fmt.Errorf("no node supplies body %x of key %q", head.Hash, key)
+		default:
+			referenced[body.Hash(head.Hash)] = true
+		}
+	}
+	if !g.executeScan(g.history.keys[0]) {
+		return nil, errors.New("the final scan failed")
+	}
+	return referenced, nil
+}
+
+// verifyGroups requires every Raft group to run exactly the voters of the map, with equal root states.
+func (w *world) verifyGroups() (err error) {
+	newest, move := w.oracle.root, &wire.MoveRecord{}
+	requireNoError(move.UnmarshalVT(newest.Moves.State))
+	if move.Number != 0 && !move.IsFinished {
+		err = fmt.Errorf("range move %v is unfinished", move)
+	}
+	for _, groupID := range slices.Sorted(maps.Keys(newest.Map.Groups)) {
+		group := newest.Map.Groups[groupID]
+		if group.Phase != wire.GroupPhase_GROUP_PHASE_STABLE {
+			err = errors.Join(err, fmt.Errorf("group %d is in phase %s", groupID, group.Phase))
+		}
+		for _, n := range w.listNodes(wire.Role_ROLE_CONTROL) {
+			if failure := verifyReplica(n.process.control.host.Replica(groupID), root.FindReplica(group.Voters, n.id), group); failure != nil {
+				err = errors.Join(err, fmt.Errorf("group %d on %s: %w", groupID, n.name, failure))
+			} else if groupID == clustermap.RootGroupID && root.FindReplica(group.Voters, n.id) != 0 {
+				state := n.process.control.rootMachine.GetState()
+				if !state.Header.EqualVT(newest.Header) || !state.Moves.EqualVT(newest.Moves) || !slices.EqualFunc(state.Progress, newest.Progress, (*root.Progress).EqualVT) {
+					err = errors.Join(err, fmt.Errorf("the root state of %s differs from the newest one", n.name))
+				}
+			}
+		}
+	}
+	return err
+}
+
+// verifyReplica takes expectedID 0 for a node that must run no replica.
+func verifyReplica(replica *consensus.Replica, expectedID uint64, group *wire.Group) error {
+	if replica == nil {
+		if expectedID != 0 {
+			return fmt.Errorf("replica %#x is not running", expectedID)
+		}
+		return nil
+	}
+	status := replica.Status()
+	if replica.ID() != expectedID || !status.IsCaughtUp || status.LeaderNode == 0 || !slices.Equal(status.Membership.Voters, group.Voters) {
+		return fmt.Errorf("replica %#x has status %+v, expected replica %#x with a leader and voters %v", replica.ID(), *status, expectedID, group.Voters)
+	}
+	return nil
+}
+
+func (w *world) verifyPlacement(referenced map[body.Hash]bool) (err error) {
+	state := w.oracle.root
+	for index, group := range state.Map.PlacementGroups {
+		if state.IsDegraded(index) || len(group.PreviousMembers) > 0 {
+			err = errors.Join(err, fmt.Errorf("placement group %d is degraded or has previous members: %v, %v", index, group, state.Progress[index]))
+		}
+	}
+	for _, n := range w.listNodes(wire.Role_ROLE_STORAGE) {
+		expected := slices.DeleteFunc(listSortedHashes(referenced), func(hash body.Hash) bool {
+			return !slices.Contains(state.Map.FindPlacementGroup(hash).Members, n.id)
+		})
+		if stored := n.process.storage.store.List(body.Prefix{}); !slices.Equal(stored, expected) {
+			err = errors.Join(err, fmt.Errorf("%s has the bodies %.8s, expected %.8s", n.name, stored, expected))
+		}
+	}
+	return err
+}
+
+// verifyIndexReplicas requires equal spans, references and keys on all replicas of each index group.
+func (g *gatewayProcess) verifyIndexReplicas(referenced map[body.Hash]bool) error {
+	var hashes [][]byte
+	for _, hash := range listSortedHashes(referenced) {
+		hashes = append(hashes, hash[:])
+	}
+	for _, groupID := range g.maps.Get().ListIndexGroups() {
+		list := &wire.ListReferencesRequest{GroupId: groupID, Prefixes: []uint32{body.Prefix{}.Encode()}}
+		if err := errors.Join(compareReplicas(g.process, groupID, listReferencesMethod, list),
+			compareReplicas(g.process, groupID, findKeysMethod, &wire.FindKeysRequest{GroupId: groupID, Hashes: hashes})); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func compareReplicas[Q message[Q], R interface {
+	message[R]
+	EqualVT(R) bool
+}](caller *process, groupID uint32, read method[Q, R], request Q) error {
+	var first R
+	for index, nodeID := range caller.listReplicaNodes(groupID) {
+		switch response, err := read.call(caller, nodeID, request, attemptTimeout); {
+		case err != nil:
+			return fmt.Errorf("read group %d on node %d: %w", groupID, nodeID, err)
+		case index == 0:
+			first = response
+		case !response.EqualVT(first):
+			return fmt.Errorf("group %d has %v on node %d, and %v on its first replica", groupID, response, nodeID, first)
+		}
+	}
+	return nil
+}

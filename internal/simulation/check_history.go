@@ -1,0 +1,155 @@
+package simulation
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"github.com/corvane/certkv/internal/clustermap"
+)
+
+// checkHistory checks each key's operations, the specific invariants first.
+func (w *world) checkHistory() {
+	for _, key := range w.history.keys {
+		operations := slices.DeleteFunc(slices.Clone(w.history.operations), func(o *operation) bool { return !bytes.Equal(o.key, key) })
+		previousCount := len(w.result.Violations)
+		for _, put := range operations {
+			if put.version != 0 {
+				w.checkPut(put, operations)
+			}
+		}
+		if len(w.result.Violations) > previousCount || isLinearizable(operations) {
+			continue
+		}
+		invariant := Linearizability
+		if isLinearizable(slices.DeleteFunc(slices.Clone(operations), func(o *operation) bool { return o.kind == kindList })) {
+			invariant = CompleteScans
+		}
+		var description []byte
+		for _, o := range operations {
+			description = fmt.Appendf(description, "\n  %s", o)
+		}
+		w.reportViolation(invariant, "the history of key %q is not linearizable:%s", key, description)
+	}
+}
+
+// checkPut checks a put that is known to have committed, against the operations on its key.
+func (w *world) checkPut(put *operation, operations []*operation) {
+	if !put.mayHaveEffect() {
+		w.reportViolation(AtMostOnce, "%s took effect", put)
+		return
+	}
+	// The head certainly existed by startTime, and was certainly not replaced before endTime.
+	startTime, endTime := put.returnTime, put.expiryTime
+	for _, other := range operations {
+		if other.observedPut == put {
+			startTime = min(startTime, other.returnTime)
+		}
+		if other != put && other.mayHaveEffect() && other.returnTime >= put.callTime && (other.version == 0 || other.version > put.version) {
+			endTime = min(endTime, other.callTime)
+		}
+	}
+	var removal *operation // the first operation to report that the head was gone
+	for _, other := range operations {
+		isAbsent := other.outcome == outcomeSucceeded && other.kind != kindPut && other.observedPut == nil
+		if isAbsent && other.callTime > startTime && (removal == nil || other.returnTime < removal.returnTime) {
+			removal = other
+		}
+		if other.version != 0 && other.callTime > startTime && other.version <= put.version {
+			w.reportViolation(Linearizability, "%s has no higher version than the earlier %s", other, put)
+		}
+	}
+	for _, read := range operations {
+		if read.observedPut != put {
+			continue
+		}
+		if endTime = max(endTime, read.callTime); removal != nil && read.callTime > removal.returnTime {
+			w.reportViolation(NoResurrection, "%s follows %s, which found that head absent", read, removal)
+			return
+		}
+	}
+	w.checkRemovals(put, startTime, endTime)
+}
+
+// checkRemovals checks that the body of put kept its copies while the put or its head needed them.
+func (w *world) checkRemovals(put *operation, startTime, endTime time.Duration) {
+	for _, removed := range w.oracle.removals[put.hash] {
+		isWitness := func(signer witness) bool {
+			return signer.nodeID == removed.node.id && signer.receiptTime < removed.time && w.isHolderThroughout(put, signer, removed.epoch)
+		}
+		requiredCount := clustermap.MinDomainCount
+		if removed.isDuringDiskFault {
+			requiredCount--
+		}
+		switch {
+		case removed.time >= endTime:
+		case removed.isDeletion && slices.ContainsFunc(put.witnesses, isWitness):
+			w.reportViolation(SafeDeletion, "%s deleted its copy at %s, after its receipt for %s", removed.node.name, removed.time, put)
+		case removed.time <= startTime || removed.domainCount >= requiredCount:
+		case removed.isDeletion:
+			w.reportViolation(SafeDeletion, "%s deleted its copy at %s, which left %d domains for %s", removed.node.name, removed.time, removed.domainCount, put)
+		default:
+			w.reportViolation(OldDiskTolerance, "the disk fault of %s at %s destroyed the last copy for %s", removed.node.name, removed.time, put)
+		}
+	}
+}
+
+// isHolderThroughout reports whether every map from the receipt up to lastEpoch lists the witness as a
+// member or previous member.
+func (w *world) isHolderThroughout(put *operation, signer witness, lastEpoch uint64) bool {
+	for epoch := signer.epoch; epoch <= lastEpoch; epoch++ {
+		if published := w.oracle.maps[epoch]; published != nil {
+			group := published.FindPlacementGroup(put.hash)
+			if !slices.Contains(group.Members, signer.nodeID) && !slices.Contains(group.PreviousMembers, signer.nodeID) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// isLinearizable checks the operations on one key. The model's state is the put whose head the key
+// holds. A write with an unknown outcome never returns, so it may also take effect after everything else.
+func isLinearizable(operations []*operation) bool {
+	model := porcupine.NondeterministicModel{
+		Init: func() []any { return []any{(*operation)(nil)} },
+		Step: func(state, input, _ any) (next []any) {
+			current, o := state.(*operation), input.(*operation)
+			candidates := []*operation{current}
+			if current != nil && current.expiryTime <= o.returnTime && current.expiryTime != never {
+				candidates = append(candidates, nil)
+			}
+			for _, candidate := range candidates {
+				if result, ok := applyOperation(candidate, o); ok {
+					next = append(next, result)
+				}
+			}
+			return next
+		},
+		Equal: func(a, b any) bool { return a == b },
+	}
+	var events []porcupine.Operation
+	for _, o := range operations {
+		if o.outcome != outcomeRefused {
+			events = append(events, porcupine.Operation{Input: o, Call: int64(o.callTime), Return: int64(o.returnTime)})
+		}
+	}
+	return porcupine.CheckOperations(model.ToModel(), events)
+}
+
+// applyOperation returns the state after o, and whether the outcome of o is possible in state current.
+func applyOperation(current, o *operation) (next *operation, ok bool) {
+	switch isConditionMet := !o.isConditional || o.expectedPut == current; {
+	case o.isRead():
+		return current, o.observedPut == current
+	case !isConditionMet:
+		return current, o.outcome != outcomeSucceeded
+	case o.kind == kindPut:
+		return o, o.outcome != outcomeConditionFailed
+	default:
+		return nil, o.outcome != outcomeConditionFailed
+	}
+}

@@ -1,0 +1,187 @@
+package simulation
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/control/index"
+	"github.com/corvane/certkv/internal/control/root"
+	"github.com/corvane/certkv/internal/control/supervisor"
+	"github.com/corvane/certkv/internal/receipt"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+var (
+	watchMapMethod        = newBlockingMethod(serveWatchMap)
+	lookupMethod          = newIndexMethod((*index.Service).Lookup)
+	getTermsMethod        = newIndexMethod((*index.Service).GetTerms)
+	listKeysMethod        = newIndexMethod((*index.Service).ListKeys)
+	listReferencesMethod  = newIndexMethod((*index.Service).ListReferences)
+	findKeysMethod        = newIndexMethod((*index.Service).FindKeys)
+	raiseEpochFloorMethod = newIndexMethod((*index.Service).RaiseEpochFloor)
+	stepMoveMethod        = newIndexMethod((*index.Service).StepMove)
+	exportMoveMethod      = newIndexMethod((*index.Service).ExportMove)
+	suggestSpanMethod     = newIndexMethod((*index.Service).SuggestSpan)
+	getGroupStatsMethod   = newIndexMethod((*index.Service).GetGroupStats)
+	commitMethod          = method[*wire.CommitRequest, *wire.CommitResponse]{serve: serveCommit, isSentOnce: true}
+)
+
+func newIndexMethod[Q message[Q], R message[R]](serve func(*index.Service, Q, func(R, error))) method[Q, R] {
+	return method[Q, R]{serve: func(server *process, _ *node, request Q, reply func(R, error)) {
+		serve(server.control.index, request, reply)
+	}}
+}
+
+// controlProcess connects the parts of a control node, as package control does.
+type controlProcess struct {
+	*process
+	host        *consensus.Host
+	index       *index.Service
+	supervisor  *supervisor.Supervisor
+	rootMachine *root.Machine
+	leader      *rootLeader // of the last term in which the node led the root group
+	stats       *wire.ControlStats
+	// changeCount counts the new maps and statuses. Each is followed by a notification of changed.
+	changeCount int
+	changed     signal
+}
+
+func startControl(p *process) {
+	c := &controlProcess{process: p}
+	p.control = c
+	p.publishMap(p.node.disk.savedMap)
+	var err error
+	c.host, err = consensus.Open(p.buildHostOptions(p.node))
+	requireNoError(err)
+	p.Attach(p.node.id, c.host)
+	c.index = index.NewService(index.Options{
+		Host: c.host, Maps: p.maps, Verifier: receipt.NewVerifier([]byte(receiptKey)), Runtime: p.Runtime(p.node.id), Logger: p.logger, CacheBytes: 1, CoreCount: 1,
+	})
+	c.supervisor = supervisor.New(supervisor.Config{
+		NodeID: p.node.id, Host: c.host, Maps: p.maps, RefreshMap: c.refreshMap, StartReplica: c.startReplica, StopGroup: c.index.StopGroup, Logger: p.logger,
+	})
+	requireNoError(c.supervisor.StartStored())
+	p.startCoroutine(c.superviseGroups)
+	p.startCoroutine(c.keepMapSaved)
+	p.startCoroutine(func() {
+		p.keepRegistered(func() *wire.HeartbeatRequest { return &wire.HeartbeatRequest{Control: c.stats} }, func() {})
+	})
+}
+
+// newEndedContext returns a context with which production code does not wait in real time.
+func newEndedContext() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}
+
+func (c *controlProcess) closeHost() {
+	requireNoError(c.host.Err())
+	c.index.Close()
+	requireNoError(c.host.Close(newEndedContext()))
+}
+
+func (c *controlProcess) notifyChange() {
+	c.changeCount++
+	c.changed.notify()
+}
+
+func (c *controlProcess) superviseGroups() {
+	for {
+		requireNoError(c.host.Err())
+		seenCount := c.changeCount
+		c.stats = c.supervisor.SuperviseGroups(context.Background(), c.maps.Get(), c.Now())
+		c.waitUntil(&c.changed, supervisor.Interval, func() bool { return c.changeCount != seenCount })
+	}
+}
+
+func (c *controlProcess) keepMapSaved() {
+	hasSameReplicas := func(a, b *wire.Group) bool { return slices.Equal(a.ReplicaIds, b.ReplicaIds) }
+	for {
+		if current := c.maps.Get(); !maps.EqualFunc(current.Groups, c.node.disk.savedMap.Groups, hasSameReplicas) {
+			c.node.disk.savedMap = current
+		}
+		c.notifyChange()
+		c.waitForSignal(&c.mapChanged, noTimeout)
+	}
+}
+
+func (c *controlProcess) refreshMap(context.Context) error {
+	request := &wire.WatchMapRequest{KnownEpoch: c.maps.Get().Epoch, IsLinearizable: true}
+	response, err := watchMapMethod.callLeaderWithin(c.process, clustermap.RootGroupID, request, rootCallTimeout)
+	if err == nil {
+		c.applyMapDelta(response.Delta)
+	}
+	return err
+}
+
+func (c *controlProcess) startReplica(options consensus.ReplicaOptions) (*consensus.Replica, error) {
+	options.OnStatusChange = func() {
+		c.observeReplica(c.host.Replica(options.GroupID))
+		c.notifyChange()
+		c.schedule(0, c.followLeadership)
+	}
+	if options.GroupID != clustermap.RootGroupID {
+		return c.index.StartReplica(options)
+	}
+	c.rootMachine = root.NewMachine(func(state *root.State) {
+		c.observeRootState(state)
+		c.publishMap(state.Map)
+	})
+	options.Machine, options.IsEager, options.IsBatchUnindexed = c.rootMachine, true, true
+	return c.host.StartReplica(options)
+}
+
+// getRootStatus returns the zero status if the node has no replica of the root group.
+func (c *controlProcess) getRootStatus() *consensus.Status {
+	if replica := c.host.Replica(clustermap.RootGroupID); replica != nil {
+		return replica.Status()
+	}
+	return &consensus.Status{}
+}
+
+func (c *controlProcess) waitForRootBarrier() (err error) {
+	if c.getRootStatus().LeaderNode == 0 {
+		return rpc.NewNotLeaderError(clustermap.RootGroupID, 0)
+	}
+	c.waitForCallback(noTimeout, func(wake func()) {
+		c.host.Replica(clustermap.RootGroupID).ReadBarrier(func(failure error) {
+			err = failure
+			wake()
+		})
+	})
+	return err
+}
+
+func serveWatchMap(server *process, _ *node, request *wire.WatchMapRequest) (*wire.WatchMapResponse, error) {
+	hasRootContact := func() bool {
+		status := server.control.getRootStatus()
+		return status.IsCaughtUp && status.LeaderNode != 0 && !status.IsRemoved
+	}
+	if request.IsLinearizable {
+		if err := server.control.waitForRootBarrier(); err != nil {
+			return nil, err
+		}
+	} else if hasRootContact() {
+		server.waitForEpoch(request.KnownEpoch+1, time.Duration(request.WaitMs)*time.Millisecond)
+	}
+	delta, err := server.maps.Get().BuildDelta(request.KnownEpoch).MarshalVT()
+	return &wire.WatchMapResponse{Delta: delta, HasRootContact: hasRootContact()}, err
+}
+
+// serveCommit shows the oracle every result, including those that never reach the gateway.
+func serveCommit(server *process, _ *node, request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) {
+	server.control.index.Commit(request, func(response *wire.CommitResponse, err error) {
+		for position, result := range response.GetResults() {
+			server.observeWriteResult(request.Writes[position], result)
+		}
+		if len(request.Writes) == 0 || !server.drawChance(server.faults.commitReplyLossRate) {
+			reply(response, err)
+		}
+	})
+}

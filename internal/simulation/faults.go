@@ -1,0 +1,195 @@
+package simulation
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	diskTask       = "disk"
+	healthyDelay   = 2 * time.Millisecond
+	maxTaskStall   = 2 * time.Second
+	maxPause       = 8 * time.Second
+	maxOutage      = 25 * time.Second
+	maxClockOffset = time.Hour
+)
+
+type link struct{ from, to uint32 }
+
+// faultState is the faults in effect.
+type faultState struct {
+	// enabled is this run's mix of faults. A run that omits some kinds reaches states that they would disturb.
+	enabled                                        []func(*world)
+	moveRate, commitStallRate, commitReplyLossRate float64
+
+	lossRate     float64
+	maxDelay     time.Duration
+	blockedLinks map[link]bool
+	slowTasks    map[uint32]string
+
+	wrongClockDomain string
+	clockOffset      time.Duration
+	// faultyDisks are in one domain, and have not all caught up or been replaced.
+	faultyDisks []*node
+}
+
+func (w *world) initializeFaults() {
+	w.faults = faultState{
+		enabled:  []func(*world){(*world).healAll, (*world).healNetwork, (*world).healNetwork},
+		moveRate: pickElement(w, []float64{0, 0.02, 0.2}), commitStallRate: pickElement(w, []float64{0, 0.03, 0.15}), commitReplyLossRate: pickElement(w, []float64{0, 0.02, 0.1}),
+		maxDelay: healthyDelay, wrongClockDomain: pickElement(w, w.domains),
+	}
+	for _, inject := range []func(*world){
+		(*world).degradeNetwork, (*world).partitionNetwork, (*world).isolateNode, (*world).pauseNode, (*world).slowDownTasks, (*world).shiftClocks,
+		(*world).restartNode, (*world).stopNode, (*world).stopDomain, (*world).restartCluster, (*world).replaceDisks, (*world).replaceDisks,
+		(*world).toggleDraining, (*world).growCluster, (*world).transferLeadership,
+	} {
+		for range w.random.IntN(3) {
+			w.faults.enabled = append(w.faults.enabled, inject)
+		}
+	}
+}
+
+func (w *world) injectFault() {
+	w.updateDisks()
+	pickElement(w, w.faults.enabled)(w)
+}
+
+func (w *world) drawTaskDelay(nodeID uint32, name string) time.Duration {
+	if w.faults.slowTasks[nodeID] == name {
+		return w.drawDuration(maxTaskStall)
+	}
+	return w.drawDuration(healthyDelay)
+}
+
+func (w *world) readWallClock(n *node) time.Time {
+	if n.domain == w.faults.wrongClockDomain {
+		return w.Now().Add(w.faults.clockOffset)
+	}
+	return w.Now()
+}
+
+// pickNode prefers leaders, whose faults have the most consequences.
+func (w *world) pickNode() *node {
+	if w.drawChance(0.4) {
+		if leader := w.findLeader(w.pickGroup()); leader != nil {
+			return leader
+		}
+	}
+	return pickElement(w, w.nodes)
+}
+
+func (w *world) pickGroup() uint32 {
+	return pickElement(w, slices.Sorted(maps.Keys(w.oracle.root.Map.Groups)))
+}
+
+// findLeader returns a node that is not paused and believes that it leads the group, or nil.
+func (w *world) findLeader(groupID uint32) *node {
+	for _, n := range w.listNodes(wire.Role_ROLE_CONTROL) {
+		if n.process == nil || w.IsPaused(n.id) {
+			continue
+		}
+		if replica := n.process.control.host.Replica(groupID); replica != nil && replica.Status().IsServingLeader {
+			return n
+		}
+	}
+	return nil
+}
+
+func (w *world) healNetwork() {
+	w.recordEvent("fault: heal network")
+	w.faults.lossRate, w.faults.maxDelay, w.faults.blockedLinks, w.faults.slowTasks = 0, healthyDelay, nil, nil
+}
+
+func (w *world) healAll() {
+	w.healNetwork()
+	w.recordEvent("fault: start all nodes")
+	for _, n := range w.nodes {
+		w.startNode(n)
+	}
+}
+
+func (w *world) degradeNetwork() {
+	w.faults.lossRate, w.faults.maxDelay = 0.25*w.random.Float64(), w.pickMillis(2, 20, 150)
+	w.recordEvent("fault: lossy network", "loss_rate", w.faults.lossRate, "max_delay", w.faults.maxDelay)
+}
+
+func (w *world) partitionNetwork() {
+	w.splitNetwork(slices.DeleteFunc(slices.Clone(w.nodes), func(*node) bool { return w.drawChance(0.65) }), w.nodes)
+}
+
+// isolateNode cuts a node off from the control nodes only, so that gateways still reach a deposed leader.
+func (w *world) isolateNode() {
+	w.splitNetwork([]*node{w.pickNode()}, w.listNodes(wire.Role_ROLE_CONTROL))
+}
+
+// splitNetwork blocks the links between side and the other nodes of others, in one or both directions.
+func (w *world) splitNetwork(side, others []*node) {
+	direction := pickElement(w, []string{"both", "both", "outbound", "inbound"})
+	w.faults.blockedLinks = map[link]bool{}
+	var names []string
+	for _, inside := range side {
+		names = append(names, inside.name)
+		for _, outside := range others {
+			if !slices.Contains(side, outside) {
+				w.faults.blockedLinks[link{inside.id, outside.id}], w.faults.blockedLinks[link{outside.id, inside.id}] = direction != "inbound", direction != "outbound"
+			}
+		}
+	}
+	w.recordEvent("fault: partition", "side", names, "other_count", len(others), "direction", direction)
+}
+
+func (w *world) pauseNode() {
+	n, duration := w.pickNode(), w.drawDuration(maxPause)
+	w.recordEvent("fault: pause", "name", n.name, "duration", duration)
+	w.Pause(n.id, duration)
+}
+
+func (w *world) slowDownTasks() {
+	w.faults.slowTasks = map[uint32]string{}
+	for range 4 {
+		n, task := w.pickNode(), diskTask
+		if n.role == wire.Role_ROLE_CONTROL {
+			task = pickElement(w, []string{"log", "apply", "apply", "snapshot", "checkpoint", "index commit", "index lookup", "index list", "index scan"})
+		}
+		w.faults.slowTasks[n.id] = task
+	}
+	w.recordEvent("fault: slow tasks", "tasks", w.faults.slowTasks)
+}
+
+func (w *world) shiftClocks() {
+	w.faults.clockOffset = pickElement(w, []time.Duration{-maxClockOffset, -3 * time.Second, 0, 3 * time.Second, maxClockOffset})
+	w.recordEvent("fault: wrong clock", "domain", w.faults.wrongClockDomain, "offset", w.faults.clockOffset)
+}
+
+func (w *world) interruptNode(n *node, outage time.Duration) {
+	isPowerLoss := w.drawChance(0.7)
+	w.recordEvent("fault: crash", "name", n.name, "is_power_loss", isPowerLoss, "outage", outage)
+	w.crashNode(n, isPowerLoss)
+	w.After(0, outage, func() { w.startNode(n) })
+}
+
+func (w *world) restartNode() { w.interruptNode(w.pickNode(), w.pickMillis(0, 20, 700)) }
+
+func (w *world) stopNode() { w.interruptNode(w.pickNode(), w.drawDuration(maxOutage)) }
+
+func (w *world) stopDomain() {
+	domain, outage := pickElement(w, w.domains), w.drawDuration(maxOutage)
+	for _, n := range w.nodes {
+		if n.domain == domain {
+			w.interruptNode(n, outage)
+		}
+	}
+}
+
+func (w *world) restartCluster() {
+	if w.drawChance(0.7) {
+		return // It would otherwise dominate the run.
+	}
+	for _, n := range w.nodes {
+		w.interruptNode(n, w.drawDuration(time.Second))
+	}
+}

@@ -1,0 +1,197 @@
+package simulation
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/control/root"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// A root entry may have this many bytes for each node, route and member of a placement group.
+const maxRootBytesPerRecord = 32
+
+// oracle sees every node at once. It checks the invariants that one event can break, and records the
+// removals of copies, which only the whole history can judge.
+type oracle struct {
+	root *root.State // the state with the highest epoch that any replica has applied
+	// maps has the map of each epoch that some replica published.
+	maps     map[uint64]*clustermap.Map
+	leaders  map[groupTerm]uint64
+	statuses map[*operation]wire.WriteStatus
+	removals map[body.Hash][]removal
+}
+
+type groupTerm struct {
+	groupID uint32
+	term    uint64
+}
+
+// removal is the deletion of one copy, or its loss to a disk fault.
+type removal struct {
+	node       *node
+	time       time.Duration
+	isDeletion bool
+	epoch      uint64 // of the node's map, for a deletion
+	// domainCount is the number of domains that still had a copy.
+	domainCount       int
+	isDuringDiskFault bool
+}
+
+func newOracle() oracle {
+	return oracle{root.NewState(), map[uint64]*clustermap.Map{}, map[groupTerm]uint64{}, map[*operation]wire.WriteStatus{}, map[body.Hash][]removal{}}
+}
+
+func (w *world) observeReplica(replica *consensus.Replica) {
+	if replica == nil || !replica.Status().IsServingLeader {
+		return
+	}
+	key := groupTerm{replica.GroupID(), replica.Status().Term}
+	if previous, ok := w.oracle.leaders[key]; !ok {
+		w.oracle.leaders[key] = replica.ID()
+		w.recordEvent("election", "group_id", key.groupID, "term", key.term, "node_id", consensus.NodeOf(replica.ID()))
+	} else if previous != replica.ID() {
+		w.reportViolation(OldDiskTolerance, "replicas %#x and %#x both led group %d in term %d", previous, replica.ID(), key.groupID, key.term)
+	}
+}
+
+func (w *world) observeRootState(state *root.State) {
+	current := state.Map
+	if previous := w.oracle.maps[current.Epoch]; previous == nil {
+		w.oracle.maps[current.Epoch] = current
+	} else if !previous.BuildDelta(0).EqualVT(current.BuildDelta(0)) {
+		w.reportViolation(OldDiskTolerance, "epoch %d has two maps: %v and %v", current.Epoch, previous.BuildDelta(0), current.BuildDelta(0))
+	}
+	newest := w.oracle.root
+	if current.RoutesEpoch > max(newest.Map.RoutesEpoch, 1) {
+		w.recordEvent("range moved", "routes", current.Routes)
+	}
+	if current.Epoch > newest.Map.Epoch || current.Epoch == newest.Map.Epoch && state.Header.ClockMs >= newest.Header.ClockMs {
+		w.oracle.root = state
+	}
+}
+
+// observeRootEntry checks that the root group's log grows with the map, and never names a body.
+func (w *world) observeRootEntry(entry *root.Entry, data []byte) {
+	for _, command := range entry.Commands {
+		reflected := command.ProtoReflect()
+		w.recordEvent("command "+string(reflected.WhichOneof(reflected.Descriptor().Oneofs().Get(0)).Name()), "command", command)
+	}
+	current := w.oracle.root.Map
+	recordCount := len(w.nodes) + len(current.Routes) + clustermap.CopyCount*max(len(current.PlacementGroups), int(w.oracle.root.Header.FirstPlacementGroupCount))
+	if len(data) > maxRootBytesPerRecord*recordCount {
+		w.reportViolation(BoundedRootWork, "root entry has %d bytes for a map of %d records: %v", len(data), recordCount, entry)
+	}
+	for _, value := range w.history.values {
+		if hash := body.Sum(value); len(data) > body.HashSize && bytes.Contains(data, hash[:]) {
+			w.reportViolation(BoundedRootWork, "root entry names body %s: %v", hash, entry)
+		}
+	}
+}
+
+func (w *world) observeWriteResult(write *wire.Write, result *wire.WriteResult) {
+	if result.Status != wire.WriteStatus_WRITE_STATUS_COMMITTED && result.Status != wire.WriteStatus_WRITE_STATUS_PRECONDITION_FAILED {
+		return
+	}
+	o := w.findOperation(write.RequestId)
+	if previous, ok := w.oracle.statuses[o]; ok {
+		w.recordEvent("stored result")
+		if previous != result.Status {
+			w.reportViolation(AtMostOnce, "%s had the statuses %s and %s", o, previous, result.Status)
+		}
+	}
+	if w.oracle.statuses[o] = result.Status; result.Version != 0 {
+		w.observeVersion(o, result.Version, result.ExpiresAtMs)
+	}
+}
+
+func (w *world) observeVersion(put *operation, version uint64, expiresAtMs int64) {
+	if put.version != 0 && put.version != version {
+		w.reportViolation(AtMostOnce, "%s also created version %d", put, version)
+	}
+	if put.version = version; expiresAtMs != 0 {
+		put.expiryTime = time.UnixMilli(expiresAtMs).Sub(w.startTime)
+	}
+}
+
+func (w *world) observeHead(key []byte, head *wire.Head, put *operation) {
+	w.observeVersion(put, head.Version, head.ExpiresAtMs)
+	if !bytes.Equal(key, put.key) || body.Hash(head.Hash) != put.hash || int(head.Size) != len(put.value) {
+		w.reportViolation(VerifiedBodies, "key %q has head %v, which does not match %s", key, head, put)
+	}
+	domains := map[string]bool{}
+	for _, nodeID := range head.Witnesses {
+		domains[w.getNode(nodeID).domain] = true
+	}
+	if len(domains) < clustermap.MinDomainCount {
+		w.reportViolation(CertifiedHeads, "%s has witnesses %v in %d domains", put, head.Witnesses, len(domains))
+	}
+}
+
+func (w *world) observeReceipt(n *node, item *wire.StoreItem, data []byte) {
+	hash := body.Hash(item.Hash)
+	if !item.IsRenewal && body.Sum(data) != hash {
+		w.reportViolation(CertifiedHeads, "%s issued a receipt for bytes that do not match hash %s", n.name, hash)
+	}
+	// A slow request may lose its copy once a fence has passed its epoch, because its receipt is then void.
+	if !n.copies[hash] && item.Epoch >= max(w.oracle.root.Map.EpochFloor, w.oracle.root.Map.FindPlacementGroup(hash).ChangedEpoch) {
+		w.reportViolation(CertifiedHeads, "%s issued a receipt for body %s in epoch %d without a durable copy", n.name, hash, item.Epoch)
+	}
+}
+
+func (w *world) observeFetch(n *node, hashes []byte, sizes []int32, data []byte) {
+	for index, size := range sizes {
+		if size < 0 {
+			continue
+		}
+		if err := body.Verify(data[:size], body.Hash(hashes[index*body.HashSize:])); err != nil {
+			w.reportViolation(VerifiedBodies, "%s sent a wrong body: %v", n.name, err)
+		}
+		data = data[size:]
+	}
+}
+
+func (w *world) observeDeletion(n *node, hash body.Hash) {
+	if n.copies[hash] {
+		epoch := n.process.maps.Get().Epoch
+		w.recordEvent("copy deleted", "name", n.name, "hash", hash, "epoch", epoch)
+		w.recordRemoval(hash, removal{node: n, isDeletion: true, epoch: epoch})
+	}
+}
+
+func (w *world) recordRemoval(hash body.Hash, removed removal) {
+	delete(removed.node.copies, hash)
+	domains := map[string]bool{}
+	for _, n := range w.nodes {
+		if n.copies[hash] {
+			domains[n.domain] = true
+		}
+	}
+	removed.time, removed.domainCount, removed.isDuringDiskFault = w.getElapsed(), len(domains), len(w.faults.faultyDisks) > 0
+	w.oracle.removals[hash] = append(w.oracle.removals[hash], removed)
+}
+
+// observeRecovery compares the copies that a storage node found at its start with those that it had.
+func (w *world) observeRecovery(n *node, recovered []body.Hash) {
+	for _, hash := range listSortedHashes(n.copies) {
+		if slices.Contains(recovered, hash) {
+			continue
+		}
+		if !slices.Contains(w.faults.faultyDisks, n) {
+			w.reportViolation(CertifiedHeads, "%s lost its fsynced copy of body %s in a crash", n.name, hash)
+		}
+		w.recordRemoval(hash, removal{node: n})
+	}
+	for _, hash := range recovered {
+		n.copies[hash] = true
+	}
+}
+
+func listSortedHashes(hashes map[body.Hash]bool) []body.Hash {
+	return slices.SortedFunc(maps.Keys(hashes), func(a, b body.Hash) int { return bytes.Compare(a[:], b[:]) })
+}

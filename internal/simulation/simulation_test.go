@@ -1,0 +1,63 @@
+package simulation_test
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"testing"
+	"testing/cryptotest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/simulation"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
+	seedCount = flag.Uint64("seed-count", 4, "number of seeds of TestSeeds")
+	isLogged  = flag.Bool("log", false, "print every fault, operation and log line, in virtual time")
+)
+
+func runSeed(t *testing.T, seed uint64) simulation.Result {
+	cryptotest.SetGlobalRandom(t, seed)
+	var logOutput io.Writer
+	if *isLogged {
+		logOutput = os.Stdout
+	}
+	result := simulation.Run(seed, logOutput)
+	for _, violation := range result.Violations {
+		t.Errorf("violated %q: %s", violation.Invariant, violation.Detail)
+	}
+	if t.Failed() {
+		t.Logf("replay with: go test ./internal/simulation -run TestSeeds -v -log -seed-count 1 -first-seed %d", seed)
+	}
+	return result
+}
+
+func TestSeeds(t *testing.T) {
+	totals := map[string]int{}
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			result := runSeed(t, seed)
+			t.Logf("trace_hash=%016x", result.TraceHash)
+			for kind, count := range result.EventCounts {
+				totals[kind] += count
+			}
+		})
+	}
+	for _, kind := range slices.Sorted(maps.Keys(totals)) {
+		t.Logf("%9d %s", totals[kind], kind)
+	}
+	require.Positive(t, totals["put succeeded"], "a cluster that refuses every put satisfies every invariant")
+}
+
+func TestSeedReplays(t *testing.T) {
+	var results []simulation.Result
+	for range 2 {
+		t.Run("run", func(t *testing.T) { results = append(results, runSeed(t, *firstSeed)) })
+	}
+	require.Equal(t, results[0], results[1])
+}

@@ -1,0 +1,206 @@
+package simulation
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/receipt"
+	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/storage"
+	"github.com/corvane/certkv/internal/storage/segment"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	passWorkerCount     = 3
+	storeMapWait        = 500 * time.Millisecond
+	minHeartbeatSpacing = 50 * time.Millisecond
+	maxBodyBytes        = 3 << 10
+)
+
+var (
+	storeMethod = newBlockingMethod(serveStore)
+	fetchMethod = newBlockingMethod(serveFetch)
+)
+
+// attached is a message and its immutable attachment.
+type attached[M message[M]] struct {
+	message M
+	data    []byte
+}
+
+func (a attached[M]) CloneVT() attached[M]       { return attached[M]{a.message.CloneVT(), a.data} }
+func (a attached[M]) MarshalVT() ([]byte, error) { return a.message.MarshalVT() }
+
+// storageProcess connects the parts of a storage node, as storage.Run does. It implements
+// reconcile.ReferenceLister and reconcile.BodySource.
+type storageProcess struct {
+	*process
+	store        *segment.Store
+	service      *storage.Service
+	isServing    bool
+	passDue      signal
+	heartbeatDue signal
+}
+
+func startStorage(p *process) {
+	s := &storageProcess{process: p}
+	p.storage = s
+	var err error
+	s.store, err = segment.Open(segment.Options{
+		FS: p.node.disk.files, Directory: dataDirectory, ClusterID: [16]byte{1}, NodeID: p.node.id, CapacityBytes: storageNodeBytes,
+		SegmentBytes: 8 << 10, LargeBodyBytes: 2 << 10, MaxCommitInterval: -1, OnCorrupt: s.restoreCorruptCopy, Logger: p.logger,
+	})
+	requireNoError(err)
+	p.observeRecovery(p.node, s.store.List(body.Prefix{}))
+	s.service = storage.NewService(storage.ServiceConfig{
+		NodeID: p.node.id, Incarnation: p.incarnation, ReceiptKey: receipt.DeriveNodeKey([]byte(receiptKey), p.node.id), Maps: p.maps,
+		Store: observedStore{s.store, p}, Lister: s, Source: s, Runtime: p, Logger: p.logger,
+	})
+	p.startCoroutine(func() {
+		s.registerAndPin()
+		s.isServing = true
+		for _, task := range append(slices.Repeat([]func(){s.runPasses}, passWorkerCount), s.sendHeartbeats, s.runMaintenance, s.forwardMapChanges) {
+			p.startCoroutine(task)
+		}
+	})
+}
+
+func (s *storageProcess) restoreCorruptCopy(hash body.Hash) {
+	s.recordEvent("corrupt copy dropped", "name", s.node.name, "hash", hash)
+	if s.service != nil {
+		s.service.Reconciler.QueueRestore(hash, maxBodyBytes)
+	}
+}
+
+func (s *storageProcess) registerAndPin() {
+	s.registerIncarnation()
+	s.service.PinAll(s.maps.Get())
+}
+
+func (s *storageProcess) sendHeartbeats() {
+	for {
+		next, stats := s.Now().Add(routing.HeartbeatInterval), s.store.Stats()
+		requireNoError(stats.Failure)
+		request := &wire.HeartbeatRequest{Storage: &wire.StorageStats{DiskBytes: uint64(stats.DiskBytes), FreeBytes: uint64(stats.FreeBytes)}}
+		s.service.Reconciler.FillHeartbeat(request)
+		if response, err := s.sendHeartbeat(request); response.GetMustRegister() {
+			s.registerAndPin()
+		} else if err == nil {
+			s.service.Reconciler.ApplyHeartbeat(request, response.Orders)
+		}
+		s.passDue.notify()
+		if s.waitForSignal(&s.heartbeatDue, max(next.Sub(s.Now()), 0)) {
+			s.sleepFor(minHeartbeatSpacing)
+		}
+	}
+}
+
+func (s *storageProcess) forwardMapChanges() {
+	for s.waitForSignal(&s.mapChanged, noTimeout) {
+		s.passDue.notify()
+	}
+}
+
+func (s *storageProcess) runPasses() {
+	for s.waitForSignal(&s.passDue, noTimeout) {
+		for batch := s.service.Reconciler.ClaimBatch(); batch != nil; batch = s.service.Reconciler.ClaimBatch() {
+			batch.Run(context.Background())
+			s.heartbeatDue.notify()
+		}
+	}
+}
+
+func (s *storageProcess) runMaintenance() {
+	for ctx := context.Background(); s.Sleep(ctx, routing.HeartbeatInterval); {
+		s.service.Reconciler.RunRestores(ctx)
+		s.service.Reconciler.RunDrops(ctx)
+		if s.store.Stats().ReclaimableBytes > 0 && s.drawChance(0.2) {
+			requireNoError(s.store.Compact(func(int) error { return nil }))
+		}
+	}
+}
+
+func (s *storageProcess) ListReferences(_ context.Context, request *wire.ListReferencesRequest, timeout time.Duration) (response *wire.ListReferencesResponse, err error) {
+	const attemptCount = 3
+	for range attemptCount {
+		nodeID := pickElement(s.world, s.listReplicaNodes(request.GroupId))
+		if response, err = listReferencesMethod.call(s.process, nodeID, request, timeout/attemptCount); err == nil {
+			s.waitForDisk() // A slow reply lets puts overtake the list.
+			break
+		}
+	}
+	return response, err
+}
+
+func (s *storageProcess) FetchBodies(_ context.Context, nodeID uint32, request *wire.FetchBodiesRequest, timeout time.Duration) (*wire.FetchBodiesResponse, []byte, error) {
+	response, err := fetchMethod.call(s.process, nodeID, request, timeout)
+	return response.message, response.data, err
+}
+
+func (s *storageProcess) checkServing() error {
+	if !s.isServing {
+		return rpc.Errorf(rpc.CodeUnavailable, "node %s is starting", s.node.name)
+	}
+	return nil
+}
+
+func serveStore(server *process, _ *node, request attached[*wire.StoreBodiesRequest]) (*wire.StoreBodiesResponse, error) {
+	if err := server.storage.checkServing(); err != nil {
+		return nil, err
+	}
+	item := request.message.Items[0]
+	server.waitForEpoch(item.Epoch, storeMapWait)
+	response, err := server.storage.service.StoreBodies(newEndedContext(), request.message, request.data)
+	if err == nil && response.Results[0].Status == wire.StoreStatus_STORE_STATUS_STORED {
+		server.observeReceipt(server.node, item, request.data)
+	}
+	return response, err
+}
+
+func serveFetch(server *process, _ *node, request *wire.FetchBodiesRequest) (fetched attached[*wire.FetchBodiesResponse], err error) {
+	if err := server.storage.checkServing(); err != nil {
+		return fetched, err
+	}
+	response, attachments, err := server.storage.service.FetchBodies(context.Background(), request)
+	defer attachments.Release()
+	fetched = attached[*wire.FetchBodiesResponse]{response, slices.Concat(attachments.Bodies...)}
+	server.observeFetch(server.node, request.Hashes, response.GetSizes(), fetched.data)
+	return fetched, err
+}
+
+// waitForDisk lets other work of the process overtake the calling coroutine.
+func (p *process) waitForDisk() { p.sleepFor(p.drawTaskDelay(p.node.id, diskTask)) }
+
+// observedStore gives the segment store a latency, and shows the oracle every change. Delete has no
+// latency, because its caller holds a lock.
+type observedStore struct {
+	*segment.Store
+	process *process
+}
+
+func (s observedStore) Put(bodies []segment.Body) error {
+	s.process.waitForDisk()
+	requireNoError(s.Store.Put(bodies))
+	for _, stored := range bodies {
+		s.process.node.copies[stored.Hash] = true
+	}
+	s.process.waitForDisk()
+	return nil
+}
+
+func (s observedStore) List(prefix body.Prefix) []body.Hash {
+	hashes := s.Store.List(prefix)
+	s.process.waitForDisk()
+	return hashes
+}
+
+func (s observedStore) Delete(hashes []body.Hash) (deletedCount int, err error) {
+	for _, hash := range hashes {
+		s.process.observeDeletion(s.process.node, hash)
+	}
+	return s.Store.Delete(hashes)
+}
