@@ -3,13 +3,17 @@ VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null
 # Flags for `certkv cluster up`, such as UP_FLAGS='--port 8400 --storage-nodes 12'.
 UP_FLAGS ?=
 TEST_FLAGS ?=
+# `make simulate` runs SEED_COUNT seeds from FIRST_SEED on, in JOB_COUNT processes.
+FIRST_SEED ?= 1
+SEED_COUNT ?= 1000
+JOB_COUNT ?= $(shell getconf _NPROCESSORS_ONLN)
 
 GO_BUILD = CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)'
 DIST_NAME = certkv-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 LINTER_VERSION = 2.15.0
 LINTER = .tools/golangci-lint-$(LINTER_VERSION)
 
-.PHONY: build install up down test test-typescript test-clients fault-test lint generate dist clean
+.PHONY: build install up down test test-typescript test-clients fault-test simulate lint generate dist clean
 
 build:
 	$(GO_BUILD) -o bin/certkv ./cmd/certkv
@@ -40,6 +44,12 @@ test-clients: build
 
 fault-test: build
 	go test -tags faulttest -count=1 -timeout 60m $(TEST_FLAGS) ./test/...
+
+simulate:
+	go test -c -o bin/simulation.test ./internal/simulation
+	seq $(FIRST_SEED) $$(($(FIRST_SEED) + $(SEED_COUNT) - 1)) | GOMAXPROCS=1 xargs -P $(JOB_COUNT) -I SEED \
+		sh -c 'output=$$(bin/simulation.test -test.run TestSeeds -test.timeout 10m -seed-count 1 -first-seed SEED 2>&1) || { echo "seed SEED: $$output"; exit 1; }'
+	@echo '$(SEED_COUNT) seeds passed'
 
 lint: $(LINTER)
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}' ./...)); test -z "$$unformatted" || { echo "not formatted by gofmt: $$unformatted"; exit 1; }

@@ -17,7 +17,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
-	seedCount = flag.Uint64("seed-count", 4, "number of seeds of TestSeeds")
+	seedCount = flag.Uint64("seed-count", 1, "number of seeds of TestSeeds")
 	isLogged  = flag.Bool("log", false, "print every fault, operation and log line, in virtual time")
 )
 
