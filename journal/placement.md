@@ -49,3 +49,9 @@ selection costs one step per domain.
 `go test -bench . ./internal/control/scheduler`, 1,000 storage nodes, 16,384 groups, on a shared AMD
 EPYC, 3 iterations, without RPC or Raft: a full scan takes 5.5 ms; an idle leader uses 0.009 cores, and
 0.031 during the 20 s in which it replaces a whole domain.
+
+Real processes cost more. With 1,000 storage and 30 control nodes on 16 shared cores (load average 44,
+one run), the root leader's whole process used 0.30 cores when idle, 0.29 while repairing one node that
+held few bodies, and 0.38 during a pass over all groups, which took 9.8 s. In a second idle run (0.20
+cores), a quarter went to writing responses and a fifth to building heartbeat orders, probably cache
+misses that the benchmark's warm caches hide. Remembering which nodes have no orders would save that fifth.
