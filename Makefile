@@ -48,7 +48,7 @@ fault-test: build
 simulate:
 	go test -c -o bin/simulation.test ./internal/simulation
 	seq $(FIRST_SEED) $$(($(FIRST_SEED) + $(SEED_COUNT) - 1)) | GOMAXPROCS=1 xargs -P $(JOB_COUNT) -I SEED \
-		sh -c 'output=$$(bin/simulation.test -test.run TestSeeds -test.timeout 10m -seed-count 1 -first-seed SEED 2>&1) || { echo "seed SEED: $$output"; exit 1; }'
+		sh -c 'output=$$(bin/simulation.test -test.run TestSeeds -test.timeout 10m -fault-duration 1m -seed-count 1 -first-seed SEED 2>&1) || { echo "seed SEED: $$output"; exit 1; }'
 	@echo '$(SEED_COUNT) seeds passed'
 
 lint: $(LINTER)

@@ -19,10 +19,16 @@ import (
 	"github.com/corvane/certkv/internal/consensus/consensustest"
 )
 
-const (
-	startTimeout  = 30 * time.Second
-	faultDuration = 60 * time.Second
-)
+const startTimeout = 30 * time.Second
+
+// Options selects a run.
+type Options struct {
+	Seed uint64
+	// FaultDuration is the virtual time under load and faults.
+	FaultDuration time.Duration
+	// LogOutput receives every fault and operation and the logs of all nodes. It may be nil.
+	LogOutput io.Writer
+}
 
 // Invariant names a property that a run checks.
 type Invariant string
@@ -75,10 +81,10 @@ type world struct {
 }
 
 // Run simulates one seed. It replays exactly if crypto/rand is seeded too, which
-// testing/cryptotest.SetGlobalRandom does. logOutput receives the logs of all nodes, and may be nil.
-func Run(seed uint64, logOutput io.Writer) (result Result) {
+// testing/cryptotest.SetGlobalRandom does.
+func Run(options Options) (result Result) {
 	w := &world{
-		Simulator: consensustest.NewSimulator(), random: rand.New(rand.NewPCG(seed, 0)), logOutput: logOutput,
+		Simulator: consensustest.NewSimulator(), random: rand.New(rand.NewPCG(options.Seed, 0)), logOutput: options.LogOutput,
 		trace: fnv.New64a(), result: Result{EventCounts: map[string]int{}}, oracle: newOracle(),
 	}
 	w.startTime, w.logger = w.Now(), w.newLogger("simulation")
@@ -91,7 +97,7 @@ func Run(seed uint64, logOutput io.Writer) (result Result) {
 		result = w.result
 		result.TraceHash = w.trace.Sum64()
 	}()
-	w.runPhases()
+	w.runPhases(options.FaultDuration)
 	for _, n := range w.nodes {
 		w.crashNode(n, true)
 	}
@@ -99,7 +105,7 @@ func Run(seed uint64, logOutput io.Writer) (result Result) {
 	return result
 }
 
-func (w *world) runPhases() {
+func (w *world) runPhases(faultDuration time.Duration) {
 	w.createCluster()
 	if !w.RunUntil(startTimeout, func() bool { return w.oracle.root.Map.EpochFloor > 0 && len(w.oracle.root.Progress) > 0 }) {
 		w.reportViolation(Convergence, "the cluster has no placement after %s", startTimeout)

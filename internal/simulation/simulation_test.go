@@ -3,12 +3,12 @@ package simulation_test
 import (
 	"flag"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"slices"
 	"testing"
 	"testing/cryptotest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,23 +16,24 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
-	seedCount = flag.Uint64("seed-count", 1, "number of seeds of TestSeeds")
-	isLogged  = flag.Bool("log", false, "print every fault, operation and log line, in virtual time")
+	firstSeed     = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
+	seedCount     = flag.Uint64("seed-count", 2, "number of seeds of TestSeeds")
+	faultDuration = flag.Duration("fault-duration", 20*time.Second, "virtual time under load and faults")
+	isLogged      = flag.Bool("log", false, "print every fault, operation and log line, in virtual time")
 )
 
 func runSeed(t *testing.T, seed uint64) simulation.Result {
 	cryptotest.SetGlobalRandom(t, seed)
-	var logOutput io.Writer
+	options := simulation.Options{Seed: seed, FaultDuration: *faultDuration}
 	if *isLogged {
-		logOutput = os.Stdout
+		options.LogOutput = os.Stdout
 	}
-	result := simulation.Run(seed, logOutput)
+	result := simulation.Run(options)
 	for _, violation := range result.Violations {
 		t.Errorf("violated %q: %s", violation.Invariant, violation.Detail)
 	}
 	if t.Failed() {
-		t.Logf("replay with: go test ./internal/simulation -run TestSeeds -v -log -seed-count 1 -first-seed %d", seed)
+		t.Logf("replay with: go test ./internal/simulation -run TestSeeds -v -log -seed-count 1 -first-seed %d -fault-duration %s", seed, *faultDuration)
 	}
 	return result
 }
@@ -57,7 +58,7 @@ func TestSeeds(t *testing.T) {
 func TestSeedReplays(t *testing.T) {
 	var results []simulation.Result
 	for range 2 {
-		t.Run("run", func(t *testing.T) { results = append(results, runSeed(t, *firstSeed)) })
+		t.Run("run", func(t *testing.T) { results = append(results, runSeed(t, *firstSeed+*seedCount)) })
 	}
 	require.Equal(t, results[0], results[1])
 }

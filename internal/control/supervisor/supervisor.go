@@ -95,7 +95,7 @@ func (s *Supervisor) SuperviseGroups(ctx context.Context, current *clustermap.Ma
 			replica.preferredSince = time.Time{}
 			continue
 		}
-		stats.LedGroups = append(stats.LedGroups, &wire.LedGroup{GroupId: groupID, ConvergedEpoch: s.convergeVoters(replica, group)})
+		stats.LedGroups = append(stats.LedGroups, &wire.LedGroup{GroupId: groupID, ConvergedEpoch: s.convergeVoters(replica, current, group)})
 		replica.transferToPreferred(current, group, now)
 	}
 	return stats
@@ -151,7 +151,10 @@ func (s *Supervisor) removeReplica(groupID uint32) error {
 }
 
 // convergeVoters returns the group's ChangedEpoch once the membership matches the map, and 0 before.
-func (s *Supervisor) convergeVoters(replica *supervisedReplica, group *wire.Group) uint64 {
+func (s *Supervisor) convergeVoters(replica *supervisedReplica, current *clustermap.Map, group *wire.Group) uint64 {
+	if group.Phase == wire.GroupPhase_GROUP_PHASE_CREATING && !replica.isCreatedOnAllVoters(current) {
+		return 0
+	}
 	if group.Phase != wire.GroupPhase_GROUP_PHASE_CHANGING {
 		return group.ChangedEpoch
 	}
@@ -169,6 +172,15 @@ func (s *Supervisor) convergeVoters(replica *supervisedReplica, group *wire.Grou
 		return 0
 	}
 	return group.ChangedEpoch
+}
+
+// isCreatedOnAllVoters keeps a group in creation until no voter is left to start empty. Such a voter
+// is equivalent to a lost disk, and with a second one the group might never elect a leader again.
+func (r *supervisedReplica) isCreatedOnAllVoters(current *clustermap.Map) bool {
+	peers := r.ListProgress()
+	return len(peers) > 0 && !slices.ContainsFunc(peers, func(peer consensus.PeerProgress) bool {
+		return peer.MatchIndex == 0 && current.Nodes[consensus.NodeOf(peer.ReplicaID)].GetState() != wire.NodeState_NODE_STATE_REMOVED
+	})
 }
 
 func (r *supervisedReplica) transferToPreferred(current *clustermap.Map, group *wire.Group, now time.Time) {
