@@ -80,7 +80,7 @@ func (s *Store) Put(bodies []Body) error {
 }
 
 func (s *Store) hasIntactCopy(value Body) bool {
-	stored, data, pooled, err := s.readBody(value.Hash)
+	stored, data, pooled, err := s.readBody(value.Hash, false)
 	if err != nil {
 		return false
 	}

@@ -1,21 +1,32 @@
 package segment
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/buffer"
 )
 
-// directReadBytes is the size from which filling the page cache costs more than it is likely to save.
+// directReadBytes is the size from which filling the page cache costs more than one read saves.
 const directReadBytes = 32 << 10
+
+// recentReads remembers part of the hashes of the last few thousand large bodies that were read.
+type recentReads [1 << 14]atomic.Uint32
+
+// noteRead reports whether hash was read recently. The first bytes of a node's hashes are not uniform.
+func (r *recentReads) noteRead(hash body.Hash) (isRepeated bool) {
+	tag := binary.LittleEndian.Uint32(hash[8:])
+	return r[binary.LittleEndian.Uint32(hash[12:])%uint32(len(r))].Swap(tag) == tag
+}
 
 // Read returns a body whose checksum matched. It fills destination if its capacity suffices, and
 // otherwise (with nil, for example) a slice from buffer.Get. The error wraps ErrNotFound, or
 // body.ErrCorrupt if the copy was damaged and has been dropped from the index.
 func (s *Store) Read(hash body.Hash, destination []byte) ([]byte, error) {
-	_, data, pooled, err := s.readBody(hash)
+	_, data, pooled, err := s.readBody(hash, true)
 	if err != nil {
 		return nil, err
 	}
@@ -32,7 +43,7 @@ func (s *Store) Read(hash body.Hash, destination []byte) ([]byte, error) {
 
 // Verify re-hashes a copy and returns its size. Its errors are those of Read.
 func (s *Store) Verify(hash body.Hash) (size int, err error) {
-	stored, data, pooled, err := s.readBody(hash)
+	stored, data, pooled, err := s.readBody(hash, false)
 	if err != nil {
 		return 0, err
 	}
@@ -45,12 +56,13 @@ func (s *Store) Verify(hash body.Hash) (size int, err error) {
 }
 
 // readBody returns the current copy of hash. data is a part of pooled, which goes to buffer.Put.
-func (s *Store) readBody(hash body.Hash) (stored entry, data, pooled []byte, err error) {
+// With mayCache, a large body enters the page cache at its second read, so that scans and repair do not fill it.
+func (s *Store) readBody(hash body.Hash, mayCache bool) (stored entry, data, pooled []byte, err error) {
 	for {
 		if stored, err = s.findCopy(hash); err != nil {
 			return entry{}, nil, nil, err
 		}
-		data, pooled, err = s.readCopy(stored, stored.size >= directReadBytes)
+		data, pooled, err = s.readCopy(stored, stored.size >= directReadBytes && (!mayCache || !s.recentReads.noteRead(hash)))
 		if err != nil && isDamage(err) && s.directIO {
 			// Only the disk's content condemns a copy, not a cached page or one failed read.
 			data, pooled, err = s.readCopy(stored, true)

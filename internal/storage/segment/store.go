@@ -38,6 +38,7 @@ type Store struct {
 	directoryLock io.Closer
 	directIO      bool // the filesystem supports O_DIRECT
 	files         fileCache
+	recentReads   recentReads
 
 	compactionMutex sync.Mutex
 	writeBarrier    sync.RWMutex // shared by whatever changes the directory, exclusive in Close
