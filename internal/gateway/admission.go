@@ -47,26 +47,37 @@ func newAdmission(budgetBytes int64) (*admission, error) {
 	return &admission{memory: semaphore.NewWeighted(budgetBytes), budgetBytes: budgetBytes}, nil
 }
 
-func (a *admission) admitRequest(tenant *wire.Tenant, now time.Time) (*tenantShare, error) {
-	stored, ok := a.shares.Load(tenant.Id)
+func (a *admission) getShare(tenantID uint64) *tenantShare {
+	stored, ok := a.shares.Load(tenantID)
 	if !ok {
-		stored, _ = a.shares.LoadOrStore(tenant.Id, &tenantShare{memory: semaphore.NewWeighted(a.budgetBytes / 2)})
+		stored, _ = a.shares.LoadOrStore(tenantID, &tenantShare{memory: semaphore.NewWeighted(a.budgetBytes / 2)})
 	}
-	share := stored.(*tenantShare)
-	if limit := tenant.RequestsPerSecond; limit > 0 && !share.getLimiter(limit).AllowN(now, 1) {
-		return nil, Errorf(http.StatusTooManyRequests, "rate_limited", "tenant %s is over its requests_per_second of %d", tenant.Name, limit)
-	}
-	total, own := a.requestCount.Add(1), share.requestCount.Add(1)
-	if total > maxRequests || total > maxRequests/2 && own > guaranteedTenantRequests {
-		a.finishRequest(share)
-		return nil, Errorf(http.StatusServiceUnavailable, "overloaded", "the gateway has %d requests in progress, %d of them this tenant's", total-1, own-1)
-	}
-	return share, nil
+	return stored.(*tenantShare)
 }
 
-func (a *admission) finishRequest(share *tenantShare) {
+// admitRequest returns the argument for finishRequest. It counts the request in its tenant's share only
+// while many are in progress, because finding the share costs several cache misses.
+func (a *admission) admitRequest(tenant *wire.Tenant, now time.Time) (counted *tenantShare, err error) {
+	if limit := tenant.RequestsPerSecond; limit > 0 && !a.getShare(tenant.Id).getLimiter(limit).AllowN(now, 1) {
+		return nil, Errorf(http.StatusTooManyRequests, "rate_limited", "tenant %s is over its requests_per_second of %d", tenant.Name, limit)
+	}
+	total := a.requestCount.Add(1)
+	if total <= maxRequests/4 {
+		return nil, nil
+	}
+	counted = a.getShare(tenant.Id)
+	if own := counted.requestCount.Add(1); total > maxRequests || total > maxRequests/2 && own > guaranteedTenantRequests {
+		a.finishRequest(counted)
+		return nil, Errorf(http.StatusServiceUnavailable, "overloaded", "the gateway has %d requests in progress, at least %d of them this tenant's", total-1, own-1)
+	}
+	return counted, nil
+}
+
+func (a *admission) finishRequest(counted *tenantShare) {
 	a.requestCount.Add(-1)
-	share.requestCount.Add(-1)
+	if counted != nil {
+		counted.requestCount.Add(-1)
+	}
 }
 
 // getLimiter returns a limiter that allows bursts of one second's requests.
@@ -92,11 +103,11 @@ func (r reservation) release() {
 }
 
 // reserveMemory waits in the tenant's own queue first, so that its backlog delays no other tenant.
-func (a *admission) reserveMemory(share *tenantShare, size int, deadline time.Time) (reservation, error) {
+func (a *admission) reserveMemory(tenantID uint64, size int, deadline time.Time) (reservation, error) {
 	if size <= maxUnreservedBytes {
 		return reservation{}, nil
 	}
-	pools := []*semaphore.Weighted{share.memory, a.memory}
+	pools := []*semaphore.Weighted{a.getShare(tenantID).memory, a.memory}
 	for index, pool := range pools {
 		if !pool.TryAcquire(int64(size)) && !acquireWithin(pool, int64(size), min(maxMemoryWait, time.Until(deadline))) {
 			reservation{pools[:index], int64(size)}.release()

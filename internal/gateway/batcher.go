@@ -16,7 +16,7 @@ var (
 	lookupPacing = pace.Pacer{PerItem: 100 * time.Microsecond, Max: 2 * time.Millisecond}
 	fetchPacing  = pace.Pacer{PerItem: 200 * time.Microsecond, Max: 2 * time.Millisecond}
 	storePacing  = pace.Pacer{PerItem: 500 * time.Microsecond, Max: 8 * time.Millisecond}
-	commitPacing = pace.Pacer{PerItem: 500 * time.Microsecond, Max: 8 * time.Millisecond}
+	commitPacing = pace.Pacer{PerItem: 500 * time.Microsecond, Max: 2 * time.Millisecond} // the leader paces its log
 )
 
 // NewLookupPacer returns the pacing for a caller of SendPrefetches.
@@ -42,7 +42,7 @@ func startBatcher[T any](base *node.Base, pacer pace.Pacer, send func([]T)) *bat
 			case <-ctx.Done():
 				return
 			}
-			if delay := pacer.Delay(time.Now()); delay > 0 {
+			if delay := pacer.AlignedDelay(time.Now()); delay > 0 {
 				time.Sleep(delay)
 			} else {
 				runtime.Gosched() // lets runnable requests join

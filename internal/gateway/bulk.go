@@ -125,7 +125,7 @@ func (o *Operation) loadValues(items []BulkItem) error {
 			continue
 		}
 		var isCached bool
-		if item.Value, isCached = g.bodies.entries.GetIfPresent(body.Hash(item.Head.Hash)); isCached {
+		if item.Value, isCached = g.cache.get(body.Hash(item.Head.Hash), int(item.Head.Size)); isCached {
 			g.metrics.cacheHits.Inc()
 		} else {
 			g.metrics.cacheMisses.Inc()
@@ -135,7 +135,7 @@ func (o *Operation) loadValues(items []BulkItem) error {
 	return o.runConcurrently(len(uncached), func(_ *Operation, index int) (err error) {
 		item := uncached[index]
 		if item.Value, err = g.fetchBody(item.Head, o.deadline); err == nil {
-			g.bodies.entries.Set(body.Hash(item.Head.Hash), item.Value)
+			g.cache.add(body.Hash(item.Head.Hash), item.Value)
 		}
 		return err
 	})
@@ -146,7 +146,7 @@ func (o *Operation) loadValues(items []BulkItem) error {
 func (o *Operation) chargeRequests(count int) {
 	limit := o.tenant.RequestsPerSecond
 	for now := time.Now(); limit > 0 && count > 0; count -= int(limit) {
-		o.share.getLimiter(limit).ReserveN(now, min(count, int(limit)))
+		o.gateway.admission.getShare(o.tenant.Id).getLimiter(limit).ReserveN(now, min(count, int(limit)))
 	}
 }
 

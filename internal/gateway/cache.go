@@ -1,117 +1,101 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
-	"sync"
+	"math"
+	"time"
 
 	"github.com/maypok86/otter/v2"
 
 	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/routing"
 )
 
-// The memory that the cache needs for an entry, beyond the body.
-const cacheEntryOverhead = 128
+const (
+	// The memory that the cache needs for an entry, beyond the body.
+	cacheEntryOverhead     = 128
+	cacheRebalanceInterval = 250 * time.Millisecond
+)
+
+// A miss has a fixed cost besides its bytes, so a byte of a small body saves more than a byte of a large
+// one. Eviction by frequency alone ignores that: it lets one large body displace hundreds of small ones.
+// So each size class is guaranteed a share of the cache. See journal/body-cache.md.
+var cacheClasses = [...]struct {
+	maxSize int
+	percent uint64
+}{{8 << 10, 40}, {64 << 10, 40}, {math.MaxInt, 20}}
 
 // bodyCache holds verified bodies. They are immutable, so nothing is ever invalidated. It says nothing
 // about what storage nodes hold: a put always stores its body.
 type bodyCache struct {
-	entries *otter.Cache[body.Hash, []byte]
-
-	mutex  sync.Mutex
-	loaded map[body.Hash]*loadedBody
-}
-
-// loadedBody is a body that is being fetched or sent. Concurrent gets share one fetch and one reservation.
-type loadedBody struct {
-	hash        body.Hash
-	userCount   int // guarded by bodyCache.mutex
-	ready       chan struct{}
-	data        []byte
-	err         error
-	reservation reservation
+	capacityBytes uint64
+	classes       [len(cacheClasses)]*otter.Cache[body.Hash, []byte]
 }
 
 func newBodyCache(capacityBytes int64) (*bodyCache, error) {
 	if capacityBytes <= 0 {
 		return nil, fmt.Errorf("cache size is %d bytes; expected a positive number", capacityBytes)
 	}
-	entries, err := otter.New(&otter.Options[body.Hash, []byte]{
-		MaximumWeight: uint64(capacityBytes),
-		Weigher:       func(_ body.Hash, data []byte) uint32 { return uint32(cap(data) + cacheEntryOverhead) },
-	})
-	return &bodyCache{entries: entries, loaded: map[body.Hash]*loadedBody{}}, err
+	c := &bodyCache{capacityBytes: uint64(capacityBytes)}
+	for index := range c.classes {
+		c.classes[index] = otter.Must(&otter.Options[body.Hash, []byte]{
+			MaximumWeight: max(1, c.capacityBytes*cacheClasses[index].percent/100),
+			Weigher:       func(_ body.Hash, data []byte) uint32 { return uint32(cap(data) + cacheEntryOverhead) },
+		})
+	}
+	return c, nil
 }
 
-// loadBody returns the verified body of head, from the cache or a storage node.
-func (o *Operation) loadBody(head *wire.Head) ([]byte, error) {
-	g, hash := o.gateway, body.Hash(head.Hash)
-	o.releaseBody()
-	data, isCached := g.bodies.entries.GetIfPresent(hash)
-	if isCached {
-		g.metrics.cacheHits.Inc()
-		if len(data) <= maxUnreservedBytes {
-			return data, nil
+func (c *bodyCache) getClass(size int) *otter.Cache[body.Hash, []byte] {
+	index := 0
+	for size > cacheClasses[index].maxSize {
+		index++
+	}
+	return c.classes[index]
+}
+
+func (c *bodyCache) get(hash body.Hash, size int) ([]byte, bool) {
+	return c.getClass(size).GetIfPresent(hash)
+}
+
+func (c *bodyCache) add(hash body.Hash, data []byte) { c.getClass(len(data)).SetIfAbsent(hash, data) }
+
+func (c *bodyCache) rebalanceContinually(ctx context.Context) {
+	for routing.Sleep(ctx, cacheRebalanceInterval) {
+		var usedBytes [len(cacheClasses)]uint64
+		for index, class := range c.classes {
+			usedBytes[index] = class.WeightedSize()
 		}
-	} else {
-		g.metrics.cacheMisses.Inc()
-	}
-	o.announceWait()
-	// A slow download keeps its body alive after eviction, so a large cached body needs a reservation too.
-	loaded, isFirst := g.bodies.join(hash)
-	o.loaded = loaded
-	if !isFirst {
-		<-loaded.ready
-		return loaded.data, loaded.err
-	}
-	defer close(loaded.ready)
-	loaded.reservation, loaded.err = g.admission.reserveMemory(o.share, int(head.Size), o.deadline)
-	if loaded.err == nil && !isCached {
-		if data, loaded.err = g.fetchBody(head, o.deadline); loaded.err == nil {
-			g.bodies.entries.Set(hash, data)
+		for index, limit := range divideCache(c.capacityBytes, usedBytes) {
+			// A new limit restarts the cache's own tuning, so small changes are skipped.
+			if current := c.classes[index].GetMaximum(); max(limit, current)-min(limit, current) > c.capacityBytes/128 {
+				c.classes[index].SetMaximum(max(1, limit))
+			}
 		}
 	}
-	if loaded.err != nil {
-		g.bodies.forget(loaded)
-		return nil, loaded.err
-	}
-	loaded.data = data
-	return data, nil
 }
 
-func (c *bodyCache) join(hash body.Hash) (loaded *loadedBody, isFirst bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	loaded, exists := c.loaded[hash]
-	if !exists {
-		loaded = &loadedBody{hash: hash, ready: make(chan struct{})}
-		c.loaded[hash] = loaded
+// divideCache gives each class what it uses and room to grow: first within its share, and then from what
+// the others leave, smallest bodies first. The limits add up to capacityBytes.
+func divideCache(capacityBytes uint64, usedBytes [len(cacheClasses)]uint64) (limits [len(cacheClasses)]uint64) {
+	remaining := capacityBytes
+	grantUpTo := func(index int, target uint64) {
+		grant := min(remaining, target-min(target, limits[index]))
+		limits[index], remaining = limits[index]+grant, remaining-grant
 	}
-	loaded.userCount++
-	return loaded, !exists
-}
-
-// forget makes later gets start a new fetch.
-func (c *bodyCache) forget(loaded *loadedBody) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	delete(c.loaded, loaded.hash)
-}
-
-func (o *Operation) releaseBody() {
-	loaded, cache := o.loaded, o.gateway.bodies
-	if loaded == nil {
-		return
+	growthBytes := capacityBytes / 32
+	for index, class := range cacheClasses {
+		grantUpTo(index, min(usedBytes[index]+growthBytes, capacityBytes*class.percent/100))
 	}
-	o.loaded = nil
-	cache.mutex.Lock()
-	loaded.userCount--
-	isLast := loaded.userCount == 0
-	if isLast && loaded.err == nil {
-		delete(cache.loaded, loaded.hash)
+	for index := range limits {
+		grantUpTo(index, usedBytes[index]+growthBytes)
 	}
-	cache.mutex.Unlock()
-	if isLast {
-		loaded.reservation.release()
+	// Until the cache is full, the rest goes to the classes in proportion to their use.
+	unused, total := remaining, capacityBytes-remaining
+	for index := range limits {
+		grantUpTo(index, limits[index]+uint64(float64(unused)*float64(limits[index])/float64(max(1, total))))
 	}
+	grantUpTo(len(limits)-1, capacityBytes)
+	return limits
 }

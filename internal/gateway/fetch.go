@@ -18,8 +18,10 @@ import (
 const (
 	// Larger bodies travel alone, on the bulk lane.
 	maxBatchedBodySize = 256 << 10
-	maxBatchBytes      = 1 << 20
-	transferTimeout    = 5 * time.Second
+	// A batch of fetches is read in order, so a small body must not wait behind long disk reads.
+	maxBatchedFetchSize = 64 << 10
+	maxBatchBytes       = 1 << 20
+	transferTimeout     = 5 * time.Second
 
 	minHedgeDelay = 3 * time.Millisecond
 )
@@ -125,7 +127,7 @@ func (g *Gateway) isSlowSource(nodeID uint32) bool {
 }
 
 func (g *Gateway) startFetch(task fetchTask) {
-	if task.size > maxBatchedBodySize {
+	if task.size > maxBatchedFetchSize {
 		g.sendFetchRequest(rpc.LaneBulk, task.nodeID, []fetchTask{task})
 	} else {
 		g.fetches.add(task)

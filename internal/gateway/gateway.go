@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/node"
 	"github.com/corvane/certkv/internal/routing"
@@ -39,7 +40,8 @@ type Gateway struct {
 	commits   *batcher[*commit]
 	stores    *batcher[storeTask]
 	fetches   *batcher[fetchTask]
-	bodies    *bodyCache
+	loads     loadedBodies
+	cache     *bodyCache
 	damage    damageSet
 	metrics   *metrics
 	// settledEpoch is an epoch that the other nodes have had time to learn.
@@ -53,17 +55,19 @@ func Start(base *node.Base, options Options) (*Gateway, error) {
 	if err != nil {
 		return nil, err
 	}
-	bodies, err := newBodyCache(cmp.Or(options.CacheBytes, DefaultCacheBytes))
+	cache, err := newBodyCache(cmp.Or(options.CacheBytes, DefaultCacheBytes))
 	if err != nil {
 		return nil, err
 	}
-	g := &Gateway{Base: base, admission: admission, bodies: bodies, health: newNodeHealth(), metrics: newMetrics(base.Registry)}
+	g := &Gateway{Base: base, admission: admission, cache: cache, health: newNodeHealth(), metrics: newMetrics(base.Registry)}
+	g.loads.loaded = map[body.Hash]*loadedBody{}
 	g.auth = startAuthenticator(base)
 	g.leaders = startLeaderTracker(base)
 	g.lookups = startBatcher(base, lookupPacing, g.sendLookups)
 	g.commits = startBatcher(base, commitPacing, g.sendCommits)
 	g.stores = startBatcher(base, storePacing, g.sendStores)
 	g.fetches = startBatcher(base, fetchPacing, g.sendFetches)
+	base.Go(cache.rebalanceContinually)
 	base.Go(g.trackSettledEpoch)
 	base.Go(func(ctx context.Context) {
 		base.Router.KeepRegistered(ctx, base.NewRegistration(0), func(request *wire.HeartbeatRequest) func() {

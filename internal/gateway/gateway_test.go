@@ -136,11 +136,7 @@ func TestOneTenantCannotTakeAllMemory(t *testing.T) {
 	limits, err := newAdmission(minMemoryBudget)
 	require.NoError(t, err)
 	now := time.Now()
-	first, err := limits.admitRequest(&wire.Tenant{Id: 1}, now)
-	require.NoError(t, err)
-	second, err := limits.admitRequest(&wire.Tenant{Id: 2}, now)
-	require.NoError(t, err)
-
+	const first, second = 1, 2
 	held, err := limits.reserveMemory(first, body.MaxSize, now)
 	require.NoError(t, err)
 	_, err = limits.reserveMemory(first, body.MaxSize, now)

@@ -14,7 +14,7 @@ import (
 type Operation struct {
 	gateway  *Gateway
 	tenant   *wire.Tenant
-	share    *tenantShare
+	share    *tenantShare // in which the request is counted, or nil
 	deadline time.Time
 
 	lookup lookup

@@ -21,13 +21,21 @@ type Prefetch struct {
 	onFinished func([]*Prefetch)
 }
 
-// PreparePrefetch reports false unless token is known to belong to a tenant and key is valid.
-func (g *Gateway) PreparePrefetch(prefetch *Prefetch, token, key []byte, now time.Time) bool {
+// FindTenantID returns the tenant of a token that Authenticate would accept without waiting, or 0.
+func (g *Gateway) FindTenantID(token []byte, now time.Time) uint64 {
+	if g.auth.checkContact(now) != nil {
+		return 0
+	}
 	grant, _ := g.auth.tenants.FindGrant(clustermap.HashToken(token))
-	if grant.Tenant == nil || ValidateKey(key) != nil || g.auth.checkContact(now) != nil {
+	return grant.Tenant.GetId()
+}
+
+// PreparePrefetch reports false if key is invalid.
+func (g *Gateway) PreparePrefetch(prefetch *Prefetch, tenantID uint64, key []byte, now time.Time) bool {
+	if len(key) == 0 || ValidateKey(key) != nil {
 		return false
 	}
-	indexKey := wire.AppendIndexKey(make([]byte, 0, wire.TenantIDSize+len(key)), grant.Tenant.Id, key)
+	indexKey := wire.AppendIndexKey(make([]byte, 0, wire.TenantIDSize+len(key)), tenantID, key)
 	prefetch.lookup = lookup{groupID: g.Maps.Get().FindIndexGroup(indexKey), indexKey: indexKey, deadline: now.Add(answerTimeout), prefetch: prefetch}
 	return true
 }

@@ -82,7 +82,7 @@ func (o *Operation) ReadValue(source io.Reader, size int) (*Upload, error) {
 }
 
 func (o *Operation) readInto(upload *Upload, source io.Reader, size int) (err error) {
-	if upload.reservation, err = o.gateway.admission.reserveMemory(o.share, size, o.deadline); err != nil {
+	if upload.reservation, err = o.gateway.admission.reserveMemory(o.tenant.Id, size, o.deadline); err != nil {
 		return err
 	}
 	data := make([]byte, size)
@@ -96,7 +96,7 @@ func (o *Operation) readUnknownSize(upload *Upload, source io.Reader) (err error
 	var content bytes.Buffer
 	_, err = content.ReadFrom(io.LimitReader(source, maxUnreservedBytes+1))
 	if err == nil && content.Len() > maxUnreservedBytes {
-		if upload.reservation, err = o.gateway.admission.reserveMemory(o.share, body.MaxSize, o.deadline); err == nil {
+		if upload.reservation, err = o.gateway.admission.reserveMemory(o.tenant.Id, body.MaxSize, o.deadline); err == nil {
 			_, err = content.ReadFrom(io.LimitReader(source, int64(body.MaxSize+1-content.Len())))
 		}
 	}

@@ -57,7 +57,7 @@ func (o *Operation) Put(key []byte, upload *Upload, attributes Attributes, optio
 	}
 	result, err := o.commitWrite(write, &certification{upload: upload, epoch: o.gateway.settledEpoch.Load()})
 	if err == nil {
-		o.gateway.bodies.entries.Set(upload.Hash, upload.Data)
+		o.gateway.cache.add(upload.Hash, upload.Data)
 	}
 	return result, err
 }

@@ -82,9 +82,10 @@ func (p *Poller) Count() int {
 	return len(p.connections)
 }
 
-// Poll waits for input, and appends the idle connections that have some to ready. The caller owns each
+// Poll appends the idle connections that have input to ready, after waiting for some if mustWait is set.
+// The caller owns each
 // until it calls Release or Close. One goroutine calls Poll, which fails after Interrupt.
-func (p *Poller) Poll(ready []*PolledConn) ([]*PolledConn, error) {
+func (p *Poller) Poll(ready []*PolledConn, mustWait bool) ([]*PolledConn, error) {
 	count, isGateOpen := 0, false
 	setGate := func(gate uintptr, events uint32) {
 		isGateOpen = events != 0
@@ -92,19 +93,20 @@ func (p *Poller) Poll(ready []*PolledConn) ([]*PolledConn, error) {
 	}
 	err := p.gateRaw.Read(func(gate uintptr) bool {
 		count, _ = unix.EpollWait(p.epoll, p.events, 0) // without a timeout it cannot be interrupted
-		if hasEvents := count > 0; hasEvents && isGateOpen {
+		isDone := count > 0 || !mustWait
+		if isDone && isGateOpen {
 			setGate(gate, 0)
-		} else if !hasEvents && !isGateOpen {
+		} else if !isDone && !isGateOpen {
 			setGate(gate, unix.EPOLLIN)
 		}
-		return count > 0
+		return isDone
 	})
 	if err != nil {
 		return ready, err
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, event := range p.events[:count] {
+	for _, event := range p.events[:max(count, 0)] {
 		// An event of a descriptor that was closed and reused costs its new connection one empty read.
 		if connection := p.connections[event.Fd]; connection != nil && connection.state.Swap(stateMayHaveInput) == stateIdle {
 			if event.Events == unix.EPOLLIN { // a hangup behind the input gives no further event

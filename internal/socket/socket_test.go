@@ -50,7 +50,7 @@ func TestPollerLosesNeitherInputNorHangup(t *testing.T) {
 	}()
 	var actual []byte
 	for destination := make([]byte, 1000); poller.Count() > 0; {
-		ready, err := poller.Poll(nil)
+		ready, err := poller.Poll(nil, true)
 		require.NoError(t, err)
 		for _, connection := range ready {
 			count, err := connection.TryRead(destination)
@@ -70,7 +70,7 @@ func TestOwnerCanWaitAndIsSafeFromIdleTimeout(t *testing.T) {
 	poller.CloseIdle(time.Now())
 	_, err := client.Write([]byte("x"))
 	require.NoError(t, err)
-	ready, err := poller.Poll(nil)
+	ready, err := poller.Poll(nil, true)
 	require.NoError(t, err)
 	connection, farFuture := ready[0], time.Now().Add(2*time.Hour)
 	poller.CloseIdle(farFuture)

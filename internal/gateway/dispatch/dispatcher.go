@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,9 +31,9 @@ const (
 	shutdownInterval  = 20 * time.Millisecond
 )
 
-// KeyFinder returns the token and the key of a GET or HEAD whose handler starts by reading that key, and
+// KeyFinder returns the key of a GET or HEAD whose handler starts by reading that key, and
 // begins with httpio.BeginOperation. Otherwise it returns nil.
-type KeyFinder func(header *fasthttp.RequestHeader) (token, key []byte)
+type KeyFinder func(header *fasthttp.RequestHeader) (key []byte)
 
 // Dispatcher takes the place of fasthttp.Server.Serve.
 type Dispatcher struct {
@@ -101,33 +102,51 @@ func (d *Dispatcher) ShutdownWithContext(ctx context.Context) error {
 }
 
 func (d *Dispatcher) pollConnections() {
-	pacer := gateway.NewLookupPacer()
+	pacer, queue := gateway.NewLookupPacer(), newFairQueue(runtime.GOMAXPROCS(0))
 	var ready []*socket.PolledConn
 	for {
-		time.Sleep(pacer.Delay(time.Now()))
+		delay, isIdle := pacer.AlignedDelay(time.Now()), len(queue.deferred) == 0
+		if delay == 0 && !isIdle {
+			delay = time.Millisecond
+		}
+		time.Sleep(delay)
 		var err error
-		if ready, err = d.poller.Poll(ready[:0]); err != nil {
+		if ready, err = d.poller.Poll(ready[:0], isIdle); err != nil {
 			break
 		}
-		pacer.Record(time.Now(), len(ready))
-		if prefetches := d.readRequests(ready); len(prefetches) > 0 {
-			d.gateway.SendPrefetches(prefetches, d.servePrefetched)
-		}
+		now := time.Now()
+		pacer.Record(now, len(ready))
+		d.startRequests(queue.admit(now, d.readRequests(ready, now)))
 	}
 	if d.poller.Count() == 0 {
 		d.poller.Close()
 	}
 }
 
-// readRequests starts serving every request that needs no prefetch, and returns the others.
-func (d *Dispatcher) readRequests(ready []*socket.PolledConn) []*gateway.Prefetch {
-	prefetches := make([]*gateway.Prefetch, len(ready))
+func (d *Dispatcher) startRequests(requests []*request) {
+	prefetches := make([]*gateway.Prefetch, 0, len(requests))
+	for _, next := range requests {
+		if next.isPrefetched {
+			prefetches = append(prefetches, &next.Prefetch)
+		}
+	}
+	if len(prefetches) > 0 {
+		d.gateway.SendPrefetches(prefetches, d.servePrefetched)
+	}
+	for _, next := range requests {
+		if !next.isPrefetched {
+			go d.serveRequests([]*gateway.Prefetch{&next.Prefetch})
+		}
+	}
+}
+
+func (d *Dispatcher) readRequests(ready []*socket.PolledConn, now time.Time) []*request {
+	requests := make([]*request, len(ready))
 	readChunk := func(start int) {
 		reader := d.readers.Get().(*requestReader)
 		defer d.readers.Put(reader)
-		now := time.Now()
 		for index := start; index < min(start+chunkLength, len(ready)); index++ {
-			prefetches[index] = reader.readRequest(ready[index], now)
+			requests[index] = reader.readRequest(ready[index], now)
 		}
 	}
 	var others sync.WaitGroup
@@ -136,7 +155,7 @@ func (d *Dispatcher) readRequests(ready []*socket.PolledConn) []*gateway.Prefetc
 	}
 	readChunk(0)
 	others.Wait()
-	return slices.DeleteFunc(prefetches, func(prefetch *gateway.Prefetch) bool { return prefetch == nil })
+	return slices.DeleteFunc(requests, func(next *request) bool { return next == nil })
 }
 
 func (d *Dispatcher) servePrefetched(prefetches []*gateway.Prefetch) {

@@ -7,7 +7,9 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/socket"
 )
 
@@ -17,6 +19,8 @@ type request struct {
 	isPrefetched bool
 	connection   *socket.PolledConn
 	input        []byte
+	tenantID     uint64 // 0 if unknown
+	cost         int
 }
 
 // requestReader holds the buffers with which one goroutine looks at new requests.
@@ -33,8 +37,8 @@ func newRequestReader(d *Dispatcher) *requestReader {
 	return &requestReader{dispatcher: d, received: make([]byte, size), buffered: bufio.NewReaderSize(nil, size)}
 }
 
-// readRequest returns the prefetch that the connection's request needs. Without one, it has passed the connection on.
-func (r *requestReader) readRequest(connection *socket.PolledConn, now time.Time) *gateway.Prefetch {
+// readRequest returns nil if the connection sent nothing, and has then been released or closed.
+func (r *requestReader) readRequest(connection *socket.PolledConn, now time.Time) *request {
 	d := r.dispatcher
 	count, err := connection.TryRead(r.received)
 	if err != nil {
@@ -44,28 +48,21 @@ func (r *requestReader) readRequest(connection *socket.PolledConn, now time.Time
 		connection.Release(now.Add(d.server.IdleTimeout))
 		return nil
 	}
-	next := &request{connection: connection, input: bytes.Clone(r.received[:count])}
+	next := &request{connection: connection, input: bytes.Clone(r.received[:count]), cost: otherRequestCost}
 	next.Request = next
-	if r.parseWholeRead(next.input) {
-		token, key := d.findKey(&r.header)
-		if next.isPrefetched = d.gateway.PreparePrefetch(&next.Prefetch, token, key, now); next.isPrefetched {
-			return &next.Prefetch
-		}
-	}
-	go d.serveRequests([]*gateway.Prefetch{&next.Prefetch})
-	return nil
-}
-
-// parseWholeRead reports whether input is exactly one GET or HEAD without a body.
-func (r *requestReader) parseWholeRead(input []byte) bool {
-	if !bytes.HasPrefix(input, []byte("GET ")) && !bytes.HasPrefix(input, []byte("HEAD ")) {
-		return false
-	}
-	r.source.Reset(input)
+	r.source.Reset(next.input)
 	r.buffered.Reset(&r.source)
-	if r.header.Read(r.buffered) != nil || r.buffered.Buffered()+r.source.Len() > 0 {
-		return false
+	if r.header.Read(r.buffered) != nil {
+		return next // the server waits for the rest, or reports the error
 	}
-	const chunkedLength = -1
-	return r.header.ContentLength() <= 0 && r.header.ContentLength() != chunkedLength
+	next.tenantID = d.gateway.FindTenantID(httpio.GetBearerToken(&r.header), now)
+	length := r.header.ContentLength()
+	next.cost += min(max(length, 0), body.MaxSize) / bytesPerCost
+	// Only input that is one whole read can be answered without waiting for the client.
+	isWhole := r.buffered.Buffered()+r.source.Len() == 0 && length <= 0 && length != httpio.ChunkedLength
+	if isWhole && next.tenantID != 0 && (r.header.IsGet() || r.header.IsHead()) &&
+		d.gateway.PreparePrefetch(&next.Prefetch, next.tenantID, d.findKey(&r.header), now) {
+		next.isPrefetched, next.cost = true, getCost
+	}
+	return next
 }

@@ -32,21 +32,21 @@ func (s *server) authenticateTenant(ctx *fasthttp.RequestCtx, now time.Time) (cl
 }
 
 // findReadKey implements dispatch.KeyFinder.
-func findReadKey(header *fasthttp.RequestHeader) (token, key []byte) {
+func findReadKey(header *fasthttp.RequestHeader) (key []byte) {
 	path, rawQuery, _ := bytes.Cut(header.RequestURI(), []byte("?"))
 	encoded, isKeyPath := bytes.CutPrefix(path, []byte(keyPathPrefix))
 	switch {
 	case isKeyPath:
 	case string(path) == keyQueryPath:
 		query, _ := url.ParseQuery(string(rawQuery))
-		return httpio.GetBearerToken(header), []byte(query.Get("key"))
+		return []byte(query.Get("key"))
 	case bytes.HasPrefix(path, []byte(workerskv.PathPrefix)):
 		encoded = workerskv.FindReadKey(path)
 	default:
-		return nil, nil
+		return nil
 	}
 	key, _ = httpio.DecodeKey(header, encoded) // the handler reports an error
-	return httpio.GetBearerToken(header), key
+	return key
 }
 
 // serveTenant writes its own errors, so that it can record the status.

@@ -17,7 +17,8 @@ import (
 const (
 	// fasthttp reads this much of a body before it calls the handler.
 	prefetchedBodyBytes = 8 << 10
-	chunkedLength       = -1
+	// ChunkedLength is the content length of a chunked body.
+	ChunkedLength = -1
 )
 
 // GetBearerToken returns the token of the Authorization header, or nil.

@@ -1,0 +1,97 @@
+package gateway
+
+import (
+	"sync"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// loadedBodies holds the bodies that are being fetched or sent.
+type loadedBodies struct {
+	mutex  sync.Mutex
+	loaded map[body.Hash]*loadedBody
+}
+
+// loadedBody lets concurrent gets share one fetch and one reservation.
+type loadedBody struct {
+	hash        body.Hash
+	userCount   int // guarded by loadedBodies.mutex
+	ready       chan struct{}
+	data        []byte
+	err         error
+	reservation reservation
+}
+
+// loadBody returns the verified body of head, from the cache or a storage node.
+func (o *Operation) loadBody(head *wire.Head) ([]byte, error) {
+	g, hash := o.gateway, body.Hash(head.Hash)
+	o.releaseBody()
+	data, isCached := g.cache.get(hash, int(head.Size))
+	if isCached {
+		g.metrics.cacheHits.Inc()
+		if len(data) <= maxUnreservedBytes {
+			return data, nil
+		}
+	} else {
+		g.metrics.cacheMisses.Inc()
+	}
+	o.announceWait()
+	// A slow download keeps its body alive after eviction, so a large cached body needs a reservation too.
+	loaded, isFirst := g.loads.join(hash)
+	o.loaded = loaded
+	if !isFirst {
+		<-loaded.ready
+		return loaded.data, loaded.err
+	}
+	defer close(loaded.ready)
+	loaded.reservation, loaded.err = g.admission.reserveMemory(o.tenant.Id, int(head.Size), o.deadline)
+	if loaded.err == nil && !isCached {
+		if data, loaded.err = g.fetchBody(head, o.deadline); loaded.err == nil {
+			g.cache.add(hash, data)
+		}
+	}
+	if loaded.err != nil {
+		g.loads.forget(loaded)
+		return nil, loaded.err
+	}
+	loaded.data = data
+	return data, nil
+}
+
+func (c *loadedBodies) join(hash body.Hash) (loaded *loadedBody, isFirst bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	loaded, exists := c.loaded[hash]
+	if !exists {
+		loaded = &loadedBody{hash: hash, ready: make(chan struct{})}
+		c.loaded[hash] = loaded
+	}
+	loaded.userCount++
+	return loaded, !exists
+}
+
+// forget makes later gets start a new fetch.
+func (c *loadedBodies) forget(loaded *loadedBody) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.loaded, loaded.hash)
+}
+
+func (o *Operation) releaseBody() {
+	loaded, loads := o.loaded, &o.gateway.loads
+	if loaded == nil {
+		return
+	}
+	o.loaded = nil
+	loads.mutex.Lock()
+	loaded.userCount--
+	isLast := loaded.userCount == 0
+	if isLast && loaded.err == nil {
+		delete(loads.loaded, loaded.hash)
+	}
+	loads.mutex.Unlock()
+	if isLast {
+		loaded.reservation.release()
+	}
+}
