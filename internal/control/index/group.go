@@ -38,6 +38,18 @@ func (g *group) stop() {
 	g.maintainer.task.Stop()
 }
 
+// checkLeadership returns the replica's status, and an error unless it is a serving leader.
+//
+// A read of heads passes it both before and after it reads. Lookups whose caller confirms the term see
+// only what the leader has applied, and a deposed leader may have applied more than its successor.
+func (g *group) checkLeadership() (*consensus.Status, error) {
+	status := g.replica.Status()
+	if !status.IsServingLeader {
+		return nil, rpc.NewNotLeaderError(g.id, status.LeaderNode)
+	}
+	return status, nil
+}
+
 // getTime returns the median clock, and at least the group time.
 func (g *group) getTime() (int64, error) {
 	medianMs, ok := g.replica.MedianTime()

@@ -32,7 +32,12 @@ func (s *Service) ListKeys(request *wire.ListKeysRequest, reply func(*wire.ListK
 		reply(nil, err)
 		return
 	}
-	read := func(s *snapshot) (*wire.ListKeysResponse, error) { return s.listKeys(request, nowMs) }
+	read := func(s *snapshot) (*wire.ListKeysResponse, error) {
+		if _, err := g.checkLeadership(); err != nil { // The snapshot is already open.
+			return nil, err
+		}
+		return s.listKeys(request, nowMs)
+	}
 	serveAfterBarrier(g, s.listWorkers, read, func(response *wire.ListKeysResponse, err error) {
 		if !errors.Is(err, errKeyIsDue) {
 			g.load.recordReads(response.GetKeys())

@@ -118,6 +118,10 @@ func (l *lookup) resolveKey(read *state, index int) {
 }
 
 func (l *lookup) finish() {
+	if _, err := l.group.checkLeadership(); err != nil {
+		l.fail(err)
+		return
+	}
 	if l.hasDueKey {
 		// Reporting the key as absent without a commit would let a leader with a slower clock revive it.
 		l.group.committer.advanceTime(l.response.TimeMs, l.readCache)

@@ -157,11 +157,8 @@ func (s *Service) getLedGroup(groupID uint32) (*group, *consensus.Status, error)
 	if found == nil {
 		return nil, nil, rpc.NewNotLeaderError(groupID, 0)
 	}
-	status := found.replica.Status()
-	if !status.IsServingLeader {
-		return nil, nil, rpc.NewNotLeaderError(groupID, status.LeaderNode)
-	}
-	return found, status, nil
+	status, err := found.checkLeadership()
+	return found, status, err
 }
 
 // BuildGenesisEntries returns consensus.Genesis.Entries for a group that owns what routes assigns to it.
