@@ -229,3 +229,24 @@ func FuzzDecoders(f *testing.F) {
 		}
 	})
 }
+
+// A tenant may store the files of another store, for example as a backup.
+func TestRecoveryAcceptsAValueThatEndsLikeAForeignSegment(t *testing.T) {
+	t.Parallel()
+	memory := vfs.NewCrashableMem()
+	options := makeOptions(memory)
+	options.SegmentBytes, options.LargeBodyBytes = 0, 0
+	store := openStore(t, options)
+	defer closeStore(t, store)
+
+	// The record ends at a block boundary, and is too long to be followed by zeros.
+	footer := new(footerBuilder).encodeFooter(identity{nodeID: 3, fileID: 1})
+	data := append(makeBody(0, 2*zeroFillWriteBytes-identitySize-recordHeaderSize-len(footer)).Data, footer...)
+	bodies := []Body{{body.Sum(data), data}}
+	requireNoError(t, store.Put(bodies))
+
+	options.FS = memory.CrashClone(vfs.CrashCloneCfg{})
+	recovered := openStore(t, options)
+	defer closeStore(t, recovered)
+	requireBodies(t, recovered, bodies)
+}

@@ -219,6 +219,10 @@ func readFooter(loaded *segmentWriter, scratch []entry) ([]entry, error) {
 	}
 	footerSize, err := loaded.identity.decodeFooterSize(trailer)
 	buffer.Put(pooled)
+	// A segment without a footer can end with a tenant's bytes, so its own header overrules them.
+	if errors.Is(err, ErrWrongDirectory) && hasIntactHeader(loaded) {
+		err = errDamaged
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -231,6 +235,12 @@ func readFooter(loaded *segmentWriter, scratch []entry) ([]entry, error) {
 	}
 	defer buffer.Put(pooled)
 	return loaded.identity.decodeFooter(scratch, footer, loaded.fileBytes-footerSize)
+}
+
+func hasIntactHeader(loaded *segmentWriter) bool {
+	header, pooled, err := readExtent(loaded.buffered, 0, identitySize, false)
+	defer buffer.Put(pooled)
+	return err == nil && loaded.identity.verify(header) == nil
 }
 
 // recoverSegment scans a segment without an intact footer, and seals it.
