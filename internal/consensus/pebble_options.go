@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -20,11 +22,16 @@ const (
 )
 
 func makePebbleOptions(fs vfs.FS, logger *slog.Logger, memTableBytes int) *pebble.Options {
+	tables := &tableFS{FS: fs}
 	options := &pebble.Options{
-		FS: tableBufferingFS{fs}, Logger: pebbleLogger{logger}, FormatMajorVersion: pebble.FormatTableFormatV6, DisableWAL: true,
+		FS: tables, Logger: pebbleLogger{logger}, FormatMajorVersion: pebble.FormatTableFormatV6, DisableWAL: true,
 		MemTableSize: uint64(memTableBytes), MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold: 12, L0StopWritesThreshold: 64, LBaseMaxBytes: 512 << 20,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 2, 2 },
+		EventListener: &pebble.EventListener{BackgroundError: func(err error) {
+			tables.retryTime.Store(new(time.Now().Add(diskRetryInterval)))
+			logger.Error("flush or compaction failed", "error", err)
+		}},
 	}
 	// The default scheduler polls every 100 ms, which only matters if the concurrency limit changes.
 	// With a constant limit, the end of each flush or compaction starts the next one.
@@ -62,15 +69,27 @@ func (c *blockCache) setReplicaCount(count int) {
 	c.reservations = c.reservations[:absentCount]
 }
 
-// tableBufferingFS buffers new tables, which Pebble writes with one system call per 4 KiB block.
-type tableBufferingFS struct{ vfs.FS }
+// tableFS buffers new tables, which Pebble writes with one system call per 4 KiB block.
+type tableFS struct {
+	vfs.FS
+	// retryTime delays new tables after an error. Pebble repeats a failed flush or compaction at once,
+	// so a full disk would cost a core and flood the log. The event listener cannot sleep instead,
+	// because it runs under the database's mutex.
+	retryTime atomic.Pointer[time.Time]
+}
 
-func (fs tableBufferingFS) Unwrap() vfs.FS { return fs.FS }
+func (fs *tableFS) Unwrap() vfs.FS { return fs.FS }
 
-func (fs tableBufferingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if !strings.HasSuffix(name, ".sst") {
+		return fs.FS.Create(name, category)
+	}
+	if retryTime := fs.retryTime.Load(); retryTime != nil {
+		time.Sleep(time.Until(*retryTime))
+	}
 	file, err := fs.FS.Create(name, category)
-	if err != nil || !strings.HasSuffix(name, ".sst") {
-		return file, err
+	if err != nil {
+		return nil, err
 	}
 	return bufferedFile{file, bufio.NewWriterSize(file, tableBufferBytes)}, nil
 }

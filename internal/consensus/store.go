@@ -88,11 +88,11 @@ func (h *Host) openStore(groupID uint32, storeID uint64, isNew bool) (*Store, er
 	}
 	options := makePebbleOptions(h.options.FS, logger, h.options.MemTableBytes)
 	options.Cache, options.ErrorIfExists, options.ErrorIfNotExists = h.blockCache.Cache, isNew, !isNew
-	options.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+	options.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) {
 		if !store.isDamaged.Swap(true) {
 			logger.Error("store is corrupt", "file", info.Path)
 		}
-	}}
+	}
 	var err error
 	if store.DB, err = pebble.Open(path, options); err != nil {
 		if !isNew && !isEnvironmentError(err) {
