@@ -241,7 +241,8 @@ func TestRecoveryAcceptsAValueThatEndsLikeAForeignSegment(t *testing.T) {
 
 	// The record ends at a block boundary, and is too long to be followed by zeros.
 	footer := new(footerBuilder).encodeFooter(identity{nodeID: 3, fileID: 1})
-	data := append(makeBody(0, 2*zeroFillWriteBytes-identitySize-recordHeaderSize-len(footer)).Data, footer...)
+	data := makeBody(0, 2*zeroFillWriteBytes-identitySize-recordHeaderSize).Data
+	copy(data[len(data)-len(footer):], footer)
 	bodies := []Body{{body.Sum(data), data}}
 	requireNoError(t, store.Put(bodies))
 
