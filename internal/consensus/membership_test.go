@@ -40,6 +40,22 @@ func TestConvergeVotersGrowsReplacesAndShrinks(t *testing.T) {
 	}
 }
 
+// The caller deletes the outgoing replicas once the voters have converged, so no restart may need them.
+func TestConvergedVotersSurvivePowerLossWithoutOutgoingVoters(t *testing.T) {
+	t.Parallel()
+	c, _ := newSimulatedCluster(t, 3, nil)
+	c.requireConvergence(testGroup, 1, 2, 3)
+	c.start(4)
+	c.convergeVoters(makeVoters(1, 2, 4))
+	for _, nodeID := range c.listRunning() {
+		c.crash(nodeID)
+	}
+	for _, nodeID := range []uint32{1, 2, 4} {
+		c.start(nodeID)
+	}
+	c.requireConvergence(testGroup, 1, 2, 4)
+}
+
 func TestLearnerIsPromotedOnlyAfterItHasCaughtUp(t *testing.T) {
 	t.Parallel()
 	c, simulator := newSimulatedCluster(t, 3, nil)

@@ -14,7 +14,9 @@ const convergenceTimeoutTicks = 100
 type convergenceState struct {
 	target      []uint64
 	requestTick uint64
-	proposed    Position // the last configuration change that this replica proposed
+	proposed    Position // the last configuration change or confirmation that this replica proposed
+	// confirmed is the term in which this replica proposed a confirmation, and the index of its membership.
+	confirmed Position
 }
 
 // ValidateVoters checks that voters is a non-empty set of replicas on distinct nodes.
@@ -32,7 +34,8 @@ func ValidateVoters(voters []uint64) error {
 	return nil
 }
 
-// ConvergeVoters sets the voters that the leader moves the group to, and reports whether it has.
+// ConvergeVoters sets the voters that the leader moves the group to, and reports whether a majority
+// of them durably knows that it has.
 func (n *Node) ConvergeVoters(voters []uint64) (isDone bool, err error) {
 	if err := ValidateVoters(voters); err != nil {
 		return false, err
@@ -43,8 +46,27 @@ func (n *Node) ConvergeVoters(voters []uint64) (isDone bool, err error) {
 	target := sortIDs(voters)
 	n.convergence.target, n.convergence.requestTick = target, n.tickCount
 	n.convergeMembership()
+	return n.canChangeMembership() && n.hasOnlyVoters(target) && n.hasProposedConfirmation(), nil
+}
+
+func (n *Node) hasOnlyVoters(target []uint64) bool {
 	m := n.membership
-	return n.canChangeMembership() && slices.Equal(m.Voters, target) && len(m.Outgoing)+len(m.Learners) == 0, nil
+	return slices.Equal(m.Voters, target) && len(m.Outgoing)+len(m.Learners) == 0
+}
+
+func (n *Node) hasProposedConfirmation() bool {
+	return n.convergence.confirmed == Position{n.getTerm(), n.membership.Index}
+}
+
+// confirmMembership proposes an empty entry. The commit index is saved only with a write, so until a
+// majority has written a later entry, a power loss can return the group to the joint configuration,
+// which needs the replicas that the caller is about to delete.
+func (n *Node) confirmMembership() {
+	position := Position{n.getTerm(), n.log.Last().Index + 1}
+	if !n.hasProposedConfirmation() && n.raw.Propose(nil) == nil {
+		n.convergence.proposed, n.convergence.confirmed = position, Position{n.getTerm(), n.membership.Index}
+		n.advance()
+	}
 }
 
 func (n *Node) canChangeMembership() bool {
@@ -68,6 +90,8 @@ func (n *Node) convergeMembership() {
 		}
 	case slices.ContainsFunc(n.membership.Voters, n.override.isLost):
 		n.changeVoters(slices.DeleteFunc(slices.Clone(n.membership.Voters), n.override.isLost))
+	case n.hasOnlyVoters(c.target):
+		n.confirmMembership()
 	case c.target != nil:
 		n.convergeToTarget(c.target)
 	}
