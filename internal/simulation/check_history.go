@@ -66,7 +66,10 @@ func (w *world) checkPut(put *operation, operations []*operation) {
 		if read.observedPut != put {
 			continue
 		}
-		if endTime = max(endTime, read.callTime); removal != nil && read.callTime > removal.returnTime {
+		if !read.mayLagLog {
+			endTime = max(endTime, read.callTime)
+		}
+		if removal != nil && read.callTime > removal.returnTime {
 			w.reportViolation(NoResurrection, "%s follows %s, which found that head absent", read, removal)
 			return
 		}

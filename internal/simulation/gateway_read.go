@@ -29,7 +29,7 @@ func (g *gatewayProcess) executeGet(key []byte, isTermConfirmed bool) (head *wir
 	if !ok {
 		return nil, false
 	}
-	return g.recordRead(kindGet, key, response.Heads[0], callTime), true
+	return g.recordRead(kindGet, key, response.Heads[0], callTime, len(response.Voters) > 0), true
 }
 
 // lookUpWithTerms asks the leader for the head and, in parallel, other replicas for their terms. It
@@ -101,7 +101,7 @@ func (g *gatewayProcess) recordPage(start []byte, page *wire.ListKeysResponse, c
 			encodedHead = page.Heads[matchedCount]
 			matchedCount++
 		}
-		g.recordRead(kindList, key, encodedHead, callTime)
+		g.recordRead(kindList, key, encodedHead, callTime, false)
 	}
 	if matchedCount != len(page.Keys) {
 		g.reportViolation(CompleteScans, "page [%q, %q) has keys %q, expected distinct ascending keys inside it", start, page.NextStart, page.Keys)

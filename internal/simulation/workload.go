@@ -53,6 +53,9 @@ type operation struct {
 	expectedPut   *operation
 	// observedPut is the put whose head a read returned, or nil for an absent key.
 	observedPut *operation
+	// mayLagLog marks a read without a barrier. It saw the leader's applied state, which is linearizable,
+	// but may hold a head that a committed entry has already replaced.
+	mayLagLog bool
 
 	// The remaining fields describe a put. Its version is 0 until a result or a read has shown it.
 	value   []byte
@@ -186,9 +189,9 @@ func (w *world) findOperation(requestID []byte) *operation {
 }
 
 // recordRead adds a finished read to the history, and returns its head, or nil for an absent key.
-func (w *world) recordRead(kind operationKind, key, encodedHead []byte, callTime time.Duration) (head *wire.Head) {
+func (w *world) recordRead(kind operationKind, key, encodedHead []byte, callTime time.Duration, mayLagLog bool) (head *wire.Head) {
 	read := w.startOperation(kind, key)
-	read.callTime = callTime
+	read.callTime, read.mayLagLog = callTime, mayLagLog
 	if len(encodedHead) > 0 {
 		head = &wire.Head{}
 		requireNoError(head.UnmarshalVT(encodedHead))
