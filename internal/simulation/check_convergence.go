@@ -127,7 +127,12 @@ func (w *world) verifyPlacement(referenced map[body.Hash]bool) (err error) {
 		expected := slices.DeleteFunc(listSortedHashes(referenced), func(hash body.Hash) bool {
 			return !slices.Contains(state.Map.FindPlacementGroup(hash).Members, n.id)
 		})
-		if stored := n.process.storage.store.List(body.Prefix{}); !slices.Equal(stored, expected) {
+		store := n.process.storage.store
+		for _, hash := range expected {
+			_, failure := store.Verify(hash)
+			err = errors.Join(err, failure)
+		}
+		if stored := store.List(body.Prefix{}); !slices.Equal(stored, expected) {
 			err = errors.Join(err, fmt.Errorf("%s has the bodies %.8s, expected %.8s", n.name, stored, expected))
 		}
 	}

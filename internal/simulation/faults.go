@@ -22,8 +22,8 @@ type link struct{ from, to uint32 }
 // faultState is the faults in effect.
 type faultState struct {
 	// enabled is this run's mix of faults. A run that omits some kinds reaches states that they would disturb.
-	enabled                                        []func(*world)
-	moveRate, commitStallRate, commitReplyLossRate float64
+	enabled                                                     []func(*world)
+	moveRate, commitStallRate, commitReplyLossRate, triggerRate float64
 
 	lossRate     float64
 	maxDelay     time.Duration
@@ -40,12 +40,12 @@ func (w *world) initializeFaults() {
 	w.faults = faultState{
 		enabled:  []func(*world){(*world).healAll, (*world).healNetwork, (*world).healNetwork},
 		moveRate: pickElement(w, []float64{0, 0.02, 0.2}), commitStallRate: pickElement(w, []float64{0, 0.03, 0.15}), commitReplyLossRate: pickElement(w, []float64{0, 0.02, 0.1}),
-		maxDelay: healthyDelay, wrongClockDomain: pickElement(w, w.domains),
+		triggerRate: pickElement(w, []float64{0, 0.05, 0.2}), maxDelay: healthyDelay, wrongClockDomain: pickElement(w, w.domains),
 	}
 	for _, inject := range []func(*world){
 		(*world).degradeNetwork, (*world).partitionNetwork, (*world).isolateNode, (*world).pauseNode, (*world).slowDownTasks, (*world).shiftClocks,
 		(*world).restartNode, (*world).stopNode, (*world).stopDomain, (*world).restartCluster, (*world).replaceDisks, (*world).replaceDisks,
-		(*world).toggleDraining, (*world).growCluster, (*world).transferLeadership,
+		(*world).toggleDraining, (*world).growCluster, (*world).transferLeadership, (*world).corruptCopy,
 	} {
 		for range w.random.IntN(3) {
 			w.faults.enabled = append(w.faults.enabled, inject)
@@ -56,6 +56,17 @@ func (w *world) initializeFaults() {
 func (w *world) injectFault() {
 	w.updateDisks()
 	pickElement(w, w.faults.enabled)(w)
+}
+
+// triggerFault may add a fault right after a step of a protocol, where one at a random time seldom falls.
+func (w *world) triggerFault() {
+	if w.drawChance(w.faults.triggerRate) {
+		w.After(0, w.drawDuration(w.pickMillis(3, 20, 200)), func() {
+			if w.history.isLoadEnabled {
+				w.injectFault()
+			}
+		})
+	}
 }
 
 func (w *world) drawTaskDelay(nodeID uint32, name string) time.Duration {

@@ -1,7 +1,12 @@
 package simulation
 
 import (
+	"bytes"
+	"errors"
+	"io"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/wire"
@@ -29,6 +34,9 @@ func (w *world) needsRecovery(n *node) bool {
 		}
 		return false
 	}
+	if len(n.corruptCopies) > 0 {
+		return true
+	}
 	isRegistered := n.process != nil && n.process.storage.isServing && state.Map.Nodes[n.id].Incarnation == n.process.incarnation
 	for index, group := range state.Map.PlacementGroups {
 		slot := slices.Index(group.Members, n.id)
@@ -47,10 +55,49 @@ func hasCaughtUp(n *node, groupID uint32, replicaID uint64) bool {
 	return replica != nil && replica.ID() == replicaID && replica.Status().IsCaughtUp
 }
 
+func (w *world) permitsDiskFault(domain string) bool {
+	return len(w.faults.faultyDisks) == 0 || w.faults.faultyDisks[0].domain == domain
+}
+
+// corruptCopy flips a bit in one body under a running storage node.
+func (w *world) corruptCopy() {
+	n := pickElement(w, w.listNodes(wire.Role_ROLE_STORAGE))
+	if n.process == nil || len(n.copies) == 0 || !w.permitsDiskFault(n.domain) {
+		return
+	}
+	hash := pickElement(w, listSortedHashes(n.copies))
+	value, err := n.process.storage.store.Read(hash, nil)
+	if err != nil {
+		return // The copy was corrupt already.
+	}
+	w.recordEvent("fault: bit flip", "name", n.name, "hash", hash)
+	w.faults.faultyDisks, n.corruptCopies[hash] = append(w.faults.faultyDisks, n), true
+	w.recordRemoval(hash, removal{node: n})
+	names, err := n.disk.files.List(dataDirectory)
+	requireNoError(err)
+	offset := w.random.IntN(len(value))
+	for _, name := range names {
+		flipBit(n.disk.files, n.disk.files.PathJoin(dataDirectory, name), value, offset)
+	}
+}
+
+// flipBit changes the byte at offset of the last occurrence of value in a file, if there is one.
+func flipBit(files vfs.FS, path string, value []byte, offset int) {
+	file, err := files.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	requireNoError(err)
+	defer file.Close()
+	content, err := io.ReadAll(file)
+	requireNoError(err)
+	if start := bytes.LastIndex(content, value); start >= 0 {
+		_, err = file.WriteAt([]byte{value[offset] ^ 1}, int64(start+offset))
+		requireNoError(errors.Join(err, file.Sync()))
+	}
+}
+
 // replaceDisks restarts one node, or all nodes of a domain, from empty disks or from backups.
 func (w *world) replaceDisks() {
 	first, isWholeDomain := w.pickNode(), w.drawChance(0.3)
-	if len(w.faults.faultyDisks) > 0 && w.faults.faultyDisks[0].domain != first.domain {
+	if !w.permitsDiskFault(first.domain) {
 		return
 	}
 	for _, n := range w.nodes {

@@ -70,6 +70,9 @@ func (l *rootLeader) proposeCommands(commands ...*root.Command) (err error) {
 	data, err := entry.MarshalVT()
 	requireNoError(err)
 	l.observeRootEntry(entry, data)
+	if slices.ContainsFunc(commands, isReconfiguration) {
+		l.triggerFault()
+	}
 	l.waitForCallback(noTimeout, func(wake func()) {
 		l.replica.Propose(data, func(result any, failure error) {
 			refusals, _ := result.([]error)
@@ -78,6 +81,14 @@ func (l *rootLeader) proposeCommands(commands ...*root.Command) (err error) {
 		})
 	})
 	return err
+}
+
+func isReconfiguration(command *root.Command) bool {
+	switch command.Kind.(type) {
+	case *root.Command_SetMembers, *root.Command_SetVoters, *root.Command_AddGroup, *root.Command_SettleGroup, *root.Command_SaveMoveState:
+		return true
+	}
+	return false
 }
 
 func (l *rootLeader) executePlans(ctx context.Context) {
@@ -137,6 +148,7 @@ func (l *rootLeader) SaveMoveState(_ context.Context, expectedRevision uint64, s
 }
 
 func (l *rootLeader) StepMove(ctx context.Context, request *wire.StepMoveRequest) (*wire.StepMoveResponse, error) {
+	l.triggerFault()
 	return stepMoveMethod.callLeader(ctx, l.process, request.GroupId, request, moveCallTimeout)
 }
 

@@ -71,6 +71,7 @@ func startStorage(p *process) {
 
 func (s *storageProcess) restoreCorruptCopy(hash body.Hash) {
 	s.recordEvent("corrupt copy dropped", "name", s.node.name, "hash", hash)
+	delete(s.node.copies, hash)
 	if s.service != nil {
 		s.service.Reconciler.QueueRestore(hash, maxBodyBytes)
 	}
@@ -116,6 +117,9 @@ func (s *storageProcess) runPasses() {
 
 func (s *storageProcess) runMaintenance() {
 	for ctx := context.Background(); s.Sleep(ctx, routing.HeartbeatInterval); {
+		if s.drawChance(0.05) {
+			requireNoError(s.store.Scrub(0, func(segment.ScrubResult) error { return nil }))
+		}
 		s.service.Reconciler.RunRestores(ctx)
 		s.service.Reconciler.RunDrops(ctx)
 		if s.store.Stats().ReclaimableBytes > 0 && s.drawChance(0.2) {
@@ -187,6 +191,7 @@ func (s observedStore) Put(bodies []segment.Body) error {
 	requireNoError(s.Store.Put(bodies))
 	for _, stored := range bodies {
 		s.process.node.copies[stored.Hash] = true
+		delete(s.process.node.corruptCopies, stored.Hash)
 	}
 	s.process.waitForDisk()
 	return nil

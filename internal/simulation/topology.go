@@ -32,6 +32,8 @@ type node struct {
 	process *process // nil while the node is down
 	// copies has the bodies that the disk of a storage node holds durably.
 	copies map[body.Hash]bool
+	// corruptCopies have a flipped bit on the disk, and have not been written again.
+	corruptCopies map[body.Hash]bool
 }
 
 type disk struct {
@@ -72,7 +74,8 @@ func (t *topology) addNodes(role wire.Role, name string, count int) {
 	for index := range count {
 		id := uint32(len(t.nodes) + 1)
 		t.nodes = append(t.nodes, &node{
-			id: id, name: fmt.Sprintf("%s-%d", name, id), role: role, domain: t.domains[index%len(t.domains)], disk: newDisk(), copies: map[body.Hash]bool{},
+			id: id, name: fmt.Sprintf("%s-%d", name, id), role: role, domain: t.domains[index%len(t.domains)], disk: newDisk(),
+			copies: map[body.Hash]bool{}, corruptCopies: map[body.Hash]bool{},
 		})
 	}
 }
