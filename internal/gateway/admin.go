@@ -31,13 +31,13 @@ func (g *Gateway) CallAdmin(request *wire.AdminRequest) (*wire.AdminResponse, er
 	// The root group derives new ids and tokens from the seed, which makes every request repeatable.
 	request.Seed = make([]byte, adminSeedSize)
 	rand.Read(request.Seed)
-	deadline, mayHaveApplied := time.Now().Add(answerTimeout), false
+	call, deadline, mayHaveApplied := g.Router.NewAdminCall(), time.Now().Add(answerTimeout), false
 	for {
 		attemptDeadline := deadline
 		if request.Target == reconcileTarget {
 			attemptDeadline = time.Now().Add(reconcileTimeout)
 		}
-		response, err := callLeader(g.leaders, clustermap.RootGroupID, wire.CallAdmin, request, attemptDeadline)
+		response, err := call.Attempt(request, attemptDeadline)
 		if err == nil {
 			return response, nil
 		}
