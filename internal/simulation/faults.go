@@ -45,7 +45,7 @@ func (w *world) initializeFaults() {
 	for _, inject := range []func(*world){
 		(*world).degradeNetwork, (*world).partitionNetwork, (*world).isolateNode, (*world).pauseNode, (*world).slowDownTasks, (*world).shiftClocks,
 		(*world).restartNode, (*world).stopNode, (*world).stopDomain, (*world).restartCluster, (*world).replaceDisks, (*world).replaceDisks,
-		(*world).toggleDraining, (*world).growCluster, (*world).transferLeadership, (*world).corruptCopy,
+		(*world).toggleDraining, (*world).growCluster, (*world).transferLeadership, (*world).corruptCopy, (*world).deposeLeader,
 	} {
 		for range w.random.IntN(3) {
 			w.faults.enabled = append(w.faults.enabled, inject)
@@ -97,17 +97,21 @@ func (w *world) pickGroup() uint32 {
 	return pickElement(w, slices.Sorted(maps.Keys(w.oracle.root.Map.Groups)))
 }
 
-// findLeader returns a node that is not paused and believes that it leads the group, or nil.
+// findLeader returns one of the nodes that are not paused and believe that they lead the group, or nil.
 func (w *world) findLeader(groupID uint32) *node {
+	var leaders []*node
 	for _, n := range w.listNodes(wire.Role_ROLE_CONTROL) {
 		if n.process == nil || w.IsPaused(n.id) {
 			continue
 		}
 		if replica := n.process.control.host.Replica(groupID); replica != nil && replica.Status().IsServingLeader {
-			return n
+			leaders = append(leaders, n)
 		}
 	}
-	return nil
+	if len(leaders) == 0 {
+		return nil
+	}
+	return pickElement(w, leaders)
 }
 
 func (w *world) healNetwork() {
@@ -135,6 +139,14 @@ func (w *world) partitionNetwork() {
 // isolateNode cuts a node off from the control nodes only, so that gateways still reach a deposed leader.
 func (w *world) isolateNode() {
 	w.splitNetwork([]*node{w.pickNode()}, w.listNodes(wire.Role_ROLE_CONTROL))
+}
+
+// deposeLeader isolates a leader and stalls its timer, so that it still answers while its successor commits.
+func (w *world) deposeLeader() {
+	if n := w.findLeader(w.pickGroup()); n != nil {
+		w.splitNetwork([]*node{n}, w.listNodes(wire.Role_ROLE_CONTROL))
+		w.faults.slowTasks = map[uint32]string{n.id: "tick"}
+	}
 }
 
 // splitNetwork blocks the links between side and the other nodes of others, in one or both directions.

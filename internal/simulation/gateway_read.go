@@ -11,12 +11,22 @@ import (
 
 const termTimeout = 100 * time.Millisecond
 
+// routeRead returns the group of key. It sometimes presumes any node that believes it leads that group,
+// because among many gateways some would still call a deposed leader.
+func (g *gatewayProcess) routeRead(key []byte) (groupID uint32) {
+	groupID = g.maps.Get().FindIndexGroup(key)
+	if n := g.findLeader(groupID); n != nil && g.drawChance(0.3) {
+		g.leaders[groupID] = n.id
+	}
+	return groupID
+}
+
 // executeGet returns the key's head, which is nil for an absent key, and whether the lookup succeeded.
 func (g *gatewayProcess) executeGet(key []byte, isTermConfirmed bool) (head *wire.Head, ok bool) {
 	callTime := g.getElapsed()
 	var response *wire.LookupResponse
 	ok = g.retryUntil(g.Now().Add(requestTimeout), func() bool {
-		request := &wire.LookupRequest{GroupId: g.maps.Get().FindIndexGroup(key), Keys: [][]byte{key}}
+		request := &wire.LookupRequest{GroupId: g.routeRead(key), Keys: [][]byte{key}}
 		if response = nil; isTermConfirmed {
 			response = g.lookUpWithTerms(request)
 		}
@@ -77,7 +87,7 @@ func (g *gatewayProcess) executeScan(start []byte) bool {
 		callTime := g.getElapsed()
 		var response *wire.ListKeysResponse
 		if !g.retryUntil(g.Now().Add(requestTimeout), func() bool {
-			request := &wire.ListKeysRequest{GroupId: g.maps.Get().FindIndexGroup(start), Start: start, End: end, Limit: 1 + g.random.Uint32N(6)}
+			request := &wire.ListKeysRequest{GroupId: g.routeRead(start), Start: start, End: end, Limit: 1 + g.random.Uint32N(6)}
 			response, _ = listKeysMethod.tryLeader(g.process, request.GroupId, request, attemptTimeout)
 			return bytes.Compare(response.GetNextStart(), start) > 0
 		}) {

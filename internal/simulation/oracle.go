@@ -139,7 +139,8 @@ func (w *world) observeReceipt(n *node, item *wire.StoreItem, data []byte) {
 		w.reportViolation(CertifiedHeads, "%s issued a receipt for bytes that do not match hash %s", n.name, hash)
 	}
 	// A slow request may lose its copy once a fence has passed its epoch, because its receipt is then void.
-	if !n.copies[hash] && item.Epoch >= max(w.oracle.root.Map.EpochFloor, w.oracle.root.Map.FindPlacementGroup(hash).ChangedEpoch) {
+	// A bit may also flip between the fsync and the reply.
+	if !n.copies[hash] && !n.corruptCopies[hash] && item.Epoch >= max(w.oracle.root.Map.EpochFloor, w.oracle.root.Map.FindPlacementGroup(hash).ChangedEpoch) {
 		w.reportViolation(CertifiedHeads, "%s issued a receipt for body %s in epoch %d without a durable copy", n.name, hash, item.Epoch)
 	}
 }
