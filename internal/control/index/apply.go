@@ -178,9 +178,9 @@ func (m *machine) replaceHead(key []byte, previous identity, head []byte) {
 	m.pendingHeads[unsafe.String(&key[0], len(key))] = head //nolint:gosec // Log entries are immutable.
 	m.keyBuffer = appendHeadKey(m.keyBuffer[:0], key)
 	if next.exists() {
-		m.set(m.keyBuffer, head)
+		m.writes.add(pebble.InternalKeyKindSet, m.keyBuffer, head)
 	} else {
-		_ = m.batch.Delete(m.keyBuffer, nil)
+		m.writes.add(pebble.InternalKeyKindDelete, m.keyBuffer, nil)
 	}
 	m.updateSecondaryIndexes(key, previous, next)
 	m.tenants.addUsage(getTenantID(key), previous, next)
@@ -192,22 +192,22 @@ func (m *machine) updateSecondaryIndexes(key []byte, previous, next identity) {
 	if !bytes.Equal(previous.hash, next.hash) {
 		if previous.exists() {
 			m.keyBuffer = appendReferenceKey(m.keyBuffer[:0], previous.hash, key)
-			_ = m.batch.SingleDelete(m.keyBuffer, nil)
+			m.writes.add(pebble.InternalKeyKindSingleDelete, m.keyBuffer, nil)
 		}
 		if next.exists() {
 			m.keyBuffer = binary.BigEndian.AppendUint32(appendReferenceKey(m.keyBuffer[:0], next.hash, key), next.size)
 			keyLength := referenceKeyOffset + len(key)
-			m.set(m.keyBuffer[:keyLength], m.keyBuffer[keyLength:])
+			m.writes.add(pebble.InternalKeyKindSet, m.keyBuffer[:keyLength], m.keyBuffer[keyLength:])
 		}
 	}
 	if previous.expiresAtMs != next.expiresAtMs {
 		if previous.expiresAtMs != 0 {
 			m.keyBuffer = appendExpiryKey(m.keyBuffer[:0], previous.expiresAtMs, key)
-			_ = m.batch.SingleDelete(m.keyBuffer, nil)
+			m.writes.add(pebble.InternalKeyKindSingleDelete, m.keyBuffer, nil)
 		}
 		if next.expiresAtMs != 0 {
 			m.keyBuffer = appendExpiryKey(m.keyBuffer[:0], next.expiresAtMs, key)
-			m.set(m.keyBuffer, nil)
+			m.writes.add(pebble.InternalKeyKindSet, m.keyBuffer, nil)
 		}
 	}
 }

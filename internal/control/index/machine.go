@@ -57,6 +57,7 @@ type machine struct {
 	next          state
 	restoredIndex uint64
 	batch         *pebble.Batch
+	writes        sortedWrites      // of heads and secondary indexes, for batch
 	pendingHeads  map[string][]byte // the uncommitted heads; empty for a deleted key
 	pendingBytes  arena
 	results       *resultTable
@@ -91,7 +92,7 @@ func (m *machine) getModifiedIndex(key []byte) *atomic.Uint64 {
 // Restore implements consensus.StateMachine.
 func (m *machine) Restore(store *consensus.Store) error {
 	m.next = state{store: store, generation: m.next.generation + 1, ownership: &wire.Ownership{}}
-	m.pendingHeads, m.results = map[string][]byte{}, newResultTable()
+	m.pendingHeads, m.results, m.writes = map[string][]byte{}, newResultTable(), sortedWrites{}
 	m.tenants.reset()
 	iterator, err := store.DB.NewIter(nil)
 	if err != nil {
@@ -161,6 +162,7 @@ func (m *machine) deleteRange(keys bounds) { _ = m.batch.DeleteRange(keys.lower,
 
 // Commit implements consensus.StateMachine.
 func (m *machine) Commit(commitBatch func() error) error {
+	m.writes.moveTo(m.batch)
 	m.commitMutex.Lock()
 	defer m.commitMutex.Unlock()
 	if err := commitBatch(); err != nil {
