@@ -149,7 +149,7 @@ func (m *machine) applySweep(entry *wire.IndexEntry) error {
 // readPrevious returns the current head of the entry's key at position. Whether it uses the leader's
 // copy differs between replicas, but the result does not.
 func (m *machine) readPrevious(entry *wire.IndexEntry, position int, key []byte) (identity, error) {
-	if basis := entry.BasisIndex; basis != 0 && basis >= m.restoredIndex && basis >= m.getModifiedIndex(key).Load() {
+	if basis := entry.BasisIndex; basis != 0 && basis >= m.next.restoredIndex && basis >= m.getModifiedIndex(key).Load() {
 		return parseIdentity(entry.PreviousHeads[position]), nil
 	}
 	if head, ok := m.pendingHeads[string(key)]; ok {

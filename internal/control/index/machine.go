@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	modificationSlotCount = 1 << 15
+	modificationSlotCount = 1 << 18
 	// Clearing a map takes time in proportion to its capacity, so a large one is not reused.
 	maxReusedHeadCount = 1024
 	countersSize       = 24
@@ -28,6 +28,8 @@ type state struct {
 	store *consensus.Store
 	// generation counts the calls of Restore.
 	generation uint64
+	// restoredIndex is the applied index that the last Restore found.
+	restoredIndex uint64
 
 	appliedIndex uint64
 	timeMs       int64
@@ -54,21 +56,22 @@ func (s *state) isMoving(key []byte, phase wire.MovePhase) bool {
 // mutex, which is never held during I/O.
 type machine struct {
 	// The fields of this paragraph belong to Restore, Apply and Commit.
-	next          state
-	restoredIndex uint64
-	batch         *pebble.Batch
-	writes        sortedWrites      // of heads and secondary indexes, for batch
-	pendingHeads  map[string][]byte // the uncommitted heads; empty for a deleted key
-	pendingBytes  arena
-	results       *resultTable
-	keyBuffer     []byte
-	valueBuffer   []byte
+	next         state
+	batch        *pebble.Batch
+	writes       sortedWrites      // of heads and secondary indexes, for batch
+	pendingHeads map[string][]byte // the uncommitted heads; empty for a deleted key
+	pendingBytes arena
+	results      *resultTable
+	keyBuffer    []byte
+	valueBuffer  []byte
 
 	tenants tenantTable
 	seed    maphash.Seed
 	// modifiedIndexes has, per hash slot, the last log index that changed a head since Restore.
 	modifiedIndexes [modificationSlotCount]atomic.Uint64
-	metrics         *metrics
+	// flushedIndex is 0, or a log index, at least restoredIndex, up to which the tables contain all entries.
+	flushedIndex atomic.Uint64
+	metrics      *metrics
 
 	commitMutex sync.RWMutex
 	mutex       sync.RWMutex
@@ -110,9 +113,10 @@ func (m *machine) Restore(store *consensus.Store) error {
 		m.Close()
 		return fmt.Errorf("restore index state: %w", err)
 	}
-	m.restoredIndex = m.next.appliedIndex
+	m.next.restoredIndex = m.next.appliedIndex
 	m.commitMutex.Lock()
 	defer m.commitMutex.Unlock()
+	m.flushedIndex.Store(0)
 	m.publish(m.cache.clear)
 	return nil
 }

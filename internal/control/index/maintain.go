@@ -73,6 +73,7 @@ func (m *maintainer) runMaintenance() {
 	m.task.Schedule(maintenanceInterval)
 	m.group.load.updateRates(m.runtime.Now())
 	m.cancelAbandonedMove()
+	_ = m.group.machine.updateFlushedIndex() // After a failure, reads only search more; the sweep reports it.
 	if nowMs, err := m.group.getTime(); err == nil && !m.isSweeping.Load() {
 		if err := m.sweep(nowMs); err != nil {
 			m.group.service.options.Logger.Warn("index sweep failed", "group_id", m.group.id, "error", err)

@@ -43,7 +43,8 @@ func TestRandomHistoriesMatchAModelOnEveryReplica(t *testing.T) {
 			"write": m.commitWrites, "write again": m.commitWrites, "get": m.checkLookup, "list": m.checkList,
 			"move": m.stepMove, "move again": m.stepMove, "duplicate step": m.repeatStep,
 			"restart": func(t *rapid.T) { m.h.restart(drawGroup(t)) },
-			"flush":   func(t *rapid.T) { require.NoError(t, m.h.replicas[drawGroup(t)].store.DB.Flush()) },
+			"flush":   m.flushStore,
+			"evict":   func(t *rapid.T) { m.h.service.getGroup(drawGroup(t)).machine.clearCache() },
 			"wait": func(t *rapid.T) {
 				m.h.advanceClock(time.Duration(rapid.IntRange(0, 4000).Draw(t, "ms")) * time.Millisecond)
 			},
@@ -53,6 +54,14 @@ func TestRandomHistoriesMatchAModelOnEveryReplica(t *testing.T) {
 			checkFollower(t, m.h.replicas[groupID])
 		}
 	})
+}
+
+func (m *model) flushStore(t *rapid.T) {
+	groupID := drawGroup(t)
+	require.NoError(t, m.h.replicas[groupID].store.DB.Flush())
+	machine := m.h.service.getGroup(groupID).machine
+	require.NoError(t, machine.updateFlushedIndex())
+	require.Equal(t, machine.getState().appliedIndex, machine.flushedIndex.Load())
 }
 
 func drawGroup(t *rapid.T) uint32 { return rapid.Uint32Range(firstGroup, secondGroup).Draw(t, "group") }

@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -33,7 +34,12 @@ func (m *machine) getState() state {
 
 // readSnapshot calls read with the published state. It may wait for I/O.
 func (m *machine) readSnapshot(read func(*snapshot) error) error {
-	opened, err := m.openSnapshot()
+	return m.readSnapshotWith(func() bool { return false }, read)
+}
+
+// readSnapshotWith omits the memtables if shouldSkipMemtables, which runs under commitMutex, says so.
+func (m *machine) readSnapshotWith(shouldSkipMemtables func() bool, read func(*snapshot) error) error {
+	opened, err := m.openSnapshot(shouldSkipMemtables)
 	if err != nil {
 		return err
 	}
@@ -41,19 +47,23 @@ func (m *machine) readSnapshot(read func(*snapshot) error) error {
 	return errors.Join(read(&opened), opened.iterator.Close())
 }
 
-func (m *machine) openSnapshot() (snapshot, error) {
+func (m *machine) openSnapshot(shouldSkipMemtables func() bool) (snapshot, error) {
 	m.commitMutex.RLock()
 	defer m.commitMutex.RUnlock()
 	if err := m.checkReadable(); err != nil {
 		return snapshot{}, err
 	}
-	// Lookups of absent keys and puts of new keys are common, so the last level's filters pay off.
-	iterator, err := m.published.store.DB.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	iterator, err := m.published.store.DB.NewIter(makeIteratorOptions(shouldSkipMemtables()))
 	if err != nil {
 		return snapshot{}, err
 	}
 	m.published.store.Retain()
 	return snapshot{m.published, iterator}, nil
+}
+
+func makeIteratorOptions(shouldSkipMemtables bool) *pebble.IterOptions {
+	// Lookups of absent keys and puts of new keys are common, so the last level's filters pay off.
+	return &pebble.IterOptions{UseL6Filters: true, OnlyReadGuaranteedDurable: shouldSkipMemtables}
 }
 
 // scanBounds visits records in order until visit returns false. key and value are valid during the call.
@@ -114,13 +124,47 @@ func (m *machine) readCachedHeads(keys, heads [][]byte) (current state, missingI
 	return m.published, missingIndexes, nil
 }
 
-// loadHeads is snapshot.readHeads on a new snapshot, whose state it returns.
+// loadHeads is snapshot.readHeads on a new snapshot, whose state it returns. It searches the memtables,
+// which costs a dozen CPU cache misses, only for the keys that may have changed since the last flush.
 func (m *machine) loadHeads(keys, heads [][]byte, indexes []int) (read state, err error) {
-	err = m.readSnapshot(func(s *snapshot) error {
+	flushedCount := 0
+	partitionIndexes := func() bool {
+		flushedIndex := m.flushedIndex.Load()
+		for position, index := range indexes {
+			if flushedIndex != 0 && m.getModifiedIndex(keys[index]).Load() <= flushedIndex {
+				indexes[position], indexes[flushedCount] = indexes[flushedCount], index
+				flushedCount++
+			}
+		}
+		return flushedCount > 0
+	}
+	err = m.readSnapshotWith(partitionIndexes, func(s *snapshot) error {
 		read = s.state
-		return s.readHeads(keys, heads, indexes)
+		if flushedCount > 0 {
+			if err := s.readHeads(keys, heads, indexes[:flushedCount]); err != nil || flushedCount == len(indexes) {
+				return err
+			}
+			s.iterator.SetOptions(makeIteratorOptions(false))
+		}
+		return s.readHeads(keys, heads, indexes[flushedCount:])
 	})
 	return read, err
+}
+
+// updateFlushedIndex reads the index of the last journal record in the tables.
+func (m *machine) updateFlushedIndex() error {
+	return m.readSnapshotWith(func() bool { return true }, func(s *snapshot) error {
+		journal := getPrefixBounds(journalPrefix)
+		if s.iterator.SetBounds(journal.lower, journal.upper); !s.iterator.Last() {
+			return s.iterator.Error()
+		}
+		m.commitMutex.RLock()
+		defer m.commitMutex.RUnlock()
+		if index := binary.BigEndian.Uint64(s.iterator.Key()[1:]); s.generation == m.published.generation && index >= s.restoredIndex {
+			m.flushedIndex.Store(index)
+		}
+		return nil
+	})
 }
 
 // fillCache adds heads that were read in the given state, except those that an entry may have changed
