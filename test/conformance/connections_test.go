@@ -5,8 +5,12 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strings"
+	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/test/testcluster"
 )
 
 // pendingRequest is written at once, and its response is checked after all others were written.
@@ -66,4 +70,25 @@ func checkConcurrentConnections(c client) {
 			}
 		}
 	}
+}
+
+// A request that arrives just as an otherwise idle gateway goes to sleep must wake it. Any other traffic
+// would hide a lost wakeup, so this test has a cluster of its own.
+func TestIdleGatewayReadsEveryRequest(t *testing.T) {
+	testcluster.RunIsolated(t, func() {
+		c := startClient(t)
+		request := c.formatHead(http.MethodGet, "/healthz")
+		first, second := c.dialGateway(), c.dialGateway()
+		for end := time.Now().Add(5 * time.Second); time.Now().Before(end); {
+			first.writeText(request)
+			for start, delay := time.Now(), rand.N(100*time.Microsecond); time.Since(start) < delay; {
+				continue // time.Sleep is too coarse.
+			}
+			second.writeText(request)
+			for _, opened := range []connection{first, second} {
+				require.NoError(t, opened.SetReadDeadline(time.Now().Add(maxReplyTime)))
+				opened.readResponse(http.MethodGet).requireStatus(http.StatusOK)
+			}
+		}
+	})
 }
