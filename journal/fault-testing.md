@@ -51,13 +51,26 @@ It does not model a disk that reorders or tears writes in its own cache.
 Dropping one direction's packets soon stalls TCP in both, so it behaves almost like a symmetric partition. Dropping only
 the connections that one side dials leaves a node that hears everything and can answer no Raft message. Only that kind
 found a defect: such a root voter still named a leader, so nodes kept following its frozen map, and puts on the majority
-side failed with a stale epoch for as long as the partition lasted.
+side failed with a stale epoch for as long as the partition lasted. A first directed test passed, because a standing
+leader keeps sending entries without acknowledgements; the map freezes at once only under a new leader.
 
-Pausing a gateway found another: its read deadlines passed during the pause, and it answered valid requests with 400.
+## Other defects found
+
+- A paused gateway's read deadlines passed, and it answered valid requests with 400.
+- The gateway's poller lost a wakeup. `EPOLL_CTL_MOD` wakes nobody for an item that is still on the ready list, so input
+  that arrived just before the poller went to sleep waited for the next event on any connection. Load hides this: every
+  fault scenario passed, and one conformance run on 2 busy cores failed. The first guesses, a starved test client and
+  head-of-line blocking, were wrong; `ss` showed unread input. Two requests 0 to 400 µs apart on an idle gateway reproduce
+  it in 4 of 5 runs of 10 s, and in none with a second `epoll_wait` after the gate opens.
+
+## Cost of a history
+
+A 60 s run at 2,000 tasks per second has 231,000 attempts and is 25 MB compressed. Loading and checking it takes 6.2 s and
+350 MiB on 2 cores. 30 minutes at the default rate is 6 times as long a history; that was not run.
 
 ## Failover gaps
 
-`TestFailover`, 6 control and 6 storage nodes, about 480 requests per second, on 16 cores shared with other clusters
+`TestFailover`, 6 control nodes with 6 index groups, 6 storage nodes, about 480 requests per second, on 16 cores shared with other clusters
 (load average 30 to 60). A gap is the longest time between two answered requests of any tenant. Without a fault it is
 about 0.2 s, because the least busy tenant is that idle. Three samples each:
 

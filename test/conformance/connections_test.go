@@ -75,13 +75,14 @@ func checkConcurrentConnections(c client) {
 // A request that arrives just as an otherwise idle gateway goes to sleep must wake it. Any other traffic
 // would hide a lost wakeup, so this test has a cluster of its own.
 func TestIdleGatewayReadsEveryRequest(t *testing.T) {
+	testcluster.RequireFullSuite(t)
 	testcluster.RunIsolated(t, func() {
 		c := startClient(t)
 		request := c.formatHead(http.MethodGet, "/healthz")
 		first, second := c.dialGateway(), c.dialGateway()
-		for end := time.Now().Add(5 * time.Second); time.Now().Before(end); {
+		for end := time.Now().Add(10 * time.Second); time.Now().Before(end); {
 			first.writeText(request)
-			for start, delay := time.Now(), rand.N(100*time.Microsecond); time.Since(start) < delay; {
+			for start, delay := time.Now(), rand.N(400*time.Microsecond); time.Since(start) < delay; {
 				continue // time.Sleep is too coarse.
 			}
 			second.writeText(request)
