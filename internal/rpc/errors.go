@@ -19,6 +19,8 @@ const (
 	CodeNotLeader
 	// CodeInvalid: the request had no effect, and repeating it cannot succeed.
 	CodeInvalid
+	// CodeBusy: the request had no effect, because a queue is full. The node is working, so the caller should wait and repeat it.
+	CodeBusy
 )
 
 // Error is a classified failure.

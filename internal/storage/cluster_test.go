@@ -16,6 +16,7 @@ import (
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/storage/segment"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -49,6 +50,7 @@ type testGroup struct {
 	spans         []*wire.Span
 	heads         map[string]testHead
 	isUnreachable bool
+	busyCount     int // calls that it has yet to refuse
 	callCount     int
 	maxPrefixes   int // per response; 0 is unlimited
 	editResponse  func(*wire.ListReferencesResponse)
@@ -119,6 +121,10 @@ func (c *testCluster) ListReferences(_ context.Context, request *wire.ListRefere
 	if group.callCount++; group.isUnreachable {
 		c.now = c.now.Add(timeout)
 		return nil, errUnreachable
+	}
+	if group.busyCount > 0 {
+		group.busyCount--
+		return nil, rpc.Errorf(rpc.CodeBusy, "queue is full")
 	}
 	heads := slices.SortedFunc(maps.Values(group.heads), func(a, b testHead) int { return bytes.Compare(a.hash[:], b.hash[:]) })
 	response := &wire.ListReferencesResponse{EpochFloor: group.epochFloor, OwnedSpans: group.spans}

@@ -29,7 +29,8 @@ func (p peers) FetchBodies(ctx context.Context, nodeID uint32, request *wire.Fet
 }
 
 // ListReferences asks a random replica. It asks the next one after a failure, and also, without
-// abandoning the first, after each third of timeout.
+// abandoning the first, after each third of timeout. It returns a busy replica's refusal unless
+// another call is outstanding, because the other replicas are probably as busy.
 func (p peers) ListReferences(ctx context.Context, request *wire.ListReferencesRequest, timeout time.Duration) (*wire.ListReferencesResponse, error) {
 	type outcome struct {
 		response *wire.ListReferencesResponse
@@ -53,7 +54,9 @@ func (p peers) ListReferences(ctx context.Context, request *wire.ListReferencesR
 			if err = finished.err; err == nil || ctx.Err() != nil {
 				return finished.response, err
 			}
-			failedCount++
+			if failedCount++; failedCount == startedCount && rpc.Classify(err).Code == rpc.CodeBusy {
+				return nil, err
+			}
 		case <-time.After(timeout / 3):
 		}
 	}

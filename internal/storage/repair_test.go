@@ -42,6 +42,17 @@ func TestRepairPullsBeforeTheFenceAndIsDoneAfterIt(t *testing.T) {
 	require.Equal(t, c.current.EpochFloor, report.EpochFloor)
 }
 
+func TestPassWaitsForBusyGroupWithoutListingTheOthersAgain(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.putBodies(20, 100, 2, 3)
+	c.groups[highGroupID].busyCount = 30
+	reports := c.nodes[1].reconcileAll()
+	require.Len(t, reports, 1)
+	require.True(t, isDone(reports[0]))
+	require.Len(t, c.nodes[1].store.bodies, 20)
+	require.Equal(t, []int{1, 31}, []int{c.groups[lowGroupID].callCount, c.groups[highGroupID].callCount})
+}
+
 func TestRepairUsesBatchesAndEverySource(t *testing.T) {
 	c := newTestCluster(t, 3)
 	for range 4 {

@@ -92,5 +92,10 @@ func serveScan[R any](s *Service, groupID uint32, reply func(*R, error), read fu
 		reply(nil, rpc.NewNotLeaderError(groupID, 0))
 		return
 	}
+	// A refusal before the barrier costs the group's leader nothing.
+	if err := s.scanWorkers.checkRoom(); err != nil {
+		reply(nil, err)
+		return
+	}
 	serveAfterBarrier(g, s.scanWorkers, read, reply)
 }

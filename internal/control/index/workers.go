@@ -7,7 +7,12 @@ import (
 	"github.com/corvane/certkv/internal/rpc"
 )
 
-const maxQueuedJobs = 8192
+const (
+	maxQueuedJobs = 8192
+	// A throttled job takes tens of milliseconds with its pause. In a longer queue jobs would outlive their
+	// callers' timeouts, and the workers would run only jobs that nobody waits for.
+	maxQueuedJobsPerThrottledWorker = 16
+)
 
 // job is blocking work. Exactly one of its functions is called.
 type job struct {
@@ -38,10 +43,26 @@ func newWorkerPool(runtime consensus.Runtime, name string, workerCount int, isTh
 	return pool
 }
 
+// checkRoom returns the error with which a job would fail if it were submitted now.
+func (p *workerPool) checkRoom() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.checkRoomLocked()
+}
+
+func (p *workerPool) checkRoomLocked() error {
+	switch length := len(p.queue); {
+	case p.isClosed || length >= maxQueuedJobs:
+		return rpc.Errorf(rpc.CodeUnavailable, "%s queue accepts no request: closed=%t, length=%d", p.name, p.isClosed, length)
+	case p.isThrottled && length >= maxQueuedJobsPerThrottledWorker*len(p.workers):
+		return rpc.Errorf(rpc.CodeBusy, "%s queue is full: length=%d", p.name, length)
+	}
+	return nil
+}
+
 func (p *workerPool) submit(submitted job) {
 	p.mutex.Lock()
-	if p.isClosed || len(p.queue) >= maxQueuedJobs {
-		err := rpc.Errorf(rpc.CodeUnavailable, "%s queue accepts no request: closed=%t, length=%d", p.name, p.isClosed, len(p.queue))
+	if err := p.checkRoomLocked(); err != nil {
 		p.mutex.Unlock()
 		submitted.fail(err)
 		return

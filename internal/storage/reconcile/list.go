@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -22,6 +23,9 @@ const (
 	maxListDoublings = 3
 	// After a failure, passes skip the group for this long.
 	groupRetryDelay = time.Second
+	// The wait for a busy group doubles from minBusyDelay, up to maxBusyDoublings times.
+	minBusyDelay     = 50 * time.Millisecond
+	maxBusyDoublings = 5
 	// A list that does not cover the key space is read again after this long: a range was moving.
 	relistDelay    = 100 * time.Millisecond
 	maxRelistCount = 2
@@ -148,7 +152,7 @@ func (r *Reconciler) queryGroup(ctx context.Context, groupID uint32, prefixes []
 		for _, prefix := range prefixes {
 			request.Prefixes = append(request.Prefixes, prefix.Encode())
 		}
-		response, err := r.config.Lister.ListReferences(ctx, request, timeout)
+		response, err := r.listWhenAdmitted(ctx, request, timeout)
 		if err == nil {
 			err = validateReferences(response, prefixes)
 		}
@@ -164,6 +168,19 @@ func (r *Reconciler) queryGroup(ctx context.Context, groupID uint32, prefixes []
 		prefixes = prefixes[len(response.References):]
 	}
 	return answers
+}
+
+// listWhenAdmitted repeats request while the group is busy. To fail instead would discard the answers of all other groups,
+// and the repeated pass would keep them busy.
+func (r *Reconciler) listWhenAdmitted(ctx context.Context, request *wire.ListReferencesRequest, timeout time.Duration) (*wire.ListReferencesResponse, error) {
+	// The delays differ by node, so that nodes that were refused together do not return together.
+	baseDelay := minBusyDelay + minBusyDelay*time.Duration(r.config.NodeID%16)/16
+	for attempt := 0; ; attempt++ {
+		response, err := r.config.Lister.ListReferences(ctx, request, timeout)
+		if err == nil || rpc.Classify(err).Code != rpc.CodeBusy || !r.config.Runtime.Sleep(ctx, baseDelay<<min(attempt, maxBusyDoublings)) {
+			return response, err
+		}
+	}
 }
 
 // validateReferences rejects a malformed response, which must not lead to a deletion.
