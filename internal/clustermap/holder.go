@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/wire"
@@ -18,17 +19,21 @@ type Holder struct {
 type publishedMap struct {
 	clusterMap *Map
 	replaced   chan struct{}
+	receivedAt time.Time // only for metrics
 }
 
 // NewHolder returns a Holder with the zero Map.
 func NewHolder() *Holder {
 	holder := &Holder{}
-	holder.current.Store(&publishedMap{&Map{}, make(chan struct{})})
+	holder.current.Store(&publishedMap{&Map{}, make(chan struct{}), time.Now()})
 	return holder
 }
 
 // Get returns the newest map.
 func (h *Holder) Get() *Map { return h.current.Load().clusterMap }
+
+// GetReceiveTime returns when the newest map was published in this process.
+func (h *Holder) GetReceiveTime() time.Time { return h.current.Load().receivedAt }
 
 // Watch returns the newest map, and a channel that is closed when it is replaced.
 func (h *Holder) Watch() (*Map, <-chan struct{}) {
@@ -56,7 +61,7 @@ func (h *Holder) Publish(next *Map) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if previous := h.current.Load(); next.Epoch > previous.clusterMap.Epoch {
-		h.current.Store(&publishedMap{next, make(chan struct{})})
+		h.current.Store(&publishedMap{next, make(chan struct{}), time.Now()})
 		close(previous.replaced)
 	}
 }

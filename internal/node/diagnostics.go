@@ -21,6 +21,8 @@ func newRegistry(base *Base) *prometheus.Registry {
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "certkv_map_epoch", Help: "Epoch of this node's cluster map."},
 			func() float64 { return float64(base.Maps.Get().Epoch) }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "certkv_map_received_timestamp_seconds", Help: "When this node received its cluster map."},
+			func() float64 { return float64(base.Maps.GetReceiveTime().UnixMilli()) / 1000 }),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "certkv_certificate_expiry_timestamp_seconds", Help: "When this node's certificate expires."},
 			func() float64 { return float64(base.Credentials.ExpiresAt.Unix()) }),
 	)
