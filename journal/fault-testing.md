@@ -82,3 +82,10 @@ about 0.2 s, because the least busy tenant is that idle. Three samples each:
 | Storage node killed, paused or cut off | 0.14 to 0.25 | 0.30 to 0.40 |
 
 With two of a body's members down, its put succeeded after 2.1 to 2.7 s (three runs).
+
+## Reply times on starved cores
+
+With four clusters and two race-instrumented clients on 2 cores of a machine at load average 70, `TestSymmetricPartition`
+failed `replies-conform` in both runs: attempts took up to about 12.3 s against a bound of 12 s. No other promise was
+violated. The client's own delays count towards that time, so the gateway's share is unknown. The bound is unchanged, and the
+scenario runs only in `make fault-test`, which gives a cluster 4 cores where the machine has them.

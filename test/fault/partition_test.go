@@ -24,6 +24,7 @@ func (s *scenario) partitionMinority(inject injector, kind string) {
 }
 
 func TestSymmetricPartition(t *testing.T) {
+	testcluster.RequireFullSuite(t)
 	runScenario(t, func(s *scenario) {
 		s.RequirePartitions()
 		s.startLoad()
