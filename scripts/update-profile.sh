@@ -1,0 +1,23 @@
+#!/usr/bin/env bash
+# Usage: scripts/update-profile.sh [PORT]
+# Records cmd/certkv/default.pgo, which `go build` uses for profile-guided optimization, on a temporary
+# local cluster. A stale profile costs only speed. Needs curl, jq and about 5 GB of disk.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+directory=$(mktemp -d)
+trap 'bin/certkv cluster down --dir "$directory/cluster"; rm -rf "$directory"' EXIT
+make build
+bin/certkv cluster up --dir "$directory/cluster" --port "${1:-7400}" --detach >/dev/null
+gateway=$(jq -r '.gateways[0]' "$directory/cluster/cluster.json")
+token=$(jq -r .admin_token "$directory/cluster/cluster.json")
+jq '.key_count = 60000' workloads/mixed.json >"$directory/workload.json"
+bench=(bin/certkv bench --cluster-dir "$directory/cluster" --workload "$directory/workload.json" --state "$directory/state")
+"${bench[@]}" --preload-only
+"${bench[@]}" --rate 40000 --warmup 1s --duration 12s &
+for node in gateway-0 control-{0..2} storage-{0..1}; do
+  curl --fail --silent --header "Authorization: Bearer $token" --output "$directory/$node.pprof" \
+    "$gateway/debug/pprof/profile?seconds=12&node=$node" &
+done
+wait
+go tool pprof -proto "$directory"/*.pprof >"$directory/merged"
+mv "$directory/merged" cmd/certkv/default.pgo
