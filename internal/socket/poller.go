@@ -93,11 +93,14 @@ func (p *Poller) Poll(ready []*PolledConn, mustWait bool) ([]*PolledConn, error)
 	}
 	err := p.gateRaw.Read(func(gate uintptr) bool {
 		count, _ = unix.EpollWait(p.epoll, p.events, 0) // without a timeout it cannot be interrupted
+		if count <= 0 && mustWait && !isGateOpen {
+			// Opening the gate wakes nobody for input that arrived while it was closed, so look again.
+			setGate(gate, unix.EPOLLIN)
+			count, _ = unix.EpollWait(p.epoll, p.events, 0)
+		}
 		isDone := count > 0 || !mustWait
 		if isDone && isGateOpen {
 			setGate(gate, 0)
-		} else if !isDone && !isGateOpen {
-			setGate(gate, unix.EPOLLIN)
 		}
 		return isDone
 	})
