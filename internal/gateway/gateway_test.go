@@ -63,10 +63,11 @@ func TestGetSkipsCorruptAndSilentCopies(t *testing.T) {
 func TestGetOfACollectedBodyReadsTheHeadAgain(t *testing.T) {
 	c := startFakeCluster(t, func(c *fakeCluster) {
 		c.bodies[5][body.Sum([]byte("new"))] = []byte("new")
-		next := newHead(1, "old")
-		c.onLookup = func(uint32, *wire.LookupRequest) (head *wire.Head, _ error) {
-			head, next = next, newHead(2, "new")
-			return head, nil
+		c.onLookup = func(_ uint32, request *wire.LookupRequest) (*wire.Head, error) {
+			if request.CallerConfirmsTerm { // the leader has not applied the overwrite
+				return newHead(1, "old"), nil
+			}
+			return newHead(2, "new"), nil
 		}
 	})
 	head, value, err := c.beginOperation(t).Get([]byte("key"), nil)

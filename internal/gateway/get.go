@@ -13,6 +13,7 @@ func (o *Operation) GetHead(key []byte) (*wire.Head, error) {
 	if err := o.setKey(key); err != nil {
 		return nil, err
 	}
+	o.lookup.needsBarrier = false
 	return &o.head, o.readHead()
 }
 
@@ -52,8 +53,9 @@ func (o *Operation) Get(key []byte, needsValue func(*wire.Head) bool) (*wire.Hea
 		if loadErr == nil {
 			return head, value, nil
 		}
-		// The body may have moved, or the key was overwritten and its old body collected.
+		// The body may have moved, or it was collected after an overwrite, which the leader may not have applied yet.
 		failedVersion := head.Version
+		o.lookup.needsBarrier = true
 		if round >= maxFetchRounds || !o.waitToRetry(8*(round-1)) {
 			return nil, nil, loadErr
 		}

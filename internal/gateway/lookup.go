@@ -18,6 +18,8 @@ type lookup struct {
 	groupID  uint32
 	indexKey []byte
 	deadline time.Time
+	// needsBarrier asks for a state that has every committed write, not only the acknowledged ones.
+	needsBarrier bool
 
 	encodedHead []byte // empty if the key is absent
 	// Either a goroutine waits for finished, or the lookup belongs to prefetch.
@@ -46,7 +48,11 @@ func (g *Gateway) sendLookups(lookups []*lookup) {
 				batch.deadline = item.deadline
 			}
 		}
-		round.batches = append(round.batches, batch)
+		if slices.ContainsFunc(items, func(item *lookup) bool { return item.needsBarrier }) {
+			g.sendWithBarrier(batch)
+		} else {
+			round.batches = append(round.batches, batch)
+		}
 	})
 	round.start()
 }
