@@ -13,16 +13,17 @@ import (
 	"github.com/corvane/certkv/internal/deployment"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/httpapi"
-	"github.com/corvane/certkv/internal/heap"
 	"github.com/corvane/certkv/internal/node"
 	"github.com/corvane/certkv/internal/storage"
+	"github.com/corvane/certkv/internal/tuning"
 )
 
 func newControlCommand() *cobra.Command {
 	var options control.Options
 	command := newRoleCommand(credentials.RoleControl, "Run a control node", "127.0.0.1:7500", func(ctx context.Context, config node.Config) error {
-		heap.UseHugePages(2 << 30)
-		heap.SetHeadroom(50, 64<<20)
+		tuning.UseHugePages(2 << 30)
+		tuning.SetHeadroom(50, 64<<20)
+		tuning.RelaxTimers()
 		return control.Run(ctx, config, options)
 	})
 	command.Flags().StringVar(&options.DataDirectory, "data-dir", "", "directory of the Raft logs and the key index")
@@ -35,7 +36,8 @@ func newControlCommand() *cobra.Command {
 func newStorageCommand() *cobra.Command {
 	var options storage.Options
 	command := newRoleCommand(credentials.RoleStorage, "Run a storage node", "127.0.0.1:7600", func(ctx context.Context, config node.Config) error {
-		heap.SetHeadroom(100, 8<<20)
+		tuning.SetHeadroom(100, 8<<20)
+		tuning.RelaxTimers()
 		return storage.Run(ctx, config, options)
 	})
 	command.Flags().StringVar(&options.DataDirectory, "data-dir", "", "directory of the stored bodies")
@@ -47,8 +49,8 @@ func newStorageCommand() *cobra.Command {
 func newGatewayCommand() *cobra.Command {
 	var options httpapi.Options
 	command := newRoleCommand(credentials.RoleGateway, "Run a gateway", "127.0.0.1:7400", func(ctx context.Context, config node.Config) error {
-		heap.UseHugePages(2 * cmp.Or(options.CacheBytes, gateway.DefaultCacheBytes))
-		heap.SetHeadroom(40, 256<<20)
+		tuning.UseHugePages(2 * cmp.Or(options.CacheBytes, gateway.DefaultCacheBytes))
+		tuning.SetHeadroom(40, 256<<20)
 		return httpapi.Run(ctx, config, options)
 	})
 	flags := command.Flags()

@@ -1,6 +1,6 @@
-// Package heap adapts the Go runtime's memory management to a long-running server. Its settings apply to
-// the whole process, so only the command calls it. See journal/heap.md.
-package heap
+// Package tuning adapts the Go runtime to a long-running server. Its settings apply to the whole process,
+// so only the command calls it. See journal/runtime-tuning.md.
+package tuning
 
 import (
 	"os"
