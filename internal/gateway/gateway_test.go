@@ -34,6 +34,29 @@ func TestDeposedLeaderCannotAnswerARead(t *testing.T) {
 	require.EqualValues(t, 2, head.Version)
 }
 
+func TestBatchAtItsDeadlineStillWaitsForTheLeader(t *testing.T) {
+	c := startFakeCluster(t, func(c *fakeCluster) {
+		c.onLookup = func(uint32, *wire.LookupRequest) (*wire.Head, error) {
+			return nil, rpc.Errorf(rpc.CodeUnavailable, "no head")
+		}
+	})
+	c.mutex.Lock() // keeps every node from answering
+	defer c.mutex.Unlock()
+	startedAt := time.Now()
+	_, err := callLeader(c.gateway.leaders, testGroupID, wire.Lookup, &wire.LookupRequest{GroupId: testGroupID}, startedAt)
+	require.Error(t, err)
+	require.GreaterOrEqual(t, time.Since(startedAt), minLeaderCallTimeout)
+}
+
+func TestRetryDelaysGrowWithTheOperationsAge(t *testing.T) {
+	c := startFakeCluster(t, func(*fakeCluster) {})
+	operation := c.beginOperation(t)
+	startedAt := time.Now()
+	operation.deadline = startedAt.Add(answerTimeout / 2)
+	require.True(t, operation.waitToRetry(100))
+	require.GreaterOrEqual(t, time.Since(startedAt), maxRetryDelay)
+}
+
 func TestQuorumCountsOnlyTheLeadersVotersInItsTerm(t *testing.T) {
 	response := &wire.LookupResponse{Term: 5, Voters: []uint64{1, 2, 3, 4, 5}}
 	second := &wire.ReplicaTerm{GroupId: testGroupID, ReplicaId: 2, Term: 5}

@@ -18,6 +18,9 @@ import (
 const (
 	leaderCheckInterval = 50 * time.Millisecond
 	leaderProbeTimeout  = 500 * time.Millisecond
+	// A batch has the earliest deadline of its items. Without a minimum, one item's last attempt would fail
+	// the whole batch, whose items would age and fail later batches in turn, long after the leader recovered.
+	minLeaderCallTimeout = 500 * time.Millisecond
 )
 
 // leaderTracker sends calls to index leaders. A short timeout would fail a leader that is only slow, and
@@ -55,7 +58,7 @@ func startLeaderTracker(base *node.Base) *leaderTracker {
 	return t
 }
 
-// startLeaderCall calls done once, by deadline at the latest. done must not block.
+// startLeaderCall calls done once, by deadline or after minLeaderCallTimeout if that is later. done must not block.
 func startLeaderCall[Q, R any, PQ rpc.Message[Q], PR rpc.Message[R]](t *leaderTracker, groupID uint32, target rpc.Target,
 	method rpc.Method[Q, R, PQ, PR], request PQ, deadline time.Time, done func(PR, error),
 ) {
@@ -63,7 +66,7 @@ func startLeaderCall[Q, R any, PQ rpc.Message[Q], PR rpc.Message[R]](t *leaderTr
 	t.mutex.Lock()
 	t.calls[call] = struct{}{}
 	t.mutex.Unlock()
-	method.Start(t.router.Client, target, request, nil, max(time.Until(deadline), time.Millisecond), func(response PR, _ []byte, err error) {
+	method.Start(t.router.Client, target, request, nil, max(time.Until(deadline), minLeaderCallTimeout), func(response PR, _ []byte, err error) {
 		t.mutex.Lock()
 		_, isActive := t.calls[call]
 		delete(t.calls, call)

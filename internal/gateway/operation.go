@@ -9,6 +9,11 @@ import (
 	"github.com/corvane/certkv/internal/wire"
 )
 
+const (
+	ageToRetryDelayRatio = 8
+	maxRetryDelay        = 400 * time.Millisecond
+)
+
 // Operation is one admitted request of a tenant. It belongs to one goroutine. Whatever its methods
 // return is valid until its next method call or Close.
 type Operation struct {
@@ -59,9 +64,14 @@ func (o *Operation) setKey(key []byte) error {
 }
 
 // waitToRetry reports false if the operation's time is used up. The first retries follow a leader hint at once.
+// Later delays grow with the operation's age, so that retries do not multiply the load of an overloaded leader.
 func (o *Operation) waitToRetry(attempt int) bool {
+	remaining := time.Until(o.deadline)
 	delay := min(time.Duration(attempt/2)*2*time.Millisecond, routing.RetryDelay)
-	if time.Until(o.deadline) <= delay {
+	if delay == routing.RetryDelay {
+		delay = min(max(delay, (answerTimeout-remaining)/ageToRetryDelayRatio), maxRetryDelay)
+	}
+	if remaining <= delay {
 		return false
 	}
 	o.gateway.metrics.retries.Inc()
