@@ -111,7 +111,7 @@ func (r *Replica) runApplyTask() {
 func (r *Replica) applyBatches(items []applyItem) error {
 	var batch *pebble.Batch
 	if r.options.IsBatchUnindexed {
-		batch = r.machineStore.DB.NewBatch()
+		batch = r.machineStore.DB.NewBatch(pebble.WithMaxRetainedSizeBytes(maxRetainedBuffer))
 	} else {
 		batch = r.machineStore.DB.NewIndexedBatch()
 	}

@@ -25,8 +25,6 @@ import (
 
 const (
 	defaultCacheBytes = 512 << 20
-	// A node typically leads up to this many index groups, each with a head cache.
-	expectedLedGroups = 2
 	shutdownTimeout   = 3 * time.Second
 )
 
@@ -117,7 +115,7 @@ func (n *controlNode) openReplicas() (err error) {
 	}
 	n.index = index.NewService(index.Options{
 		Host: n.host, Maps: n.Maps, Verifier: receipt.NewVerifier(n.Credentials.ReceiptKey),
-		Logger: n.Logger, Registerer: n.Registry, CacheBytes: n.options.CacheBytes / 2 / expectedLedGroups,
+		Logger: n.Logger, Registerer: n.Registry, CacheBytes: n.options.CacheBytes / 2,
 	})
 	return nil
 }

@@ -22,13 +22,20 @@ type headCache struct {
 	seed maphash.Seed
 	// positions maps a key's hash to chunk number << cacheChunkShift | offset.
 	positions map[uint64]uint64
-	// chunks is a ring, indexed by chunk number. Its length is a constant.
-	chunks      [][]byte
-	chunkNumber uint64
+	// chunks is a ring, indexed by chunk number. Its length is a constant. At most maxChunkCount are in use.
+	chunks                    [][]byte
+	maxChunkCount             uint64
+	oldestNumber, chunkNumber uint64
 }
 
 func newHeadCache(capacityBytes int64, seed maphash.Seed) headCache {
-	return headCache{seed: seed, positions: map[uint64]uint64{}, chunks: make([][]byte, max(2, capacityBytes/cacheChunkCost))}
+	chunkCount := uint64(max(2, capacityBytes/cacheChunkCost))
+	return headCache{seed: seed, positions: map[uint64]uint64{}, chunks: make([][]byte, chunkCount), maxChunkCount: chunkCount}
+}
+
+// divideCapacity limits the cache to its initial capacity divided by divisor.
+func (c *headCache) divideCapacity(divisor int) {
+	c.maxChunkCount = uint64(max(2, len(c.chunks)/divisor))
 }
 
 func (c *headCache) clear() {
@@ -64,19 +71,30 @@ func (c *headCache) put(key, head []byte) {
 	*chunk = append(append(*chunk, key...), head...)
 }
 
-// startChunk evicts the oldest chunk.
+// startChunk evicts at most two chunks, so a cache shrinks without a long pause.
 func (c *headCache) startChunk() *[]byte {
 	c.chunkNumber++
-	chunk, evictedNumber := c.getChunk(c.chunkNumber), c.chunkNumber-uint64(len(c.chunks))
+	for range 2 {
+		if c.chunkNumber-c.oldestNumber >= c.maxChunkCount {
+			c.evictOldestChunk()
+		}
+	}
+	chunk := c.getChunk(c.chunkNumber)
+	*chunk = make([]byte, 0, cacheChunkSize)
+	return chunk
+}
+
+func (c *headCache) evictOldestChunk() {
+	chunk := c.getChunk(c.oldestNumber)
 	for rest := *chunk; len(rest) > 0; {
 		var key []byte
 		key, _, rest = splitCacheRecord(rest)
-		if hash := maphash.Bytes(c.seed, key); c.positions[hash]>>cacheChunkShift == evictedNumber {
+		if hash := maphash.Bytes(c.seed, key); c.positions[hash]>>cacheChunkShift == c.oldestNumber {
 			delete(c.positions, hash)
 		}
 	}
-	*chunk = make([]byte, 0, cacheChunkSize)
-	return chunk
+	*chunk = nil
+	c.oldestNumber++
 }
 
 // replaceAll updates those of heads that are cached.

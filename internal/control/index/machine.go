@@ -17,9 +17,9 @@ import (
 
 const (
 	modificationSlotCount = 1 << 18
-	// Clearing a map takes time in proportion to its capacity, so a large one is not reused.
-	maxReusedHeadCount = 1024
-	countersSize       = 24
+	// Clearing a map takes time in proportion to its capacity, so one that is this sparse is not reused.
+	maxPendingHeadsSparsity = 64
+	countersSize            = 24
 )
 
 // state is the small part of a group's state at one log index.
@@ -56,14 +56,15 @@ func (s *state) isMoving(key []byte, phase wire.MovePhase) bool {
 // mutex, which is never held during I/O.
 type machine struct {
 	// The fields of this paragraph belong to Restore, Apply and Commit.
-	next         state
-	batch        *pebble.Batch
-	writes       sortedWrites      // of heads and secondary indexes, for batch
-	pendingHeads map[string][]byte // the uncommitted heads; empty for a deleted key
-	pendingBytes arena
-	results      *resultTable
-	keyBuffer    []byte
-	valueBuffer  []byte
+	next            state
+	batch           *pebble.Batch
+	writes          sortedWrites      // of heads and secondary indexes, for batch
+	pendingHeads    map[string][]byte // the uncommitted heads; empty for a deleted key
+	maxPendingCount int               // the largest size that pendingHeads has had
+	pendingBytes    arena
+	results         *resultTable
+	keyBuffer       []byte
+	valueBuffer     []byte
 
 	tenants tenantTable
 	seed    maphash.Seed
@@ -173,8 +174,8 @@ func (m *machine) Commit(commitBatch func() error) error {
 		return err
 	}
 	m.publish(func() { m.cache.replaceAll(m.pendingHeads) })
-	if len(m.pendingHeads) > maxReusedHeadCount {
-		m.pendingHeads = map[string][]byte{}
+	if m.maxPendingCount = max(m.maxPendingCount, len(m.pendingHeads)); m.maxPendingCount > maxPendingHeadsSparsity*(1+len(m.pendingHeads)) {
+		m.pendingHeads, m.maxPendingCount = map[string][]byte{}, 0
 	}
 	clear(m.pendingHeads)
 	m.batch, m.pendingBytes.block = nil, m.pendingBytes.block[:0]

@@ -72,6 +72,7 @@ func (m *maintainer) runMaintenance() {
 	}
 	m.task.Schedule(maintenanceInterval)
 	m.group.load.updateRates(m.runtime.Now())
+	m.group.machine.divideCache(max(1, m.group.service.countLedGroups()))
 	m.cancelAbandonedMove()
 	_ = m.group.machine.updateFlushedIndex() // After a failure, reads only search more; the sweep reports it.
 	if nowMs, err := m.group.getTime(); err == nil && !m.isSweeping.Load() {

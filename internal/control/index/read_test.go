@@ -219,3 +219,20 @@ func TestReferencesAreDistinctAndSplitByPrefix(t *testing.T) {
 	findRequest.Limit = 1
 	require.Equal(t, [][]byte{found[:]}, call(h, h.service.FindKeys, findRequest).Hashes)
 }
+
+func TestHeadCacheShrinksToItsShareAndGrowsAgain(t *testing.T) {
+	cache, head, keyCount := newHeadCache(8*cacheChunkCost, maphash.MakeSeed()), make([]byte, cacheChunkSize/4-cacheHeaderSize-1), 0
+	for _, divisor := range []int{1, 4, 2, 1} {
+		cache.divideCapacity(divisor)
+		for range 40 {
+			cache.put([]byte{byte(keyCount)}, head)
+			keyCount++
+		}
+		expectedCount := 4 * 8 / divisor
+		require.Len(t, cache.positions, expectedCount)
+		for number := range keyCount {
+			_, ok := cache.get([]byte{byte(number)})
+			require.Equal(t, number >= keyCount-expectedCount, ok, "divisor=%d, number=%d", divisor, number)
+		}
+	}
+}

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	defaultCacheBytes = 128 << 20
+	defaultCacheBytes = 256 << 20
 	// More workers than cores keep the cores busy while some wait for the disk.
 	minReadWorkerCount = 4
 	coresPerScanWorker = 4
@@ -35,7 +35,7 @@ type Options struct {
 	Runtime    consensus.Runtime
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
-	// CacheBytes bounds the head cache of each group that this node leads. The default is 128 MiB.
+	// CacheBytes bounds the head caches. The groups that this node leads get equal shares. The default is 256 MiB.
 	CacheBytes int64
 	// CoreCount sizes the worker pools. The default is GOMAXPROCS.
 	CoreCount int
@@ -150,6 +150,15 @@ func (s *Service) Close() {
 }
 
 func (s *Service) getGroup(groupID uint32) *group { return (*s.groups.Load())[groupID] }
+
+func (s *Service) countLedGroups() (groupCount int) {
+	for _, g := range *s.groups.Load() {
+		if g.replica.Status().IsServingLeader {
+			groupCount++
+		}
+	}
+	return groupCount
+}
 
 // getLedGroup returns a group whose replica on this node is a serving leader, and that status.
 func (s *Service) getLedGroup(groupID uint32) (*group, *consensus.Status, error) {

@@ -187,3 +187,9 @@ func (m *machine) clearCache() {
 	defer m.mutex.Unlock()
 	m.cache.clear()
 }
+
+func (m *machine) divideCache(groupCount int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.cache.divideCapacity(groupCount)
+}
