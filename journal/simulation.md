@@ -1,0 +1,86 @@
+# Whole-cluster simulation
+
+The fault tests run real processes, so a failure does not replay, and one run covers a few dozen faults. The component
+simulations replay, but each stops at its package's boundary. Both bugs below lie between the Raft host and the code that deletes
+or creates replicas, and no other test had found them.
+
+## Design
+
+| Option | Verdict |
+|---|---|
+| Whole processes in a `testing/synctest` bubble | It would cover the real gateway and RPC layer. But goroutine order, `select` and map order stay random, so seeds do not replay without a patched runtime, and one node cannot be paused. Reasoned, not built. |
+| A model of each component | Fast, but it checks the model. |
+| One event loop that calls the production components, with blocking code in `iter.Pull` coroutines (chosen) | Replays exactly. The loops around the components and the gateway are written a second time. |
+
+It needed two seams: the replica supervisor became a package without I/O, and the range mover takes a clock. Pebble and the segment
+store run on a crashable `MemFS`. Pebble's background goroutines change files but not contents, and did not disturb replay: 40 seeds
+gave the same trace hashes in different processes with `GOMAXPROCS` 1 and 4. A seed with 60 s of virtual faults takes 1 to 2 s.
+
+Each seed draws its own cluster shape and mix of faults. Some faults are injected within milliseconds of a reconfiguration or a step of a move.
+
+Deletions are judged after the run. The history gives each put an interval in which its head certainly existed, and no copy that it
+needs may disappear before that interval ends. Probing the index at each deletion was rejected, because lookups fill caches and commit time advances.
+
+## Bugs found
+
+**A power loss after a voter change lost the group** (1 seed in 700; no disk fault needed). The commit index is saved only with the next
+write. In an idle group, the leader reported the change as done and the outgoing replica was deleted, while no disk recorded that
+the joint configuration had ended. After a power loss the voters were back in it, and rejoin waited forever for the deleted replica.
+The leader now commits an empty entry first, which carries the commit index to a majority's disks. Syncing at every commit of a change
+would not have sufficed, because the leader would not know when its followers had done so.
+Test: `TestConvergedVotersSurvivePowerLossWithoutOutgoingVoters`.
+
+**A new group could deadlock after one disk fault** (2 seeds in 168). Creation ended as soon as the group had a leader, and a voter that
+was down started empty later. Empty replicas answer no polls, so with one lost disk and one restart, too few replicas could rejoin. Without
+that group there is no fence, so collection stopped in the whole cluster. Creation now lasts until every voter has its replica or has been removed.
+Letting empty replicas confirm each other would also work, but weakens the rule that keeps removed replicas out of quorums.
+Test: `TestCreationWaitsForEveryVoter`.
+
+After both fixes, 2,500 seeds passed. They contained 747,000 acknowledged puts, 1.4 million deletions of copies, 96,000 crashes, 13,000 lost or
+rolled-back disks, 36,000 range moves and 5,500 voter changes.
+
+## Wrong guesses in the checker
+
+- "A read that returns a head proves that the head is current in the log" (3 seeds in 700). A lookup with a confirmed term reads the leader's
+  applied state. While its apply task lags, a follower can list references without that head, and the body is collected. The get stays
+  linearizable, but can end in 503 (see `deposed-leader-reads.md`). Only barrier reads now extend a head's interval.
+- "A receipt needs a copy that the checker counts as intact" (14 seeds in 1,500). In 12, a bit flipped while the request was in progress. In 2, a renewal
+  verified a copy seconds after its flip, presumably because the next append had rewritten that block. Flipped copies are now exempt from this one check.
+
+## Removed safeguards
+
+Each row is one change, built with `go test -overlay` and run with seeds 1 to 24 and 60 s of faults.
+
+| Removed | Seeds that failed | Mostly reported as |
+|---|---|---|
+| The pin of a put | 24 | I4 |
+| The fence: commits below the epoch floor | 23 | I4 |
+| The completeness check of reference lists | 23 | I4 |
+| Stored results | 22 | I6 |
+| The gateway's term confirmation | 1 | I5 |
+| The second domain of a certificate | 24 | I1 |
+| The fsync of bodies | 22 | I1 |
+| Previous members keep their copies | 21 | I4 |
+| The freeze of a moving range | 9 | I2, I5 |
+| The checksum of a read body | 5 | I3 |
+| Rejoin | 4 | I2, I4, I8 |
+| The median of clocks, replaced by the maximum | 4 | I4, I7 |
+| The read barrier of lists | 1 | I5, I7 |
+| Pinning every copy after a restart | **0 of 150** | |
+| The read barrier of reference lists | **0 of 150** | |
+| The leadership check after a list's read | **0 of 96** | |
+
+The term confirmation and the list barrier were first caught by 0 of 24 seeds: an isolated leader steps down about when its successor
+is elected, and gateways leave it at the first timeout. One fault now isolates a leader and stalls its timer, and reads sometimes go to any
+node that believes it leads.
+
+The last three rows are gaps. The first needs a witness to restart and finish a pass while a commit with its old receipt is still in flight. The
+second is probably redundant for deletion, because a snapshot that has applied the floor holds every put below it (reasoned). The third is
+a real bug that a review found and the simulation did not; a fault aimed at it (a transfer from a leader with slow reads to one with slow apply) did not
+help in those 96 seeds and was not kept. No defect was planted for I9, whose check only bounds the size of root entries and looks for body hashes in them.
+
+## Not simulated
+
+The real gateway, RPC and HTTP layers; the loops in packages `control`, `storage` and `routing`; the mover's planning policy; tenants and
+idempotency keys; full disks; declaring voters lost. A crash keeps all unsynced data or none, because `MemFS` picks a part in the order of a Go map. A
+crash cannot fall between a write and its sync. The log's and the segment store's own tests cover torn writes.
