@@ -21,8 +21,8 @@ const (
 	// MaxExpirySeconds bounds both forms of expiry: it is the end of the year 9999.
 	MaxExpirySeconds = 253402300799
 
-	// answerTimeout leaves room to send the response within 10 s.
-	answerTimeout = 9500 * time.Millisecond
+	// answerTimeout leaves room for minLeaderCallTimeout and for sending the response within 10 s.
+	answerTimeout = 9 * time.Second
 )
 
 // ValidateKey checks the length and encoding of a tenant's key.
