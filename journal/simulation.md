@@ -14,7 +14,7 @@ or creates replicas, and no other test had found them.
 
 It needed two seams: the replica supervisor became a package without I/O, and the range mover takes a clock. Pebble and the segment
 store run on a crashable `MemFS`. Pebble's background goroutines change files but not contents, and did not disturb replay: 40 seeds
-gave the same trace hashes in different processes with `GOMAXPROCS` 1 and 4. A seed with 60 s of virtual faults takes 1 to 2 s.
+gave the same trace hashes in different processes with `GOMAXPROCS` 1 and 4. A seed with 60 s of virtual faults takes 0.8 s of CPU (mean of 1,500).
 
 Each seed draws its own cluster shape and mix of faults. Some faults are injected within milliseconds of a reconfiguration or a step of a move.
 
@@ -37,13 +37,14 @@ Letting empty replicas confirm each other would also work, but weakens the rule 
 Test: `TestCreationWaitsForEveryVoter`.
 
 After both fixes, 2,500 seeds passed. They contained 747,000 acknowledged puts, 1.4 million deletions of copies, 96,000 crashes, 13,000 lost or
-rolled-back disks, 36,000 range moves and 5,500 voter changes.
+rolled-back disks, 36,000 range moves and 5,500 proposed voter changes. Another 1,500 seeds passed on a later commit.
 
 ## Wrong guesses in the checker
 
 - "A read that returns a head proves that the head is current in the log" (3 seeds in 700). A lookup with a confirmed term reads the leader's
   applied state. While its apply task lags, a follower can list references without that head, and the body is collected. The get stays
-  linearizable, but can end in 503 (see `deposed-leader-reads.md`). Only barrier reads now extend a head's interval.
+  linearizable, but could end in 503, so the gateway now repeats the lookup with a barrier after a failed fetch.
+  Only barrier reads now extend a head's interval.
 - "A receipt needs a copy that the checker counts as intact" (14 seeds in 1,500). In 12, a bit flipped while the request was in progress. In 2, a renewal
   verified a copy seconds after its flip, presumably because the next append had rewritten that block. Flipped copies are now exempt from this one check.
 
