@@ -17,49 +17,60 @@ const maxReusedWriteBytes = 16 << 20
 type sortedWrites struct {
 	data   []byte
 	writes []pointWrite
+	// handles has, per write, the first 4 bytes of its key << 32 | its index in writes.
+	handles []uint64
 }
 
 // pointWrite locates a key and its value in sortedWrites.data.
 type pointWrite struct {
-	abbreviatedKey         uint64 // the first 8 bytes
-	offset                 uint32
+	offset                 int
 	keyLength, valueLength uint16
 	kind                   pebble.InternalKeyKind
 }
 
-// add copies key, which must have at least 8 bytes, and value. Each must be shorter than 64 KiB.
+// add copies key, which must have at least 4 bytes, and value. Each must be shorter than 64 KiB.
 func (s *sortedWrites) add(kind pebble.InternalKeyKind, key, value []byte) {
-	s.writes = append(s.writes, pointWrite{binary.BigEndian.Uint64(key), uint32(len(s.data)), uint16(len(key)), uint16(len(value)), kind})
+	s.handles = append(s.handles, uint64(binary.BigEndian.Uint32(key))<<32|uint64(len(s.writes)))
+	s.writes = append(s.writes, pointWrite{len(s.data), uint16(len(key)), uint16(len(value)), kind})
 	s.data = append(append(s.data, key...), value...)
 }
 
-func (s *sortedWrites) getKey(write pointWrite) []byte {
+func (s *sortedWrites) getWrite(handle uint64) *pointWrite { return &s.writes[uint32(handle)] }
+
+func (s *sortedWrites) getKey(handle uint64) []byte {
+	write := s.getWrite(handle)
 	return s.data[write.offset:][:write.keyLength]
 }
 
-func (s *sortedWrites) compareKeys(a, b pointWrite) int {
-	if a.abbreviatedKey != b.abbreviatedKey {
-		return cmp.Compare(a.abbreviatedKey, b.abbreviatedKey)
+// moveTo empties s into batch. It sorts integers first, and compares keys only within a run of equal first bytes.
+func (s *sortedWrites) moveTo(batch *pebble.Batch) {
+	slices.Sort(s.handles)
+	for rest := s.handles; len(rest) > 0; {
+		runLength := 1
+		for runLength < len(rest) && rest[runLength]>>32 == rest[0]>>32 {
+			runLength++
+		}
+		s.moveRun(batch, rest[:runLength])
+		rest = rest[runLength:]
 	}
-	return bytes.Compare(s.getKey(a), s.getKey(b))
+	s.data, s.writes, s.handles = s.data[:0], s.writes[:0], s.handles[:0]
+	if cap(s.data) > maxReusedWriteBytes {
+		*s = sortedWrites{}
+	}
 }
 
-// moveTo adds the writes to batch, except for a Set that the next write of its key replaces.
-func (s *sortedWrites) moveTo(batch *pebble.Batch) {
-	slices.SortFunc(s.writes, func(a, b pointWrite) int { return cmp.Or(s.compareKeys(a, b), cmp.Compare(a.offset, b.offset)) })
-	for index, write := range s.writes {
-		key := s.getKey(write)
-		switch later := s.writes[index+1:]; {
+// moveRun omits a Set that the next write of its key replaces. A SingleDelete needs its Set.
+func (s *sortedWrites) moveRun(batch *pebble.Batch, handles []uint64) {
+	slices.SortFunc(handles, func(a, b uint64) int { return cmp.Or(bytes.Compare(s.getKey(a), s.getKey(b)), cmp.Compare(a, b)) })
+	for index, handle := range handles {
+		write, key := s.getWrite(handle), s.getKey(handle)
+		switch later := handles[index+1:]; {
 		case write.kind == pebble.InternalKeyKindDelete:
 			_ = batch.Delete(key, nil)
 		case write.kind == pebble.InternalKeyKindSingleDelete:
 			_ = batch.SingleDelete(key, nil)
-		case len(later) == 0 || later[0].kind == pebble.InternalKeyKindSingleDelete || s.compareKeys(write, later[0]) != 0:
-			_ = batch.Set(key, s.data[int(write.offset)+len(key):][:write.valueLength], nil)
+		case len(later) == 0 || s.getWrite(later[0]).kind == pebble.InternalKeyKindSingleDelete || !bytes.Equal(key, s.getKey(later[0])):
+			_ = batch.Set(key, s.data[write.offset+len(key):][:write.valueLength], nil)
 		}
-	}
-	s.data, s.writes = s.data[:0], s.writes[:0]
-	if cap(s.data) > maxReusedWriteBytes {
-		*s = sortedWrites{}
 	}
 }

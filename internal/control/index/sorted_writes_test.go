@@ -1,0 +1,36 @@
+package index
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+)
+
+func TestSortedWritesKeepTheOrderOfOneKeyAndOmitReplacedValues(t *testing.T) {
+	const set, remove, removeSingle = pebble.InternalKeyKindSet, pebble.InternalKeyKindDelete, pebble.InternalKeyKindSingleDelete
+	var writes sortedWrites
+	for number, write := range []struct {
+		kind pebble.InternalKeyKind
+		key  string
+	}{
+		{set, "refs-b"}, {set, "head-b"}, {removeSingle, "refs-b"}, {set, "head-a"}, {set, "head-b"},
+		{set, "refs-b"}, {remove, "head-a"}, {set, "head"}, {removeSingle, "refs-a"}, {set, "head-a"},
+	} {
+		writes.add(write.kind, []byte(write.key), fmt.Append(nil, number))
+	}
+	batch := &pebble.Batch{}
+	writes.moveTo(batch)
+	writes.moveTo(batch)
+
+	var actual []string
+	for reader := batch.Reader(); len(reader) > 0; {
+		kind, key, value, _, err := reader.Next()
+		require.NoError(t, err)
+		actual = append(actual, fmt.Sprintf("%s %s=%s", kind, key, value))
+	}
+	require.Equal(t, []string{
+		"SET head=7", "DEL head-a=", "SET head-a=9", "SET head-b=4", "SINGLEDEL refs-a=", "SET refs-b=0", "SINGLEDEL refs-b=", "SET refs-b=5",
+	}, actual)
+}
