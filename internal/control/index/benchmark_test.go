@@ -19,7 +19,7 @@ import (
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/control/index"
 	"github.com/corvane/certkv/internal/control/index/indextest"
-	"github.com/corvane/certkv/internal/heap"
+	"github.com/corvane/certkv/internal/tuning"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -84,7 +84,7 @@ func measureCPU(b *testing.B, run func()) {
 
 // BenchmarkGroup runs one group with logs and databases on disk. Give -benchtime a count, such as 1000000x.
 func BenchmarkGroup(b *testing.B) {
-	heap.UseHugePages(4 << 30)
+	tuning.UseHugePages(4 << 30)
 	cluster, keyCount := indextest.Start(b, uint32(*replicaCount), groupID), *preloadCount
 	putKeys(b, cluster, keyCount, func(position int) int { return position })
 	b.Run("overwrite", func(b *testing.B) {
