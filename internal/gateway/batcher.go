@@ -13,8 +13,8 @@ import (
 // The pacing of each kind of request. A batch costs its destinations a wakeup and, for writes, an fsync,
 // whatever its size. The maxima come from the latency limits: 10 ms for a get and 50 ms for a put.
 var (
-	lookupPacing = pace.Pacer{PerItem: 100 * time.Microsecond, Max: 2 * time.Millisecond}
-	fetchPacing  = pace.Pacer{PerItem: 200 * time.Microsecond, Max: 2 * time.Millisecond}
+	lookupPacing = pace.Pacer{PerItem: 100 * time.Microsecond, Max: time.Millisecond}
+	fetchPacing  = pace.Pacer{PerItem: 200 * time.Microsecond, Max: time.Millisecond}
 	storePacing  = pace.Pacer{PerItem: 500 * time.Microsecond, Max: 8 * time.Millisecond}
 	commitPacing = pace.Pacer{PerItem: 500 * time.Microsecond, Max: 2 * time.Millisecond} // the leader paces its log
 )
