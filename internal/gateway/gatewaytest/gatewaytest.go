@@ -1,0 +1,79 @@
+// Package gatewaytest starts a gateway in front of one fake control node, for tests of the HTTP layers.
+package gatewaytest
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/node"
+	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const indexGroupID = clustermap.RootGroupID + 1
+
+// Tenants lists the names of the tenants, which are also their tokens. Ids count from 1.
+var Tenants = [...]string{"first", "second"}
+
+// Start returns a gateway that knows Tenants. Every key exists, and its head has its index key as metadata.
+func Start(t *testing.T) *gateway.Gateway {
+	t.Helper()
+	authority, err := credentials.NewAuthority(nil)
+	require.NoError(t, err)
+	control, err := authority.Issue("control", credentials.RoleControl, "domain")
+	require.NoError(t, err)
+	logger := slog.New(slog.DiscardHandler)
+	server, err := rpc.Listen("127.0.0.1:0", control, nil, logger)
+	require.NoError(t, err)
+	wire.WatchTenants.Handle(server, watchTenants)
+	wire.Lookup.Handle(server, lookUpHeads)
+	server.Serve()
+	t.Cleanup(server.Close)
+
+	issued, err := authority.Issue("gateway", credentials.RoleGateway, "domain")
+	require.NoError(t, err)
+	base, err := node.Start(node.Config{Credentials: issued, ListenAddress: "127.0.0.1:0", ControlAddresses: []string{server.Address()}, Logger: logger}, credentials.RoleGateway)
+	require.NoError(t, err)
+	t.Cleanup(base.Close)
+	require.NoError(t, base.Maps.Apply(&wire.MapDelta{
+		Epoch: 1, Nodes: []*wire.Node{{Id: 1, Role: wire.Role_ROLE_CONTROL, Address: server.Address()}},
+		Groups: []*wire.Group{{Id: indexGroupID, ReplicaIds: []uint64{1}}}, Routes: []*wire.Route{{GroupId: indexGroupID}},
+	}))
+	core, err := gateway.Start(base, gateway.Options{})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return core.RefreshTenants() == nil }, time.Minute, time.Millisecond)
+	return core
+}
+
+func watchTenants(ctx context.Context, _ *rpc.Incoming, request *wire.WatchTenantsRequest) (*wire.WatchTenantsResponse, error) {
+	if request.KnownVersion > 0 {
+		routing.Sleep(ctx, time.Duration(request.WaitMs)*time.Millisecond)
+	}
+	delta := &wire.TenantDelta{Version: 1}
+	for index, name := range Tenants {
+		hash := clustermap.HashToken([]byte(name))
+		delta.Tenants = append(delta.Tenants, &wire.Tenant{Id: uint64(index + 1), Name: name, ModifiedVersion: 1, Tokens: []*wire.Token{{Id: name, Hash: hash[:]}}})
+	}
+	return &wire.WatchTenantsResponse{Delta: delta, HasRootContact: true}, nil
+}
+
+func lookUpHeads(_ context.Context, _ *rpc.Incoming, request *wire.LookupRequest) (*wire.LookupResponse, error) {
+	response := &wire.LookupResponse{}
+	for _, indexKey := range request.Keys {
+		encoded, err := (&wire.Head{Version: 1, Hash: make([]byte, body.HashSize), Metadata: indexKey}).MarshalVT()
+		if err != nil {
+			return nil, err
+		}
+		response.Heads = append(response.Heads, encoded)
+	}
+	return response, nil
+}
