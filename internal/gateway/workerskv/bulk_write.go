@@ -14,7 +14,6 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/corvane/certkv/internal/gateway"
-	"github.com/corvane/certkv/internal/gateway/httpio"
 )
 
 const (
@@ -124,7 +123,7 @@ func (r *request) writeMany(decode writeDecoder) error {
 // decodeBody reserves the memory for a JSON request body, and checks that decode consumes all of it.
 func (r *request) decodeBody(maxBytes int, decode func(*jsontext.Decoder) error) error {
 	maxBytes = min(maxBytes, r.operation.GetMaxReservation()/bulkMemoryFactor)
-	stream, length := httpio.OpenBody(r.RequestCtx)
+	stream, length := r.openBody()
 	if length < 0 {
 		length = maxBytes
 	}
@@ -144,6 +143,7 @@ func (r *request) decodeBody(maxBytes int, decode func(*jsontext.Decoder) error)
 	if length > maxBytes || source.N == 0 {
 		return gateway.Errorf(http.StatusRequestEntityTooLarge, "body_too_large", "the request body exceeds the limit of %d bytes", maxBytes)
 	}
+	err = cmp.Or(stream.failure, err)
 	if _, isClassified := errors.AsType[*gateway.Error](err); err != nil && !isClassified {
 		return gateway.Invalidf("body_invalid", "the request body is invalid: %.300s", err.Error())
 	}

@@ -2,6 +2,7 @@ package workerskv
 
 import (
 	"bufio"
+	"cmp"
 	"io"
 	"mime"
 	"mime/multipart"
@@ -9,7 +10,6 @@ import (
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/gateway"
-	"github.com/corvane/certkv/internal/gateway/httpio"
 )
 
 const (
@@ -27,7 +27,9 @@ func (r *request) readForm(contentType string) (upload *gateway.Upload, metadata
 	if err != nil || parameters["boundary"] == "" {
 		return nil, nil, gateway.Invalidf("form_invalid", "Content-Type is %.200q; expected a boundary parameter", contentType)
 	}
-	stream, length := httpio.OpenBody(r.RequestCtx)
+	received, length := r.openBody()
+	defer func() { err = cmp.Or(received.failure, err) }()
+	stream := io.Reader(received)
 	if length > maxFormBytes {
 		return nil, nil, gateway.ValidateValueSize(length)
 	}
