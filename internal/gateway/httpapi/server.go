@@ -183,6 +183,7 @@ func (s *server) checkExpectation(ctx *fasthttp.RequestCtx) int {
 		return http.StatusContinue
 	}
 	httpio.SetCommonHeaders(ctx)
+	httpio.DrainOnClose(ctx) // a client need not wait for the answer before it sends the body
 	writeError(ctx, err)
 	return ctx.Response.StatusCode()
 }
