@@ -82,7 +82,7 @@ func (o *Operation) GetMany(keys [][]byte, maxBytes int) ([]BulkItem, error) {
 	o.chargeRequests(len(keys) - 1)
 	for round := 1; ; round++ {
 		// The heads come first, because the memory for all values must be reserved in one step.
-		items, byteCount, err := o.readHeads(keys)
+		items, byteCount, err := o.readHeads(keys, round > 1)
 		if err != nil {
 			return nil, err
 		}
@@ -99,10 +99,10 @@ func (o *Operation) GetMany(keys [][]byte, maxBytes int) ([]BulkItem, error) {
 	}
 }
 
-func (o *Operation) readHeads(keys [][]byte) (items []BulkItem, byteCount int, err error) {
+func (o *Operation) readHeads(keys [][]byte, needsBarrier bool) (items []BulkItem, byteCount int, err error) {
 	items = make([]BulkItem, len(keys))
 	err = o.runConcurrently(len(keys), func(worker *Operation, index int) error {
-		if _, err := worker.GetHead(keys[index]); errors.Is(err, ErrNotFound) {
+		if _, err := worker.findHead(keys[index], needsBarrier); errors.Is(err, ErrNotFound) {
 			return nil
 		} else if err != nil {
 			return err

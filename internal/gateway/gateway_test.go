@@ -171,3 +171,28 @@ func TestOneTenantCannotTakeAllMemory(t *testing.T) {
 	_, err = limits.reserveMemory(first, body.MaxSize, now)
 	require.NoError(t, err)
 }
+
+func TestBulkGetOfACollectedBodyWaitsForALeaderWhoseApplyLags(t *testing.T) {
+	c := startFakeCluster(t, func(c *fakeCluster) {
+		c.bodies[5][body.Sum([]byte("new"))] = []byte("new")
+		c.onLookup = func(_ uint32, request *wire.LookupRequest) (*wire.Head, error) {
+			if request.CallerConfirmsTerm {
+				return newHead(1, "old"), nil
+			}
+			return newHead(2, "new"), nil
+		}
+	})
+	items, err := c.beginOperation(t).GetMany([][]byte{[]byte("key")}, body.MaxSize)
+	require.NoError(t, err)
+	require.Equal(t, "new", string(items[0].Value))
+}
+
+func TestListPagesStayInsideTheMemoryBudget(t *testing.T) {
+	c := startFakeCluster(t, func(*fakeCluster) {})
+	holder := c.beginOperation(t)
+	require.NoError(t, holder.ReserveMemory(holder.GetMaxReservation()))
+	operation := c.beginOperation(t)
+	operation.deadline = time.Now().Add(10 * time.Millisecond)
+	_, err := operation.List(ListQuery{Limit: MaxListLimit}, nil)
+	require.Equal(t, "overloaded", Classify(err).Code)
+}

@@ -9,11 +9,13 @@ import (
 const maxFetchRounds = 5
 
 // GetHead returns the key's current head, or ErrNotFound.
-func (o *Operation) GetHead(key []byte) (*wire.Head, error) {
+func (o *Operation) GetHead(key []byte) (*wire.Head, error) { return o.findHead(key, false) }
+
+func (o *Operation) findHead(key []byte, needsBarrier bool) (*wire.Head, error) {
 	if err := o.setKey(key); err != nil {
 		return nil, err
 	}
-	o.lookup.needsBarrier = false
+	o.lookup.needsBarrier = needsBarrier
 	return &o.head, o.readHead()
 }
 

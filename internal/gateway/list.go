@@ -8,7 +8,11 @@ import (
 	"github.com/corvane/certkv/internal/wire"
 )
 
-const cursorVersion = 1
+const (
+	cursorVersion = 1
+	// maxListEntryBytes is the size in a response of the largest entry that needs no escapes.
+	maxListEntryBytes = MaxKeySize + MaxMetadataSize + 192
+)
 
 // ListQuery selects one page of keys.
 type ListQuery struct {
@@ -61,6 +65,9 @@ func (q *ListQuery) findSpan(tenantID uint64) (start, end []byte, err error) {
 func (o *Operation) List(query ListQuery, visit func(key []byte, head *wire.Head)) (cursor string, err error) {
 	start, end, err := query.findSpan(o.tenant.Id)
 	if err != nil {
+		return "", err
+	}
+	if err := o.ReserveMemory(query.Limit * maxListEntryBytes); err != nil {
 		return "", err
 	}
 	var lastKey []byte
