@@ -122,6 +122,10 @@ func (s *Scheduler) HandleHeartbeat(state *root.State, nodeID uint32, request *w
 	if node == nil || node.isRemoved() || node.Incarnation != request.Incarnation {
 		return &wire.HeartbeatResponse{MustRegister: true}
 	}
+	// These statistics settle changes of voters, so no other role may send them.
+	if request.Control != nil && node.Role != wire.Role_ROLE_CONTROL {
+		return &wire.HeartbeatResponse{}
+	}
 	wasFull := node.isFull()
 	s.needsScan = s.needsScan || !node.wasHeard || !node.control.EqualVT(request.Control)
 	node.lastHeardAt, node.wasHeard = now, true

@@ -116,3 +116,24 @@ func TestJoiningVoterThatDiesIsReplaced(t *testing.T) {
 	s.settle()
 	require.Equal(t, []uint32{2, 3, 5}, root.ListReplicaNodes(s.state.Map.Groups[1].ReplicaIds))
 }
+
+func TestOnlyAControlNodeCanSettleAGroup(t *testing.T) {
+	for _, role := range []wire.Role{wire.Role_ROLE_GATEWAY, wire.Role_ROLE_STORAGE} {
+		s := newSimulation(t, clusterShape{3, 3, 3, 256})
+		for _, node := range s.nodes {
+			node.isStalled = node.record.Role == wire.Role_ROLE_CONTROL
+		}
+		sender := s.addNode(&wire.Node{Id: 200, Role: role, Domain: getDomainName(0)})
+		s.updateNode(s.getNode(1), &root.UpdateNodes{IsDraining: new(true)})
+		s.addControl(4, 0)
+		s.runFor(2 * time.Second)
+		group := s.state.Map.Groups[1]
+		require.Equal(t, wire.GroupPhase_GROUP_PHASE_CHANGING, group.Phase)
+
+		stats := &wire.ControlStats{LedGroups: []*wire.LedGroup{{GroupId: group.Id, ConvergedEpoch: group.ChangedEpoch}}}
+		s.scheduler.HandleHeartbeat(s.state, sender.record.Id, &wire.HeartbeatRequest{Incarnation: sender.record.Incarnation, Control: stats}, s.now)
+		for _, command := range s.scheduler.planGroups(s.now) {
+			require.Nil(t, command.GetSettleGroup(), "a heartbeat from role %s settled a group", role)
+		}
+	}
+}
