@@ -2,6 +2,7 @@ package credentials
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 
@@ -21,7 +22,15 @@ func writeSecretFile(path string, content any) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, append(encoded, '\n'), 0o600)
+	// renameio.WriteFile would keep the mode of the file that it replaces.
+	file, err := renameio.NewPendingFile(path, renameio.WithStaticPermissions(0o600))
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(append(encoded, '\n')); err == nil {
+		err = file.CloseAtomicallyReplace()
+	}
+	return errors.Join(err, file.Cleanup())
 }
 
 func readSecretFile(path string, content interface{ getFormatVersion() int }) error {
