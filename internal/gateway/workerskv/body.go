@@ -24,7 +24,7 @@ func (b *bodyReader) Read(destination []byte) (int, error) {
 		return 0, b.failure
 	}
 	count, err := b.source.Read(destination)
-	if b.byteCount += count; err != nil && err != io.EOF { //nolint:errorlint // A wrapped EOF is a truncated chunk.
+	if b.byteCount += count; err != nil && err != io.EOF { // a wrapped EOF is a truncated chunk
 		b.failure = gateway.NewUploadError(b.byteCount, err)
 		return count, b.failure
 	}
