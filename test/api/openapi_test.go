@@ -152,4 +152,9 @@ func (c *specificationChecker) checkNodes() {
 	require.NoError(t, cluster.StopNodes(t.Context(), added.Name))
 	c.checkAdmin(200, "POST", "/groups/declare-lost", `{"nodes": ["`+added.Name+`"]}`)
 	c.checkAdmin(204, "DELETE", "/nodes/"+added.Name+"?force=true", "")
+	// Discovery reads the gateway's map, which follows the root group's with a delay.
+	require.Eventually(t, func() bool {
+		received, err := fetchResponse(newRequest(t, description.AdminToken, "GET", "/v1/admin/scrape-targets", ""))
+		return err == nil && !bytes.Contains(received.body, []byte(added.Name))
+	}, waitTimeout, pollInterval)
 }
