@@ -11,6 +11,8 @@ import (
 
 const maxWritesPerRequest = 512
 
+var errNotCertified = errors.New("the put has no receipts and no stored result")
+
 // commit is one attempt to have an index group apply a write.
 type commit struct {
 	groupID  uint32
@@ -25,7 +27,7 @@ type commit struct {
 // writeAttempts is the state that one write carries from attempt to attempt.
 type writeAttempts struct {
 	commit
-	certification *certification // nil for a delete
+	certification *certification // nil for a write without receipts
 	// mayHaveApplied is set by an attempt that got no answer. From then on the write's deadline is
 	// fixed, and its outcome is the group's stored result or unknown.
 	mayHaveApplied bool
@@ -67,6 +69,9 @@ func (g *Gateway) attemptWrite(a *writeAttempts) (err error) {
 	}
 	switch a.result.Status {
 	case wire.WriteStatus_WRITE_STATUS_STALE_EPOCH, wire.WriteStatus_WRITE_STATUS_MAP_BEHIND:
+		if a.certification == nil {
+			return nil
+		}
 		write.Receipts, a.certification.epoch = nil, min(a.mapEpoch, g.Maps.Get().Epoch)
 	case wire.WriteStatus_WRITE_STATUS_NOT_OWNED, wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED:
 	default:
@@ -79,6 +84,8 @@ func convertWriteStatus(status wire.WriteStatus, write *wire.Write) error {
 	switch status {
 	case wire.WriteStatus_WRITE_STATUS_COMMITTED:
 		return nil
+	case wire.WriteStatus_WRITE_STATUS_STALE_EPOCH, wire.WriteStatus_WRITE_STATUS_MAP_BEHIND:
+		return errNotCertified
 	case wire.WriteStatus_WRITE_STATUS_PRECONDITION_FAILED:
 		return Errorf(http.StatusPreconditionFailed, "precondition_failed", "the key's current version does not satisfy If-Match or If-None-Match")
 	case wire.WriteStatus_WRITE_STATUS_FINGERPRINT_MISMATCH:

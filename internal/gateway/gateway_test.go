@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/body"
@@ -154,6 +155,25 @@ func TestStaleEpochRenewsReceiptsWithoutAnotherUpload(t *testing.T) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	require.Len(t, slices.DeleteFunc(c.stores, (*wire.StoreItem).GetIsRenewal), 2)
+}
+
+func TestRepeatedPutGetsItsResultOverQuota(t *testing.T) {
+	for status, expectedCode := range map[wire.WriteStatus]string{wire.WriteStatus_WRITE_STATUS_COMMITTED: "", wire.WriteStatus_WRITE_STATUS_STALE_EPOCH: "quota_exceeded"} {
+		c := startFakeCluster(t, func(c *fakeCluster) {
+			c.onWrite = func(write *wire.Write) (wire.WriteStatus, error) {
+				assert.Empty(t, write.Receipts)
+				return status, nil
+			}
+		})
+		operation := c.beginOperation(t)
+		operation.tenant.IsOverQuota = true
+		_, err := operation.Put([]byte("key"), &Upload{}, Attributes{}, WriteOptions{IdempotencyKey: []byte("repeat")})
+		if expectedCode == "" {
+			require.NoError(t, err)
+		} else {
+			require.Equal(t, expectedCode, Classify(err).Code)
+		}
+	}
 }
 
 func TestOneTenantCannotTakeAllMemory(t *testing.T) {

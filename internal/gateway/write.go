@@ -1,10 +1,10 @@
 package gateway
 
 import (
-	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"net/http"
 	"slices"
 	"time"
@@ -15,6 +15,8 @@ import (
 const (
 	requestIDSize     = 16
 	idempotencyWindow = 60 * time.Second
+	// A larger value is cached only once it is read, so that bulk uploads do not churn the cache.
+	maxWriteThroughBytes = 1 << 20
 )
 
 // Attributes are stored with a value. A put replaces all of them.
@@ -45,7 +47,7 @@ func CheckQuota(tenant *wire.Tenant) error {
 
 // Put stores upload, which this operation read, and returns once its head is committed.
 func (o *Operation) Put(key []byte, upload *Upload, attributes Attributes, options WriteOptions) (*wire.WriteResult, error) {
-	if err := cmp.Or(attributes.Validate(), CheckQuota(o.tenant)); err != nil {
+	if err := attributes.Validate(); err != nil {
 		return nil, err
 	}
 	write := &wire.Write{
@@ -55,8 +57,20 @@ func (o *Operation) Put(key []byte, upload *Upload, attributes Attributes, optio
 	if err := o.identifyWrite(write, key, options); err != nil {
 		return nil, err
 	}
+	if err := CheckQuota(o.tenant); err != nil {
+		if len(options.IdempotencyKey) == 0 {
+			return nil, err
+		}
+		// The first request may have taken effect before the quota was reached. Without receipts, the
+		// index can only return that request's result or refuse.
+		result, findErr := o.commitWrite(write, nil)
+		if errors.Is(findErr, errNotCertified) {
+			return nil, err
+		}
+		return result, findErr
+	}
 	result, err := o.commitWrite(write, &certification{upload: upload, epoch: o.gateway.settledEpoch.Load()})
-	if err == nil {
+	if err == nil && len(upload.Data) <= maxWriteThroughBytes {
 		o.gateway.cache.add(upload.Hash, upload.Data)
 	}
 	return result, err

@@ -22,7 +22,10 @@ func servePut(ctx *fasthttp.RequestCtx, operation *gateway.Operation, grant clus
 	attributes, attributesErr := parseAttributes(headers, query)
 	options, optionsErr := parseWriteOptions(headers)
 	// Whatever can be refused without the value is refused before it takes memory.
-	if err := cmp.Or(gateway.CheckWritable(grant.Token), gateway.ValidateKey(key), attributesErr, optionsErr, gateway.CheckQuota(grant.Tenant)); err != nil {
+	if err := cmp.Or(gateway.CheckWritable(grant.Token), gateway.ValidateKey(key), attributesErr, optionsErr); err != nil {
+		return err
+	}
+	if err := gateway.CheckQuota(grant.Tenant); err != nil && len(options.IdempotencyKey) == 0 {
 		return err
 	}
 	upload, err := operation.ReadValue(httpio.OpenBody(ctx))
