@@ -49,7 +49,8 @@ func NewSigner(nodeKey []byte) *Signer {
 // Sign returns the signature of claim.
 func (s *Signer) Sign(claim Claim) [SignatureSize]byte {
 	state := s.states.Get().(*signerState)
-	message := append(state.scratch[:0], claim.Hash[:]...)
+	message := state.scratch
+	message = append(message, claim.Hash[:]...)
 	message = binary.BigEndian.AppendUint64(message, claim.Incarnation)
 	message = binary.BigEndian.AppendUint64(message, claim.Epoch)
 	message = binary.BigEndian.AppendUint32(message, claim.Size)

@@ -59,10 +59,14 @@ func transferSome(trap uintptr, data []byte, wait waitFunc) (int, error) {
 }
 
 func writeAll(data []byte, wait waitFunc) (total int, err error) {
-	for count := 0; total < len(data) && err == nil; total += count {
-		count, err = transferSome(syscall.SYS_SENDTO, data[total:], wait)
+	for total < len(data) {
+		count, err := transferSome(syscall.SYS_SENDTO, data[total:], wait)
+		if err != nil {
+			return total, err
+		}
+		total += count
 	}
-	return total, err
+	return total, nil
 }
 
 // transferOnce returns syscall.EAGAIN if it would have to wait.

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -26,7 +27,7 @@ func TestFloodingTenantGetsItsRateAndDelaysNobody(t *testing.T) {
 		quiet := newRequests(2, 1)
 		arrived := quiet
 		if tick == 0 {
-			arrived = append(flood[:len(flood):len(flood)], quiet...)
+			arrived = slices.Concat(flood, quiet)
 		}
 		admitted := queue.admit(now, arrived)
 		require.Same(t, quiet[0], admitted[len(admitted)-1])

@@ -79,7 +79,9 @@ func Run(ctx context.Context, config node.Config, options Options) error {
 	case <-ctx.Done():
 	}
 	_ = listener.Close()
-	<-stopped
+	if err := <-stopped; err != nil {
+		return err
+	}
 	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
 	defer cancel()
 	if err := httpServer.ShutdownWithContext(shutdownCtx); !errors.Is(err, net.ErrClosed) {
