@@ -417,6 +417,7 @@ paths:
     post:
       operationId: restoreTenant
       summary: Restore a deleted tenant
+      description: The path takes a name, which selects the tenant that was deleted last, or a tenant's id.
       tags: [admin]
       security: [{adminToken: []}]
       responses:
@@ -524,6 +525,7 @@ paths:
     post:
       operationId: drainNode
       summary: Start or stop moving everything off a node
+      description: Answers 409 if the other nodes span too few domains to take over.
       tags: [admin]
       security: [{adminToken: []}]
       requestBody:

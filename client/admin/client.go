@@ -109,7 +109,6 @@ func (c *Client) SetDraining(ctx context.Context, node string, enabled bool) err
 
 // WaitUntilDrained polls the status until a draining node belongs to no placement group and no Raft group.
 func (c *Client) WaitUntilDrained(ctx context.Context, name string) error {
-	const pollInterval = 500 * time.Millisecond
 	for {
 		status, err := c.GetStatus(ctx)
 		if err != nil {
@@ -126,7 +125,7 @@ func (c *Client) WaitUntilDrained(ctx context.Context, name string) error {
 			return nil
 		}
 		select {
-		case <-time.After(pollInterval):
+		case <-time.After(statusPollInterval):
 		case <-ctx.Done():
 			return ctx.Err()
 		}

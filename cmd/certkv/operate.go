@@ -14,10 +14,15 @@ import (
 
 func newStatusCommand() *cobra.Command {
 	var listsAllNodes bool
+	var waitTimeout time.Duration
 	command := newAdminCommand("status", "Show nodes, groups, repair and traffic", cobra.NoArgs, func(call *adminCall) error {
 		addStatus := func(table *display.Table, status *admin.Status) { display.AddStatus(table, status, listsAllNodes) }
+		if waitTimeout > 0 {
+			return show(call, addStatus)(call.client.WaitUntilHealthy(call.ctx, waitTimeout))
+		}
 		return show(call, addStatus)(call.client.GetStatus(call.ctx))
 	})
+	command.Flags().DurationVar(&waitTimeout, "wait", 0, "wait up to this long until every node is up and nothing is degraded, and fail otherwise")
 	command.Flags().BoolVar(&listsAllNodes, "all", false, fmt.Sprintf("list healthy nodes even if there are more than %d nodes", display.MaxListedNodes))
 	return command
 }

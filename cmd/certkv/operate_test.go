@@ -60,6 +60,11 @@ func checkTenantCommands(t *testing.T, sh shell) {
 
 	require.Contains(t, sh.run("tenant", "delete", "shop"), "purged in")
 	waitForRefusal(owner, "get", "k")
+	sh.run("tenant", "create", "shop")
+	sh.requireFailure(1, "another tenant", "tenant", "restore", "shop")
+	sh.run("tenant", "delete", "shop")
+	sh.run("tenant", "restore", updated.ID)
+	sh.run("tenant", "delete", "shop")
 	sh.run("tenant", "restore", "shop")
 	waitUntil(t, "the restored tenant has its key", func() bool {
 		output, _, _ := owner.execute("", "get", "k")
@@ -75,12 +80,21 @@ func checkSettingsCommands(t *testing.T, sh shell) {
 
 	sh.run("maintenance", "start", "--domain", "domain-1")
 	require.Regexp(t, `storage-1 .*maintenance`, sh.run("status"))
+	sh.run("cluster", "stop-node", "storage-1")
+	waitUntil(t, "status --wait names the stopped node", func() bool {
+		_, errorOutput, exitStatus := sh.execute("", "status", "--wait", "1ms")
+		return exitStatus == 1 && strings.Contains(errorOutput, "node storage-1 is suspect")
+	})
+	sh.run("cluster", "start-node", "storage-1")
+	require.Zero(t, runJSON[admin.Status](sh, "status", "--wait", testTimeout.String()).PlacementGroups.Degraded)
 	sh.run("maintenance", "end", "--domain", "domain-1")
 	require.NotContains(t, sh.run("status"), "maintenance")
 }
 
 func checkTopologyCommands(t *testing.T, sh shell) {
 	require.Equal(t, 32, runJSON[admin.PlacementGroups](sh, "placement-groups", "double").Total)
+	sh.requireFailure(1, "storage nodes remain in the domains [domain-1 domain-2]; expected 3", "node", "drain", "storage-0")
+	sh.requireFailure(1, "add a control node first", "node", "drain", "control-0")
 	require.Equal(t, "storage-3\n", sh.run("cluster", "add-node", "--role", "storage", "--domain", "domain-0"))
 	sh.run("node", "drain", "storage-0", "--wait")
 	sh.run("node", "remove", "storage-0")

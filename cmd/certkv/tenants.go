@@ -22,7 +22,7 @@ func newTenantsCommand() *cobra.Command {
 		newAdminCommand("delete NAME", "Disable a tenant, and purge its data after the retention period", expectArguments(1, 1), func(call *adminCall) error {
 			return show(call, display.AddTenant)(call.client.DeleteTenant(call.ctx, call.arguments[0]))
 		}),
-		newAdminCommand("restore NAME", "Undo a deletion during the retention period", expectArguments(1, 1), func(call *adminCall) error {
+		newAdminCommand("restore NAME|ID", "Undo a deletion during the retention period", expectArguments(1, 1), func(call *adminCall) error {
 			return show(call, display.AddTenant)(call.client.RestoreTenant(call.ctx, call.arguments[0]))
 		}),
 		newTenantTokenCommand(),

@@ -132,10 +132,12 @@ func TestDrainMovesEveryReplicaToANewNode(t *testing.T) {
 	tenant := c.createTenant("shop")
 	rootLeader := c.waitUntilHealthy().Groups[0].Leader
 	domain := slices.IndexFunc(c.members, func(member *testMember) bool { return member.getName() == rootLeader })
-	c.requireStatus(http.StatusNoContent, http.MethodPost, "/nodes/"+rootLeader+"/drain", `{"enabled": true}`)
+	c.requireStatus(http.StatusConflict, http.MethodPost, "/nodes/"+rootLeader+"/drain", `{"enabled": true}`)
 	c.requireStatus(http.StatusConflict, http.MethodDelete, "/nodes/"+rootLeader, "")
 	added := c.addMember(domain, reserveAddress(t))
 	c.start(added)
+	c.waitUntilHealthy()
+	c.requireStatus(http.StatusNoContent, http.MethodPost, "/nodes/"+rootLeader+"/drain", `{"enabled": true}`)
 	c.waitForStatus(func(status api.Status) bool { return findNode(status, rootLeader).ReplicaCount == 0 })
 
 	// A node without a replica of the root group still serves the directory.
@@ -151,6 +153,25 @@ func TestDrainMovesEveryReplicaToANewNode(t *testing.T) {
 		require.Contains(t, group.Voters, added.getName())
 		require.NotContains(t, group.Voters, rootLeader)
 	}
+	require.True(t, c.isGranted(tenant.Token))
+}
+
+func TestClusterStartsAfterEveryControlNodeHasMoved(t *testing.T) {
+	c := startCluster(t, 3)
+	tenant := c.createTenant("shop")
+	c.stop(c.members...)
+	// One node takes the previous address of another.
+	addresses := []string{c.members[1].config.ListenAddress, reserveAddress(t), reserveAddress(t)}
+	for index, member := range c.members {
+		member.config.ListenAddress, member.config.ControlAddresses = addresses[index], addresses
+	}
+	c.start(c.members...)
+	c.waitForStatus(func(status api.Status) bool {
+		return !slices.ContainsFunc(c.members, func(member *testMember) bool {
+			return findNode(status, member.getName()).Address != member.config.ListenAddress
+		})
+	})
+	c.waitUntilHealthy()
 	require.True(t, c.isGranted(tenant.Token))
 }
 

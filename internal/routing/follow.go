@@ -47,8 +47,11 @@ func (r *Router) pollControlNodes(ctx context.Context, logger *slog.Logger, poll
 
 // FollowMap keeps r.Maps current until ctx ends.
 func (r *Router) FollowMap(ctx context.Context, logger *slog.Logger) {
+	contact := newContactLog(logger, time.Now())
 	r.pollControlNodes(ctx, logger, mapPollWait, func(ctx context.Context, target rpc.Target) (bool, error) {
-		return r.fetchMap(ctx, target, mapPollWait)
+		hasRootContact, err := r.fetchMap(ctx, target, mapPollWait)
+		contact.recordPoll(hasRootContact, err, time.Now())
+		return hasRootContact, err
 	})
 }
 

@@ -34,6 +34,9 @@ type Client struct {
 	mutex       sync.RWMutex
 	connections map[connectionKey]*clientConnection
 	isClosed    bool
+
+	// controlAddresses maps a control node's id to the address at which it last completed a handshake.
+	controlAddresses sync.Map
 }
 
 // NewClient returns a client that dials from sourceIP, unless that is nil. authorize may be nil.
@@ -80,13 +83,25 @@ func (c *Client) getConnection(target Target, lane Lane) *clientConnection {
 	return connection
 }
 
+// dial falls back to the address at which a control node was last seen, such as a seed. A new address enters
+// the map through the root group, so otherwise a cluster could not start after most control nodes had moved.
 func (c *Client) dial(target Target) (*secureSocket, error) {
+	secure, err := c.dialAddress(target)
+	if address, ok := c.controlAddresses.Load(target.NodeID); err != nil && ok && address != target.Address {
+		return c.dialAddress(Target{Address: address.(string), NodeID: target.NodeID})
+	}
+	return secure, err
+}
+
+func (c *Client) dialAddress(target Target) (*secureSocket, error) {
 	connection, err := socket.Dial(target.Address, c.sourceIP, dialTimeout, stallTimeout)
 	if err != nil {
 		return nil, err
 	}
 	return completeHandshake(connection, tls.Client, c.tlsConfig, func(peer credentials.Identity) error {
-		if target.NodeID == 0 && peer.Role != credentials.RoleControl {
+		if peer.Role == credentials.RoleControl {
+			c.controlAddresses.Store(peer.NodeID, target.Address)
+		} else if target.NodeID == 0 {
 			return fmt.Errorf("peer %s has role %s, expected control", peer.Name, peer.Role)
 		}
 		if target.NodeID != 0 && peer.NodeID != target.NodeID {

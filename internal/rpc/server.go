@@ -64,6 +64,14 @@ func Listen(address string, node *credentials.Node, authorize Authorize, logger 
 		listener: listener, tlsConfig: newTLSConfig(node), authorize: authorize, logger: logger,
 		attachmentMemory: semaphore.NewWeighted(maxAttachmentMemory), connections: map[*serverConnection]struct{}{},
 	}
+	// A refusal during the handshake sends a TLS alert, so the peer can tell it from a network failure.
+	server.tlsConfig.VerifyConnection = func(state tls.ConnectionState) error {
+		peer, err := credentials.ParseIdentity(state.PeerCertificates[0])
+		if err != nil {
+			return err
+		}
+		return authorize(peer)
+	}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	return server, nil
 }

@@ -9,6 +9,7 @@ import (
 
 	api "github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/control/root"
+	"github.com/corvane/certkv/internal/control/scheduler"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -72,6 +73,11 @@ func drainNode(c *call) (int, any, error) {
 	}
 	if node.Role == wire.Role_ROLE_GATEWAY {
 		return 0, nil, root.Refuse(root.ReasonInvalid, "node %s is a gateway, which holds nothing to drain", node.Name)
+	}
+	if request.Enabled && !node.IsDraining {
+		if err := scheduler.CheckDrain(c.state.Map, node); err != nil {
+			return 0, nil, err
+		}
 	}
 	return c.updateNodes(&root.UpdateNodes{NodeIds: []uint32{node.Id}, IsDraining: &request.Enabled})
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
+	"strconv"
 	"time"
 
 	api "github.com/corvane/certkv/client/admin"
@@ -151,9 +152,13 @@ func deleteTenant(c *call) (int, any, error) {
 	return c.setTenantState(tenant.Id, wire.TenantState_TENANT_STATE_DELETED)
 }
 
+// restoreTenant also accepts an id, because a name selects only the last of the deleted tenants that had it.
 func restoreTenant(c *call) (int, any, error) {
 	tenant, err := c.findTenant()
 	if err != nil {
+		if id, parseErr := strconv.ParseUint(c.PathValue("name"), 16, 64); parseErr == nil && c.state.Tenants.FindByID(id) != nil {
+			return c.setTenantState(id, wire.TenantState_TENANT_STATE_ACTIVE)
+		}
 		return 0, nil, err
 	}
 	// The state machine refuses the deleted tenant if an active one has taken its name.
