@@ -18,6 +18,9 @@ func TestAdministrationOnRealCluster(t *testing.T) {
 	checkTenantCommands(t, sh)
 	checkSettingsCommands(t, sh)
 	checkTopologyCommands(t, sh)
+	description := describeCluster(t, cluster)
+	sh.withVariable(discovery.AdminTokenVariable, description.AdminToken).
+		requireFailure(1, "cannot remove itself", "node", "remove", "gateway-1", "--endpoints", description.Gateways[1], "--retry-timeout", "2s")
 	sh.run("node", "remove", "gateway-1", "--force")
 	sh.run("cluster", "down")
 	sh.run("cluster", "up", "--detach")

@@ -121,7 +121,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
-          action: "Issue new credentials for the node and restart it."
+          action: "Run certkv credentials renew for the node, copy the file to it and restart it."
 
   - name: certkv-requests
     rules:

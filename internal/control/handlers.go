@@ -82,20 +82,20 @@ func (n *controlNode) receiveHeartbeat(_ context.Context, call *rpc.Incoming, re
 	return response, nil
 }
 
-func (n *controlNode) callAdmin(ctx context.Context, _ *rpc.Incoming, request *wire.AdminRequest) (*wire.AdminResponse, error) {
+func (n *controlNode) callAdmin(ctx context.Context, call *rpc.Incoming, request *wire.AdminRequest) (*wire.AdminResponse, error) {
 	leader, err := n.getLeader()
 	if err == nil {
 		// The barrier makes the token check and every read linearizable.
 		if _, err := n.waitForRootBarrier(ctx); err != nil {
 			return nil, err
 		}
-		return n.admin.Serve(ctx, request, leader.GetState(), leader)
+		return n.admin.Serve(ctx, call.Peer.NodeID, request, leader.GetState(), leader)
 	}
 	replica := n.root.Load()
 	if replica == nil || replica.Status().LeaderNode != 0 || admin.NeedsLeader(request) || !n.fallback.admit(time.Now()) {
 		return nil, err
 	}
-	return n.admin.Serve(ctx, request, replica.machine.GetState(), nil)
+	return n.admin.Serve(ctx, call.Peer.NodeID, request, replica.machine.GetState(), nil)
 }
 
 // fallbackGate delays the answers of a node that knows no root leader. The gateway tries the other

@@ -108,6 +108,10 @@ func removeNode(c *call) (int, any, error) {
 	if err != nil {
 		return 0, nil, err
 	}
+	// The removal closes the gateway's connections, so it would lose the response. After 503, clients try another.
+	if node.Id == c.gatewayID {
+		return 0, nil, &httpError{http.StatusServiceUnavailable, "unavailable", fmt.Sprintf("gateway %s cannot remove itself; send the request to another gateway", node.Name)}
+	}
 	nodes := c.leader.BuildStatus().Nodes
 	index := slices.IndexFunc(nodes, func(listed api.Node) bool {
 		return listed.Name == node.Name && listed.PlacementGroupCount+listed.ReplicaCount > 0

@@ -114,11 +114,13 @@ type call struct {
 	leader Leader
 	seed   []byte
 	body   []byte
+	// gatewayID is the node that forwarded the request.
+	gatewayID uint32
 }
 
 // Serve answers request from state. leader may be nil unless NeedsLeader. An error is a failure of the
 // root group, which the gateway may retry.
-func (s *Server) Serve(ctx context.Context, request *wire.AdminRequest, state *root.State, leader Leader) (*wire.AdminResponse, error) {
+func (s *Server) Serve(ctx context.Context, gatewayID uint32, request *wire.AdminRequest, state *root.State, leader Leader) (*wire.AdminResponse, error) {
 	if state.Map.Epoch == 0 {
 		return nil, rpc.Errorf(rpc.CodeNotLeader, "this replica of the root group is empty")
 	}
@@ -129,7 +131,7 @@ func (s *Server) Serve(ctx context.Context, request *wire.AdminRequest, state *r
 	if grant.Tenant != nil {
 		return encodeFailure(&httpError{http.StatusForbidden, "forbidden", "the token is a tenant token; the admin API needs an admin token"})
 	}
-	response, err := s.dispatch(ctx, request, &call{router: s.router, state: state, leader: leader, seed: request.Seed, body: request.Body})
+	response, err := s.dispatch(ctx, request, &call{router: s.router, state: state, leader: leader, seed: request.Seed, body: request.Body, gatewayID: gatewayID})
 	if err != nil {
 		response, err = encodeFailure(err)
 	}
