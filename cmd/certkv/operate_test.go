@@ -99,6 +99,7 @@ func checkTopologyCommands(t *testing.T, sh shell) {
 	sh.requireFailure(1, "storage nodes remain in the domains [domain-1 domain-2]; expected 3", "node", "drain", "storage-0")
 	sh.requireFailure(1, "add a control node first", "node", "drain", "control-0")
 	require.Equal(t, "storage-3\n", sh.run("cluster", "add-node", "--role", "storage", "--domain", "domain-0"))
+	waitUntil(t, "storage-3 has registered", func() bool { return strings.Contains(sh.run("status"), "storage-3") })
 	sh.run("node", "drain", "storage-0", "--wait")
 	sh.run("node", "remove", "storage-0")
 	require.Zero(t, runJSON[admin.ReconcileResult](sh, "reconcile").MissingBodyCount)

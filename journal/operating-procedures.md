@@ -1,0 +1,33 @@
+# Running the operating procedures
+
+**Problem.** Maintenance, flapping, purges, revocation and automatic range moves had unit tests or simulations, but had not run on real processes.
+
+**Method.** The `make dist` binary, outside the checkout, with one loopback address per node. The machine does not run systemd, so a script
+ran each unit's `ExecStart` line, and the units were only checked with `systemd-analyze verify`. `certkv bench` sent 300 requests/s over 20,000 keys. The cores were shared (load average 40 to 60); each figure is one run.
+
+| procedure | result |
+|---|---|
+| 5 nodes of 1 to 12 GiB join 10 of 4 GiB | Within 14 s, every node had 97 to 103% of its share of groups, and 96 to 105% of bodies. |
+| A node with 6,000 bodies is down for 7 s of a 10 s repair delay | It copied 41 bodies, and the others none. |
+| A domain in maintenance is down for 48 s, same delay | Its 2 storage nodes copied about 200 bodies each, and the others none. No voter changed. |
+| A node is killed 5 times in 25 s | No other node copied anything. |
+| A domain is killed, same delay | Repair began after 40 to 45 s, and had ended at 50 s. |
+| Drain of a control node; of a storage node | 1.6 s; 6 s |
+| Token revocation | Another gateway answered 401 after 68 ms, including the command. |
+| A gateway is cut off | Gets got 503 after 9.5 s. `/readyz` was 200 at 58 s and 503 at 70 s. |
+| Purge of a tenant with 51 MiB | After `reconcile`, a node's directory went from 89 to 37 MB within 4 s. |
+| One tenant appends about 19,000 keys/s | At 1 million keys, the oldest 500,000 moved; writes were frozen for 61 ms. The cluster was overloaded throughout. |
+| One tenant overwrites 26,000 keys/s | 48% of its keys and about half of its load moved in 5 s; frozen for 80 ms; no errors. |
+
+No answer was wrong. Outside the overload, the only errors were gets on a connection that a restarting gateway had just closed (9 of 173,000); the generator does not retry.
+
+## What changed
+
+| finding | options | choice |
+|---|---|---|
+| A drain with no possible destination was accepted, and `--wait` never returned. | Warn, or refuse. | Refuse: a script does not read a warning. |
+| A removed node retried for ever and logged nothing. | Exit, or warn. | Warn, with the TLS alert. An exit would make systemd restart it in a loop. |
+| One status right after a restart can still show the previous process as up. | Expose incarnations, or require a stable result. | `status --wait` needs 4 s of health, which exceeds the failure detector's 2.5 s. |
+| A deleted tenant could not be restored once its name had been reused. | Reserve the name, or restore by id. | By id, so a name can still be reused at once. |
+| A gateway that forwarded its own removal lost the response. | Delay the disconnection, or refuse. | 503, on which clients try another gateway. |
+| New control addresses enter the map through the root group, which cannot form at the old ones (found by reading the code). | Rewrite the saved map offline, or learn from `--control`. | A failed dial falls back to the address at which that node's certificate was last seen. Log replay would overwrite a rewritten map. |
