@@ -23,6 +23,8 @@ const (
 	defaultCacheBytes = 256 << 20
 	// More workers than cores keep the cores busy while some wait for the disk.
 	minReadWorkerCount = 4
+	// A new leader's caches are empty, so nearly each of its lookups waits for the disk.
+	lookupWorkerFactor = 8
 	coresPerScanWorker = 4
 )
 
@@ -63,7 +65,7 @@ func NewService(options Options) *Service {
 	readWorkerCount := max(minReadWorkerCount, options.CoreCount)
 	service := &Service{
 		options: options, metrics: newMetrics(options.Registerer),
-		lookupWorkers: newWorkerPool(options.Runtime, "index lookup", readWorkerCount, false),
+		lookupWorkers: newWorkerPool(options.Runtime, "index lookup", lookupWorkerFactor*readWorkerCount, false),
 		commitWorkers: newWorkerPool(options.Runtime, "index entry", readWorkerCount, false),
 		listWorkers:   newWorkerPool(options.Runtime, "index list", readWorkerCount, false),
 		scanWorkers:   newWorkerPool(options.Runtime, "index scan", max(1, options.CoreCount/coresPerScanWorker), true),
