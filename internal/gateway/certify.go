@@ -24,7 +24,7 @@ type certification struct {
 	upload *Upload
 	// epoch is used by the next round unless the placement group needs a newer one.
 	epoch uint64
-	// holders stored the body in an earlier round, and are asked only to renew their receipts.
+	// holders probably stored the body in an earlier round, and are asked only to renew their receipts.
 	holders []uint32
 	// roundCount is the number of rounds that were cut short to ask a failed member again.
 	roundCount int
@@ -119,16 +119,23 @@ func (c *certification) recordResult(result storeResult, newestEpoch uint64) err
 	}
 	switch result.status {
 	case wire.StoreStatus_STORE_STATUS_STORED:
-		if !slices.Contains(c.holders, result.nodeID) {
-			c.holders = append(c.holders, result.nodeID)
-		}
+		c.addHolder(result.nodeID)
 		return nil
 	case wire.StoreStatus_STORE_STATUS_STALE_EPOCH:
 		c.epoch = min(result.mapEpoch, newestEpoch)
+		if len(c.upload.Data) >= wire.MinKeptStaleUploadSize {
+			c.addHolder(result.nodeID)
+		}
 	default:
 		c.holders = slices.DeleteFunc(c.holders, func(nodeID uint32) bool { return nodeID == result.nodeID })
 	}
 	return errors.New(result.status.String())
+}
+
+func (c *certification) addHolder(nodeID uint32) {
+	if !slices.Contains(c.holders, nodeID) {
+		c.holders = append(c.holders, nodeID)
+	}
 }
 
 func (g *Gateway) sendStores(tasks []storeTask) {

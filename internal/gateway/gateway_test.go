@@ -176,6 +176,16 @@ func TestRepeatedPutGetsItsResultOverQuota(t *testing.T) {
 	}
 }
 
+func TestOnlyLargeStaleUploadsAreRenewed(t *testing.T) {
+	for size, expected := range map[int][]uint32{wire.MinKeptStaleUploadSize - 1: nil, wire.MinKeptStaleUploadSize: {4}} {
+		c := &certification{upload: &Upload{Data: make([]byte, size)}}
+		require.Error(t, c.recordResult(storeResult{nodeID: 4, status: wire.StoreStatus_STORE_STATUS_STALE_EPOCH}, 1))
+		require.Equal(t, expected, c.holders)
+		require.Error(t, c.recordResult(storeResult{nodeID: 4, status: wire.StoreStatus_STORE_STATUS_ABSENT}, 1))
+		require.Empty(t, c.holders)
+	}
+}
+
 func TestOneTenantCannotTakeAllMemory(t *testing.T) {
 	limits, err := newAdmission(minMemoryBudget)
 	require.NoError(t, err)

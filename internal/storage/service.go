@@ -118,8 +118,9 @@ func (s *Service) StoreBodies(ctx context.Context, request *wire.StoreBodiesRequ
 		if !item.IsRenewal {
 			data, remaining = remaining[:item.Size], remaining[item.Size:]
 		}
-		results[index].Status = s.admitItem(current, item, data)
-		if results[index].Status == wire.StoreStatus_STORE_STATUS_STORED && !item.IsRenewal {
+		status := s.admitItem(current, item, data)
+		results[index].Status = status
+		if status == wire.StoreStatus_STORE_STATUS_STORED && !item.IsRenewal || status == wire.StoreStatus_STORE_STATUS_STALE_EPOCH && s.admitStaleUpload(current, item, data) {
 			uploads = append(uploads, segment.Body{Hash: body.Hash(item.Hash), Data: data})
 		}
 	}
@@ -214,6 +215,13 @@ func (s *Service) admitItem(current *clustermap.Map, item *wire.StoreItem, data 
 		}
 	}
 	return wire.StoreStatus_STORE_STATUS_STORED
+}
+
+// admitStaleUpload reports whether to store a large upload without a receipt, as if it had the map's epoch. The gateway
+// can then renew it. Otherwise an upload that takes longer than the time between fences would never succeed.
+func (s *Service) admitStaleUpload(current *clustermap.Map, item *wire.StoreItem, data []byte) bool {
+	currentItem := &wire.StoreItem{Hash: item.Hash, Size: item.Size, Epoch: current.Epoch}
+	return len(data) >= wire.MinKeptStaleUploadSize && s.admitItem(current, currentItem, data) == wire.StoreStatus_STORE_STATUS_STORED
 }
 
 // checkRead reports whether a read succeeded. The store itself reports a corrupt copy for repair.

@@ -60,6 +60,19 @@ func TestStoreBodiesRequiresMembershipAtTheItemsEpoch(t *testing.T) {
 	require.Equal(t, statusStored, c.nodes[4].storeBody(value, 2))
 }
 
+func TestMemberKeepsALargeUploadThatAFenceOvertook(t *testing.T) {
+	c, large, small := newTestCluster(t, 4), newBody(1, wire.MinKeptStaleUploadSize), newBody(2, 10)
+	c.publishMap(nil)
+	c.fence()
+	for _, nodeID := range []uint32{1, 4} {
+		require.Equal(t, statusStale, c.nodes[nodeID].storeBody(large, 1))
+		require.Equal(t, statusStale, c.nodes[nodeID].storeBody(small, 1))
+	}
+	require.Len(t, c.nodes[1].store.bodies, 1)
+	require.Empty(t, c.nodes[4].store.bodies, "the node is no member")
+	require.Equal(t, statusStored, c.nodes[1].renewReceipt(large, c.current.Epoch))
+}
+
 func TestStoreBodiesWaitsBrieflyForANewerMap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, value := newTestCluster(t, 3), newBody(1, 10)

@@ -14,3 +14,6 @@ const (
 	SizeAbsent   = -1
 	SizeDeferred = -2
 )
+
+// MinKeptStaleUploadSize is the size from which a member stores an upload although it answers STORE_STATUS_STALE_EPOCH.
+const MinKeptStaleUploadSize = 256 << 10
