@@ -41,5 +41,5 @@ So the target of 50,000 puts/s is missed for uniform overwrites of an index that
 ## What is left
 
 Of 14 µs per put and replica at 200,000 keys, 5.3 are memtable insertion (cache misses in the skip list), 3.1 flushes and compactions, and 3.1 apply itself.
-Two options were reasoned and not built. Sorting a batch saves only the upper levels of the skip list, which are cached anyway.
+Two options were reasoned and not built. Sorting a batch saves only the upper levels of the skip list, which are cached anyway (wrong: see index-cpu.md).
 Keeping the reverse index as packed runs would remove two of the three insertions, but writes each reference three times before compaction starts, and the per-byte cost would take back most of the gain.
