@@ -1,0 +1,177 @@
+#!/usr/bin/env python3
+"""Measures the open-loop scenarios of docs/performance.md on a machine with 32 cores."""
+
+import argparse
+import contextlib
+import os
+import pathlib
+import signal
+import time
+
+from harness import (ALL_CORES, GENERATOR_CORES, SERVER_CORES, SPARE_CORES, Cluster,
+                     start_pinned, wait_for_measurements, wait_for_output)
+
+TWENTY_CORES = "0-19"
+
+
+def get_fixed_sizes(size):
+    return [{"weight": 1, "min_bytes": size, "max_bytes": size}]
+
+
+def compare_clusters(options, workload_name, variants):
+    """Alternates three times between variants of (label, server binary, key count, rates)."""
+    with contextlib.ExitStack() as stack:
+        runs, preloads = [], []
+        for index, (label, binary, key_count, rates) in enumerate(variants):
+            cluster = stack.enter_context(Cluster(options, label, 1000 * index, server_binary=binary))
+            workload = cluster.write_workload(workload_name, key_count=key_count // options.key_divisor)
+            cluster.move_to_cores(ALL_CORES)
+            preloads.append(cluster.start_preload(workload, ALL_CORES))
+            runs.append((label, cluster, workload, rates))
+        for preload in preloads:
+            wait_for_output(preload)
+        for _, cluster, _, _ in runs:
+            cluster.move_to_cores(SPARE_CORES)
+        for label, cluster, workload, rates in runs * 3:
+            cluster.move_to_cores(SERVER_CORES)
+            cluster.print_measurements(label, workload, rates)
+            cluster.move_to_cores(SPARE_CORES)
+
+
+def measure_mixed(options):
+    compare_clusters(options, "mixed", [
+        ("baseline", options.baseline_binary, 200_000, [10_000, 20_000, 60_000]),
+        ("current", options.binary, 200_000, [30_000, 40_000, 50_000, 80_000])])
+
+
+def measure_small(options):
+    compare_clusters(options, "small", [
+        ("baseline", options.baseline_binary, 3_000_000, [15_000, 30_000, 100_000]),
+        ("current", options.binary, 3_000_000, [40_000, 60_000, 90_000, 150_000]),
+        ("tenth", options.binary, 300_000, [60_000])])
+
+
+def measure_peak(options):
+    with Cluster(options, "peak", cores=TWENTY_CORES, flags=["--gateways", 3]) as cluster:
+        workload = cluster.write_workload("small", key_count=300_000 // options.key_divisor)
+        cluster.print_measurements("peak", workload, [160_000, 240_000, 320_000], "--connections", 4096,
+                                   cores=SPARE_CORES)
+        cluster.print_measurements("hot-key", cluster.write_workload("hot-key"), [201_000] * 3, seconds=3,
+                                   cores=SPARE_CORES)
+
+
+def measure_index_group(options):
+    with Cluster(options, "group", cores=TWENTY_CORES, flags=["--gateways", 2, "--index-groups", 1]) as cluster:
+        cluster.print_measurements("one-group", cluster.write_workload("put-only"), [30_000, 50_000, 80_000],
+                                   "--connections", 4096, cores=SPARE_CORES)
+
+
+def measure_fault(cluster, workload, rate, node_name, signal_number):
+    """Signals node_name 3 s into a measurement of 7 s, and prints the latency of each second."""
+    start_time = int(time.time()) + 3
+    process = cluster.start_bench(workload, [rate], "--start-at", start_time, seconds=7)
+    time.sleep(start_time + 4 - time.time())
+    pid = cluster.get_pids()[node_name]
+    os.kill(pid, signal_number)
+    measurement = wait_for_measurements(process)[0]
+    if signal_number == signal.SIGSTOP:
+        os.kill(pid, signal.SIGCONT)
+    else:
+        cluster.run_command("start-node", node_name)
+    percentiles = [",".join(f"{second[name]['p99_ms']:.0f}" for second in measurement["series"][:7])
+                   for name in ("get_latency", "write_latency")]
+    print(f"{signal_number.name} {node_name} {rate} errors={measurement['error_count']} get_p99={percentiles[0]}",
+          f"write_p99={percentiles[1]} max={max(second['latency']['max_ms'] for second in measurement['series']):.0f}",
+          flush=True)
+
+
+def measure_flood(cluster, workload, rate, label, flood_rate, connection_count, **overrides):
+    flood_workload = cluster.write_workload("small", label, tenant_count=1, **overrides)
+    wait_for_output(cluster.start_preload(flood_workload))
+    start_flags = ("--start-at", int(time.time()) + 3)
+    flood = cluster.start_bench(flood_workload, [flood_rate], "--connections", connection_count, "--verify-keys", 10,
+                                *start_flags, cores=SPARE_CORES)
+    cluster.print_measurements(f"beside-{label}", workload, [rate], *start_flags)
+    measurement = wait_for_measurements(flood)[0]
+    print(f"{label} {measurement['correct_rate']:.0f}/s", *measurement["errors"], flush=True)
+
+
+def measure_stress(options):
+    """Measures faults, floods and overload. options.max_rate is the highest passing rate of `mixed`."""
+    with Cluster(options, "stress") as cluster:
+        workload = cluster.write_workload("mixed", key_count=200_000 // options.key_divisor)
+        rate = options.max_rate * 7 // 10
+        cluster.print_measurements("no-fault", workload, [rate], warmup_seconds=4)
+        measure_fault(cluster, workload, rate, "storage-1", signal.SIGKILL)
+        measure_fault(cluster, workload, rate, "storage-2", signal.SIGSTOP)
+        for node_name in ("control-0", "control-1"):
+            measure_fault(cluster, workload, rate, node_name, signal.SIGKILL)
+        rate = options.max_rate // 4
+        cluster.print_measurements("no-flood", workload, [rate])
+        measure_flood(cluster, workload, rate, "flood-small", 250_000, 2048, key_count=10_000)
+        for operation, flood_rate in (("get", 400), ("put", 60)):
+            measure_flood(cluster, workload, rate, f"flood-25m-{operation}", flood_rate, 64, key_count=8,
+                          mix={operation: 1}, value_sizes=get_fixed_sizes(25 << 20), duplicate_fraction=0)
+        cluster.print_measurements("overload", workload, [options.max_rate * factor for factor in (1, 2, 4)],
+                                   "--connections", 8192)
+
+
+def measure_uniform(options):
+    """Measures uniform gets over 640 MiB of values with a gateway cache of 128 MiB."""
+    with Cluster(options, "uniform") as cluster:
+        cluster.restart_gateway("--cache", "128MiB")
+        for size, rate, connection_count in ((1 << 10, 120_000, 1024), (64 << 10, 40_000, 1024), (4 << 20, 1500, 48)):
+            workload = cluster.write_workload(
+                "uniform-get", f"uniform-{size}", tenant_count=1, value_sizes=get_fixed_sizes(size),
+                key_count=(640 << 20) // size // options.key_divisor)
+            cluster.print_measurements(f"uniform-{size}", workload, [rate], "--connections", connection_count)
+
+
+def read_cpu_seconds(cluster):
+    ticks = 0
+    for pid in cluster.get_pids().values():
+        fields = pathlib.Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+        ticks += int(fields[11]) + int(fields[12])
+    return ticks / os.sysconf("SC_CLK_TCK")
+
+
+def measure_operations(options):
+    """Prints the server CPU per request of each operation of the `requests` program."""
+    count = 100_000 // options.key_divisor
+    with Cluster(options, "operations") as cluster:
+        for operation in ("put", "get", "head", "range", "list-100", "list-1000", "put-if-match", "put-if-absent",
+                          "put-duplicate", "put-ttl", "delete"):
+            request_count = count // {"list-100": 5, "list-1000": 50}.get(operation, 1)
+            start_seconds, start_time = read_cpu_seconds(cluster), time.monotonic()
+            wait_for_output(start_pinned(
+                GENERATOR_CORES, options.requests_binary, "-cluster-dir", cluster.directory, "-operation", operation,
+                "-count", request_count, "-key-count", count))
+            rate = request_count / (time.monotonic() - start_time)
+            if operation == "put-ttl":
+                time.sleep(3)  # includes the start of the expiry work
+            print(f"{operation} {(read_cpu_seconds(cluster) - start_seconds) / request_count * 1e6:.0f}us {rate:.0f}/s",
+                  flush=True)
+
+
+SCENARIOS = {"mixed": measure_mixed, "small": measure_small, "peak": measure_peak, "index-group": measure_index_group,
+             "stress": measure_stress, "uniform": measure_uniform, "operations": measure_operations}
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenarios", nargs="+", choices=SCENARIOS)
+    parser.add_argument("--binary", type=os.path.abspath, required=True, help="certkv; also the load generator")
+    parser.add_argument("--baseline-binary", type=os.path.abspath, help="older certkv, for mixed and small")
+    parser.add_argument("--requests-binary", type=os.path.abspath, help="build of ./requests, for operations")
+    parser.add_argument("--work-directory", type=pathlib.Path, required=True)
+    parser.add_argument("--port", type=int, default=13000, help="first port; up to 3000 ports are used")
+    parser.add_argument("--max-rate", type=int, default=40_000, help="highest passing rate of mixed, for stress")
+    parser.add_argument("--key-divisor", type=int, default=1, help="divides the key counts, for a trial")
+    options = parser.parse_args()
+    options.work_directory.mkdir(parents=True, exist_ok=True)
+    for name in options.scenarios:
+        SCENARIOS[name](options)
+
+
+if __name__ == "__main__":
+    main()
