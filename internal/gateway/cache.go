@@ -6,17 +6,11 @@ import (
 	"math"
 	"time"
 
-	"github.com/maypok86/otter/v2"
-
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/routing"
 )
 
-const (
-	// The memory that the cache needs for an entry, beyond the body.
-	cacheEntryOverhead     = 128
-	cacheRebalanceInterval = 250 * time.Millisecond
-)
+const cacheRebalanceInterval = 250 * time.Millisecond
 
 // A miss has a fixed cost besides its bytes, so a byte of a small body saves more than a byte of a large
 // one. Eviction by frequency alone ignores that: it lets one large body displace hundreds of small ones.
@@ -30,7 +24,8 @@ var cacheClasses = [...]struct {
 // about what storage nodes hold: a put always stores its body.
 type bodyCache struct {
 	capacityBytes uint64
-	classes       [len(cacheClasses)]*otter.Cache[body.Hash, []byte]
+	classes       [len(cacheClasses)]cacheClass
+	limits        [len(cacheClasses)]uint64 // used only by rebalance
 }
 
 func newBodyCache(capacityBytes int64) (*bodyCache, error) {
@@ -38,16 +33,12 @@ func newBodyCache(capacityBytes int64) (*bodyCache, error) {
 		return nil, fmt.Errorf("cache size is %d bytes; expected a positive number", capacityBytes)
 	}
 	c := &bodyCache{capacityBytes: uint64(capacityBytes)}
-	for index := range c.classes {
-		c.classes[index] = otter.Must(&otter.Options[body.Hash, []byte]{
-			MaximumWeight: max(1, c.capacityBytes*cacheClasses[index].percent/100),
-			Weigher:       func(_ body.Hash, data []byte) uint32 { return uint32(cap(data) + cacheEntryOverhead) },
-		})
-	}
+	c.classes = [...]cacheClass{newSmallBodies(c.capacityBytes), newLargeBodies(), newLargeBodies()}
+	c.rebalance()
 	return c, nil
 }
 
-func (c *bodyCache) getClass(size int) *otter.Cache[body.Hash, []byte] {
+func (c *bodyCache) getClass(size int) cacheClass {
 	index := 0
 	for size > cacheClasses[index].maxSize {
 		index++
@@ -56,22 +47,27 @@ func (c *bodyCache) getClass(size int) *otter.Cache[body.Hash, []byte] {
 }
 
 func (c *bodyCache) get(hash body.Hash, size int) ([]byte, bool) {
-	return c.getClass(size).GetIfPresent(hash)
+	return c.getClass(size).get(hash)
 }
 
-func (c *bodyCache) add(hash body.Hash, data []byte) { c.getClass(len(data)).SetIfAbsent(hash, data) }
+func (c *bodyCache) add(hash body.Hash, data []byte) { c.getClass(len(data)).add(hash, data) }
 
 func (c *bodyCache) rebalanceContinually(ctx context.Context) {
 	for routing.Sleep(ctx, cacheRebalanceInterval) {
-		var usedBytes [len(cacheClasses)]uint64
-		for index, class := range c.classes {
-			usedBytes[index] = class.WeightedSize()
-		}
-		for index, limit := range divideCache(c.capacityBytes, usedBytes) {
-			// A new limit restarts the cache's own tuning, so small changes are skipped.
-			if current := c.classes[index].GetMaximum(); max(limit, current)-min(limit, current) > c.capacityBytes/128 {
-				c.classes[index].SetMaximum(max(1, limit))
-			}
+		c.rebalance()
+	}
+}
+
+func (c *bodyCache) rebalance() {
+	var usedBytes [len(cacheClasses)]uint64
+	for index, class := range c.classes {
+		usedBytes[index] = class.getUsedBytes()
+	}
+	for index, limit := range divideCache(c.capacityBytes, usedBytes) {
+		// A new limit restarts a class's own tuning, so small changes are skipped.
+		if current := c.limits[index]; max(limit, current)-min(limit, current) > c.capacityBytes/128 {
+			c.classes[index].setLimit(limit)
+			c.limits[index] = limit
 		}
 	}
 }

@@ -1,10 +1,14 @@
 package gateway
 
 import (
+	"bytes"
+	"encoding/binary"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/corvane/certkv/internal/body"
 )
 
 func TestCacheClassesKeepTheirSharesAndLendTheRest(t *testing.T) {
@@ -22,4 +26,26 @@ func TestCacheClassesKeepTheirSharesAndLendTheRest(t *testing.T) {
 		require.EqualValues(t, capacity, total)
 	})
 	require.Greater(t, divideCache(capacity, [...]uint64{0, 0, capacity})[2], uint64(capacity*9/10))
+}
+
+func TestSmallBodiesKeepWhatIsReadAndStayWithinTheirLimit(t *testing.T) {
+	const capacity = 8 * smallShardCount * smallChunkCost
+	cache := newSmallBodies(capacity)
+	addBody := func(number int) (body.Hash, []byte) {
+		data := binary.BigEndian.AppendUint64(make([]byte, 4000), uint64(number))
+		cache.add(body.Sum(data), data)
+		return body.Sum(data), data
+	}
+	hotHash, hotData := addBody(-1)
+	coldHash, _ := addBody(-2)
+	for number := range 3 * capacity / 4000 {
+		addBody(number)
+		data, ok := cache.get(hotHash)
+		require.True(t, ok && bytes.Equal(hotData, data), "after %d bodies", number)
+	}
+	_, ok := cache.get(coldHash)
+	require.False(t, ok)
+	require.EqualValues(t, capacity, cache.getUsedBytes())
+	cache.setLimit(capacity / 2)
+	require.EqualValues(t, capacity/2, cache.getUsedBytes())
 }

@@ -118,7 +118,7 @@ func (m *machine) Restore(store *consensus.Store) error {
 	m.commitMutex.Lock()
 	defer m.commitMutex.Unlock()
 	m.flushedIndex.Store(0)
-	m.publish(m.cache.clear)
+	m.publish(m.cache.Clear)
 	return nil
 }
 
@@ -198,5 +198,5 @@ func (m *machine) Close() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.published.store = nil
-	m.cache.clear()
+	m.cache.Clear()
 }

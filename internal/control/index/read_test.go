@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/chunkcache"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -77,12 +78,12 @@ func TestCacheEvictsTheOldestHeads(t *testing.T) {
 	cache := newHeadCache(3*cacheChunkCost, maphash.MakeSeed())
 	names := makeKeyNames(50_000)
 	for _, name := range names {
-		cache.put([]byte(name), []byte("head of "+name))
+		cache.Put([]byte(name), []byte("head of "+name))
 		cache.replaceAll(map[string][]byte{names[0]: []byte(name), "uncached": nil})
 	}
-	require.Less(t, len(cache.positions), 3*cacheChunkSize/30)
+	require.Less(t, cache.Len(), 3*chunkcache.ChunkSize/30)
 	for name, expected := range map[string]string{names[0]: names[49_999], names[49_000]: "head of " + names[49_000], names[1]: "", "uncached": ""} {
-		head, ok := cache.get([]byte(name))
+		head, ok := cache.Get([]byte(name))
 		require.Equal(t, expected != "", ok, name)
 		require.Equal(t, expected, string(head))
 	}
@@ -221,17 +222,17 @@ func TestReferencesAreDistinctAndSplitByPrefix(t *testing.T) {
 }
 
 func TestHeadCacheShrinksToItsShareAndGrowsAgain(t *testing.T) {
-	cache, head, keyCount := newHeadCache(8*cacheChunkCost, maphash.MakeSeed()), make([]byte, cacheChunkSize/4-cacheHeaderSize-1), 0
+	cache, head, keyCount := newHeadCache(8*cacheChunkCost, maphash.MakeSeed()), make([]byte, chunkcache.ChunkSize/4-chunkcache.HeaderSize-1), 0
 	for _, divisor := range []int{1, 4, 2, 1} {
 		cache.divideCapacity(divisor)
 		for range 40 {
-			cache.put([]byte{byte(keyCount)}, head)
+			cache.Put([]byte{byte(keyCount)}, head)
 			keyCount++
 		}
 		expectedCount := 4 * 8 / divisor
-		require.Len(t, cache.positions, expectedCount)
+		require.Equal(t, expectedCount, cache.Len())
 		for number := range keyCount {
-			_, ok := cache.get([]byte{byte(number)})
+			_, ok := cache.Get([]byte{byte(number)})
 			require.Equal(t, number >= keyCount-expectedCount, ok, "divisor=%d, number=%d", divisor, number)
 		}
 	}

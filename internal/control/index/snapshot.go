@@ -117,7 +117,7 @@ func (m *machine) readCachedHeads(keys, heads [][]byte) (current state, missingI
 	}
 	for index, key := range keys {
 		var ok bool
-		if heads[index], ok = m.cache.get(key); !ok {
+		if heads[index], ok = m.cache.Get(key); !ok {
 			missingIndexes = append(missingIndexes, index)
 		}
 	}
@@ -177,7 +177,7 @@ func (m *machine) fillCache(read *state, keys, heads [][]byte, indexes []int) {
 	}
 	for _, index := range indexes {
 		if m.getModifiedIndex(keys[index]).Load() <= read.appliedIndex {
-			m.cache.put(keys[index], heads[index])
+			m.cache.Put(keys[index], heads[index])
 		}
 	}
 }
@@ -185,7 +185,7 @@ func (m *machine) fillCache(read *state, keys, heads [][]byte, indexes []int) {
 func (m *machine) clearCache() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.cache.clear()
+	m.cache.Clear()
 }
 
 func (m *machine) divideCache(groupCount int) {
