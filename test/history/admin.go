@@ -26,8 +26,8 @@ func (a Admin) Call(ctx context.Context, method, target string, input, output an
 		}
 	}
 	for _, endpoint := range a.Endpoints {
-		encoded := HTTPRequest{method, target, http.Header{"Content-Type": {"application/json"}}}
-		result := sendHTTP(ctx, a.HTTPClient, endpoint, a.Token, encoded, body)
+		encoded := HTTPRequest{method, target, http.Header{"Content-Type": {"application/json"}}, body}
+		result := sendHTTP(ctx, a.HTTPClient, endpoint, a.Token, encoded)
 		switch {
 		case result.err != nil:
 			err = errors.Join(err, result.err)

@@ -25,7 +25,7 @@ func checkScanOrder(verdict *Verdict, pages []*Operation) []string {
 	for _, page := range pages {
 		result := page.GetResult()
 		verdict.expect(len(result.Entries) <= page.Limit, "a page has %d keys, limit is %d: %s", len(result.Entries), page.Limit, page)
-		verdict.expect(len(result.Entries) > 0 || result.Cursor == "", "an empty page has a cursor: %s", page)
+		verdict.expect(len(result.Entries) >= page.Limit || result.Cursor == "", "a page with a cursor has %d keys, expected %d: %s", len(result.Entries), page.Limit, page)
 		for _, entry := range result.Entries {
 			verdict.expect(entry.Key > previousKey && strings.HasPrefix(entry.Key, page.Prefix),
 				"key %q after %q is repeated, out of order or outside the prefix: %s", entry.Key, previousKey, page)

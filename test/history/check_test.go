@@ -53,11 +53,11 @@ func (b *builder) deleteKey(key string, outcome Outcome) {
 func (b *builder) scanKeys(pages ...[]*Entry) {
 	scanID := int64(b.now)
 	for i, entries := range pages {
-		reply := Reply{Outcome: OutcomeOK, Entries: entries}
+		reply, limit := Reply{Outcome: OutcomeOK, Entries: entries}, 10
 		if i+1 < len(pages) {
-			reply.Cursor = fmt.Sprint(i)
+			reply.Cursor, limit = fmt.Sprint(i), max(1, len(entries))
 		}
-		b.add(Request{Kind: KindList, Prefix: "k", Limit: 10, ScanID: scanID}, reply)
+		b.add(Request{Kind: KindList, Prefix: "k", Limit: limit, ScanID: scanID}, reply)
 	}
 }
 
@@ -214,6 +214,10 @@ var plantedCases = []plantedCase{
 	{"key repeated", PromiseScans, func(b *builder) { b.scanKeys(makePage("k"), makePage("k")) }},
 	{"keys out of order", PromiseScans, func(b *builder) { b.putKey("k1", "a", 2); b.scanKeys(makePage("k1", "k")) }},
 	{"empty page with a cursor", PromiseScans, func(b *builder) { b.scanKeys(nil, makePage("k")) }},
+	{"short page with a cursor", PromiseScans, func(b *builder) {
+		b.scanKeys(makePage("k"), nil)
+		b.Operations[len(b.Operations)-2].Limit = 2
+	}},
 	{"repeat gets a new version", PromiseAtMostOnce, func(b *builder) {
 		b.add(makePut("k", "b"), Reply{Outcome: OutcomeOK, Version: 2}, Reply{Outcome: OutcomeOK, Version: 3})
 	}},

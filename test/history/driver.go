@@ -19,18 +19,26 @@ const requestTimeout = 20 * time.Second
 type Driver interface {
 	// HasVersions reports whether the protocol has versions, conditions and idempotency keys.
 	HasVersions() bool
-	// EncodeRequest returns the HTTP form of a put, get, delete or list.
-	EncodeRequest(request *Request) HTTPRequest
+	// EncodeRequest returns the HTTP form of a put, get, delete or list. value is a put's value.
+	EncodeRequest(request *Request, value []byte) HTTPRequest
 	// DecodeReply fills reply from a response whose status is 2xx.
 	DecodeReply(request *Request, header http.Header, body []byte, reply *Reply) error
 }
 
-// HTTPRequest is a request without its endpoint, token and body.
+// HTTPRequest is a request without its endpoint and token.
 type HTTPRequest struct {
 	Method string
 	Target string
 	Header http.Header
+	Body   []byte
 }
+
+// metadata is stored with a value. It names the value, so a reply that mixes two puts is detectable.
+type metadata struct {
+	Hash Hash `json:"hash"`
+}
+
+func formatMetadata(hash Hash) string { return fmt.Sprintf(`{"hash":"%s"}`, hash) }
 
 // NewHTTPClient returns a client that uses no proxy and follows no redirect.
 func NewHTTPClient() *http.Client {
@@ -50,10 +58,10 @@ type exchange struct {
 	connectionCount int32
 }
 
-func sendHTTP(ctx context.Context, client *http.Client, endpoint, token string, encoded HTTPRequest, body []byte) exchange {
+func sendHTTP(ctx context.Context, client *http.Client, endpoint, token string, encoded HTTPRequest) exchange {
 	var connectionCount atomic.Int32
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connectionCount.Add(1) }})
-	request, err := http.NewRequestWithContext(ctx, encoded.Method, endpoint+encoded.Target, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, encoded.Method, endpoint+encoded.Target, bytes.NewReader(encoded.Body))
 	if err != nil {
 		return exchange{err: err}
 	}

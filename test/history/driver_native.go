@@ -16,11 +16,15 @@ type NativeDriver struct{}
 func (NativeDriver) HasVersions() bool { return true }
 
 // EncodeRequest implements Driver.
-func (NativeDriver) EncodeRequest(request *Request) HTTPRequest {
+func (NativeDriver) EncodeRequest(request *Request, value []byte) HTTPRequest {
 	if request.Kind == KindList {
 		return HTTPRequest{Method: http.MethodGet, Target: "/v1/keys?" + encodeListQuery(request)}
 	}
-	encoded := HTTPRequest{getHTTPMethod(request.Kind), "/v1/keys/" + url.PathEscape(request.Key), http.Header{}}
+	encoded := HTTPRequest{getHTTPMethod(request.Kind), "/v1/keys/" + url.PathEscape(request.Key), http.Header{}, value}
+	if request.Kind == KindPut && hasAttributes(request.Hash) {
+		encoded.Header.Set("Content-Type", formatContentType(request.Hash))
+		encoded.Header.Set("X-Metadata", formatMetadata(request.Hash))
+	}
 	if request.TTLSeconds != 0 {
 		encoded.Target += "?ttl=" + strconv.Itoa(request.TTLSeconds)
 	}
@@ -36,6 +40,23 @@ func (NativeDriver) EncodeRequest(request *Request) HTTPRequest {
 	return encoded
 }
 
+// hasAttributes selects the half of the values that are put with metadata and a content type.
+func hasAttributes(hash Hash) bool { return hash[0]%2 == 0 }
+
+func formatContentType(hash Hash) string { return fmt.Sprintf("application/x-%.8s", hash) }
+
+// checkAttributes compares a get's headers with those of the put that sent the value of hash.
+func checkAttributes(header http.Header, hash Hash) error {
+	expected := [2]string{"application/octet-stream", ""}
+	if hasAttributes(hash) {
+		expected = [2]string{formatContentType(hash), formatMetadata(hash)}
+	}
+	if actual := [2]string{header.Get("Content-Type"), header.Get("X-Metadata")}; actual != expected {
+		return fmt.Errorf("headers Content-Type and X-Metadata are %q, expected %q", actual, expected)
+	}
+	return nil
+}
+
 func encodeListQuery(request *Request) string {
 	query := url.Values{"prefix": {request.Prefix}, "limit": {strconv.Itoa(request.Limit)}}
 	if request.Cursor != "" {
@@ -45,9 +66,21 @@ func encodeListQuery(request *Request) string {
 }
 
 type nativeHead struct {
-	Key     string `json:"key"`
-	Version uint64 `json:"version,string"`
-	Hash    Hash   `json:"hash"`
+	Key      string   `json:"key"`
+	Version  uint64   `json:"version,string"`
+	Hash     Hash     `json:"hash"`
+	Metadata metadata `json:"metadata"`
+}
+
+func (h nativeHead) checkMetadata() error {
+	var expected metadata
+	if hasAttributes(h.Hash) {
+		expected.Hash = h.Hash
+	}
+	if h.Metadata != expected {
+		return fmt.Errorf("key %q is listed with metadata %v, expected %v", h.Key, h.Metadata, expected)
+	}
+	return nil
 }
 
 // DecodeReply implements Driver.
@@ -67,7 +100,10 @@ func (NativeDriver) DecodeReply(request *Request, header http.Header, body []byt
 		if reply.Version, err = strconv.ParseUint(strings.Trim(header.Get("ETag"), `"`), 10, 64); err != nil {
 			return fmt.Errorf("header ETag: %w", err)
 		}
-		return reply.ReportedHash.UnmarshalText([]byte(header.Get("X-Content-Hash")))
+		if err := reply.ReportedHash.UnmarshalText([]byte(header.Get("X-Content-Hash"))); err != nil {
+			return err
+		}
+		return checkAttributes(header, reply.ReportedHash)
 	case KindList:
 		var page struct {
 			Keys   []nativeHead `json:"keys"`
@@ -78,6 +114,9 @@ func (NativeDriver) DecodeReply(request *Request, header http.Header, body []byt
 		}
 		reply.Cursor = page.Cursor
 		for _, head := range page.Keys {
+			if err := head.checkMetadata(); err != nil {
+				return err
+			}
 			reply.Entries = append(reply.Entries, &Entry{head.Key, head.Version, head.Hash})
 		}
 	}

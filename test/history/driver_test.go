@@ -2,6 +2,7 @@ package history
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"testing"
@@ -29,5 +30,23 @@ func TestClassifyExchange(t *testing.T) {
 		reply := classifyExchange(&Request{Kind: KindPut}, testCase.result, nil)
 		require.Equal(t, testCase.expected, reply.Outcome, testCase.name)
 		require.Equal(t, testCase.isMalformed, reply.IsMalformed, testCase.name)
+	}
+}
+
+func TestNativeDriverRejectsAttributesOfAnotherPut(t *testing.T) {
+	withAttributes, withoutAttributes, other := Hash{2}, Hash{1}, Hash{4}
+	for _, testCase := range []struct {
+		hash, metadataHash Hash
+		isValid            bool
+	}{{withAttributes, withAttributes, true}, {withAttributes, other, false}, {withoutAttributes, other, false}} {
+		header := NativeDriver{}.EncodeRequest(&Request{Kind: KindPut, Hash: testCase.metadataHash}, nil).Header
+		header.Set("ETag", `"1"`)
+		header.Set("X-Content-Hash", testCase.hash.String())
+		err := NativeDriver{}.DecodeReply(&Request{Kind: KindGet}, header, nil, new(Reply))
+		require.Equal(t, testCase.isValid, err == nil, "get: %v", err)
+
+		page := fmt.Appendf(nil, `{"keys":[{"hash":"%s","metadata":%s}]}`, testCase.hash, formatMetadata(testCase.metadataHash))
+		err = NativeDriver{}.DecodeReply(&Request{Kind: KindList}, nil, page, new(Reply))
+		require.Equal(t, testCase.isValid, err == nil, "list: %v", err)
 	}
 }

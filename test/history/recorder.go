@@ -112,20 +112,20 @@ func (r *Recorder) sendAttempt(endpoint string, operation *Operation, value []by
 	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
 	request := &operation.Request
-	encoded, token, decode := r.encodeRequest(request)
+	encoded, token, decode := r.encodeRequest(request, value)
 	attempt := Attempt{Endpoint: endpoint, Call: r.GetTime()}
-	result := sendHTTP(ctx, r.admin.HTTPClient, endpoint, token, encoded, value)
+	result := sendHTTP(ctx, r.admin.HTTPClient, endpoint, token, encoded)
 	attempt.Return = r.GetTime()
 	attempt.Reply = classifyExchange(request, result, func(reply *Reply) error { return decode(result.header, result.body, reply) })
 	operation.Attempts = append(operation.Attempts, attempt)
 	return attempt.Reply
 }
 
-func (r *Recorder) encodeRequest(request *Request) (_ HTTPRequest, token string, decode func(http.Header, []byte, *Reply) error) {
+func (r *Recorder) encodeRequest(request *Request, value []byte) (_ HTTPRequest, token string, decode func(http.Header, []byte, *Reply) error) {
 	if request.Kind == KindLocate {
 		return encodeLocate(request), r.admin.Token, func(_ http.Header, body []byte, reply *Reply) error { return decodeLocate(body, reply) }
 	}
-	return r.driver.EncodeRequest(request), r.tokens[request.Tenant], func(header http.Header, body []byte, reply *Reply) error {
+	return r.driver.EncodeRequest(request, value), r.tokens[request.Tenant], func(header http.Header, body []byte, reply *Reply) error {
 		return r.driver.DecodeReply(request, header, body, reply)
 	}
 }

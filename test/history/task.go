@@ -10,6 +10,9 @@ import (
 // retryWindow plus one attempt stays within the 60 s for which an idempotency key is honored.
 const retryWindow = 25 * time.Second
 
+// longTTLSeconds is under an hour, so a clock that is an hour ahead at any moment would expire the key.
+const longTTLSeconds = 50 * 60
+
 // task is a short sequence of requests for one tenant.
 type task struct {
 	workload *Workload
@@ -105,7 +108,11 @@ func (t *task) addCondition(request Request, key *hotKey) Request {
 
 func (t *task) putWriteOnceKey(ctx context.Context) {
 	key := t.tenant.createKey(t.random, "once")
-	t.writeKey(ctx, Request{Kind: KindPut, Key: key}, t.makeUniqueValue())
+	request := Request{Kind: KindPut, Key: key}
+	if t.random.IntN(4) == 0 {
+		request.TTLSeconds = longTTLSeconds
+	}
+	t.writeKey(ctx, request, t.makeUniqueValue())
 	t.tenant.addWriteOnceKey(key)
 	t.getKey(key)
 }
