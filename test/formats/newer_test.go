@@ -1,0 +1,107 @@
+package formats
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/credentials"
+)
+
+const newerVersion = 2
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// raiseHeaderVersion edits a little-endian header that ends with its CRC-32C.
+func raiseHeaderVersion(header []byte, versionOffset int) {
+	binary.LittleEndian.PutUint32(header[versionOffset:], newerVersion)
+	checksumOffset := len(header) - crc32.Size
+	binary.LittleEndian.PutUint32(header[checksumOffset:], crc32.Checksum(header[:checksumOffset], castagnoli))
+}
+
+func raiseMarkerVersion(t *testing.T, content []byte) []byte {
+	var marker map[string]any
+	require.NoError(t, json.Unmarshal(content, &marker))
+	marker["format_version"], marker["added_field"] = newerVersion, true
+	marker["checksum"] = crc32.ChecksumIEEE(fmt.Appendf(nil, "%d/%s/%v", newerVersion, marker["cluster_id"], marker["node_id"]))
+	content, err := json.Marshal(marker)
+	require.NoError(t, err)
+	return content
+}
+
+func TestNewerDataDirectoryIsRefusedAndUnchanged(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		name, nodeName, pattern string
+		raiseVersion            func(t *testing.T, content []byte) []byte
+	}{
+		{"control marker", "control-0", "replicas/consensus.json", raiseMarkerVersion},
+		{"control log", "control-0", "replicas/log/*.log", func(_ *testing.T, content []byte) []byte {
+			raiseHeaderVersion(content[:56], 4)
+			return content
+		}},
+		{"control map", "control-0", "map", func(_ *testing.T, content []byte) []byte {
+			content[crc32.Size] = newerVersion
+			binary.BigEndian.PutUint32(content, crc32.ChecksumIEEE(content[crc32.Size:]))
+			return content
+		}},
+		{"storage identity", "storage-0", "IDENTITY", func(_ *testing.T, content []byte) []byte {
+			raiseHeaderVersion(content[:40], 8)
+			raiseHeaderVersion(content[40:80], 8)
+			return content
+		}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			c := openFixture(t, fixturePaths[0])
+			directory := c.getDataDirectory(test.nodeName)
+			paths, err := filepath.Glob(filepath.Join(directory, test.pattern))
+			require.NoError(t, err)
+			require.NotEmpty(t, paths)
+			for _, path := range paths {
+				require.NoError(t, os.WriteFile(path, test.raiseVersion(t, readFile(t, path)), 0o600))
+			}
+			expectedHashes := hashFiles(t, directory)
+			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+			defer cancel()
+			err = c.runNode(ctx, test.nodeName)
+			require.ErrorContains(t, err, directory)
+			require.Regexp(t, `format.version( is |=| )2\b`, err.Error())
+			require.Equal(t, expectedHashes, hashFiles(t, directory))
+		})
+	}
+}
+
+// A gateway has no other file than its credentials.
+func TestNewerCredentialsAreRefused(t *testing.T) {
+	t.Parallel()
+	c := openFixture(t, fixturePaths[0])
+	for name, config := range c.configs {
+		path := filepath.Join(t.TempDir(), name+".json")
+		config.Credentials.FormatVersion = newerVersion
+		require.NoError(t, config.Credentials.Save(path))
+		_, err := credentials.LoadNode(path)
+		require.ErrorContains(t, err, path+" has format version 2")
+	}
+	_, err := credentials.LoadAuthority(c.writeAuthority(t, newerVersion, nil))
+	require.ErrorContains(t, err, "has format version 2")
+}
+
+func hashFiles(t *testing.T, directory string) map[string]body.Hash {
+	hashes := map[string]body.Hash{}
+	require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			hashes[path] = body.Sum(readFile(t, path))
+		}
+		return err
+	}))
+	return hashes
+}

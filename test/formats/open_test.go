@@ -1,0 +1,130 @@
+package formats
+
+import (
+	"encoding/hex"
+	"maps"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/client"
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/storage/segment"
+)
+
+// fixturePaths has one archive per frozen format version. None may ever be changed or dropped.
+var fixturePaths = []string{"testdata/version-1.tar.gz"}
+
+func TestClusterOfEachFormatVersionOpensWhole(t *testing.T) {
+	for _, path := range fixturePaths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			c := openFixture(t, path)
+			stop := c.start()
+			checkRootState(t, c)
+			for _, tenant := range c.Tenants {
+				checkTokens(t, c, tenant)
+				checkKeys(t, c, tenant)
+				checkWrites(t, c, tenant)
+			}
+			stop()
+			damaged, err := filepath.Glob(filepath.Join(c.directory, "*", "replicas", "damaged"))
+			require.NoError(t, err)
+			require.Empty(t, damaged, "a control node set its state aside")
+		})
+	}
+}
+
+// In a running cluster, repair would hide a copy that one node cannot read.
+func TestEveryStorageNodeReadsEveryBody(t *testing.T) {
+	t.Parallel()
+	for _, path := range fixturePaths {
+		c := openFixture(t, path)
+		for name, config := range c.configs {
+			if identity := config.Credentials.Identity; identity.Role == credentials.RoleStorage {
+				checkBodies(t, c.fixture, segment.Options{Directory: c.getDataDirectory(name), ClusterID: identity.ClusterID, NodeID: identity.NodeID})
+			}
+		}
+	}
+}
+
+func checkBodies(t *testing.T, f *fixture, options segment.Options) {
+	store, err := segment.Open(options)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, store.Close()) }()
+	for _, tenant := range f.Tenants {
+		for key, entry := range tenant.Entries {
+			hash, err := hex.DecodeString(entry.Hash)
+			require.NoError(t, err)
+			value, err := store.Read(body.Hash(hash), nil)
+			require.NoError(t, err, key)
+			require.Equal(t, body.Hash(hash), body.Sum(value), key)
+		}
+	}
+}
+
+func checkRootState(t *testing.T, c *cluster) {
+	operator := c.connectAdmin()
+	settings, err := operator.GetSettings(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, c.Settings, *settings)
+	ranges, err := operator.ListRanges(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, c.Ranges, ranges.Ranges)
+	// Collection deletes every body that the reverse index has lost, so the reads that follow check that index too.
+	result, err := operator.Reconcile(t.Context())
+	require.NoError(t, err)
+	require.Zero(t, result.MissingBodyCount)
+}
+
+// checkTokens restores a deleted tenant.
+func checkTokens(t *testing.T, c *cluster, tenant *tenantRecord) {
+	if tenant.IsDeleted {
+		_, err := c.connectTenant(tenant.Token).GetUsage(t.Context())
+		require.ErrorIs(t, err, client.ErrUnauthorized)
+		_, err = c.connectAdmin().RestoreTenant(t.Context(), tenant.Name)
+		require.NoError(t, err)
+	}
+	_, err := c.connectTenant(tenant.RevokedToken).GetUsage(t.Context())
+	require.ErrorIs(t, err, client.ErrUnauthorized)
+	require.ErrorIs(t, c.connectTenant(tenant.ReadOnlyToken).Delete(t.Context(), "key", nil), client.ErrForbidden)
+}
+
+func checkKeys(t *testing.T, c *cluster, tenant *tenantRecord) {
+	reader := c.connectTenant(tenant.ReadOnlyToken)
+	require.NotEmpty(t, tenant.Entries)
+	expectedUsage := client.Usage{KeyCount: uint64(len(tenant.Entries)), QuotaBytes: tenant.QuotaBytes}
+	for key, expected := range tenant.Entries {
+		item, err := reader.Get(t.Context(), key, nil)
+		require.NoError(t, err, key)
+		require.Equal(t, expected, item.Entry)
+		require.Equal(t, expected.Hash, body.Sum(item.Value).String(), key)
+		expectedUsage.ValueBytes += uint64(expected.Size)
+	}
+	for _, key := range tenant.AbsentKeys {
+		_, err := reader.Get(t.Context(), key, nil)
+		require.ErrorIs(t, err, client.ErrNotFound, key)
+	}
+	var listedKeys []string
+	for entry, err := range reader.List(t.Context(), client.ListOptions{PageSize: 17}) {
+		require.NoError(t, err)
+		listedKeys = append(listedKeys, entry.Key)
+	}
+	require.Equal(t, slices.Sorted(maps.Keys(tenant.Entries)), listedKeys)
+	usage, err := reader.GetUsage(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, expectedUsage, *usage)
+}
+
+func checkWrites(t *testing.T, c *cluster, tenant *tenantRecord) {
+	writer, keys := c.connectTenant(tenant.Token), slices.Sorted(maps.Keys(tenant.Entries))
+	for _, key := range []string{keys[0], keys[len(keys)-1]} {
+		previousVersion := tenant.Entries[key].Version
+		entry, err := writer.Put(t.Context(), key, []byte("new value"), &client.PutOptions{IfVersion: previousVersion})
+		require.NoError(t, err, key)
+		require.Greater(t, entry.Version, previousVersion, key)
+	}
+}
