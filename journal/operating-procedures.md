@@ -19,7 +19,7 @@ ran each unit's `ExecStart` line, and the units were only checked with `systemd-
 | One tenant appends about 19,000 keys/s | At 1 million keys, the oldest 500,000 moved; writes were frozen for 61 ms. The cluster was overloaded throughout. |
 | One tenant overwrites 26,000 keys/s | 48% of its keys and about half of its load moved in 5 s; frozen for 80 ms; no errors. |
 
-No answer was wrong. Outside the overload, the only errors were gets on a connection that a restarting gateway had just closed (9 of 173,000); the generator does not retry.
+No answer was wrong. Outside the overload, the only errors were gets on a connection that a restarting gateway had just closed (17 of about 200,000); the generator does not retry.
 
 ## What changed
 
