@@ -1,0 +1,38 @@
+# Runtime settings and pacing
+
+All runs use `small` with 100,000 keys. CPU is per operation, for control + gateway + storage.
+
+**First series**: one run per step at 30,000 operations/s on 5 cores of a slow machine, where the gateway's 2 threads were the bottleneck.
+The steps are cumulative, and differences under 15% are noise.
+
+| step | CPU, µs | get p50 / p99, ms |
+|---|---|---|
+| start | 58 + 44 + 21 | 137 / 338 |
+| longer pacing | 61 + 47 + 18 | 201 / 363 |
+| raw socket calls | 68 + 52 + 21 | 639 / 971 |
+| heap headroom by role | 61 + 41 + 14 | 11 / 139 |
+| huge pages | 65 + 42 + 16 | 12 / 37 |
+| 3 index groups in place of 6 | 51 + 35 + 13 | 3 / 16 |
+
+The first two steps were expected to give the most and gave nothing. The real cap was `GOMAXPROCS=2` for the gateway, with a third of the cores idle.
+Huge pages were tried because switching the kernel to `always` raised saturation from 30,900 to 37,600 operations/s, in one run each.
+
+**Second series**: a quiet 32-core machine, 8 server cores, three alternating runs.
+
+| change | without | with | kept |
+|---|---|---|---|
+| Profile-guided optimization, 150,000/s | 45.5, 45.9, 45.9 µs | 44.9, 43.8, 42.9 µs | yes, 4% |
+| 400 µs timer slack, storage nodes, 150,000/s | 4.4, 4.2, 4.1 µs | 3.3, 3.4, 3.5 µs | yes |
+| the same, control nodes | 11.8, 11.6, 11.4 µs | 10.5, 10.5, 11.0 µs | yes |
+| the same, gateway | 28.7, 28.0, 27.4 µs | 27.4, 27.5, 28.8 µs | no |
+| 4 threads per control node in place of 2, get p99 at 130,000/s | 27, 23, 20 ms | 18, 23, 20 ms | no |
+| 8 or 5 gateway threads in place of 6, get p99 | 18, 23, 20 ms | 21, 21, 19 and 30, 19, 15 ms | no |
+| Lookups every 1 ms in place of 2, get p99 | 18, 23, 20 ms | 18, 13, 14 ms | yes, for 3% more CPU |
+
+**The tail.** Get p99 reaches 10 ms when only 60% of the cores are busy. Garbage collection was the suspect: the gateway marks for 20 to 30 ms every 3 s.
+With `GOGC=3000` p99 was no better (37 and 18 ms against 13 and 17 ms), possibly because first-touch page faults took its place. The generator's
+own schedule lag had a p99 of 2 to 13 ms in the runs on the quiet machine, on idle cores of its own, so part of the tail is the virtual machine. The rest was not isolated.
+
+**Pacing.** A batch's interval grows with its recent size, so a lone sequential client never waits. All pacers share one wall-clock grid, so that a
+node wakes once for the batches of all groups and gateways. The price is latency at moderate concurrency: 64 closed-loop writers saw 26 ms per put
+when the gateway paced commits at 8 ms in front of the leader's 16 ms. The gateway now paces them at 2 ms.
