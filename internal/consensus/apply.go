@@ -9,30 +9,15 @@ import (
 	"github.com/corvane/certkv/internal/consensus/protocol"
 )
 
-// A follower that nobody waits for collects entries up to these limits, because a large batch costs
-// much less per write. See journal/index-cpu.md.
-const (
-	lazyApplyBytes = 1 << 20 // Pebble flushes early for a batch that may fill much of a memtable.
-	lazyApplyTicks = 10
-)
+// lazyApplyBytes is how much a follower collects before it applies without waiting for a tick.
+const lazyApplyBytes = 512 << 10
 
-// applyQueue is the work of the apply task. The protocol bounds the entries in it.
+// applyQueue is the work of the apply task. The protocol bounds the entries in it. A follower that
+// nobody waits for drains it once per tick, which saves a wakeup and a commit per entry.
 type applyQueue struct {
 	items     []applyItem
 	byteCount int
 	isUrgent  bool
-	// ageTicks counts the ticks with items, and countAtTick is the number of items at the last one.
-	ageTicks, countAtTick int
-}
-
-// tick makes the items urgent when they are old or have stopped arriving. A follower whose leader has
-// failed therefore applies them before the election.
-func (q *applyQueue) tick() {
-	if len(q.items) > 0 {
-		q.ageTicks++
-		q.isUrgent = q.isUrgent || q.ageTicks >= lazyApplyTicks || len(q.items) == q.countAtTick
-		q.countAtTick = len(q.items)
-	}
 }
 
 // applyItem is a batch of entries or, if store is set, an installed snapshot with one reference.

@@ -76,8 +76,7 @@ func (r *Replica) receive(e *protocol.Envelope) {
 func (r *Replica) tick() {
 	r.touch().Tick()
 	r.tickSnapshots()
-	r.applyQueue.tick()
-	if r.machineStore.isDamaged.Load() {
+	if len(r.applyQueue.items) > 0 || r.machineStore.isDamaged.Load() {
 		r.applyTask.Schedule(0)
 	}
 }

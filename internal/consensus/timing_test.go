@@ -168,9 +168,9 @@ func TestEntryGoesAtOnceOnlyToAQuorum(t *testing.T) {
 	tickCount := int(simulator.Now().Sub(start)/(100*time.Millisecond)) + 1
 	require.LessOrEqual(t, frameCount, entryCount*framesPerEntry+tickCount*framesPerTick)
 
-	simulator.RunFor(310 * time.Millisecond)
+	simulator.RunFor(210 * time.Millisecond)
 	for _, nodeID := range c.listRunning() {
-		require.Equal(t, c.histories[testGroup].getCount(), c.getState(nodeID).count, "node=%d lags by more than three ticks", nodeID)
+		require.Equal(t, c.histories[testGroup].getCount(), c.getState(nodeID).count, "node=%d lags by more than two ticks", nodeID)
 	}
 }
 
