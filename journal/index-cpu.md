@@ -61,3 +61,14 @@ In the 150 s run the largest node had 592 MiB after 30 s, 756 MiB after 70 s and
 ## What is left
 
 Per put: memtable insertion 16%, flushes 14%, the leader's table reads 7%, the result table 6 to 7%. At low rates the fixed cost of entries and read rounds dominates: about 0.8 cores per cluster.
+
+## The followers' larger batches were removed again
+
+On real processes (`small` at 90,000 operations/s, 8 server cores, three alternating runs of 8 s) the gain of the Go benchmark did not show, and the tail of puts was longer.
+
+| followers collect | control CPU per operation, µs | put p99, ms |
+|---|---|---|
+| 1 MiB or 1 s | 16.4, 17.7, 16.2 | 83, 305, 37 |
+| 512 KiB or 100 ms | 17.0, 15.5, 18.1 | 42, 59, 42 |
+
+`experiments/index-cpu/larger-follower-batches.patch` applies to the commit that added it.
