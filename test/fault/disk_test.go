@@ -95,9 +95,11 @@ func TestForgetfulVoterJoinsStaleMinority(t *testing.T) {
 					s.RestoreDirectory(forgetful, snapshot)
 				}
 				s.PauseNodes(current...)
-				s.HealNetwork()
+				// The kernel retransmits what a paused leader has sent, which would bring the stale voters up to date.
+				s.ReplacePartitions(testcluster.Symmetric, stale, current)
 				s.StartNodes(forgetful)
 				time.Sleep(4 * faultDuration)
+				s.HealNetwork()
 				s.ResumeNodes(current...)
 				s.waitForRecovery()
 			}, useFiveVoters)

@@ -20,13 +20,27 @@ const (
 	OneWayCalls PartitionKind = "one-way calls"
 )
 
-const firewallTable = "inet certkv_test"
+const (
+	firewallTable = "inet certkv_test"
+	healScript    = "add table " + firewallTable + "; delete table " + firewallTable
+)
 
 // RequirePartitions skips the test if it cannot have a firewall of its own.
 func (c *Cluster) RequirePartitions() { requireIsolatedTools(c.t, "nft") }
 
 // Partition adds a partition to those in place.
 func (c *Cluster) Partition(kind PartitionKind, first, second []string) {
+	c.addPartition("", kind, first, second)
+}
+
+// ReplacePartitions ends every partition and starts another in one step, so no packet passes in between.
+func (c *Cluster) ReplacePartitions(kind PartitionKind, first, second []string) {
+	c.OnEvent("heal the network")
+	c.addPartition(healScript+"; ", kind, first, second)
+}
+
+// addPartition appends the partition's rules to script, which nft runs as one transaction.
+func (c *Cluster) addPartition(script string, kind PartitionKind, first, second []string) {
 	c.RequirePartitions()
 	rules := []string{c.formatAddressMatch(first, second)}
 	switch kind {
@@ -37,7 +51,7 @@ func (c *Cluster) Partition(kind PartitionKind, first, second []string) {
 		rules[0] += " tcp dport " + nodePort
 	}
 	// The input hook drops silently, as a network does. The output hook would give the sender an error.
-	script := fmt.Sprintf("add table %[1]s; add chain %[1]s input { type filter hook input priority 0; }", firewallTable)
+	script += fmt.Sprintf("add table %[1]s; add chain %[1]s input { type filter hook input priority 0; }", firewallTable)
 	for _, rule := range rules {
 		script += fmt.Sprintf("; add rule %s input %s drop", firewallTable, rule)
 	}
@@ -54,7 +68,7 @@ func (c *Cluster) CutOff(kind PartitionKind, names ...string) {
 func (c *Cluster) HealNetwork() {
 	c.RequirePartitions()
 	c.OnEvent("heal the network")
-	runCommand(c.t, "nft", fmt.Sprintf("add table %[1]s; delete table %[1]s", firewallTable))
+	runCommand(c.t, "nft", healScript)
 }
 
 func (c *Cluster) formatAddressMatch(senders, receivers []string) string {
