@@ -1,8 +1,10 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
@@ -42,6 +44,8 @@ type registerState struct {
 	appliedWrites string
 	// notBefore is the latest call of an applied unresolved write. No later step can end before it.
 	notBefore time.Duration
+	// absenceCount is the number of registerModel.absences that have taken effect.
+	absenceCount int
 }
 
 // registerModel is the sequential specification of one key.
@@ -52,13 +56,50 @@ type registerState struct {
 // One is always enough, because a reply can only require the key to be absent, present or changed.
 type registerModel struct {
 	unresolvedWrites []*step
+	// absences are the gets that found no value, in the only order in which the search tries them.
+	absences []*step
+}
+
+// selectSteps omits the gets that cannot change the verdict, because k concurrent gets cost up to 2^k states.
+//
+// A value is current for one interval, so its get with the earliest end and that with the latest call imply
+// all others. A get of an absent key is implied by another whose interval lies inside its own. The remaining
+// absences are in order of both call and end, so swapping two that take effect out of order is always valid.
+func selectSteps(key *keyHistory) (selected, absences []*step) {
+	type value struct {
+		hash    Hash
+		version uint64
+	}
+	earliestEnds, latestCalls := map[value]*step{}, map[value]*step{}
+	for _, current := range key.steps {
+		switch returned := (value{current.valueHash, current.version}); {
+		case current.operation.isWrite():
+			selected = append(selected, current)
+		case current.outcome == OutcomeNotFound:
+			for len(absences) > 0 && absences[len(absences)-1].end >= current.end {
+				absences = absences[:len(absences)-1]
+			}
+			absences = append(absences, current)
+		default:
+			if latestCalls[returned] = current; earliestEnds[returned] == nil || current.end < earliestEnds[returned].end {
+				earliestEnds[returned] = current
+			}
+		}
+	}
+	for returned, get := range earliestEnds {
+		selected = append(selected, slices.Compact([]*step{get, latestCalls[returned]})...)
+	}
+	selected = append(selected, absences...)
+	slices.SortFunc(selected, func(x, y *step) int { return cmp.Compare(x.call, y.call) })
+	return selected, absences
 }
 
 // searchLinearization returns a description of the failure, or "" if the key's history is linearizable.
 func searchLinearization(key *keyHistory, timeout time.Duration) string {
-	var register registerModel
+	steps, absences := selectSteps(key)
+	register := registerModel{absences: absences}
 	var operations []porcupine.Operation
-	for _, current := range key.steps {
+	for _, current := range steps {
 		if current.outcome == OutcomeUnknown {
 			register.unresolvedWrites = append(register.unresolvedWrites, current)
 		} else {
@@ -78,13 +119,19 @@ func searchLinearization(key *keyHistory, timeout time.Duration) string {
 		return fmt.Sprintf("the search of key %s/%s with %d operations exceeded %s", key.tenant, key.key, len(operations), timeout)
 	default:
 		_, info := porcupine.CheckOperationsVerbose(model, operations, timeout)
-		return describeSearchFailure(key, info)
+		return describeSearchFailure(key.tenantKey, steps, info)
 	}
 }
 
 func (m *registerModel) listNextStates(state registerState, current *step) []any {
 	if current.end < state.notBefore {
 		return nil
+	}
+	if current.outcome == OutcomeNotFound {
+		if m.absences[state.absenceCount] != current {
+			return nil
+		}
+		state.absenceCount++
 	}
 	if next, ok := applyStep(state, current); ok {
 		return []any{next}
@@ -153,7 +200,7 @@ func applyStep(state registerState, current *step) (registerState, bool) {
 }
 
 // describeSearchFailure prints the operations around the first that the longest linearization omits.
-func describeSearchFailure(key *keyHistory, info porcupine.LinearizationInfo) string {
+func describeSearchFailure(key tenantKey, steps []*step, info porcupine.LinearizationInfo) string {
 	var longest []porcupine.Operation
 	for _, partition := range info.PartialLinearizationsOperations() {
 		for _, linearization := range partition {
@@ -167,19 +214,19 @@ func describeSearchFailure(key *keyHistory, info porcupine.LinearizationInfo) st
 		isLinearized[operation.Input.(*step)] = true
 	}
 	failedIndex := -1
-	for i, current := range key.steps {
-		if !isLinearized[current] && current.outcome != OutcomeUnknown && (failedIndex < 0 || current.end < key.steps[failedIndex].end) {
+	for i, current := range steps {
+		if !isLinearized[current] && current.outcome != OutcomeUnknown && (failedIndex < 0 || current.end < steps[failedIndex].end) {
 			failedIndex = i
 		}
 	}
 	const contextCount = 8
 	text := fmt.Sprintf("key %s/%s has no linearization; > marks the first operation that fits no order", key.tenant, key.key)
-	for i := max(0, failedIndex-contextCount); i < min(len(key.steps), failedIndex+contextCount/2); i++ {
+	for i := max(0, failedIndex-contextCount); i < min(len(steps), failedIndex+contextCount/2); i++ {
 		marker := " "
 		if i == failedIndex {
 			marker = ">"
 		}
-		text += fmt.Sprintf("\n%s %s", marker, key.steps[i].operation)
+		text += fmt.Sprintf("\n%s %s", marker, steps[i].operation)
 	}
 	return text
 }

@@ -140,6 +140,19 @@ func TestCheckAcceptsLegalHistories(t *testing.T) {
 			b.now += time.Second
 			b.getAbsentKey("k")
 		},
+		"hundreds of concurrent gets": func(b *builder) {
+			first := len(b.Operations)
+			b.putKey("k", "a", 1)
+			b.deleteKey("k", OutcomeOK)
+			for range 100 {
+				b.getAbsentKey("k")
+				b.getKey("k", "a", 1)
+			}
+			for _, operation := range b.Operations[first:] {
+				operation.Attempts[0].Return += time.Second
+			}
+			b.now += time.Second
+		},
 		"hundreds of unknown writes": func(b *builder) {
 			for i := range uint64(300) {
 				b.add(makePut("k", fmt.Sprint("lost", i)), unknownReply)
