@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -79,6 +80,25 @@ func (w *world) corruptCopy() {
 	for _, name := range names {
 		flipBit(n.disk.files, n.disk.files.PathJoin(dataDirectory, name), value, offset)
 	}
+}
+
+// isCorruptOnDisk reports whether a bit of the node's copy was flipped and no file has the intact bytes. It
+// reads the files, because an append rewrites the last block of a segment, which can undo a flip.
+func (w *world) isCorruptOnDisk(n *node, hash body.Hash) bool {
+	if !n.corruptCopies[hash] {
+		return false
+	}
+	value := w.history.operations[slices.IndexFunc(w.history.operations, func(o *operation) bool { return o.hash == hash })].value
+	names, err := n.disk.files.List(dataDirectory)
+	requireNoError(err)
+	return !slices.ContainsFunc(names, func(name string) bool {
+		file, err := n.disk.files.Open(n.disk.files.PathJoin(dataDirectory, name))
+		requireNoError(err)
+		defer file.Close()
+		content, err := io.ReadAll(file)
+		requireNoError(err)
+		return bytes.Contains(content, value)
+	})
 }
 
 // flipBit changes the byte at offset of the last occurrence of value in a file, if there is one.

@@ -25,8 +25,10 @@ func (g *gatewayProcess) routeRead(key []byte) (groupID uint32) {
 func (g *gatewayProcess) executeGet(key []byte, isTermConfirmed bool) (head *wire.Head, ok bool) {
 	callTime := g.getElapsed()
 	var response *wire.LookupResponse
+	var hasLaggingLeader bool
 	ok = g.retryUntil(g.Now().Add(requestTimeout), func() bool {
 		request := &wire.LookupRequest{GroupId: g.routeRead(key), Keys: [][]byte{key}}
+		hasLaggingLeader = g.hasLaggingLeader(request.GroupId)
 		if response = nil; isTermConfirmed {
 			response = g.lookUpWithTerms(request)
 		}
@@ -39,7 +41,7 @@ func (g *gatewayProcess) executeGet(key []byte, isTermConfirmed bool) (head *wir
 	if !ok {
 		return nil, false
 	}
-	return g.recordRead(kindGet, key, response.Heads[0], callTime, len(response.Voters) > 0), true
+	return g.recordRead(kindGet, key, response.Heads[0], callTime, hasLaggingLeader && len(response.Voters) > 0), true
 }
 
 // lookUpWithTerms asks the leader for the head and, in parallel, other replicas for their terms. It

@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ type oracle struct {
 	leaders  map[groupTerm]uint64
 	statuses map[*operation]wire.WriteStatus
 	removals map[body.Hash][]removal
+	// appliedIndexes has the highest index that any replica of each group has applied.
+	appliedIndexes map[uint32]uint64
 }
 
 type groupTerm struct {
@@ -44,7 +47,7 @@ type removal struct {
 }
 
 func newOracle() oracle {
-	return oracle{root.NewState(), map[uint64]*clustermap.Map{}, map[groupTerm]uint64{}, map[*operation]wire.WriteStatus{}, map[body.Hash][]removal{}}
+	return oracle{root.NewState(), map[uint64]*clustermap.Map{}, map[groupTerm]uint64{}, map[*operation]wire.WriteStatus{}, map[body.Hash][]removal{}, map[uint32]uint64{}}
 }
 
 func (w *world) observeReplica(replica *consensus.Replica) {
@@ -58,6 +61,27 @@ func (w *world) observeReplica(replica *consensus.Replica) {
 	} else if previous != replica.ID() {
 		w.reportViolation(OldDiskTolerance, "replicas %#x and %#x both led group %d in term %d", previous, replica.ID(), key.groupID, key.term)
 	}
+}
+
+// hasLaggingLeader reports whether a leader of the group has applied less than another replica.
+func (w *world) hasLaggingLeader(groupID uint32) bool {
+	return w.observeAppliedIndexes(groupID) < w.oracle.appliedIndexes[groupID]
+}
+
+// observeAppliedIndexes updates appliedIndexes, and returns the lowest applied index of the group's leaders.
+func (w *world) observeAppliedIndexes(groupID uint32) (leaderIndex uint64) {
+	leaderIndex = math.MaxUint64
+	for _, n := range w.listNodes(wire.Role_ROLE_CONTROL) {
+		if n.process == nil || n.process.control.host.Replica(groupID) == nil {
+			continue
+		}
+		status := n.process.control.host.Replica(groupID).Status()
+		w.oracle.appliedIndexes[groupID] = max(w.oracle.appliedIndexes[groupID], status.AppliedIndex)
+		if status.IsServingLeader {
+			leaderIndex = min(leaderIndex, status.AppliedIndex)
+		}
+	}
+	return leaderIndex
 }
 
 func (w *world) observeRootState(state *root.State) {
@@ -133,8 +157,11 @@ func (w *world) observeHead(key []byte, head *wire.Head, put *operation) {
 	}
 }
 
-func (w *world) observeReceipt(n *node, item *wire.StoreItem, data []byte) {
+func (w *world) observeReceipt(n *node, item *wire.StoreItem, data []byte, wasCorrupt bool) {
 	hash := body.Hash(item.Hash)
+	if item.IsRenewal && wasCorrupt {
+		w.reportViolation(CertifiedHeads, "%s renewed its receipt for a corrupt copy of body %s", n.name, hash)
+	}
 	if !item.IsRenewal && body.Sum(data) != hash {
 		w.reportViolation(CertifiedHeads, "%s issued a receipt for bytes that do not match hash %s", n.name, hash)
 	}

@@ -130,10 +130,11 @@ func (p *process) waitUntil(changed *signal, timeout time.Duration, isDone func(
 
 func (p *process) sleepFor(duration time.Duration) { p.waitForCallback(duration, func(func()) {}) }
 
-// Sleep reports false if ctx has ended.
+// Sleep reports false if ctx has ended. It also compares the deadline, because a pause that was cut short
+// postpones the event that cancels ctx, and a retry loop would then spin without advancing virtual time.
 func (p *process) Sleep(ctx context.Context, duration time.Duration) bool {
 	p.sleepFor(limitTimeout(ctx, p.Now(), duration))
-	return ctx.Err() == nil
+	return ctx.Err() == nil && limitTimeout(ctx, p.Now(), time.Nanosecond) > 0
 }
 
 type deadlineKey struct{}

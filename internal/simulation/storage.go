@@ -158,9 +158,10 @@ func serveStore(server *process, _ *node, request attached[*wire.StoreBodiesRequ
 	}
 	item := request.message.Items[0]
 	server.waitForEpoch(item.Epoch, storeMapWait)
+	wasCorrupt := server.isCorruptOnDisk(server.node, body.Hash(item.Hash))
 	response, err := server.storage.service.StoreBodies(newEndedContext(), request.message, request.data)
 	if err == nil && response.Results[0].Status == wire.StoreStatus_STORE_STATUS_STORED {
-		server.observeReceipt(server.node, item, request.data)
+		server.observeReceipt(server.node, item, request.data, wasCorrupt)
 	}
 	return response, err
 }
@@ -190,6 +191,9 @@ func (s observedStore) Put(bodies []segment.Body) error {
 	s.process.waitForDisk()
 	requireNoError(s.Store.Put(bodies))
 	for _, stored := range bodies {
+		if s.process.isCorruptOnDisk(s.process.node, stored.Hash) {
+			s.process.reportViolation(CertifiedHeads, "%s kept its corrupt copy of body %s in place of an upload", s.process.node.name, stored.Hash)
+		}
 		s.process.node.copies[stored.Hash] = true
 		delete(s.process.node.corruptCopies, stored.Hash)
 	}

@@ -154,6 +154,9 @@ func (w *world) crashNode(n *node, isPowerLoss bool) {
 	if p == nil {
 		return
 	}
+	for groupID := range w.oracle.root.Map.Groups {
+		w.observeAppliedIndexes(groupID)
+	}
 	n.disk, n.process = n.disk.copyDisk(isPowerLoss), nil
 	w.Attach(n.id, nil)
 	p.stopCoroutines()

@@ -53,8 +53,8 @@ type operation struct {
 	expectedPut   *operation
 	// observedPut is the put whose head a read returned, or nil for an absent key.
 	observedPut *operation
-	// mayLagLog marks a read without a barrier. It saw the leader's applied state, which is linearizable,
-	// but may hold a head that a committed entry has already replaced.
+	// mayLagLog marks a read without a barrier, at a leader that had applied less than another replica. It is
+	// linearizable, but may return a head that the other replica has already replaced.
 	mayLagLog bool
 
 	// The remaining fields describe a put. Its version is 0 until a result or a read has shown it.
