@@ -66,7 +66,7 @@ leader keeps sending entries without acknowledgements; the map freezes at once o
 ## Cost of a history
 
 A 60 s run at 2,000 tasks per second has 231,000 attempts and is 25 MB compressed. Loading and checking it takes 6.2 s and
-350 MiB on 2 cores. 30 minutes at the default rate is 6 times as long a history; that was not run.
+350 MiB on 2 cores. [independent-check.md](independent-check.md) has the figures for 30 minutes.
 
 ## Failover gaps
 
@@ -87,5 +87,32 @@ With two of a body's members down, its put succeeded after 2.1 to 2.7 s (three r
 
 With four clusters and two race-instrumented clients on 2 cores of a machine at load average 70, `TestSymmetricPartition`
 failed `replies-conform` in both runs: attempts took up to about 12.3 s against a bound of 12 s. No other promise was
-violated. The client's own delays count towards that time, so the gateway's share is unknown. The bound is unchanged, and the
-scenario runs only in `make fault-test`, which gives a cluster 4 cores where the machine has them.
+violated. The client's own delays count towards that time, so the gateway's share was unknown. The scenario was moved out of
+the short suite, with its bound unchanged; the review below measured the share.
+
+## Second review of changed tests
+
+The reviewer wrote none of these tests and none of the product.
+
+| change | verdict | now |
+|---|---|---|
+| Simulation, I4: only barrier reads extend a head's lifetime | The reason holds, and `TestGetOfACollectedBodyReadsTheHeadAgain` covers the gateway's side. But it exempted every read with a confirmed term, 70% of the gets. | A read is exempt only if a leader had applied less than another replica when it was sent. |
+| Simulation, I1: a flipped copy is exempt from the receipt check | Too wide. No run could fail for a receipt on a corrupt copy, and the checker took any upload for a repair. | The checker reads the node's files. Only a flip during the request is exempt. Renewing a corrupt copy fails 4 of 100 seeds, and keeping one in place of an upload 17. |
+| `TestSymmetricPartition` only in the full suite | The late replies have no cause in the product, but `make test` lost its only partition. | The short suite runs it again and checks everything but the reply time. The full suite keeps the bound of 12 s. |
+
+**Reply times.** With 4 clusters and their race-instrumented clients on 2 cores, 4 of 12 runs exceeded 12 s at the client (at most 13.6 s),
+while no request spent more than 9.5 s in a gateway operation. With the clients on other cores, and 8 busy loops in their place, 8 of 8 runs passed.
+The slowest request then took 8.885 s at the client and 8.858 s in the gateway. The first guess, that a prefetch and its operation each get 9 s, was wrong.
+
+**`TestTwoMembersKilled`** failed 2 of 48 runs on 2 starved cores, both times in the checker. In the first seconds a tenant has few keys, so a stall
+leaves 30 to 40 concurrent gets on one, and the search exceeded its 60 s. The search now omits the gets that others imply (`selectSteps`), and
+accepts both saved histories in 0.2 s. It agrees with the exhaustive search on 5,000 random histories. The one earlier failure left no log, so
+that it had this cause is likely and not shown.
+
+**`TestForgetfulVoterJoinsStaleMinority`** caught a skipped rejoin in only 1 of 6 runs. When the partition healed, the kernel retransmitted what the
+paused leader had sent, so the stale voters caught up. They now stay cut off from it, and 6 of 6 runs catch the defect.
+
+**The simulation hung** on 2 of 1,500 seeds, with 55 million queued events. It looked like a storm of Raft messages, and was the simulator: a short pause
+that replaced a long one left a context's cancellation postponed, and a retry loop spun in zero virtual time. Both seeds pass with the fix.
+
+The last three changes, and the replacements in the table, are the reviewer's own and have had no further review.

@@ -44,9 +44,10 @@ rolled-back disks, 36,000 range moves and 5,500 proposed voter changes. Another 
 - "A read that returns a head proves that the head is current in the log" (3 seeds in 700). A lookup with a confirmed term reads the leader's
   applied state. While its apply task lags, a follower can list references without that head, and the body is collected. The get stays
   linearizable, but could end in 503, so the gateway now repeats the lookup with a barrier after a failed fetch.
-  Only barrier reads now extend a head's interval.
+  A read without a barrier now extends a head's interval only if no leader lagged.
 - "A receipt needs a copy that the checker counts as intact" (14 seeds in 1,500). In 12, a bit flipped while the request was in progress. In 2, a renewal
-  verified a copy seconds after its flip, presumably because the next append had rewritten that block. Flipped copies are now exempt from this one check.
+  verified a copy seconds after its flip, presumably because the next append had rewritten that block. The checker now reads the files to decide whether a copy is corrupt.
+  [fault-testing.md](fault-testing.md) has the review of both rules.
 
 ## Removed safeguards
 

@@ -24,9 +24,12 @@ func (s *scenario) partitionMinority(inject injector, kind string) {
 }
 
 func TestSymmetricPartition(t *testing.T) {
-	testcluster.RequireFullSuite(t)
 	runScenario(t, func(s *scenario) {
 		s.RequirePartitions()
+		if !testcluster.IsFullSuite {
+			// The minority's gateway answers after 9 s, and a client that shares its cores with every other package adds seconds.
+			s.options.MaxReplyTime = 0
+		}
 		s.startLoad()
 		s.partitionMinority(cutOffNodes(testcluster.Symmetric), admin.GroupIndex)
 	})
