@@ -32,3 +32,12 @@ Fixed costs per second on the default cluster under load: 1,000 lookup rounds of
 A get hit is at the floor that one `recvfrom` and one `sendto` per request set. `mixed` is furthest away. Its excess is spread over the miss path:
 disk reads that enter the page cache, the copies in and below `crypto/tls`, and garbage collection of fetched bodies. Removing the TLS copies
 would need our own record layer, which was not worth the risk.
+
+## Where the misses against the peers come from
+
+One profile of each row of the peers' load generator, on the final code.
+
+- **The mix.** The kernel's send path is 28% of all CPU, and a third of that is zeroing new socket pages, which this kernel does on allocation. The gateway's handlers are 8%.
+  Sending from the cache without a copy (`vmsplice`) was rejected unbuilt: the kernel would keep referring to heap pages after the garbage collector may reuse them, and a client could get wrong bytes.
+- **4 MiB puts.** AES-GCM for three copies is 27%, BLAKE3 12%, the segment checksum 5%, and copies in and around `crypto/tls` 9%. The fastest peer makes two copies,
+  without TLS and without verifying a hash on each. Reaching twice its rate would take a third less CPU, which those shares do not leave without dropping a guarantee.

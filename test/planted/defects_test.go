@@ -8,7 +8,7 @@ var lostBody = []history.Promise{history.PromiseDurable, history.PromiseCopies}
 var defects = []defect{
 	{
 		name: "stale read from the head cache", scenario: "TestKillEverything", expected: []history.Promise{history.PromiseLinearizable},
-		substitutions: []substitution{{"control/index/cache.go", "maphash.String(c.seed, key)]; ok {", "maphash.String(c.seed, key)]; ok && len(head) > 0 {"}},
+		substitutions: []substitution{{"control/index/cache.go", "c.MayContain(key) {", "c.MayContain(key) && len(head) > 0 {"}},
 	},
 	{
 		name: "stale read from a deposed leader", scenario: "TestLeaderCutOffFromVoters", expected: []history.Promise{history.PromiseLinearizable},
