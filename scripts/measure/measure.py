@@ -101,7 +101,7 @@ def measure_stress(options):
     with Cluster(options, "stress") as cluster:
         workload = cluster.write_workload("mixed", key_count=200_000 // options.key_divisor)
         rate = options.max_rate * 7 // 10
-        cluster.print_measurements("no-fault", workload, [rate], warmup_seconds=4)
+        cluster.print_measurements("no-fault", workload, [rate, options.max_rate, options.max_rate * 4 // 3] * 2)
         measure_fault(cluster, workload, rate, "storage-1", signal.SIGKILL)
         measure_fault(cluster, workload, rate, "storage-2", signal.SIGSTOP)
         for node_name in ("control-0", "control-1"):
@@ -112,7 +112,7 @@ def measure_stress(options):
         for operation, flood_rate in (("get", 400), ("put", 60)):
             measure_flood(cluster, workload, rate, f"flood-25m-{operation}", flood_rate, 64, key_count=8,
                           mix={operation: 1}, value_sizes=get_fixed_sizes(25 << 20), duplicate_fraction=0)
-        cluster.print_measurements("overload", workload, [options.max_rate * factor for factor in (1, 2, 4)],
+        cluster.print_measurements("overload", workload, [options.max_rate * factor for factor in (2, 4)],
                                    "--connections", 8192)
 
 
@@ -165,7 +165,7 @@ def main():
     parser.add_argument("--requests-binary", type=os.path.abspath, help="build of ./requests, for operations")
     parser.add_argument("--work-directory", type=pathlib.Path, required=True)
     parser.add_argument("--port", type=int, default=13000, help="first port; up to 3000 ports are used")
-    parser.add_argument("--max-rate", type=int, default=40_000, help="highest passing rate of mixed, for stress")
+    parser.add_argument("--max-rate", type=int, default=30_000, help="highest passing rate of mixed, for stress")
     parser.add_argument("--key-divisor", type=int, default=1, help="divides the key counts, for a trial")
     options = parser.parse_args()
     options.work_directory.mkdir(parents=True, exist_ok=True)
