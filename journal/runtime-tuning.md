@@ -36,3 +36,15 @@ own schedule lag had a p99 of 2 to 13 ms in the runs on the quiet machine, on id
 **Pacing.** A batch's interval grows with its recent size, so a lone sequential client never waits. All pacers share one wall-clock grid, so that a
 node wakes once for the batches of all groups and gateways. The price is latency at moderate concurrency: 64 closed-loop writers saw 26 ms per put
 when the gateway paced commits at 8 ms in front of the leader's 16 ms. The gateway now paces them at 2 ms.
+
+**Longer intervals, tried for the peers' mix** (three alternating runs each, 8 server cores, operations per CPU second):
+
+| lookups, stores | closed-loop mix, 1,024 clients | open-loop `mixed` with 40,000 keys at 50,000/s | its put p99, ms |
+|---|---|---|---|
+| 1 ms, 8 ms (kept) | 10,350, 13,181, 12,379 | 10,675, 11,243, 9,982 | 38, 33, 42 |
+| 2 ms, 8 ms | 10,786, 12,651, 12,129 | | |
+| 2 ms, 16 ms | 12,516, 13,917, 14,539 | | |
+| 1 ms, 16 ms, half an interval before the log entries | | 10,487, 10,671, 9,961 | 55, 49, 44 |
+
+Stores every 16 ms looked like 13% in the closed loop, which would have brought the mix close to its target. On open-loop traffic the storage nodes saved 2 µs,
+the gateway lost 3, and puts reached their 50 ms limit, so it was not kept. `experiments/gateway/longer-store-interval.patch` applies to d065b61.
