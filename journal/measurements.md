@@ -97,3 +97,16 @@ uniform-4194304 1500 fail 671/s 108/cpu-s cpu=5248/324/3686 rss=0.4/1.5/1.2 hit=
 put 140us 27197/s; put-if-match 152us 27821/s; put-if-absent 144us 28551/s; put-duplicate 135us 28860/s; put-ttl 207us 25844/s
 get 34us 69169/s; head 33us 67044/s; range 29us 78527/s; list-100 228us 14334/s; list-1000 1135us 2964/s; delete 72us 36686/s
 ```
+
+## Series 4: two peer rows again, `6184ab9`
+
+The vCPUs waited at most 1 s for the host in the first round, and 55 to 103 s in each run of the other two. No errors and no wrong answers.
+The 1 KiB put's ratio fell from 1.99x to 1.4x. In the quiet round etcd was 25% above its series 1 median and certkv 15% below its own.
+The followers' return to applying every tick may explain certkv's part; that was not tested.
+
+| system, row | operations per CPU-second | operations/s | p99 ms |
+|---|---|---|---|
+| certkv mix | 13753, 7331, 6542 | 92135, 39232, 29890 | 50, 93, 105 |
+| etcd mix | 2735, 2167, 2417 | 20338, 14037, 14318 | 215, 216, 201 |
+| certkv put-1k | 6792, 3274, 3220 | 30456, 16575, 14375 | 53, 108, 142 |
+| etcd put-1k | 5008, 2304, 2549 | 36029, 14565, 15530 | 69, 166, 152 |
