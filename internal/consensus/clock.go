@@ -1,23 +1,39 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
 )
 
-const sampleLifetimeTicks = 20
+const (
+	sampleLifetimeTicks = 20
+	// A sample that is more than maxSampleLag behind its predecessor comes from a delayed frame or from a clock that was set back.
+	// It counts as the latter once such samples have arrived for lagConfirmationTicks, which a pause does not use up.
+	maxSampleLag         = 500 * time.Millisecond
+	lagConfirmationTicks = 10
+)
 
 // clockSamples holds the newest wall-clock sample of each peer node.
 type clockSamples struct {
-	mu      sync.Mutex
-	samples map[uint32]clockSample
+	mu        sync.Mutex
+	samples   map[uint32]clockSample
+	tickCount uint64
 }
 
 // clockSample was taken before receivedAt, so its extrapolation never runs ahead of the peer's clock.
 type clockSample struct {
 	unixMillis int64
 	receivedAt time.Time
+	// lagConfirmationTick is not 0 while the newest samples lag behind this one. The peer's time is then unknown.
+	lagConfirmationTick uint64
+}
+
+func (c *clockSamples) countTick() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.tickCount++
 }
 
 func (c *clockSamples) record(nodeID uint32, unixMillis int64, now time.Time) {
@@ -26,7 +42,15 @@ func (c *clockSamples) record(nodeID uint32, unixMillis int64, now time.Time) {
 	if c.samples == nil {
 		c.samples = map[uint32]clockSample{}
 	}
-	c.samples[nodeID] = clockSample{unixMillis, now}
+	previous, ok := c.samples[nodeID]
+	if ok && unixMillis < previous.unixMillis+(now.Sub(previous.receivedAt)-maxSampleLag).Milliseconds() {
+		previous.lagConfirmationTick = cmp.Or(previous.lagConfirmationTick, c.tickCount+lagConfirmationTicks)
+		if c.tickCount < previous.lagConfirmationTick {
+			c.samples[nodeID] = previous
+			return
+		}
+	}
+	c.samples[nodeID] = clockSample{unixMillis: unixMillis, receivedAt: now}
 }
 
 // getMedianTime returns the lower median of the fresh samples of voters, if they are a majority.
@@ -39,7 +63,7 @@ func (h *Host) getMedianTime(voters []uint64) (unixMillis int64, ok bool) {
 	for _, id := range voters {
 		if NodeOf(id) == h.options.NodeID {
 			times = append(times, h.options.WallClock().UnixMilli())
-		} else if sample, ok := h.clocks.samples[NodeOf(id)]; ok {
+		} else if sample, ok := h.clocks.samples[NodeOf(id)]; ok && sample.lagConfirmationTick == 0 {
 			if age := now.Sub(sample.receivedAt); age <= sampleLifetimeTicks*h.options.TickInterval {
 				times = append(times, sample.unixMillis+age.Milliseconds())
 			}

@@ -172,6 +172,7 @@ func (h *Host) runTickTask() {
 	h.mu.Lock()
 	defer h.unlock()
 	h.scheduleTick()
+	h.clocks.countTick()
 	for _, r := range h.listRunning() {
 		r.tick()
 	}

@@ -246,3 +246,29 @@ func TestOneWrongClockDoesNotAdvanceMedianTime(t *testing.T) {
 		require.False(t, ok, "samples of a minority must not suffice")
 	}
 }
+
+// The frames that waited during a pause have old samples, by which an expired key would still be current.
+func TestDelayedFramesDoNotSetMedianTimeBack(t *testing.T) {
+	t.Parallel()
+	c, simulator := newSimulatedCluster(t, 3, func(*consensus.Options) {})
+	c.requireConvergence(testGroup, c.listRunning()...)
+	leader := c.waitForLeader(testGroup)
+	simulator.FrameDelays = func(uint32, uint32) []time.Duration { return []time.Duration{40 * time.Millisecond} }
+	simulator.RunFor(time.Second)
+	for range 20 {
+		simulator.RunFor(30 * time.Millisecond)
+		for _, nodeID := range c.listRunning() {
+			simulator.Pause(nodeID, 12*time.Second)
+		}
+		simulator.RunUntil(15*time.Second, func() bool {
+			if median, ok := c.getReplica(leader).MedianTime(); ok {
+				require.InDelta(t, simulator.Now().UnixMilli(), median, 1000)
+			}
+			return false
+		})
+		leader = c.waitForLeader(testGroup)
+	}
+	simulator.RunFor(time.Second)
+	_, ok := c.getReplica(leader).MedianTime()
+	require.True(t, ok)
+}
