@@ -12,6 +12,9 @@ import (
 // lazyApplyBytes is how much a follower collects before it applies without waiting for a tick.
 const lazyApplyBytes = 512 << 10
 
+// minSpreadApplyBytes is the size from which a batch is worth a wakeup of its own.
+const minSpreadApplyBytes = 8 << 10
+
 // applyQueue is the work of the apply task. The protocol bounds the entries in it. A follower that
 // nobody waits for drains it once per tick, which saves a wakeup and a commit per entry.
 type applyQueue struct {

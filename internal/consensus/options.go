@@ -59,7 +59,7 @@ type ReplicaOptions struct {
 	Genesis *Genesis
 
 	// IsEager makes all followers receive and apply entries at once, at three times the frames per
-	// entry. Otherwise a follower lags by up to two ticks, except for read barriers. Set it for a group
+	// entry. Otherwise a follower lags by up to three ticks, except for read barriers. Set it for a group
 	// with few writes whose followers serve reads. See journal/consensus-replication-cost.md.
 	IsEager bool
 

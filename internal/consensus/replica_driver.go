@@ -77,8 +77,19 @@ func (r *Replica) tick() {
 	r.touch().Tick()
 	r.tickSnapshots()
 	if len(r.applyQueue.items) > 0 || r.machineStore.isDamaged.Load() {
-		r.applyTask.Schedule(0)
+		r.applyTask.Schedule(r.getApplyDelay())
 	}
+}
+
+// getApplyDelay spreads large batches over the tick. All nodes tick together, and followers that applied
+// together would fill the cores for longer than a get may take. See journal/runtime-tuning.md.
+func (r *Replica) getApplyDelay() time.Duration {
+	if r.applyQueue.byteCount < minSpreadApplyBytes {
+		return 0
+	}
+	const goldenRatio = 0x9e3779b9 // maps consecutive numbers to evenly spread fractions of 1<<32
+	fraction := (8*r.host.options.NodeID + r.GroupID()) * goldenRatio
+	return r.host.options.TickInterval * time.Duration(fraction>>24) / 256
 }
 
 // settle starts the work that the protocol's new state calls for, and publishes that state.
