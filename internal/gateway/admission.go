@@ -31,12 +31,14 @@ type admission struct {
 	requestCount atomic.Int64
 	memory       *semaphore.Weighted
 	budgetBytes  int64
+	contention   contention
 	shares       sync.Map // tenant id to *tenantShare
 }
 
 type tenantShare struct {
 	requestCount atomic.Int64
 	memory       *semaphore.Weighted
+	bandwidth    *rate.Limiter
 	limiter      atomic.Pointer[rate.Limiter]
 }
 
@@ -50,7 +52,7 @@ func newAdmission(budgetBytes int64) (*admission, error) {
 func (a *admission) getShare(tenantID uint64) *tenantShare {
 	stored, ok := a.shares.Load(tenantID)
 	if !ok {
-		stored, _ = a.shares.LoadOrStore(tenantID, &tenantShare{memory: semaphore.NewWeighted(a.budgetBytes / 2)})
+		stored, _ = a.shares.LoadOrStore(tenantID, &tenantShare{memory: semaphore.NewWeighted(a.budgetBytes / 2), bandwidth: newBandwidthLimiter()})
 	}
 	return stored.(*tenantShare)
 }
@@ -61,6 +63,7 @@ func (a *admission) admitRequest(tenant *wire.Tenant, now time.Time) (counted *t
 	if limit := tenant.RequestsPerSecond; limit > 0 && !a.getShare(tenant.Id).getLimiter(limit).AllowN(now, 1) {
 		return nil, Errorf(http.StatusTooManyRequests, "rate_limited", "tenant %s is over its requests_per_second of %d", tenant.Name, limit)
 	}
+	a.contention.noteRequest(tenant.Id, now)
 	total := a.requestCount.Add(1)
 	if total <= maxRequests/4 {
 		return nil, nil

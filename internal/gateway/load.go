@@ -37,6 +37,9 @@ func (o *Operation) loadBody(head *wire.Head) ([]byte, error) {
 		g.metrics.cacheMisses.Inc()
 	}
 	o.announceWait()
+	if err := o.waitForBandwidth(int(head.Size), downloadWeight); err != nil {
+		return nil, err
+	}
 	// A slow download keeps its body alive after eviction, so a large cached body needs a reservation too.
 	loaded, isFirst := g.loads.join(hash)
 	o.loaded = loaded

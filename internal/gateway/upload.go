@@ -61,6 +61,9 @@ func (o *Operation) ReadValue(source io.Reader, size int) (*Upload, error) {
 	if err := ValidateValueSize(size); err != nil {
 		return nil, err
 	}
+	if err := o.waitForBandwidth(size, uploadWeight); err != nil {
+		return nil, err
+	}
 	o.releaseUpload()
 	upload := &Upload{}
 	upload.userCount.Store(1)

@@ -106,7 +106,7 @@ func (o *Operation) identifyWrite(write *wire.Write, key []byte, options WriteOp
 	fingerprint := sha256.Sum256(content)
 	requestID := sha256.Sum256(slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(len(write.Key))), write.Key, options.IdempotencyKey))
 	write.RequestId, write.Fingerprint = requestID[:requestIDSize], binary.BigEndian.Uint64(fingerprint[:])|1
-	// A repeat that starts at the end of the window may still wait for memory, upload and commit.
-	write.RetentionMs = uint32((idempotencyWindow + maxMemoryWait + GetUploadTimeout(int(write.Size)) + answerTimeout).Milliseconds())
+	// A repeat that starts at the end of the window may still wait for bandwidth and memory, upload and commit.
+	write.RetentionMs = uint32((idempotencyWindow + 2*maxMemoryWait + GetUploadTimeout(int(write.Size)) + answerTimeout).Milliseconds())
 	return nil
 }

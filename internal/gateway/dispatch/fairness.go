@@ -8,7 +8,6 @@ const (
 	// A request's cost is counted in gets of a small cached value.
 	getCost          = 1
 	otherRequestCost = 6
-	bytesPerCost     = 8 << 10
 	// While other tenants are active, one tenant may use about half of a core's capacity per core.
 	tenantCostPerCoreSecond = 15_000
 	// A tenant may exceed its rate by the cost of this much time.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/socket"
@@ -57,7 +56,6 @@ func (r *requestReader) readRequest(connection *socket.PolledConn, now time.Time
 	}
 	next.tenantID = d.gateway.FindTenantID(httpio.GetBearerToken(&r.header), now)
 	length := r.header.ContentLength()
-	next.cost += min(max(length, 0), body.MaxSize) / bytesPerCost
 	// Only input that is one whole read can be answered without waiting for the client.
 	isWhole := r.buffered.Buffered()+r.source.Len() == 0 && length <= 0 && length != httpio.ChunkedLength
 	if isWhole && next.tenantID != 0 && (r.header.IsGet() || r.header.IsHead()) &&
