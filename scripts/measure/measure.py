@@ -97,7 +97,7 @@ def measure_flood(cluster, workload, rate, label, flood_rate, connection_count, 
 
 
 def measure_stress(options):
-    """Measures faults, floods and overload. options.max_rate is the highest passing rate of `mixed`."""
+    """Measures faults and overload. options.max_rate is the highest passing rate of `mixed`."""
     with Cluster(options, "stress") as cluster:
         workload = cluster.write_workload("mixed", key_count=200_000 // options.key_divisor)
         rate = options.max_rate * 7 // 10
@@ -106,14 +106,20 @@ def measure_stress(options):
         measure_fault(cluster, workload, rate, "storage-2", signal.SIGSTOP)
         for node_name in ("control-0", "control-1"):
             measure_fault(cluster, workload, rate, node_name, signal.SIGKILL)
+        cluster.print_measurements("overload", workload, [options.max_rate * factor for factor in (2, 4)],
+                                   "--connections", 8192)
+
+
+def measure_floods(options):
+    """Measures `mixed` at a quarter of options.max_rate, beside one tenant that floods the gateway."""
+    with Cluster(options, "floods") as cluster:
+        workload = cluster.write_workload("mixed", key_count=200_000 // options.key_divisor)
         rate = options.max_rate // 4
         cluster.print_measurements("no-flood", workload, [rate])
         measure_flood(cluster, workload, rate, "flood-small", 250_000, 2048, key_count=10_000)
         for operation, flood_rate in (("get", 400), ("put", 60)):
             measure_flood(cluster, workload, rate, f"flood-25m-{operation}", flood_rate, 64, key_count=8,
                           mix={operation: 1}, value_sizes=get_fixed_sizes(25 << 20), duplicate_fraction=0)
-        cluster.print_measurements("overload", workload, [options.max_rate * factor for factor in (2, 4)],
-                                   "--connections", 8192)
 
 
 def measure_uniform(options):
@@ -154,7 +160,8 @@ def measure_operations(options):
 
 
 SCENARIOS = {"mixed": measure_mixed, "small": measure_small, "peak": measure_peak, "index-group": measure_index_group,
-             "stress": measure_stress, "uniform": measure_uniform, "operations": measure_operations}
+             "stress": measure_stress, "floods": measure_floods,
+             "uniform": measure_uniform, "operations": measure_operations}
 
 
 def main():
@@ -165,7 +172,7 @@ def main():
     parser.add_argument("--requests-binary", type=os.path.abspath, help="build of ./requests, for operations")
     parser.add_argument("--work-directory", type=pathlib.Path, required=True)
     parser.add_argument("--port", type=int, default=13000, help="first port; up to 3000 ports are used")
-    parser.add_argument("--max-rate", type=int, default=30_000, help="highest passing rate of mixed, for stress")
+    parser.add_argument("--max-rate", type=int, default=30_000, help="highest passing rate of mixed, for stress and floods")
     parser.add_argument("--key-divisor", type=int, default=1, help="divides the key counts, for a trial")
     options = parser.parse_args()
     options.work_directory.mkdir(parents=True, exist_ok=True)
