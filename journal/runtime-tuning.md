@@ -31,7 +31,10 @@ Huge pages were tried because switching the kernel to `always` raised saturation
 
 **The tail.** Get p99 reaches 10 ms when only 60% of the cores are busy. Garbage collection was the suspect: the gateway marks for 20 to 30 ms every 3 s.
 With `GOGC=3000` p99 was no better (37 and 18 ms against 13 and 17 ms), possibly because first-touch page faults took its place. The generator's
-own schedule lag had a p99 of 2 to 13 ms in the runs on the quiet machine, on idle cores of its own, so part of the tail is the virtual machine. The rest was not isolated.
+own schedule lag had a p99 of 2 to 13 ms in the runs on the quiet machine, on idle cores of its own, so part of the tail is the virtual machine. Logging every lookup that took over 6 ms
+then showed a period of exactly 100 ms: all Raft hosts tick on one grid, so all 12 followers applied their batches at once, on 8 cores. Each replica now applies a large batch
+at its own offset in the tick. At 100,000/s get p99 went from 19.6, 12.7 and 25.9 ms to 14.1, 8.9 and 31.2 ms; in the last run the generator itself lagged 17 ms. That is weak evidence,
+and three earlier pairs on a noisy host showed nothing. Collections of the gateway and the control nodes account for most of the longer stalls in that log.
 
 **Pacing.** A batch's interval grows with its recent size, so a lone sequential client never waits. All pacers share one wall-clock grid, so that a
 node wakes once for the batches of all groups and gateways. The price is latency at moderate concurrency: 64 closed-loop writers saw 26 ms per put
