@@ -116,3 +116,8 @@ paused leader had sent, so the stale voters caught up. They now stay cut off fro
 that replaced a long one left a context's cancellation postponed, and a retry loop spun in zero virtual time. Both seeds pass with the fix.
 
 The last three changes, and the replacements in the table, are the reviewer's own and have had no further review.
+
+## Second review of the later test changes
+
+A separate review read the changes to the checker's search, the skipped-rejoin scenario, the simulation rules, the planted head cache defect and the scrape target test.
+All are as strict as before or stricter, with one exception: in the short suite, `TestSymmetricPartition` does not check the reply bound. The full suite does.

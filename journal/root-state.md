@@ -40,3 +40,8 @@ A root group that continues from a minority may issue epochs that other nodes ha
 other contents, and their maps never go back. So the declaration adds 2^22 to the epoch and the tenant
 version, and marks every record as changed.
 `TestRecordedLossOverridesTheStateOfLostEntries` checks a follower that saw the lost entries.
+
+## The log's growth for a dead node, on real processes
+
+12 storage nodes, no traffic, one node killed, and 25 s until no placement group was degraded; one run each. The root leader's log, which its index groups share,
+grew by 2,073 bytes when the node held 3,247 bodies, and by 2,171 bytes when it held 328,387.
