@@ -1,56 +1,83 @@
 package consensus
 
 import (
-	"cmp"
+	"encoding/binary"
 	"slices"
 	"sync"
 	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/corvane/certkv/internal/consensus/protocol"
 )
 
 const (
+	sampleRefreshTicks  = 3
 	sampleLifetimeTicks = 20
-	// A sample that is more than maxSampleLag behind its predecessor comes from a delayed frame or from a clock that was set back.
-	// It counts as the latter once such samples have arrived for lagConfirmationTicks, which a pause does not use up.
-	maxSampleLag         = 500 * time.Millisecond
-	lagConfirmationTicks = 10
+	// maxProbeRoundTrip bounds how far a sample lags behind its clock. Read barriers time out after as long.
+	maxProbeRoundTrip = time.Second
+	// probeFlag distinguishes the context of a probe from Raft's, which counts the reads of one term.
+	probeFlag = 1 << 63
 )
 
 // clockSamples holds the newest wall-clock sample of each peer node.
+//
+// Every frame has a sample, but a frame may have waited in a socket for any time. So a sample counts
+// only if its frame answers a recent probe: an additional Raft heartbeat whose context, which the
+// follower echoes, is the leader's monotonic time. See journal/clock-samples.md.
 type clockSamples struct {
-	mu        sync.Mutex
-	samples   map[uint32]clockSample
-	tickCount uint64
+	startedAt time.Time
+	// probeBase is random, so that an answer to an earlier process matches no time of this one.
+	probeBase uint64
+
+	mu      sync.Mutex
+	samples map[uint32]clockSample
 }
 
-// clockSample was taken before receivedAt, so its extrapolation never runs ahead of the peer's clock.
+// clockSample was taken at most maxProbeRoundTrip before receivedAt. Its extrapolation therefore never
+// runs ahead of the peer's clock, and lags by no more than that.
 type clockSample struct {
 	unixMillis int64
 	receivedAt time.Time
-	// lagConfirmationTick is not 0 while the newest samples lag behind this one. The peer's time is then unknown.
-	lagConfirmationTick uint64
 }
 
-func (c *clockSamples) countTick() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.tickCount++
+func newClockSamples(now time.Time) *clockSamples {
+	return &clockSamples{startedAt: now, probeBase: probeFlag | drawRandomID()>>2, samples: map[uint32]clockSample{}}
 }
 
-func (c *clockSamples) record(nodeID uint32, unixMillis int64, now time.Time) {
+// addClockProbe sends a probe with a leader's message e if the receiver's sample is due. The caller holds h.mu.
+func (h *Host) addClockProbe(e *protocol.Envelope) {
+	if messageType := e.Raft.GetType(); messageType != pb.MsgHeartbeat && messageType != pb.MsgApp {
+		return
+	}
+	c, now := h.clocks, h.options.Runtime.Now()
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.samples == nil {
-		c.samples = map[uint32]clockSample{}
+	sample, ok := c.samples[NodeOf(e.To)]
+	c.mu.Unlock()
+	if ok && now.Sub(sample.receivedAt) < sampleRefreshTicks*h.options.TickInterval {
+		return
 	}
-	previous, ok := c.samples[nodeID]
-	if ok && unixMillis < previous.unixMillis+(now.Sub(previous.receivedAt)-maxSampleLag).Milliseconds() {
-		previous.lagConfirmationTick = cmp.Or(previous.lagConfirmationTick, c.tickCount+lagConfirmationTicks)
-		if c.tickCount < previous.lagConfirmationTick {
-			c.samples[nodeID] = previous
-			return
-		}
+	context := binary.LittleEndian.AppendUint64(nil, c.probeBase+uint64(now.Sub(c.startedAt)))
+	probe := &pb.Message{Type: pb.MsgHeartbeat.Enum(), Term: e.Raft.Term, Context: context}
+	h.outbox.add(&protocol.Envelope{GroupID: e.GroupID, From: e.From, To: e.To, Raft: probe})
+}
+
+// consumeProbeAnswer reports whether e answers a probe, in which case Raft must not receive it.
+// unixMillis is the sample of its frame.
+func (c *clockSamples) consumeProbeAnswer(e *protocol.Envelope, unixMillis int64, now time.Time) bool {
+	if e.Raft.GetType() != pb.MsgHeartbeatResp || len(e.Raft.Context) == 0 {
+		return false
 	}
-	c.samples[nodeID] = clockSample{unixMillis: unixMillis, receivedAt: now}
+	context := binary.LittleEndian.Uint64(e.Raft.Context)
+	if context&probeFlag == 0 {
+		return false
+	}
+	if roundTrip := now.Sub(c.startedAt) - time.Duration(context-c.probeBase); roundTrip >= 0 && roundTrip <= maxProbeRoundTrip {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.samples[NodeOf(e.From)] = clockSample{unixMillis, now}
+	}
+	return true
 }
 
 // getMedianTime returns the lower median of the fresh samples of voters, if they are a majority.
@@ -63,7 +90,7 @@ func (h *Host) getMedianTime(voters []uint64) (unixMillis int64, ok bool) {
 	for _, id := range voters {
 		if NodeOf(id) == h.options.NodeID {
 			times = append(times, h.options.WallClock().UnixMilli())
-		} else if sample, ok := h.clocks.samples[NodeOf(id)]; ok && sample.lagConfirmationTick == 0 {
+		} else if sample, ok := h.clocks.samples[NodeOf(id)]; ok {
 			if age := now.Sub(sample.receivedAt); age <= sampleLifetimeTicks*h.options.TickInterval {
 				times = append(times, sample.unixMillis+age.Milliseconds())
 			}
@@ -78,7 +105,7 @@ func (h *Host) getMedianTime(voters []uint64) (unixMillis int64, ok bool) {
 }
 
 // MedianTime returns the lower median of the voters' wall clocks, in Unix milliseconds. ok is false
-// without fresh samples from a quorum, which normally only the leader has.
+// without fresh samples from a quorum, which only a leader collects.
 func (r *Replica) MedianTime() (unixMillis int64, ok bool) {
 	membership := &r.Status().Membership
 	unixMillis, ok = r.host.getMedianTime(membership.Voters)

@@ -28,7 +28,7 @@ type Host struct {
 	directory  *directory
 	blockCache *blockCache // guarded by lifecycleMu
 	metrics    *metrics
-	clocks     clockSamples
+	clocks     *clockSamples
 	writer     logWriter
 	running    atomic.Pointer[[]*Replica] // ordered by group; replaced under mu
 
@@ -74,6 +74,7 @@ func openHost(options Options) (*Host, error) {
 		return nil, err
 	}
 	h := &Host{options: options, metrics: newMetrics(), closing: make(chan struct{}), failed: make(chan struct{})}
+	h.clocks = newClockSamples(options.Runtime.Now())
 	h.running.Store(new([]*Replica))
 	if h.directory, err = lockDirectory(options); err != nil {
 		return nil, err
@@ -152,11 +153,13 @@ func (h *Host) Deliver(fromNode uint32, frame []byte) error {
 		}
 	}
 	now := h.options.Runtime.Now()
-	h.clocks.record(fromNode, unixMillis, now)
 	h.mu.Lock()
 	defer h.unlock()
 	for i := range envelopes {
 		e := &envelopes[i]
+		if h.clocks.consumeProbeAnswer(e, unixMillis, now) {
+			continue
+		}
 		if r := h.Replica(e.GroupID); r != nil && (e.To == r.ID() || e.Poll != nil) {
 			if !now.Before(h.nextTick) {
 				r.node.MarkTickDue()
@@ -172,7 +175,6 @@ func (h *Host) runTickTask() {
 	h.mu.Lock()
 	defer h.unlock()
 	h.scheduleTick()
-	h.clocks.countTick()
 	for _, r := range h.listRunning() {
 		r.tick()
 	}

@@ -196,7 +196,11 @@ func (r *Replica) stopTasks() {
 // replicaOutput performs the effects of a replica's protocol. Its methods run under Host.mu.
 type replicaOutput Replica
 
-func (o *replicaOutput) Send(e protocol.Envelope) { o.host.outbox.add(&e) }
+func (o *replicaOutput) Send(e protocol.Envelope) {
+	o.host.addClockProbe(&e)
+	o.host.outbox.add(&e)
+}
+
 func (o *replicaOutput) Notify(callback func()) {
 	o.host.callbacks = append(o.host.callbacks, callback)
 }

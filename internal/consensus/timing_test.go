@@ -272,3 +272,33 @@ func TestDelayedFramesDoNotSetMedianTimeBack(t *testing.T) {
 	_, ok := c.getReplica(leader).MedianTime()
 	require.True(t, ok)
 }
+
+// Frames keep arriving at their normal rate, but each has waited for longer than any tolerance of expiry.
+func TestLastingDelayDoesNotSetMedianTimeBack(t *testing.T) {
+	t.Parallel()
+	c, simulator := newSimulatedCluster(t, 3, func(*consensus.Options) {})
+	c.requireConvergence(testGroup, c.listRunning()...)
+	leader, delay := c.waitForLeader(testGroup), time.Millisecond
+	simulator.FrameDelays = func(uint32, uint32) []time.Duration { return []time.Duration{delay} }
+	for delay < 5*time.Second {
+		delay += 20 * time.Millisecond
+		simulator.RunFor(100 * time.Millisecond)
+		if median, ok := c.getReplica(leader).MedianTime(); ok {
+			require.InDelta(t, simulator.Now().UnixMilli(), median, 1000, "delay=%s", delay)
+		}
+	}
+	delay = time.Millisecond
+	simulator.RunFor(10 * time.Second)
+	_, ok := c.getReplica(c.waitForLeader(testGroup)).MedianTime()
+	require.True(t, ok)
+}
+
+func TestNewLeaderServesWithMedianTime(t *testing.T) {
+	t.Parallel()
+	n := newSlowNetwork(t, 5, 1)
+	n.simulator.RunFor(3 * time.Second)
+	previous := n.waitForLeader(testGroup)
+	n.crash(previous)
+	_, ok := n.getReplica(n.waitForLeader(testGroup)).MedianTime()
+	require.True(t, ok, "a new leader must not wait for a tick before it has samples")
+}

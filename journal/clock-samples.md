@@ -1,0 +1,23 @@
+# Proving that a clock sample is fresh
+
+## Problem
+
+Expiry follows the median of the voters' clocks, and every frame carries its sender's clock. A frame that waited in a socket has an old
+sample, which the leader took for a new one: after a pause of all control nodes, a get returned a value 9.5 s after its expiry
+([independent-check.md](independent-check.md)). The first fix distrusted a sample that fell behind its predecessor, for 10 ticks. That left two gaps:
+a delay that lasts longer, and one that grows by less than 500 ms per frame. `TestLastingDelayDoesNotSetMedianTimeBack` shows the second.
+
+## Options (reasoned)
+
+| option | verdict |
+|---|---|
+| Distrust lagging samples for longer | A one-way message cannot distinguish a delay from a clock that was set back, for any length of time. |
+| Echo the receiver's clock in the frame header | It proves freshness, but release 0.1.0 drops such frames, so a rolling upgrade would fail. |
+| Use rejoin's poll and report | It has a nonce, but a report waits for the peer's disk. |
+| Put a time into the context of Raft's own heartbeats | While reads are pending, every heartbeat's context is taken. |
+| **Chosen:** an additional heartbeat, whose context is the leader's monotonic time | Every release echoes it. It shares the frame of a message that is sent anyway, about 3 times a second per peer. |
+
+A sample counts only if the round trip of its probe took at most 1 s. Without such samples from a majority, the leader refuses requests and the gateway retries.
+Refusing only the keys that could be due would gain nothing, because read barriers time out after 1 s too.
+
+Probes also accompany appends, so a new leader has samples when its first entry commits (`TestNewLeaderServesWithMedianTime`).
