@@ -75,3 +75,31 @@ func TestTenantDeltaRevokesTokensAndReusesNames(t *testing.T) {
 	}
 	require.EqualValues(t, 2, follower.FindByName("shop").Id)
 }
+
+func TestGrantsSurviveCompactionOfSupersededRecords(t *testing.T) {
+	newTokens := func(text string) []*wire.Token {
+		hash := HashToken([]byte(text))
+		return []*wire.Token{{Id: text + "-id", Hash: hash[:], IsReadOnly: text == "reader"}}
+	}
+	tenants := NewTenants()
+	for version := uint64(1); version <= 100; version++ {
+		changed := &wire.Tenant{Id: 2, Name: "blog", ModifiedVersion: version, QuotaBytes: version, Tokens: newTokens("reader")}
+		if version == 1 {
+			changed = &wire.Tenant{Id: 1, Name: "shop", ModifiedVersion: version, Tokens: newTokens("writer")}
+		}
+		require.NoError(t, tenants.Apply(&wire.TenantDelta{Version: version, Tenants: []*wire.Tenant{changed}, AdminTokens: newTokens("admin")}))
+		_, isValid := tenants.FindGrant(HashToken([]byte("admin")))
+		require.True(t, isValid, "version %d", version)
+	}
+
+	for token, expected := range map[string]Grant{
+		"admin":  {TokenID: "admin-id"},
+		"writer": {Tenant: Account{ID: 1, Name: "shop"}, TokenID: "writer-id"},
+		"reader": {Tenant: Account{ID: 2, Name: "blog", QuotaBytes: 100}, TokenID: "reader-id", IsReadOnly: true},
+	} {
+		grant, _ := tenants.FindGrant(HashToken([]byte(token)))
+		require.Equal(t, expected, grant)
+	}
+	require.Len(t, tenants.BuildDelta(0).Tenants, 2)
+	require.LessOrEqual(t, len(tenants.table.history), 4)
+}

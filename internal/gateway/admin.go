@@ -55,16 +55,16 @@ func (g *Gateway) CallAdmin(request *wire.AdminRequest) (*wire.AdminResponse, er
 }
 
 // FindTenant returns the active tenant with that name, or 404.
-func (g *Gateway) FindTenant(name string) (*wire.Tenant, error) {
+func (g *Gateway) FindTenant(name string) (clustermap.Account, error) {
 	if g.auth.tenants.FindByName(name) == nil {
 		if err := g.RefreshTenants(); err != nil {
-			return nil, err
+			return clustermap.Account{}, err
 		}
 	}
 	if tenant := g.auth.tenants.FindByName(name); tenant != nil {
-		return tenant, nil
+		return clustermap.GetAccount(tenant), nil
 	}
-	return nil, Errorf(http.StatusNotFound, "tenant_not_found", "tenant %q does not exist", name)
+	return clustermap.Account{}, Errorf(http.StatusNotFound, "tenant_not_found", "tenant %q does not exist", name)
 }
 
 // Locate returns the hash of the key's value, and the nodes that re-hashed their copy for this call.
@@ -98,9 +98,9 @@ func (o *Operation) GetUsage() (keyCount, valueBytes uint64, err error) {
 	defer cancel()
 	var mutex sync.Mutex
 	var calls errgroup.Group
-	for _, groupID := range listTenantGroups(o.gateway.Maps.Get(), o.tenant.Id) {
+	for _, groupID := range listTenantGroups(o.gateway.Maps.Get(), o.tenant.ID) {
 		calls.Go(func() error {
-			request := &wire.GetUsageRequest{GroupId: groupID, TenantIds: []uint64{o.tenant.Id}}
+			request := &wire.GetUsageRequest{GroupId: groupID, TenantIds: []uint64{o.tenant.ID}}
 			response, err := routing.CallLeader(ctx, o.gateway.Router, groupID, wire.GetUsage, request, verifyTimeout)
 			if err != nil || len(response.KeyCounts) != 1 || len(response.ValueBytes) != 1 {
 				return newUnavailableError("index group %d did not report usage: %v", groupID, err)

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/clustermap"
 )
 
 const (
@@ -59,16 +59,16 @@ func (a *admission) getShare(tenantID uint64) *tenantShare {
 
 // admitRequest returns the argument for finishRequest. It counts the request in its tenant's share only
 // while many are in progress, because finding the share costs several cache misses.
-func (a *admission) admitRequest(tenant *wire.Tenant, now time.Time) (counted *tenantShare, err error) {
-	if limit := tenant.RequestsPerSecond; limit > 0 && !a.getShare(tenant.Id).getLimiter(limit).AllowN(now, 1) {
+func (a *admission) admitRequest(tenant clustermap.Account, now time.Time) (counted *tenantShare, err error) {
+	if limit := tenant.RequestsPerSecond; limit > 0 && !a.getShare(tenant.ID).getLimiter(limit).AllowN(now, 1) {
 		return nil, Errorf(http.StatusTooManyRequests, "rate_limited", "tenant %s is over its requests_per_second of %d", tenant.Name, limit)
 	}
-	a.contention.noteRequest(tenant.Id, now)
+	a.contention.noteRequest(tenant.ID, now)
 	total := a.requestCount.Add(1)
 	if total <= maxRequests/4 {
 		return nil, nil
 	}
-	counted = a.getShare(tenant.Id)
+	counted = a.getShare(tenant.ID)
 	if own := counted.requestCount.Add(1); total > maxRequests || total > maxRequests/2 && own > guaranteedTenantRequests {
 		a.finishRequest(counted)
 		return nil, Errorf(http.StatusServiceUnavailable, "overloaded", "the gateway has %d requests in progress, at least %d of them this tenant's", total-1, own-1)

@@ -95,8 +95,8 @@ func (g *Gateway) Authenticate(token []byte, now time.Time) (clustermap.Grant, e
 
 // CheckAdmin refuses a tenant's token.
 func CheckAdmin(grant clustermap.Grant) error {
-	if grant.Tenant != nil {
-		return Errorf(http.StatusForbidden, "admin_token_required", "token %s belongs to a tenant; expected an admin token", grant.Token.Id)
+	if !grant.IsAdmin() {
+		return Errorf(http.StatusForbidden, "admin_token_required", "token %s belongs to a tenant; expected an admin token", grant.TokenID)
 	}
 	return nil
 }

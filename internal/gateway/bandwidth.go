@@ -65,7 +65,7 @@ func (o *Operation) waitForBandwidth(size, weight int) error {
 		return nil
 	}
 	now := time.Now()
-	delay, err := o.gateway.admission.reserveBandwidth(o.tenant.Id, size, weight, now)
+	delay, err := o.gateway.admission.reserveBandwidth(o.tenant.ID, size, weight, now)
 	time.Sleep(min(delay, o.deadline.Sub(now)/2))
 	return err
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -146,7 +147,7 @@ func (o *Operation) loadValues(items []BulkItem) error {
 func (o *Operation) chargeRequests(count int) {
 	limit := o.tenant.RequestsPerSecond
 	for now := time.Now(); limit > 0 && count > 0; count -= int(limit) {
-		o.gateway.admission.getShare(o.tenant.Id).getLimiter(limit).ReserveN(now, min(count, int(limit)))
+		o.gateway.admission.getShare(o.tenant.ID).getLimiter(limit).ReserveN(now, min(count, int(limit)))
 	}
 }
 
@@ -168,7 +169,7 @@ func (o *Operation) runConcurrently(count int, run func(worker *Operation, index
 		}
 	}
 	var workers sync.WaitGroup
-	unlimited := &wire.Tenant{Id: o.tenant.Id, Name: o.tenant.Name}
+	unlimited := clustermap.Account{ID: o.tenant.ID, Name: o.tenant.Name}
 	for range min(count, maxBulkConcurrency) - 1 {
 		if o.gateway.admission.requestCount.Load() >= maxRequests/2 {
 			break

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/node"
 	"github.com/corvane/certkv/internal/rpc"
@@ -151,7 +152,7 @@ func (c *fakeCluster) registerStorage(server *rpc.Server, nodeID uint32) {
 
 func (c *fakeCluster) beginOperation(t *testing.T) *Operation {
 	t.Helper()
-	operation, err := c.gateway.Begin(&wire.Tenant{Id: 1}, time.Now())
+	operation, err := c.gateway.Begin(clustermap.Account{ID: 1}, time.Now())
 	require.NoError(t, err)
 	t.Cleanup(operation.Close)
 	return operation

@@ -63,7 +63,7 @@ func (q *ListQuery) findSpan(tenantID uint64) (start, end []byte, err error) {
 // List calls visit for each key of one page, in byte order, and returns the cursor of the next page, or
 // "" if the scan is complete. A page is full unless it is the last. visit must not keep its arguments.
 func (o *Operation) List(query ListQuery, visit func(key []byte, head *wire.Head)) (cursor string, err error) {
-	start, end, err := query.findSpan(o.tenant.Id)
+	start, end, err := query.findSpan(o.tenant.ID)
 	if err != nil {
 		return "", err
 	}

@@ -48,7 +48,7 @@ func (o *Operation) loadBody(head *wire.Head) ([]byte, error) {
 		return loaded.data, loaded.err
 	}
 	defer close(loaded.ready)
-	loaded.reservation, loaded.err = g.admission.reserveMemory(o.tenant.Id, int(head.Size), o.deadline)
+	loaded.reservation, loaded.err = g.admission.reserveMemory(o.tenant.ID, int(head.Size), o.deadline)
 	if loaded.err == nil && !isCached {
 		if data, loaded.err = g.fetchBody(head, o.deadline); loaded.err == nil {
 			g.cache.add(hash, data)

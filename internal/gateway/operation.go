@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/routing"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -18,7 +19,7 @@ const (
 // return is valid until its next method call or Close.
 type Operation struct {
 	gateway  *Gateway
-	tenant   *wire.Tenant
+	tenant   clustermap.Account
 	share    *tenantShare // in which the request is counted, or nil
 	deadline time.Time
 
@@ -34,7 +35,7 @@ type Operation struct {
 var operationPool = sync.Pool{New: func() any { return &Operation{lookup: lookup{finished: make(chan error, 1)}} }}
 
 // Begin admits a request that arrived at now, or refuses it with 429 or 503. The caller closes the Operation.
-func (g *Gateway) Begin(tenant *wire.Tenant, now time.Time) (*Operation, error) {
+func (g *Gateway) Begin(tenant clustermap.Account, now time.Time) (*Operation, error) {
 	share, err := g.admission.admitRequest(tenant, now)
 	if err != nil {
 		return nil, err
@@ -59,7 +60,7 @@ func (o *Operation) setKey(key []byte) error {
 	if err := ValidateKey(key); err != nil {
 		return err
 	}
-	o.lookup.indexKey = wire.AppendIndexKey(o.lookup.indexKey[:0], o.tenant.Id, key)
+	o.lookup.indexKey = wire.AppendIndexKey(o.lookup.indexKey[:0], o.tenant.ID, key)
 	return nil
 }
 
@@ -80,9 +81,9 @@ func (o *Operation) waitToRetry(attempt int) bool {
 }
 
 // CheckWritable refuses a write with a read-only token.
-func CheckWritable(token *wire.Token) error {
-	if token.IsReadOnly {
-		return Errorf(http.StatusForbidden, "token_read_only", "token %s is read-only", token.Id)
+func CheckWritable(grant clustermap.Grant) error {
+	if grant.IsReadOnly {
+		return Errorf(http.StatusForbidden, "token_read_only", "token %s is read-only", grant.TokenID)
 	}
 	return nil
 }

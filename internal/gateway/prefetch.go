@@ -27,7 +27,7 @@ func (g *Gateway) FindTenantID(token []byte, now time.Time) uint64 {
 		return 0
 	}
 	grant, _ := g.auth.tenants.FindGrant(clustermap.HashToken(token))
-	return grant.Tenant.GetId()
+	return grant.Tenant.ID
 }
 
 // PreparePrefetch reports false if key is invalid.

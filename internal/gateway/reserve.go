@@ -17,7 +17,7 @@ func (o *Operation) ReserveMemory(size int) (err error) {
 	o.releaseUpload()
 	o.upload = &Upload{}
 	o.upload.userCount.Store(1)
-	o.upload.reservation, err = o.gateway.admission.reserveMemory(o.tenant.Id, min(size, o.GetMaxReservation()), o.deadline)
+	o.upload.reservation, err = o.gateway.admission.reserveMemory(o.tenant.ID, min(size, o.GetMaxReservation()), o.deadline)
 	return err
 }
 
@@ -29,7 +29,7 @@ func (o *Operation) ResizeReservation(size int) (err error) {
 		return nil
 	}
 	held.release()
-	*held, err = o.gateway.admission.reserveMemory(o.tenant.Id, size, time.Now())
+	*held, err = o.gateway.admission.reserveMemory(o.tenant.ID, size, time.Now())
 	return err
 }
 

@@ -85,7 +85,7 @@ func (o *Operation) ReadValue(source io.Reader, size int) (*Upload, error) {
 }
 
 func (o *Operation) readInto(upload *Upload, source io.Reader, size int) (err error) {
-	if upload.reservation, err = o.gateway.admission.reserveMemory(o.tenant.Id, size, o.deadline); err != nil {
+	if upload.reservation, err = o.gateway.admission.reserveMemory(o.tenant.ID, size, o.deadline); err != nil {
 		return err
 	}
 	data := make([]byte, size)
@@ -99,7 +99,7 @@ func (o *Operation) readUnknownSize(upload *Upload, source io.Reader) (err error
 	var content bytes.Buffer
 	_, err = content.ReadFrom(io.LimitReader(source, maxUnreservedBytes+1))
 	if err == nil && content.Len() > maxUnreservedBytes {
-		if upload.reservation, err = o.gateway.admission.reserveMemory(o.tenant.Id, body.MaxSize, o.deadline); err == nil {
+		if upload.reservation, err = o.gateway.admission.reserveMemory(o.tenant.ID, body.MaxSize, o.deadline); err == nil {
 			_, err = content.ReadFrom(io.LimitReader(source, int64(body.MaxSize+1-content.Len())))
 		}
 	}

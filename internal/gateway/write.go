@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -38,7 +39,7 @@ type WriteOptions struct {
 func ConvertExpiry(expiresAtMs int64) int64 { return (expiresAtMs + 999) / 1000 }
 
 // CheckQuota refuses a put of a tenant that is over its quota.
-func CheckQuota(tenant *wire.Tenant) error {
+func CheckQuota(tenant clustermap.Account) error {
 	if tenant.IsOverQuota {
 		return Errorf(http.StatusForbidden, "quota_exceeded", "tenant %s has reached its quota_bytes of %d; delete keys first", tenant.Name, tenant.QuotaBytes)
 	}

@@ -128,7 +128,7 @@ func (s *Server) Serve(ctx context.Context, gatewayID uint32, request *wire.Admi
 	if !isKnown {
 		return encodeFailure(&httpError{http.StatusUnauthorized, "invalid_token", "the token is not an admin token of this cluster"})
 	}
-	if grant.Tenant != nil {
+	if !grant.IsAdmin() {
 		return encodeFailure(&httpError{http.StatusForbidden, "forbidden", "the token is a tenant token; the admin API needs an admin token"})
 	}
 	response, err := s.dispatch(ctx, request, &call{router: s.router, state: state, leader: leader, seed: request.Seed, body: request.Body, gatewayID: gatewayID})
@@ -137,7 +137,7 @@ func (s *Server) Serve(ctx context.Context, gatewayID uint32, request *wire.Admi
 	}
 	if request.Method != http.MethodGet {
 		// No request body of this API contains a secret.
-		s.logger.Info("admin action", "token_id", grant.Token.Id, "method", request.Method, "target", request.Target,
+		s.logger.Info("admin action", "token_id", grant.TokenID, "method", request.Method, "target", request.Target,
 			"body", string(request.Body[:min(len(request.Body), 512)]), "status", response.GetStatus(), "error", err)
 	}
 	return response, err

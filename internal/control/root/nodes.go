@@ -120,7 +120,7 @@ func (t *transaction) recordLoss(nodeIDs []uint32) error {
 	for index := range t.Map.PlacementGroups {
 		t.editPlacementGroup(index).ChangedEpoch = t.Map.Epoch
 	}
-	tenants := t.Tenants.BuildDelta(0).CloneVT().Tenants
+	tenants := t.Tenants.BuildDelta(0).Tenants
 	// The order of the history depends on when a replica last restored its state.
 	slices.SortFunc(tenants, compareTenants)
 	t.Header.TenantVersion += lossJump

@@ -96,7 +96,7 @@ func (t *transaction) copyActiveTenant(tenantID uint64) (*wire.Tenant, error) {
 	if tenant == nil || tenant.State != wire.TenantState_TENANT_STATE_ACTIVE {
 		return nil, Refuse(ReasonNotFound, "no active tenant has id %016x", tenantID)
 	}
-	return tenant.CloneVT(), nil
+	return tenant, nil
 }
 
 func (t *transaction) updateTenant(command *UpdateTenant) error {
@@ -119,7 +119,7 @@ func IsOverQuota(tenant *wire.Tenant, valueBytes uint64) bool {
 }
 
 func (t *transaction) setTenantState(command *SetTenantState) error {
-	tenant := t.Tenants.FindByID(command.TenantId).CloneVT()
+	tenant := t.Tenants.FindByID(command.TenantId)
 	if tenant == nil {
 		return Refuse(ReasonNotFound, "no tenant has id %016x", command.TenantId)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/wire"
@@ -64,7 +65,7 @@ func (s *server) serveLocate(ctx *fasthttp.RequestCtx) error {
 		return err
 	}
 	// The operator's request is not subject to the tenant's rate limit.
-	operation, err := s.gateway.Begin(&wire.Tenant{Id: tenant.Id, Name: tenant.Name}, ctx.Time())
+	operation, err := s.gateway.Begin(clustermap.Account{ID: tenant.ID, Name: tenant.Name}, ctx.Time())
 	if err != nil {
 		return err
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/workerskv"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 const (
@@ -25,8 +24,8 @@ const (
 
 func (s *server) authenticateTenant(ctx *fasthttp.RequestCtx, now time.Time) (clustermap.Grant, error) {
 	grant, err := s.gateway.Authenticate(httpio.GetBearerToken(&ctx.Request.Header), now)
-	if err == nil && grant.Tenant == nil {
-		err = gateway.Errorf(http.StatusForbidden, "tenant_token_required", "token %s is an admin token; expected a tenant's token", grant.Token.Id)
+	if err == nil && grant.IsAdmin() {
+		err = gateway.Errorf(http.StatusForbidden, "tenant_token_required", "token %s is an admin token; expected a tenant's token", grant.TokenID)
 	}
 	return grant, err
 }
@@ -102,7 +101,7 @@ func (s *server) runOperation(ctx *fasthttp.RequestCtx, path []byte) error {
 	return httpio.RefuseMethod(ctx, "GET, HEAD, PUT, DELETE")
 }
 
-func serveUsage(ctx *fasthttp.RequestCtx, operation *gateway.Operation, tenant *wire.Tenant) error {
+func serveUsage(ctx *fasthttp.RequestCtx, operation *gateway.Operation, tenant clustermap.Account) error {
 	if !ctx.IsGet() {
 		return httpio.RefuseMethod(ctx, "GET")
 	}

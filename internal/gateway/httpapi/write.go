@@ -22,7 +22,7 @@ func servePut(ctx *fasthttp.RequestCtx, operation *gateway.Operation, grant clus
 	attributes, attributesErr := parseAttributes(headers, query)
 	options, optionsErr := parseWriteOptions(headers)
 	// Whatever can be refused without the value is refused before it takes memory.
-	if err := cmp.Or(gateway.CheckWritable(grant.Token), gateway.ValidateKey(key), attributesErr, optionsErr); err != nil {
+	if err := cmp.Or(gateway.CheckWritable(grant), gateway.ValidateKey(key), attributesErr, optionsErr); err != nil {
 		return err
 	}
 	if err := gateway.CheckQuota(grant.Tenant); err != nil && len(options.IdempotencyKey) == 0 {
@@ -49,7 +49,7 @@ func servePut(ctx *fasthttp.RequestCtx, operation *gateway.Operation, grant clus
 
 func serveDelete(ctx *fasthttp.RequestCtx, operation *gateway.Operation, grant clustermap.Grant, key []byte) error {
 	options, err := parseWriteOptions(&ctx.Request.Header)
-	if err := cmp.Or(gateway.CheckWritable(grant.Token), err); err != nil {
+	if err := cmp.Or(gateway.CheckWritable(grant), err); err != nil {
 		return err
 	}
 	ctx.SetStatusCode(http.StatusNoContent)

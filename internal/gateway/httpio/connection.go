@@ -7,8 +7,8 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/gateway"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // Connection is what a dispatched connection offers to the handler of its request.
@@ -20,7 +20,7 @@ type Connection interface {
 }
 
 // BeginOperation admits a request. The caller passes the result to CloseAfterResponse.
-func BeginOperation(core *gateway.Gateway, ctx *fasthttp.RequestCtx, tenant *wire.Tenant) (*gateway.Operation, error) {
+func BeginOperation(core *gateway.Gateway, ctx *fasthttp.RequestCtx, tenant clustermap.Account) (*gateway.Operation, error) {
 	operation, err := core.Begin(tenant, ctx.Time())
 	if connection, ok := ctx.Conn().(Connection); ok && err == nil {
 		operation.UsePrefetch(connection.TakePrefetch())

@@ -12,7 +12,6 @@ import (
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/httpio"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // PathPrefix starts every path of this API.
@@ -26,7 +25,7 @@ type request struct {
 	token   []byte
 	grant   clustermap.Grant
 
-	tenant    *wire.Tenant
+	tenant    clustermap.Account
 	operation *gateway.Operation
 }
 
@@ -120,11 +119,11 @@ func getToken(ctx *fasthttp.RequestCtx) []byte {
 }
 
 // findTenant returns the tenant that the path names, if the token may use it.
-func (r *request) findTenant() (*wire.Tenant, error) {
+func (r *request) findTenant() (clustermap.Account, error) {
 	name := r.route.namespace
-	if own := r.grant.Tenant; own != nil {
+	if own := r.grant.Tenant; !r.grant.IsAdmin() {
 		if !bytes.Equal(name, []byte(own.Name)) {
-			return nil, gateway.Errorf(http.StatusForbidden, "namespace_forbidden", "namespace is %.100q, but token %s belongs to namespace %q", name, r.grant.Token.Id, own.Name)
+			return clustermap.Account{}, gateway.Errorf(http.StatusForbidden, "namespace_forbidden", "namespace is %.100q, but token %s belongs to namespace %q", name, r.grant.TokenID, own.Name)
 		}
 		return own, nil
 	}

@@ -80,14 +80,14 @@ func decodeDelete(decoder *jsontext.Decoder) (gateway.BulkWrite, error) {
 }
 
 func (r *request) putMany() error {
-	if err := cmp.Or(gateway.CheckWritable(r.grant.Token), gateway.CheckQuota(r.tenant)); err != nil {
+	if err := cmp.Or(gateway.CheckWritable(r.grant), gateway.CheckQuota(r.tenant)); err != nil {
 		return err
 	}
 	return r.writeMany(decodePut)
 }
 
 func (r *request) deleteMany() error {
-	if err := gateway.CheckWritable(r.grant.Token); err != nil {
+	if err := gateway.CheckWritable(r.grant); err != nil {
 		return err
 	}
 	return r.writeMany(decodeDelete)

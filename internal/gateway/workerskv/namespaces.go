@@ -88,7 +88,7 @@ func (r *request) listNamespaces() error {
 
 // listVisibleNames reads the gateway's copy of the directory, so that a page does not make the root group encode every tenant.
 func (r *request) listVisibleNames() (names []string, err error) {
-	if r.grant.Tenant != nil {
+	if !r.grant.IsAdmin() {
 		return []string{r.grant.Tenant.Name}, nil
 	}
 	if err := r.gateway.RefreshTenants(); err != nil {

@@ -54,7 +54,7 @@ func (r *request) putValue() error {
 	key, keyErr := r.decodeKey()
 	attributes, expiryErr := r.parseExpiry()
 	// Whatever can be refused without the value is refused before it takes memory.
-	err := cmp.Or(gateway.CheckWritable(r.grant.Token), keyErr, expiryErr, gateway.CheckQuota(r.tenant))
+	err := cmp.Or(gateway.CheckWritable(r.grant), keyErr, expiryErr, gateway.CheckQuota(r.tenant))
 	if err != nil {
 		return err
 	}
@@ -92,7 +92,7 @@ func newAttributes(ttlSeconds, expiresAt int64) gateway.Attributes {
 
 func (r *request) deleteValue() error {
 	key, err := r.decodeKey()
-	if err := cmp.Or(gateway.CheckWritable(r.grant.Token), err); err != nil {
+	if err := cmp.Or(gateway.CheckWritable(r.grant), err); err != nil {
 		return err
 	}
 	if err := r.operation.Delete(key, gateway.WriteOptions{}); err != nil {
