@@ -58,6 +58,7 @@ func newGatewayCommand() *cobra.Command {
 	flags.Var((*byteSize)(&options.MemoryBudgetBytes), "memory-budget", "memory for uploads and downloads in progress (default: chosen by the gateway)")
 	flags.StringVar(&options.TLSCertificateFile, "tls-certificate", "", "PEM certificate chain with which to serve HTTPS")
 	flags.StringVar(&options.TLSKeyFile, "tls-key", "", "PEM private key of --tls-certificate")
+	flags.DurationVar(&options.ShutdownDelay, "shutdown-delay", 0, "how long to keep serving after SIGTERM while /readyz fails, so that a load balancer notices")
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
 	return command
 }

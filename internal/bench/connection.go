@@ -15,6 +15,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strconv"
+	"syscall"
 	"time"
 )
 
@@ -23,7 +24,9 @@ const (
 	requestTimeout = 15 * time.Second
 	dialTimeout    = 2 * time.Second
 	// maxIdleTime keeps a request from racing with the gateway's closing of an idle connection.
-	maxIdleTime     = 20 * time.Second
+	maxIdleTime = 20 * time.Second
+	// A gateway that stops closes a connection only after it was idle for longer than probeIdleTime.
+	probeIdleTime   = 500 * time.Millisecond
 	readBufferBytes = 64 << 10
 	// maxCopiedTailBytes is the size up to which a copy is cheaper than a vectored write.
 	maxCopiedTailBytes = 4 << 10
@@ -70,6 +73,7 @@ type connection struct {
 	host       string
 	reader     *bufio.Reader
 	deadlineAt int64
+	usedAt     int64
 	request    []byte
 	body       bytes.Buffer
 	limiter    io.LimitedReader
@@ -79,9 +83,10 @@ type connection struct {
 
 // prepare connects if necessary, and leaves at least requestTimeout until the deadline.
 func (c *connection) prepare(now int64) error {
-	if c.socket != nil && now > c.deadlineAt-int64(requestTimeout)+int64(maxIdleTime) {
+	if idleTime := time.Duration(now - c.usedAt); c.socket != nil && (idleTime > maxIdleTime || idleTime > probeIdleTime && hasInput(c.socket)) {
 		c.close()
 	}
+	c.usedAt = now
 	if c.socket == nil {
 		if err := c.dial(); err != nil {
 			return err
@@ -92,6 +97,20 @@ func (c *connection) prepare(now int64) error {
 	}
 	c.deadlineAt = now + int64(requestTimeout+time.Second)
 	return c.socket.SetDeadline(time.Now().Add(requestTimeout + time.Second))
+}
+
+// hasInput reports, without waiting, whether the peer has sent bytes or closed the connection.
+func hasInput(socket net.Conn) bool {
+	if secure, ok := socket.(*tls.Conn); ok {
+		socket = secure.NetConn()
+	}
+	raw, err := socket.(*net.TCPConn).SyscallConn()
+	if err == nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			_, _, err = syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
+		})
+	}
+	return !errors.Is(err, syscall.EAGAIN)
 }
 
 // dial tries the preferred endpoint first, and then the others.

@@ -13,7 +13,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -37,12 +36,11 @@ type KeyFinder func(header *fasthttp.RequestHeader) (key []byte)
 
 // Dispatcher takes the place of fasthttp.Server.Serve.
 type Dispatcher struct {
-	gateway    *gateway.Gateway
-	server     *fasthttp.Server
-	findKey    KeyFinder
-	poller     *socket.Poller
-	readers    sync.Pool
-	isStopping atomic.Bool
+	gateway *gateway.Gateway
+	server  *fasthttp.Server
+	findKey KeyFinder
+	poller  *socket.Poller
+	readers sync.Pool
 }
 
 // New returns a Dispatcher that applies the connection limit and the timeouts of server, and sets its ConnState.
@@ -85,18 +83,17 @@ func (d *Dispatcher) Serve(listener net.Listener) error {
 	}
 }
 
-// ShutdownWithContext finishes the requests in progress and closes all connections, after Serve has returned.
+// CountConnections returns the number of open connections.
+func (d *Dispatcher) CountConnections() int { return d.poller.Count() }
+
+// ShutdownWithContext closes each connection once it is idle, after Serve has returned.
 func (d *Dispatcher) ShutdownWithContext(ctx context.Context) error {
-	d.isStopping.Store(true)
 	defer d.poller.Interrupt()
-	// Connections that are in use get a response that closes them, so that their clients lose no request.
-	for idleTime := shutdownInterval; d.poller.Count() > 0; idleTime += shutdownInterval {
+	for d.poller.Count() > 0 {
 		if !routing.Sleep(ctx, shutdownInterval) {
 			return ctx.Err()
 		}
-		if idleTime > 10*shutdownInterval {
-			d.poller.CloseIdle(time.Now().Add(d.server.IdleTimeout + d.server.ReadTimeout))
-		}
+		d.poller.CloseIdle(time.Now().Add(d.server.IdleTimeout + d.server.ReadTimeout))
 	}
 	return nil
 }

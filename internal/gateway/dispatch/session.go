@@ -64,9 +64,6 @@ func (s *session) TakePrefetch() *gateway.Prefetch {
 	return prefetch
 }
 
-// IsStopping implements httpio.Connection.
-func (s *session) IsStopping() bool { return s.dispatcher.isStopping.Load() }
-
 // DrainOnClose makes Close drain the current connection.
 func (s *session) DrainOnClose() { s.mustDrain = true }
 

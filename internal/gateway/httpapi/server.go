@@ -3,6 +3,7 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -34,7 +35,6 @@ const (
 	stallTimeout    = 15 * time.Second
 	idleTimeout     = 2 * time.Minute
 	responseTimeout = 2 * time.Minute
-	shutdownTimeout = 15 * time.Second
 )
 
 // Options configures a gateway process. Zero values select the defaults.
@@ -44,10 +44,13 @@ type Options struct {
 	// With both files, the gateway serves HTTPS only.
 	TLSCertificateFile string
 	TLSKeyFile         string
+	// ShutdownDelay is how long the gateway keeps serving, with a failing readiness check, after it is told to stop.
+	ShutdownDelay time.Duration
 }
 
 type server struct {
-	gateway *gateway.Gateway
+	gateway  *gateway.Gateway
+	shutdown shutdownState
 }
 
 // Run serves until ctx ends, and then finishes the requests in progress.
@@ -66,34 +69,34 @@ func Run(ctx context.Context, config node.Config, options Options) error {
 	if err != nil {
 		return err
 	}
-	httpServer, listener, err := (&server{gateway: core}).newFrontend(listener, options)
+	s := &server{gateway: core}
+	httpServer, accepting, err := s.newFrontend(listener, options)
 	if err != nil {
 		return err
 	}
 	stopped := make(chan error, 1)
-	go func() { stopped <- httpServer.Serve(listener) }()
+	go func() { stopped <- httpServer.Serve(accepting) }()
 	config.Logger.Info("gateway is listening", "address", listener.Addr().String())
 	select {
 	case err := <-stopped:
 		return err
 	case <-ctx.Done():
 	}
-	_ = listener.Close()
-	if err := <-stopped; err != nil {
-		return err
-	}
-	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
-	defer cancel()
-	if err := httpServer.ShutdownWithContext(shutdownCtx); !errors.Is(err, net.ErrClosed) {
-		return err
-	}
-	return nil
+	return s.shutdown.stopFrontend(context.WithoutCancel(ctx), httpServer, listener, stopped, options.ShutdownDelay)
 }
 
 type frontend interface {
 	Serve(listener net.Listener) error
+	// CountConnections and ShutdownWithContext are called after Serve has returned.
+	CountConnections() int
 	ShutdownWithContext(ctx context.Context) error
 }
+
+// secureFrontend serves each connection on a goroutine of its own.
+type secureFrontend struct{ *fasthttp.Server }
+
+// CountConnections adds the 1 that fasthttp subtracts for a running Serve.
+func (f secureFrontend) CountConnections() int { return int(f.GetOpenConnectionsCount()) + 1 }
 
 func (s *server) newFrontend(listener net.Listener, options Options) (frontend, net.Listener, error) {
 	httpServer := s.newHTTPServer()
@@ -107,7 +110,7 @@ func (s *server) newFrontend(listener net.Listener, options Options) (frontend, 
 	if err != nil {
 		return nil, nil, fmt.Errorf("load TLS certificate %q and key %q: %w", options.TLSCertificateFile, options.TLSKeyFile, err)
 	}
-	return httpServer, tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}), nil
+	return secureFrontend{httpServer}, tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}), nil
 }
 
 func (s *server) newHTTPServer() *fasthttp.Server {
@@ -127,7 +130,6 @@ func (s *server) newHTTPServer() *fasthttp.Server {
 		SecureErrorLogMessage:        true,
 		NoDefaultServerHeader:        true,
 		NoDefaultContentType:         true,
-		CloseOnShutdown:              true,
 	}
 }
 
@@ -138,6 +140,7 @@ func (s *server) serveRequest(ctx *fasthttp.RequestCtx) {
 		writeError(ctx, err)
 	}
 	httpio.PrepareConnection(ctx)
+	s.shutdown.closeIfDraining(ctx)
 }
 
 func (s *server) route(ctx *fasthttp.RequestCtx, path []byte) error {
@@ -150,7 +153,7 @@ func (s *server) route(ctx *fasthttp.RequestCtx, path []byte) error {
 	case "/healthz":
 		return httpio.WriteJSON(ctx, http.StatusOK, map[string]string{"status": "ok"})
 	case "/readyz":
-		if err := s.gateway.CheckReadiness(); err != nil {
+		if err := cmp.Or(s.shutdown.checkReadiness(), s.gateway.CheckReadiness()); err != nil {
 			return err
 		}
 		return httpio.WriteJSON(ctx, http.StatusOK, map[string]string{"status": "ready"})

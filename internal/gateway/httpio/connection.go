@@ -15,8 +15,6 @@ import (
 type Connection interface {
 	// TakePrefetch returns the request's prefetch, or nil.
 	TakePrefetch() *gateway.Prefetch
-	// IsStopping reports that the gateway is shutting down.
-	IsStopping() bool
 }
 
 // BeginOperation admits a request. The caller passes the result to CloseAfterResponse.
@@ -48,8 +46,5 @@ func PrepareConnection(ctx *fasthttp.RequestCtx) {
 	}
 	if connection, ok := ctx.Conn().(Connection); ok {
 		connection.TakePrefetch() // an unused one must not serve a later request
-		if connection.IsStopping() {
-			ctx.SetConnectionClose()
-		}
 	}
 }

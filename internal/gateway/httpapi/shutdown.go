@@ -1,0 +1,75 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/socket"
+)
+
+const (
+	// Idle connections are closed once no request has ended for quietPeriod, or after drainTimeout.
+	quietPeriod       = time.Second
+	drainTimeout      = 8 * time.Second
+	drainPollInterval = 20 * time.Millisecond
+	// shutdownTimeout bounds everything after Options.ShutdownDelay.
+	shutdownTimeout = 18 * time.Second
+)
+
+// shutdownState stops a frontend without failing a request. HTTP/1.1 can tell a client to leave only in a response:
+// closing an idle connection races with its next request. See journal/gateway-shutdown.md.
+type shutdownState struct {
+	isAnnounced, isDraining atomic.Bool
+	// drainedCount counts the responses that closed their connection because of isDraining.
+	drainedCount atomic.Int64
+}
+
+func (s *shutdownState) checkReadiness() error {
+	if s.isAnnounced.Load() {
+		return gateway.Errorf(http.StatusServiceUnavailable, "shutting_down", "the gateway is shutting down")
+	}
+	return nil
+}
+
+// closeIfDraining is called between a handler and the sending of its response.
+func (s *shutdownState) closeIfDraining(ctx *fasthttp.RequestCtx) {
+	if s.isDraining.Load() {
+		ctx.SetConnectionClose()
+		s.drainedCount.Add(1)
+	}
+}
+
+// stopFrontend serves for delay while load balancers notice the failing readiness check, and then closes the listener
+// and all connections. served receives the result of httpServer.Serve.
+func (s *shutdownState) stopFrontend(ctx context.Context, httpServer frontend, listener net.Listener, served <-chan error, delay time.Duration) error {
+	s.isAnnounced.Store(true)
+	time.Sleep(delay)
+	ctx, cancel := context.WithTimeout(ctx, shutdownTimeout)
+	defer cancel()
+	listenerErr := errors.Join(socket.StopListening(ctx, listener), <-served)
+	s.isDraining.Store(true)
+	s.waitUntilQuiet(ctx, httpServer)
+	if err := httpServer.ShutdownWithContext(ctx); !errors.Is(err, net.ErrClosed) {
+		return errors.Join(listenerErr, err)
+	}
+	return listenerErr
+}
+
+func (s *shutdownState) waitUntilQuiet(ctx context.Context, httpServer frontend) {
+	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
+	defer cancel()
+	var lastCount int64
+	for quietSince := time.Now(); httpServer.CountConnections() > 0 && time.Since(quietSince) < quietPeriod && routing.Sleep(ctx, drainPollInterval); {
+		if count := s.drainedCount.Load(); count != lastCount {
+			lastCount, quietSince = count, time.Now()
+		}
+	}
+}
