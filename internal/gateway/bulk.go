@@ -50,8 +50,7 @@ func (o *Operation) WriteMany(writes []BulkWrite) error {
 			err = worker.Delete(write.Key, WriteOptions{})
 		} else {
 			// The slowest storage node may use the value after the response, so it takes its memory along.
-			upload := &Upload{Data: write.Value, Hash: body.Sum(write.Value)}
-			upload.userCount.Store(1)
+			upload := NewUpload(write.Value)
 			reservationMutex.Lock()
 			upload.reservation = o.upload.reservation.split(int64(len(write.Value)))
 			reservationMutex.Unlock()

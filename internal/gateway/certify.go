@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/corvane/certkv/internal/clustermap"
@@ -13,15 +14,19 @@ import (
 
 const (
 	// batchItemOverhead is the weight of an item in a batch beyond its body, which bounds the item count.
-	batchItemOverhead = 1 << 10
-	minRoundTimeout   = 250 * time.Millisecond
+	batchItemOverhead  = 1 << 10
+	minRoundTimeout    = 250 * time.Millisecond
+	roundCheckInterval = 50 * time.Millisecond
 )
 
-var errPlacementChanged = errors.New("the body's placement group changed")
+var (
+	errPlacementChanged = errors.New("the body's placement group changed")
+	errTooFewAnswers    = errors.New("too few members answered")
+)
 
 // certification collects the receipts of one put.
 type certification struct {
-	upload *Upload
+	upload *Upload // nil for a write without receipts
 	// epoch is used by the next round unless the placement group needs a newer one.
 	epoch uint64
 	// holders probably stored the body in an earlier round, and are asked only to renew their receipts.
@@ -30,12 +35,25 @@ type certification struct {
 	roundCount int
 }
 
+// storeRound sends a body to its members once. It ends as soon as enough domains hold the body at its
+// epoch, or cannot. The remaining write continues in the background.
+type storeRound struct {
+	epoch uint64
+
+	mutex        sync.Mutex
+	write        *pendingWrite // nil once the round has ended
+	pendingCount int
+	deadline     time.Time
+	lastErr      error
+	receipts     [clustermap.MinDomainCount]wire.Receipt
+	receiptCount int
+}
+
 type storeTask struct {
 	nodeID    uint32
 	upload    *Upload
-	epoch     uint64
 	isRenewal bool
-	results   chan<- storeResult // has room for every task's result
+	round     *storeRound
 }
 
 type storeResult struct {
@@ -46,70 +64,98 @@ type storeResult struct {
 	err       error
 }
 
-// collectReceipts sends the body to its members, and returns as soon as enough domains hold it at
-// c.epoch. The remaining write continues in the background.
-func (g *Gateway) collectReceipts(c *certification, deadline time.Time) ([]*wire.Receipt, error) {
-	current, replaced := g.Maps.Watch()
+// startStoreRound queues the commit of w once it has receipts, and otherwise ends its attempt.
+func (g *Gateway) startStoreRound(w *pendingWrite) {
+	c, current := &w.certification, g.Maps.Get()
 	group := current.FindPlacementGroup(c.upload.Hash)
-	if group == nil {
-		return nil, errors.New("the cluster has no storage nodes yet")
+	if len(group.GetMembers()) < clustermap.MinDomainCount {
+		w.failAttempt(errors.New("the cluster has too few storage nodes"))
+		return
 	}
 	c.epoch = max(c.epoch, current.EpochFloor, group.ChangedEpoch)
-	epoch, results := c.epoch, make(chan storeResult, len(group.Members))
-	pendingCount := g.startStores(current, group, c, results)
-	timer := time.NewTimer(time.Until(deadline))
-	defer timer.Stop()
-
-	receipts, lastErr := make([]*wire.Receipt, 0, clustermap.MinDomainCount), errors.New("too few members answered")
-	for len(receipts) < clustermap.MinDomainCount && len(receipts)+pendingCount >= clustermap.MinDomainCount {
-		select {
-		case result := <-results:
-			pendingCount--
-			if err := c.recordResult(result, current.Epoch); err != nil {
-				lastErr = fmt.Errorf("node %s: %w", current.Nodes[result.nodeID].GetName(), err)
-				// This member may recover sooner than a silent one answers.
-				timer.Reset(min(time.Until(deadline), (minRoundTimeout+estimateTransferTime(len(c.upload.Data)))<<c.roundCount))
-			} else {
-				receipts = append(receipts, &wire.Receipt{NodeId: result.nodeID, Signature: result.signature})
-			}
-		case <-replaced:
-			if current, replaced = g.Maps.Watch(); current.FindPlacementGroup(c.upload.Hash).ChangedEpoch > epoch {
-				return nil, errPlacementChanged
-			}
-		case <-timer.C:
-			pendingCount, c.roundCount = 0, c.roundCount+1
-		}
-	}
-	// Members are in distinct domains; the index group checks that again.
-	if len(receipts) < clustermap.MinDomainCount {
-		return nil, fmt.Errorf("body %s was stored in %d failure domains, expected %d: %w", c.upload.Hash, len(receipts), clustermap.MinDomainCount, lastErr)
-	}
-	c.epoch = epoch
-	return receipts, nil
-}
-
-func (g *Gateway) startStores(current *clustermap.Map, group *wire.PlacementGroup, c *certification, results chan<- storeResult) (startedCount int) {
+	round := &storeRound{write: w, epoch: c.epoch, deadline: w.deadline, lastErr: errTooFewAnswers}
 	upCount := 0
 	for _, nodeID := range group.Members {
 		if current.IsUp(nodeID) {
 			upCount++
 		}
 	}
+	tasks := make([]storeTask, 0, 3)
 	for _, nodeID := range group.Members {
 		if upCount >= clustermap.MinDomainCount && !current.IsUp(nodeID) {
 			g.damage.add(group.Prefix)
-			continue
+		} else {
+			tasks = append(tasks, storeTask{nodeID, c.upload, slices.Contains(c.holders, nodeID), round})
 		}
-		task := storeTask{nodeID, c.upload, c.epoch, slices.Contains(c.holders, nodeID), results}
-		c.upload.userCount.Add(1)
-		if task.isRenewal || len(c.upload.Data) <= maxBatchedBodySize {
+	}
+	round.pendingCount = len(tasks)
+	c.upload.userCount.Add(int32(len(tasks)))
+	// The round may end, and w may be reused, before the last task is sent.
+	for _, task := range tasks {
+		if task.isRenewal || len(task.upload.Data) <= maxBatchedBodySize {
 			g.stores.add(task)
 		} else {
-			g.sendStoreRequest(rpc.LaneBulk, nodeID, []storeTask{task})
+			g.sendStoreRequest(rpc.LaneBulk, task.nodeID, []storeTask{task})
 		}
-		startedCount++
 	}
-	return startedCount
+}
+
+// addResult counts a member's answer. Members are in distinct domains; the index group checks that again.
+func (r *storeRound) addResult(g *Gateway, result storeResult) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.write == nil {
+		return
+	}
+	c, current := &r.write.certification, g.Maps.Get()
+	r.pendingCount--
+	if err := c.recordResult(result, current.Epoch); err != nil {
+		r.lastErr = fmt.Errorf("node %s: %w", current.Nodes[result.nodeID].GetName(), err)
+		// This member may recover sooner than a silent one answers.
+		if retryTime := time.Now().Add((minRoundTimeout + estimateTransferTime(len(c.upload.Data))) << c.roundCount); retryTime.Before(r.deadline) {
+			r.deadline = retryTime
+		}
+	} else {
+		r.receipts[r.receiptCount].NodeId, r.receipts[r.receiptCount].Signature = result.nodeID, result.signature
+		r.receiptCount++
+	}
+	if r.receiptCount == len(r.receipts) {
+		r.queueCommit(g)
+	} else if r.receiptCount+r.pendingCount < len(r.receipts) {
+		r.fail(r.lastErr)
+	}
+}
+
+// checkProgress ends a round that waits for a silent member in vain.
+func (r *storeRound) checkProgress(current *clustermap.Map, now time.Time) (isRunning bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.write == nil {
+		return false
+	}
+	if c := &r.write.certification; current.FindPlacementGroup(c.upload.Hash).ChangedEpoch > r.epoch {
+		r.fail(errPlacementChanged)
+	} else if now.After(r.deadline) {
+		c.roundCount++
+		r.fail(r.lastErr)
+	}
+	return r.write != nil
+}
+
+func (r *storeRound) queueCommit(g *Gateway) {
+	w := r.write
+	r.write = nil
+	w.certification.epoch, w.write.Epoch, w.write.Receipts = r.epoch, r.epoch, make([]*wire.Receipt, len(r.receipts))
+	for index := range r.receipts {
+		w.write.Receipts[index] = &r.receipts[index]
+	}
+	g.commits.add(w)
+}
+
+func (r *storeRound) fail(cause error) {
+	w := r.write
+	r.write = nil
+	w.failAttempt(fmt.Errorf("body %s was stored in %d failure domains, expected %d: %w", w.certification.upload.Hash, r.receiptCount, len(r.receipts), cause))
 }
 
 // recordResult returns nil if result holds a receipt, and prepares the next round.
@@ -148,13 +194,15 @@ func (g *Gateway) sendStoreRequest(lane rpc.Lane, nodeID uint32, tasks []storeTa
 	request := &wire.StoreBodiesRequest{Items: make([]*wire.StoreItem, len(tasks))}
 	for index, task := range tasks {
 		item := &items[index]
-		item.Hash, item.Size, item.Epoch, item.IsRenewal = task.upload.Hash[:], uint32(len(task.upload.Data)), task.epoch, task.isRenewal
+		item.Hash, item.Size, item.Epoch, item.IsRenewal = task.upload.Hash[:], uint32(len(task.upload.Data)), task.round.epoch, task.isRenewal
 		request.Items[index] = item
 		if !task.isRenewal {
 			attachments = append(attachments, task.upload.Data)
 		}
 	}
+	progressTimer := g.watchRounds(tasks)
 	wire.StoreBodies.On(lane).Start(g.Client, g.Maps.Get().GetTarget(nodeID), request, attachments, answerTimeout, func(response *wire.StoreBodiesResponse, _ []byte, err error) {
+		progressTimer.Stop()
 		if err == nil && len(response.Results) != len(tasks) {
 			err = fmt.Errorf("%d results for %d bodies", len(response.Results), len(tasks))
 		}
@@ -167,7 +215,20 @@ func (g *Gateway) sendStoreRequest(lane rpc.Lane, nodeID uint32, tasks []storeTa
 				g.damage.add(g.Maps.Get().FindPlacementGroup(task.upload.Hash).Prefix)
 			}
 			task.upload.release()
-			task.results <- result
+			task.round.addResult(g, result)
+		}
+	})
+}
+
+// watchRounds checks the rounds of a request's tasks until they have ended, with one timer for all of them.
+func (g *Gateway) watchRounds(tasks []storeTask) *time.Timer {
+	return time.AfterFunc(roundCheckInterval, func() {
+		current, now, isAwaited := g.Maps.Get(), time.Now(), false
+		for _, task := range tasks {
+			isAwaited = task.round.checkProgress(current, now) || isAwaited
+		}
+		if isAwaited {
+			g.watchRounds(tasks)
 		}
 	})
 }

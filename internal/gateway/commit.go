@@ -13,71 +13,112 @@ const maxWritesPerRequest = 512
 
 var errNotCertified = errors.New("the put has no receipts and no stored result")
 
-// commit is one attempt to have an index group apply a write.
-type commit struct {
-	groupID  uint32
-	write    *wire.Write
-	deadline time.Time
-
-	result   *wire.WriteResult
-	mapEpoch uint64
-	finished chan error
-}
-
-// writeAttempts is the state that one write carries from attempt to attempt.
-type writeAttempts struct {
-	commit
-	certification *certification // nil for a write without receipts
+// pendingWrite is the state that one write carries from attempt to attempt. An attempt runs in the
+// callbacks of its calls, and owns the state from startAttempt until it ends.
+type pendingWrite struct {
+	write         wire.Write
+	certification certification
+	deadline      time.Time
 	// mayHaveApplied is set by an attempt that got no answer. From then on the write's deadline is
 	// fixed, and its outcome is the group's stored result or unknown.
 	mayHaveApplied bool
+
+	groupID  uint32
+	result   *wire.WriteResult
+	mapEpoch uint64
+	err      error
+	// The end of an attempt is reported to prefetch if that is set, and otherwise to finished.
+	prefetch *Prefetch
+	finished chan struct{}
 }
 
-// commitWrite certifies and commits write, and retries until it has a final result or the time is used up.
-func (o *Operation) commitWrite(write *wire.Write, c *certification) (*wire.WriteResult, error) {
-	attempts := &writeAttempts{commit: commit{write: write, deadline: o.deadline, finished: make(chan error, 1)}, certification: c}
+// commitWrite certifies and commits w, and retries until it has a final result or the time is used up.
+func (o *Operation) commitWrite(w *pendingWrite) (*wire.WriteResult, error) {
+	o.gateway.runAttempt(w)
+	return o.finishWrite(w)
+}
+
+// finishWrite continues commitWrite after the first attempt.
+func (o *Operation) finishWrite(w *pendingWrite) (*wire.WriteResult, error) {
 	for attempt := 0; ; attempt++ {
-		retryErr := o.gateway.attemptWrite(attempts)
+		retryErr := o.gateway.evaluateAttempt(w)
 		if retryErr == nil {
-			return attempts.result, convertWriteStatus(attempts.result.Status, write)
+			return w.result, convertWriteStatus(w.result.Status, &w.write)
 		}
+		o.announceWait()
 		if !o.waitToRetry(attempt) {
-			return nil, newWriteFailure(attempts.mayHaveApplied, retryErr)
+			return nil, newWriteFailure(w.mayHaveApplied, retryErr)
 		}
+		o.gateway.runAttempt(w)
 	}
 }
 
-// attemptWrite returns nil if a.result is final, and otherwise the reason for another attempt.
-func (g *Gateway) attemptWrite(a *writeAttempts) (err error) {
-	write := a.write
-	if a.certification != nil && write.Receipts == nil {
-		if write.Receipts, err = g.collectReceipts(a.certification, a.deadline); err != nil {
-			return err
-		}
-		write.Epoch = a.certification.epoch
-	}
-	a.groupID = g.Maps.Get().FindIndexGroup(write.Key)
-	if !a.mayHaveApplied {
-		if write.DeadlineMs, err = g.leaders.convertToGroupTime(a.groupID, a.deadline); err != nil {
-			return err
+func (g *Gateway) runAttempt(w *pendingWrite) {
+	for !g.routeWrite(w) {
+		if w.err = g.leaders.fetchGroupTime(w.groupID, w.deadline); w.err != nil {
+			return
 		}
 	}
-	g.commits.add(&a.commit)
-	if err := <-a.finished; err != nil {
-		a.mayHaveApplied = a.mayHaveApplied || rpc.Classify(err).Code == rpc.CodeUnknown
-		return err
+	w.prefetch, w.finished = nil, make(chan struct{}, 1)
+	g.startAttempt(w)
+	<-w.finished
+}
+
+// routeWrite selects the group of the next attempt. It reports false if that group's time is needed and unknown.
+func (g *Gateway) routeWrite(w *pendingWrite) (ok bool) {
+	w.groupID = g.Maps.Get().FindIndexGroup(w.write.Key)
+	if w.mayHaveApplied {
+		return true
 	}
-	switch a.result.Status {
+	w.write.DeadlineMs, ok = g.leaders.convertToGroupTime(w.groupID, w.deadline)
+	return ok
+}
+
+// startAttempt follows routeWrite, and does not block.
+func (g *Gateway) startAttempt(w *pendingWrite) {
+	if w.certification.upload != nil && w.write.Receipts == nil {
+		g.startStoreRound(w)
+	} else {
+		g.commits.add(w)
+	}
+}
+
+// failAttempt ends an attempt that has not reached the index.
+func (w *pendingWrite) failAttempt(err error) {
+	w.err = err
+	endAttempts([]*pendingWrite{w})
+}
+
+func endAttempts(writes []*pendingWrite) {
+	var prefetches []*Prefetch
+	for _, w := range writes {
+		if w.prefetch != nil {
+			prefetches = append(prefetches, w.prefetch)
+		} else {
+			w.finished <- struct{}{}
+		}
+	}
+	if len(prefetches) > 0 {
+		prefetches[0].onFinished(prefetches)
+	}
+}
+
+// evaluateAttempt returns nil if w.result is final, and otherwise the reason for another attempt.
+func (g *Gateway) evaluateAttempt(w *pendingWrite) error {
+	if w.err != nil {
+		return w.err
+	}
+	switch w.result.Status {
 	case wire.WriteStatus_WRITE_STATUS_STALE_EPOCH, wire.WriteStatus_WRITE_STATUS_MAP_BEHIND:
-		if a.certification == nil {
+		if w.certification.upload == nil {
 			return nil
 		}
-		write.Receipts, a.certification.epoch = nil, min(a.mapEpoch, g.Maps.Get().Epoch)
+		w.write.Receipts, w.certification.epoch = nil, min(w.mapEpoch, g.Maps.Get().Epoch)
 	case wire.WriteStatus_WRITE_STATUS_NOT_OWNED, wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED:
 	default:
 		return nil
 	}
-	return errors.New(a.result.Status.String())
+	return errors.New(w.result.Status.String())
 }
 
 func convertWriteStatus(status wire.WriteStatus, write *wire.Write) error {
@@ -99,12 +140,12 @@ func convertWriteStatus(status wire.WriteStatus, write *wire.Write) error {
 	}
 }
 
-func (g *Gateway) sendCommits(commits []*commit) {
-	describe := func(item *commit) (uint32, int) { return item.groupID, 1 }
-	splitBatch(commits, maxWritesPerRequest, describe, func(groupID uint32, items []*commit) {
+func (g *Gateway) sendCommits(commits []*pendingWrite) {
+	describe := func(item *pendingWrite) (uint32, int) { return item.groupID, 1 }
+	splitBatch(commits, maxWritesPerRequest, describe, func(groupID uint32, items []*pendingWrite) {
 		request, deadline := &wire.CommitRequest{GroupId: groupID, Writes: make([]*wire.Write, len(items))}, items[0].deadline
 		for index, item := range items {
-			request.Writes[index] = item.write
+			request.Writes[index] = &item.write
 			if item.deadline.Before(deadline) {
 				deadline = item.deadline
 			}
@@ -115,11 +156,13 @@ func (g *Gateway) sendCommits(commits []*commit) {
 			}
 			g.leaders.recordGroupTime(groupID, response.GetTimeMs())
 			for index, item := range items {
-				if err == nil {
+				if item.err = err; err == nil {
 					item.result, item.mapEpoch = response.Results[index], response.MapEpoch
+				} else if rpc.Classify(err).Code == rpc.CodeUnknown {
+					item.mayHaveApplied = true
 				}
-				item.finished <- err
 			}
+			endAttempts(items)
 		})
 	})
 }

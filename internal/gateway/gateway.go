@@ -37,7 +37,7 @@ type Gateway struct {
 	health    *nodeHealth
 	leaders   *leaderTracker
 	lookups   *batcher[*lookup]
-	commits   *batcher[*commit]
+	commits   *batcher[*pendingWrite]
 	stores    *batcher[storeTask]
 	fetches   *batcher[fetchTask]
 	loads     loadedBodies

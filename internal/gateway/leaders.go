@@ -148,18 +148,20 @@ func (t *leaderTracker) recordGroupTime(groupID uint32, timeMs int64) {
 	}
 }
 
+// fetchGroupTime returns nil once convertToGroupTime knows the group's clock.
+func (t *leaderTracker) fetchGroupTime(groupID uint32, deadline time.Time) error {
+	response, err := callLeader(t, groupID, wire.Commit, &wire.CommitRequest{GroupId: groupID}, deadline)
+	if err == nil && response.TimeMs <= 0 {
+		err = rpc.Errorf(rpc.CodeUnavailable, "group %d reported time_ms=%d", groupID, response.TimeMs)
+	}
+	t.recordGroupTime(groupID, response.GetTimeMs())
+	return err
+}
+
 // convertToGroupTime returns instant by the group's clock, using only this process's monotonic clock.
-func (t *leaderTracker) convertToGroupTime(groupID uint32, instant time.Time) (timeMs int64, err error) {
+func (t *leaderTracker) convertToGroupTime(groupID uint32, instant time.Time) (timeMs int64, ok bool) {
 	t.mutex.Lock()
 	clock, ok := t.clocks[groupID]
 	t.mutex.Unlock()
-	if !ok {
-		response, err := callLeader(t, groupID, wire.Commit, &wire.CommitRequest{GroupId: groupID}, instant)
-		if err != nil {
-			return 0, err
-		}
-		t.recordGroupTime(groupID, response.TimeMs)
-		clock = groupClock{response.TimeMs, time.Now()}
-	}
-	return clock.timeMs + instant.Sub(clock.receivedAt).Milliseconds(), nil
+	return clock.timeMs + instant.Sub(clock.receivedAt).Milliseconds(), ok
 }

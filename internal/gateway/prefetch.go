@@ -16,18 +16,19 @@ type Prefetch struct {
 	Request any
 	// BeforeWaiting is called if the Operation has to wait after all.
 	BeforeWaiting func()
+	// Put is set in place of the lookup by StartPut.
+	Put *EarlyPut
 
 	err        error
 	onFinished func([]*Prefetch)
 }
 
-// FindTenantID returns the tenant of a token that Authenticate would accept without waiting, or 0.
-func (g *Gateway) FindTenantID(token []byte, now time.Time) uint64 {
-	if g.auth.checkContact(now) != nil {
-		return 0
+// FindGrant returns what Authenticate would return without waiting, or a Grant without a tenant.
+func (g *Gateway) FindGrant(token []byte, now time.Time) (grant clustermap.Grant) {
+	if g.auth.checkContact(now) == nil {
+		grant, _ = g.auth.tenants.FindGrant(clustermap.HashToken(token))
 	}
-	grant, _ := g.auth.tenants.FindGrant(clustermap.HashToken(token))
-	return grant.Tenant.ID
+	return grant
 }
 
 // PreparePrefetch reports false if key is invalid.

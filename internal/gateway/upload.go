@@ -42,6 +42,13 @@ type Upload struct {
 	reservation reservation
 }
 
+// NewUpload hashes a value that is in memory already, and reserves nothing for it.
+func NewUpload(data []byte) *Upload {
+	upload := &Upload{Data: data, Hash: body.Sum(data)}
+	upload.userCount.Store(1)
+	return upload
+}
+
 func (u *Upload) release() {
 	if u.userCount.Add(-1) == 0 {
 		u.reservation.release()

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
@@ -48,14 +49,8 @@ func CheckQuota(tenant clustermap.Account) error {
 
 // Put stores upload, which this operation read, and returns once its head is committed.
 func (o *Operation) Put(key []byte, upload *Upload, attributes Attributes, options WriteOptions) (*wire.WriteResult, error) {
-	if err := attributes.Validate(); err != nil {
-		return nil, err
-	}
-	write := &wire.Write{
-		Hash: upload.Hash[:], Size: uint32(len(upload.Data)), ContentType: attributes.ContentType, Metadata: attributes.Metadata,
-		TtlMs: attributes.TTLSeconds * 1000, ExpiresAtMs: attributes.ExpiresAt * 1000,
-	}
-	if err := o.identifyWrite(write, key, options); err != nil {
+	w, err := o.gateway.newPut(o.tenant, key, upload, attributes, options, o.deadline)
+	if err != nil {
 		return nil, err
 	}
 	if err := CheckQuota(o.tenant); err != nil {
@@ -64,14 +59,31 @@ func (o *Operation) Put(key []byte, upload *Upload, attributes Attributes, optio
 		}
 		// The first request may have taken effect before the quota was reached. Without receipts, the
 		// index can only return that request's result or refuse.
-		result, findErr := o.commitWrite(write, nil)
+		w.certification.upload = nil
+		result, findErr := o.commitWrite(w)
 		if errors.Is(findErr, errNotCertified) {
 			return nil, err
 		}
 		return result, findErr
 	}
-	result, err := o.commitWrite(write, &certification{upload: upload, epoch: o.gateway.settledEpoch.Load()})
-	if err == nil && len(upload.Data) <= maxWriteThroughBytes {
+	o.gateway.runAttempt(w)
+	return o.finishPut(w)
+}
+
+func (g *Gateway) newPut(tenant clustermap.Account, key []byte, upload *Upload, attributes Attributes, options WriteOptions, deadline time.Time) (*pendingWrite, error) {
+	if err := attributes.Validate(); err != nil {
+		return nil, err
+	}
+	w := &pendingWrite{deadline: deadline, certification: certification{upload: upload, epoch: g.settledEpoch.Load()}, write: wire.Write{
+		Hash: upload.Hash[:], Size: uint32(len(upload.Data)), ContentType: attributes.ContentType, Metadata: bytes.Clone(attributes.Metadata),
+		TtlMs: attributes.TTLSeconds * 1000, ExpiresAtMs: attributes.ExpiresAt * 1000,
+	}}
+	return w, identifyWrite(&w.write, tenant, key, options)
+}
+
+func (o *Operation) finishPut(w *pendingWrite) (*wire.WriteResult, error) {
+	result, err := o.finishWrite(w)
+	if upload := w.certification.upload; err == nil && len(upload.Data) <= maxWriteThroughBytes {
 		o.gateway.cache.add(upload.Hash, upload.Data)
 	}
 	return result, err
@@ -79,20 +91,20 @@ func (o *Operation) Put(key []byte, upload *Upload, attributes Attributes, optio
 
 // Delete removes the key. An absent key is a success.
 func (o *Operation) Delete(key []byte, options WriteOptions) error {
-	write := &wire.Write{}
-	err := o.identifyWrite(write, key, options)
+	w := &pendingWrite{deadline: o.deadline}
+	err := identifyWrite(&w.write, o.tenant, key, options)
 	if err == nil {
-		_, err = o.commitWrite(write, nil)
+		_, err = o.commitWrite(w)
 	}
 	return err
 }
 
 // identifyWrite sets the key, the condition, and the request id under which the write takes effect at most once.
-func (o *Operation) identifyWrite(write *wire.Write, key []byte, options WriteOptions) error {
-	if err := o.setKey(key); err != nil {
+func identifyWrite(write *wire.Write, tenant clustermap.Account, key []byte, options WriteOptions) error {
+	if err := ValidateKey(key); err != nil {
 		return err
 	}
-	write.Key, write.Condition = o.lookup.indexKey, options.Condition
+	write.Key, write.Condition = wire.AppendIndexKey(make([]byte, 0, wire.TenantIDSize+len(key)), tenant.ID, key), options.Condition
 	if size := len(options.IdempotencyKey); size > MaxIdempotencyKeySize {
 		return Invalidf("idempotency_key_too_long", "Idempotency-Key is %d bytes; the limit is %d", size, MaxIdempotencyKeySize)
 	} else if size == 0 {

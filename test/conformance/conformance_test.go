@@ -34,6 +34,7 @@ func TestConformance(t *testing.T) {
 			"interrupted-uploads":    checkInterruptedUploads,
 			"stalled-clients":        checkStalledClients,
 			"connection-reuse":       checkConnectionReuse,
+			"whole-puts":             checkWholePuts,
 			"concurrent-connections": checkConcurrentConnections,
 			"list-order":             checkListOrder,
 			"list-parameters":        checkListParameters,

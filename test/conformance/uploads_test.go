@@ -146,3 +146,20 @@ func checkConnectionReuse(c client) {
 	opened.readResponse(http.MethodHead).requireStatus(http.StatusOK)
 	opened.readResponse(http.MethodGet).requireValue("value")
 }
+
+// The gateway starts a put that arrives whole before the HTTP server has seen its request.
+func checkWholePuts(c client) {
+	opened := c.dialGateway()
+	for _, size := range []int{1, 0, 1 << 10, 8<<10 + 1, 15 << 10} {
+		value := makeValue(size)
+		opened.writeText(c.formatRequest(http.MethodPut, formatTarget("key"), value, `X-Metadata: {"size":1}`))
+		require.Equal(c.t, formatHash(value), opened.readResponse(http.MethodPut).requireHead().Hash)
+		opened.writeText(c.formatRequest(http.MethodGet, formatTarget("key"), ""))
+		require.JSONEq(c.t, `{"size":1}`, opened.readResponse(http.MethodGet).requireValue(value).header.Get("X-Metadata"))
+	}
+	request := c.formatRequest(http.MethodPut, formatTarget("refused"), "value")
+	for _, host := range []string{"", "user@host", "[", "%zz"} {
+		c.sendText(http.MethodPut, strings.Replace(request, c.address, host, 1)).requireStatus(http.StatusBadRequest)
+		c.getKey("refused").requireStatus(http.StatusNotFound)
+	}
+}

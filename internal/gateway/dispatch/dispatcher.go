@@ -36,15 +36,16 @@ type KeyFinder func(header *fasthttp.RequestHeader) (key []byte)
 
 // Dispatcher takes the place of fasthttp.Server.Serve.
 type Dispatcher struct {
-	gateway *gateway.Gateway
-	server  *fasthttp.Server
-	findKey KeyFinder
-	poller  *socket.Poller
-	readers sync.Pool
+	gateway  *gateway.Gateway
+	server   *fasthttp.Server
+	findKey  KeyFinder
+	admitPut PutAdmitter
+	poller   *socket.Poller
+	readers  sync.Pool
 }
 
 // New returns a Dispatcher that applies the connection limit and the timeouts of server, and sets its ConnState.
-func New(core *gateway.Gateway, server *fasthttp.Server, findKey KeyFinder) (*Dispatcher, error) {
+func New(core *gateway.Gateway, server *fasthttp.Server, findKey KeyFinder, admitPut PutAdmitter) (*Dispatcher, error) {
 	poller, err := socket.NewPoller()
 	if err != nil {
 		return nil, err
@@ -52,7 +53,7 @@ func New(core *gateway.Gateway, server *fasthttp.Server, findKey KeyFinder) (*Di
 	server.ConnState = func(connection net.Conn, state fasthttp.ConnState) {
 		connection.(*session).isBetweenRequests = state == fasthttp.StateIdle
 	}
-	d := &Dispatcher{gateway: core, server: server, findKey: findKey, poller: poller}
+	d := &Dispatcher{gateway: core, server: server, findKey: findKey, admitPut: admitPut, poller: poller}
 	d.readers.New = func() any { return newRequestReader(d) }
 	return d, nil
 }
@@ -130,11 +131,15 @@ func (d *Dispatcher) startRequests(requests []*request) {
 	if len(prefetches) > 0 {
 		d.gateway.SendPrefetches(prefetches, d.servePrefetched)
 	}
+	var puts []*request
 	for _, next := range requests {
-		if !next.isPrefetched {
+		if next.isWholePut {
+			puts = append(puts, next)
+		} else if !next.isPrefetched {
 			go d.serveRequests([]*gateway.Prefetch{&next.Prefetch})
 		}
 	}
+	d.startPuts(puts)
 }
 
 func (d *Dispatcher) readRequests(ready []*socket.PolledConn, now time.Time) []*request {

@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/valyala/fasthttp"
 
+	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/gatewaytest"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/socket"
@@ -59,7 +60,7 @@ func newTestServer(t *testing.T) *testServer {
 	s.Dispatcher, err = New(core, &fasthttp.Server{
 		Handler: s.serveRequest, Concurrency: 1024, ReadBufferSize: 4 << 10, StreamRequestBody: true,
 		ReadTimeout: serverTimeout, WriteTimeout: serverTimeout, IdleTimeout: serverTimeout,
-	}, findPathKey)
+	}, findPathKey, func(*fasthttp.RequestHeader, []byte, time.Time) *gateway.EarlyPut { return nil })
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, s.shutDown()) })
 	return s

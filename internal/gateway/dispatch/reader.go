@@ -16,6 +16,7 @@ import (
 type request struct {
 	gateway.Prefetch
 	isPrefetched bool
+	isWholePut   bool // input is one PUT with its whole value
 	connection   *socket.PolledConn
 	input        []byte
 	tenantID     uint64 // 0 if unknown
@@ -49,18 +50,26 @@ func (r *requestReader) readRequest(connection *socket.PolledConn, now time.Time
 	}
 	next := &request{connection: connection, input: bytes.Clone(r.received[:count]), cost: otherRequestCost}
 	next.Request = next
-	r.source.Reset(next.input)
-	r.buffered.Reset(&r.source)
-	if r.header.Read(r.buffered) != nil {
+	rest, err := r.parseHeader(next.input)
+	if err != nil {
 		return next // the server waits for the rest, or reports the error
 	}
-	next.tenantID = d.gateway.FindTenantID(httpio.GetBearerToken(&r.header), now)
+	next.tenantID = d.gateway.FindGrant(httpio.GetBearerToken(&r.header), now).Tenant.ID
 	length := r.header.ContentLength()
 	// Only input that is one whole read can be answered without waiting for the client.
-	isWhole := r.buffered.Buffered()+r.source.Len() == 0 && length <= 0 && length != httpio.ChunkedLength
+	isWhole := len(rest) == 0 && length <= 0 && length != httpio.ChunkedLength
 	if isWhole && next.tenantID != 0 && (r.header.IsGet() || r.header.IsHead()) &&
 		d.gateway.PreparePrefetch(&next.Prefetch, next.tenantID, d.findKey(&r.header), now) {
 		next.isPrefetched, next.cost = true, getCost
 	}
+	next.isWholePut = r.header.IsPut() && len(rest) == length && next.tenantID != 0
 	return next
+}
+
+// parseHeader sets r.header, and returns the input that follows it.
+func (r *requestReader) parseHeader(input []byte) (rest []byte, err error) {
+	r.source.Reset(input)
+	r.buffered.Reset(&r.source)
+	err = r.header.Read(r.buffered)
+	return input[len(input)-r.buffered.Buffered()-r.source.Len():], err
 }

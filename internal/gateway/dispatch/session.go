@@ -44,7 +44,7 @@ func (s *session) advance() bool {
 	}
 	next := s.queue[0].Request.(*request)
 	s.queue, s.connection, s.input, s.prefetch, s.mustDrain = s.queue[1:], next.connection, next.input, nil, false
-	if next.isPrefetched {
+	if next.isPrefetched || next.Put != nil {
 		next.BeforeWaiting, s.prefetch = s.detachQueue, &next.Prefetch
 	}
 	return true
@@ -62,6 +62,14 @@ func (s *session) TakePrefetch() *gateway.Prefetch {
 	prefetch := s.prefetch
 	s.prefetch = nil
 	return prefetch
+}
+
+// TakeEarlyPut implements httpio.Connection.
+func (s *session) TakeEarlyPut() *gateway.EarlyPut {
+	if s.prefetch == nil || s.prefetch.Put == nil {
+		return nil
+	}
+	return s.TakePrefetch().Put
 }
 
 // DrainOnClose makes Close drain the current connection.

@@ -103,7 +103,7 @@ func (s *server) newFrontend(listener net.Listener, options Options) (frontend, 
 	if options.TLSCertificateFile == "" && options.TLSKeyFile == "" {
 		// An idle connection holds no buffer, so a response of up to 64 KiB can take one system call.
 		httpServer.WriteBufferSize = 68 << 10
-		dispatcher, err := dispatch.New(s.gateway, httpServer, findReadKey)
+		dispatcher, err := dispatch.New(s.gateway, httpServer, findReadKey, s.admitEarlyPut)
 		return dispatcher, listener, err
 	}
 	certificate, err := tls.LoadX509KeyPair(options.TLSCertificateFile, options.TLSKeyFile)
@@ -136,7 +136,9 @@ func (s *server) newHTTPServer() *fasthttp.Server {
 func (s *server) serveRequest(ctx *fasthttp.RequestCtx) {
 	httpio.SetCommonHeaders(ctx)
 	// The original path is used throughout, because normalization would merge distinct keys.
-	if err := s.route(ctx, ctx.URI().PathOriginal()); err != nil {
+	if put := httpio.TakeEarlyPut(ctx); put != nil {
+		s.serveEarlyPut(ctx, put)
+	} else if err := s.route(ctx, ctx.URI().PathOriginal()); err != nil {
 		writeError(ctx, err)
 	}
 	httpio.PrepareConnection(ctx)

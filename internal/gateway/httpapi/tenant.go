@@ -77,18 +77,15 @@ func (s *server) runOperation(ctx *fasthttp.RequestCtx, path []byte) error {
 	if err != nil {
 		return err
 	}
-	var key []byte
 	switch string(path) {
 	case listPath:
 		return serveList(ctx, operation, query)
 	case usagePath:
 		return serveUsage(ctx, operation, grant.Tenant)
-	case keyQueryPath:
-		key = []byte(query.Get("key"))
-	default:
-		if key, err = httpio.DecodeKey(&ctx.Request.Header, path[len(keyPathPrefix):]); err != nil {
-			return err
-		}
+	}
+	key, err := parseKey(&ctx.Request.Header, path, query)
+	if err != nil {
+		return err
 	}
 	switch {
 	case ctx.IsGet() || ctx.IsHead():
@@ -99,6 +96,14 @@ func (s *server) runOperation(ctx *fasthttp.RequestCtx, path []byte) error {
 		return serveDelete(ctx, operation, grant, key)
 	}
 	return httpio.RefuseMethod(ctx, "GET, HEAD, PUT, DELETE")
+}
+
+// parseKey takes keyQueryPath or a path with keyPathPrefix.
+func parseKey(header *fasthttp.RequestHeader, path []byte, query url.Values) ([]byte, error) {
+	if string(path) == keyQueryPath {
+		return []byte(query.Get("key")), nil
+	}
+	return httpio.DecodeKey(header, path[len(keyPathPrefix):])
 }
 
 func serveUsage(ctx *fasthttp.RequestCtx, operation *gateway.Operation, tenant clustermap.Account) error {

@@ -18,33 +18,45 @@ import (
 )
 
 func servePut(ctx *fasthttp.RequestCtx, operation *gateway.Operation, grant clustermap.Grant, key []byte, query url.Values) error {
-	headers := &ctx.Request.Header
-	attributes, attributesErr := parseAttributes(headers, query)
-	options, optionsErr := parseWriteOptions(headers)
 	// Whatever can be refused without the value is refused before it takes memory.
-	if err := cmp.Or(gateway.CheckWritable(grant), gateway.ValidateKey(key), attributesErr, optionsErr); err != nil {
-		return err
-	}
-	if err := gateway.CheckQuota(grant.Tenant); err != nil && len(options.IdempotencyKey) == 0 {
+	attributes, options, err := parsePut(&ctx.Request.Header, grant, key, query)
+	if err != nil {
 		return err
 	}
 	upload, err := operation.ReadValue(httpio.OpenBody(ctx))
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(checkContentHash(headers.Peek("X-Content-Hash"), upload.Hash), checkContentDigest(headers, upload.Data)); err != nil {
+	if err := checkUpload(&ctx.Request.Header, upload); err != nil {
 		return err
 	}
 	result, err := operation.Put(key, upload, attributes, options)
-	if err != nil {
-		return err
+	if err == nil {
+		writePutResult(ctx, upload, result)
 	}
+	return err
+}
+
+func parsePut(headers *fasthttp.RequestHeader, grant clustermap.Grant, key []byte, query url.Values) (gateway.Attributes, gateway.WriteOptions, error) {
+	attributes, attributesErr := parseAttributes(headers, query)
+	options, optionsErr := parseWriteOptions(headers)
+	err := cmp.Or(gateway.CheckWritable(grant), gateway.ValidateKey(key), attributesErr, optionsErr)
+	if err == nil && len(options.IdempotencyKey) == 0 {
+		err = gateway.CheckQuota(grant.Tenant)
+	}
+	return attributes, options, err
+}
+
+func checkUpload(headers *fasthttp.RequestHeader, upload *gateway.Upload) error {
+	return cmp.Or(checkContentHash(headers.Peek("X-Content-Hash"), upload.Hash), checkContentDigest(headers, upload.Data))
+}
+
+func writePutResult(ctx *fasthttp.RequestCtx, upload *gateway.Upload, result *wire.WriteResult) {
 	var scratch [192]byte
 	ctx.Response.Header.SetCanonical([]byte("ETag"), appendETag(scratch[:0], result.Version))
 	head := wire.Head{Version: result.Version, Hash: upload.Hash[:], Size: uint32(len(upload.Data)), ExpiresAtMs: result.ExpiresAtMs}
 	ctx.SetContentType(httpio.JSONContentType)
 	ctx.SetBody(append(appendHeadFields(append(scratch[:0], '{'), &head), '}'))
-	return nil
 }
 
 func serveDelete(ctx *fasthttp.RequestCtx, operation *gateway.Operation, grant clustermap.Grant, key []byte) error {

@@ -15,6 +15,8 @@ import (
 type Connection interface {
 	// TakePrefetch returns the request's prefetch, or nil.
 	TakePrefetch() *gateway.Prefetch
+	// TakeEarlyPut returns the request's early put, or nil.
+	TakeEarlyPut() *gateway.EarlyPut
 }
 
 // BeginOperation admits a request. The caller passes the result to CloseAfterResponse.
@@ -24,6 +26,14 @@ func BeginOperation(core *gateway.Gateway, ctx *fasthttp.RequestCtx, tenant clus
 		operation.UsePrefetch(connection.TakePrefetch())
 	}
 	return operation, err
+}
+
+// TakeEarlyPut returns the put that was started for the request, or nil.
+func TakeEarlyPut(ctx *fasthttp.RequestCtx) *gateway.EarlyPut {
+	if connection, ok := ctx.Conn().(Connection); ok {
+		return connection.TakeEarlyPut()
+	}
+	return nil
 }
 
 // DrainOnClose lets a client that is still sending read the response before its connection closes.

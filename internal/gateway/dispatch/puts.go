@@ -1,0 +1,41 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/corvane/certkv/internal/gateway"
+)
+
+// maxInlinePuts take less time to start than a wakeup of another thread.
+const maxInlinePuts = 16
+
+// PutAdmitter returns the early put of a whole request, or nil to leave the request to the server. It must
+// not block, and must return nil for a request that the server could refuse without calling its handler.
+// The handler gets the result from httpio.TakeEarlyPut.
+type PutAdmitter func(header *fasthttp.RequestHeader, value []byte, now time.Time) *gateway.EarlyPut
+
+func (d *Dispatcher) startPuts(requests []*request) {
+	for chunk := range slices.Chunk(requests, chunkLength) {
+		if len(requests) <= maxInlinePuts {
+			d.startPutChunk(chunk)
+		} else {
+			go d.startPutChunk(chunk)
+		}
+	}
+}
+
+func (d *Dispatcher) startPutChunk(requests []*request) {
+	reader, now, onFinished := d.readers.Get().(*requestReader), time.Now(), d.servePrefetched
+	defer d.readers.Put(reader)
+	for _, next := range requests {
+		value, _ := reader.parseHeader(next.input) // as in readRequest
+		if put := d.admitPut(&reader.header, value, now); put != nil {
+			d.gateway.StartPut(put, &next.Prefetch, onFinished)
+		} else {
+			go d.serveRequests([]*gateway.Prefetch{&next.Prefetch})
+		}
+	}
+}

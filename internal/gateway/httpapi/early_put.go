@@ -1,0 +1,53 @@
+package httpapi
+
+import (
+	"bytes"
+	"io"
+	"net/url"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/httpio"
+)
+
+// admitEarlyPut implements dispatch.PutAdmitter. servePut reports whatever is wrong with a request.
+func (s *server) admitEarlyPut(header *fasthttp.RequestHeader, value []byte, now time.Time) *gateway.EarlyPut {
+	uri := fasthttp.AcquireURI()
+	defer fasthttp.ReleaseURI(uri)
+	// The server itself checks the host, the target and an expectation.
+	if host := header.Host(); len(host) == 0 || bytes.IndexByte(host, '@') >= 0 || !bytes.HasPrefix(header.RequestURI(), []byte(keyQueryPath)) ||
+		len(header.Peek(fasthttp.HeaderExpect)) > 0 || uri.Parse(host, header.RequestURI()) != nil {
+		return nil
+	}
+	path, grant := uri.PathOriginal(), s.gateway.FindGrant(httpio.GetBearerToken(header), now)
+	query, err := url.ParseQuery(string(uri.QueryString()))
+	if err != nil || grant.Tenant.ID == 0 || string(path) != keyQueryPath && !bytes.HasPrefix(path, []byte(keyPathPrefix)) {
+		return nil
+	}
+	key, err := parseKey(header, path, query)
+	if err != nil {
+		return nil
+	}
+	attributes, options, err := parsePut(header, grant, key, query)
+	if err != nil {
+		return nil
+	}
+	upload := gateway.NewUpload(value)
+	if checkUpload(header, upload) != nil {
+		return nil
+	}
+	return s.gateway.NewEarlyPut(grant.Tenant, key, upload, attributes, options, now)
+}
+
+func (s *server) serveEarlyPut(ctx *fasthttp.RequestCtx, put *gateway.EarlyPut) {
+	source, _ := httpio.OpenBody(ctx)
+	_, _ = io.Copy(io.Discard, source) // The value is in memory, and the server must not take it for the next request.
+	if result, err := put.Finish(); err != nil {
+		writeError(ctx, err)
+	} else {
+		writePutResult(ctx, put.Upload, result)
+	}
+	s.gateway.RecordRequest(gateway.KindWrite, ctx.Response.StatusCode(), time.Since(put.ArrivalTime))
+}
