@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,14 +32,13 @@ type admission struct {
 	requestCount atomic.Int64
 	memory       *semaphore.Weighted
 	budgetBytes  int64
-	contention   contention
+	fairShares   *fairShares
 	shares       sync.Map // tenant id to *tenantShare
 }
 
 type tenantShare struct {
 	requestCount atomic.Int64
 	memory       *semaphore.Weighted
-	bandwidth    *rate.Limiter
 	limiter      atomic.Pointer[rate.Limiter]
 }
 
@@ -46,13 +46,13 @@ func newAdmission(budgetBytes int64) (*admission, error) {
 	if budgetBytes < minMemoryBudget {
 		return nil, fmt.Errorf("memory budget is %d bytes; the minimum is %d", budgetBytes, minMemoryBudget)
 	}
-	return &admission{memory: semaphore.NewWeighted(budgetBytes), budgetBytes: budgetBytes}, nil
+	return &admission{memory: semaphore.NewWeighted(budgetBytes), budgetBytes: budgetBytes, fairShares: newFairShares(runtime.GOMAXPROCS(0))}, nil
 }
 
 func (a *admission) getShare(tenantID uint64) *tenantShare {
 	stored, ok := a.shares.Load(tenantID)
 	if !ok {
-		stored, _ = a.shares.LoadOrStore(tenantID, &tenantShare{memory: semaphore.NewWeighted(a.budgetBytes / 2), bandwidth: newBandwidthLimiter()})
+		stored, _ = a.shares.LoadOrStore(tenantID, &tenantShare{memory: semaphore.NewWeighted(a.budgetBytes / 2)})
 	}
 	return stored.(*tenantShare)
 }
@@ -63,7 +63,6 @@ func (a *admission) admitRequest(tenant clustermap.Account, now time.Time) (coun
 	if limit := tenant.RequestsPerSecond; limit > 0 && !a.getShare(tenant.ID).getLimiter(limit).AllowN(now, 1) {
 		return nil, Errorf(http.StatusTooManyRequests, "rate_limited", "tenant %s is over its requests_per_second of %d", tenant.Name, limit)
 	}
-	a.contention.noteRequest(tenant.ID, now)
 	total := a.requestCount.Add(1)
 	if total <= maxRequests/4 {
 		return nil, nil

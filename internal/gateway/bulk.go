@@ -41,10 +41,15 @@ func (w *BulkWrite) Validate(now time.Time) error {
 func (o *Operation) WriteMany(writes []BulkWrite) error {
 	o.chargeRequests(len(writes) - 1)
 	o.deadline = time.Now().Add(answerTimeout)
+	waitForItem, err := o.reserveBatch(getBulkWriteCost(writes), len(writes))
+	if err != nil {
+		return err
+	}
 	var reservationMutex sync.Mutex
 	var appliedCount atomic.Int64
 	var mayHaveApplied atomic.Bool
-	err := o.runConcurrently(len(writes), func(worker *Operation, index int) (err error) {
+	err = o.runConcurrently(len(writes), func(worker *Operation, index int) (err error) {
+		waitForItem(index)
 		write := &writes[index]
 		if write.IsDelete {
 			err = worker.Delete(write.Key, WriteOptions{})
@@ -80,6 +85,9 @@ type BulkItem struct {
 // for a response of the same size.
 func (o *Operation) GetMany(keys [][]byte, maxBytes int) ([]BulkItem, error) {
 	o.chargeRequests(len(keys) - 1)
+	if err := o.waitForShare(sizedWork, Cost(len(keys))*ReadCost); err != nil {
+		return nil, err
+	}
 	for round := 1; ; round++ {
 		// The heads come first, because the memory for all values must be reserved in one step.
 		items, byteCount, err := o.readHeads(keys, round > 1)
@@ -88,6 +96,9 @@ func (o *Operation) GetMany(keys [][]byte, maxBytes int) ([]BulkItem, error) {
 		}
 		if byteCount > maxBytes {
 			return nil, Errorf(http.StatusRequestEntityTooLarge, "response_too_large", "the values are %d bytes in total; the limit is %d", byteCount, maxBytes)
+		}
+		if err := o.waitForShare(sizedWork, getBulkDownloadCost(items)); err != nil {
+			return nil, err
 		}
 		if err := o.ReserveMemory(2 * byteCount); err != nil {
 			return nil, err

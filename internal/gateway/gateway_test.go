@@ -226,27 +226,3 @@ func TestListPagesStayInsideTheMemoryBudget(t *testing.T) {
 	_, err := operation.List(ListQuery{Limit: MaxListLimit}, nil)
 	require.Equal(t, "overloaded", Classify(err).Code)
 }
-
-func TestLargeTransfersWaitOnlyWhileOtherTenantsAreActive(t *testing.T) {
-	limits, err := newAdmission(minMemoryBudget)
-	require.NoError(t, err)
-	now := time.Now()
-	reserveUpload := func() (time.Duration, error) { return limits.reserveBandwidth(1, body.MaxSize, uploadWeight, now) }
-	requireNoDelay := func(count int) {
-		for range count {
-			delay, err := reserveUpload()
-			require.NoError(t, err)
-			require.Zero(t, delay)
-		}
-	}
-	requireNoDelay(100)
-	limits.contention.noteRequest(2, now)
-	requireNoDelay(1)
-	for delay, previous := time.Duration(0), time.Duration(-1); err == nil; delay, err = reserveUpload() {
-		require.Greater(t, delay, previous)
-		previous = delay
-	}
-	require.Equal(t, "overloaded", Classify(err).Code)
-	now = now.Add(contentionTime)
-	requireNoDelay(100)
-}

@@ -67,11 +67,15 @@ func (o *Operation) List(query ListQuery, visit func(key []byte, head *wire.Head
 	if err != nil {
 		return "", err
 	}
+	if err := o.waitForShare(sizedWork, getListCost(query.Limit)); err != nil {
+		return "", err
+	}
 	if err := o.ReserveMemory(query.Limit * maxListEntryBytes); err != nil {
 		return "", err
 	}
 	var lastKey []byte
-	for remaining := query.Limit; bytes.Compare(start, end) < 0; {
+	remaining := query.Limit
+	for bytes.Compare(start, end) < 0 {
 		// One key beyond the page shows whether another page exists.
 		response, err := o.listSpan(start, end, remaining+1)
 		if err != nil {
@@ -92,6 +96,7 @@ func (o *Operation) List(query ListQuery, visit func(key []byte, head *wire.Head
 		// The group's own span decides where to continue, because the map may be out of date.
 		start = response.NextStart
 	}
+	o.refundShare(getListCost(remaining))
 	return "", nil
 }
 

@@ -59,7 +59,6 @@ func (o *Operation) ReadBoundedValue(source io.Reader, bound int) (*Upload, erro
 	if size == bound {
 		return nil, Errorf(http.StatusRequestEntityTooLarge, "value_too_large", "value is more than %d bytes, which is the limit", bound-1)
 	}
-	o.upload.Data, o.upload.Hash = data[:size], body.Sum(data[:size])
-	o.deadline = time.Now().Add(answerTimeout)
-	return o.upload, nil
+	o.upload.Data = data[:size]
+	return o.finishUpload(false)
 }

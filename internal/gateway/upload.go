@@ -86,9 +86,19 @@ func (o *Operation) ReadValue(source io.Reader, size int) (*Upload, error) {
 	} else if err != nil {
 		return nil, NewUploadError(len(upload.Data), err)
 	}
-	upload.Hash = body.Sum(upload.Data)
+	return o.finishUpload(size >= 0)
+}
+
+// finishUpload charges the value that was just read, unless its size was known and charged before, and hashes it.
+func (o *Operation) finishUpload(isCharged bool) (*Upload, error) {
 	o.deadline = time.Now().Add(answerTimeout)
-	return upload, nil
+	if !isCharged {
+		if err := o.waitForBandwidth(len(o.upload.Data), uploadWeight); err != nil {
+			return nil, err
+		}
+	}
+	o.upload.Hash = body.Sum(o.upload.Data)
+	return o.upload, nil
 }
 
 func (o *Operation) readInto(upload *Upload, source io.Reader, size int) (err error) {

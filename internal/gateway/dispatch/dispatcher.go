@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -42,6 +41,7 @@ type Dispatcher struct {
 	admitPut PutAdmitter
 	poller   *socket.Poller
 	readers  sync.Pool
+	deferred deferredRequests
 }
 
 // New returns a Dispatcher that applies the connection limit and the timeouts of server, and sets its ConnState.
@@ -100,21 +100,18 @@ func (d *Dispatcher) ShutdownWithContext(ctx context.Context) error {
 }
 
 func (d *Dispatcher) pollConnections() {
-	pacer, queue := gateway.NewLookupPacer(), newFairQueue(runtime.GOMAXPROCS(0))
+	pacer := gateway.NewLookupPacer()
 	var ready []*socket.PolledConn
 	for {
-		delay, isIdle := pacer.AlignedDelay(time.Now()), len(queue.deferred) == 0
-		if delay == 0 && !isIdle {
-			delay = time.Millisecond
-		}
-		time.Sleep(delay)
+		time.Sleep(pacer.AlignedDelay(time.Now()))
 		var err error
-		if ready, err = d.poller.Poll(ready[:0], isIdle); err != nil {
+		if ready, err = d.poller.Poll(ready[:0], true); err != nil {
 			break
 		}
 		now := time.Now()
-		pacer.Record(now, len(ready))
-		d.startRequests(queue.admit(now, d.readRequests(ready, now)))
+		requests := d.deferOverShare(d.readRequests(ready, now), now)
+		pacer.Record(now, len(requests))
+		d.startRequests(requests)
 	}
 	if d.poller.Count() == 0 {
 		d.poller.Close()
@@ -133,7 +130,7 @@ func (d *Dispatcher) startRequests(requests []*request) {
 	}
 	var puts []*request
 	for _, next := range requests {
-		if next.isWholePut {
+		if next.isWholePut && next.isCharged {
 			puts = append(puts, next)
 		} else if !next.isPrefetched {
 			go d.serveRequests([]*gateway.Prefetch{&next.Prefetch})

@@ -1,69 +1,54 @@
 package dispatch
 
 import (
+	"slices"
+	"sync"
 	"time"
 )
 
-const (
-	// A request's cost is counted in gets of a small cached value.
-	getCost          = 1
-	otherRequestCost = 6
-	// While other tenants are active, one tenant may use about half of a core's capacity per core.
-	tenantCostPerCoreSecond = 15_000
-	// A tenant may exceed its rate by the cost of this much time.
-	burstTime      = 4 * time.Millisecond
-	contentionTime = time.Second
-)
+// The requests that are over their tenants' shares start together at multiples of deferralInterval.
+const deferralInterval = time.Millisecond
 
-// fairQueue keeps one tenant from filling the gateway's cores, which would delay every tenant. It defers
-// the tenant's requests, because a refusal costs as much as a get and brings the next request sooner.
-// A tenant that is alone is not limited. The connection limit bounds the queue.
-type fairQueue struct {
-	costTime time.Duration // the time that one unit of cost takes at a tenant's rate
-	// busyUntil is, for each recent tenant, when its admitted requests would end at that rate.
-	busyUntil      map[uint64]time.Time
-	deferred       []*request
-	lastTenantID   uint64
-	contendedUntil time.Time
+// deferredRequests holds requests outside the polling loop, so that their number does not lengthen its
+// pacing for other tenants. The connection limit bounds them.
+type deferredRequests struct {
+	mutex sync.Mutex
+	// byTick has the requests that start at each multiple of deferralInterval since the Unix epoch.
+	byTick map[int64][]*request
 }
 
-func newFairQueue(coreCount int) *fairQueue {
-	return &fairQueue{costTime: time.Second / time.Duration(tenantCostPerCoreSecond*coreCount), busyUntil: map[uint64]time.Time{}}
+// deferOverShare charges requests to their tenants, and returns those that may start now. It starts the others later.
+func (d *Dispatcher) deferOverShare(requests []*request, now time.Time) []*request {
+	return slices.DeleteFunc(requests, func(next *request) bool {
+		if next.tenantID == 0 {
+			return false
+		}
+		var delay time.Duration
+		if delay, next.isCharged = d.gateway.ReserveRequest(next.tenantID, next.cost, now); delay > 0 {
+			d.deferred.add(next, now.Add(delay), d.startRequests)
+		}
+		return delay > 0
+	})
 }
 
-// admit returns the requests, deferred or arrived, that may start now. Those without a tenant always may.
-func (q *fairQueue) admit(now time.Time, arrived []*request) []*request {
-	for _, next := range arrived {
-		if next.tenantID != 0 && next.tenantID != q.lastTenantID {
-			if q.lastTenantID != 0 {
-				q.contendedUntil = now.Add(contentionTime)
-			}
-			q.lastTenantID = next.tenantID
-		}
+// add passes next to start, with the other requests of the first tick after startTime.
+func (q *deferredRequests) add(next *request, startTime time.Time, start func([]*request)) {
+	tick := startTime.UnixNano()/int64(deferralInterval) + 1
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.byTick == nil {
+		q.byTick = map[int64][]*request{}
 	}
-	waiting := append(q.deferred, arrived...) //nolint:gocritic // q.deferred is replaced below.
-	q.deferred = nil
-	if now.After(q.contendedUntil) {
-		clear(q.busyUntil)
-		return waiting
+	if q.byTick[tick] = append(q.byTick[tick], next); len(q.byTick[tick]) == 1 {
+		untilTick := time.Duration(tick*int64(deferralInterval) - startTime.UnixNano())
+		time.AfterFunc(time.Until(startTime)+untilTick, func() { start(q.take(tick)) })
 	}
-	for tenantID, end := range q.busyUntil {
-		if end.Before(now) {
-			delete(q.busyUntil, tenantID)
-		}
-	}
-	admitted := waiting[:0]
-	for _, next := range waiting {
-		end, isBusy := q.busyUntil[next.tenantID]
-		if !isBusy {
-			end = now
-		}
-		if next.tenantID != 0 && end.Sub(now) > burstTime {
-			q.deferred = append(q.deferred, next)
-			continue
-		}
-		q.busyUntil[next.tenantID], admitted = end.Add(time.Duration(next.cost)*q.costTime), append(admitted, next)
-	}
-	delete(q.busyUntil, 0)
-	return admitted
+}
+
+func (q *deferredRequests) take(tick int64) []*request {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	requests := q.byTick[tick]
+	delete(q.byTick, tick)
+	return requests
 }

@@ -1,42 +1,52 @@
 package dispatch
 
 import (
-	"slices"
+	"runtime"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/gateway"
 )
 
-func newRequests(tenantID uint64, count int) (requests []*request) {
-	for range count {
-		requests = append(requests, &request{tenantID: tenantID, cost: getCost})
+// exceedShare charges tenantID, beside another tenant, until its next request must wait for backlog after now.
+func (s *testServer) exceedShare(tenantID uint64, now time.Time, backlog time.Duration) {
+	s.gateway.ReserveRequest(tenantID+100, gateway.ReadCost, now)
+	for delay := time.Duration(0); delay < backlog; {
+		delay, _ = s.gateway.ReserveRequest(tenantID, gateway.WriteCost*gateway.Cost(runtime.GOMAXPROCS(0)), now)
 	}
-	return requests
 }
 
-func TestLoneTenantIsNotLimited(t *testing.T) {
-	requests := append(newRequests(1, 5000), newRequests(0, 1)...)
-	require.Len(t, newFairQueue(1).admit(time.Now(), requests), 5001)
+func TestOnlyTheTenantOverItsShareIsDeferred(t *testing.T) {
+	const backlog = 50 * time.Millisecond
+	s := newTestServer(t)
+	busy, quiet := s.connectInBatch(), s.connectInBatch()
+	busy.send(busy.formatGet("busy"))
+	quiet.send(quiet.formatGet("quiet"))
+	ready, err := s.poller.Poll(nil, true)
+	require.NoError(t, err)
+	now := time.Now()
+	s.exceedShare(uint64(busy.tenantIndex+1), now, backlog)
+	admitted := s.deferOverShare(s.readRequests(ready, now), now)
+	require.Len(t, admitted, 1)
+	require.EqualValues(t, quiet.tenantIndex+1, admitted[0].tenantID)
+	s.startRequests(admitted)
+	s.start()
+	quiet.requireResponse("quiet")
+	busy.requireResponse("busy")
+	require.GreaterOrEqual(t, time.Since(now), backlog)
 }
 
-func TestFloodingTenantGetsItsRateAndDelaysNobody(t *testing.T) {
-	queue, now := newFairQueue(1), time.Now()
-	flood, floodCount := newRequests(1, 2*tenantCostPerCoreSecond), 0
-	for tick := range 500 {
-		quiet := newRequests(2, 1)
-		arrived := quiet
-		if tick == 0 {
-			arrived = slices.Concat(flood, quiet)
-		}
-		admitted := queue.admit(now, arrived)
-		require.Same(t, quiet[0], admitted[len(admitted)-1])
-		for _, next := range admitted[:len(admitted)-1] {
-			require.Same(t, flood[floodCount], next)
-			floodCount++
-		}
-		now = now.Add(2 * time.Millisecond)
-	}
-	require.InEpsilon(t, tenantCostPerCoreSecond, floodCount, 0.02)
-	require.Len(t, queue.admit(now.Add(2*contentionTime), nil), len(flood)-floodCount)
+// The handler limits whatever the polling loop has not charged, as it does every request over HTTPS.
+func TestHandlerRefusesARequestThatWouldWaitTooLong(t *testing.T) {
+	s := newTestServer(t)
+	s.start()
+	client := s.connect()
+	later := time.Now().Add(time.Hour) // keeps the shares in force throughout the test
+	s.gateway.ReserveRequest(100, gateway.ReadCost, later)
+	s.gateway.ReserveRequest(uint64(client.tenantIndex+1), gateway.ReadCost, later)
+	client.send(client.formatGet("key"))
+	_, err := client.readResponse("key")
+	require.ErrorContains(t, err, "over its share")
 }

@@ -20,7 +20,8 @@ type request struct {
 	connection   *socket.PolledConn
 	input        []byte
 	tenantID     uint64 // 0 if unknown
-	cost         int
+	cost         gateway.Cost
+	isCharged    bool
 }
 
 // requestReader holds the buffers with which one goroutine looks at new requests.
@@ -48,19 +49,20 @@ func (r *requestReader) readRequest(connection *socket.PolledConn, now time.Time
 		connection.Release(now.Add(d.server.IdleTimeout))
 		return nil
 	}
-	next := &request{connection: connection, input: bytes.Clone(r.received[:count]), cost: otherRequestCost}
+	next := &request{connection: connection, input: bytes.Clone(r.received[:count])}
 	next.Request = next
 	rest, err := r.parseHeader(next.input)
 	if err != nil {
 		return next // the server waits for the rest, or reports the error
 	}
 	next.tenantID = d.gateway.FindGrant(httpio.GetBearerToken(&r.header), now).Tenant.ID
+	next.cost = httpio.GetRequestCost(&r.header)
 	length := r.header.ContentLength()
 	// Only input that is one whole read can be answered without waiting for the client.
 	isWhole := len(rest) == 0 && length <= 0 && length != httpio.ChunkedLength
 	if isWhole && next.tenantID != 0 && (r.header.IsGet() || r.header.IsHead()) &&
 		d.gateway.PreparePrefetch(&next.Prefetch, next.tenantID, d.findKey(&r.header), now) {
-		next.isPrefetched, next.cost = true, getCost
+		next.isPrefetched = true
 	}
 	next.isWholePut = r.header.IsPut() && len(rest) == length && next.tenantID != 0
 	return next

@@ -21,6 +21,7 @@ type session struct {
 	connection        *socket.PolledConn // nil after the last request
 	input             []byte
 	prefetch          *gateway.Prefetch
+	isCharged         bool
 	isBetweenRequests bool
 	mustDrain         bool
 
@@ -44,6 +45,7 @@ func (s *session) advance() bool {
 	}
 	next := s.queue[0].Request.(*request)
 	s.queue, s.connection, s.input, s.prefetch, s.mustDrain = s.queue[1:], next.connection, next.input, nil, false
+	s.isCharged = next.isCharged
 	if next.isPrefetched || next.Put != nil {
 		next.BeforeWaiting, s.prefetch = s.detachQueue, &next.Prefetch
 	}
@@ -70,6 +72,13 @@ func (s *session) TakeEarlyPut() *gateway.EarlyPut {
 		return nil
 	}
 	return s.TakePrefetch().Put
+}
+
+// TakeCharge implements httpio.Connection.
+func (s *session) TakeCharge() bool {
+	isCharged := s.isCharged
+	s.isCharged = false
+	return isCharged
 }
 
 // DrainOnClose makes Close drain the current connection.

@@ -17,15 +17,34 @@ type Connection interface {
 	TakePrefetch() *gateway.Prefetch
 	// TakeEarlyPut returns the request's early put, or nil.
 	TakeEarlyPut() *gateway.EarlyPut
+	// TakeCharge reports, once, that the request was charged to its tenant's share.
+	TakeCharge() bool
 }
 
-// BeginOperation admits a request. The caller passes the result to CloseAfterResponse.
+// GetRequestCost returns the fixed cost of a request.
+func GetRequestCost(header *fasthttp.RequestHeader) gateway.Cost {
+	if header.IsGet() || header.IsHead() {
+		return gateway.ReadCost
+	}
+	return gateway.WriteCost
+}
+
+// BeginOperation admits a request, within its tenant's share. The caller passes the result to CloseAfterResponse.
 func BeginOperation(core *gateway.Gateway, ctx *fasthttp.RequestCtx, tenant clustermap.Account) (*gateway.Operation, error) {
 	operation, err := core.Begin(tenant, ctx.Time())
-	if connection, ok := ctx.Conn().(Connection); ok && err == nil {
-		operation.UsePrefetch(connection.TakePrefetch())
+	if err != nil {
+		return nil, err
 	}
-	return operation, err
+	if connection, ok := ctx.Conn().(Connection); ok {
+		if operation.UsePrefetch(connection.TakePrefetch()); connection.TakeCharge() {
+			return operation, nil
+		}
+	}
+	if err := operation.WaitForRequestShare(GetRequestCost(&ctx.Request.Header)); err != nil {
+		operation.Close()
+		return nil, err
+	}
+	return operation, nil
 }
 
 // TakeEarlyPut returns the put that was started for the request, or nil.
