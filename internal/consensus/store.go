@@ -94,8 +94,11 @@ func (h *Host) openStore(groupID uint32, storeID uint64, isNew bool) (*Store, er
 		}
 	}
 	var err error
-	if store.DB, err = pebble.Open(path, options); err != nil {
-		if !isNew && !isEnvironmentError(err) {
+	guard := &manifestGuard{pebbleLogger: pebbleLogger{logger}, closing: h.closing}
+	if store.DB, err = guard.openDatabase(path, options); err != nil {
+		if isNew {
+			err = errors.Join(err, h.options.FS.RemoveAll(path))
+		} else if !isEnvironmentError(err) {
 			err = errors.Join(err, errStoreDamaged)
 		}
 		return nil, fmt.Errorf("open store=%s: %w", path, err)

@@ -1,8 +1,11 @@
 package fault
 
 import (
+	"net/http"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/test/testcluster"
@@ -134,4 +137,26 @@ func TestFullDisks(t *testing.T) {
 		}
 		s.requireFullRepair()
 	})
+}
+
+// A new group makes the node create a store, and Pebble treats a failed write of its MANIFEST as fatal.
+func TestControlNodeWithFullDiskRecoversWithoutRestart(t *testing.T) {
+	testcluster.RequireFullSuite(t)
+	runScenario(t, func(s *scenario) {
+		full := s.FindBusiestGroup(admin.GroupRoot).Leader
+		s.MoveToMemoryVolumes(full)
+		s.startLoad()
+		s.FillDisk(full)
+		require.NoError(t, s.Admin.Call(t.Context(), http.MethodPost, "/v1/admin/groups", nil, nil))
+		time.Sleep(2 * faultDuration)
+		s.waitForService()
+		require.True(t, s.GetNode(full).IsRunning())
+
+		s.GrowDisk(full)
+		s.WaitUntilHealthy()
+		s.Reconcile()
+		// Every quorum now needs the node.
+		s.KillNodes(testcluster.Subtract(s.ListNodes(testcluster.Control), full)[:2]...)
+		s.waitForService()
+	}, func(options *testcluster.Options) { options.ControlNodeCount, options.RepairDelay = 5, time.Hour })
 }
