@@ -88,6 +88,8 @@ func TestStorageNodesArePlacedReconciledAndRemoved(t *testing.T) {
 	require.Equal(t, 512, callAdmin[api.PlacementGroups](c, http.StatusOK, http.MethodPost, "/placement-groups/double", "").Total)
 	c.startStorage(3)
 	c.requireStatus(http.StatusNoContent, http.MethodDelete, "/nodes/storage-0?force=true", "")
+	c.requireStatus(http.StatusNoContent, http.MethodDelete, "/nodes/storage-0", "") // a retry after a lost response
+	c.requireStatus(http.StatusNotFound, http.MethodDelete, "/nodes/absent", "")
 	c.waitForStatus(func(status api.Status) bool {
 		return findNode(status, "storage-3").PlacementGroupCount == 512 && status.PlacementGroups == api.PlacementGroups{Total: 512}
 	})

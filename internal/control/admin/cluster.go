@@ -103,24 +103,34 @@ func setMaintenance(c *call) (int, any, error) {
 }
 
 // removeNode refuses a node that is up and holds data, unless the query has force=true.
+// Names are never reused, so a repeated request succeeds.
 func removeNode(c *call) (int, any, error) {
 	node, err := c.findNode(c.PathValue("name"))
-	if err != nil {
-		return 0, nil, err
+	if err == nil {
+		err = c.proposeRemoval(node)
 	}
+	for _, recorded := range c.state.Map.Nodes {
+		if recorded.Name == c.PathValue("name") && recorded.State == wire.NodeState_NODE_STATE_REMOVED {
+			return http.StatusNoContent, nil, nil
+		}
+	}
+	return 0, nil, err
+}
+
+func (c *call) proposeRemoval(node *wire.Node) error {
 	// The removal closes the gateway's connections, so it would lose the response. After 503, clients try another.
 	if node.Id == c.gatewayID {
-		return 0, nil, &httpError{http.StatusServiceUnavailable, "unavailable", fmt.Sprintf("gateway %s cannot remove itself; send the request to another gateway", node.Name)}
+		return &httpError{http.StatusServiceUnavailable, "unavailable", fmt.Sprintf("gateway %s cannot remove itself; send the request to another gateway", node.Name)}
 	}
 	nodes := c.leader.BuildStatus().Nodes
 	index := slices.IndexFunc(nodes, func(listed api.Node) bool {
 		return listed.Name == node.Name && listed.PlacementGroupCount+listed.ReplicaCount > 0
 	})
 	if index >= 0 && c.state.Map.IsUp(node.Id) && c.URL.Query().Get("force") != "true" {
-		return 0, nil, root.Refuse(root.ReasonConflict, "node %s is up and holds %d placement groups and %d replicas; drain or stop it first, or set force=true",
+		return root.Refuse(root.ReasonConflict, "node %s is up and holds %d placement groups and %d replicas; drain or stop it first, or set force=true",
 			node.Name, nodes[index].PlacementGroupCount, nodes[index].ReplicaCount)
 	}
-	return http.StatusNoContent, nil, c.propose(&root.Command{Kind: &root.Command_RemoveNode{RemoveNode: &root.RemoveNode{NodeId: node.Id}}})
+	return c.propose(&root.Command{Kind: &root.Command_RemoveNode{RemoveNode: &root.RemoveNode{NodeId: node.Id}}})
 }
 
 func doublePlacementGroups(c *call) (int, any, error) {
