@@ -226,6 +226,18 @@ func (c *Cluster) AddNode(ctx context.Context, role credentials.Role, domain str
 	return started[0], waitUntilListening(ctx, started)
 }
 
+// SetArguments replaces the named node's Arguments, for its next start.
+func (c *Cluster) SetArguments(name string, arguments ...string) error {
+	_, err := c.update(func(description *Description) error {
+		node, err := description.FindNode(name)
+		if err == nil {
+			node.Arguments = arguments
+		}
+		return err
+	})
+	return err
+}
+
 // MarkRemoved records that the named nodes have left the cluster, so that Up no longer starts them.
 func (c *Cluster) MarkRemoved(names ...string) error {
 	_, err := c.update(func(description *Description) error {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -16,6 +17,9 @@ const (
 	ext4ShutdownRequest = 0x8004587d
 	ext4NoLogFlush      = 2
 	loopDeviceMajor     = 7
+	// FIFREEZE blocks every write to a file system until FITHAW.
+	freezeRequest = 0xc0045877
+	thawRequest   = 0xc0045878
 )
 
 // moveToVolumes restarts the nodes with their data on the file systems that mount creates.
@@ -93,7 +97,7 @@ func (c *Cluster) CutPower(names ...string) {
 	for _, name := range names {
 		if image, hasDisk := c.loopImages[name]; hasDisk {
 			directory := c.GetNode(name).DataDirectory
-			require.NoError(c.t, shutDownFileSystem(directory))
+			require.NoError(c.t, controlLoopVolume(directory, ext4ShutdownRequest, ext4NoLogFlush))
 			require.NoError(c.t, unix.Unmount(directory, 0))
 			c.mountImage(image, directory)
 		} else {
@@ -102,8 +106,22 @@ func (c *Cluster) CutPower(names ...string) {
 	}
 }
 
-// shutDownFileSystem refuses any directory that is not the mount point of a loop device.
-func shutDownFileSystem(mountPoint string) error {
+// StallDisk blocks the writes of a node on a loop volume until resume is called.
+func (c *Cluster) StallDisk(name string) (resume func()) {
+	c.reportEvent("stall the disk of", []string{name})
+	directory := c.GetNode(name).DataDirectory
+	require.Contains(c.t, c.mountPoints, directory)
+	require.NoError(c.t, controlLoopVolume(directory, freezeRequest, 0))
+	resume = sync.OnceFunc(func() {
+		c.reportEvent("resume the disk of", []string{name})
+		require.NoError(c.t, controlLoopVolume(directory, thawRequest, 0))
+	})
+	c.t.Cleanup(resume) // A process that waits for the file system cannot be killed.
+	return resume
+}
+
+// controlLoopVolume makes an ioctl request. It refuses any directory that is not the mount point of a loop device.
+func controlLoopVolume(mountPoint string, request uint, argument int) error {
 	directory, err := os.Open(mountPoint)
 	if err != nil {
 		return err
@@ -119,5 +137,5 @@ func shutDownFileSystem(mountPoint string) error {
 	if unix.Major(own.Dev) != loopDeviceMajor || own.Dev == parent.Dev {
 		return fmt.Errorf("%s is on device %d:%d, expected the mount point of a loop device", mountPoint, unix.Major(own.Dev), unix.Minor(own.Dev))
 	}
-	return unix.IoctlSetPointerInt(int(directory.Fd()), ext4ShutdownRequest, ext4NoLogFlush)
+	return unix.IoctlSetPointerInt(int(directory.Fd()), request, argument)
 }
