@@ -56,12 +56,12 @@ func (g *Gateway) CallAdmin(request *wire.AdminRequest) (*wire.AdminResponse, er
 
 // FindTenant returns the active tenant with that name, or 404.
 func (g *Gateway) FindTenant(name string) (clustermap.Account, error) {
-	if g.auth.tenants.FindByName(name) == nil {
+	if g.directory.tenants.FindByName(name) == nil {
 		if err := g.RefreshTenants(); err != nil {
 			return clustermap.Account{}, err
 		}
 	}
-	if tenant := g.auth.tenants.FindByName(name); tenant != nil {
+	if tenant := g.directory.tenants.FindByName(name); tenant != nil {
 		return clustermap.GetAccount(tenant), nil
 	}
 	return clustermap.Account{}, Errorf(http.StatusNotFound, "tenant_not_found", "tenant %q does not exist", name)

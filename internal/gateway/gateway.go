@@ -32,7 +32,7 @@ type Options struct {
 // Gateway serves tenants' operations. It is safe for concurrent use.
 type Gateway struct {
 	*node.Base
-	auth      *authenticator
+	directory *tenantDirectory
 	admission *admission
 	health    *nodeHealth
 	leaders   *leaderTracker
@@ -61,7 +61,7 @@ func Start(base *node.Base, options Options) (*Gateway, error) {
 	}
 	g := &Gateway{Base: base, admission: admission, cache: cache, health: newNodeHealth(), metrics: newMetrics(base.Registry)}
 	g.loads.loaded = map[body.Hash]*loadedBody{}
-	g.auth = startAuthenticator(base)
+	g.directory = startTenantDirectory(base)
 	g.leaders = startLeaderTracker(base)
 	g.lookups = startBatcher(base, lookupPacing, g.sendLookups)
 	g.commits = startBatcher(base, commitPacing, g.sendCommits)
@@ -83,7 +83,7 @@ func (g *Gateway) CheckReadiness() error {
 	if len(g.Maps.Get().PlacementGroups) == 0 {
 		return newUnavailableError("the gateway has no map with storage nodes yet")
 	}
-	return g.auth.checkContact(time.Now())
+	return g.directory.checkContact(time.Now())
 }
 
 // A put that used a new epoch at once would often wait for a storage node or leader to learn it. The
@@ -101,4 +101,4 @@ func (g *Gateway) trackSettledEpoch(ctx context.Context) {
 }
 
 // Tenants returns the gateway's copy of the tenant directory.
-func (g *Gateway) Tenants() *clustermap.Tenants { return g.auth.tenants }
+func (g *Gateway) Tenants() *clustermap.Tenants { return g.directory.tenants }

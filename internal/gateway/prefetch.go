@@ -25,8 +25,8 @@ type Prefetch struct {
 
 // FindGrant returns what Authenticate would return without waiting, or a Grant without a tenant.
 func (g *Gateway) FindGrant(token []byte, now time.Time) (grant clustermap.Grant) {
-	if g.auth.checkContact(now) == nil {
-		grant, _ = g.auth.tenants.FindGrant(clustermap.HashToken(token))
+	if g.directory.isConfirmed(now) {
+		grant, _ = g.directory.tenants.FindGrant(clustermap.HashToken(token))
 	}
 	return grant
 }

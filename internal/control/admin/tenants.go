@@ -149,7 +149,8 @@ func deleteTenant(c *call) (int, any, error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	return c.setTenantState(tenant.Id, wire.TenantState_TENANT_STATE_DELETED)
+	status, described, err := c.setTenantState(tenant.Id, wire.TenantState_TENANT_STATE_DELETED)
+	return status, described, c.confirmRevocation(err)
 }
 
 // restoreTenant also accepts an id, because a name selects only the last of the deleted tenants that had it.
@@ -195,7 +196,8 @@ func revokeToken(c *call) (int, any, error) {
 		return 0, nil, err
 	}
 	revoke := &root.RevokeToken{TenantId: tenantID, TokenId: c.PathValue("id")}
-	return http.StatusNoContent, nil, c.propose(&root.Command{RequestId: c.deriveID("request id"), Kind: &root.Command_RevokeToken{RevokeToken: revoke}})
+	err = c.propose(&root.Command{RequestId: c.deriveID("request id"), Kind: &root.Command_RevokeToken{RevokeToken: revoke}})
+	return http.StatusNoContent, nil, c.confirmRevocation(err)
 }
 
 func listAdminTokens(c *call) (int, any, error) {

@@ -20,7 +20,7 @@ const (
 )
 
 func (s *server) authenticateAdmin(ctx *fasthttp.RequestCtx) error {
-	grant, err := s.gateway.Authenticate(httpio.GetBearerToken(&ctx.Request.Header), ctx.Time())
+	grant, err := s.gateway.AuthenticateOperator(httpio.GetBearerToken(&ctx.Request.Header), ctx.Time())
 	if err != nil {
 		return err
 	}
@@ -55,6 +55,10 @@ func (s *server) serveAdmin(ctx *fasthttp.RequestCtx, path []byte) error {
 func (s *server) serveLocate(ctx *fasthttp.RequestCtx) error {
 	if !ctx.IsGet() {
 		return httpio.RefuseMethod(ctx, "GET")
+	}
+	// This route reads a key, so an operator's token needs the same confirmation as a tenant's.
+	if _, err := s.gateway.Authenticate(httpio.GetBearerToken(&ctx.Request.Header), ctx.Time()); err != nil {
+		return err
 	}
 	query, err := httpio.ParseQuery(ctx)
 	if err != nil {

@@ -1,0 +1,39 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/corvane/certkv/internal/control/root"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// revocationTimeout lets a control node notice that the node which it follows is silent, and turn to another.
+const revocationTimeout = 6 * time.Second
+
+// confirmRevocation returns proposalErr once a majority of every index group has the current tenant directory.
+// From then on no gateway can confirm an older one. A token that is not found may be that of a repeated
+// request, so that refusal waits too.
+func (c *call) confirmRevocation(proposalErr error) error {
+	if refusal, ok := errors.AsType[*root.RefusalError](proposalErr); proposalErr != nil && (!ok || refusal.Reason != root.ReasonNotFound) {
+		return proposalErr
+	}
+	ctx, cancel := context.WithTimeout(c.Context(), revocationTimeout)
+	defer cancel()
+	version, _ := c.state.Tenants.Watch()
+	request := &wire.WatchTenantsRequest{KnownVersion: version - 1, WaitMs: uint32(revocationTimeout.Milliseconds())}
+	hasVersion := func(response *wire.WatchTenantsResponse) bool { return response.Delta.GetVersion() >= version }
+	var unconfirmed []uint32
+	for pendingGroupIDs := range c.router.SurveyTenants(ctx, c.state.Map, request, hasVersion) {
+		unconfirmed = pendingGroupIDs
+	}
+	if len(unconfirmed) == 0 {
+		return proposalErr
+	}
+	return &httpError{http.StatusGatewayTimeout, "revocation_unconfirmed", fmt.Sprintf(
+		"the change is committed, but no majority of index groups %v has received it within %s; a gateway that is partitioned with them may still accept the token",
+		unconfirmed, revocationTimeout)}
+}

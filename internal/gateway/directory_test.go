@@ -1,0 +1,30 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFewIndexGroupsConfirmTheDirectoryFor60Seconds(t *testing.T) {
+	const groupCount = 6
+	d, start := &tenantDirectory{}, time.Now()
+	for _, step := range []struct {
+		second, answeredCount int
+		isConfirmed, isReady  bool
+	}{
+		{second: 0, answeredCount: 1},
+		{second: 1, answeredCount: 3, isConfirmed: true, isReady: true},
+		{second: 5, answeredCount: 0, isConfirmed: true, isReady: true},
+		{second: 6, answeredCount: 0, isReady: true},
+		{second: 61, answeredCount: 1, isConfirmed: true, isReady: true},
+		{second: 66, answeredCount: 2},
+		{second: 3600, answeredCount: 3, isConfirmed: true, isReady: true},
+	} {
+		now := start.Add(time.Duration(step.second) * time.Second)
+		d.recordSurvey(now, step.answeredCount, groupCount)
+		require.Equal(t, step.isConfirmed, d.isConfirmed(now), "second=%d", step.second)
+		require.Equal(t, step.isReady, d.checkContact(now) == nil, "second=%d", step.second)
+	}
+}
