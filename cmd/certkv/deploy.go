@@ -70,7 +70,7 @@ func parseNodeSpecs(arguments []string, role credentials.Role, format string) (n
 
 func newCredentialsCommand() *cobra.Command {
 	var files deployment.Directory
-	command := newParentCommand("credentials", "Issue and renew node credentials", newIssueCommand(&files), newRenewCommand(&files))
+	command := newParentCommand("credentials", "Issue and renew node credentials", newIssueCommand(&files), newRenewCommand(&files), newRotateReceiptKeyCommand(&files))
 	command.PersistentFlags().StringVar((*string)(&files), "dir", "", "directory that certkv init created")
 	cobra.CheckErr(command.MarkPersistentFlagRequired("dir"))
 	return command
@@ -116,6 +116,21 @@ func newRenewCommand(files *deployment.Directory) *cobra.Command {
 	}
 	command.Flags().BoolVar(&isAll, "all", false, "renew every node")
 	return command
+}
+
+func newRotateReceiptKeyCommand(files *deployment.Directory) *cobra.Command {
+	return &cobra.Command{
+		Use: "rotate-receipt-key", Short: "Renew every node with a new master key of receipts", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			renewedCount, err := files.RotateReceiptKey()
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Renewed %d credentials in %s. Install them, and restart all control nodes before any storage node.\n"+
+				"Then renew and restart the control nodes once more, which retires the previous key.\n", renewedCount, files.GetCredentialsDirectory())
+			return nil
+		},
+	}
 }
 
 func newControlInitCommand() *cobra.Command {

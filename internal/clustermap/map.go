@@ -165,10 +165,13 @@ func (m *Map) IsUp(nodeID uint32) bool {
 	return node != nil && node.State == wire.NodeState_NODE_STATE_UP
 }
 
-// Authorize refuses the credentials of a removed node.
+// Authorize refuses the credentials of a removed node, and those that a renewal has replaced.
 func (m *Map) Authorize(peer credentials.Identity) error {
-	if m.Nodes[peer.NodeID].GetState() == wire.NodeState_NODE_STATE_REMOVED {
+	switch node := m.Nodes[peer.NodeID]; {
+	case node.GetState() == wire.NodeState_NODE_STATE_REMOVED:
 		return fmt.Errorf("node %s was removed from the cluster", peer.Name)
+	case peer.CertificateStart < node.GetCertificateStart():
+		return fmt.Errorf("certificate of node %s starts at %d, but one that starts at %d has replaced it", peer.Name, peer.CertificateStart, node.CertificateStart)
 	}
 	return nil
 }

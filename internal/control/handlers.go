@@ -58,7 +58,7 @@ func (n *controlNode) registerNode(ctx context.Context, call *rpc.Incoming, requ
 	peer := call.Peer
 	record := &wire.Node{
 		Id: peer.NodeID, Name: peer.Name, Role: convertRole(peer.Role), Domain: peer.Domain,
-		Address: request.Address, Incarnation: request.Incarnation, CapacityBytes: request.CapacityBytes,
+		Address: request.Address, Incarnation: request.Incarnation, CapacityBytes: request.CapacityBytes, CertificateStart: peer.CertificateStart,
 	}
 	if err := leader.proposer.propose(ctx, registrationLinger, &root.Command{Kind: &root.Command_RegisterNode{RegisterNode: record}}); err != nil {
 		return nil, convertRefusal(err)

@@ -114,7 +114,7 @@ func (n *controlNode) openReplicas() (err error) {
 		return err
 	}
 	n.index = index.NewService(index.Options{
-		Host: n.host, Maps: n.Maps, Verifier: receipt.NewVerifier(n.Credentials.ReceiptKey),
+		Host: n.host, Maps: n.Maps, Verifier: receipt.NewVerifier(n.Credentials.ReceiptKey, n.Credentials.PreviousReceiptKey),
 		Logger: n.Logger, Registerer: n.Registry, CacheBytes: n.options.CacheBytes / 2,
 	})
 	return nil

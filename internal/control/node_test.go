@@ -220,3 +220,29 @@ func TestClusterContinuesAfterAMajorityIsDeclaredLost(t *testing.T) {
 		})
 	})
 }
+
+func TestRegistrationWithARenewedCertificateRevokesTheOldOne(t *testing.T) {
+	c := startCluster(t, 3)
+	old := c.startStorage(0)
+	config := old.Config
+	c.waitUntil(func() bool { // Certificates have whole seconds.
+		var err error
+		config.Credentials, err = c.authority.Renew(old.Identity.Name)
+		require.NoError(t, err)
+		return config.Credentials.Identity.CertificateStart > old.Identity.CertificateStart
+	})
+	isAccepted := func(base *node.Base, nodeID uint32) bool {
+		_, err := wire.WatchMap.Call(c.newContext(), base.Client, old.Maps.Get().GetTarget(nodeID), &wire.WatchMapRequest{})
+		return err == nil
+	}
+	renewed, err := node.Start(config, credentials.RoleStorage)
+	require.NoError(t, err)
+	t.Cleanup(renewed.Close)
+	require.True(t, isAccepted(old, 1))
+	_, err = renewed.Router.Register(c.newContext(), renewed.NewRegistration(1<<40))
+	require.NoError(t, err)
+	for nodeID := uint32(1); nodeID <= 3; nodeID++ {
+		c.waitUntil(func() bool { return !isAccepted(old, nodeID) })
+		require.True(t, isAccepted(renewed, nodeID))
+	}
+}

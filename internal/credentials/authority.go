@@ -37,6 +37,8 @@ type Authority struct {
 
 	parsed    *x509.Certificate
 	clusterID ClusterID
+	// previousMasterKey is not saved, so the renewal after a rotation retires it.
+	previousMasterKey []byte
 }
 
 // NewAuthority creates the authority of a new cluster.
@@ -46,8 +48,7 @@ func NewAuthority(controlAddresses []string) (*Authority, error) {
 		return nil, err
 	}
 	authority := &Authority{versionedFile: versionedFile{formatVersion}, PrivateKey: privateKey, ControlAddresses: controlAddresses}
-	authority.ReceiptMasterKey = make([]byte, receipt.KeySize)
-	rand.Read(authority.ReceiptMasterKey)
+	authority.RotateReceiptKey()
 	rand.Read(authority.clusterID[:])
 	template := &x509.Certificate{
 		Subject:   pkix.Name{Organization: []string{authority.clusterID.String()}, CommonName: "certkv authority"},
@@ -79,6 +80,12 @@ func (a *Authority) parseCertificate() (err error) {
 
 // Save writes the authority to path atomically, with mode 0600.
 func (a *Authority) Save(path string) error { return writeSecretFile(path, a) }
+
+// RotateReceiptKey draws a new master key. Control nodes that a renews from now on accept the previous key too.
+func (a *Authority) RotateReceiptKey() {
+	a.previousMasterKey, a.ReceiptMasterKey = a.ReceiptMasterKey, make([]byte, receipt.KeySize)
+	rand.Read(a.ReceiptMasterKey)
+}
 
 // ClusterID returns the id of the authority's cluster.
 func (a *Authority) ClusterID() ClusterID { return a.clusterID }
@@ -129,7 +136,7 @@ func (a *Authority) Renew(name string) (*Node, error) {
 	}
 	switch identity.Role {
 	case RoleControl:
-		node.ReceiptKey = a.ReceiptMasterKey
+		node.ReceiptKey, node.PreviousReceiptKey = a.ReceiptMasterKey, a.previousMasterKey
 	case RoleStorage:
 		node.ReceiptKey = receipt.DeriveNodeKey(a.ReceiptMasterKey, identity.NodeID)
 	case RoleGateway:

@@ -55,7 +55,7 @@ func TestOnlyTheClustersNodesCompleteAHandshake(t *testing.T) {
 	server, client := issueNode(t, authority, "control", RoleControl), issueNode(t, authority, "gateway", RoleGateway)
 	actual, err := completeHandshake(t, client.NewTLSConfig(), server.NewTLSConfig())
 	require.NoError(t, err)
-	require.Equal(t, Identity{authority.ClusterID(), 2, "gateway", RoleGateway, "domain"}, actual)
+	require.Equal(t, Identity{authority.ClusterID(), 2, "gateway", RoleGateway, "domain", client.Identity.CertificateStart}, actual)
 
 	foreign := issueNode(t, newTestAuthority(t), "gateway", RoleGateway).NewTLSConfig().Certificates
 	otherKey := []tls.Certificate{{Certificate: [][]byte{server.Certificate}, PrivateKey: client.PrivateKey}}
@@ -94,6 +94,8 @@ func TestSavedAuthorityRenewsIdentitiesAndReusesNoNodeID(t *testing.T) {
 	require.NotEqual(t, original.PrivateKey, renewed.PrivateKey)
 	actual, err := completeHandshake(t, renewed.NewTLSConfig(), original.NewTLSConfig())
 	require.NoError(t, err)
+	require.GreaterOrEqual(t, actual.CertificateStart, original.Identity.CertificateStart)
+	actual.CertificateStart = original.Identity.CertificateStart
 	require.Equal(t, original.Identity, actual)
 	require.EqualValues(t, 2, issueNode(t, loaded, "next", RoleStorage).Identity.NodeID)
 	_, err = loaded.Renew("unknown")

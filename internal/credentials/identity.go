@@ -32,6 +32,8 @@ type Identity struct {
 	Name      string    `json:"name"`
 	Role      Role      `json:"role"`
 	Domain    string    `json:"domain"`
+	// CertificateStart is the certificate's NotBefore in Unix seconds, which orders a node's certificates.
+	CertificateStart int64 `json:"-"`
 }
 
 func (i Identity) toSubject() pkix.Name {
@@ -52,7 +54,7 @@ func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
 	if clusterErr != nil || nodeErr != nil || len(subject.OrganizationalUnit) != 1 || len(subject.Locality) != 1 {
 		return Identity{}, fmt.Errorf("certificate subject %q is not a node identity", subject)
 	}
-	return Identity{clusterID, uint32(nodeID), subject.CommonName, Role(subject.OrganizationalUnit[0]), subject.Locality[0]}, nil
+	return Identity{clusterID, uint32(nodeID), subject.CommonName, Role(subject.OrganizationalUnit[0]), subject.Locality[0], certificate.NotBefore.Unix()}, nil
 }
 
 func parseClusterID(subject pkix.Name) (ClusterID, error) {

@@ -15,8 +15,10 @@ type Node struct {
 	Certificate          []byte             `json:"certificate"`
 	PrivateKey           ed25519.PrivateKey `json:"private_key"`
 	// ReceiptKey is the master key on a control node, the node's own key on a storage node, and empty on a gateway.
-	ReceiptKey       []byte   `json:"receipt_key,omitempty"`
-	ControlAddresses []string `json:"control_addresses"`
+	ReceiptKey []byte `json:"receipt_key,omitempty"`
+	// PreviousReceiptKey is the master key that a control node also accepts during a rotation.
+	PreviousReceiptKey []byte   `json:"previous_receipt_key,omitempty"`
+	ControlAddresses   []string `json:"control_addresses"`
 
 	Identity  Identity  `json:"-"`
 	ExpiresAt time.Time `json:"-"`

@@ -138,7 +138,17 @@ func (d Directory) Issue(nodes []NodeSpec) error {
 
 // Renew replaces the keys and certificates of the named nodes, or of all if names is empty, and returns their count.
 func (d Directory) Renew(names []string) (renewedCount int, err error) {
+	return d.renewNodes(names, func(*credentials.Authority) {})
+}
+
+// RotateReceiptKey renews all nodes with a new master key of receipts, and returns their count.
+func (d Directory) RotateReceiptKey() (renewedCount int, err error) {
+	return d.renewNodes(nil, (*credentials.Authority).RotateReceiptKey)
+}
+
+func (d Directory) renewNodes(names []string, prepare func(*credentials.Authority)) (renewedCount int, err error) {
 	err = d.updateAuthority(func(authority *credentials.Authority) (renewed []*credentials.Node, err error) {
+		prepare(authority)
 		if len(names) == 0 {
 			for _, identity := range authority.Nodes {
 				names = append(names, identity.Name)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/corvane/certkv/internal/control"
 	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/receipt"
 )
 
 func newControlSpecs() (specs []NodeSpec) {
@@ -94,6 +95,34 @@ func TestRenewKeepsIdentity(t *testing.T) {
 	require.Equal(t, 3, renewedCount)
 	after, err := credentials.LoadNode(directory.GetCredentialsPath("c1"))
 	require.NoError(t, err)
+	after.Identity.CertificateStart = before.Identity.CertificateStart
 	require.Equal(t, before.Identity, after.Identity)
 	require.NotEqual(t, before.PrivateKey, after.PrivateKey)
+}
+
+func TestRotationAcceptsBothReceiptKeysUntilTheNextRenewal(t *testing.T) {
+	directory := initializeDirectory(t)
+	require.NoError(t, directory.Issue([]NodeSpec{{Name: "s0", Role: credentials.RoleStorage, Domain: "d0"}}))
+	loadNode := func(name string) *credentials.Node {
+		node, err := credentials.LoadNode(directory.GetCredentialsPath(name))
+		require.NoError(t, err)
+		return node
+	}
+	isAccepted := func(storage *credentials.Node) bool {
+		control, signature := loadNode("c0"), receipt.NewSigner(storage.ReceiptKey).Sign(receipt.Claim{})
+		return receipt.NewVerifier(control.ReceiptKey, control.PreviousReceiptKey).Verify(storage.Identity.NodeID, receipt.Claim{}, signature[:])
+	}
+	previous := loadNode("s0")
+	renewedCount, err := directory.RotateReceiptKey()
+	require.NoError(t, err)
+	require.Equal(t, 4, renewedCount)
+	require.True(t, isAccepted(previous))
+	require.True(t, isAccepted(loadNode("s0")))
+
+	_, err = directory.Renew([]string{"c0"})
+	require.NoError(t, err)
+	require.False(t, isAccepted(previous))
+	require.True(t, isAccepted(loadNode("s0")))
+	previous.ReceiptKey = receipt.DeriveNodeKey(nil, previous.Identity.NodeID)
+	require.False(t, isAccepted(previous), "an absent previous_receipt_key must not count as an empty key")
 }

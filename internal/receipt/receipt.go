@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash"
+	"slices"
 	"sync"
 
 	"github.com/corvane/certkv/internal/body"
@@ -63,19 +64,32 @@ func (s *Signer) Sign(claim Claim) [SignatureSize]byte {
 
 // Verifier checks the receipts of every storage node. It is safe for concurrent use.
 type Verifier struct {
-	masterKey []byte
-	signers   sync.Map // node id to *Signer
+	masterKeys [][]byte
+	signers    sync.Map // node id to []*Signer, one per master key
 }
 
-// NewVerifier returns a Verifier for masterKey.
-func NewVerifier(masterKey []byte) *Verifier { return &Verifier{masterKey: masterKey} }
+// NewVerifier returns a Verifier that accepts each of masterKeys, except empty ones.
+func NewVerifier(masterKeys ...[]byte) *Verifier {
+	return &Verifier{masterKeys: slices.DeleteFunc(slices.Clone(masterKeys), func(key []byte) bool { return len(key) == 0 })}
+}
 
 // Verify reports whether nodeID signed claim. nodeID must be in the map, which bounds the cached keys.
 func (v *Verifier) Verify(nodeID uint32, claim Claim, signature []byte) bool {
-	signer, ok := v.signers.Load(nodeID)
-	if !ok {
-		signer, _ = v.signers.LoadOrStore(nodeID, NewSigner(DeriveNodeKey(v.masterKey, nodeID)))
+	for _, signer := range v.getSigners(nodeID) {
+		if expected := signer.Sign(claim); hmac.Equal(expected[:], signature) {
+			return true
+		}
 	}
-	expected := signer.(*Signer).Sign(claim)
-	return hmac.Equal(expected[:], signature)
+	return false
+}
+
+func (v *Verifier) getSigners(nodeID uint32) (signers []*Signer) {
+	if cached, ok := v.signers.Load(nodeID); ok {
+		return cached.([]*Signer)
+	}
+	for _, masterKey := range v.masterKeys {
+		signers = append(signers, NewSigner(DeriveNodeKey(masterKey, nodeID)))
+	}
+	v.signers.Store(nodeID, signers)
+	return signers
 }

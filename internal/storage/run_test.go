@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"log/slog"
 	"os"
@@ -37,6 +38,8 @@ type fakeControl struct {
 
 	mutex               sync.Mutex
 	isRegistrationHeld  bool
+	heldEpochFloor      uint64 // the floor of later maps, if it is not 0
+	reportCount         int
 	heldAddress         string
 	references          []byte
 	orders              []*wire.ReconcileOrder
@@ -70,12 +73,12 @@ func (f *fakeControl) issueCredentials(name string, role credentials.Role) *cred
 	return issued
 }
 
-// publishDelta publishes the next epoch, and fences it at once.
+// publishDelta publishes the next epoch, and fences it at once unless the floor is held.
 func (f *fakeControl) publishDelta(delta *wire.MapDelta) uint64 {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	delta.Epoch = f.maps.Get().Epoch + 1
-	delta.EpochFloor = delta.Epoch
+	delta.EpochFloor = cmp.Or(f.heldEpochFloor, delta.Epoch)
 	if err := f.maps.Apply(delta); err != nil {
 		panic(err)
 	}
@@ -107,7 +110,7 @@ func (f *fakeControl) registerHandlers(server *rpc.Server) {
 	wire.Heartbeat.Handle(server, func(_ context.Context, call *rpc.Incoming, request *wire.HeartbeatRequest) (*wire.HeartbeatResponse, error) {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		f.lastStatsByNodeID[call.Peer.NodeID] = request.Storage
+		f.lastStatsByNodeID[call.Peer.NodeID], f.reportCount = request.Storage, f.reportCount+len(request.Reports)
 		return &wire.HeartbeatResponse{Orders: f.orders, MustRegister: f.maps.Get().Nodes[call.Peer.NodeID].Incarnation != request.Incarnation}, nil
 	})
 	wire.ListReferences.Handle(server, func(context.Context, *rpc.Incoming, *wire.ListReferencesRequest) (*wire.ListReferencesResponse, error) {
@@ -128,6 +131,7 @@ func (f *fakeControl) waitForStats(nodeID uint32, isExpected func(*wire.StorageS
 type runningNode struct {
 	control   *fakeControl
 	id        uint32
+	issued    *credentials.Node
 	directory string
 	stop      func()
 }
@@ -135,8 +139,12 @@ type runningNode struct {
 func (f *fakeControl) startNode() *runningNode {
 	issued := f.issueCredentials(string(f.nextStorageNodeName), credentials.RoleStorage)
 	f.nextStorageNodeName++
+	return f.startProcess(issued, f.t.TempDir())
+}
+
+func (f *fakeControl) startProcess(issued *credentials.Node, directory string) *runningNode {
 	ctx, cancel := context.WithCancel(context.Background())
-	started, result := &runningNode{control: f, id: issued.Identity.NodeID, directory: f.t.TempDir()}, make(chan error, 1)
+	started, result := &runningNode{control: f, id: issued.Identity.NodeID, issued: issued, directory: directory}, make(chan error, 1)
 	go func() {
 		result <- Run(ctx, node.Config{Credentials: issued, ListenAddress: "127.0.0.1:0"}, Options{DataDirectory: started.directory})
 	}()
@@ -264,6 +272,30 @@ func TestOrdersRepairCollectAndCompact(t *testing.T) {
 	for _, started := range nodes {
 		require.Equal(t, live.Data, started.fetchBody(live.Hash))
 	}
+}
+
+// A put whose receipt predates the restart can commit until its epoch is fenced.
+func TestRestartedNodeKeepsUnlistedCopiesUntilTheNextFence(t *testing.T) {
+	t.Parallel()
+	f, value := startFakeControl(t), newBody(1, 100)
+	stopped := f.startServingNodes(1)[0]
+	stopped.storeBody(value)
+	stopped.stop()
+	f.runLocked(func() {
+		f.heldEpochFloor = f.maps.Get().Epoch
+		f.orders = []*wire.ReconcileOrder{{Prefix: body.Prefix{}.Encode(), MinEpochFloor: f.heldEpochFloor}}
+	})
+	restarted := f.startProcess(stopped.issued, stopped.directory)
+	require.Eventually(t, func() (hasReported bool) {
+		f.runLocked(func() { hasReported = f.reportCount > 0 })
+		return hasReported
+	}, waitTimeout, pollInterval)
+	require.Equal(t, value.Data, restarted.fetchBody(value.Hash))
+
+	f.runLocked(func() { f.heldEpochFloor = 0 })
+	epochFloor := f.publishDelta(&wire.MapDelta{})
+	f.runLocked(func() { f.orders = []*wire.ReconcileOrder{{Prefix: body.Prefix{}.Encode(), MinEpochFloor: epochFloor}} })
+	f.waitForStats(restarted.id, func(stats *wire.StorageStats) bool { return stats.BodyCount == 0 })
 }
 
 func TestShutdownFinishesRequests(t *testing.T) {

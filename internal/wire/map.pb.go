@@ -235,10 +235,12 @@ type Node struct {
 	// The epoch in which the node last became up again after missing heartbeats, and so perhaps writes.
 	ReturnedEpoch uint64 `protobuf:"varint,12,opt,name=returned_epoch,json=returnedEpoch,proto3" json:"returned_epoch,omitempty"`
 	// The root group's clock at the last change of state.
-	StateChangedMs int64  `protobuf:"varint,13,opt,name=state_changed_ms,json=stateChangedMs,proto3" json:"state_changed_ms,omitempty"`
-	ModifiedEpoch  uint64 `protobuf:"varint,15,opt,name=modified_epoch,json=modifiedEpoch,proto3" json:"modified_epoch,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	StateChangedMs int64 `protobuf:"varint,13,opt,name=state_changed_ms,json=stateChangedMs,proto3" json:"state_changed_ms,omitempty"`
+	// The NotBefore, in Unix seconds, of the newest certificate that has registered. Older ones are revoked.
+	CertificateStart int64  `protobuf:"varint,14,opt,name=certificate_start,json=certificateStart,proto3" json:"certificate_start,omitempty"`
+	ModifiedEpoch    uint64 `protobuf:"varint,15,opt,name=modified_epoch,json=modifiedEpoch,proto3" json:"modified_epoch,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -358,6 +360,13 @@ func (x *Node) GetReturnedEpoch() uint64 {
 func (x *Node) GetStateChangedMs() int64 {
 	if x != nil {
 		return x.StateChangedMs
+	}
+	return 0
+}
+
+func (x *Node) GetCertificateStart() int64 {
+	if x != nil {
+		return x.CertificateStart
 	}
 	return 0
 }
@@ -1021,7 +1030,7 @@ var File_internal_wire_map_proto protoreflect.FileDescriptor
 const file_internal_wire_map_proto_rawDesc = "" +
 	"\n" +
 	"\x17internal/wire/map.proto\x12\x06certkv\"\a\n" +
-	"\x05Empty\"\xe0\x03\n" +
+	"\x05Empty\"\x8d\x04\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -1037,7 +1046,8 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"isDraining\x12*\n" +
 	"\x11is_in_maintenance\x18\v \x01(\bR\x0fisInMaintenance\x12%\n" +
 	"\x0ereturned_epoch\x18\f \x01(\x04R\rreturnedEpoch\x12(\n" +
-	"\x10state_changed_ms\x18\r \x01(\x03R\x0estateChangedMs\x12%\n" +
+	"\x10state_changed_ms\x18\r \x01(\x03R\x0estateChangedMs\x12+\n" +
+	"\x11certificate_start\x18\x0e \x01(\x03R\x10certificateStart\x12%\n" +
 	"\x0emodified_epoch\x18\x0f \x01(\x04R\rmodifiedEpoch\"\xb9\x01\n" +
 	"\x0ePlacementGroup\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\rR\x06prefix\x12\x18\n" +

@@ -55,6 +55,7 @@ func (m *Node) CloneVT() *Node {
 	r.IsInMaintenance = m.IsInMaintenance
 	r.ReturnedEpoch = m.ReturnedEpoch
 	r.StateChangedMs = m.StateChangedMs
+	r.CertificateStart = m.CertificateStart
 	r.ModifiedEpoch = m.ModifiedEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -360,6 +361,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.StateChangedMs != that.StateChangedMs {
+		return false
+	}
+	if this.CertificateStart != that.CertificateStart {
 		return false
 	}
 	if this.ModifiedEpoch != that.ModifiedEpoch {
@@ -780,6 +784,11 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ModifiedEpoch))
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.CertificateStart != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CertificateStart))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.StateChangedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StateChangedMs))
@@ -1529,6 +1538,9 @@ func (m *Node) SizeVT() (n int) {
 	if m.StateChangedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StateChangedMs))
 	}
+	if m.CertificateStart != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CertificateStart))
+	}
 	if m.ModifiedEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ModifiedEpoch))
 	}
@@ -2145,6 +2157,25 @@ func (m *Node) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StateChangedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CertificateStart", wireType)
+			}
+			m.CertificateStart = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CertificateStart |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4205,6 +4236,25 @@ func (m *Node) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StateChangedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CertificateStart", wireType)
+			}
+			m.CertificateStart = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CertificateStart |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -117,3 +117,26 @@ func TestDeposedLeaderDoesNotAnswerAheadOfItsSuccessor(t *testing.T) {
 	require.NoError(t, put.err)
 	require.Equal(t, committed, put.response.Results[0].Status)
 }
+
+// Repair pulls only what a list names, so a list without an acknowledged put would leave its body with fewer copies.
+func TestLaggingFollowerListsEveryCommittedReference(t *testing.T) {
+	const leader, follower = 1, 2
+	s := startSimulatedGroup(t)
+	s.moveLeadership(leader)
+	s.RunFor(time.Second)
+	s.TaskDelay = func(nodeID uint32, name string) time.Duration {
+		if nodeID == follower && name == "apply" {
+			return 2 * time.Second
+		}
+		return 0
+	}
+	s.fixture.runtime.now = s.Now()
+	put := startCall(s.fixture, s.services[leader].Commit, &wire.CommitRequest{GroupId: firstGroup, Writes: []*wire.Write{s.fixture.newPut("key", "value")}})
+	s.waitUntilDone(&put.isDone)
+	require.NoError(t, put.err)
+
+	list := startCall(s.fixture, s.services[follower].ListReferences, &wire.ListReferencesRequest{GroupId: firstGroup, Prefixes: []uint32{1}})
+	s.waitUntilDone(&list.isDone)
+	require.NoError(t, list.err)
+	require.Equal(t, encodeReferences("value"), list.response.References[0])
+}

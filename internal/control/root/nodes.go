@@ -41,6 +41,7 @@ func (t *transaction) registerNode(request *wire.Node) error {
 	node := t.editNode(request.Id)
 	node.Name, node.Role, node.Domain = request.Name, request.Role, request.Domain
 	node.Address, node.Incarnation, node.CapacityBytes = request.Address, request.Incarnation, request.CapacityBytes
+	node.CertificateStart = max(node.CertificateStart, request.CertificateStart)
 	node.State, node.StateChangedMs, node.RegisteredEpoch = wire.NodeState_NODE_STATE_UP, t.Header.ClockMs, t.Map.Epoch
 	if node.Role == wire.Role_ROLE_STORAGE {
 		t.requestFence()
