@@ -10,6 +10,7 @@ import (
 	"github.com/corvane/certkv/internal/display"
 	"github.com/corvane/certkv/internal/fileutil"
 	"github.com/corvane/certkv/internal/transfer"
+	"github.com/corvane/certkv/internal/tuning"
 )
 
 const (
@@ -68,7 +69,7 @@ func newGetCommand() *cobra.Command {
 		case call.isJSON:
 			line, err := transfer.EncodeRecord(item)
 			if err == nil {
-				_, err = call.command.OutOrStdout().Write(line)
+				_, err = call.command.OutOrStdout().Write(display.EscapeJSON(line))
 			}
 			return err
 		case path != "" && path != "-":
@@ -168,5 +169,10 @@ func newExportCommand() *cobra.Command {
 func addTransferFlags(command *cobra.Command, options *transfer.Options, prefixUsage string) {
 	command.Flags().StringVar(&options.Prefix, "prefix", "", prefixUsage)
 	command.Flags().IntVar(&options.Concurrency, "concurrency", transfer.DefaultConcurrency, "number of requests in flight")
+	// Page faults of new buffers were most of the CPU time of large transfers.
+	command.PreRun = func(*cobra.Command, []string) {
+		tuning.UseHugePages(1 << 30)
+		tuning.SetHeadroom(50, 64<<20)
+	}
 	command.Flags().BoolVar(&options.IsRestart, "restart", false, "start from the beginning after an interruption")
 }

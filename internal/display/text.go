@@ -66,14 +66,19 @@ func EncodeJSON(value any, indent string) ([]byte, error) {
 	if err := encoder.Encode(value); err != nil {
 		return nil, err
 	}
+	return EscapeJSON(buffer.Bytes()), nil
+}
+
+// EscapeJSON returns valid JSON with its unprintable characters escaped.
+func EscapeJSON(encoded []byte) []byte {
 	var escaped []byte
-	for rest := buffer.Bytes(); ; {
+	for rest := encoded; ; {
 		index := bytes.IndexFunc(rest, func(character rune) bool { return character > '~' && !strconv.IsGraphic(character) })
 		if index < 0 && escaped == nil {
-			return rest, nil
+			return rest
 		}
 		if index < 0 {
-			return append(escaped, rest...), nil
+			return append(escaped, rest...)
 		}
 		character, size := utf8.DecodeRune(rest[index:])
 		escaped, rest = append(escaped, rest[:index]...), rest[index+size:]

@@ -7,15 +7,23 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"path/filepath"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/corvane/certkv/client"
+	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/display"
 	"github.com/corvane/certkv/internal/fileutil"
 )
 
-const partialSuffix = ".partial"
+const (
+	partialSuffix  = ".partial"
+	bufferBytes    = 256 << 10
+	writebackBytes = 8 << 20
+)
 
 // exportPosition is how far an export has come.
 type exportPosition struct {
@@ -41,7 +49,7 @@ func Export(ctx context.Context, tenant *client.Client, options Options) (*Summa
 	if err != nil {
 		return nil, err
 	}
-	summary, err := writeExport(ctx, tenant, file, options, position)
+	summary, err := writeExport(ctx, tenant, &writebackFile{file: file}, options, position)
 	if err != nil && position.keyCount+summary.KeyCount == 0 {
 		return nil, errors.Join(err, os.Remove(file.Name()))
 	}
@@ -63,7 +71,7 @@ func ExportToStream(ctx context.Context, tenant *client.Client, output io.Writer
 		return nil, err
 	}
 	if display.IsTerminal(output) {
-		options.Messages = io.Discard
+		options.Messages, options.isTerminal = io.Discard, true
 	}
 	return writeExport(ctx, tenant, output, options, exportPosition{})
 }
@@ -85,28 +93,49 @@ func seekToResume(file *os.File, options Options) (position exportPosition, err 
 	return position, err
 }
 
-func findResumePosition(partial io.Reader, options Options) (position exportPosition, err error) {
-	for reader := bufio.NewReaderSize(partial, bufferBytes); ; {
-		line, err := readLine(reader)
-		if errors.Is(err, io.EOF) {
-			return position, nil
-		}
-		if err != nil {
-			return position, err
-		}
-		parsed, err := parsePair(bytes.TrimSpace(line), "")
-		switch {
-		case position.sizeBytes == 0:
-			if err != nil || parsed.marker.Source != options.computeFingerprint(nil) {
-				return position, errors.New("the file was not started with this token and prefix; pass --restart to replace it")
-			}
-		case err != nil || parsed.isMarker():
-			return position, nil
-		default:
-			position.keyCount, position.lastKey = position.keyCount+1, parsed.key
-		}
-		position.sizeBytes += int64(len(line))
+func findResumePosition(partial *os.File, options Options) (position exportPosition, err error) {
+	content, err := mapFile(partial)
+	if err != nil {
+		return position, err
 	}
+	defer content.Close()
+	err = guardMapping(func() error {
+		for line := range bytes.Lines(content) {
+			if !bytes.HasSuffix(line, []byte("\n")) {
+				break
+			}
+			parsed, err := parsePair(bytes.TrimSpace(line), "")
+			switch {
+			case position.sizeBytes == 0:
+				if err != nil || parsed.marker.Source != options.computeFingerprint(nil) {
+					return errors.New("the file was not started with this token and prefix; pass --restart to replace it")
+				}
+			case err != nil || parsed.isMarker():
+				return nil
+			default:
+				position.keyCount, position.lastKey = position.keyCount+1, parsed.key
+				buffer.Put(parsed.value)
+			}
+			position.sizeBytes += int64(len(line))
+		}
+		return nil
+	})
+	return position, err
+}
+
+// writebackFile starts to write its data to disk early, so that the final fsync has little left to do.
+type writebackFile struct {
+	file          *os.File
+	unsyncedBytes int
+}
+
+func (f *writebackFile) Write(data []byte) (int, error) {
+	count, err := f.file.Write(data)
+	if f.unsyncedBytes += count; f.unsyncedBytes >= writebackBytes {
+		f.unsyncedBytes = 0
+		_ = unix.SyncFileRange(int(f.file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE) // the fsync reports errors
+	}
+	return count, err
 }
 
 // writeExport returns a summary with an error too.
@@ -145,7 +174,9 @@ type exportLine struct {
 func writeRecords(ctx context.Context, tenant *client.Client, output io.Writer, options Options, startAfter string, summary *Summary) error {
 	bar := options.newProgressBar("exporting", estimateKeyCount(ctx, tenant, options)-summary.ResumedCount)
 	defer bar.Close()
-	entries := tenant.List(ctx, client.ListOptions{Prefix: options.Prefix, StartAfter: startAfter})
+	entries := readAhead(ctx, client.MaxListLimit, func(ctx context.Context) iter.Seq2[client.Entry, error] {
+		return tenant.List(ctx, client.ListOptions{Prefix: options.Prefix, StartAfter: startAfter})
+	})
 	prepare := func(entry client.Entry) job[exportLine] {
 		return job[exportLine]{entry.Size, func() (exportLine, error) { return fetchLine(ctx, tenant, entry.Key) }}
 	}
@@ -156,9 +187,13 @@ func writeRecords(ctx context.Context, tenant *client.Client, output io.Writer, 
 		if line.text == nil {
 			continue
 		}
+		if options.isTerminal {
+			line.text = display.EscapeJSON(line.text)
+		}
 		if _, err := output.Write(line.text); err != nil {
 			return err
 		}
+		buffer.Put(line.text)
 		summary.KeyCount++
 		summary.ValueBytes += line.valueBytes
 		_ = bar.Add(1)
@@ -188,5 +223,6 @@ func fetchLine(ctx context.Context, tenant *client.Client, key string) (exportLi
 	}
 	item.Version = 0
 	text, err := EncodeRecord(item)
+	buffer.Put(item.Value)
 	return exportLine{text, item.Size}, err
 }

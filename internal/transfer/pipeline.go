@@ -3,10 +3,15 @@ package transfer
 import (
 	"context"
 	"iter"
+	"sync/atomic"
 )
 
-// maxBytesInFlight bounds the inputs of the jobs of one pipeline stage.
-const maxBytesInFlight = 192 << 20
+const (
+	// maxBytesInFlight bounds the inputs of the jobs of one pipeline stage.
+	maxBytesInFlight = 256 << 20
+	// Results wait behind the oldest job, up to this many per concurrent job, so that one slow job stalls no other.
+	windowFactor = 8
+)
 
 type job[Result any] struct {
 	sizeBytes int64
@@ -24,15 +29,31 @@ type startedJob[Result any] struct {
 type jobQueue[Result any] struct {
 	jobs      []*startedJob[Result]
 	sizeBytes int64
+	// slots has an element for each running job.
+	slots     chan struct{}
+	hasFailed atomic.Bool
 }
 
 func (q *jobQueue[Result]) start(next job[Result]) {
+	q.slots <- struct{}{}
 	started := &startedJob[Result]{sizeBytes: next.sizeBytes, done: make(chan struct{})}
 	q.jobs, q.sizeBytes = append(q.jobs, started), q.sizeBytes+next.sizeBytes
 	go func() {
-		defer close(started.done)
-		started.result, started.err = next.run()
+		if started.result, started.err = next.run(); started.err != nil {
+			q.hasFailed.Store(true)
+		}
+		close(started.done)
+		<-q.slots
 	}()
+}
+
+func (q *jobQueue[Result]) isOldestRunning() bool {
+	select {
+	case <-q.jobs[0].done:
+		return false
+	default:
+		return true
+	}
 }
 
 func (q *jobQueue[Result]) waitForOldest() (Result, error) {
@@ -57,7 +78,7 @@ func (q *jobQueue[Result]) yieldUntil(yield func(Result, error) bool, isDone fun
 // first error. prepare runs on the caller's goroutine. No job is running when the iteration ends.
 func mapInOrder[Input, Result any](ctx context.Context, inputs iter.Seq2[Input, error], concurrency int, prepare func(Input) job[Result]) iter.Seq2[Result, error] {
 	return func(yield func(Result, error) bool) {
-		var queue jobQueue[Result]
+		queue := jobQueue[Result]{slots: make(chan struct{}, concurrency)}
 		defer func() {
 			for _, started := range queue.jobs {
 				<-started.done
@@ -73,12 +94,43 @@ func mapInOrder[Input, Result any](ctx context.Context, inputs iter.Seq2[Input, 
 			}
 			next := prepare(input)
 			if !queue.yieldUntil(yield, func() bool {
-				return len(queue.jobs) < concurrency && queue.sizeBytes+next.sizeBytes <= maxBytesInFlight
+				return !queue.hasFailed.Load() && queue.isOldestRunning() && len(queue.jobs) < windowFactor*concurrency && queue.sizeBytes+next.sizeBytes <= maxBytesInFlight
 			}) {
 				return
 			}
 			queue.start(next)
 		}
 		queue.yieldUntil(yield, func() bool { return false })
+	}
+}
+
+// readAhead iterates over inputs on another goroutine, up to count elements ahead. It passes inputs a context that ends
+// with the iteration.
+func readAhead[Input any](ctx context.Context, count int, inputs func(context.Context) iter.Seq2[Input, error]) iter.Seq2[Input, error] {
+	type element struct {
+		input Input
+		err   error
+	}
+	return func(yield func(Input, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		elements := make(chan element, count)
+		go func() {
+			defer close(elements)
+			for input, err := range inputs(ctx) {
+				elements <- element{input, err}
+			}
+		}()
+		defer func() {
+			for cancel(); ; {
+				if _, isOpen := <-elements; !isOpen {
+					return
+				}
+			}
+		}()
+		for next := range elements {
+			if !yield(next.input, next.err) {
+				return
+			}
+		}
 	}
 }

@@ -1,17 +1,23 @@
 package transfer
 
 import (
+	"bufio"
+	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"iter"
-	"math"
 	"mime"
 	"os"
 	"path/filepath"
 	"runtime"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/internal/display"
@@ -33,55 +39,70 @@ func openSource(ctx context.Context, options ImportOptions) (source, error) {
 	if err != nil {
 		return nil, err
 	}
-	information, err := file.Stat()
-	if err == nil && information.Mode().IsRegular() {
-		return &fileSource{file, options.Path, options.Prefix}, nil
-	}
 	defer file.Close()
-	if err != nil {
+	information, err := file.Stat()
+	switch {
+	case err != nil:
 		return nil, err
+	case information.IsDir():
+		root, err := filepath.EvalSymlinks(options.Path)
+		return &directorySource{root, options.Prefix}, err
+	case information.Mode().IsRegular() && !isUTF16(file):
+		// Some file systems cannot map files.
+		if content, err := mapFile(file); err == nil {
+			return &fileSource{content, options.Path, options.Prefix}, nil
+		}
 	}
-	if !information.IsDir() {
-		return spoolInput(ctx, file, options.Path, options.Prefix)
-	}
-	root, err := filepath.EvalSymlinks(options.Path)
-	return &directorySource{root, options.Prefix}, err
+	return spoolInput(ctx, file, options.Path, options.Prefix)
 }
 
-// spoolInput copies a stream to a temporary file that has no name.
+func isUTF16(file io.ReaderAt) bool {
+	var mark [2]byte
+	_, _ = file.ReadAt(mark[:], 0) // a shorter file has no byte order mark
+	return mark == [2]byte{0xff, 0xfe} || mark == [2]byte{0xfe, 0xff}
+}
+
+// spoolInput copies a stream, as UTF-8, to a temporary file that has no name.
 func spoolInput(ctx context.Context, input io.Reader, name, keyPrefix string) (source, error) {
+	const bufferBytes = 256 << 10
 	file, err := os.CreateTemp("", "certkv-import-")
 	if err != nil {
 		return nil, err
 	}
-	if err = os.Remove(file.Name()); err == nil {
-		_, err = io.Copy(file, fileutil.NewCancelableReader(ctx, input))
+	defer file.Close()
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, err
 	}
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("copy %s to a temporary file: %w", name, err), file.Close())
+	output := bufio.NewWriterSize(file, bufferBytes)
+	text := transform.NewReader(bufio.NewReaderSize(fileutil.NewCancelableReader(ctx, input), bufferBytes), unicode.BOMOverride(transform.Nop))
+	// The wrapper hides ReadFrom, with which the writer would bypass its buffer.
+	_, err = io.Copy(struct{ io.Writer }{output}, text)
+	if err = cmp.Or(err, output.Flush()); err != nil {
+		return nil, fmt.Errorf("copy %s to a temporary file: %w", name, err)
 	}
-	return &fileSource{file, name, keyPrefix}, nil
+	content, err := mapFile(file)
+	return &fileSource{content, name, keyPrefix}, err
 }
 
 type fileSource struct {
-	file            *os.File
+	content         mappedFile
 	name, keyPrefix string
 }
 
-func (s *fileSource) Close() error { return s.file.Close() }
+func (s *fileSource) Close() error { return s.content.Close() }
 
 func (s *fileSource) readPairs(ctx context.Context, digest, _ io.Writer) iter.Seq2[*pair, error] {
-	records := splitRecords(io.TeeReader(io.NewSectionReader(s.file, 0, math.MaxInt64), digest))
 	return func(yield func(*pair, error) bool) {
 		isInsideExport := false
-		for parsed, err := range mapInOrder(ctx, records, 4*runtime.GOMAXPROCS(0), s.prepareParse) {
-			switch {
-			case err != nil:
+		for parsed, err := range mapInOrder(ctx, splitRecords(s.content), runtime.GOMAXPROCS(0), s.prepareParse) {
+			if err != nil {
 				yield(nil, fmt.Errorf("%s: %w", s.name, err))
 				return
-			case parsed.isMarker():
+			}
+			_, _ = digest.Write(binary.LittleEndian.AppendUint64(nil, parsed.checksum)) // a hash never fails
+			if parsed.isMarker() {
 				isInsideExport = !parsed.marker.IsComplete
-			case !yield(parsed, nil):
+			} else if !yield(parsed, nil) {
 				return
 			}
 		}
@@ -91,13 +112,17 @@ func (s *fileSource) readPairs(ctx context.Context, digest, _ io.Writer) iter.Se
 	}
 }
 
-func (s *fileSource) prepareParse(record rawRecord) job[*pair] {
-	return job[*pair]{int64(len(record.text)), func() (*pair, error) {
-		parsed, err := parsePair(record.text, s.keyPrefix)
-		if err != nil {
-			return nil, newLineError(record.lineNumber, err)
-		}
-		return parsed, nil
+func (s *fileSource) prepareParse(record span) job[*pair] {
+	return job[*pair]{int64(record.end - record.start), func() (parsed *pair, err error) {
+		err = guardMapping(func() (err error) {
+			text := s.content[record.start:record.end]
+			if parsed, err = parsePair(text, s.keyPrefix); err != nil {
+				return newRecordError(s.content, record, err)
+			}
+			parsed.checksum = xxhash.Sum64(text)
+			return nil
+		})
+		return parsed, err
 	}}
 }
 

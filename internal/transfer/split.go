@@ -1,163 +1,124 @@
 package transfer
 
 import (
-	"bufio"
 	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"iter"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/corvane/certkv/client"
+	"github.com/corvane/certkv/internal/jsonstring"
 )
 
 const (
 	// maxRecordBytes has room for the largest value with every byte written as a \u escape.
 	maxRecordBytes = 6*client.MaxValueBytes + 1<<20
-	bufferBytes    = 256 << 10
 	jsonWhitespace = " \t\r\n"
+	// Files that were concatenated have a byte order mark at the start of each part.
+	linePadding = jsonWhitespace + "\ufeff"
 )
 
-var errRecordTooLarge = fmt.Errorf("the record exceeds %d bytes", maxRecordBytes)
-
-// rawRecord is the text of one JSON value and the line on which it starts.
-type rawRecord struct {
-	text       []byte
-	lineNumber int
-}
-
-func newLineError(lineNumber int, cause error) error {
-	return fmt.Errorf("line %d: %w", lineNumber, cause)
-}
+// span is the position of one unchecked JSON value in a file.
+type span struct{ start, end int }
 
 // splitRecords yields the elements of a JSON array, or the lines of JSON Lines that are not blank.
-func splitRecords(source io.Reader) iter.Seq2[rawRecord, error] {
-	return func(yield func(rawRecord, error) bool) {
-		text := bufio.NewReaderSize(transform.NewReader(bufio.NewReaderSize(source, bufferBytes), unicode.BOMOverride(transform.Nop)), bufferBytes)
-		for lineNumber := 1; ; {
-			character, err := text.ReadByte()
+func splitRecords(content mappedFile) iter.Seq2[span, error] {
+	return func(yield func(span, error) bool) {
+		err := guardMapping(func() error {
+			start := skipCharacters(content, 0, linePadding)
 			switch {
-			case errors.Is(err, io.EOF):
-				yield(rawRecord{}, errors.New("the file is empty"))
-				return
-			case err != nil:
-				yield(rawRecord{}, err)
-				return
-			case character == '\n':
-				lineNumber++
-			case bytes.IndexByte([]byte(jsonWhitespace), character) < 0:
-				_ = text.UnreadByte()
-				if character == '[' {
-					newArrayReader(text, lineNumber).split(yield)
-				} else {
-					splitLines(text, lineNumber, yield)
-				}
-				return
+			case start == len(content):
+				return errors.New("the file is empty")
+			case content[start] == '[':
+				return splitArray(content, start+1, yield)
+			}
+			splitLines(content, start, yield)
+			return nil
+		})
+		if err != nil {
+			yield(span{}, err)
+		}
+	}
+}
+
+func skipCharacters(content []byte, offset int, characters string) int {
+	return len(content) - len(bytes.TrimLeft(content[offset:], characters))
+}
+
+func splitLines(content []byte, start int, yield func(span, error) bool) {
+	for start < len(content) {
+		line, _, _ := bytes.Cut(content[start:], []byte("\n"))
+		if !yield(span{start, start + len(bytes.TrimRight(line, linePadding))}, nil) {
+			return
+		}
+		start = skipCharacters(content, start+len(line), linePadding)
+	}
+}
+
+// splitArray starts behind the opening bracket.
+func splitArray(content []byte, offset int, yield func(span, error) bool) error {
+	for isFirst := true; ; isFirst = false {
+		offset = skipCharacters(content, offset, jsonWhitespace)
+		switch {
+		case offset == len(content):
+			return newLineError(content, offset, errors.New("the file ends inside the array"))
+		case content[offset] == ']':
+			if offset = skipCharacters(content, offset+1, jsonWhitespace); offset < len(content) {
+				return newLineError(content, offset, errors.New("text follows the end of the array"))
+			}
+			return nil
+		case !isFirst && content[offset] != ',':
+			return newLineError(content, offset, errors.New("expected comma after array element"))
+		case !isFirst:
+			offset = skipCharacters(content, offset+1, jsonWhitespace)
+		}
+		end := findValueEnd(content, offset)
+		if end > offset && !yield(span{offset, end}, nil) {
+			return nil
+		}
+		offset = end
+	}
+}
+
+// findValueEnd matches brackets and quotes only, and leaves syntax errors to the parser of the record.
+func findValueEnd(content []byte, start int) int {
+	depth := 0
+	for offset := start; offset < len(content); offset++ {
+		switch content[offset] {
+		case '"':
+			length := jsonstring.FindEnd(content[offset+1:])
+			if length < 0 {
+				return len(content)
+			}
+			offset += 1 + length
+		case '{', '[':
+			depth++
+		case '}', ']':
+			if depth == 0 {
+				return max(offset, start+1)
+			}
+			if depth--; depth == 0 {
+				return offset + 1
+			}
+		case ',':
+			if depth == 0 {
+				return max(offset, start+1)
 			}
 		}
 	}
+	return len(content)
 }
 
-// readLine returns the next line with its newline, or the rest of the input with io.EOF. bufio.Scanner would search
-// a long line from its start after every short read, which takes quadratic time.
-func readLine(source *bufio.Reader) ([]byte, error) {
-	var fragments [][]byte
-	for sizeBytes := 0; sizeBytes <= maxRecordBytes; {
-		fragment, err := source.ReadSlice('\n')
-		if !errors.Is(err, bufio.ErrBufferFull) {
-			return bytes.Join(append(fragments, fragment), nil), err
-		}
-		fragments, sizeBytes = append(fragments, bytes.Clone(fragment)), sizeBytes+len(fragment)
+// newRecordError names the line of the syntax error in a record, if it has one, and otherwise the record's first line.
+func newRecordError(content []byte, record span, cause error) error {
+	offset := record.start
+	if syntaxErr, ok := errors.AsType[*json.SyntaxError](cause); ok {
+		offset += max(int(syntaxErr.Offset)-1, 0)
 	}
-	return nil, errRecordTooLarge
+	return newLineError(content, offset, cause)
 }
 
-func splitLines(source *bufio.Reader, lineNumber int, yield func(rawRecord, error) bool) {
-	for ; ; lineNumber++ {
-		line, err := readLine(source)
-		if err != nil && !errors.Is(err, io.EOF) {
-			yield(rawRecord{}, newLineError(lineNumber, err))
-			return
-		}
-		// Files that were concatenated have a byte order mark at the start of each part.
-		line = bytes.Trim(line, jsonWhitespace+"\ufeff")
-		if len(line) > 0 && !yield(rawRecord{line, lineNumber}, nil) || err != nil {
-			return
-		}
-	}
-}
-
-// arrayReader streams the elements of a JSON array. The decoder reports offsets, so it keeps the text that has been
-// read but not yet consumed, to turn them into line numbers.
-type arrayReader struct {
-	source        io.Reader
-	decoder       *json.Decoder
-	pending       []byte
-	pendingOffset int64
-	lineNumber    int // of pending[0]
-}
-
-func newArrayReader(source io.Reader, lineNumber int) *arrayReader {
-	reader := &arrayReader{source: source, lineNumber: lineNumber}
-	reader.decoder = json.NewDecoder(reader)
-	return reader
-}
-
-func (r *arrayReader) Read(buffer []byte) (int, error) {
-	if len(r.pending) > maxRecordBytes {
-		return 0, errRecordTooLarge
-	}
-	byteCount, err := r.source.Read(buffer)
-	r.pending = append(r.pending, buffer[:byteCount]...)
-	return byteCount, err
-}
-
-// advanceTo returns the line number of offset, which must not decrease between calls.
-func (r *arrayReader) advanceTo(offset int64) int {
-	consumedBytes := offset - r.pendingOffset
-	r.lineNumber += bytes.Count(r.pending[:consumedBytes], []byte("\n"))
-	r.pending, r.pendingOffset = r.pending[consumedBytes:], offset
-	return r.lineNumber
-}
-
-func (r *arrayReader) split(yield func(rawRecord, error) bool) {
-	_, err := r.decoder.Token()
-	for err == nil && r.decoder.More() {
-		var element json.RawMessage
-		if err = r.decoder.Decode(&element); err == nil {
-			lineNumber := r.advanceTo(r.decoder.InputOffset() - int64(len(element)))
-			r.advanceTo(r.decoder.InputOffset())
-			if !yield(rawRecord{element, lineNumber}, nil) {
-				return
-			}
-		}
-	}
-	if err == nil {
-		_, err = r.decoder.Token()
-	}
-	if err == nil {
-		r.decoder.More() // skips whitespace
-		end := r.decoder.InputOffset()
-		if _, err := r.decoder.Token(); !errors.Is(err, io.EOF) {
-			yield(rawRecord{}, newLineError(r.advanceTo(end), errors.New("text follows the end of the array")))
-		}
-		return
-	}
-	yield(rawRecord{}, r.locateError(err))
-}
-
-func (r *arrayReader) locateError(err error) error {
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return newLineError(r.advanceTo(r.pendingOffset+int64(len(r.pending))), errors.New("the file ends inside the array"))
-	}
-	r.advanceTo(r.decoder.InputOffset())
-	// The offset in a streaming decoder's error omits the tokens, so parse the failed element again by itself.
-	if syntaxErr, ok := errors.AsType[*json.SyntaxError](json.Unmarshal(r.pending, new(json.RawMessage))); ok && syntaxErr.Error() == err.Error() {
-		r.advanceTo(r.pendingOffset + max(syntaxErr.Offset-1, 0))
-	}
-	return newLineError(r.lineNumber, err)
+func newLineError(content []byte, offset int, cause error) error {
+	return fmt.Errorf("line %d: %w", 1+bytes.Count(content[:offset], []byte("\n")), cause)
 }

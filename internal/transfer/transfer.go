@@ -32,6 +32,8 @@ type Options struct {
 	Token string
 	// Messages receives notices and, if it is a terminal, a progress bar.
 	Messages io.Writer
+	// isTerminal makes an export escape unprintable characters.
+	isTerminal bool
 }
 
 func (o Options) validate() error {

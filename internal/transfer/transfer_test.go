@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -16,6 +17,7 @@ import (
 	"sync"
 	"testing"
 	"time"
+	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
@@ -103,10 +105,14 @@ func TestImportAcceptsFilesAsPeopleSaveThem(t *testing.T) {
 		for _, text := range []string{
 			clean, "\ufeff" + clean, strings.ReplaceAll(clean, "\n", "\r\n"), "\n \n" + strings.ReplaceAll(clean, "\n", "\n\t\n"), strings.TrimSpace(clean), utf16Text,
 		} {
-			gateway, tenant := startGateway(t)
-			_, err := importText(t, tenant, t.TempDir(), text)
-			require.NoError(t, err, "%q", text)
-			require.Equal(t, map[string]string{"é": "a\r\nb", "k": "\xff"}, gateway.getValues())
+			path := filepath.Join(t.TempDir(), "records.json")
+			require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+			for _, path := range []string{path, "-"} {
+				gateway, tenant := startGateway(t)
+				_, err := Import(t.Context(), tenant, ImportOptions{Options: newOptions(path), Input: strings.NewReader(text), CheckpointDirectory: t.TempDir()})
+				require.NoError(t, err, "%q", text)
+				require.Equal(t, map[string]string{"é": "a\r\nb", "k": "\xff"}, gateway.getValues())
+			}
 		}
 	}
 }
@@ -161,6 +167,50 @@ func TestLargeRecordsRoundTrip(t *testing.T) {
 	require.Equal(t, client.PutOptions{Metadata: []byte(`{"a":1,"value":"inner"}`), ExpiresAt: 2000000000}, parsed.options)
 }
 
+func TestLargeRecordsParseAsSmallOnesDo(t *testing.T) {
+	filler := strings.Repeat("QUJD", minLargeRecordBytes)
+	records := []string{
+		"{\n  \"key\": \"k\",\n  \"value\": \"%s\\u00e9\\ud83d\\ude42\\/\"\n}", `{"value":"%s\ud800","key":"k"}`, `{"key":"k","value":"%s","value":"later"}`,
+		`{"key":"k","value":"earlier","value":"%s"}`, `{"key":"k","value":"%s\/\/\/\/\r\nQQ==","base64":true}`, `{"key":"k","value":"%s\x"}`, `{"key":"k","value":"%s`,
+	}
+	for character := range utf8.RuneSelf {
+		inserted := strings.ReplaceAll(string(rune(character)), "%", "%%")
+		if character != '\r' && character != '\n' {
+			records = append(records, `{"key":"k","value":"%[1]s`+inserted+`AAA%[1]s","base64":true}`, `{"key":"k","value":"%[1]s`+inserted+`AAA%[1]s"}`)
+		}
+	}
+	for _, format := range records {
+		encoded := fmt.Appendf(nil, format, filler)
+		var standard Record
+		err := json.Unmarshal(encoded, &standard)
+		var expected []byte
+		if err == nil {
+			expected = []byte(*standard.Value)
+		}
+		if err == nil && standard.IsBase64 {
+			expected, err = base64.StdEncoding.DecodeString(*standard.Value)
+		}
+		parsed, parseErr := parsePair(encoded, "")
+		require.Equal(t, err == nil, parseErr == nil, "format is %q, errors are %v and %v", format, err, parseErr)
+		if err == nil {
+			require.Equal(t, expected, parsed.value, "format is %q", format)
+		}
+	}
+}
+
+func TestFileThatIsTruncatedWhileOpenGivesAnError(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "records.jsonl")
+	require.NoError(t, os.WriteFile(path, []byte(buildNumberedRecords(1000)), 0o600))
+	input, err := openSource(t.Context(), ImportOptions{Options: newOptions(path)})
+	require.NoError(t, err)
+	defer input.Close()
+	require.NoError(t, os.Truncate(path, 0))
+	_, _, err = checkSource(t.Context(), input, newOptions(path))
+	require.ErrorIs(t, err, errFileChanged)
+	_, err = input.(*fileSource).prepareParse(span{8000, 9000}).run()
+	require.ErrorIs(t, err, errFileChanged)
+}
+
 func TestImportKeepsLastValueAndSkipsExpired(t *testing.T) {
 	text := `{"key": "old", "value": "", "expiration": 1000}` + "\n"
 	for index := range 100 {
@@ -188,7 +238,9 @@ func TestImportContinuesOnlySameContent(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, step.expectedResumedCount, summary.ResumedCount)
 		require.Equal(t, int64(step.recordCount), summary.ResumedCount+summary.KeyCount)
-		require.Len(t, gateway.getValues(), step.recordCount)
+		for index := range step.recordCount {
+			require.Equal(t, fmt.Sprint("v", index), gateway.getValues()[fmt.Sprintf("k%03d", index)])
+		}
 	}
 }
 

@@ -1,0 +1,86 @@
+package jsonstring
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/stretchr/testify/require"
+)
+
+func TestNeedsEscapesChecksEveryByteAtEveryIndex(t *testing.T) {
+	for _, filler := range []string{"  ", "!!", "##", "\x7f\x7f", "\u0080", "\u00a2", "\u0700"} {
+		for index := range 20 {
+			for character := range 256 {
+				text := bytes.Repeat([]byte(filler), 10)
+				text[index] = byte(character)
+				require.Equal(t, character < ' ' || character == '"' || character == '\\', NeedsEscapes(text), "text is %q", text)
+			}
+		}
+	}
+}
+
+// FuzzAgainstLibrary treats input as a value and as the content of a string, also across the end of a block.
+func FuzzAgainstLibrary(f *testing.F) {
+	for _, seed := range []string{
+		"", "a", "é🙂", "\x00\x1f\x7f", "\b\f", "a\r\n\t", "\xff", `"`, `\`, `\\`, `\\"`, `\\\"`, `\"\\"a`, `\"#!`, `\/\b\f\n\r\t`, `\x`, `\u`, `\u00e`, `\u00zz`,
+		`\u0000\u00e9\uFFFD`, `\ud83d\ude42`, `\ud83d`, `\ude42\ud83d`, `\ud83dude42`, `\ud83d\n`, `\\u0041`,
+	} {
+		f.Add([]byte(seed))
+	}
+	f.Fuzz(func(t *testing.T, input []byte) {
+		checkInput(t, input)
+		for shift := range 4 {
+			checkInput(t, slices.Concat([]byte(`\"`+strings.Repeat("x", blockBytes-shift)), input))
+		}
+	})
+}
+
+func checkInput(t *testing.T, input []byte) {
+	hasControl := bytes.ContainsFunc(input, func(character rune) bool { return character < ' ' && !strings.ContainsRune("\t\n\r", character) })
+	require.Equal(t, utf8.Valid(input) && !hasControl, IsText(input))
+	if !utf8.Valid(input) {
+		return
+	}
+	quoted, err := jsontext.AppendQuote(nil, input)
+	require.NoError(t, err)
+	require.Equal(t, string(quoted), string(AppendEscaped([]byte(`"`), input))+`"`)
+	require.Equal(t, len(quoted)-2, FindEnd(append(quoted[1:], `,"next"`...)))
+	require.Equal(t, -1, FindEnd(quoted[1:len(quoted)-1]))
+
+	expected, err := jsontext.AppendUnquote([]byte("prefix"), `"`+string(input)+`"`)
+	actual, isValid := AppendUnescaped([]byte("prefix"), input)
+	require.Equal(t, err == nil, isValid, "error is %v", err)
+	if isValid {
+		require.Equal(t, expected, actual)
+	}
+}
+
+// BenchmarkConversion uses text in which one byte in 12, at random offsets, needs an escape.
+func BenchmarkConversion(b *testing.B) {
+	const alphabet = "\"\nabcdefghijklmnopqrstu "
+	text, output := make([]byte, 4<<20), make([]byte, 0, 8<<20)
+	for index := range text {
+		text[index] = alphabet[rand.N(len(alphabet))]
+	}
+	quoted := append(AppendEscaped([]byte(`"`), text), '"')
+	for name, convert := range map[string]func(){
+		"escape":           func() { AppendEscaped(output, text) },
+		"escape-library":   func() { _, _ = jsontext.AppendQuote(output, text) },
+		"unescape":         func() { AppendUnescaped(output, quoted[1:len(quoted)-1]) },
+		"unescape-library": func() { _, _ = jsontext.AppendUnquote(output, quoted) },
+		"find-end":         func() { FindEnd(quoted[1:]) },
+		"is-text":          func() { IsText(text) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			b.SetBytes(int64(len(text)))
+			for b.Loop() {
+				convert()
+			}
+		})
+	}
+}

@@ -1,0 +1,162 @@
+package transfer
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/segmentio/asm/base64"
+
+	"github.com/corvane/certkv/internal/buffer"
+	"github.com/corvane/certkv/internal/jsonstring"
+)
+
+const (
+	// The value of a record of at least minLargeRecordBytes bypasses encoding/json if it starts within maxValueOffset.
+	minLargeRecordBytes = 2 << 10
+	maxValueOffset      = 16 << 10
+)
+
+var valueStartPattern = regexp.MustCompile(`"value"\s*:\s*"`)
+
+type parsedRecord struct {
+	Record
+	marker
+}
+
+// parsePair checks one JSON value of a file. The result does not refer to encoded.
+func parsePair(encoded []byte, keyPrefix string) (*pair, error) {
+	if len(encoded) > maxRecordBytes {
+		return nil, fmt.Errorf("the record exceeds %d bytes, or a quote or brace is missing", maxRecordBytes)
+	}
+	if !jsonstring.IsUTF8(encoded) {
+		return nil, errors.New("the text is not UTF-8; save the file as UTF-8")
+	}
+	if result := parseLargePair(encoded, keyPrefix); result != nil {
+		return result, nil
+	}
+	parsed, err := decodeRecord(encoded)
+	switch {
+	case err != nil:
+		return nil, err
+	case parsed.Key == nil && parsed.marker != marker{}:
+		return &pair{marker: parsed.marker}, nil
+	case parsed.Key == nil || parsed.Value == nil:
+		return nil, errors.New(`expected a record with the strings "key" and "value"`)
+	}
+	result, err := parsed.toPair(keyPrefix, []byte(*parsed.Value))
+	if err != nil {
+		return nil, fmt.Errorf("key %.100q: %w", *parsed.Key, err)
+	}
+	return result, nil
+}
+
+// parseLargePair is a shortcut for a large, valid record. It returns nil for any other, which the caller then explains.
+func parseLargePair(encoded []byte, keyPrefix string) *pair {
+	frame, content, ok := cutValue(encoded)
+	if !ok {
+		return nil
+	}
+	parsed, err := decodeRecord(frame)
+	if err != nil || parsed.Key == nil || parsed.Value != nil {
+		return nil
+	}
+	// Base64 without escapes is decoded in place. The decoder refuses what a string cannot contain, except line breaks.
+	if !parsed.IsBase64 || bytes.IndexByte(content, '\\') >= 0 {
+		if content, ok = jsonstring.AppendUnescaped(buffer.Get(len(content))[:0], content); !ok {
+			return nil
+		}
+	}
+	result, err := parsed.toPair(keyPrefix, content)
+	if err != nil {
+		return nil
+	}
+	return result
+}
+
+// cutValue returns a large record with null as its value, and the content of the value's string.
+func cutValue(encoded []byte) (frame, content []byte, ok bool) {
+	if len(encoded) < minLargeRecordBytes {
+		return nil, nil, false
+	}
+	for offset, limit := 0, min(len(encoded), maxValueOffset); ; {
+		match := valueStartPattern.FindIndex(encoded[offset:limit])
+		if match == nil {
+			return nil, nil, false
+		}
+		offset += match[1]
+		// The member belongs to the record, and not to its metadata, if one brace completes the text up to it.
+		if frame = slices.Concat(encoded[:offset-1], []byte("null")); json.Valid(append(frame, '}')) {
+			length := jsonstring.FindEnd(encoded[offset:])
+			if length < 0 {
+				return nil, nil, false
+			}
+			return append(frame, encoded[offset+length+1:]...), encoded[offset : offset+length], true
+		}
+	}
+}
+
+func decodeRecord(encoded []byte) (*parsedRecord, error) {
+	var parsed parsedRecord
+	decoder := json.NewDecoder(bytes.NewReader(encoded))
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(&parsed)
+	if parsed.ExportVersion > formatVersion {
+		return nil, fmt.Errorf("the export has format version %d; this release reads version %d", parsed.ExportVersion, formatVersion)
+	}
+	if err != nil {
+		return nil, explainJSONError(err)
+	}
+	if rest := bytes.TrimSpace(encoded[decoder.InputOffset():]); len(rest) > 0 {
+		return nil, fmt.Errorf("%.20q follows the record; expected one record per line, or a JSON array", rest)
+	}
+	if parsed.Key != nil && hasUnpairedSurrogate(*parsed.Key, encoded) {
+		return nil, fmt.Errorf("key %q has an unpaired surrogate", *parsed.Key)
+	}
+	return &parsed, nil
+}
+
+// decodeBase64 accepts text with or without padding, and returns a slice from buffer.Get.
+func decodeBase64(text []byte) ([]byte, error) {
+	text = bytes.TrimRight(text, "=\r\n")
+	value := buffer.Get(base64.RawStdEncoding.DecodedLen(len(text)))
+	length, err := base64.RawStdEncoding.Decode(value, text)
+	if err != nil { // its offset omits the bytes that vector instructions decoded
+		return nil, errors.New("illegal base64 data; expected only A-Z, a-z, 0-9, + and /, in groups of 4")
+	}
+	return value[:length], nil
+}
+
+// hasUnpairedSurrogate detects that decoding put U+FFFD into key, which would make it another key.
+func hasUnpairedSurrogate(key string, encoded []byte) bool {
+	const replacement = string(utf8.RuneError)
+	var raw struct{ Key json.RawMessage }
+	if !strings.Contains(key, replacement) || json.Unmarshal(encoded, &raw) != nil {
+		return false
+	}
+	text := strings.ToLower(string(raw.Key))
+	return strings.Count(key, replacement) > strings.Count(text, replacement)+strings.Count(text, `\ufffd`)
+}
+
+func explainJSONError(err error) error {
+	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		field := mismatch.Field[strings.LastIndex(mismatch.Field, ".")+1:]
+		if field == "" {
+			return fmt.Errorf("the record is a JSON %s; expected an object", mismatch.Value)
+		}
+		return fmt.Errorf("%q is a JSON %s; expected a %s", field, mismatch.Value, strings.Replace(mismatch.Type.String(), "float64", "number", 1))
+	}
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		return errors.New("the record is incomplete; expected one record per line, or a JSON array")
+	}
+	if _, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return err
+	}
+	return errors.New(strings.TrimPrefix(err.Error(), "json: "))
+}
