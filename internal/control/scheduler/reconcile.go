@@ -25,8 +25,6 @@ const (
 
 // audit is what the leader knows about a placement group beyond the replicated state.
 type audit struct {
-	// floor is that of the last periodic reconciliation that became due.
-	floor uint64
 	// A failed write may be explained by a member that is not up; a lost copy is not.
 	hasFailedWrite, hasLostCopy bool
 	damagedAt                   time.Time
@@ -51,7 +49,7 @@ func (s *Scheduler) resizeAudits() {
 	for index := range s.audits {
 		// The members of a group with missing bodies keep reporting, and will do so for each child.
 		parent := parents[index/childCount]
-		s.audits[index] = audit{floor: parent.floor, hasFailedWrite: parent.hasFailedWrite, hasLostCopy: parent.hasLostCopy}
+		s.audits[index] = audit{hasFailedWrite: parent.hasFailedWrite, hasLostCopy: parent.hasLostCopy}
 	}
 	for _, node := range s.nodes {
 		inherited := make(map[int]passResult, childCount*len(node.completedFloors))
@@ -64,17 +62,22 @@ func (s *Scheduler) resizeAudits() {
 	}
 }
 
-// scheduleAudits spreads the periodic reconciliations evenly over the interval.
+// getAuditPhase returns when in each interval, as a fraction of it, the node's audit is due.
+func (n *observedNode) getAuditPhase() float64 {
+	_, fraction := math.Modf(float64(n.Id) * math.Phi) // spreads consecutive ids evenly
+	return fraction
+}
+
+// scheduleAudits spreads the nodes' periodic reconciliations over the interval. A node audits all of its placement
+// groups together, so that they share connections, calls and read barriers. See journal/idle-cpu.md.
 func (s *Scheduler) scheduleAudits(elapsed time.Duration, now time.Time) {
-	interval, floor, count := getReconcileInterval(s.state.Map), s.state.Map.EpochFloor, len(s.audits)
-	end := s.auditCursor + min(float64(elapsed)/float64(interval), 1)
-	for position := int(s.auditCursor * float64(count)); position < int(end*float64(count)); position++ {
-		s.audits[position%count].floor = floor
-	}
+	interval, floor := getReconcileInterval(s.state.Map), s.state.Map.EpochFloor
+	start, end := s.auditCursor, s.auditCursor+min(float64(elapsed)/float64(interval), 1)
 	s.auditCursor = end - math.Floor(end)
 	for _, node := range s.nodes {
-		age := now.Sub(node.auditedAt)
-		if node.isFilling() && age >= interval/fillingAuditFactor || node.isFull() && age >= fullAuditInterval {
+		age, phase := now.Sub(node.auditedAt), node.getAuditPhase()
+		isDue := start <= phase && phase < end || phase+1 < end
+		if isDue || node.isFilling() && age >= interval/fillingAuditFactor || node.isFull() && age >= fullAuditInterval {
 			node.auditFloor, node.auditedAt = floor, now
 		}
 	}
@@ -132,7 +135,7 @@ func (s *Scheduler) listOrders(node *observedNode) []*wire.ReconcileOrder {
 	for _, member := range node.memberships {
 		required := s.state.GetRequiredFloor(member.index, member.slot)
 		done := max(node.completedFloors[member.index].done, s.state.Progress[member.index].ReconciledFloors[member.slot])
-		floor := max(required, s.audits[member.index].floor, node.auditFloor, s.passFloor)
+		floor := max(required, node.auditFloor, s.passFloor)
 		if done >= floor {
 			continue
 		}

@@ -51,16 +51,29 @@ func TestPreviousMembersStayUntilTheFence(t *testing.T) {
 	s.settle()
 }
 
-func TestPeriodicPassesAreSpreadAndNotReplicated(t *testing.T) {
-	s := newSimulation(t, smallShape)
+func TestPeriodicPassesAreSpreadByNodeAndNotReplicated(t *testing.T) {
+	s := newSimulation(t, clusterShape{domainCount: 6, controlCount: 6, storageCount: 24, placementGroupCount: 256})
 	s.setReconcileInterval(10 * time.Minute)
 	s.runFor(20 * time.Second)
+	progress, expected := s.state.Progress, map[uint32]int{}
 	clear(s.passCounts)
-	progress := s.state.Progress
-	s.runFor(150 * time.Second)
-	require.InDelta(t, 64, len(s.passCounts), 3)
-	s.runFor(455 * time.Second)
-	require.Len(t, s.passCounts, 256)
+	for _, group := range s.state.Map.PlacementGroups {
+		expected[group.Prefix] = len(group.Members)
+	}
+	busySecondCount, previousCount := 0, 0
+	for second := 1; second <= 600; second++ {
+		s.runFor(time.Second)
+		passCount := 0
+		for _, count := range s.passCounts {
+			passCount += count
+		}
+		require.InDelta(t, 3*256*second/600, passCount, 3*32, "second %d", second)
+		if passCount > previousCount {
+			busySecondCount, previousCount = busySecondCount+1, passCount
+		}
+	}
+	require.Equal(t, 24, busySecondCount)
+	require.Equal(t, expected, s.passCounts)
 	require.Equal(t, progress, s.state.Progress)
 }
 
