@@ -75,6 +75,8 @@ func TestStorageNodesArePlacedReconciledAndRemoved(t *testing.T) {
 	c.startStorage(2)
 	c.waitForStatus(func(status api.Status) bool { return status.PlacementGroups == api.PlacementGroups{Total: 256} })
 
+	require.Empty(t, removed.Maps.Get().Routes, "a storage node needs no routes")
+
 	epoch := removed.Maps.Get().Epoch
 	floor := callAdmin[api.ReconcileResult](c, http.StatusOK, http.MethodPost, "/reconcile", "").EpochFloor
 	require.Greater(t, floor, epoch)

@@ -26,27 +26,36 @@ const (
 type deltaCache struct {
 	mutex   sync.Mutex
 	epoch   uint64
-	encoded map[uint64][]byte // by base epoch
+	encoded map[deltaKey][]byte
 }
 
-func (c *deltaCache) getDelta(holder *clustermap.Holder, baseEpoch uint64) ([]byte, error) {
+type deltaKey struct {
+	baseEpoch uint64
+	hasRoutes bool
+}
+
+func (c *deltaCache) getDelta(holder *clustermap.Holder, key deltaKey) ([]byte, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	current := holder.Get()
-	if current.Epoch <= baseEpoch {
+	if current.Epoch <= key.baseEpoch {
 		return nil, nil
 	}
 	if current.Epoch != c.epoch || len(c.encoded) >= maxCachedDeltas {
-		c.epoch, c.encoded = current.Epoch, map[uint64][]byte{}
+		c.epoch, c.encoded = current.Epoch, map[deltaKey][]byte{}
 	}
-	if c.encoded[baseEpoch] == nil {
-		encoded, err := current.BuildDelta(baseEpoch).MarshalVT()
+	if c.encoded[key] == nil {
+		delta := current.BuildDelta(key.baseEpoch)
+		if !key.hasRoutes {
+			delta.Routes, delta.RoutesEpoch = nil, 0
+		}
+		encoded, err := delta.MarshalVT()
 		if err != nil {
 			return nil, err
 		}
-		c.encoded[baseEpoch] = encoded
+		c.encoded[key] = encoded
 	}
-	return c.encoded[baseEpoch], nil
+	return c.encoded[key], nil
 }
 
 // hasRootContact reports whether peer should keep watching this node. A replica that knows a leader
@@ -108,7 +117,8 @@ func (n *controlNode) watchMap(ctx context.Context, call *rpc.Incoming, request 
 	} else if _, err := n.waitForRootBarrier(ctx); err != nil {
 		return nil, err
 	}
-	delta, err := n.deltas.getDelta(n.Maps, request.KnownEpoch)
+	// Storage nodes know no keys, and every range move would send them the whole table of routes.
+	delta, err := n.deltas.getDelta(n.Maps, deltaKey{request.KnownEpoch, call.Peer.Role != credentials.RoleStorage})
 	return &wire.WatchMapResponse{Delta: delta, HasRootContact: n.hasRootContact(call.Peer)}, err
 }
 

@@ -16,13 +16,18 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/consensus"
 	"github.com/corvane/certkv/internal/control/keyspan"
 	"github.com/corvane/certkv/internal/routing"
 	"github.com/corvane/certkv/internal/wire"
 )
 
-// An unfinished move may have released a span that nobody serves yet, so it is resumed soon.
-const resumeDelay = 100 * time.Millisecond
+const (
+	// An unfinished move may have released a span that nobody serves yet, so it is resumed soon.
+	resumeDelay = 100 * time.Millisecond
+	// All routes travel in one log entry.
+	maxRouteTableBytes = consensus.MaxEntryBytes / 2
+)
 
 // ErrInvalidMove reports a request for a move that cannot be made.
 var ErrInvalidMove = errors.New("invalid range move")
@@ -157,6 +162,9 @@ func (m *Mover) MoveSpan(ctx context.Context, span *wire.Span, groupID uint32) e
 		if record == nil {
 			return nil
 		}
+		if err := checkRouteTable(m.options.Maps.Get().Routes, record); err != nil {
+			return err
+		}
 		record.Number = previous.record.Number + 1
 		next, start := &driver{Mover: m, revision: previous.revision, record: record}, time.Now()
 		if err := next.saveRecord(ctx, nil); err != nil {
@@ -168,6 +176,17 @@ func (m *Mover) MoveSpan(ctx context.Context, span *wire.Span, groupID uint32) e
 		m.options.Logger.Info("moved a range", "move_number", record.Number, "source_group_id", record.SourceGroupId,
 			"target_group_id", groupID, "duration", time.Since(start))
 	}
+}
+
+// checkRouteTable refuses a move whose routes the root group might not accept, because the span would be
+// released by then. A move that adds no route is always allowed.
+func checkRouteTable(routes []*wire.Route, record *wire.MoveRecord) error {
+	rerouted := keyspan.Reroute(routes, record.Span, record.TargetGroupId)
+	if size := (&wire.MapDelta{Routes: rerouted}).SizeVT(); size > maxRouteTableBytes && len(rerouted) > len(routes) {
+		return fmt.Errorf("%w: its %d routes would take %d bytes, and the limit is %d; move adjacent ranges to one group first",
+			ErrInvalidMove, len(rerouted), size, maxRouteTableBytes)
+	}
+	return nil
 }
 
 func findNextMove(routes []*wire.Route, span *wire.Span, groupID uint32) *wire.MoveRecord {

@@ -289,3 +289,18 @@ func TestPlans(t *testing.T) {
 		require.Equal(t, test.expected, policy.planMoves(test.groups), name)
 	}
 }
+
+func TestFullRouteTableAllowsOnlyMovesThatAddNoRoute(t *testing.T) {
+	e := startEnvironment(t)
+	full := *e.Maps.Get()
+	makeLongKey := func(number int) []byte { return append(makeKey(number), make([]byte, 1000)...) }
+	for number := range maxRouteTableBytes / 1000 {
+		full.Routes = append(full.Routes, &wire.Route{Start: makeLongKey(number), GroupId: uint32(secondGroup - number%2)})
+	}
+	full.Epoch++
+	e.Maps.Publish(&full)
+	mover := e.newMover(Policy{})
+	require.ErrorIs(t, mover.MoveSpan(e.ctx, keyspan.ForTenant(tenantID-1), secondGroup), ErrInvalidMove)
+	require.NoError(t, mover.MoveSpan(e.ctx, &wire.Span{Start: makeLongKey(1), End: makeLongKey(2)}, secondGroup))
+	require.Len(t, e.Maps.Get().Routes, len(full.Routes)-2)
+}
