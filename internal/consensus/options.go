@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/corvane/certkv/internal/pace"
 )
 
 // Transport carries frames to other control nodes, which pass them to Host.Deliver. Frames may be
@@ -32,6 +34,7 @@ type Options struct {
 	WallClock  func() time.Time // the source of MedianTime samples; default: Runtime.Now
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	Throttle   *pace.Throttle // slows compactions and snapshots; default: none
 
 	// TickInterval is the heartbeat interval (default 100 ms). An election starts after 5 ticks.
 	TickInterval       time.Duration

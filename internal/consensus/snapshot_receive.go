@@ -1,16 +1,13 @@
 package consensus
 
 import (
-	"errors"
 	"fmt"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/corvane/certkv/internal/consensus/protocol"
 )
 
 // incomingSnapshot builds a new store from chunks. No log record names that store before it is
-// complete and flushed, so a crash at any point leaves the previous store in effect.
+// complete and synced, so a crash at any point leaves the previous store in effect.
 type incomingSnapshot struct {
 	// Guarded by Host.mu.
 	from      uint64
@@ -19,6 +16,7 @@ type incomingSnapshot struct {
 
 	// Owned by the snapshot task.
 	store        *Store
+	loader       tableLoader
 	transferID   uint64
 	nextSequence uint64
 }
@@ -30,6 +28,7 @@ func (s *incomingSnapshot) takeStore() *Store {
 }
 
 func (s *incomingSnapshot) discardStore() {
+	_ = s.loader.closeTable() // The table is removed with the store.
 	if store := s.takeStore(); store != nil {
 		store.discard()
 	}
@@ -87,7 +86,7 @@ func (r *Replica) storeChunk(from uint64, chunk *protocol.Chunk) (isAccepted boo
 	if chunk.Sequence != s.nextSequence || s.store == nil {
 		return chunk.Sequence < s.nextSequence, nil // A duplicate is acknowledged again.
 	}
-	if err := writeChunk(s.store.DB, chunk.Data); err != nil {
+	if err := s.loader.writeChunk(s.store, chunk, r.host.options.Throttle); err != nil {
 		return false, err
 	}
 	s.nextSequence++
@@ -97,29 +96,10 @@ func (r *Replica) storeChunk(from uint64, chunk *protocol.Chunk) (isAccepted boo
 	return true, err
 }
 
-// writeChunk adds sorted keys, so the tables that Pebble flushes hardly overlap.
-func writeChunk(db *pebble.DB, data []byte) (err error) {
-	batch := db.NewBatchWithSize(len(data) + len(data)/8)
-	defer func() { err = errors.Join(err, batch.Close()) }()
-	decoder := protocol.NewDecoder(data)
-	for decoder.HasMore() {
-		if err := batch.Set(decoder.ReadBytes(), decoder.ReadBytes(), nil); err != nil {
-			return err
-		}
-	}
-	if err := decoder.Err(); err != nil {
-		return err
-	}
-	return batch.Commit(pebble.NoSync)
-}
-
 // installSnapshot offers the complete store to the protocol, which takes it through Output.Persist
 // unless the log has meanwhile made it unnecessary.
 func (r *Replica) installSnapshot(from, term uint64) error {
 	h, s := r.host, &r.incoming
-	if _, err := s.store.flush(h.closing); err != nil {
-		return err
-	}
 	position, membership, err := s.store.readMetadata(h.options.ClusterID)
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/corvane/certkv/internal/consensus/protocol"
+	"github.com/corvane/certkv/internal/pace"
 )
 
 const (
@@ -28,6 +29,7 @@ type outgoingSnapshot struct {
 	// Owned by the snapshot task.
 	store    *Store
 	iterator *pebble.Iterator
+	buffer   []byte
 }
 
 // startSnapshot runs under Host.mu.
@@ -59,7 +61,7 @@ func (r *Replica) advanceOutgoingSnapshot() {
 		node.CompleteSnapshot(s.to, s.isDelivered)
 		h.unlock()
 	} else if needsChunk {
-		data, isLast, err := s.readChunk(h.options.SnapshotChunkBytes)
+		data, isLast, err := s.readChunk(h.options.SnapshotChunkBytes, h.options.Throttle)
 		if err != nil {
 			r.logger.Error("reading a snapshot failed", "error", err, "is_damaged", s.store.isDamagedBy(err))
 		}
@@ -75,20 +77,24 @@ func (r *Replica) advanceOutgoingSnapshot() {
 }
 
 // readChunk returns the next keys and values. The host's own keys carry the snapshot's metadata.
-func (s *outgoingSnapshot) readChunk(targetBytes int) (data []byte, isLast bool, err error) {
+func (s *outgoingSnapshot) readChunk(targetBytes int, throttle *pace.Throttle) (data []byte, isLast bool, err error) {
 	if s.iterator == nil {
 		if s.iterator, err = s.store.DB.NewIter(nil); err != nil {
 			return nil, false, err
 		}
 		s.iterator.First()
 	}
-	for ; s.iterator.Valid() && len(data) < targetBytes; s.iterator.Next() {
+	work := throttle.StartWork()
+	// Nothing reads the previous chunk while the next one is needed.
+	for data = s.buffer[:0]; s.iterator.Valid() && len(data) < targetBytes; s.iterator.Next() {
 		value, err := s.iterator.ValueAndErr()
 		if err != nil {
 			return nil, false, err
 		}
 		data = protocol.AppendBytes(protocol.AppendBytes(data, s.iterator.Key()), value)
+		work.CountStep()
 	}
+	s.buffer = data
 	if s.store.isDamaged.Load() {
 		err = errStoreDamaged
 	}

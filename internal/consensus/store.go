@@ -29,6 +29,9 @@ type Store struct {
 	DB *pebble.DB
 
 	id             uint64
+	path           string
+	options        *pebble.Options
+	compactions    compactionThrottle
 	referenceCount atomic.Int64
 	isDamaged      atomic.Bool // Pebble has reported corruption
 	isObsolete     atomic.Bool // the log no longer names this store
@@ -45,6 +48,7 @@ func (s *Store) Retain() {
 // Release undoes one Retain. The caller must have closed its iterators and snapshots.
 func (s *Store) Release() {
 	if s.referenceCount.Add(-1) == 0 {
+		s.compactions.isClosing.Store(true)
 		s.onClose(s.DB.Close())
 	}
 }
@@ -74,7 +78,7 @@ func NewMemoryStore() (*Store, error) {
 func (h *Host) openStore(groupID uint32, storeID uint64, isNew bool) (*Store, error) {
 	path := h.directory.getStorePath(groupID, storeID)
 	logger := h.options.Logger.With("store", path)
-	store := &Store{id: storeID}
+	store := &Store{id: storeID, path: path}
 	store.referenceCount.Store(1)
 	store.onClose = func(err error) {
 		if store.isDamaged.Load() {
@@ -93,6 +97,9 @@ func (h *Host) openStore(groupID uint32, storeID uint64, isNew bool) (*Store, er
 			logger.Error("store is corrupt", "file", info.Path)
 		}
 	}
+	store.compactions.install(options, h.options.Throttle)
+	options.EnsureDefaults()
+	store.options = options
 	var err error
 	guard := &manifestGuard{pebbleLogger: pebbleLogger{logger}, closing: h.closing}
 	if store.DB, err = guard.openDatabase(path, options); err != nil {

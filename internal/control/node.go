@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/node"
+	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/receipt"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
@@ -106,6 +108,7 @@ func (n *controlNode) openReplicas() (err error) {
 	}
 	options := newHostOptions(n.options.DataDirectory, n.Identity, n.Logger)
 	options.Registerer, options.BlockCacheBytes = n.Registry, n.options.CacheBytes/2
+	options.Throttle = pace.NewThrottle(runtime.GOMAXPROCS(0))
 	options.Transport = rpctransport.New(n.Client, func(nodeID uint32) (string, bool) {
 		address := n.Maps.Get().Nodes[nodeID].GetAddress()
 		return address, address != ""
@@ -115,7 +118,7 @@ func (n *controlNode) openReplicas() (err error) {
 	}
 	n.index = index.NewService(index.Options{
 		Host: n.host, Maps: n.Maps, Verifier: receipt.NewVerifier(n.Credentials.ReceiptKey, n.Credentials.PreviousReceiptKey),
-		Logger: n.Logger, Registerer: n.Registry, CacheBytes: n.options.CacheBytes / 2,
+		Logger: n.Logger, Registerer: n.Registry, CacheBytes: n.options.CacheBytes / 2, Throttle: options.Throttle,
 	})
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/node"
+	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/storage/segment"
 	"github.com/corvane/certkv/internal/wire"
@@ -79,10 +81,11 @@ func openProcess(base *node.Base, options Options) (*process, error) {
 		Base: base, options: options, heartbeatSignal: newSignal(), passSignal: newSignal(), restoreSignal: newSignal(),
 		dropSignal: newSignal(), compactionSignal: newSignal(), scrubSignal: newSignal(),
 	}
+	cpuThrottle := pace.NewThrottle(runtime.GOMAXPROCS(0))
 	var err error
 	p.store, err = segment.Open(segment.Options{
 		Directory: options.DataDirectory, ClusterID: base.Identity.ClusterID, NodeID: base.Identity.NodeID,
-		CapacityBytes: options.CapacityBytes, OnCorrupt: p.restoreCorruptCopy, Logger: base.Logger,
+		CapacityBytes: options.CapacityBytes, OnCorrupt: p.restoreCorruptCopy, Logger: base.Logger, CPUThrottle: cpuThrottle,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open data directory %s: %w", options.DataDirectory, err)
@@ -91,6 +94,7 @@ func openProcess(base *node.Base, options Options) (*process, error) {
 	p.service = NewService(ServiceConfig{
 		NodeID: base.Identity.NodeID, Incarnation: base.Incarnation, ReceiptKey: base.Credentials.ReceiptKey, Maps: base.Maps,
 		Store: p.store, Lister: remote, Source: remote, Runtime: systemRuntime{}, Logger: base.Logger,
+		CPUThrottle: cpuThrottle,
 	})
 	p.finishRequest = p.requestGate.RUnlock
 	p.refreshStats()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/receipt"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/storage/pin"
@@ -42,7 +43,7 @@ type BodyStore interface {
 	Verify(hash body.Hash) (size int, err error)
 }
 
-// ServiceConfig holds the dependencies of a Service. All are required.
+// ServiceConfig holds the dependencies of a Service. All but CPUThrottle are required.
 type ServiceConfig struct {
 	NodeID      uint32
 	Incarnation uint64
@@ -53,6 +54,7 @@ type ServiceConfig struct {
 	Source      reconcile.BodySource
 	Runtime     reconcile.Runtime
 	Logger      *slog.Logger
+	CPUThrottle *pace.Throttle
 }
 
 // Service is a storage node without its transport and background goroutines. It is safe for concurrent use.
@@ -81,7 +83,7 @@ func NewService(config ServiceConfig) *Service {
 	service.sourceLimiter = service.newRepairLimiter()
 	service.Reconciler = reconcile.New(reconcile.Config{
 		NodeID: config.NodeID, GetMap: config.Maps.Get, Store: config.Store, Pins: &service.pins, Lister: config.Lister,
-		Source: config.Source, Runtime: config.Runtime, Throttle: service.newRepairLimiter().Wait, Logger: config.Logger,
+		Source: config.Source, Runtime: config.Runtime, Throttle: service.newRepairLimiter().Wait, CPUThrottle: config.CPUThrottle, Logger: config.Logger,
 	})
 	return service
 }

@@ -96,6 +96,10 @@ func serveSnapshot[R any](g *group, workers *workerPool, read func(*snapshot) (*
 	workers.submit(job{fail: func(err error) { reply(nil, err) }, run: func() {
 		var response *R
 		err := g.machine.readSnapshot(func(s *snapshot) (err error) {
+			if workers.isThrottled {
+				s.work = g.service.options.Throttle.StartWork()
+				defer s.work.Pause()
+			}
 			response, err = read(s)
 			return err
 		})

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/corvane/certkv/internal/body"
@@ -28,6 +29,9 @@ const (
 	referenceKeyOffset = 1 + body.HashSize
 	expiryKeyOffset    = 1 + 8
 )
+
+// keyAfterAll sorts after every index key.
+var keyAfterAll = bytes.Repeat([]byte{0xff}, maxKeySize+1)
 
 // bounds is the database keys in [lower, upper).
 type bounds struct{ lower, upper []byte }

@@ -13,9 +13,12 @@ import (
 
 const (
 	maintenanceInterval = time.Second
-	// These limit the removal of heads to about 50,000 a second.
+	// These limit the removal of expired heads to about 50,000 a second,
 	maxSweepKeyCount = 512
 	sweepInterval    = 5 * time.Millisecond
+	// and these that of moved heads and of deleted tenants' heads to about 20,000.
+	maxPurgeKeyCount = 256
+	purgeInterval    = 10 * time.Millisecond
 
 	// A source cancels a move whose driver has been silent for this long. Writes wait while it is
 	// frozen; before that, only its change log grows.
@@ -127,8 +130,10 @@ func (m *maintainer) sweep(nowMs int64) error {
 			m.cursors = batch.cursors
 		}
 		m.isSweeping.Store(false)
-		if err == nil && batch.hasMoreWork {
+		if err == nil && batch.hasMoreExpired {
 			m.task.Schedule(sweepInterval)
+		} else if err == nil && batch.hasMorePurged {
+			m.task.Schedule(purgeInterval)
 		}
 	})
 	return nil
@@ -136,24 +141,24 @@ func (m *maintainer) sweep(nowMs int64) error {
 
 // sweepBatch collects the keys of one sweep, and the cursors that are valid once it has been applied.
 type sweepBatch struct {
-	keys        [][]byte
-	copies      arena
-	cursors     sweepCursors
-	hasMoreWork bool
+	keys                          [][]byte
+	copies                        arena
+	cursors                       sweepCursors
+	hasMoreExpired, hasMorePurged bool
 	// purgedMove is a move whose span has no heads left.
 	purgedMove *wire.MoveProgress
 }
 
-// addKeys takes up to maxSweepKeyCount index keys, which start at keyOffset of the database keys. It
+// addKeys takes up to maxKeyCount index keys, which start at keyOffset of the database keys. It
 // returns the first database key that it has not taken, or keys.upper.
-func (b *sweepBatch) addKeys(s *snapshot, keys bounds, cursor []byte, keyOffset int) (next []byte, err error) {
+func (b *sweepBatch) addKeys(s *snapshot, keys bounds, cursor []byte, keyOffset, maxKeyCount int) (next []byte, err error) {
 	if len(cursor) > 0 {
 		keys.lower = cursor
 	}
-	next, limit := keys.upper, len(b.keys)+maxSweepKeyCount
+	next, limit := keys.upper, len(b.keys)+maxKeyCount
 	err = s.scan(keys, func(key, _ []byte) bool {
 		if len(b.keys) == limit {
-			next, b.hasMoreWork = bytes.Clone(key), true
+			next = bytes.Clone(key)
 			return false
 		}
 		b.keys = append(b.keys, b.copies.clone(key[keyOffset:]))
@@ -163,7 +168,8 @@ func (b *sweepBatch) addKeys(s *snapshot, keys bounds, cursor []byte, keyOffset 
 }
 
 func (b *sweepBatch) addExpiredKeys(s *snapshot, nowMs int64) error {
-	next, err := b.addKeys(s, bounds{[]byte{expiryPrefix}, appendExpiryKey(nil, nowMs+1, nil)}, b.cursors.expiry, expiryKeyOffset)
+	next, err := b.addKeys(s, bounds{[]byte{expiryPrefix}, appendExpiryKey(nil, nowMs+1, nil)}, b.cursors.expiry, expiryKeyOffset, maxSweepKeyCount)
+	b.hasMoreExpired = len(b.keys) == maxSweepKeyCount
 	// A later write can add any expiry after the snapshot's group time.
 	b.cursors.expiry = slices.MinFunc([][]byte{next, appendExpiryKey(nil, s.timeMs+1, nil)}, bytes.Compare)
 	return err
@@ -183,8 +189,8 @@ func (b *sweepBatch) addPurgedKeys(s *snapshot, tenants *tenantTable) (err error
 		b.cursors.purge, b.cursors.purgeSpan, b.cursors.purgeMoveNumber = nil, span, move.GetNumber()
 	}
 	previousCount := len(b.keys)
-	if b.cursors.purge, err = b.addKeys(s, getHeadBounds(span), b.cursors.purge, 1); len(b.keys) > previousCount {
-		b.hasMoreWork = true
+	if b.cursors.purge, err = b.addKeys(s, getHeadBounds(span), b.cursors.purge, 1, maxPurgeKeyCount); len(b.keys) > previousCount {
+		b.hasMorePurged = true
 	} else {
 		// The tenant table can be ahead of the snapshot, so a tenant that remains is scanned again.
 		b.purgedMove, b.cursors.purge = move, nil

@@ -13,6 +13,8 @@ const (
 	// These keep the import of one chunk from delaying the target's writes by more than a few milliseconds.
 	maxChunkKeyCount = 1024
 	maxChunkBytes    = 512 << 10
+	// The change log must be copied faster than it grows, but the heads need not.
+	maxChunkHeadCount = 256
 )
 
 // StepMove serves wire.StepMove.
@@ -32,7 +34,7 @@ func (s *Service) StepMove(request *wire.StepMoveRequest, reply func(*wire.StepM
 		g.propose(entry, func(result any, err error) {
 			response, _ := result.(*wire.StepMoveResponse)
 			if isPurging(response.GetProgress()) {
-				g.maintainer.task.Schedule(sweepInterval)
+				g.maintainer.task.Schedule(purgeInterval)
 			}
 			reply(response, err)
 		})
@@ -74,14 +76,19 @@ func (s *snapshot) exportChunk(request *wire.ExportMoveRequest) (*wire.MoveChunk
 	}
 	chunk := &wire.MoveChunk{Cursor: request.Cursor, NextCursor: request.Cursor, IsCaughtUp: true}
 	e := &exporter{snapshot: s, span: move.Span, chunk: chunk}
-	e.scanSection(getHeadBounds(move.Span), e.addHead)
-	e.scanSection(getPrefixBounds(resultPrefix), e.addResults)
-	e.scanSection(getPrefixBounds(changePrefix), e.addChange)
+	e.scanSection(getHeadBounds(move.Span), maxChunkHeadCount, e.addHead)
+	e.scanSection(getPrefixBounds(resultPrefix), maxChunkKeyCount, e.addResults)
+	e.scanSection(getPrefixBounds(changePrefix), maxChunkKeyCount, e.addChange)
 	if e.err != nil {
 		return nil, e.err
 	}
 	chunk.IsFinal = chunk.IsCaughtUp && move.Phase == phaseFrozen
 	return chunk, s.readHeads(chunk.Keys, chunk.Heads, e.changedIndexes)
+}
+
+// HasMoreHeads reports whether the export that follows chunk continues with the span's heads.
+func HasMoreHeads(chunk *wire.MoveChunk) bool {
+	return !chunk.IsCaughtUp && bytes.HasPrefix(chunk.NextCursor, []byte{headPrefix})
 }
 
 type exporter struct {
@@ -95,14 +102,14 @@ type exporter struct {
 	err            error
 }
 
-func (e *exporter) scanSection(section bounds, add func(key, value []byte)) {
+func (e *exporter) scanSection(section bounds, maxKeyCount int, add func(key, value []byte)) {
 	if e.err != nil || !e.chunk.IsCaughtUp {
 		return
 	}
 	section.lower = slices.MaxFunc([][]byte{section.lower, e.chunk.NextCursor}, bytes.Compare)
 	cursor := bytes.Clone(section.lower)
 	e.err = e.snapshot.scan(section, func(key, value []byte) bool {
-		if len(e.chunk.Keys) >= maxChunkKeyCount || e.scannedBytes >= maxChunkBytes {
+		if len(e.chunk.Keys) >= maxKeyCount || e.scannedBytes >= maxChunkBytes {
 			e.chunk.IsCaughtUp = false
 			return false
 		}

@@ -210,3 +210,18 @@ func TestDelayedChunkOfTheSameMoveIsIgnored(t *testing.T) {
 	move.requirePhase(secondGroup, phaseActive)
 	require.Nil(t, h.getHead(secondGroup, "k"))
 }
+
+func TestOnlyTheHeadsAreCopiedInSmallChunks(t *testing.T) {
+	h := newHarness(t)
+	names := makeKeyNames(2*maxChunkKeyCount + 1)
+	move := h.beginMove(1, firstGroup, secondGroup, "key", "kez")
+	h.putKeys(names...)
+	for range len(names) / maxChunkHeadCount {
+		chunk := move.copyChunk()
+		require.Len(t, chunk.Keys, maxChunkHeadCount)
+		require.True(t, HasMoreHeads(chunk))
+	}
+	chunk := move.copyChunk()
+	require.Len(t, chunk.Keys, maxChunkKeyCount)
+	require.False(t, chunk.IsCaughtUp || HasMoreHeads(chunk))
+}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/body"
@@ -236,4 +237,28 @@ func TestHeadCacheShrinksToItsShareAndGrowsAgain(t *testing.T) {
 			require.Equal(t, number >= keyCount-expectedCount, ok, "divisor=%d, number=%d", divisor, number)
 		}
 	}
+}
+
+func TestReferenceScanSeeksPastTheKeysThatShareAHash(t *testing.T) {
+	h := newHarness(t)
+	h.runtime.setPaused("index maintenance", true)
+	writes := []*wire.Write{h.newPut("a", "shared"), h.newPut("z", "moved and kept"), h.newPut("b", "single")}
+	for index, name := range makeKeyNames(3000) {
+		writes = append(writes, h.newPut(name, []string{"shared", "moved and kept", "moved"}[index%3]))
+	}
+	h.commitAll(writes)
+	requireReferences := func(values ...string) {
+		require.NoError(t, h.service.getGroup(firstGroup).machine.readSnapshot(func(s *snapshot) error {
+			references, err := s.appendReferences(nil, body.Prefix{})
+			require.Equal(t, encodeReferences(values...), references)
+			require.Less(t, s.iterator.Stats().ForwardStepCount[pebble.InterfaceCall], 100)
+			return err
+		}))
+	}
+	requireReferences("shared", "single", "moved and kept", "moved")
+
+	move := h.beginMove(1, firstGroup, secondGroup, "key", "kez")
+	move.freezeAndCopy()
+	move.requirePhase(firstGroup, phaseReleased)
+	requireReferences("shared", "single", "moved and kept")
 }

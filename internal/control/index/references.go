@@ -13,23 +13,26 @@ const (
 	// A reply ends with the prefix that reaches this size.
 	maxReferenceBytes = 4 << 20
 	maxFoundKeyCount  = 10_000
+	// A seek costs about as much as this many steps.
+	maxSkippedSteps = 16
 )
 
 // ListReferences serves wire.ListReferences.
 func (s *Service) ListReferences(request *wire.ListReferencesRequest, reply func(*wire.ListReferencesResponse, error)) {
 	serveScan(s, request.GroupId, reply, func(read *snapshot) (*wire.ListReferencesResponse, error) {
 		response := &wire.ListReferencesResponse{EpochFloor: read.epochFloor, OwnedSpans: read.getOwnedSpans()}
-		byteCount := 0
+		byteCount, expectedBytes := 0, 0
 		for _, encoded := range request.Prefixes {
 			prefix, err := body.DecodePrefix(encoded)
 			if err != nil {
 				return nil, rpc.Errorf(rpc.CodeInvalid, "%v", err)
 			}
-			references, err := read.listReferences(prefix)
+			references, err := read.appendReferences(make([]byte, 0, expectedBytes), prefix)
 			if err != nil {
 				return nil, err
 			}
-			response.References = append(response.References, references)
+			// Hashes are uniform, so the lists have similar lengths.
+			response.References, expectedBytes = append(response.References, references), len(references)+len(references)/8
 			if byteCount += len(references); byteCount >= maxReferenceBytes {
 				break
 			}
@@ -39,16 +42,37 @@ func (s *Service) ListReferences(request *wire.ListReferencesRequest, reply func
 	})
 }
 
-func (s *snapshot) listReferences(prefix body.Prefix) (references []byte, err error) {
-	err = s.scan(getReferenceBounds(prefix), func(key, size []byte) bool {
-		hash := key[1:referenceKeyOffset]
+// appendReferences appends each hash with prefix that an owned key refers to, once. Its work is bounded by
+// the number of hashes, however many keys share one.
+func (s *snapshot) appendReferences(references []byte, prefix body.Prefix) ([]byte, error) {
+	keys, iterator := getReferenceBounds(prefix), s.iterator
+	iterator.SetBounds(keys.lower, keys.upper)
+	skippedCount := 0
+	for ok := iterator.First(); ok; s.work.CountStep() {
+		hash, key := iterator.Key()[1:referenceKeyOffset], iterator.Key()[referenceKeyOffset:]
 		isListed := len(references) > 0 && bytes.HasPrefix(references[len(references)-referenceSize:], hash)
-		if !isListed && s.owns(key[referenceKeyOffset:]) {
-			references = append(append(references, hash...), size...)
+		if skippedCount++; !isListed && s.owns(key) {
+			size, err := iterator.ValueAndErr()
+			if err != nil {
+				return nil, err
+			}
+			references, skippedCount = append(append(references, hash...), size...), 0
 		}
-		return true
-	})
-	return references, err
+		if skippedCount < maxSkippedSteps {
+			ok = iterator.Next()
+		} else {
+			ok, skippedCount = iterator.SeekGE(s.findNextReference(hash, key, isListed)), 0
+		}
+	}
+	return references, iterator.Error()
+}
+
+// findNextReference returns a database key below which no reference after that of hash and key adds to the list.
+func (s *snapshot) findNextReference(hash, key []byte, isListed bool) []byte {
+	if span := s.getOwnedSpans().FindAfter(key); span != nil && !isListed {
+		return appendReferenceKey(nil, hash, span.Start)
+	}
+	return appendReferenceKey(nil, hash, keyAfterAll)
 }
 
 // FindKeys serves wire.FindKeys, on any replica. A limit of 0 selects the largest limit.

@@ -14,6 +14,7 @@ import (
 	"github.com/corvane/certkv/internal/consensus"
 	"github.com/corvane/certkv/internal/control/keyspan"
 	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/receipt"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
@@ -37,6 +38,8 @@ type Options struct {
 	Runtime    consensus.Runtime
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// Throttle slows scans.
+	Throttle *pace.Throttle
 	// CacheBytes bounds the head caches. The groups that this node leads get equal shares. The default is 256 MiB.
 	CacheBytes int64
 	// CoreCount sizes the worker pools. The default is GOMAXPROCS.

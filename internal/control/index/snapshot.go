@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/rpc"
 )
 
@@ -15,6 +16,7 @@ import (
 type snapshot struct {
 	state
 	iterator *pebble.Iterator
+	work     pace.Work
 }
 
 // checkReadable requires one of the machine's mutexes.
@@ -58,7 +60,7 @@ func (m *machine) openSnapshot(shouldSkipMemtables func() bool) (snapshot, error
 		return snapshot{}, err
 	}
 	m.published.store.Retain()
-	return snapshot{m.published, iterator}, nil
+	return snapshot{state: m.published, iterator: iterator}, nil
 }
 
 func makeIteratorOptions(shouldSkipMemtables bool) *pebble.IterOptions {

@@ -53,6 +53,7 @@ func (s *snapshot) selectLargestSpan(candidates keyspan.Set, maxKeyCount uint64)
 				return false
 			}
 			keyCount++
+			s.work.CountStep()
 			return true
 		})
 		if largest.Span == nil || keyCount > largest.KeyCount {

@@ -9,7 +9,7 @@ import (
 
 const (
 	maxQueuedJobs = 8192
-	// A throttled job takes tens of milliseconds with its pause. In a longer queue jobs would outlive their
+	// A throttled job takes tens of milliseconds with its pauses. In a longer queue jobs would outlive their
 	// callers' timeouts, and the workers would run only jobs that nobody waits for.
 	maxQueuedJobsPerThrottledWorker = 16
 )
@@ -22,9 +22,8 @@ type job struct {
 
 // workerPool runs jobs in order on a fixed number of tasks.
 type workerPool struct {
-	name    string
-	runtime consensus.Runtime
-	// isThrottled makes a worker pause after each job for as long as the job took.
+	name string
+	// isThrottled selects background work: a short queue, and snapshots that pause as they are read.
 	isThrottled bool
 	workers     []consensus.Task
 
@@ -35,7 +34,7 @@ type workerPool struct {
 }
 
 func newWorkerPool(runtime consensus.Runtime, name string, workerCount int, isThrottled bool) *workerPool {
-	pool := &workerPool{name: name, runtime: runtime, isThrottled: isThrottled, workers: make([]consensus.Task, workerCount)}
+	pool := &workerPool{name: name, isThrottled: isThrottled, workers: make([]consensus.Task, workerCount)}
 	for index := range pool.workers {
 		pool.workers[index] = runtime.NewTask(name, func() { pool.runJobs(pool.workers[index]) })
 	}
@@ -77,14 +76,7 @@ func (p *workerPool) submit(submitted job) {
 
 func (p *workerPool) runJobs(worker consensus.Task) {
 	for next, ok := p.takeJob(worker); ok; next, ok = p.takeJob(worker) {
-		if !p.isThrottled {
-			next.run()
-			continue
-		}
-		start := p.runtime.Now()
 		next.run()
-		worker.Schedule(p.runtime.Now().Sub(start))
-		return
 	}
 }
 

@@ -46,11 +46,23 @@ type Set []*wire.Span
 
 // Find returns the span that contains key, or nil.
 func (s Set) Find(key []byte) *wire.Span {
-	after := sort.Search(len(s), func(index int) bool { return bytes.Compare(s[index].Start, key) > 0 })
+	after := s.searchAfter(key)
 	if after == 0 || !IsBeforeEnd(key, s[after-1].End) {
 		return nil
 	}
 	return s[after-1]
+}
+
+// FindAfter returns the first span that starts after key, or nil.
+func (s Set) FindAfter(key []byte) *wire.Span {
+	if after := s.searchAfter(key); after < len(s) {
+		return s[after]
+	}
+	return nil
+}
+
+func (s Set) searchAfter(key []byte) int {
+	return sort.Search(len(s), func(index int) bool { return bytes.Compare(s[index].Start, key) > 0 })
 }
 
 // Covers reports whether every key of span is in the set.

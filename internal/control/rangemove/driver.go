@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/corvane/certkv/internal/control/index"
 	"github.com/corvane/certkv/internal/control/keyspan"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -13,9 +14,11 @@ import (
 const (
 	// A move is canceled if one chunk, the whole copy, or the part during which writes wait takes this long.
 	chunkTimeout  = 10 * time.Second
-	copyTimeout   = 30 * time.Minute
+	copyTimeout   = 2 * time.Hour
 	frozenTimeout = time.Second
 
+	// headChunkPause limits the copy to about 20,000 keys a second, which throttled compactions can absorb.
+	headChunkPause    = 8 * time.Millisecond
 	purgePollInterval = 100 * time.Millisecond
 )
 
@@ -113,6 +116,9 @@ func (d *driver) copyChunks(ctx context.Context, target *wire.MoveProgress, isLa
 		}
 		if target, err = d.importChunk(ctx, chunk); err != nil || isLast(chunk) {
 			return target, err
+		}
+		if index.HasMoreHeads(chunk) && !d.options.Clock.Sleep(ctx, headChunkPause) {
+			return nil, ctx.Err()
 		}
 	}
 	return target, nil

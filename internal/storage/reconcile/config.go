@@ -12,6 +12,7 @@ import (
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/storage/pin"
 	"github.com/corvane/certkv/internal/storage/segment"
 	"github.com/corvane/certkv/internal/wire"
@@ -50,7 +51,7 @@ type Runtime interface {
 	RunAll(count, limit int, task func(index int))
 }
 
-// Config holds the dependencies of a Reconciler. All are required.
+// Config holds the dependencies of a Reconciler. All but CPUThrottle are required.
 type Config struct {
 	NodeID uint32
 	// GetMap returns the newest map. Its epoch never decreases.
@@ -63,5 +64,7 @@ type Config struct {
 	Runtime Runtime
 	// Throttle blocks until the node may pull byteCount bytes.
 	Throttle func(ctx context.Context, byteCount int) error
-	Logger   *slog.Logger
+	// CPUThrottle slows the comparison of lists.
+	CPUThrottle *pace.Throttle
+	Logger      *slog.Logger
 }

@@ -105,6 +105,8 @@ func (r *Reconciler) extendLists(ctx context.Context, prefixes []body.Prefix, li
 		index = (index + int(r.config.NodeID)) % len(groupIDs)
 		answers[index] = r.queryGroup(ctx, groupIDs[index], prefixes, timeout)
 	})
+	work := r.config.CPUThrottle.StartWork()
+	defer work.Pause()
 	haveAllAnswered = true
 	for index, list := range lists {
 		for _, groupAnswers := range answers {
@@ -113,6 +115,7 @@ func (r *Reconciler) extendLists(ctx context.Context, prefixes []body.Prefix, li
 				continue
 			}
 			answer := groupAnswers[index]
+			list.references = slices.Grow(list.references, len(answer.encodedReferences)/encodedReferenceSize)
 			for encoded := range slices.Chunk(answer.encodedReferences, encodedReferenceSize) {
 				list.references = append(list.references, reference{body.Hash(encoded), binary.BigEndian.Uint32(encoded[body.HashSize:])})
 			}
@@ -120,7 +123,10 @@ func (r *Reconciler) extendLists(ctx context.Context, prefixes []body.Prefix, li
 				list.fencedSpans = append(list.fencedSpans, answer.snapshot.OwnedSpans...)
 			}
 		}
-		slices.SortFunc(list.references, compareReferences)
+		slices.SortFunc(list.references, func(a, b reference) int {
+			work.CountStep()
+			return compareReferences(a, b)
+		})
 		list.references = slices.CompactFunc(list.references, func(a, b reference) bool { return a.hash == b.hash })
 		list.isComplete = coversKeySpace(list.fencedSpans)
 		r.Counters.ListedReferences.Add(int64(len(list.references)))

@@ -66,8 +66,10 @@ func (r *Reconciler) runPasses(ctx context.Context, passes []*pass, epochFloor u
 }
 
 func (r *Reconciler) selectAbsent(references []reference) (absent []reference) {
+	work := r.config.CPUThrottle.StartWork()
+	defer work.Pause()
 	for _, candidate := range references {
-		if !r.config.Store.Has(candidate.hash) {
+		if work.CountStep(); !r.config.Store.Has(candidate.hash) {
 			absent = append(absent, candidate)
 		}
 	}

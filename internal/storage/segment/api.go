@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/pace"
 )
 
 var (
@@ -52,6 +53,8 @@ type Options struct {
 	// It runs on that method's goroutine, and must not block or call the Store.
 	OnCorrupt func(body.Hash)
 	Logger    *slog.Logger // default: discard
+	// CPUThrottle, if set, slows List.
+	CPUThrottle *pace.Throttle
 }
 
 // Body is one value to store. Hash must equal body.Sum(Data): recovery recomputes it.

@@ -85,15 +85,19 @@ func (s *Store) findCopy(hash body.Hash) (entry, error) {
 // present throughout the call, and does not read the disk.
 func (s *Store) List(prefix body.Prefix) []body.Hash {
 	var hashes []body.Hash
-	firstHash := prefix.FirstHash()
+	firstHash, work := prefix.FirstHash(), s.options.CPUThrottle.StartWork()
 	for shardIndex := range uint32(1) << max(0, shardPrefixLength-int(prefix.Length)) {
 		for start, more := 0, true; more; start += lockedBatchSize {
 			s.mutex.RLock()
 			hashes, more = s.index.appendHashes(hashes, prefix, getShardKey(&firstHash)+shardIndex, start, start+lockedBatchSize)
 			s.mutex.RUnlock()
+			work.Pause()
 		}
 	}
-	slices.SortFunc(hashes, func(a, b body.Hash) int { return bytes.Compare(a[:], b[:]) })
+	slices.SortFunc(hashes, func(a, b body.Hash) int {
+		work.CountStep()
+		return bytes.Compare(a[:], b[:])
+	})
 	return slices.Compact(hashes) // A bucket split between two batches can repeat a hash.
 }
 

@@ -1,0 +1,82 @@
+package pace
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// sliceDuration is how long background work runs between two chances to pause.
+	sliceDuration = 500 * time.Microsecond
+	// A longer slice has waited for the disk or for a core, which costs other goroutines nothing.
+	maxChargedDuration = 4 * time.Millisecond
+	// Shorter pauses accumulate, because a sleep takes about a millisecond.
+	minPause           = time.Millisecond
+	stepsPerClockCheck = 16
+	backgroundShare    = 0.25
+)
+
+// Throttle limits the background work of a process to a quarter of its cores, in short slices. The Go
+// scheduler has no priorities: it preempts a goroutine only after 10 ms, and polls the network no sooner while
+// all cores are busy. A nil Throttle never pauses. See journal/background-work.md.
+type Throttle struct {
+	coreCount float64
+	now       func() time.Time
+	sleep     func(time.Duration)
+
+	mutex sync.Mutex
+	// resumeAt is when the allowed cores would have finished all work so far.
+	resumeAt time.Time
+}
+
+// NewThrottle returns the Throttle of a process that may use coreCount cores.
+func NewThrottle(coreCount int) *Throttle {
+	return &Throttle{coreCount: backgroundShare * float64(coreCount), now: time.Now, sleep: time.Sleep}
+}
+
+// Work is one goroutine's use of a Throttle. The zero Work never pauses.
+type Work struct {
+	throttle   *Throttle
+	sliceStart time.Time
+	stepCount  int
+}
+
+// StartWork begins a computation. Time until the last call of Pause counts as work.
+func (t *Throttle) StartWork() Work {
+	if t == nil {
+		return Work{}
+	}
+	return Work{throttle: t, sliceStart: t.now()}
+}
+
+// CountStep follows each step of at most some tens of microseconds, and pauses at the end of a slice.
+func (w *Work) CountStep() {
+	if w.stepCount++; w.throttle != nil && w.stepCount%stepsPerClockCheck == 0 && w.throttle.now().Sub(w.sliceStart) >= sliceDuration {
+		w.Pause()
+	}
+}
+
+// Pause ends the current slice, and sleeps if the process has exceeded its share. The caller holds no lock.
+func (w *Work) Pause() {
+	t := w.throttle
+	if t == nil {
+		return
+	}
+	if delay := t.chargeSlice(w.sliceStart); delay >= minPause {
+		t.sleep(delay)
+	}
+	w.sliceStart = t.now()
+}
+
+func (t *Throttle) chargeSlice(start time.Time) (delay time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := t.now()
+	charged := min(now.Sub(start), maxChargedDuration)
+	// The allowance makes up for a sleep that ended late.
+	if earliest := now.Add(-charged - minPause); t.resumeAt.Before(earliest) {
+		t.resumeAt = earliest
+	}
+	t.resumeAt = t.resumeAt.Add(time.Duration(float64(charged) / t.coreCount))
+	return t.resumeAt.Sub(now)
+}
