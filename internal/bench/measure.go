@@ -121,7 +121,7 @@ func (c *collector) addSample(added *sample) {
 		latency = max(latency, requestTimeout)
 		statistics.ErrorCount++
 		second.ErrorCount++
-		measurement.addErrors(classifyError(added.err), 1, added.err.Error)
+		measurement.addErrors(classifyError(added.err), 1, added.err.Error).Latency.record(time.Duration(added.during.end - added.during.start))
 	}
 	if latency > getLatencyLimit(added.class, added.byteCount) {
 		statistics.OverLimitCount++

@@ -98,7 +98,7 @@ func (m *Measurement) merge(other *Measurement) error {
 		statistics.merge(other.Classes[name])
 	}
 	for cause, statistics := range other.Errors {
-		m.addErrors(cause, statistics.Count, func() string { return statistics.Example })
+		m.addErrors(cause, statistics.Count, func() string { return statistics.Example }).Latency.merge(statistics.Latency)
 	}
 	for i := range m.Series {
 		m.Series[i].merge(&other.Series[i])

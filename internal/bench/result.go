@@ -94,6 +94,8 @@ type ClassStatistics struct {
 type ErrorStatistics struct {
 	Count   int64  `json:"count"`
 	Example string `json:"example"`
+	// Latency counts from the actual send time, and so shows how quickly the store refuses.
+	Latency Histogram `json:"latency"`
 }
 
 // Second describes the requests that were scheduled in one second of a measurement.
@@ -124,11 +126,12 @@ func newMeasurement(plan measurementPlan, startedAt int64) *Measurement {
 	return measurement
 }
 
-func (m *Measurement) addErrors(cause string, count int64, getExample func() string) {
+func (m *Measurement) addErrors(cause string, count int64, getExample func() string) *ErrorStatistics {
 	if m.Errors[cause] == nil {
 		m.Errors[cause] = &ErrorStatistics{Example: getExample()}
 	}
 	m.Errors[cause].Count += count
+	return m.Errors[cause]
 }
 
 func (c *ClassStatistics) meetsLimit() bool { return 100*c.OverLimitCount <= c.Count }

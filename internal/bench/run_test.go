@@ -85,6 +85,8 @@ func TestFailedWritesAreErrorsAndNotWrongAnswers(t *testing.T) {
 	m := report.Measurements[0]
 	require.Positive(t, m.Errors["status_503"].Count)
 	require.Positive(t, m.Errors["status_504"].Count)
+	require.Positive(t, m.Errors["status_503"].Latency.GetMilliseconds(50))
+	require.Less(t, m.Errors["status_503"].Latency.GetMilliseconds(50), float64(requestTimeout.Milliseconds()))
 	require.GreaterOrEqual(t, m.Classes["put_small"].OverLimitCount, m.Classes["put_small"].ErrorCount)
 	require.False(t, m.MeetsLimits)
 	require.Nil(t, report.Score)

@@ -1,12 +1,18 @@
 """Starts pinned local clusters, runs `certkv bench` on them, and formats its reports."""
 
+import contextlib
+import http.client
 import json
+import os
 import pathlib
 import shutil
 import subprocess
 
 WORKLOAD_DIRECTORY = pathlib.Path(__file__).resolve().parents[2] / "workloads"
-SERVER_CORES, GENERATOR_CORES, SPARE_CORES, ALL_CORES = "0-7", "8-19", "20-31", "0-31"
+SERVER_CORES = os.environ.get("SERVER_CORES", "0-7")
+GENERATOR_CORES = os.environ.get("GENERATOR_CORES", "8-19")
+SPARE_CORES = os.environ.get("SPARE_CORES", "20-31")
+ALL_CORES = ",".join((SERVER_CORES, GENERATOR_CORES, SPARE_CORES))
 ROLES = ("gateway", "control", "storage")
 
 
@@ -25,6 +31,30 @@ def wait_for_output(process):
 def wait_for_measurements(process):
     """Returns a bench run's measurements. A wrong answer raises RuntimeError."""
     return json.loads(wait_for_output(process))["measurements"]
+
+
+def get_fixed_sizes(size):
+    return [{"weight": 1, "min_bytes": size, "max_bytes": size}]
+
+
+def get_latency(measurement, class_name, statistic="p99_ms"):
+    return measurement["classes"][class_name]["latency"][statistic]
+
+
+def preload_workloads(cluster, *workloads):
+    """Preloads one workload after another, because a tenant beside others gets only its share."""
+    for workload in workloads:
+        wait_for_output(cluster.start_preload(workload))
+
+
+def send_request(connection, token, method, path, body=None):
+    """Returns the response body. A status other than 2xx raises RuntimeError."""
+    connection.request(method, path, body, {"Authorization": f"Bearer {token}"})
+    response = connection.getresponse()
+    content = response.read()
+    if response.status // 100 != 2:
+        raise RuntimeError(f"{method} {path}: status {response.status}: {content[:300]}")
+    return content
 
 
 class Cluster:
@@ -58,16 +88,35 @@ class Cluster:
         for pid in self.get_pids().values():
             subprocess.run(["taskset", "-apc", cores, str(pid)], check=True, stdout=subprocess.DEVNULL)
 
-    def restart_gateway(self, *arguments):
+    def connect(self):
+        return http.client.HTTPConnection(self.read_description()["gateways"][0].removeprefix("http://"))
+
+    def call_admin(self, method, path, content=None):
+        with contextlib.closing(self.connect()) as connection:
+            return json.loads(send_request(connection, self.read_description()["admin_token"], method, f"/v1/admin/{path}",
+                                           content and json.dumps(content)) or "null")
+
+    def restart_gateway(self, *arguments, scheme="http"):
         self.run_command("stop-node", "gateway-0")
         description = self.read_description()
         next(node for node in description["nodes"] if node["name"] == "gateway-0")["arguments"] = arguments
+        description["gateways"][0] = f"{scheme}:{description['gateways'][0].partition(':')[2]}"
         (self.directory / "cluster.json").write_text(json.dumps(description))
         self.run_command("up", "--detach")
+
+    def switch_to_https(self):
+        """Gives the gateway a self-signed certificate, which later child processes trust."""
+        certificate, key = str(self.directory / "gateway.crt"), str(self.directory / "gateway.key")
+        subprocess.run(["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
+                        "-subj", "/CN=gateway", "-addext", "subjectAltName=IP:127.0.0.1", "-out", certificate,
+                        "-keyout", key], check=True, capture_output=True)
+        os.environ["SSL_CERT_FILE"] = certificate
+        self.restart_gateway("--tls-certificate", certificate, "--tls-key", key, scheme="https")
 
     def write_workload(self, base_name, name=None, **overrides):
         """Writes workloads/base_name.json with overrides, and returns the new file's path."""
         workload = json.loads((WORKLOAD_DIRECTORY / f"{base_name}.json").read_text()) | overrides
+        workload["tenant_count"] = min(workload["tenant_count"], workload["key_count"])
         path = self.directory / f"{name or base_name}.json"
         path.write_text(json.dumps(workload))
         return path
@@ -94,7 +143,7 @@ def format_measurement(measurement):
     roles = [measurement["roles"][role] for role in ROLES]
     failed_classes = [name for name, result in measurement["classes"].items()
                       if result["over_limit_count"] * 100 > result["count"]]
-    latencies = [measurement["classes"][name]["latency"]["p99_ms"] for name in ("get_small", "put_small", "list")]
+    latencies = [get_latency(measurement, name) for name in ("get_small", "put_small", "list")]
     return " ".join([
         f"{measurement['target_rate']:.0f}",
         "PASS" if measurement["meets_limits"] else f"fail({len(failed_classes)})",

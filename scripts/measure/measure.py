@@ -5,17 +5,14 @@ import argparse
 import contextlib
 import os
 import pathlib
-import signal
 import time
 
-from harness import (ALL_CORES, GENERATOR_CORES, SERVER_CORES, SPARE_CORES, Cluster,
-                     start_pinned, wait_for_measurements, wait_for_output)
+import faults
+import floods
+from harness import (ALL_CORES, GENERATOR_CORES, SERVER_CORES, SPARE_CORES, Cluster, get_fixed_sizes, start_pinned,
+                     wait_for_output)
 
 TWENTY_CORES = "0-19"
-
-
-def get_fixed_sizes(size):
-    return [{"weight": 1, "min_bytes": size, "max_bytes": size}]
 
 
 def compare_clusters(options, workload_name, variants):
@@ -66,60 +63,30 @@ def measure_index_group(options):
                                    "--connections", 4096, cores=SPARE_CORES)
 
 
-def measure_fault(cluster, workload, rate, node_name, signal_number):
-    """Signals node_name 3 s into a measurement of 7 s, and prints the latency of each second."""
-    start_time = int(time.time()) + 3
-    process = cluster.start_bench(workload, [rate], "--start-at", start_time, seconds=7)
-    time.sleep(start_time + 4 - time.time())
-    pid = cluster.get_pids()[node_name]
-    os.kill(pid, signal_number)
-    measurement = wait_for_measurements(process)[0]
-    if signal_number == signal.SIGSTOP:
-        os.kill(pid, signal.SIGCONT)
-    else:
-        cluster.run_command("start-node", node_name)
-    percentiles = [",".join(f"{second[name]['p99_ms']:.0f}" for second in measurement["series"][:7])
-                   for name in ("get_latency", "write_latency")]
-    print(f"{signal_number.name} {node_name} {rate} errors={measurement['error_count']} get_p99={percentiles[0]}",
-          f"write_p99={percentiles[1]} max={max(second['latency']['max_ms'] for second in measurement['series']):.0f}",
-          flush=True)
+def measure_large(options):
+    with Cluster(options, "large") as cluster:
+        workload = cluster.write_workload("large", key_count=20_000 // options.key_divisor)
+        cluster.print_measurements("large", workload, [4000, 8000, 12_000, 16_000, 24_000])
 
 
-def measure_flood(cluster, workload, rate, label, flood_rate, connection_count, **overrides):
-    flood_workload = cluster.write_workload("small", label, tenant_count=1, **overrides)
-    wait_for_output(cluster.start_preload(flood_workload))
-    start_flags = ("--start-at", int(time.time()) + 3)
-    flood = cluster.start_bench(flood_workload, [flood_rate], "--connections", connection_count, "--verify-keys", 10,
-                                *start_flags, cores=SPARE_CORES)
-    cluster.print_measurements(f"beside-{label}", workload, [rate], *start_flags)
-    measurement = wait_for_measurements(flood)[0]
-    print(f"{label} {measurement['correct_rate']:.0f}/s", *measurement["errors"], flush=True)
+def measure_writes(options):
+    """The rate doubles for a tenth of each measurement."""
+    with Cluster(options, "writes") as cluster:
+        workload = cluster.write_workload("writes", key_count=200_000 // options.key_divisor)
+        cluster.print_measurements("writes", workload, [8000, 12_000, 16_000, 24_000, 40_000])
 
 
-def measure_stress(options):
-    """Measures faults and overload. options.max_rate is the highest passing rate of `mixed`."""
-    with Cluster(options, "stress") as cluster:
-        workload = cluster.write_workload("mixed", key_count=200_000 // options.key_divisor)
-        rate = options.max_rate * 7 // 10
-        cluster.print_measurements("no-fault", workload, [rate, options.max_rate, options.max_rate * 4 // 3] * 2)
-        measure_fault(cluster, workload, rate, "storage-1", signal.SIGKILL)
-        measure_fault(cluster, workload, rate, "storage-2", signal.SIGSTOP)
-        for node_name in ("control-0", "control-1"):
-            measure_fault(cluster, workload, rate, node_name, signal.SIGKILL)
-        cluster.print_measurements("overload", workload, [options.max_rate * factor for factor in (2, 4)],
-                                   "--connections", 8192)
-
-
-def measure_floods(options):
-    """Measures `mixed` at a quarter of options.max_rate, beside one tenant that floods the gateway."""
-    with Cluster(options, "floods") as cluster:
-        workload = cluster.write_workload("mixed", key_count=200_000 // options.key_divisor)
-        rate = options.max_rate // 4
-        cluster.print_measurements("no-flood", workload, [rate])
-        measure_flood(cluster, workload, rate, "flood-small", 250_000, 2048, key_count=10_000)
-        for operation, flood_rate in (("get", 400), ("put", 60)):
-            measure_flood(cluster, workload, rate, f"flood-25m-{operation}", flood_rate, 64, key_count=8,
-                          mix={operation: 1}, value_sizes=get_fixed_sizes(25 << 20), duplicate_fraction=0)
+def measure_https(options):
+    """Measures 1 KiB gets and puts over plain HTTP, and then over HTTPS."""
+    with Cluster(options, "https") as cluster:
+        runs = [(operation, rates, cluster.write_workload(
+            "small", operation, key_count=50_000 // options.key_divisor, tenant_count=1000, mix={operation: 1},
+            value_sizes=get_fixed_sizes(1 << 10))) for operation, rates in (("get", [60_000, 300_000]), ("put", [20_000]))]
+        for scheme in ("http", "https"):
+            if scheme == "https":
+                cluster.switch_to_https()
+            for operation, rates, workload in runs:
+                cluster.print_measurements(f"{scheme}-{operation}", workload, rates, "--connections", 1024, seconds=3)
 
 
 def measure_uniform(options):
@@ -159,9 +126,12 @@ def measure_operations(options):
                   flush=True)
 
 
-SCENARIOS = {"mixed": measure_mixed, "small": measure_small, "peak": measure_peak, "index-group": measure_index_group,
-             "stress": measure_stress, "floods": measure_floods,
-             "uniform": measure_uniform, "operations": measure_operations}
+SCENARIOS = {"mixed": measure_mixed, "small": measure_small, "large": measure_large, "writes": measure_writes,
+             "peak": measure_peak, "index-group": measure_index_group, "uniform": measure_uniform,
+             "operations": measure_operations, "https": measure_https,
+             "floods": floods.measure_floods, "other-floods": floods.measure_other_floods,
+             "busy-tenant": floods.measure_busy_tenant, "overload": floods.measure_overload,
+             "storage-faults": faults.measure_storage_faults, "control-faults": faults.measure_control_faults}
 
 
 def main():
@@ -172,7 +142,8 @@ def main():
     parser.add_argument("--requests-binary", type=os.path.abspath, help="build of ./requests, for operations")
     parser.add_argument("--work-directory", type=pathlib.Path, required=True)
     parser.add_argument("--port", type=int, default=13000, help="first port; up to 3000 ports are used")
-    parser.add_argument("--max-rate", type=int, default=30_000, help="highest passing rate of mixed, for stress and floods")
+    parser.add_argument("--max-rate", type=int, default=30_000, help="highest passing rate of mixed, for overload and faults")
+    parser.add_argument("--quiet-rate", type=int, default=7500, help="rate of the other tenants, for floods")
     parser.add_argument("--key-divisor", type=int, default=1, help="divides the key counts, for a trial")
     options = parser.parse_args()
     options.work_directory.mkdir(parents=True, exist_ok=True)
