@@ -82,6 +82,28 @@ func (a *admission) finishRequest(counted *tenantShare) {
 	}
 }
 
+var errTooManyRequests = Errorf(http.StatusServiceUnavailable, "overloaded", "the gateway has %d requests in progress, which is the limit", maxRequests)
+
+// AdmitPrefetches counts prefetches as requests in progress, each until ReleasePrefetch. Those beyond the
+// limit get a Refusal, before they cost a lookup, and must not be sent.
+func (g *Gateway) AdmitPrefetches(prefetches []*Prefetch) (admitted, refused []*Prefetch) {
+	count := int64(len(prefetches))
+	excess := min(max(g.admission.requestCount.Add(count)-maxRequests, 0), count)
+	g.admission.requestCount.Add(-excess)
+	admitted, refused = prefetches[:count-excess], prefetches[count-excess:]
+	for _, prefetch := range refused {
+		prefetch.Refusal = errTooManyRequests
+	}
+	return admitted, refused
+}
+
+// ReleasePrefetch is called for each argument of AdmitPrefetches, before its request's Operation begins.
+func (g *Gateway) ReleasePrefetch(prefetch *Prefetch) {
+	if prefetch.Refusal == nil {
+		g.admission.finishRequest(nil)
+	}
+}
+
 // getLimiter returns a limiter that allows bursts of one second's requests.
 func (s *tenantShare) getLimiter(requestsPerSecond uint32) *rate.Limiter {
 	limiter := s.limiter.Load()

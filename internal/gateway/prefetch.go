@@ -18,6 +18,8 @@ type Prefetch struct {
 	BeforeWaiting func()
 	// Put is set in place of the lookup by StartPut.
 	Put *EarlyPut
+	// Refusal is the request's answer, if AdmitPrefetches refused it.
+	Refusal error
 
 	err        error
 	onFinished func([]*Prefetch)

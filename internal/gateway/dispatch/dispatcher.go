@@ -125,6 +125,8 @@ func (d *Dispatcher) startRequests(requests []*request) {
 			prefetches = append(prefetches, &next.Prefetch)
 		}
 	}
+	prefetches, refused := d.gateway.AdmitPrefetches(prefetches)
+	d.servePrefetched(refused)
 	if len(prefetches) > 0 {
 		d.gateway.SendPrefetches(prefetches, d.servePrefetched)
 	}

@@ -50,3 +50,22 @@ func TestHandlerRefusesARequestThatWouldWaitTooLong(t *testing.T) {
 	_, err := client.readResponse("key")
 	require.ErrorContains(t, err, "over its share")
 }
+
+func TestGetsBeyondTheLimitAreRefusedUntilThereIsRoom(t *testing.T) {
+	s := newTestServer(t)
+	s.start()
+	var held []*gateway.Prefetch
+	for isFull := false; !isFull; {
+		admitted, refused := s.gateway.AdmitPrefetches([]*gateway.Prefetch{{}, {}, {}})
+		held, isFull = append(held, admitted...), len(refused) > 0
+	}
+	client := s.connect()
+	client.send(client.formatGet("key"))
+	_, err := client.readResponse("key")
+	require.ErrorContains(t, err, "requests in progress")
+	s.gateway.ReleasePrefetch(held[0])
+	for range 3 { // each get returns the only free slot
+		client.send(client.formatGet("key"))
+		client.requireResponse("key")
+	}
+}

@@ -46,6 +46,9 @@ func (s *session) advance() bool {
 	next := s.queue[0].Request.(*request)
 	s.queue, s.connection, s.input, s.prefetch, s.mustDrain = s.queue[1:], next.connection, next.input, nil, false
 	s.isCharged = next.isCharged
+	if next.isPrefetched {
+		s.dispatcher.gateway.ReleasePrefetch(&next.Prefetch)
+	}
 	if next.isPrefetched || next.Put != nil {
 		next.BeforeWaiting, s.prefetch = s.detachQueue, &next.Prefetch
 	}

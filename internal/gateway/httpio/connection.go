@@ -31,14 +31,20 @@ func GetRequestCost(header *fasthttp.RequestHeader) gateway.Cost {
 
 // BeginOperation admits a request, within its tenant's share. The caller passes the result to CloseAfterResponse.
 func BeginOperation(core *gateway.Gateway, ctx *fasthttp.RequestCtx, tenant clustermap.Account) (*gateway.Operation, error) {
+	var prefetch *gateway.Prefetch
+	isCharged := false
+	if connection, ok := ctx.Conn().(Connection); ok {
+		prefetch, isCharged = connection.TakePrefetch(), connection.TakeCharge()
+	}
+	if prefetch != nil && prefetch.Refusal != nil {
+		return nil, prefetch.Refusal
+	}
 	operation, err := core.Begin(tenant, ctx.Time())
 	if err != nil {
 		return nil, err
 	}
-	if connection, ok := ctx.Conn().(Connection); ok {
-		if operation.UsePrefetch(connection.TakePrefetch()); connection.TakeCharge() {
-			return operation, nil
-		}
+	if operation.UsePrefetch(prefetch); isCharged {
+		return operation, nil
 	}
 	if err := operation.WaitForRequestShare(GetRequestCost(&ctx.Request.Header)); err != nil {
 		operation.Close()
