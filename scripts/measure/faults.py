@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import functools
 import os
 import signal
 import time
@@ -9,6 +10,8 @@ import time
 from harness import Cluster, get_latency, preload_workloads, send_request, wait_for_measurements
 
 WINDOW_SECONDS = 8
+# A restarted control node rejoins its groups, and may get its leaderships back, within this time.
+REJOIN_SECONDS = 5
 # A slow node runs for RUN_SECONDS between stops of STOP_SECONDS, so it keeps sending heartbeats.
 STOP_SECONDS, RUN_SECONDS = 0.09, 0.01
 
@@ -82,27 +85,26 @@ def find_longest_request(cluster, token, method, end_time):
     return 1000 * longest
 
 
-def kill_and_probe(cluster, node_name, tokens, end_time):
-    """Returns the longest get and put of each group id of tokens, while node_name is killed."""
+def kill_leader_and_probe(cluster, killed_group_id, tokens, end_time):
+    """Returns the killed node's name, and the longest get and put of each group id of tokens."""
     with concurrent.futures.ThreadPoolExecutor(2 * len(tokens)) as pool:
         probes = {group_id: [pool.submit(find_longest_request, cluster, token, method, end_time) for method in ("GET", "PUT")]
                   for group_id, token in tokens.items()}
         time.sleep(0.5)
+        leaders = {group["id"]: group["leader"] for group in list_index_groups(cluster)}
+        node_name = leaders[killed_group_id]
         os.kill(cluster.get_pids()[node_name], signal.SIGKILL)
-        return {group_id: [probe.result() for probe in pair] for group_id, pair in probes.items()}
+        return node_name, [f"{'led' if leaders[group_id] == node_name else 'other'}={get.result():.0f}/{put.result():.0f}"
+                           for group_id, (get, put) in probes.items()]
 
 
 def measure_control_faults(options):
     """Kills the leader of each index group in turn, and prints each group's longest get and put in ms."""
     with start_loaded_cluster(options) as (cluster, workload, rate):
         tokens = {group["id"]: create_group_tenant(cluster, group["id"]) for group in list_index_groups(cluster)}
-        for killed_group_id in tokens:
-            leaders = {group["id"]: group["leader"] for group in list_index_groups(cluster)}
-            node_name = leaders[killed_group_id]
-            measurement, latencies = measure_window(
-                cluster, workload, rate, lambda end_time: kill_and_probe(cluster, node_name, tokens, end_time), seconds=4)
+        for group_id in tokens:
+            inject_fault = functools.partial(kill_leader_and_probe, cluster, group_id, tokens)
+            measurement, (node_name, latencies) = measure_window(cluster, workload, rate, inject_fault, seconds=4)
+            print(f"killed {node_name} {rate}/s errors={measurement['error_count']}", *latencies, flush=True)
             cluster.run_command("start-node", node_name)
-            print(f"killed {node_name} {rate}/s errors={measurement['error_count']}",
-                  *(f"{'led' if leaders[group_id] == node_name else 'other'}={get:.0f}/{put:.0f}"
-                    for group_id, (get, put) in latencies.items()), flush=True)
-            time.sleep(2)  # lets the node rejoin, and the status show the new leaders
+            time.sleep(REJOIN_SECONDS)
