@@ -80,9 +80,8 @@ func (c *clockSamples) consumeProbeAnswer(e *protocol.Envelope, unixMillis int64
 	return true
 }
 
-// getMedianTime returns the lower median of the fresh samples of voters, if they are a majority.
-// With two or more samples, one clock that runs ahead cannot raise it above a correct one.
-func (h *Host) getMedianTime(voters []uint64) (unixMillis int64, ok bool) {
+// getMedianTime returns the two medians of the fresh samples of voters, if they are a majority.
+func (h *Host) getMedianTime(voters []uint64) (lowerMillis, upperMillis int64, ok bool) {
 	var storage [7]int64
 	times := storage[:0]
 	h.clocks.mu.Lock()
@@ -98,20 +97,21 @@ func (h *Host) getMedianTime(voters []uint64) (unixMillis int64, ok bool) {
 	}
 	h.clocks.mu.Unlock()
 	if len(times) <= len(voters)/2 {
-		return 0, false
+		return 0, 0, false
 	}
 	slices.Sort(times)
-	return times[(len(times)-1)/2], true
+	return times[(len(times)-1)/2], times[len(times)/2], true
 }
 
-// MedianTime returns the lower median of the voters' wall clocks, in Unix milliseconds. ok is false
-// without fresh samples from a quorum, which only a leader collects.
-func (r *Replica) MedianTime() (unixMillis int64, ok bool) {
+// MedianTime returns the lower and upper median of the voters' wall clocks, in Unix milliseconds. They differ
+// only for an even number of samples, and enclose a correct clock unless most of the sampled ones are wrong.
+// ok is false without fresh samples from a quorum, which only a leader collects.
+func (r *Replica) MedianTime() (lowerMillis, upperMillis int64, ok bool) {
 	membership := &r.Status().Membership
-	unixMillis, ok = r.host.getMedianTime(membership.Voters)
+	lowerMillis, upperMillis, ok = r.host.getMedianTime(membership.Voters)
 	if ok && len(membership.Outgoing) > 0 {
-		outgoingMillis, hasOutgoing := r.host.getMedianTime(membership.Outgoing)
-		return min(unixMillis, outgoingMillis), hasOutgoing
+		outgoingLower, outgoingUpper, hasOutgoing := r.host.getMedianTime(membership.Outgoing)
+		return min(lowerMillis, outgoingLower), max(upperMillis, outgoingUpper), hasOutgoing
 	}
-	return unixMillis, ok
+	return lowerMillis, upperMillis, ok
 }

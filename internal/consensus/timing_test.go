@@ -228,7 +228,7 @@ func TestOneWrongClockDoesNotAdvanceMedianTime(t *testing.T) {
 			clear(offsets)
 			offsets[wrongNode] = offset
 			simulator.RunFor(2550 * time.Millisecond)
-			median, ok := c.getReplica(leader).MedianTime()
+			median, _, ok := c.getReplica(leader).MedianTime()
 			require.True(t, ok)
 			return median - simulator.Now().UnixMilli()
 		}
@@ -242,7 +242,7 @@ func TestOneWrongClockDoesNotAdvanceMedianTime(t *testing.T) {
 			c.crash(c.listOthers(leader)[0])
 		}
 		simulator.RunFor(3 * time.Second)
-		_, ok := c.getReplica(leader).MedianTime()
+		_, _, ok := c.getReplica(leader).MedianTime()
 		require.False(t, ok, "samples of a minority must not suffice")
 	}
 }
@@ -261,7 +261,7 @@ func TestDelayedFramesDoNotSetMedianTimeBack(t *testing.T) {
 			simulator.Pause(nodeID, 12*time.Second)
 		}
 		simulator.RunUntil(15*time.Second, func() bool {
-			if median, ok := c.getReplica(leader).MedianTime(); ok {
+			if median, _, ok := c.getReplica(leader).MedianTime(); ok {
 				require.InDelta(t, simulator.Now().UnixMilli(), median, 1000)
 			}
 			return false
@@ -269,7 +269,7 @@ func TestDelayedFramesDoNotSetMedianTimeBack(t *testing.T) {
 		leader = c.waitForLeader(testGroup)
 	}
 	simulator.RunFor(time.Second)
-	_, ok := c.getReplica(leader).MedianTime()
+	_, _, ok := c.getReplica(leader).MedianTime()
 	require.True(t, ok)
 }
 
@@ -283,13 +283,13 @@ func TestLastingDelayDoesNotSetMedianTimeBack(t *testing.T) {
 	for delay < 5*time.Second {
 		delay += 20 * time.Millisecond
 		simulator.RunFor(100 * time.Millisecond)
-		if median, ok := c.getReplica(leader).MedianTime(); ok {
+		if median, _, ok := c.getReplica(leader).MedianTime(); ok {
 			require.InDelta(t, simulator.Now().UnixMilli(), median, 1000, "delay=%s", delay)
 		}
 	}
 	delay = time.Millisecond
 	simulator.RunFor(10 * time.Second)
-	_, ok := c.getReplica(c.waitForLeader(testGroup)).MedianTime()
+	_, _, ok := c.getReplica(c.waitForLeader(testGroup)).MedianTime()
 	require.True(t, ok)
 }
 
@@ -299,6 +299,28 @@ func TestNewLeaderServesWithMedianTime(t *testing.T) {
 	n.simulator.RunFor(3 * time.Second)
 	previous := n.waitForLeader(testGroup)
 	n.crash(previous)
-	_, ok := n.getReplica(n.waitForLeader(testGroup)).MedianTime()
+	_, _, ok := n.getReplica(n.waitForLeader(testGroup)).MedianTime()
 	require.True(t, ok, "a new leader must not wait for a tick before it has samples")
+}
+
+func TestMediansEncloseTheRightOneOfTwoClocks(t *testing.T) {
+	t.Parallel()
+	var wrongNode uint32
+	c, simulator := newSimulatedCluster(t, 3, func(options *consensus.Options) {
+		runtime, nodeID := options.Runtime, options.NodeID
+		options.WallClock = func() time.Time {
+			if nodeID == wrongNode {
+				return runtime.Now().Add(-time.Hour)
+			}
+			return runtime.Now()
+		}
+	})
+	c.requireConvergence(testGroup, c.listRunning()...)
+	wrongNode = c.waitForLeader(testGroup)
+	c.crash(c.listOthers(wrongNode)[0])
+	simulator.RunFor(3 * time.Second)
+	lower, upper, ok := c.getReplica(wrongNode).MedianTime()
+	require.True(t, ok)
+	require.InDelta(t, simulator.Now().Add(-time.Hour).UnixMilli(), lower, 10)
+	require.InDelta(t, simulator.Now().UnixMilli(), upper, 10)
 }

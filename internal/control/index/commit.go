@@ -41,7 +41,7 @@ func (s *Service) Commit(request *wire.CommitRequest, reply func(*wire.CommitRes
 	}
 	pending, err := newPendingCommit(request)
 	if err == nil {
-		pending.timeMs, err = g.getTime()
+		pending.clock, err = g.readClock()
 	}
 	if err != nil {
 		reply(nil, err)
@@ -52,13 +52,13 @@ func (s *Service) Commit(request *wire.CommitRequest, reply func(*wire.CommitRes
 			reply(nil, err)
 			return
 		}
-		reply(g.buildCommitResponse(outcomes, pending.timeMs), nil)
+		reply(g.buildCommitResponse(outcomes, pending.clock.nowMs), nil)
 	}
 	switch resultCount := g.machine.getState().resultCount; {
 	case len(request.Writes) == 0:
 		pending.done(nil, nil)
 	case resultCount >= maxResultCount:
-		g.committer.advanceTime(pending.timeMs, func(error) {}) // Only an entry removes expired results.
+		g.committer.advanceTime(pending.clock.nowMs, func(error) {}) // Only an entry removes expired results.
 		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "group %d stores %d request results; the limit is %d", g.id, resultCount, maxResultCount))
 	default:
 		g.committer.enqueue(pending)
@@ -67,8 +67,8 @@ func (s *Service) Commit(request *wire.CommitRequest, reply func(*wire.CommitRes
 
 func (g *group) buildCommitResponse(outcomes []outcome, minTimeMs int64) *wire.CommitResponse {
 	response := &wire.CommitResponse{Results: make([]*wire.WriteResult, len(outcomes)), MapEpoch: g.service.options.Maps.Get().Epoch}
-	nowMs, _ := g.getTime() // 0 after a loss of leadership
-	response.TimeMs = max(nowMs, minTimeMs)
+	clock, _ := g.readClock() // zero after a loss of leadership
+	response.TimeMs = max(clock.nowMs, minTimeMs)
 	results := make([]wire.WriteResult, len(outcomes))
 	for index, executed := range outcomes {
 		result := &results[index]
@@ -79,10 +79,10 @@ func (g *group) buildCommitResponse(outcomes []outcome, minTimeMs int64) *wire.C
 	return response
 }
 
-// pendingCommit is a request for a log entry with writes, which may be none, and at least timeMs.
+// pendingCommit is a request for a log entry with writes, which may be none, and at least clock.nowMs.
 type pendingCommit struct {
 	writes    []*wire.Write
-	timeMs    int64
+	clock     clockReading
 	byteCount int
 	maxEpoch  uint64
 	// mapDeadline is set once the request has started to wait for maxEpoch.
@@ -126,9 +126,9 @@ func newCommitter(g *group) *committer {
 	return c
 }
 
-// advanceTime calls done(nil) once group time is at least timeMs, which must come from group.getTime.
+// advanceTime calls done(nil) once group time is at least timeMs, which must come from group.readClock.
 func (c *committer) advanceTime(timeMs int64, done func(error)) {
-	c.enqueue(&pendingCommit{timeMs: timeMs, byteCount: requestOverhead, done: func(_ []outcome, err error) { done(err) }})
+	c.enqueue(&pendingCommit{clock: clockReading{nowMs: timeMs}, byteCount: requestOverhead, done: func(_ []outcome, err error) { done(err) }})
 }
 
 func (c *committer) enqueue(pending *pendingCommit) {
@@ -215,8 +215,10 @@ type entryBatch struct {
 
 func (b *entryBatch) proposeEntry() {
 	g, entry, writeCount := b.committer.group, &wire.IndexEntry{}, 0
+	var possibleMs int64
 	for _, pending := range b.requests {
-		entry.TimeMs, writeCount = max(entry.TimeMs, pending.timeMs), writeCount+len(pending.writes)
+		entry.TimeMs, possibleMs = max(entry.TimeMs, pending.clock.nowMs), max(possibleMs, pending.clock.possibleMs)
+		writeCount += len(pending.writes)
 	}
 	checker := certifier{clusterMap: g.service.options.Maps.Get(), verifier: g.service.options.Verifier}
 	loggedWrites, keys := make([]wire.LoggedWrite, writeCount), make([][]byte, 0, writeCount)
@@ -230,6 +232,7 @@ func (b *entryBatch) proposeEntry() {
 	}
 	g.load.recordWrites(keys)
 	g.attachPreviousHeads(entry, keys, true)
+	clockReading{entry.TimeMs, possibleMs}.adjustWrites(entry)
 	g.service.metrics.writeEntries.Inc()
 	g.propose(entry, b.finish)
 }

@@ -13,7 +13,7 @@ type replica interface {
 	Status() *consensus.Status
 	Propose(data []byte, done func(result any, err error))
 	ReadBarrier(done func(err error))
-	MedianTime() (unixMillis int64, ok bool)
+	MedianTime() (lowerMillis, upperMillis int64, ok bool)
 }
 
 // group is this node's member of one index group.
@@ -50,18 +50,9 @@ func (g *group) checkLeadership() (*consensus.Status, error) {
 	return status, nil
 }
 
-// getTime returns the median clock, and at least the group time.
-func (g *group) getTime() (int64, error) {
-	medianMs, ok := g.replica.MedianTime()
-	if !ok {
-		return 0, rpc.Errorf(rpc.CodeUnavailable, "leader of group %d has no recent clock samples from a quorum", g.id)
-	}
-	return max(medianMs, g.machine.getState().timeMs), nil
-}
-
 // propose stamps entry with the median clock and appends it to the log.
 func (g *group) propose(entry *wire.IndexEntry, done func(result any, err error)) {
-	if medianMs, ok := g.replica.MedianTime(); ok {
+	if medianMs, _, ok := g.replica.MedianTime(); ok {
 		entry.TimeMs = max(entry.TimeMs, medianMs)
 	}
 	g.replica.Propose(encodeEntry(entry), func(result any, err error) { done(result, classifyError(err)) })

@@ -93,6 +93,7 @@ type testReplica struct {
 	store       *consensus.Store
 	status      consensus.Status
 	clockOffset time.Duration
+	clockSpread time.Duration // between the two medians
 	// isApplyPaused keeps proposals in flight.
 	isApplyPaused bool
 	log           []consensus.Entry
@@ -102,8 +103,9 @@ type testReplica struct {
 
 func (r *testReplica) Status() *consensus.Status { return &r.status }
 
-func (r *testReplica) MedianTime() (int64, bool) {
-	return r.runtime.now.Add(r.clockOffset).UnixMilli(), true
+func (r *testReplica) MedianTime() (lowerMillis, upperMillis int64, ok bool) {
+	lower := r.runtime.now.Add(r.clockOffset)
+	return lower.UnixMilli(), lower.Add(r.clockSpread).UnixMilli(), true
 }
 
 func (r *testReplica) ReadBarrier(done func(error)) {

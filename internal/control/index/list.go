@@ -24,9 +24,9 @@ func (s *Service) ListKeys(request *wire.ListKeysRequest, reply func(*wire.ListK
 		return
 	}
 	g, _, err := s.getLedGroup(request.GroupId)
-	var nowMs int64
+	var clock clockReading
 	if err == nil {
-		nowMs, err = g.getTime()
+		clock, err = g.readClock()
 	}
 	if err != nil {
 		reply(nil, err)
@@ -36,7 +36,7 @@ func (s *Service) ListKeys(request *wire.ListKeysRequest, reply func(*wire.ListK
 		if _, err := g.checkLeadership(); err != nil { // The snapshot is already open.
 			return nil, err
 		}
-		return s.listKeys(request, nowMs)
+		return s.listKeys(request, clock)
 	}
 	serveAfterBarrier(g, s.listWorkers, read, func(response *wire.ListKeysResponse, err error) {
 		if !errors.Is(err, errKeyIsDue) {
@@ -44,7 +44,7 @@ func (s *Service) ListKeys(request *wire.ListKeysRequest, reply func(*wire.ListK
 			reply(response, err)
 			return
 		}
-		g.committer.advanceTime(nowMs, func(err error) {
+		g.committer.advanceTime(clock.nowMs, func(err error) {
 			if err != nil {
 				reply(nil, err)
 				return
@@ -54,8 +54,8 @@ func (s *Service) ListKeys(request *wire.ListKeysRequest, reply func(*wire.ListK
 	})
 }
 
-// listKeys fails with errKeyIsDue only while group time is before nowMs.
-func (s *snapshot) listKeys(request *wire.ListKeysRequest, nowMs int64) (*wire.ListKeysResponse, error) {
+// listKeys fails with errKeyIsDue only while group time is before clock.nowMs.
+func (s *snapshot) listKeys(request *wire.ListKeysRequest, clock clockReading) (*wire.ListKeysResponse, error) {
 	owned := s.getOwnedSpans().Find(request.Start)
 	if owned == nil {
 		return &wire.ListKeysResponse{NextStart: request.Start}, nil
@@ -71,7 +71,10 @@ func (s *snapshot) listKeys(request *wire.ListKeysRequest, nowMs int64) (*wire.L
 		case scanCount > maxListScanCount || len(response.Keys) >= int(request.Limit) || byteCount >= maxListBytes:
 			response.NextStart = bytes.Clone(key)
 			return false
-		case isExpired(expiresAtMs, nowMs):
+		case clock.isUndecided(expiresAtMs):
+			dueErr = rpc.Errorf(rpc.CodeUnavailable, "the voters' clocks disagree on whether expires_at_ms=%d has passed", expiresAtMs)
+			return false
+		case isExpired(expiresAtMs, clock.nowMs):
 			dueErr = errKeyIsDue
 			return false
 		default:

@@ -19,10 +19,11 @@ func (s *Service) Lookup(request *wire.LookupRequest, reply func(*wire.LookupRes
 		return
 	}
 	l := &lookup{group: g, keys: request.Keys, reply: reply}
-	if l.response.TimeMs, err = g.getTime(); err != nil {
+	if l.clock, err = g.readClock(); err != nil {
 		reply(nil, err)
 		return
 	}
+	l.response.TimeMs = l.clock.nowMs
 	s.metrics.lookups.Add(float64(len(request.Keys)))
 	g.load.recordReads(request.Keys)
 	l.response.Heads = make([][]byte, len(request.Keys))
@@ -54,6 +55,7 @@ type lookup struct {
 	keys     [][]byte
 	reply    func(*wire.LookupResponse, error)
 	response wire.LookupResponse
+	clock    clockReading
 	// hasDueKey reports a head that has expired by response.TimeMs, but not by its state's group time.
 	hasDueKey bool
 }
@@ -107,7 +109,7 @@ func (l *lookup) readDatabase(indexes []int) {
 // resolveKey turns the stored head at index into the answer.
 func (l *lookup) resolveKey(read *state, index int) {
 	switch expiresAtMs := parseExpiry(l.response.Heads[index]); {
-	case !read.owns(l.keys[index]):
+	case !read.owns(l.keys[index]) || l.clock.isUndecided(expiresAtMs):
 		l.response.Heads[index] = nil
 		l.response.UnownedIndexes = append(l.response.UnownedIndexes, uint32(index))
 	case isExpired(expiresAtMs, read.timeMs):

@@ -78,8 +78,8 @@ func (m *maintainer) runMaintenance() {
 	m.group.machine.divideCache(max(1, m.group.service.countLedGroups()))
 	m.cancelAbandonedMove()
 	_ = m.group.machine.updateFlushedIndex() // After a failure, reads only search more; the sweep reports it.
-	if nowMs, err := m.group.getTime(); err == nil && !m.isSweeping.Load() {
-		if err := m.sweep(nowMs); err != nil {
+	if clock, err := m.group.readClock(); err == nil && !m.isSweeping.Load() {
+		if err := m.sweep(clock.nowMs); err != nil {
 			m.group.service.options.Logger.Warn("index sweep failed", "group_id", m.group.id, "error", err)
 		}
 	}
