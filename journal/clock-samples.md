@@ -21,3 +21,17 @@ A sample counts only if the round trip of its probe took at most 1 s. Without su
 Refusing only the keys that could be due would gain nothing, because read barriers time out after 1 s too.
 
 Probes also accompany appends, so a new leader has samples when its first entry commits (`TestNewLeaderServesWithMedianTime`).
+
+## Two medians
+
+Reading this code showed a second way to serve an expired value. With one of 3 voters down, the lower median of two samples is the slower clock, so one clock
+that is behind stopped group time. The upper median would expire keys early instead, and the leader cannot tell which clock is right.
+
+| option (reasoned) | verdict |
+|---|---|
+| Refuse everything while the two medians differ | A wrong clock would stop keys that never expire. |
+| Break the tie with group time plus the monotonic time since it was applied | It refuses nothing, but after a restart that estimate is late by the time for which the group was idle. |
+| Require a majority of all voters to agree | With 5 voters it would refuse under two failures and one wrong clock, which the median handles. |
+| **Chosen:** if they differ by over 1 s, refuse only what depends on the choice | Puts with a TTL get 503 until a voter returns or the clock is corrected. With 5 voters it takes two wrong clocks. |
+
+A write is refused by logging it with a deadline of 0. That needs no new field in the log, affects no other write of the entry, and still returns a stored result.

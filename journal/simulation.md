@@ -79,7 +79,8 @@ node that believes it leads.
 The last three rows are gaps. The first needs a witness to restart and finish a pass while a commit with its old receipt is still in flight. The
 second is probably redundant for deletion, because a snapshot that has applied the floor holds every put below it (reasoned). The third is
 a real bug that a review found and the simulation did not; a fault aimed at it (a transfer from a leader with slow reads to one with slow apply) did not
-help in those 96 seeds and was not kept. No defect was planted for I9, whose check only bounds the size of root entries and looks for body hashes in them.
+help in those 96 seeds and was not kept. Each of the three now has a scripted test, and `test/planted/safeguards_test.go` checks that it fails without the safeguard.
+No defect was planted for I9, whose check only bounds the size of root entries and looks for body hashes in them.
 
 ## Not simulated
 

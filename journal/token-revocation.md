@@ -1,0 +1,32 @@
+# Revoking a token across a partition
+
+## Problem
+
+A revocation should hold within 5 s, and requests should continue while only the root group lacks a quorum. A gateway counted any control node's answer
+as contact, so one that was partitioned with a single control node accepted revoked tokens until the partition healed. It could serve them if its side had
+an index group's majority, or if the partition healed during its 9 s of retries.
+
+Both cannot be promised without conditions: a gateway that reaches 2 of 5 root voters cannot tell whether the other 3 are down or are revoking tokens.
+But the side that revokes can tell that it does not reach everyone, so the condition belongs on the acknowledgement.
+
+## Options (reasoned)
+
+| option | verdict |
+|---|---|
+| Count only contact with the root leader | Every request would stop 60 s after the root group lost its quorum, and revoked tokens would work for those 60 s. |
+| Wait until every gateway has the revocation, or its lease has ended | A lease that the root group grants ends when that group is down. |
+| Commit the directory's version to each index group, and check it in every request | Exact and without a timer, but it changes the log's format and every request, and does not cover routes that reach no index group. |
+| **Chosen:** acknowledge after a majority of every index group's nodes has the version; a gateway asks the nodes once a second, and needs a majority of one group | No new message or field, and nothing on the request path. It costs each control node one small call per gateway and second. |
+
+A majority of one group would keep a small side serving forever after a revocation that was committed but not acknowledged. So a gateway also needs
+the root group or half of the index groups once in 60 s. Requiring all groups would turn the loss of the root group and one index group into a total outage.
+
+A first draft made a request wait for the next confirmation. The dispatcher runs handlers in sequence after a lookup that may have taken 9 s, so that would
+have broken the 10 s bound on replies. A request now waits only if no attempt has just failed, which is the case after a pause of the gateway.
+
+## Limits
+
+- Control nodes hold the directory in memory. One that counted for an acknowledgement, restarts, and copies an older directory from a peer on its side of a partition
+  weakens that majority. This needs the partition and the restart before the peer has followed it, which normally takes one round trip.
+- A request that was admitted before the 5 s had passed runs to its end.
+- `TestRevocationReachesGatewayWithMinority` fails on the earlier code.
