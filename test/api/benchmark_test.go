@@ -107,10 +107,12 @@ func BenchmarkWorkersKV(b *testing.B) {
 		buildBulkGet := func(_ string, first int) *http.Request {
 			return n.newRequest(b, "POST", "/bulk/get", `{"keys":`+joinBatch(first, strconv.Quote)+"}")
 		}
-		run("GET/bulk", input.batchSize, buildBulkGet)
+		run("GET/bulk-first", input.batchSize, buildBulkGet)
+		run("GET/bulk-repeated", input.batchSize, buildBulkGet)
 		filler = strings.Repeat(`xxxxxxxxxxx\"`, len(filler)/12)
 		run("PUT/bulk-with-escapes", input.batchSize, buildBulkPut)
-		run("GET/bulk-with-escapes", input.batchSize, buildBulkGet)
+		run("GET/bulk-with-escapes-first", input.batchSize, buildBulkGet)
+		run("GET/bulk-with-escapes-repeated", input.batchSize, buildBulkGet)
 		if input.keyCount >= 1000 {
 			run("list/native", 100, func(string, int) *http.Request { return newRequest(b, n.Token, "GET", "/v1/keys?limit=100", "") })
 			run("list/workers", 100, func(string, int) *http.Request { return n.newRequest(b, "GET", "/keys?limit=100", "") })

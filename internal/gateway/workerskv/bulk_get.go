@@ -1,14 +1,19 @@
 package workerskv
 
 import (
+	"cmp"
+	"errors"
+	"runtime"
 	"slices"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/httpio"
+	"github.com/corvane/certkv/internal/jsonstring"
 )
 
 const (
@@ -37,10 +42,10 @@ func (r *request) getMany() error {
 	if err != nil {
 		return err
 	}
-	response, err := query.encodeResponse(keys, items)
-	if err != nil {
+	if err := query.encodeValues(r.gateway, keys, items); err != nil {
 		return err
 	}
+	response := query.buildResponse(keys, items)
 	// The response holds all that is still needed of the values. Escapes can make it larger than reserved.
 	size := response.finish()
 	if err := r.operation.ResizeReservation(size); err != nil {
@@ -72,41 +77,101 @@ func (q *bulkGetRequest) listDistinctKeys() (keys [][]byte, err error) {
 	return keys, nil
 }
 
-func (q *bulkGetRequest) encodeResponse(keys [][]byte, items []gateway.BulkItem) (*segmentedBody, error) {
+// valueEncoding turns a value into its part of a response.
+type valueEncoding struct {
+	derivation gateway.Derivation
+	// encode returns nil if the value needs no change.
+	encode    func(value []byte) ([]byte, error)
+	delimiter string
+	// failureCode and failureFormat, which takes the key, describe a value that encode refuses.
+	failureCode, failureFormat string
+}
+
+var (
+	textEncoding = valueEncoding{1, escapeText, `"`, "value_not_text", "the value of key %q is not UTF-8; get it by itself"}
+	jsonEncoding = valueEncoding{2, checkJSON, "", "value_not_json", `type is "json", but the value of key %q is not JSON`}
+
+	errNotEncodable = errors.New("the value has no encoding of the requested type")
+)
+
+func escapeText(value []byte) ([]byte, error) {
+	switch {
+	case !jsonstring.IsUTF8(value): // replacement characters would return a value that was never stored
+		return nil, errNotEncodable
+	case !jsonstring.NeedsEscapes(value):
+		return nil, nil
+	}
+	return jsonstring.AppendEscaped(make([]byte, 0, len(value)+len(value)/4), value), nil
+}
+
+func checkJSON(value []byte) ([]byte, error) {
+	if !jsontext.Value(value).IsValid(jsontext.AllowDuplicateNames(true)) {
+		return nil, errNotEncodable
+	}
+	return nil, nil
+}
+
+func (q *bulkGetRequest) getEncoding() *valueEncoding {
+	if q.Type == "json" {
+		return &jsonEncoding
+	}
+	return &textEncoding
+}
+
+// encodeValues replaces each value by its encoding. Large values are encoded in parallel.
+func (q *bulkGetRequest) encodeValues(core *gateway.Gateway, keys [][]byte, items []gateway.BulkItem) error {
+	encoding := q.getEncoding()
+	encodeItem := func(index int) error {
+		encoded, err := core.Derive(items[index], encoding.derivation, encoding.encode)
+		if err != nil {
+			return gateway.Invalidf(encoding.failureCode, encoding.failureFormat, keys[index])
+		}
+		if encoded != nil {
+			items[index].Value = encoded
+		}
+		return nil
+	}
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	var err error
+	for index := 0; index < len(items) && err == nil; index++ {
+		if gateway.IsDerivationCached(len(items[index].Value)) {
+			workers.Go(func() error { return encodeItem(index) })
+		} else if items[index].Head != nil {
+			err = encodeItem(index)
+		}
+	}
+	return cmp.Or(err, workers.Wait())
+}
+
+// buildResponse takes items with encoded values.
+func (q *bulkGetRequest) buildResponse(keys [][]byte, items []gateway.BulkItem) *segmentedBody {
 	response := &segmentedBody{tail: []byte(successPrefix + `{"values":{`)}
 	for index, item := range items {
 		if index > 0 {
 			response.tail = append(response.tail, ',')
 		}
 		response.tail = append(httpio.AppendJSONString(response.tail, keys[index]), ':')
-		if err := q.appendItem(response, keys[index], item); err != nil {
-			return nil, err
-		}
+		q.appendItem(response, item)
 	}
 	response.tail = append(response.tail, "}}}"...)
-	return response, nil
+	return response
 }
 
-func (q *bulkGetRequest) appendItem(response *segmentedBody, key []byte, item gateway.BulkItem) error {
+func (q *bulkGetRequest) appendItem(response *segmentedBody, item gateway.BulkItem) {
 	if item.Head == nil {
 		response.tail = append(response.tail, "null"...)
-		return nil
+		return
 	}
 	if q.WithMetadata {
 		response.tail = httpio.AppendJSONOrNull(append(response.tail, `{"metadata":`...), item.Head.Metadata)
 		response.tail = append(appendExpiration(response.tail, item.Head), `,"value":`...)
 	}
-	if q.Type == "json" {
-		if !jsontext.Value(item.Value).IsValid(jsontext.AllowDuplicateNames(true)) {
-			return gateway.Invalidf("value_not_json", `type is "json", but the value of key %q is not JSON`, key)
-		}
-		response.appendVerbatim(item.Value)
-	} else if err := response.appendString(item.Value); err != nil {
-		// Replacement characters would return a value that was never stored.
-		return gateway.Invalidf("value_not_text", "the value of key %q is not UTF-8; get it by itself", key)
-	}
+	delimiter := q.getEncoding().delimiter
+	response.tail = append(response.tail, delimiter...)
+	response.appendVerbatim(item.Value)
+	response.tail = append(response.tail, delimiter...)
 	if q.WithMetadata {
 		response.tail = append(response.tail, '}')
 	}
-	return nil
 }

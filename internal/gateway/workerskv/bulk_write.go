@@ -2,7 +2,6 @@ package workerskv
 
 import (
 	"cmp"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -12,8 +11,10 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	"github.com/segmentio/asm/base64"
 
 	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/jsonstring"
 )
 
 const (
@@ -42,8 +43,8 @@ func (s *jsonString) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	if quoted.Kind() != '"' {
 		return fmt.Errorf("value is %.40s; expected a string", []byte(quoted))
 	}
-	*s, err = jsontext.AppendUnquote(make([]byte, 0, len(quoted)), quoted)
-	return err
+	*s, _ = jsonstring.AppendUnescaped(make([]byte, 0, len(quoted)), quoted[1:len(quoted)-1]) // ReadValue has validated it
+	return nil
 }
 
 type bulkPair struct {
@@ -65,9 +66,12 @@ func decodePut(decoder *jsontext.Decoder) (write gateway.BulkWrite, err error) {
 		return write, errors.New("value is absent; expected a string")
 	}
 	if pair.IsBase64 {
-		if write.Value, err = base64.StdEncoding.AppendDecode(nil, pair.Value); err != nil {
-			return write, err
+		write.Value = make([]byte, base64.StdEncoding.DecodedLen(len(pair.Value)))
+		length, err := base64.StdEncoding.Decode(write.Value, pair.Value)
+		if err != nil {
+			return write, errors.New("value is not padded base64")
 		}
+		write.Value = write.Value[:length]
 	}
 	write.Attributes.Metadata, err = compactMetadata(pair.Metadata)
 	return write, err
