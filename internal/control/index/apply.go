@@ -40,13 +40,18 @@ func (m *machine) Apply(batch *pebble.Batch, logged consensus.Entry) (result any
 		return nil, fmt.Errorf("apply index entry %d: %w", logged.Index, err)
 	}
 	m.results.writeRecords(batch, logged.Index)
-	m.results.removeExpired(batch, m.next.timeMs, len(entry.Writes))
+	m.results.removeExpired(batch, m.next.timeMs)
 	m.writeJournalRecord()
 	return result, nil
 }
 
 func (m *machine) applyWrites(entry *wire.IndexEntry) ([]outcome, error) {
 	outcomes := make([]outcome, len(entry.Writes))
+	// In this short loop the cache misses of many writes overlap.
+	for _, write := range entry.Writes {
+		m.results.prefetch(requestID(write.RequestId))
+		m.getModifiedIndex(write.Key).Load()
+	}
 	for position, write := range entry.Writes {
 		if stored, ok := m.results.find(requestID(write.RequestId), m.next.timeMs); ok {
 			outcomes[position] = stored.getOutcome(write.Fingerprint)

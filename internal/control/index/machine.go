@@ -70,7 +70,7 @@ type machine struct {
 	seed    maphash.Seed
 	// modifiedIndexes has, per hash slot, the last log index that changed a head since Restore.
 	modifiedIndexes [modificationSlotCount]atomic.Uint64
-	// flushedIndex is 0, or a log index, at least restoredIndex, up to which the tables contain all entries.
+	// flushedIndex is a log index up to which the tables contain all entries.
 	flushedIndex atomic.Uint64
 	metrics      *metrics
 
@@ -184,7 +184,7 @@ func (m *machine) Commit(commitBatch func() error) error {
 
 // publish requires commitMutex.
 func (m *machine) publish(updateCache func()) {
-	m.next.resultCount = len(m.results.byID)
+	m.next.resultCount = m.results.countResults()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	updateCache()

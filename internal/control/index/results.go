@@ -1,8 +1,10 @@
 package index
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"hash/maphash"
 	"iter"
 	"math"
 	"slices"
@@ -17,8 +19,6 @@ const (
 	resultRecordSize = requestIDSize + 5*8 + 1
 	// Results whose retention ends in the same 8.2 s share a bucket, and one range deletion.
 	resultBucketShift = 13
-	// minResultRemovals bounds the delay that the end of a bucket adds to one entry.
-	minResultRemovals = 2048
 )
 
 type requestID [requestIDSize]byte
@@ -74,28 +74,45 @@ func parseResultRecords(packed []byte) iter.Seq[resultRecord] {
 // resultTable keeps the results of executed writes until their retention ends. It answers from memory,
 // and saves the results of a log entry as one packed record per bucket.
 type resultTable struct {
-	byID map[requestID]storedResult
+	seed maphash.Seed // an Idempotency-Key lets a tenant search for ids that collide
 	// buckets is sorted by number, and mirrors the database.
 	buckets []*resultBucket
 	// unsaved has the buckets to which the current entry has added.
 	unsaved []*resultBucket
-	// expiredIDs are still in byID, where find ignores them.
-	expiredIDs []requestID
+	// prefetchSink keeps the compiler from removing the reads of prefetch.
+	prefetchSink uint64
 }
 
-type resultBucket struct {
-	number uint64
-	ids    []requestID
-	packed []byte // the current entry's records
-}
-
-func newResultTable() *resultTable { return &resultTable{byID: map[requestID]storedResult{}} }
+func newResultTable() *resultTable { return &resultTable{seed: maphash.MakeSeed()} }
 
 func getBucketNumber(timeMs int64) uint64 { return uint64(timeMs) >> resultBucketShift }
 
+func (t *resultTable) hashID(id requestID) uint32 { return uint32(maphash.Bytes(t.seed, id[:])) }
+
+// prefetch starts the cache misses of find(id), which overlap with those of the next call.
+func (t *resultTable) prefetch(id requestID) {
+	hash := t.hashID(id)
+	for _, bucket := range t.buckets {
+		t.prefetchSink += bucket.slots[bucket.getFirstSlot(hash)]
+	}
+}
+
+// find prefers the result with the later keepUntilMs, so the order of insertion does not matter.
 func (t *resultTable) find(id requestID, timeMs int64) (storedResult, bool) {
-	stored, ok := t.byID[id]
-	return stored, ok && stored.keepUntilMs >= timeMs
+	hash := t.hashID(id)
+	for _, bucket := range slices.Backward(t.buckets) {
+		if _, found := bucket.findSlot(id, hash); found != nil {
+			return found.storedResult, found.keepUntilMs >= timeMs
+		}
+	}
+	return storedResult{}, false
+}
+
+func (t *resultTable) countResults() (count int) {
+	for _, bucket := range t.buckets {
+		count += bucket.count
+	}
+	return count
 }
 
 func (t *resultTable) add(record resultRecord) {
@@ -106,21 +123,16 @@ func (t *resultTable) add(record resultRecord) {
 	bucket.packed = record.appendTo(bucket.packed)
 }
 
-// insert prefers the result with the later keepUntilMs, so the order of insertion does not matter.
 func (t *resultTable) insert(record resultRecord) *resultBucket {
-	if existing, ok := t.byID[record.id]; !ok || existing.keepUntilMs < record.keepUntilMs {
-		t.byID[record.id] = record.storedResult
-	}
 	number := getBucketNumber(record.keepUntilMs)
 	index, ok := slices.BinarySearchFunc(t.buckets, number, func(bucket *resultBucket, number uint64) int {
-		return int(int64(bucket.number) - int64(number))
+		return cmp.Compare(bucket.number, number)
 	})
 	if !ok {
-		t.buckets = slices.Insert(t.buckets, index, &resultBucket{number: number})
+		t.buckets = slices.Insert(t.buckets, index, newResultBucket(number))
 	}
-	bucket := t.buckets[index]
-	bucket.ids = append(bucket.ids, record.id)
-	return bucket
+	t.buckets[index].insert(identifiedResult{record.id, record.storedResult}, t.hashID(record.id))
+	return t.buckets[index]
 }
 
 func (t *resultTable) loadRecord(key, packed []byte) error {
@@ -143,21 +155,10 @@ func (t *resultTable) writeRecords(batch *pebble.Batch, logIndex uint64) {
 	t.unsaved = t.unsaved[:0]
 }
 
-// removeExpired frees memory at least twice as fast as writeCount writes per entry fill it.
-func (t *resultTable) removeExpired(batch *pebble.Batch, timeMs int64, writeCount int) {
+func (t *resultTable) removeExpired(batch *pebble.Batch, timeMs int64) {
 	for len(t.buckets) > 0 && t.buckets[0].number < getBucketNumber(timeMs) {
-		bucket := t.buckets[0]
-		_ = batch.DeleteRange(appendNumberedKey(nil, resultPrefix, bucket.number), appendNumberedKey(nil, resultPrefix, bucket.number, math.MaxUint64), nil)
-		t.expiredIDs = append(t.expiredIDs, bucket.ids...)
+		number := t.buckets[0].number
+		_ = batch.DeleteRange(appendNumberedKey(nil, resultPrefix, number), appendNumberedKey(nil, resultPrefix, number, math.MaxUint64), nil)
 		t.buckets = slices.Delete(t.buckets, 0, 1)
-	}
-	count := min(len(t.expiredIDs), max(minResultRemovals, 2*writeCount))
-	for _, id := range t.expiredIDs[:count] {
-		if t.byID[id].keepUntilMs < timeMs {
-			delete(t.byID, id)
-		}
-	}
-	if t.expiredIDs = t.expiredIDs[count:]; len(t.expiredIDs) == 0 {
-		t.expiredIDs = nil
 	}
 }

@@ -133,7 +133,7 @@ func (m *machine) loadHeads(keys, heads [][]byte, indexes []int) (read state, er
 	partitionIndexes := func() bool {
 		flushedIndex := m.flushedIndex.Load()
 		for position, index := range indexes {
-			if flushedIndex != 0 && m.getModifiedIndex(keys[index]).Load() <= flushedIndex {
+			if max(m.published.restoredIndex, m.getModifiedIndex(keys[index]).Load()) <= flushedIndex {
 				indexes[position], indexes[flushedCount] = indexes[flushedCount], index
 				flushedCount++
 			}
