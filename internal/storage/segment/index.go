@@ -38,16 +38,14 @@ type shard struct {
 // The caller serializes writes with reads.
 type index struct {
 	seed      maphash.Seed // tenants choose the values, and could otherwise lengthen a chain
-	shards    map[uint32]*shard
+	shards    *[1 << shardPrefixLength]shard
 	chunks    []*[chunkSlotCount]slot
 	slotCount uint32 // slots ever used, slot 0 included
 	freeSlot  uint32
-
-	prefetchSink byte // keeps the compiler from removing the reads of prefetchChains
 }
 
 func newIndex() *index {
-	return &index{seed: maphash.MakeSeed(), shards: make(map[uint32]*shard), slotCount: 1}
+	return &index{seed: maphash.MakeSeed(), shards: new([1 << shardPrefixLength]shard), slotCount: 1}
 }
 
 func (x *index) getSlot(number uint32) *slot {
@@ -57,6 +55,8 @@ func (x *index) getSlot(number uint32) *slot {
 func getShardKey(hash *body.Hash) uint32 {
 	return binary.BigEndian.Uint32(hash[:]) >> (32 - shardPrefixLength)
 }
+
+func (x *index) getShard(hash *body.Hash) *shard { return &x.shards[getShardKey(hash)] }
 
 func (x *index) getBucket(table *shard, hash *body.Hash) *uint32 {
 	mask := uint64(1)<<bits.Len(uint(len(table.buckets)-1)) - 1
@@ -77,7 +77,7 @@ func (x *index) findLink(table *shard, hash *body.Hash) *uint32 {
 }
 
 func (x *index) getLocation(hash body.Hash) (location, bool) {
-	if table := x.shards[getShardKey(&hash)]; table != nil {
+	if table := x.getShard(&hash); table.entryCount > 0 {
 		if number := *x.findLink(table, &hash); number != 0 {
 			return x.getSlot(number).location, true
 		}
@@ -85,31 +85,37 @@ func (x *index) getLocation(hash body.Hash) (location, bool) {
 	return location{}, false
 }
 
-// prefetchChains reads the hash chains of at most prefetchCount entries in step, so that their cache
-// misses overlap. Inserting the entries one by one would wait for each miss in turn.
-func (x *index) prefetchChains(entries []entry) {
+// prefetchChains reads the hash chains of count hashes in step, so that their cache misses overlap.
+// Searching them one by one would wait for each miss in turn. Its result has no meaning.
+//
+//go:noinline
+func (x *index) prefetchChains(count int, getHash func(hashIndex int) *body.Hash) (sink int) {
+	count = min(count, prefetchCount)
+	for hashIndex := range count {
+		sink += x.getShard(getHash(hashIndex)).entryCount
+	}
 	links := make([]*uint32, 0, prefetchCount)
-	for entryIndex := range entries {
-		if table := x.shards[getShardKey(&entries[entryIndex].hash)]; table != nil && table.entryCount > 0 {
-			links = append(links, x.getBucket(table, &entries[entryIndex].hash))
+	for hashIndex := range count {
+		if hash := getHash(hashIndex); x.getShard(hash).entryCount > 0 {
+			links = append(links, x.getBucket(x.getShard(hash), hash))
 		}
 	}
 	for range prefetchDepth {
 		for linkIndex, link := range links {
 			// The end of a chain leads to slot 0, which leads to itself: no branch depends on a miss.
 			next := x.getSlot(*link)
-			x.prefetchSink += next.hash[0]
+			sink += int(next.hash[0])
 			links[linkIndex] = &next.next
 		}
 	}
+	return sink
 }
 
 // setEntry returns the location that stored replaces, which has fileID 0 if there was none.
 func (x *index) setEntry(stored entry) (previous location, err error) {
-	table := x.shards[getShardKey(&stored.hash)]
-	if table == nil {
-		table = &shard{buckets: make([]uint32, 1)}
-		x.shards[getShardKey(&stored.hash)] = table
+	table := x.getShard(&stored.hash)
+	if table.buckets == nil {
+		table.buckets = make([]uint32, 1)
 	}
 	link := x.findLink(table, &stored.hash)
 	if *link != 0 {
@@ -160,8 +166,8 @@ func (x *index) allocateSlot() (uint32, error) {
 
 // removeEntry returns the location that hash had, which has fileID 0 if there was none.
 func (x *index) removeEntry(hash body.Hash) (previous location) {
-	table := x.shards[getShardKey(&hash)]
-	if table == nil {
+	table := x.getShard(&hash)
+	if table.entryCount == 0 {
 		return location{}
 	}
 	link := x.findLink(table, &hash)
@@ -173,7 +179,7 @@ func (x *index) removeEntry(hash body.Hash) (previous location) {
 	previous, *link = removed.location, removed.next
 	*removed, x.freeSlot = slot{next: x.freeSlot}, number
 	if table.entryCount--; table.entryCount == 0 {
-		delete(x.shards, getShardKey(&hash))
+		table.buckets = nil
 	}
 	return previous
 }
@@ -181,8 +187,8 @@ func (x *index) removeEntry(hash body.Hash) (previous location) {
 // appendHashes appends the hashes with the prefix from buckets start to end of one shard, and
 // reports whether the shard has further buckets.
 func (x *index) appendHashes(hashes []body.Hash, prefix body.Prefix, shardKey uint32, start, end int) (_ []body.Hash, more bool) {
-	table := x.shards[shardKey]
-	if table == nil || start >= len(table.buckets) {
+	table := &x.shards[shardKey]
+	if start >= len(table.buckets) {
 		return hashes, false
 	}
 	for _, number := range table.buckets[start:min(end, len(table.buckets))] {

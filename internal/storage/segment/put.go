@@ -51,10 +51,13 @@ func (s *Store) Put(bodies []Body) error {
 	if err := s.checkWritable(); err != nil {
 		return err
 	}
-	records := make([]record, 0, 8)
+	records := make([]record, 0, len(bodies))
 	var recordBytes int64
 	hasSmallBody := false
-	for _, value := range bodies {
+	for bodyIndex, value := range bodies {
+		if bodyIndex%prefetchCount == 0 {
+			s.prefetchCopies(bodies[bodyIndex:])
+		}
 		isLarge := len(value.Data) >= s.options.LargeBodyBytes
 		hasSmallBody = hasSmallBody || !isLarge
 		switch {
@@ -77,6 +80,12 @@ func (s *Store) Put(bodies []Body) error {
 	defer s.releaseSpace(recordBytes)
 	// Duplicates wait for a commit too, so that latency reveals less about other tenants' values.
 	return s.commitRecords(records)
+}
+
+func (s *Store) prefetchCopies(bodies []Body) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	s.index.prefetchChains(len(bodies), func(hashIndex int) *body.Hash { return &bodies[hashIndex].Hash })
 }
 
 func (s *Store) hasIntactCopy(value Body) bool {

@@ -129,8 +129,8 @@ func (s *Store) publishCopies(entries []entry, isCurrent func(entryIndex int) bo
 	var obsolete []entry
 	s.mutex.Lock()
 	for entryIndex, stored := range entries {
-		if entryIndex%prefetchCount == 0 && len(entries)-entryIndex >= prefetchCount {
-			s.index.prefetchChains(entries[entryIndex:][:prefetchCount])
+		if rest := entries[entryIndex:]; entryIndex%prefetchCount == 0 {
+			s.index.prefetchChains(len(rest), func(hashIndex int) *body.Hash { return &rest[hashIndex].hash })
 		}
 		if isCurrent != nil && !isCurrent(entryIndex) {
 			continue
