@@ -102,6 +102,10 @@ func (c *fakeCluster) registerIndex(server *rpc.Server, nodeID uint32) {
 	wire.Commit.HandleInline(server, func(_ *credentials.Identity, request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
+		if nodeID != controlIDs[0] {
+			reply(nil, rpc.NewNotLeaderError(testGroupID, controlIDs[0]))
+			return
+		}
 		response := &wire.CommitResponse{TimeMs: time.Now().UnixMilli(), MapEpoch: c.gateway.Maps.Get().Epoch}
 		for _, write := range request.Writes {
 			status, err := c.onWrite(write)
