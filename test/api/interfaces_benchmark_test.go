@@ -250,3 +250,33 @@ func BenchmarkClient(b *testing.B) {
 		store.Close()
 	}
 }
+
+// BenchmarkCommand compares single commands with curl. Each figure is for runCount processes, one after another.
+func BenchmarkCommand(b *testing.B) {
+	const runCount = 12
+	for _, d := range []dataset{{"small", 300, 5000, true}, {"large", 16 << 20, runCount, false}} {
+		n := createNamespace(b)
+		n.runCLI(b, "import", d.writeDirectory(b))
+		runCurl := func(b *testing.B, target string, arguments ...string) {
+			arguments = append(arguments, "--silent", "--show-error", "--fail", "--header", "Authorization: Bearer "+n.Token, description.Gateways[0]+target)
+			output, err := exec.Command("curl", arguments...).CombinedOutput()
+			require.NoError(b, err, "%s", output)
+		}
+		measureRuns := func(name string, run func(b *testing.B, key, path string)) {
+			measureTime(b, d.name+"/"+name, func(b *testing.B) func() {
+				directory := dataset{d.name, d.valueBytes, runCount, d.isText}.writeDirectory(b)
+				return func() {
+					for index := range runCount {
+						run(b, formatKey(index), filepath.Join(directory, formatKey(index)))
+					}
+				}
+			})
+		}
+		measureRuns("put/curl", func(b *testing.B, key, path string) { runCurl(b, "/v1/keys/"+key, "--upload-file", path) })
+		measureRuns("put/command", func(b *testing.B, key, path string) { n.runCLI(b, "put", key, "--file", path) })
+		measureRuns("get/curl", func(b *testing.B, key, path string) { runCurl(b, "/v1/keys/"+key, "--output", path+".copy") })
+		measureRuns("get/command", func(b *testing.B, key, path string) { n.runCLI(b, "get", key, "--output", path+".copy") })
+		measureRuns("list/curl", func(b *testing.B, _, _ string) { runCurl(b, "/v1/keys?limit=1000") })
+		measureRuns("list/command", func(b *testing.B, _, _ string) { n.runCLI(b, "list", "--limit", "1000") })
+	}
+}

@@ -1,11 +1,17 @@
-import { blake3 } from "@noble/hashes/blake3.js";
-import { bytesToHex } from "@noble/hashes/utils.js";
-
-import { CertkvError, HashMismatchError } from "./errors.js";
+import { NotModifiedError } from "./errors.js";
+import { computeHash } from "./hash.js";
+import { buildGetHeaders, MAX_VALUE_BYTES, parseExpiry, parseHead, readEntry } from "./read.js";
 import { Transport } from "./transport.js";
-import type { ClientOptions, Entry, Head, KeyInfo, ListOptions, ListPage, PutOptions, PutResult, RequestOptions, Value, WriteOptions } from "./types.js";
+import type { ClientOptions, Entry, GetOptions, Head, KeyInfo, ListOptions, ListPage, PutOptions, PutResult, RequestOptions, Usage, Value, WriteOptions } from "./types.js";
 
-const MAX_VALUE_BYTES = 25 * 2 ** 20;
+const MAX_METADATA_BYTES = 1024;
+
+interface UsageJson {
+  key_count: number;
+  value_bytes: number;
+  quota_bytes: number;
+  requests_per_second: number;
+}
 
 interface PutResultJson {
   version: string;
@@ -27,27 +33,25 @@ export class Client {
     this.#transport = new Transport(options);
   }
 
-  /** Returns the value after checking it against its hash, or null if the key is absent. */
-  async get<Metadata = unknown>(key: string, options: RequestOptions = {}): Promise<Entry<Metadata> | null> {
-    return this.#transport.sendCall<Entry<Metadata> | null>({
+  /** Returns the value after checking it against its hash, or a range of it, or null if the key is absent. */
+  async get<Metadata = unknown>(key: string, options: GetOptions = {}): Promise<Entry<Metadata> | null> {
+    const result = await this.#transport.sendCall<Entry<Metadata> | null | NotModifiedError>({
       method: "GET",
       target: buildKeyTarget(key),
+      headers: buildGetHeaders(options),
       signal: options.signal,
       handleAbsent: () => null,
-      readResponse: async (response) => {
-        const value = new Uint8Array(await response.arrayBuffer());
-        const head = parseHead<Metadata>(key, response.headers);
-        const actualHash = computeHash(value);
-        if (actualHash !== head.hash) {
-          throw new HashMismatchError(`${value.length} bytes of key ${JSON.stringify(key)} have hash ${actualHash}; expected ${head.hash}`);
-        }
-        return { ...head, size: value.length, value };
-      },
+      readResponse: async (response, reportProgress) =>
+        response.status === 304 ? new NotModifiedError(`key ${JSON.stringify(key)} has version ${options.ifNotVersion}`) : readEntry(key, response, options, reportProgress),
     });
+    if (result instanceof NotModifiedError) {
+      throw result;
+    }
+    return result;
   }
 
   /** Returns the value as UTF-8 text, or null if the key is absent. Invalid UTF-8 throws TypeError. */
-  async getText(key: string, options: RequestOptions = {}): Promise<string | null> {
+  async getText(key: string, options: GetOptions = {}): Promise<string | null> {
     const entry = await this.get(key, options);
     return entry && new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(entry.value);
   }
@@ -69,12 +73,12 @@ export class Client {
     const target = buildKeyTarget(key, { ttl: options.ttlSeconds, expires_at: expiresAt });
     const body = copyValue(value);
     const headers = buildWriteHeaders(options);
-    headers.set("X-Content-Hash", computeHash(body));
+    headers["X-Content-Hash"] = await computeHash(body);
     if (options.contentType !== undefined) {
-      headers.set("Content-Type", options.contentType);
+      headers["Content-Type"] = options.contentType;
     }
     if (options.metadata !== undefined && options.metadata !== null) {
-      headers.set("X-Metadata", stringifyAsAscii(options.metadata));
+      headers["X-Metadata"] = encodeMetadata(options.metadata);
     }
     const readResponse = async (response: Response) => parsePutResult((await response.json()) as PutResultJson);
     return this.#transport.sendCall({ method: "PUT", target, headers, body, signal: options.signal, readResponse });
@@ -106,6 +110,15 @@ export class Client {
     };
     return this.#transport.sendCall({ method: "GET", target: `/v1/keys?${query}`, signal, readResponse });
   }
+
+  /** Returns what the tenant stores, and its limits. */
+  async getUsage(options: RequestOptions = {}): Promise<Usage> {
+    const readResponse = async (response: Response) => {
+      const usage = (await response.json()) as UsageJson;
+      return { keyCount: usage.key_count, valueBytes: usage.value_bytes, quotaBytes: usage.quota_bytes, requestsPerSecond: usage.requests_per_second };
+    };
+    return this.#transport.sendCall({ method: "GET", target: "/v1/usage", signal: options.signal, readResponse });
+  }
 }
 
 type QueryParameters = Record<string, string | number | undefined>;
@@ -133,13 +146,13 @@ function buildQuery(parameters: QueryParameters): string {
   return fields.join("&");
 }
 
-function buildWriteHeaders(options: WriteOptions): Headers {
-  const headers = new Headers({ "Idempotency-Key": options.idempotencyKey || crypto.randomUUID() });
+function buildWriteHeaders(options: WriteOptions): Record<string, string> {
+  const headers: Record<string, string> = { "Idempotency-Key": options.idempotencyKey || crypto.randomUUID() };
   if (options.ifVersion !== undefined) {
-    headers.set("If-Match", `"${options.ifVersion}"`);
+    headers["If-Match"] = `"${options.ifVersion}"`;
   }
   if (options.ifAbsent) {
-    headers.set("If-None-Match", "*");
+    headers["If-None-Match"] = "*";
   }
   return headers;
 }
@@ -157,36 +170,26 @@ function copyValue(value: Value): Uint8Array<ArrayBuffer> {
   return bytes;
 }
 
-function computeHash(bytes: Uint8Array): string {
-  return bytesToHex(blake3(bytes));
-}
-
-/** Runtimes disagree on the encoding of non-ASCII header values. */
-function stringifyAsAscii(metadata: unknown): string {
-  return JSON.stringify(metadata).replace(/[\u007f-\uffff]/g, (unit) => `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`);
+/** Sends ASCII if that fits, because runtimes disagree on the encoding of other characters in a header. */
+function encodeMetadata(metadata: unknown): string {
+  const text = JSON.stringify(metadata).replaceAll("\u007f", "\\u007f");
+  const escaped = text.replace(/[\u0080-\uffff]/g, (unit) => `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`);
+  if (escaped.length <= MAX_METADATA_BYTES) {
+    return escaped;
+  }
+  const bytes = new TextEncoder().encode(text);
+  if (bytes.length > MAX_METADATA_BYTES) {
+    throw new RangeError(`metadata is ${bytes.length} bytes; the limit is ${MAX_METADATA_BYTES}`);
+  }
+  try {
+    // A runtime that accepts this character sends headers as UTF-8. The standard takes one character per byte.
+    new Headers({ probe: "\u20ac" });
+    return text;
+  } catch {
+    return String.fromCharCode(...bytes);
+  }
 }
 
 function parsePutResult(result: PutResultJson): PutResult {
   return { version: result.version, hash: result.hash, size: result.size, expiresAt: parseExpiry(result.expires_at) };
-}
-
-function parseExpiry(unixSeconds: number | string | null): Date | null {
-  return unixSeconds ? new Date(1000 * Number(unixSeconds)) : null;
-}
-
-function parseHead<Metadata>(key: string, headers: Headers): Head<Metadata> {
-  const version = headers.get("ETag")?.match(/"(\d+)"/)?.[1];
-  const hash = headers.get("X-Content-Hash");
-  if (version === undefined || hash === null) {
-    throw new CertkvError(`the response for key ${JSON.stringify(key)} lacks ETag or X-Content-Hash`);
-  }
-  return {
-    key,
-    version,
-    hash,
-    size: Number(headers.get("Content-Length")),
-    expiresAt: parseExpiry(headers.get("X-Expires-At")),
-    contentType: headers.get("Content-Type"),
-    metadata: JSON.parse(headers.get("X-Metadata") ?? "null") as Metadata | null,
-  };
 }

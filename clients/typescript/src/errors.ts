@@ -22,6 +22,11 @@ export class PreconditionFailedError extends ApiError {
   override name = "PreconditionFailedError";
 }
 
+/** The key still has the version in `ifNotVersion`. */
+export class NotModifiedError extends CertkvError {
+  override name = "NotModifiedError";
+}
+
 /** No attempt succeeded within the retry timeout, and nothing changed. `cause` is the last failure. */
 export class UnavailableError extends CertkvError {
   override name = "UnavailableError";

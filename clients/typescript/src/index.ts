@@ -1,3 +1,3 @@
 export { Client } from "./client.js";
-export { ApiError, CertkvError, HashMismatchError, OutcomeUnknownError, PreconditionFailedError, UnavailableError } from "./errors.js";
+export { ApiError, CertkvError, HashMismatchError, NotModifiedError, OutcomeUnknownError, PreconditionFailedError, UnavailableError } from "./errors.js";
 export type * from "./types.js";

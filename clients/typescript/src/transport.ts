@@ -14,13 +14,13 @@ export interface Call<Result> {
   /** Path and query. */
   target: string;
   /** An Idempotency-Key header marks the call as a write. */
-  headers?: Headers;
+  headers?: Record<string, string>;
   body?: Uint8Array<ArrayBuffer>;
   signal?: AbortSignal | undefined;
   /** Returns the result for a 404 of the store. Without it, 404 is an error. */
   handleAbsent?: () => Result;
-  /** Reads a successful response. An exception fails the attempt. */
-  readResponse: (response: Response) => Promise<Result>;
+  /** Reads a response with status 2xx or 304. An exception fails the attempt, and reportProgress restarts its timeout. */
+  readResponse: (response: Response, reportProgress: () => void) => Promise<Result>;
 }
 
 /** Sends calls with retries and gateway failover. */
@@ -30,6 +30,7 @@ export class Transport {
   readonly #attemptTimeoutMs: number;
   readonly #retryTimeoutMs: number;
   readonly #fetch: typeof fetch;
+  readonly #onRetry: ClientOptions["onRetry"];
   #endpointIndex: number;
 
   constructor(options: ClientOptions) {
@@ -44,30 +45,34 @@ export class Transport {
     this.#retryTimeoutMs = checkRange("retryTimeoutMs", options.retryTimeoutMs ?? DEFAULT_RETRY_TIMEOUT_MS, 0, MAX_RETRY_TIMEOUT_MS);
     // Edge runtimes refuse a fetch that is called as a method of another object.
     this.#fetch = (input, init) => (options.fetch ?? fetch)(input, init);
+    this.#onRetry = options.onRetry;
     // The random start spreads clients over the gateways.
     this.#endpointIndex = Math.floor(Math.random() * this.#endpoints.length);
   }
 
   async sendCall<Result>(call: Call<Result>): Promise<Result> {
     const deadline = performance.now() + this.#retryTimeoutMs;
-    const idempotencyKey = call.headers?.get("Idempotency-Key") ?? null;
+    const idempotencyKey = call.headers?.["Idempotency-Key"] ?? null;
+    // An invalid header value throws here, and not inside an attempt.
+    const headers = new Headers({ ...call.headers, Authorization: this.#authorization });
     let endpointIndex = this.#endpointIndex;
     let mayHaveTakenEffect = false;
     for (let attemptCount = 1; ; attemptCount++) {
       call.signal?.throwIfAborted();
       const attempt = { retryAfterMs: 0 };
       try {
-        return await this.#sendAttempt(call, endpointIndex, attempt);
+        return await this.#sendAttempt(call, headers, endpointIndex, attempt);
       } catch (error) {
         call.signal?.throwIfAborted();
         mayHaveTakenEffect ||= !isRefusal(error);
-        const isRetryable = !(error instanceof ApiError) || error.status === 429 || error.status >= 500;
+        const isRetryable = !(error instanceof ApiError) || error.status === 408 || error.status === 429 || error.status >= 500;
         if (isRetryable) {
           this.#endpointIndex = endpointIndex = (endpointIndex + 1) % this.#endpoints.length;
           await sleepFor(this.#computeDelayMs(error, attemptCount, attempt.retryAfterMs, deadline), call.signal);
         }
         // The time is read after the delay, because the process may have been suspended meanwhile.
         if (isRetryable && performance.now() < deadline) {
+          this.#onRetry?.(error);
           continue;
         }
         // A retry gets the stored result of an earlier attempt, so a failed precondition is final.
@@ -89,18 +94,20 @@ export class Transport {
     return Math.min(Math.max(backoffMs, retryAfterMs), Math.ceil(deadline - performance.now()) + 1);
   }
 
-  async #sendAttempt<Result>(call: Call<Result>, endpointIndex: number, attempt: { retryAfterMs: number }): Promise<Result> {
+  async #sendAttempt<Result>(call: Call<Result>, headers: Headers, endpointIndex: number, attempt: { retryAfterMs: number }): Promise<Result> {
     const controller = new AbortController();
     const abortAttempt = () => controller.abort(call.signal?.reason ?? new Error(`no answer within ${this.#attemptTimeoutMs} ms`));
-    const timer = setTimeout(abortAttempt, this.#attemptTimeoutMs);
+    let timer = setTimeout(abortAttempt, this.#attemptTimeoutMs);
+    const reportProgress = () => {
+      clearTimeout(timer);
+      timer = setTimeout(abortAttempt, this.#attemptTimeoutMs);
+    };
     call.signal?.addEventListener("abort", abortAttempt);
     try {
-      const headers = new Headers(call.headers);
-      headers.set("Authorization", this.#authorization);
       const init: RequestInit = { method: call.method, headers, body: call.body ?? null, redirect: "manual", signal: controller.signal };
       const response = await this.#fetch(this.#endpoints[endpointIndex] + call.target, init);
-      if (response.ok) {
-        return await call.readResponse(response);
+      if (response.ok || response.status === 304) {
+        return await call.readResponse(response, reportProgress);
       }
       attempt.retryAfterMs = 1000 * Number(response.headers.get("Retry-After")) || 0;
       const error = await readApiError(response);
@@ -134,7 +141,7 @@ function parseEndpoint(endpoint: string): string {
   return new URL(endpoint).href.replace(/\/+$/, "");
 }
 
-function checkRange(name: string, actual: number, minimum: number, maximum: number): number {
+export function checkRange(name: string, actual: number, minimum: number, maximum: number): number {
   if (!(actual >= minimum && actual <= maximum)) {
     throw new RangeError(`${name} is ${actual}; expected ${minimum} to ${maximum}`);
   }

@@ -3,10 +3,12 @@ export interface ClientOptions {
   endpoints: string | readonly string[];
   /** The tenant's token. */
   token: string;
-  /** Limit for one attempt, including its upload and download. Default 15,000. */
+  /** Limit for one attempt, including its upload. Each part of a value that arrives restarts it. Default 15,000. */
   attemptTimeoutMs?: number;
   /** No attempt starts later than this after the first. Default 30,000; at most 45,000; 0 disables retries. */
   retryTimeoutMs?: number;
+  /** Receives the error of each attempt that is repeated. */
+  onRetry?: (error: unknown) => void;
   /** Replaces the global fetch. */
   fetch?: typeof fetch;
 }
@@ -14,6 +16,15 @@ export interface ClientOptions {
 export interface RequestOptions {
   /** Cancels the call. A cancelled write may still take effect. */
   signal?: AbortSignal;
+}
+
+export interface GetOptions extends RequestOptions {
+  /** Throws NotModifiedError if the key has this version. */
+  ifNotVersion?: string;
+  /** The first byte to read. The client cannot verify a range; the gateway verifies the whole value first. */
+  offset?: number;
+  /** The most bytes to read, 1 or more. Default: the rest. */
+  length?: number;
 }
 
 export interface WriteOptions extends RequestOptions {
@@ -27,7 +38,7 @@ export interface WriteOptions extends RequestOptions {
 
 export interface PutOptions extends WriteOptions {
   contentType?: string;
-  /** Any JSON value of up to 1,024 bytes. Non-ASCII characters are sent as 6-byte escapes. */
+  /** Any JSON value of up to 1,024 bytes. */
   metadata?: unknown;
   ttlSeconds?: number;
   /** Rounded up to a whole second. */
@@ -67,6 +78,7 @@ export interface Head<Metadata = unknown> extends KeyInfo<Metadata> {
 }
 
 export interface Entry<Metadata = unknown> extends Head<Metadata> {
+  /** The whole value, or the requested range. `size` and `hash` describe the whole value. */
   value: Uint8Array;
 }
 
@@ -74,4 +86,12 @@ export interface ListPage<Metadata = unknown> {
   keys: KeyInfo<Metadata>[];
   /** Null when the scan is complete. */
   cursor: string | null;
+}
+
+/** A limit of 0 means none. */
+export interface Usage {
+  keyCount: number;
+  valueBytes: number;
+  quotaBytes: number;
+  requestsPerSecond: number;
 }

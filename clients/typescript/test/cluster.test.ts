@@ -8,7 +8,7 @@ import { after, before, test } from "node:test";
 import { setTimeout as sleepFor } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
-import { Client, PreconditionFailedError } from "../src/index.js";
+import { Client, NotModifiedError, PreconditionFailedError } from "../src/index.js";
 import type { ListOptions } from "../src/index.js";
 
 const BINARY_PATH = fileURLToPath(new URL("../../../../bin/certkv", import.meta.url));
@@ -80,6 +80,37 @@ test("keys that URL parsers rewrite stay distinct, and list in byte order", asyn
   assert.deepEqual(await collectKeys(client, { prefix: "a/", startAfter: "a/", pageSize: 1 }), ["a/../b", "a//b", "a/b"]);
   await client.delete("..");
   assert.deepEqual(await collectKeys(client, { prefix: "." }), ["."]);
+});
+
+test("a get reads a range, or reports an unchanged version", async () => {
+  const client = await createTenantClient();
+  const { version, hash } = await client.put("k", "0123456789");
+  for (const [options, expected] of [[{ offset: 2, length: 3 }, "234"], [{ offset: 7 }, "789"], [{ length: 1 }, "0"], [{ length: 1e12 }, "0123456789"]] as const) {
+    assert.equal(await client.getText("k", options), expected);
+    const entry = await client.get("k", options);
+    assert.deepEqual([entry?.size, entry?.hash], [10, hash]);
+  }
+  await assert.rejects(client.get("k", { offset: 10 }), { status: 416, code: "range_invalid" });
+  await assert.rejects(client.get("k", { ifNotVersion: version }), NotModifiedError);
+  await client.put("k", "new");
+  assert.equal(await client.getText("k", { ifNotVersion: version }), "new");
+});
+
+test("metadata may use its whole limit with non-ASCII characters", async () => {
+  const client = await createTenantClient();
+  const metadata = "é🙂".repeat(170) + "é";
+  await client.put("k", "", { metadata });
+  assert.equal((await client.head("k"))?.metadata, metadata);
+  await assert.rejects(client.put("k", "", { metadata: `${metadata}a` }), /metadata is 1025 bytes/);
+});
+
+test("usage counts the stored keys", { timeout: 60_000 }, async (context) => {
+  const client = await createTenantClient();
+  await client.put("k", "value");
+  while ((await client.getUsage()).keyCount === 0) {
+    await sleepFor(100, undefined, { signal: context.signal });
+  }
+  assert.deepEqual(await client.getUsage(), { keyCount: 1, valueBytes: 5, quotaBytes: 0, requestsPerSecond: 0 });
 });
 
 test("conditions are enforced", async () => {

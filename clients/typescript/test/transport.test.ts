@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { test } from "node:test";
 
 import { ApiError, Client, HashMismatchError, OutcomeUnknownError, PreconditionFailedError, UnavailableError } from "../src/index.js";
@@ -73,6 +74,40 @@ test("bytes that do not match their hash are never returned", async () => {
   await assert.rejects(client.get("k"), (error) => error instanceof UnavailableError && error.cause instanceof HashMismatchError);
 });
 
+test("a range is cut from a whole value, and a wrong range is refused", async () => {
+  assert.equal(await createMockClient([replyWithValue("")]).client.getText("k", { offset: 1 }), "");
+  const replyWithRange: Reply = () => new Response("ab", { status: 206, headers: { ETag: '"7"', "X-Content-Hash": EMPTY_HASH, "Content-Range": "bytes 1-2/9" } });
+  const { client } = createMockClient([replyWithRange], { retryTimeoutMs: 0 });
+  assert.equal(await client.getText("k", { offset: 1, length: 2 }), "ab");
+  for (const options of [{}, { offset: 1 }, { offset: 2, length: 2 }]) {
+    await assert.rejects(client.get("k", options), /Content-Range bytes 1-2\/9/);
+  }
+});
+
+test("status 408 is retried, and reported to onRetry", async () => {
+  const statuses: number[] = [];
+  await createMockClient([replyWithError(408), replyWithPutResult], { onRetry: (error) => statuses.push((error as ApiError).status) }).client.put("k", "");
+  assert.deepEqual(statuses, [408]);
+});
+
+test("a download that makes progress outlasts the attempt timeout", async (context) => {
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  let chunkCount = 0;
+  const pull = (controller: ReadableStreamDefaultController) => {
+    context.mock.timers.tick(30);
+    return ++chunkCount < 10 ? controller.enqueue(new Uint8Array()) : controller.close();
+  };
+  const replySlowly: Reply = () => new Response(new ReadableStream({ pull }, { highWaterMark: 0 }), { headers: { ETag: '"7"', "X-Content-Hash": EMPTY_HASH } });
+  const { client, requests } = createMockClient([replySlowly], { attemptTimeoutMs: 100 });
+  assert.equal(await client.getText("k"), "");
+  assert.equal(requests[0]!.signal.aborted, false);
+});
+
+test("hashing works without WebAssembly", () => {
+  const script = `import { computeHash } from "${new URL("../src/hash.js", import.meta.url)}"; process.stdout.write(await computeHash(new Uint8Array()));`;
+  assert.equal(execFileSync(process.execPath, ["--jitless", "--input-type=module", "--eval", script], { encoding: "utf8", stdio: "pipe" }), EMPTY_HASH);
+});
+
 test("only a 404 of the store means that the key is absent", async () => {
   assert.equal(await createMockClient([replyWithError(404)]).client.get("k"), null);
   await assert.rejects(createMockClient([() => new Response("", { status: 404 })]).client.get("k"), ApiError);
@@ -91,6 +126,9 @@ test("invalid arguments send nothing", async () => {
   await assert.rejects(client.put("\ud800", ""), /unpaired surrogate/);
   await assert.rejects(client.put("k", 5 as never), /value has type number/);
   await assert.rejects(client.put("k", new Uint8Array(25 * 2 ** 20 + 1)), /value is 26214401 bytes/);
+  await assert.rejects(client.get("k", { offset: 0.5 }), /offset is 0.5/);
+  await assert.rejects(client.get("k", { length: 0 }), /length is 0/);
+  await assert.rejects(client.put("k", "", { contentType: "a\nb" }), TypeError);
   assert.equal(requests.length, 0);
   assert.throws(() => createMockClient([], { endpoints: "a.invalid:7400" }), /endpoint is "a.invalid:7400"/);
   assert.throws(() => createMockClient([], { token: "secret\n" }), (error) => error instanceof TypeError && !error.message.includes("secret"));
