@@ -71,7 +71,7 @@ generate:
 dist:
 	rm -rf 'dist/$(DIST_NAME)'
 	$(GO_BUILD) -o 'dist/$(DIST_NAME)/certkv' ./cmd/certkv
-	cp -R $(wildcard README.md LICENSE docs deploy workloads) 'dist/$(DIST_NAME)/'
+	cp -R $(wildcard README.md CHANGELOG.md LICENSE api docs deploy workloads) 'dist/$(DIST_NAME)/'
 	tar -C dist --owner=0 --group=0 -czf 'dist/$(DIST_NAME).tar.gz' '$(DIST_NAME)'
 	rm -rf 'dist/$(DIST_NAME)'
 

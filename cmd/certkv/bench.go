@@ -13,6 +13,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/corvane/certkv/internal/bench"
+	"github.com/corvane/certkv/internal/discovery"
 	"github.com/corvane/certkv/internal/localcluster"
 )
 
@@ -110,15 +111,15 @@ func (f *benchFlags) completeOptions() (err error) {
 func (f *benchFlags) resolveCluster() error {
 	options := &f.options
 	if f.clusterDirectory == "" {
-		if endpoints := os.Getenv("CERTKV_ENDPOINTS"); len(options.Endpoints) == 0 && endpoints != "" {
+		if endpoints := os.Getenv(discovery.EndpointsVariable); len(options.Endpoints) == 0 && endpoints != "" {
 			options.Endpoints = strings.Split(endpoints, ",")
 		}
 		if len(options.Endpoints) > 0 {
-			options.AdminToken = cmp.Or(options.AdminToken, os.Getenv("CERTKV_ADMIN_TOKEN"))
+			options.AdminToken = cmp.Or(options.AdminToken, os.Getenv(discovery.AdminTokenVariable))
 			return nil
 		}
 	}
-	directory := cmp.Or(f.clusterDirectory, localcluster.DefaultDirectory)
+	directory := cmp.Or(f.clusterDirectory, os.Getenv(discovery.ClusterDirectoryVariable), localcluster.DefaultDirectory)
 	description, err := localcluster.LoadDescription(directory)
 	if err != nil {
 		return err

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/discovery"
 )
 
 func TestBenchRefusesInvalidFlags(t *testing.T) {
@@ -36,4 +38,11 @@ func TestBenchFailsForReportWithWrongAnswer(t *testing.T) {
 	command.SetErr(io.Discard)
 	command.SetArgs([]string{"merge", path})
 	require.ErrorContains(t, command.ExecuteContext(t.Context()), "void: 2 wrong answers")
+}
+
+func TestBenchUsesClusterDirectoryVariable(t *testing.T) {
+	directory := t.TempDir()
+	t.Setenv(discovery.EndpointsVariable, "")
+	t.Setenv(discovery.ClusterDirectoryVariable, directory)
+	require.ErrorContains(t, new(benchFlags).resolveCluster(), directory)
 }

@@ -8,7 +8,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} referenced bodies are on no reachable node."
-          action: "Bring back the storage nodes that are down, with their disks. GET /v1/admin/missing lists the keys."
+          action: "Bring back the storage nodes that are down, with their disks. certkv missing lists the keys."
       - alert: CertkvPlacementGroupsUnwritable
         expr: max(certkv_cluster_unwritable_placement_groups) > 0
         for: 1m
@@ -24,14 +24,20 @@ groups:
           summary: "{{ $value }} placement groups are degraded, and some have been for 30 minutes."
           action: "Check for nodes that are down or in maintenance, and the repair progress on /status."
       - alert: CertkvRepairStalled
-        expr: certkv_storage_repair_backlog_bodies > 0 and rate(certkv_storage_repaired_bodies_total[10m]) == 0
+        # The backlog is 0 between failed passes.
+        expr: >-
+          (rate(certkv_storage_repair_failed_fetches_total[5m]) > 0 or certkv_storage_repair_backlog_bodies > 0)
+          and rate(certkv_storage_repaired_bodies_total[5m]) == 0
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has {{ $value }} bodies to repair and copies none."
+          summary: "{{ $labels.instance }} has bodies to repair and copies none."
           action: "Read the node's log, and check that it can reach the other storage nodes."
       - alert: CertkvCorruptCopies
-        expr: increase(certkv_storage_corrupt_copies_total[1h]) > 0
+        # increase() misses what a process counted before its first scrape.
+        expr: >-
+          increase(certkv_storage_corrupt_copies_total[1h]) > 0
+          or (certkv_storage_corrupt_copies_total > 0 and time() - process_start_time_seconds < 3600)
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} dropped corrupt copies in the last hour."
@@ -55,7 +61,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Garbage collection has been paused for 6 hours, so deleted values keep their disk space."
-          action: "Set is_collection_paused to false with PATCH /v1/admin/settings."
+          action: "Run certkv settings --pause-collection=false."
 
   - name: certkv-control
     rules:
@@ -87,7 +93,9 @@ groups:
           summary: "The replica of group {{ $labels.group }} on {{ $labels.instance }} has not caught up for 30 minutes."
           action: "Read the node's log. Until it catches up, the group tolerates one failure fewer."
       - alert: CertkvControlStateDamaged
-        expr: increase(certkv_consensus_damage_total[1h]) > 0
+        expr: >-
+          increase(certkv_consensus_damage_total[1h]) > 0
+          or (certkv_consensus_damage_total > 0 and time() - process_start_time_seconds < 3600)
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} set a damaged log or store aside."
