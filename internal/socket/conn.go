@@ -2,20 +2,14 @@ package socket
 
 import (
 	"errors"
-	"io"
 	"net"
-	"sync/atomic"
 	"syscall"
-	"time"
 )
-
-const drainTimeout = 2 * time.Second
 
 // Conn is a TCP connection with cheaper system calls than net.TCPConn.
 type Conn struct {
 	net.Conn
-	raw       syscall.RawConn
-	mustDrain atomic.Bool
+	raw syscall.RawConn
 }
 
 func wrapConnection(connection net.Conn, err error) (net.Conn, error) {
@@ -34,15 +28,3 @@ func (c *Conn) Read(destination []byte) (int, error) {
 }
 
 func (c *Conn) Write(data []byte) (int, error) { return writeAll(data, c.raw.Write) }
-
-// DrainOnClose makes Close discard input for a short time first. Closing with unread input resets the
-// connection, and the peer could lose the last response.
-func (c *Conn) DrainOnClose() { c.mustDrain.Store(true) }
-
-// Close implements net.Conn.
-func (c *Conn) Close() error {
-	if c.mustDrain.Load() && c.Conn.(*net.TCPConn).CloseWrite() == nil && c.SetReadDeadline(time.Now().Add(drainTimeout)) == nil {
-		_, _ = io.Copy(io.Discard, c.Conn)
-	}
-	return c.Conn.Close()
-}

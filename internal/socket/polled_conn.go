@@ -10,6 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const drainTimeout = 2 * time.Second
+
 // The states of a PolledConn. The Poller is edge-triggered, so it must be told to look again at a
 // connection that is released with input for which no further event will come.
 const (
@@ -25,15 +27,26 @@ type PolledConn struct {
 	state        atomic.Int32
 	idleDeadline time.Time
 	// file is a duplicate that the Go runtime watches, from the owner's first wait until the release.
-	file *os.File
+	file   *os.File
+	secure *secureLayer // nil without TLS
 }
 
-func (c *PolledConn) watchInput(operation int) error {
-	return unix.EpollCtl(c.poller.epoll, operation, c.descriptor, &unix.EpollEvent{Events: inputEvents, Fd: int32(c.descriptor)})
+func (c *PolledConn) watchEvents(operation int, events uint32) error {
+	return unix.EpollCtl(c.poller.epoll, operation, c.descriptor, &unix.EpollEvent{Events: events, Fd: int32(c.descriptor)})
 }
+
+// IsSecure reports whether the connection uses TLS.
+func (c *PolledConn) IsSecure() bool { return c.secure != nil }
 
 // TryRead reads without waiting, and returns 0 and nil if there is no input. destination is not empty.
 func (c *PolledConn) TryRead(destination []byte) (int, error) {
+	if c.IsSecure() {
+		return c.secure.read(destination, useSocket, time.Time{})
+	}
+	return c.tryReadSocket(destination)
+}
+
+func (c *PolledConn) tryReadSocket(destination []byte) (int, error) {
 	count, err := transferOnce(syscall.SYS_RECVFROM, c.descriptor, destination)
 	if count == len(destination) {
 		c.state.Store(stateMayHaveInput)
@@ -41,8 +54,16 @@ func (c *PolledConn) TryRead(destination []byte) (int, error) {
 	return count, ignoreWouldBlock(err)
 }
 
-// TryWrite writes as much of data, which is not empty, as it can without waiting.
+// TryWrite writes as much of data, which is not empty, as it can without waiting. With TLS that is
+// nothing, because a record cannot be written in part.
 func (c *PolledConn) TryWrite(data []byte) (int, error) {
+	if c.IsSecure() {
+		return 0, nil
+	}
+	return c.tryWriteSocket(data)
+}
+
+func (c *PolledConn) tryWriteSocket(data []byte) (int, error) {
 	count, err := transferOnce(syscall.SYS_SENDTO, c.descriptor, data)
 	return count, ignoreWouldBlock(err)
 }
@@ -56,7 +77,14 @@ func ignoreWouldBlock(err error) error {
 
 // Read waits for input until deadline.
 func (c *PolledConn) Read(destination []byte, deadline time.Time) (int, error) {
-	if count, err := c.TryRead(destination); count > 0 || err != nil {
+	if c.IsSecure() {
+		return c.secure.read(destination, waitForSocket, deadline)
+	}
+	return c.readSocket(destination, deadline)
+}
+
+func (c *PolledConn) readSocket(destination []byte, deadline time.Time) (int, error) {
+	if count, err := c.tryReadSocket(destination); count > 0 || err != nil {
 		return count, err
 	}
 	raw, err := c.prepareToWait(deadline)
@@ -67,8 +95,18 @@ func (c *PolledConn) Read(destination []byte, deadline time.Time) (int, error) {
 	return transferSome(syscall.SYS_RECVFROM, destination, raw.Read)
 }
 
-// Write writes all of data by deadline.
-func (c *PolledConn) Write(data []byte, deadline time.Time) (int, error) {
+// Write writes all of data by deadline. It calls beforeWaiting, which may be nil, if it may have to wait.
+func (c *PolledConn) Write(data []byte, deadline time.Time, beforeWaiting func()) (int, error) {
+	if c.IsSecure() {
+		return c.secure.write(data, deadline, beforeWaiting)
+	}
+	return c.writeSocket(data, deadline, beforeWaiting)
+}
+
+func (c *PolledConn) writeSocket(data []byte, deadline time.Time, beforeWaiting func()) (int, error) {
+	if beforeWaiting != nil {
+		beforeWaiting()
+	}
 	raw, err := c.prepareToWait(deadline)
 	if err != nil {
 		return 0, err
@@ -101,21 +139,38 @@ func (c *PolledConn) closeFile() {
 func (c *PolledConn) Release(idleDeadline time.Time) {
 	c.closeFile()
 	c.idleDeadline = idleDeadline
-	if c.state.Swap(stateIdle) == stateMayHaveInput {
-		_ = c.watchInput(unix.EPOLL_CTL_MOD) // fails only if the next owner has closed it already
+	events := uint32(inputEvents)
+	if c.IsSecure() && c.secure.mayHaveInput {
+		events |= unix.EPOLLOUT // gives an event at once, and the next release stops watching for it
+	} else if c.state.CompareAndSwap(stateOwned, stateIdle) {
+		return
+	}
+	// Without the mutex, this change of the events could overwrite one by the next owner.
+	c.poller.mutex.Lock()
+	defer c.poller.mutex.Unlock()
+	c.state.Store(stateIdle)
+	_ = c.watchEvents(unix.EPOLL_CTL_MOD, events) // fails only for invalid arguments
+}
+
+// Drain ends the output and discards input for a short time. Closing with unread input resets the
+// connection, and the peer could lose the last response.
+func (c *PolledConn) Drain() {
+	c.notifyClose()
+	deadline, discarded := time.Now().Add(drainTimeout), make([]byte, 32<<10)
+	for err := unix.Shutdown(c.descriptor, unix.SHUT_WR); err == nil && time.Now().Before(deadline); {
+		_, err = c.readSocket(discarded, deadline)
 	}
 }
 
-// Drain ends the output and discards input for a short time; see Conn.DrainOnClose.
-func (c *PolledConn) Drain() {
-	deadline, discarded := time.Now().Add(drainTimeout), make([]byte, 32<<10)
-	for err := unix.Shutdown(c.descriptor, unix.SHUT_WR); err == nil && time.Now().Before(deadline); {
-		_, err = c.Read(discarded, deadline)
+func (c *PolledConn) notifyClose() {
+	if c.IsSecure() {
+		c.secure.notifyClose()
 	}
 }
 
 // Close closes the connection.
 func (c *PolledConn) Close() {
+	c.notifyClose()
 	c.closeFile()
 	c.poller.mutex.Lock()
 	delete(c.poller.connections, int32(c.descriptor))

@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"maps"
@@ -22,7 +23,8 @@ const (
 // Poller watches idle connections in place of the Go runtime, which wakes a thread for every arrival.
 // Input here wakes nobody until the caller asks for it, so the caller can take it in batches.
 type Poller struct {
-	epoll int
+	tlsConfig *tls.Config
+	epoll     int
 	// gate is an epoll instance that the runtime watches. It forwards epoll's events only while Poll waits.
 	gate    *os.File
 	gateRaw syscall.RawConn
@@ -32,8 +34,8 @@ type Poller struct {
 	connections map[int32]*PolledConn
 }
 
-// NewPoller returns an empty Poller.
-func NewPoller() (*Poller, error) {
+// NewPoller returns an empty Poller. Unless tlsConfig is nil, its connections are TLS servers.
+func NewPoller(tlsConfig *tls.Config) (*Poller, error) {
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("create epoll instance: %w", err)
@@ -45,7 +47,7 @@ func NewPoller() (*Poller, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("create epoll instance: %w", err), unix.Close(epoll))
 	}
-	p := &Poller{epoll: epoll, gate: os.NewFile(uintptr(gate), "epoll"), events: make([]unix.EpollEvent, maxEventsPerPoll), connections: map[int32]*PolledConn{}}
+	p := &Poller{tlsConfig: tlsConfig, epoll: epoll, gate: os.NewFile(uintptr(gate), "epoll"), events: make([]unix.EpollEvent, maxEventsPerPoll), connections: map[int32]*PolledConn{}}
 	p.gateRaw, err = p.gate.SyscallConn()
 	return p, err
 }
@@ -62,12 +64,19 @@ func (p *Poller) Add(accepted net.Conn, idleDeadline time.Time) error {
 		return err
 	}
 	connection.idleDeadline = idleDeadline
+	if p.tlsConfig != nil {
+		connection.secure = newSecureLayer(connection, p.tlsConfig)
+		connection.state.Store(stateOwned) // by the handshake
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if err := connection.watchInput(unix.EPOLL_CTL_ADD); err != nil {
+	if err := connection.watchEvents(unix.EPOLL_CTL_ADD, inputEvents); err != nil {
 		return errors.Join(err, unix.Close(connection.descriptor))
 	}
 	p.connections[int32(connection.descriptor)] = connection
+	if connection.IsSecure() {
+		go connection.secure.runHandshake(idleDeadline)
+	}
 	return nil
 }
 

@@ -3,6 +3,7 @@ package socket
 import (
 	"bytes"
 	"crypto/rand"
+	"crypto/tls"
 	"io"
 	"net"
 	"os"
@@ -15,7 +16,7 @@ import (
 )
 
 // connectPolled returns a client whose peer is in a new Poller. Poll fails after a minute.
-func connectPolled(t *testing.T, idleDeadline time.Time) (net.Conn, *Poller) {
+func connectPolled(t *testing.T, tlsConfig *tls.Config, idleDeadline time.Time) (net.Conn, *Poller) {
 	t.Helper()
 	listener, err := Listen("127.0.0.1:0", time.Minute)
 	require.NoError(t, err)
@@ -24,7 +25,7 @@ func connectPolled(t *testing.T, idleDeadline time.Time) (net.Conn, *Poller) {
 	require.NoError(t, err)
 	accepted, err := listener.Accept()
 	require.NoError(t, err)
-	poller, err := NewPoller()
+	poller, err := NewPoller(tlsConfig)
 	require.NoError(t, err)
 	require.NoError(t, poller.Add(accepted, idleDeadline))
 	timer := time.AfterFunc(time.Minute, poller.Interrupt)
@@ -38,7 +39,7 @@ func connectPolled(t *testing.T, idleDeadline time.Time) (net.Conn, *Poller) {
 }
 
 func TestPollerLosesNeitherInputNorHangup(t *testing.T) {
-	client, poller := connectPolled(t, time.Time{})
+	client, poller := connectPolled(t, nil, time.Time{})
 	expected := make([]byte, 100_000)
 	rand.Read(expected)
 	go func() {
@@ -66,7 +67,7 @@ func TestPollerLosesNeitherInputNorHangup(t *testing.T) {
 }
 
 func TestOwnerCanWaitAndIsSafeFromIdleTimeout(t *testing.T) {
-	client, poller := connectPolled(t, time.Now().Add(time.Hour))
+	client, poller := connectPolled(t, nil, time.Now().Add(time.Hour))
 	poller.CloseIdle(time.Now())
 	_, err := client.Write([]byte("x"))
 	require.NoError(t, err)
@@ -83,7 +84,7 @@ func TestOwnerCanWaitAndIsSafeFromIdleTimeout(t *testing.T) {
 	expected := make([]byte, 16<<20)
 	rand.Read(expected)
 	go func() {
-		_, err := connection.Write(expected, farFuture)
+		_, err := connection.Write(expected, farFuture, nil)
 		assert.NoError(t, err)
 		connection.Release(time.Now())
 		poller.CloseIdle(farFuture)

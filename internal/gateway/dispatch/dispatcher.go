@@ -1,4 +1,4 @@
-// Package dispatch feeds plain HTTP connections to a fasthttp server in batches.
+// Package dispatch feeds HTTP and HTTPS connections to a fasthttp server in batches.
 //
 // With a goroutine per connection, a get costs two thread wakeups and touches its connection's cold
 // buffers twice. Here one goroutine polls on the same schedule as lookups are sent, prefetches the heads
@@ -8,6 +8,7 @@ package dispatch
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"slices"
@@ -45,8 +46,9 @@ type Dispatcher struct {
 }
 
 // New returns a Dispatcher that applies the connection limit and the timeouts of server, and sets its ConnState.
-func New(core *gateway.Gateway, server *fasthttp.Server, findKey KeyFinder, admitPut PutAdmitter) (*Dispatcher, error) {
-	poller, err := socket.NewPoller()
+// It serves HTTPS unless tlsConfig is nil.
+func New(core *gateway.Gateway, server *fasthttp.Server, tlsConfig *tls.Config, findKey KeyFinder, admitPut PutAdmitter) (*Dispatcher, error) {
+	poller, err := socket.NewPoller(tlsConfig)
 	if err != nil {
 		return nil, err
 	}

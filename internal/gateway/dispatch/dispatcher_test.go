@@ -4,11 +4,13 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -41,6 +43,7 @@ type testServer struct {
 	*Dispatcher
 	t            *testing.T
 	listener     net.Listener
+	clientConfig *tls.Config // nil for plain HTTP
 	clientCount  int
 	stopped      chan error
 	handledCount atomic.Int64
@@ -51,7 +54,22 @@ type testServer struct {
 
 func findPathKey(header *fasthttp.RequestHeader) []byte { return header.RequestURI()[1:] }
 
-func newTestServer(t *testing.T) *testServer {
+// runWithEachScheme runs test with a server of plain HTTP, and with one of HTTPS.
+func runWithEachScheme(t *testing.T, test func(*testing.T, *testServer)) {
+	t.Run("http", func(t *testing.T) { test(t, newTestServer(t)) })
+	t.Run("https", func(t *testing.T) {
+		donor := httptest.NewTLSServer(nil)
+		donor.Close()
+		s := newTestServerWithTLS(t, &tls.Config{Certificates: donor.TLS.Certificates, MinVersion: tls.VersionTLS12})
+		s.clientConfig = donor.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
+		s.clientConfig.ServerName = "127.0.0.1"
+		test(t, s)
+	})
+}
+
+func newTestServer(t *testing.T) *testServer { return newTestServerWithTLS(t, nil) }
+
+func newTestServerWithTLS(t *testing.T, tlsConfig *tls.Config) *testServer {
 	t.Helper()
 	core := gatewaytest.Start(t)
 	listener, err := socket.Listen("127.0.0.1:0", serverTimeout)
@@ -60,7 +78,7 @@ func newTestServer(t *testing.T) *testServer {
 	s.Dispatcher, err = New(core, &fasthttp.Server{
 		Handler: s.serveRequest, Concurrency: 1024, ReadBufferSize: 4 << 10, StreamRequestBody: true,
 		ReadTimeout: serverTimeout, WriteTimeout: serverTimeout, IdleTimeout: serverTimeout,
-	}, findPathKey, func(*fasthttp.RequestHeader, []byte, time.Time) *gateway.EarlyPut { return nil })
+	}, tlsConfig, findPathKey, func(*fasthttp.RequestHeader, []byte, time.Time) *gateway.EarlyPut { return nil })
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, s.shutDown()) })
 	return s
@@ -131,6 +149,9 @@ func (s *testServer) connect() *testClient {
 	require.NoError(s.t, err)
 	require.NoError(s.t, connection.SetDeadline(time.Now().Add(clientTimeout)))
 	s.t.Cleanup(func() { _ = connection.Close() })
+	if s.clientConfig != nil {
+		connection = tls.Client(connection, s.clientConfig)
+	}
 	s.clientCount++
 	return &testClient{connection, s.t, bufio.NewReader(connection), s.clientCount % len(gatewaytest.Tenants)}
 }
@@ -199,21 +220,22 @@ func (s *testServer) requireSharedSession() {
 }
 
 func TestEachConnectionOfABatchGetsOnlyItsOwnResponse(t *testing.T) {
-	s := newTestServer(t)
-	clients := make([]*testClient, 3*chunkLength)
-	for index := range clients {
-		clients[index] = s.connectInBatch()
-		clients[index].send(clients[index].formatGet(fmt.Sprint("key-", index/2)))
-	}
-	s.start()
-	for index, client := range clients {
-		client.requireResponse(fmt.Sprint("key-", index/2))
-	}
-	s.requireSharedSession()
-	require.NoError(t, s.shutDown())
-	for _, client := range clients {
-		client.requireClosed()
-	}
+	runWithEachScheme(t, func(t *testing.T, s *testServer) {
+		clients := make([]*testClient, 3*chunkLength)
+		for index := range clients {
+			clients[index] = s.connectInBatch()
+			clients[index].send(clients[index].formatGet(fmt.Sprint("key-", index/2)))
+		}
+		s.start()
+		for index, client := range clients {
+			client.requireResponse(fmt.Sprint("key-", index/2))
+		}
+		s.requireSharedSession()
+		require.NoError(t, s.shutDown())
+		for _, client := range clients {
+			client.requireClosed()
+		}
+	})
 }
 
 func TestEndOfOneConnectionLeavesItsBatchIntact(t *testing.T) {
@@ -266,73 +288,76 @@ func TestEndOfOneConnectionLeavesItsBatchIntact(t *testing.T) {
 }
 
 func TestStalledClientsDoNotDelayTheirBatch(t *testing.T) {
-	s := newTestServer(t)
-	slowReader, slowHeader, slowBody, prompt := s.connectInBatch(), s.connectInBatch(), s.connectInBatch(), s.connectInBatch()
-	get, put := slowHeader.formatGet("header"), slowBody.formatPut("body", "-value")
-	slowReader.send(slowReader.formatGet(largeKey))
-	slowHeader.send(get[:len(get)-1])
-	slowBody.send(put[:len(put)-1])
-	prompt.send(prompt.formatGet("prompt"))
-	s.start()
-	prompt.requireResponse("prompt")
+	runWithEachScheme(t, func(t *testing.T, s *testServer) {
+		slowReader, slowHeader, slowBody, prompt := s.connectInBatch(), s.connectInBatch(), s.connectInBatch(), s.connectInBatch()
+		get, put := slowHeader.formatGet("header"), slowBody.formatPut("body", "-value")
+		slowReader.send(slowReader.formatGet(largeKey))
+		slowHeader.send(get[:len(get)-1])
+		slowBody.send(put[:len(put)-1])
+		prompt.send(prompt.formatGet("prompt"))
+		s.start()
+		prompt.requireResponse("prompt")
 
-	slowHeader.send(get[len(get)-1:])
-	slowHeader.requireResponse("header")
-	slowBody.send(put[len(put)-1:])
-	slowBody.requireResponse("body-value")
-	// This request arrives while the connection is owned.
-	slowReader.send(slowReader.formatGet("next"))
-	slowReader.requireResponse(largeKey + string(make([]byte, largePadding)))
-	slowReader.requireResponse("next")
+		slowHeader.send(get[len(get)-1:])
+		slowHeader.requireResponse("header")
+		slowBody.send(put[len(put)-1:])
+		slowBody.requireResponse("body-value")
+		// This request arrives while the connection is owned.
+		slowReader.send(slowReader.formatGet("next"))
+		slowReader.requireResponse(largeKey + string(make([]byte, largePadding)))
+		slowReader.requireResponse("next")
+	})
 }
 
 func TestPipelinedRequestsAreAnsweredInOrderAtAnyPacketSize(t *testing.T) {
-	s := newTestServer(t)
-	s.start()
-	for _, packetSize := range []int{1, 7, 100, s.server.ReadBufferSize, 1 << 20} {
-		client := s.connect()
-		var input []byte
-		var expected []string
-		for index := range min(10*packetSize, 200) {
-			key, value := fmt.Sprint("key-", index), strings.Repeat("v", index*index/2)
-			input = append(input, client.formatGet(key)+client.formatPut(key, value)...)
-			expected = append(expected, key, key+value)
-		}
-		var sender sync.WaitGroup
-		sender.Go(func() {
-			for start := 0; start < len(input); start += packetSize {
-				_, err := client.Write(input[start:min(start+packetSize, len(input))])
-				assert.NoError(t, err)
+	runWithEachScheme(t, func(t *testing.T, s *testServer) {
+		s.start()
+		for _, packetSize := range []int{1, 7, 100, s.server.ReadBufferSize, 1 << 20} {
+			client := s.connect()
+			var input []byte
+			var expected []string
+			for index := range min(10*packetSize, 200) {
+				key, value := fmt.Sprint("key-", index), strings.Repeat("v", index*index/2)
+				input = append(input, client.formatGet(key)+client.formatPut(key, value)...)
+				expected = append(expected, key, key+value)
 			}
-			assert.NoError(t, client.Conn.(*net.TCPConn).CloseWrite())
-		})
-		for _, content := range expected {
-			client.requireResponse(content)
+			var sender sync.WaitGroup
+			sender.Go(func() {
+				for start := 0; start < len(input); start += packetSize {
+					_, err := client.Write(input[start:min(start+packetSize, len(input))])
+					assert.NoError(t, err)
+				}
+				assert.NoError(t, client.Conn.(interface{ CloseWrite() error }).CloseWrite())
+			})
+			for _, content := range expected {
+				client.requireResponse(content)
+			}
+			client.requireClosed()
+			sender.Wait()
 		}
-		client.requireClosed()
-		sender.Wait()
-	}
+	})
 }
 
 func TestRequestSplitAtEachByteIsAnswered(t *testing.T) {
-	s := newTestServer(t)
-	var clients []*testClient
-	var remainders []string
-	for {
-		client := s.connectInBatch()
-		request := client.formatPut(fmt.Sprintf("key-%03d", len(clients)), "-value")
-		offset := min(len(clients)+1, len(request))
-		client.send(request[:offset])
-		if clients, remainders = append(clients, client), append(remainders, request[offset:]); offset == len(request) {
-			break
+	runWithEachScheme(t, func(t *testing.T, s *testServer) {
+		var clients []*testClient
+		var remainders []string
+		for {
+			client := s.connectInBatch()
+			request := client.formatPut(fmt.Sprintf("key-%03d", len(clients)), "-value")
+			offset := min(len(clients)+1, len(request))
+			client.send(request[:offset])
+			if clients, remainders = append(clients, client), append(remainders, request[offset:]); offset == len(request) {
+				break
+			}
 		}
-	}
-	s.start()
-	// The complete request comes last, so every partial one has been read before its response.
-	for index := len(clients) - 1; index >= 0; index-- {
-		clients[index].send(remainders[index])
-		clients[index].requireResponse(fmt.Sprintf("key-%03d-value", index))
-	}
+		s.start()
+		// The complete request comes last, so every partial one has been read before its response.
+		for index := len(clients) - 1; index >= 0; index-- {
+			clients[index].send(remainders[index])
+			clients[index].requireResponse(fmt.Sprintf("key-%03d-value", index))
+		}
+	})
 }
 
 func TestShutdownUnderLoadAnswersEveryHandledRequest(t *testing.T) {

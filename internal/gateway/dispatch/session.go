@@ -84,7 +84,7 @@ func (s *session) TakeCharge() bool {
 	return isCharged
 }
 
-// DrainOnClose makes Close drain the current connection.
+// DrainOnClose implements httpio.Connection.
 func (s *session) DrainOnClose() { s.mustDrain = true }
 
 func (s *session) Read(destination []byte) (int, error) {
@@ -114,8 +114,7 @@ func (s *session) Write(data []byte) (int, error) {
 	if count == len(data) || err != nil {
 		return count, err
 	}
-	s.startQueue()
-	remainingCount, err := s.connection.Write(data[count:], s.writeDeadline)
+	remainingCount, err := s.connection.Write(data[count:], s.writeDeadline, s.detachQueue)
 	return count + remainingCount, err
 }
 

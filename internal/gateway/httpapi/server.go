@@ -70,47 +70,39 @@ func Run(ctx context.Context, config node.Config, options Options) error {
 		return err
 	}
 	s := &server{gateway: core}
-	httpServer, accepting, err := s.newFrontend(listener, options)
+	dispatcher, err := s.newDispatcher(options)
 	if err != nil {
 		return err
 	}
 	stopped := make(chan error, 1)
-	go func() { stopped <- httpServer.Serve(accepting) }()
+	go func() { stopped <- dispatcher.Serve(listener) }()
 	config.Logger.Info("gateway is listening", "address", listener.Addr().String())
 	select {
 	case err := <-stopped:
 		return err
 	case <-ctx.Done():
 	}
-	return s.shutdown.stopFrontend(context.WithoutCancel(ctx), httpServer, listener, stopped, options.ShutdownDelay)
+	return s.shutdown.stopDispatcher(context.WithoutCancel(ctx), dispatcher, listener, stopped, options.ShutdownDelay)
 }
 
-type frontend interface {
-	Serve(listener net.Listener) error
-	// CountConnections and ShutdownWithContext are called after Serve has returned.
-	CountConnections() int
-	ShutdownWithContext(ctx context.Context) error
-}
-
-// secureFrontend serves each connection on a goroutine of its own.
-type secureFrontend struct{ *fasthttp.Server }
-
-// CountConnections adds the 1 that fasthttp subtracts for a running Serve.
-func (f secureFrontend) CountConnections() int { return int(f.GetOpenConnectionsCount()) + 1 }
-
-func (s *server) newFrontend(listener net.Listener, options Options) (frontend, net.Listener, error) {
-	httpServer := s.newHTTPServer()
-	if options.TLSCertificateFile == "" && options.TLSKeyFile == "" {
-		// An idle connection holds no buffer, so a response of up to 64 KiB can take one system call.
-		httpServer.WriteBufferSize = 68 << 10
-		dispatcher, err := dispatch.New(s.gateway, httpServer, findReadKey, s.admitEarlyPut)
-		return dispatcher, listener, err
-	}
-	certificate, err := tls.LoadX509KeyPair(options.TLSCertificateFile, options.TLSKeyFile)
+func (s *server) newDispatcher(options Options) (*dispatch.Dispatcher, error) {
+	tlsConfig, err := loadTLSConfig(options)
 	if err != nil {
-		return nil, nil, fmt.Errorf("load TLS certificate %q and key %q: %w", options.TLSCertificateFile, options.TLSKeyFile, err)
+		return nil, err
 	}
-	return secureFrontend{httpServer}, tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}), nil
+	return dispatch.New(s.gateway, s.newHTTPServer(), tlsConfig, findReadKey, s.admitEarlyPut)
+}
+
+// loadTLSConfig returns nil for plain HTTP.
+func loadTLSConfig(options Options) (config *tls.Config, err error) {
+	if options.TLSCertificateFile != "" || options.TLSKeyFile != "" {
+		// Each record takes a system call, so the first ones are not kept short.
+		config = &tls.Config{Certificates: make([]tls.Certificate, 1), MinVersion: tls.VersionTLS12, DynamicRecordSizingDisabled: true}
+		if config.Certificates[0], err = tls.LoadX509KeyPair(options.TLSCertificateFile, options.TLSKeyFile); err != nil {
+			return nil, fmt.Errorf("load TLS certificate %q and key %q: %w", options.TLSCertificateFile, options.TLSKeyFile, err)
+		}
+	}
+	return config, nil
 }
 
 func (s *server) newHTTPServer() *fasthttp.Server {
@@ -121,7 +113,7 @@ func (s *server) newHTTPServer() *fasthttp.Server {
 		Logger:                       slog.NewLogLogger(s.gateway.Logger.Handler(), slog.LevelDebug),
 		Concurrency:                  maxConnections,
 		ReadBufferSize:               maxHeaderBytes,
-		WriteBufferSize:              16 << 10,
+		WriteBufferSize:              68 << 10, // an idle connection holds no buffer, and a response of 64 KiB takes one system call
 		ReadTimeout:                  headerTimeout,
 		IdleTimeout:                  idleTimeout,
 		WriteTimeout:                 responseTimeout,

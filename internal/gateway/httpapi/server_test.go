@@ -21,7 +21,7 @@ func connectToNewServer(t *testing.T) net.Conn {
 	t.Helper()
 	listener, err := socket.Listen("127.0.0.1:0", stallTimeout)
 	require.NoError(t, err)
-	httpServer, listener, err := (&server{gateway: gatewaytest.Start(t)}).newFrontend(listener, Options{})
+	httpServer, err := (&server{gateway: gatewaytest.Start(t)}).newDispatcher(Options{})
 	require.NoError(t, err)
 	stopped := make(chan error, 1)
 	go func() { stopped <- httpServer.Serve(listener) }()

@@ -11,6 +11,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/dispatch"
 	"github.com/corvane/certkv/internal/routing"
 	"github.com/corvane/certkv/internal/socket"
 )
@@ -24,7 +25,7 @@ const (
 	shutdownTimeout = 18 * time.Second
 )
 
-// shutdownState stops a frontend without failing a request. HTTP/1.1 can tell a client to leave only in a response:
+// shutdownState stops a dispatcher without failing a request. HTTP/1.1 can tell a client to leave only in a response:
 // closing an idle connection races with its next request. See journal/gateway-shutdown.md.
 type shutdownState struct {
 	isAnnounced, isDraining atomic.Bool
@@ -47,27 +48,24 @@ func (s *shutdownState) closeIfDraining(ctx *fasthttp.RequestCtx) {
 	}
 }
 
-// stopFrontend serves for delay while load balancers notice the failing readiness check, and then closes the listener
-// and all connections. served receives the result of httpServer.Serve.
-func (s *shutdownState) stopFrontend(ctx context.Context, httpServer frontend, listener net.Listener, served <-chan error, delay time.Duration) error {
+// stopDispatcher serves for delay while load balancers notice the failing readiness check, and then closes the listener
+// and all connections. served receives the result of dispatcher.Serve.
+func (s *shutdownState) stopDispatcher(ctx context.Context, dispatcher *dispatch.Dispatcher, listener net.Listener, served <-chan error, delay time.Duration) error {
 	s.isAnnounced.Store(true)
 	time.Sleep(delay)
 	ctx, cancel := context.WithTimeout(ctx, shutdownTimeout)
 	defer cancel()
 	listenerErr := errors.Join(socket.StopListening(ctx, listener), <-served)
 	s.isDraining.Store(true)
-	s.waitUntilQuiet(ctx, httpServer)
-	if err := httpServer.ShutdownWithContext(ctx); !errors.Is(err, net.ErrClosed) {
-		return errors.Join(listenerErr, err)
-	}
-	return listenerErr
+	s.waitUntilQuiet(ctx, dispatcher)
+	return errors.Join(listenerErr, dispatcher.ShutdownWithContext(ctx))
 }
 
-func (s *shutdownState) waitUntilQuiet(ctx context.Context, httpServer frontend) {
+func (s *shutdownState) waitUntilQuiet(ctx context.Context, dispatcher *dispatch.Dispatcher) {
 	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
 	var lastCount int64
-	for quietSince := time.Now(); httpServer.CountConnections() > 0 && time.Since(quietSince) < quietPeriod && routing.Sleep(ctx, drainPollInterval); {
+	for quietSince := time.Now(); dispatcher.CountConnections() > 0 && time.Since(quietSince) < quietPeriod && routing.Sleep(ctx, drainPollInterval); {
 		if count := s.drainedCount.Load(); count != lastCount {
 			lastCount, quietSince = count, time.Now()
 		}

@@ -54,10 +54,10 @@ func TestShutdownAnswersIdleConnectionsWhileRequestsArrive(t *testing.T) {
 			listener, err := socket.Listen("127.0.0.1:0", stallTimeout)
 			require.NoError(t, err)
 			s := &server{gateway: gatewaytest.Start(t)}
-			httpServer, accepting, err := s.newFrontend(listener, options)
+			httpServer, err := s.newDispatcher(options)
 			require.NoError(t, err)
 			served, stopped := make(chan error, 1), make(chan error, 1)
-			go func() { served <- httpServer.Serve(accepting) }()
+			go func() { served <- httpServer.Serve(listener) }()
 			connections := make([]net.Conn, 100)
 			for index := range connections {
 				if scheme == "https" {
@@ -70,7 +70,7 @@ func TestShutdownAnswersIdleConnectionsWhileRequestsArrive(t *testing.T) {
 				sendGet(t, connections[index], "/healthz")
 			}
 
-			go func() { stopped <- s.shutdown.stopFrontend(t.Context(), httpServer, listener, served, 0) }()
+			go func() { stopped <- s.shutdown.stopDispatcher(t.Context(), httpServer, listener, served, 0) }()
 			require.Eventually(t, s.shutdown.isDraining.Load, time.Minute, time.Millisecond)
 			// These requests span twice the quiet period. The first connection stays unused.
 			for _, connection := range connections[1:] {

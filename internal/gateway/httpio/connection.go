@@ -3,8 +3,6 @@
 package httpio
 
 import (
-	"crypto/tls"
-
 	"github.com/valyala/fasthttp"
 
 	"github.com/corvane/certkv/internal/clustermap"
@@ -19,6 +17,8 @@ type Connection interface {
 	TakeEarlyPut() *gateway.EarlyPut
 	// TakeCharge reports, once, that the request was charged to its tenant's share.
 	TakeCharge() bool
+	// DrainOnClose makes the connection discard its input for a short time before it closes.
+	DrainOnClose()
 }
 
 // GetRequestCost returns the fixed cost of a request.
@@ -63,11 +63,7 @@ func TakeEarlyPut(ctx *fasthttp.RequestCtx) *gateway.EarlyPut {
 
 // DrainOnClose lets a client that is still sending read the response before its connection closes.
 func DrainOnClose(ctx *fasthttp.RequestCtx) {
-	raw := ctx.Conn()
-	if secure, ok := raw.(*tls.Conn); ok {
-		raw = secure.NetConn()
-	}
-	if connection, ok := raw.(interface{ DrainOnClose() }); ok {
+	if connection, ok := ctx.Conn().(Connection); ok {
 		connection.DrainOnClose()
 	}
 }

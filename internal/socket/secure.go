@@ -1,0 +1,111 @@
+package socket
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"syscall"
+	"time"
+)
+
+// ioMode is what the TLS library may do to complete a call.
+type ioMode int
+
+const (
+	useBufferOnly ioMode = iota
+	useSocket
+	waitForSocket
+)
+
+// secureLayer is the TLS state of a PolledConn. After the handshake, crypto/tls resumes a read that failed
+// with EAGAIN, so a connection needs no goroutine while it is idle.
+type secureLayer struct {
+	tls *tls.Conn
+	transport
+	// mayHaveInput is set if tls may have buffered input, for which the socket gives no event.
+	mayHaveInput bool
+}
+
+func newSecureLayer(connection *PolledConn, config *tls.Config) *secureLayer {
+	s := &secureLayer{transport: transport{connection: connection}, mayHaveInput: true}
+	s.tls = tls.Server(&s.transport, config)
+	return s
+}
+
+// runHandshake releases or closes the connection, which the caller owns.
+func (s *secureLayer) runHandshake(deadline time.Time) {
+	s.mode, s.deadline = waitForSocket, deadline
+	if s.tls.Handshake() != nil {
+		s.connection.Close()
+	} else {
+		s.connection.Release(deadline)
+	}
+}
+
+// read gets one record in mode, and then those that have arrived with it.
+func (s *secureLayer) read(destination []byte, mode ioMode, deadline time.Time) (total int, err error) {
+	s.deadline = deadline
+	for s.mode = mode; err == nil && total < len(destination); s.mode = useBufferOnly {
+		var count int
+		count, err = s.tls.Read(destination[total:])
+		total += count
+	}
+	if s.mayHaveInput = !errors.Is(err, syscall.EAGAIN); total > 0 {
+		return total, nil // the next read repeats a permanent error
+	}
+	return 0, ignoreWouldBlock(err)
+}
+
+func (s *secureLayer) write(data []byte, deadline time.Time, beforeWaiting func()) (int, error) {
+	s.mode, s.deadline, s.beforeWaiting = waitForSocket, deadline, beforeWaiting
+	count, err := s.tls.Write(data)
+	s.beforeWaiting = nil
+	return count, err
+}
+
+// notifyClose sends the alert that ends the output, if the socket has room for it.
+func (s *secureLayer) notifyClose() {
+	s.mode = useSocket
+	_ = s.tls.CloseWrite()
+}
+
+// transport is the net.Conn below the TLS library. Its deadline and its closing belong to the PolledConn.
+type transport struct {
+	connection    *PolledConn
+	mode          ioMode
+	deadline      time.Time
+	beforeWaiting func()
+}
+
+func (t *transport) Read(destination []byte) (count int, err error) {
+	if t.mode == waitForSocket {
+		return t.connection.readSocket(destination, t.deadline)
+	}
+	if t.mode == useSocket {
+		count, err = t.connection.tryReadSocket(destination)
+	}
+	if count == 0 && err == nil {
+		err = syscall.EAGAIN
+	}
+	return count, err
+}
+
+// Write fails if the socket is full and mode forbids waiting. Only alerts and key updates are written in such a mode.
+func (t *transport) Write(data []byte) (int, error) {
+	count, err := t.connection.tryWriteSocket(data)
+	switch {
+	case count == len(data) || err != nil:
+		return count, err
+	case t.mode != waitForSocket:
+		return count, syscall.ENOBUFS
+	}
+	remainingCount, err := t.connection.writeSocket(data[count:], t.deadline, t.beforeWaiting)
+	return count + remainingCount, err
+}
+
+func (*transport) Close() error                     { return nil }
+func (*transport) LocalAddr() net.Addr              { return nil }
+func (*transport) RemoteAddr() net.Addr             { return nil }
+func (*transport) SetDeadline(time.Time) error      { return nil }
+func (*transport) SetReadDeadline(time.Time) error  { return nil }
+func (*transport) SetWriteDeadline(time.Time) error { return nil }
