@@ -217,10 +217,14 @@ func (h *Host) RemoveReplica(groupID uint32) error {
 	h.unlock()
 	h.blockCache.setReplicaCount(len(h.listRunning()))
 	err := h.syncLog()
-	if r != nil {
-		r.store.isObsolete.Store(err == nil)
-		r.store.Release()
-	} else if err == nil && stored != nil && stored.kind != recordRemoval {
+	switch {
+	case r != nil && err == nil:
+		r.store.discard()
+	case r != nil: // The log task repeats the write, and a full disk needs the store's space.
+		h.mu.Lock()
+		h.supersedeStore(r.store, h.dormant[groupID], func() {})
+		h.unlock()
+	case err == nil && stored != nil && stored.kind != recordRemoval:
 		err = h.options.FS.RemoveAll(h.directory.getStorePath(groupID, stored.storeID))
 	}
 	return err
@@ -245,10 +249,15 @@ func (h *Host) ListReplicas() (replicas []ReplicaInfo) {
 // replaceStore makes store the replica's current one, in the same record that resets its log. The
 // previous store is deleted once that record is durable. The caller holds mu.
 func (r *Replica) replaceStore(store *Store, log protocol.Log, onDurable func()) {
-	h, previous := r.host, r.store
+	previous := r.store
 	r.store = store
+	r.host.supersedeStore(previous, r.makeCheckpoint(log), onDurable)
+}
+
+// supersedeStore takes over one reference to previous, and deletes it once record is durable. The caller holds mu.
+func (h *Host) supersedeStore(previous *Store, record *logRecord, onDurable func()) {
 	h.superseded = append(h.superseded, previous)
-	h.enqueueRecord(r.makeCheckpoint(log), func() {
+	h.enqueueRecord(record, func() {
 		h.superseded = slices.DeleteFunc(h.superseded, func(other *Store) bool { return other == previous })
 		h.callbacks = append(h.callbacks, previous.discard)
 		onDurable()

@@ -201,3 +201,23 @@ func TestDeliverRefusesMalformedFrames(t *testing.T) {
 	frame[0]++
 	require.ErrorContains(t, s.hosts[1].Deliver(2, frame), "format_version=2")
 }
+
+func TestReplicaRemovedOnAFullDiskIsDeletedWithoutRestart(t *testing.T) {
+	t.Parallel()
+	var isFull atomic.Bool
+	c, simulator := newSimulatedCluster(t, 3, func(options *consensus.Options) {
+		options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if isFull.Load() && op.Kind == errorfs.OpFileWriteAt {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+	})
+	c.requireConvergence(testGroup, 1, 2, 3)
+	isFull.Store(true)
+	require.ErrorIs(t, c.nodes[3].host.RemoveReplica(testGroup), syscall.ENOSPC)
+	require.NotEmpty(t, listFiles(t, c.nodes[3].disk, testDirectory+"/state", ""), "the durable log still names the store")
+	isFull.Store(false)
+	simulator.RunFor(time.Second)
+	require.Empty(t, listFiles(t, c.nodes[3].disk, testDirectory+"/state", ""))
+}
