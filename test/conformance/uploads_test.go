@@ -157,6 +157,10 @@ func checkWholePuts(c client) {
 		opened.writeText(c.formatRequest(http.MethodGet, formatTarget("key"), ""))
 		require.JSONEq(c.t, `{"size":1}`, opened.readResponse(http.MethodGet).requireValue(value).header.Get("X-Metadata"))
 	}
+	opened.writeText(c.formatRequest(http.MethodPut, formatTarget("key"), "value", "Connection: close"))
+	opened.readResponse(http.MethodPut).requireHead()
+	_, err := opened.reader.Peek(1)
+	require.ErrorIs(c.t, err, io.EOF)
 	request := c.formatRequest(http.MethodPut, formatTarget("refused"), "value")
 	for _, host := range []string{"", "user@host", "[", "%zz"} {
 		c.sendText(http.MethodPut, strings.Replace(request, c.address, host, 1)).requireStatus(http.StatusBadRequest)

@@ -16,7 +16,7 @@ import (
 type request struct {
 	gateway.Prefetch
 	isPrefetched bool
-	isWholePut   bool // input is one PUT with its whole value
+	isWholePut   bool // input is one PUT with its whole value, and keeps the connection open
 	connection   *socket.PolledConn
 	input        []byte
 	tenantID     uint64 // 0 if unknown
@@ -64,7 +64,7 @@ func (r *requestReader) readRequest(connection *socket.PolledConn, now time.Time
 		d.gateway.PreparePrefetch(&next.Prefetch, next.tenantID, d.findKey(&r.header), now) {
 		next.isPrefetched = true
 	}
-	next.isWholePut = r.header.IsPut() && len(rest) == length && next.tenantID != 0
+	next.isWholePut = r.header.IsPut() && len(rest) == length && next.tenantID != 0 && r.header.IsHTTP11() && !r.header.ConnectionClose()
 	return next
 }
 

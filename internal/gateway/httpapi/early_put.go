@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"bytes"
-	"io"
 	"net/url"
 	"time"
 
@@ -16,7 +15,7 @@ import (
 func (s *server) admitEarlyPut(header *fasthttp.RequestHeader, value []byte, now time.Time) *gateway.EarlyPut {
 	uri := fasthttp.AcquireURI()
 	defer fasthttp.ReleaseURI(uri)
-	// The server itself checks the host, the target and an expectation.
+	// The server answers a request with an invalid host or target, or with an expectation.
 	if host := header.Host(); len(host) == 0 || bytes.IndexByte(host, '@') >= 0 || !bytes.HasPrefix(header.RequestURI(), []byte(keyQueryPath)) ||
 		len(header.Peek(fasthttp.HeaderExpect)) > 0 || uri.Parse(host, header.RequestURI()) != nil {
 		return nil
@@ -42,8 +41,6 @@ func (s *server) admitEarlyPut(header *fasthttp.RequestHeader, value []byte, now
 }
 
 func (s *server) serveEarlyPut(ctx *fasthttp.RequestCtx, put *gateway.EarlyPut) {
-	source, _ := httpio.OpenBody(ctx)
-	_, _ = io.Copy(io.Discard, source) // The value is in memory, and the server must not take it for the next request.
 	if result, err := put.Finish(); err != nil {
 		writeError(ctx, err)
 	} else {
