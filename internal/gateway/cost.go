@@ -7,29 +7,45 @@ type Cost int
 // The costs of requests, apart from their values and listed keys.
 const (
 	ReadCost  Cost = 1
-	WriteCost Cost = 12
+	writeCost Cost = 12
 )
 
 const (
 	listedKeysPerCost = 4
-	bytesPerCost      = 32 << 10
-	// An uploaded byte is also hashed, encrypted and written three times.
-	downloadWeight = 1
-	uploadWeight   = 10
-	// A long transfer occupies a core for many milliseconds, so its bytes beyond longTransferBytes count more.
-	longTransferBytes  = 1 << 20
-	longTransferWeight = 4
+	// weightedBytesPerCost applies to a value's bytes times their transferWeight.
+	weightedBytesPerCost = 32 << 10
+	// A longer transfer occupies a core for milliseconds.
+	shortTransferBytes = 1 << 20
 )
 
-func getTransferCost(size, weight int) Cost {
-	return Cost(weight * (size + (longTransferWeight-1)*max(size-longTransferBytes, 0)) / bytesPerCost)
+// transferWeight is the weight of each of a value's first shortTransferBytes, and of each later byte.
+type transferWeight struct{ first, later int }
+
+var (
+	downloadWeight = transferWeight{1, 4}
+	// An uploaded byte is also hashed, encrypted and written three times.
+	uploadWeight = transferWeight{32, 32}
+)
+
+func getTransferCost(size int, weight transferWeight) Cost {
+	firstBytes := min(size, shortTransferBytes)
+	return Cost((weight.first*firstBytes + weight.later*(size-firstBytes)) / weightedBytesPerCost)
+}
+
+// GetWriteCost returns the cost of a write whose body has size bytes, or an unknown size if that is
+// negative. It leaves out a value that is large enough to be charged when it is read.
+func GetWriteCost(size int) Cost {
+	if size > maxUnreservedBytes {
+		return writeCost
+	}
+	return writeCost + getTransferCost(max(size, 0), uploadWeight)
 }
 
 func getListCost(keyCount int) Cost { return Cost(keyCount / listedKeysPerCost) }
 
 func getBulkWriteCost(writes []BulkWrite) (total Cost) {
 	for index := range writes {
-		total += WriteCost + getTransferCost(len(writes[index].Value), uploadWeight)
+		total += writeCost + getTransferCost(len(writes[index].Value), uploadWeight)
 	}
 	return total
 }

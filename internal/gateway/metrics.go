@@ -29,7 +29,7 @@ var (
 )
 
 type metrics struct {
-	cacheHits, cacheMisses, hedges, retries, readBarriers prometheus.Counter
+	cacheHits, cacheMisses, hedges, retries, readBarriers, shareDelays prometheus.Counter
 
 	latencies [kindCount]prometheus.Histogram
 	failures  *prometheus.CounterVec
@@ -55,6 +55,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		hedges:       newCounter("hedges_total", "Body fetches that outlasted the hedge delay."),
 		retries:      newCounter("retries_total", "Attempts repeated inside the cluster."),
 		readBarriers: newCounter("read_barriers_total", "Lookup batches whose term the gateway could not confirm itself."),
+		shareDelays:  newCounter("share_delays_total", "Work that waited because its tenant was over its fair share."),
 		errors:       newCounter("errors_total", "Tenant requests answered with a 5xx status."),
 		failures:     factory.NewCounterVec(prometheus.CounterOpts{Name: "failures_total", Help: "Tenant requests that failed, except with 404."}, []string{"status"}),
 	}

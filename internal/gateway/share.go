@@ -100,6 +100,9 @@ func (g *Gateway) ReserveRequest(tenantID uint64, cost Cost, now time.Time) (del
 	if delay = g.admission.fairShares.reserve(tenantID, requestWork, cost, now, maxRequestDelay).start; delay > maxRequestDelay {
 		return 0, false
 	}
+	if delay > 0 {
+		g.metrics.shareDelays.Inc()
+	}
 	return max(delay, 0), true
 }
 
@@ -107,7 +110,7 @@ func (g *Gateway) ReserveRequest(tenantID uint64, cost Cost, now time.Time) (del
 func (o *Operation) WaitForRequestShare(cost Cost) error { return o.waitForShare(requestWork, cost) }
 
 // waitForBandwidth charges the transfer of a value, and waits until it may start.
-func (o *Operation) waitForBandwidth(size, weight int) error {
+func (o *Operation) waitForBandwidth(size int, weight transferWeight) error {
 	if size <= maxUnreservedBytes {
 		return nil
 	}
@@ -135,11 +138,17 @@ func (o *Operation) reserveBatch(cost Cost, itemCount int) (waitForItem func(ind
 	}, err
 }
 
-// reserveShare returns a schedule that leaves the operation at least half of its remaining time.
+// reserveShare returns a schedule that leaves the operation at least half of its remaining time. It delays a
+// refusal by as much, because a client that retried at once would cost more than the work that it is refused.
 func (o *Operation) reserveShare(class workClass, cost Cost, now time.Time) (schedule, error) {
 	maxDelay := max(o.deadline.Sub(now)/2, 0)
 	reserved := o.gateway.admission.fairShares.reserve(o.tenant.ID, class, cost, now, maxDelay)
+	if reserved.start > 0 {
+		o.gateway.metrics.shareDelays.Inc()
+	}
 	if reserved.start > maxDelay {
+		o.announceWait()
+		time.Sleep(maxDelay)
 		return schedule{}, Errorf(http.StatusServiceUnavailable, "overloaded", "tenant %s is over its share of the gateway: its earlier requests would delay this one by %s; the limit is %s",
 			o.tenant.Name, reserved.start.Round(time.Millisecond), maxDelay.Round(time.Millisecond))
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	dto "github.com/prometheus/client_model/go"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/body"
@@ -33,8 +34,8 @@ func TestFloodingTenantGetsItsShareAndDelaysNobody(t *testing.T) {
 		last = shares.reserve(busyTenantID, requestWork, ReadCost, now, time.Hour)
 	}
 	require.InEpsilon(t, time.Second, last.end, 0.001)
-	require.Negative(t, shares.reserve(quietTenantID, requestWork, WriteCost, now, 0).start)
-	require.Negative(t, shares.reserve(busyTenantID, sizedWork, WriteCost, now, 0).start)
+	require.Negative(t, shares.reserve(quietTenantID, requestWork, writeCost, now, 0).start)
+	require.Negative(t, shares.reserve(busyTenantID, sizedWork, writeCost, now, 0).start)
 }
 
 func TestTenantWithinItsShareIsNotDelayed(t *testing.T) {
@@ -56,9 +57,9 @@ func TestLimitEndsWhenOtherTenantsStop(t *testing.T) {
 func TestRefusedWorkIsNotCharged(t *testing.T) {
 	shares, now := newContendedShares()
 	shares.reserve(busyTenantID, requestWork, 1e6, now, 0)
-	refused := shares.reserve(busyTenantID, requestWork, WriteCost, now, time.Second)
+	refused := shares.reserve(busyTenantID, requestWork, writeCost, now, time.Second)
 	require.Greater(t, refused.start, time.Second)
-	require.Equal(t, refused, shares.reserve(busyTenantID, requestWork, WriteCost, now, time.Second))
+	require.Equal(t, refused, shares.reserve(busyTenantID, requestWork, writeCost, now, time.Second))
 }
 
 func TestIdleTenantsAreForgotten(t *testing.T) {
@@ -94,12 +95,18 @@ func TestEveryKindOfSizedWorkIsLimited(t *testing.T) {
 		"bulk write": func(o *Operation) error { return o.WriteMany([]BulkWrite{{Key: key, IsDelete: true}}) },
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			c := startFakeCluster(t, func(c *fakeCluster) {
 				c.onLookup = func(uint32, *wire.LookupRequest) (*wire.Head, error) { return newHead(1, string(value)), nil }
 			})
 			operation := c.beginOperation(t)
 			setBacklog(operation, time.Hour)
+			start := time.Now()
 			require.ErrorContains(t, run(operation), "over its share")
+			require.Greater(t, time.Since(start), answerTimeout/4, "the refusal was not delayed")
+			var delays dto.Metric
+			require.NoError(t, c.gateway.metrics.shareDelays.Write(&delays))
+			require.Positive(t, delays.GetCounter().GetValue())
 		})
 	}
 }
@@ -128,4 +135,10 @@ func TestRefundShortensTheBacklog(t *testing.T) {
 	shares.reserve(busyTenantID, sizedWork, 1e6, now, 0)
 	shares.reserve(busyTenantID, sizedWork, -1e6, now, 0)
 	require.Negative(t, shares.reserve(busyTenantID, sizedWork, ReadCost, now, 0).start)
+}
+
+func TestEachUploadedByteIsChargedOnce(t *testing.T) {
+	require.Equal(t, writeCost+getTransferCost(maxUnreservedBytes, uploadWeight), GetWriteCost(maxUnreservedBytes))
+	require.Equal(t, writeCost, GetWriteCost(maxUnreservedBytes+1))
+	require.Equal(t, writeCost, GetWriteCost(-1))
 }

@@ -13,6 +13,7 @@ SERVER_CORES = os.environ.get("SERVER_CORES", "0-7")
 GENERATOR_CORES = os.environ.get("GENERATOR_CORES", "8-19")
 SPARE_CORES = os.environ.get("SPARE_CORES", "20-31")
 ALL_CORES = ",".join((SERVER_CORES, GENERATOR_CORES, SPARE_CORES))
+SHARE_DELAYS_METRIC = "certkv_gateway_share_delays_total"
 ROLES = ("gateway", "control", "storage")
 
 
@@ -96,6 +97,12 @@ class Cluster:
             return json.loads(send_request(connection, self.read_description()["admin_token"], method, f"/v1/admin/{path}",
                                            content and json.dumps(content)) or "null")
 
+    def count_share_delays(self):
+        """Returns how often the gateway has delayed a tenant that was over its share."""
+        with contextlib.closing(self.connect()) as connection:
+            metrics = send_request(connection, self.read_description()["admin_token"], "GET", "/metrics").decode()
+        return sum(int(float(line.split()[1])) for line in metrics.splitlines() if line.startswith(SHARE_DELAYS_METRIC))
+
     def restart_gateway(self, *arguments, scheme="http"):
         self.run_command("stop-node", "gateway-0")
         description = self.read_description()
@@ -137,6 +144,13 @@ class Cluster:
         for measurement in wait_for_measurements(self.start_bench(workload, rates, *flags, **settings)):
             print(label, format_measurement(measurement), flush=True)
 
+    def print_with_share_delays(self, label, workload, rates):
+        """Also shows whether the fair share limited a tenant during the measurements."""
+        preload_workloads(self, workload)
+        preload_count = self.count_share_delays()
+        self.print_measurements(label, workload, rates)
+        print(f"{label} share_delays={self.count_share_delays() - preload_count}", flush=True)
+
 
 def format_measurement(measurement):
     """Returns one line. cpu (us per operation) and rss (GiB) list gateway, control and storage."""
@@ -146,7 +160,7 @@ def format_measurement(measurement):
     latencies = [get_latency(measurement, name) for name in ("get_small", "put_small", "list")]
     return " ".join([
         f"{measurement['target_rate']:.0f}",
-        "PASS" if measurement["meets_limits"] else f"fail({len(failed_classes)})",
+        "PASS" if measurement["meets_limits"] else f"fail({failed_classes[0] if len(failed_classes) == 1 else len(failed_classes)})",
         f"{measurement['correct_rate']:.0f}/s",
         f"{measurement['operations_per_cpu_second']:.0f}/cpu-s",
         "p99=" + "/".join(f"{latency:.1f}" for latency in latencies),

@@ -66,14 +66,14 @@ def measure_index_group(options):
 def measure_large(options):
     with Cluster(options, "large") as cluster:
         workload = cluster.write_workload("large", key_count=20_000 // options.key_divisor)
-        cluster.print_measurements("large", workload, [4000, 8000, 12_000, 16_000, 24_000])
+        cluster.print_with_share_delays("large", workload, [4000, 8000, 12_000, 16_000, 24_000])
 
 
 def measure_writes(options):
     """The rate doubles for a tenth of each measurement."""
     with Cluster(options, "writes") as cluster:
         workload = cluster.write_workload("writes", key_count=200_000 // options.key_divisor)
-        cluster.print_measurements("writes", workload, [8000, 12_000, 16_000, 24_000, 40_000])
+        cluster.print_with_share_delays("writes", workload, [8000, 12_000, 16_000, 24_000, 40_000])
 
 
 def measure_https(options):

@@ -6,8 +6,9 @@ import (
 	"time"
 )
 
-// The requests that are over their tenants' shares start together at multiples of deferralInterval.
-const deferralInterval = time.Millisecond
+// The requests that are over their tenants' shares start together at multiples of deferralInterval. It is
+// short, because other tenants' requests may wait for a whole batch.
+const deferralInterval = 250 * time.Microsecond
 
 // deferredRequests holds requests outside the polling loop, so that their number does not lengthen its
 // pacing for other tenants. The connection limit bounds them.

@@ -14,7 +14,7 @@ import (
 func (s *testServer) exceedShare(tenantID uint64, now time.Time, backlog time.Duration) {
 	s.gateway.ReserveRequest(tenantID+100, gateway.ReadCost, now)
 	for delay := time.Duration(0); delay < backlog; {
-		delay, _ = s.gateway.ReserveRequest(tenantID, gateway.WriteCost*gateway.Cost(runtime.GOMAXPROCS(0)), now)
+		delay, _ = s.gateway.ReserveRequest(tenantID, gateway.GetWriteCost(0)*gateway.Cost(runtime.GOMAXPROCS(0)), now)
 	}
 }
 

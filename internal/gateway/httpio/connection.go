@@ -26,7 +26,7 @@ func GetRequestCost(header *fasthttp.RequestHeader) gateway.Cost {
 	if header.IsGet() || header.IsHead() {
 		return gateway.ReadCost
 	}
-	return gateway.WriteCost
+	return gateway.GetWriteCost(header.ContentLength())
 }
 
 // BeginOperation admits a request, within its tenant's share. The caller passes the result to CloseAfterResponse.
