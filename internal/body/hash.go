@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"lukechampine.com/blake3"
 )
@@ -33,20 +34,25 @@ func Sum(data []byte) Hash {
 		return blake3.Sum256(data)
 	}
 	hasher := blake3.New(HashSize, nil)
-	for len(data) > 0 {
-		length := min(len(data), hashWriteSize)
-		_, _ = hasher.Write(data[:length]) // hash.Hash.Write never fails.
-		data = data[length:]
-	}
+	writeSerially(hasher, data)
 	var hash Hash
 	hasher.Sum(hash[:0])
 	return hash
 }
 
+func writeSerially(hasher *blake3.Hasher, data []byte) {
+	for piece := range slices.Chunk(data, hashWriteSize) {
+		_, _ = hasher.Write(piece) // hash.Hash.Write never fails.
+	}
+}
+
 // Verify returns an error that wraps ErrCorrupt unless data has the expected hash.
-func Verify(data []byte, expected Hash) error {
-	if actual := Sum(data); actual != expected {
-		return fmt.Errorf("%w: %d bytes have hash %s, expected %s", ErrCorrupt, len(data), actual, expected)
+func Verify(data []byte, expected Hash) error { return CompareHashes(Sum(data), expected, len(data)) }
+
+// CompareHashes is Verify for a body of size bytes that is hashed already.
+func CompareHashes(actual, expected Hash, size int) error {
+	if actual != expected {
+		return fmt.Errorf("%w: %d bytes have hash %s, expected %s", ErrCorrupt, size, actual, expected)
 	}
 	return nil
 }

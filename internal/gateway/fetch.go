@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"net/http"
@@ -39,9 +38,10 @@ type fetchTask struct {
 }
 
 type fetchResult struct {
-	nodeID uint32
-	data   []byte
-	err    error
+	nodeID     uint32
+	data       []byte
+	actualHash body.Hash
+	err        error
 }
 
 // fetchBody asks one node after another, without waiting longer than the hedge delay for any.
@@ -78,7 +78,7 @@ func (g *Gateway) verifyFetch(result fetchResult, hash body.Hash) error {
 	if result.err != nil {
 		return result.err
 	}
-	err := body.Verify(result.data, hash)
+	err := body.CompareHashes(result.actualHash, hash, len(result.data))
 	if err != nil {
 		g.Logger.Warn("storage node returned a corrupt body", "node_id", result.nodeID, "error", err)
 		// The node re-hashes its copy, which drops it and starts its repair.
@@ -145,7 +145,7 @@ func (g *Gateway) sendFetchRequest(lane rpc.Lane, nodeID uint32, tasks []fetchTa
 		request.Hashes = append(request.Hashes, task.hash[:]...)
 	}
 	start := time.Now()
-	wire.FetchBodies.On(lane).Start(g.Client, g.Maps.Get().GetTarget(nodeID), request, nil, transferTimeout, func(response *wire.FetchBodiesResponse, attachment []byte, err error) {
+	wire.FetchBodies.On(lane).StartDownload(g.Client, g.Maps.Get().GetTarget(nodeID), request, nil, transferTimeout, func(response *wire.FetchBodiesResponse, attachment *rpc.AttachmentReader, err error) {
 		g.health.record(nodeID, err == nil)
 		if err == nil && lane == rpc.LaneData {
 			g.fetchLatency.observe(time.Since(start))
@@ -153,11 +153,9 @@ func (g *Gateway) sendFetchRequest(lane rpc.Lane, nodeID uint32, tasks []fetchTa
 		sizes := response.GetSizes()
 		for index, task := range tasks {
 			result := fetchResult{nodeID: nodeID, err: cmp.Or(err, errNoCopy)}
-			if index < len(sizes) && sizes[index] >= 0 && int(sizes[index]) <= len(attachment) {
-				result.data, attachment, result.err = attachment[:sizes[index]], attachment[sizes[index]:], nil
-				if len(tasks) > 1 {
-					result.data = bytes.Clone(result.data) // a cached body must not keep the whole batch alive
-				}
+			if index < len(sizes) && sizes[index] >= 0 && int(sizes[index]) <= attachment.Len() {
+				result.data = make([]byte, sizes[index])
+				result.actualHash, _, result.err = body.ReadAndSum(attachment, result.data, nil)
 			}
 			task.results <- result
 		}

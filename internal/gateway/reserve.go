@@ -60,5 +60,5 @@ func (o *Operation) ReadBoundedValue(source io.Reader, bound int) (*Upload, erro
 		return nil, Errorf(http.StatusRequestEntityTooLarge, "value_too_large", "value is more than %d bytes, which is the limit", bound-1)
 	}
 	o.upload.Data = data[:size]
-	return o.finishUpload(false)
+	return o.finishUnknownSize()
 }

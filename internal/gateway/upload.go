@@ -86,16 +86,18 @@ func (o *Operation) ReadValue(source io.Reader, size int) (*Upload, error) {
 	} else if err != nil {
 		return nil, NewUploadError(len(upload.Data), err)
 	}
-	return o.finishUpload(size >= 0)
+	if size < 0 {
+		return o.finishUnknownSize()
+	}
+	o.deadline = time.Now().Add(answerTimeout)
+	return upload, nil
 }
 
-// finishUpload charges the value that was just read, unless its size was known and charged before, and hashes it.
-func (o *Operation) finishUpload(isCharged bool) (*Upload, error) {
+// finishUnknownSize charges and hashes a value that was just read, and whose size was not known before.
+func (o *Operation) finishUnknownSize() (*Upload, error) {
 	o.deadline = time.Now().Add(answerTimeout)
-	if !isCharged {
-		if err := o.waitForBandwidth(len(o.upload.Data), uploadWeight); err != nil {
-			return nil, err
-		}
+	if err := o.waitForBandwidth(len(o.upload.Data), uploadWeight); err != nil {
+		return nil, err
 	}
 	o.upload.Hash = body.Sum(o.upload.Data)
 	return o.upload, nil
@@ -106,8 +108,8 @@ func (o *Operation) readInto(upload *Upload, source io.Reader, size int) (err er
 		return err
 	}
 	data := make([]byte, size)
-	count, err := io.ReadFull(source, data)
-	upload.Data = data[:count]
+	hash, count, err := body.ReadAndSum(source, data, nil)
+	upload.Data, upload.Hash = data[:count], hash
 	return err
 }
 

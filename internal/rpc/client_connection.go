@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"errors"
-	"io"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,8 +15,11 @@ const (
 
 var errIdle = errors.New("idle timeout")
 
+// responseHandler gets an attachment only with a nil error.
+type responseHandler func(message []byte, attachment *AttachmentReader, err error)
+
 type pendingCall struct {
-	done  func(message, attachment []byte, err error)
+	done  responseHandler
 	timer *time.Timer
 }
 
@@ -70,16 +72,13 @@ func (c *clientConnection) closeIfIdle() {
 }
 
 func (c *clientConnection) readResponses(socket *secureSocket) error {
-	reader := frameReader{source: socket}
+	reader, attachment := frameReader{source: socket}, &AttachmentReader{socket: socket}
 	for {
 		frame, message, err := reader.readFrame()
 		if err != nil {
 			return err
 		}
-		attachment := make([]byte, frame.attachmentSize)
-		if _, err := io.ReadFull(socket, attachment); err != nil {
-			return err
-		}
+		attachment.remainingBytes = frame.attachmentSize
 		call, ok := c.takeCall(frame.callID)
 		switch {
 		case !ok:
@@ -87,6 +86,9 @@ func (c *clientConnection) readResponses(socket *secureSocket) error {
 			call.done(message, attachment, nil)
 		default:
 			call.done(nil, nil, decodeError(Code(frame.kind), message))
+		}
+		if err := attachment.discardRest(); err != nil {
+			return err
 		}
 	}
 }
@@ -97,7 +99,7 @@ func (c *clientConnection) send(methodID uint8, request Encodable) error {
 }
 
 // startCall calls done once, unless the caller takes the call first. A timeout of 0 is unlimited.
-func (c *clientConnection) startCall(methodID uint8, request Encodable, attachments [][]byte, timeout time.Duration, done func(message, attachment []byte, err error)) uint32 {
+func (c *clientConnection) startCall(methodID uint8, request Encodable, attachments [][]byte, timeout time.Duration, done responseHandler) uint32 {
 	c.wasUsed.Store(true)
 	c.mutex.Lock()
 	if failure := c.failure; failure != nil {

@@ -6,6 +6,7 @@ package rpc
 
 import (
 	"context"
+	"io"
 	"time"
 
 	"github.com/corvane/certkv/internal/credentials"
@@ -82,7 +83,21 @@ func decodeMessage[T any, P Message[T]](name string, encoded []byte, code Code) 
 func (m Method[Q, R, PQ, PR]) Start(client *Client, target Target, request PQ, attachments [][]byte, timeout time.Duration,
 	done func(response PR, attachment []byte, err error),
 ) {
-	client.getConnection(target, m.lane).startCall(m.id, request, attachments, timeout, func(encoded, attachment []byte, err error) {
+	m.StartDownload(client, target, request, attachments, timeout, func(response PR, reader *AttachmentReader, err error) {
+		var attachment []byte
+		if err == nil {
+			attachment, err = reader.readRest()
+		}
+		done(response, attachment, err)
+	})
+}
+
+// StartDownload is Start for a caller that reads the response's attachment itself, which it may do only
+// if err is nil. The timeout ends when the response begins.
+func (m Method[Q, R, PQ, PR]) StartDownload(client *Client, target Target, request PQ, attachments [][]byte, timeout time.Duration,
+	done func(response PR, attachment *AttachmentReader, err error),
+) {
+	client.getConnection(target, m.lane).startCall(m.id, request, attachments, timeout, func(encoded []byte, attachment *AttachmentReader, err error) {
 		var response PR
 		if err == nil {
 			response, err = decodeMessage[R, PR](m.name, encoded, CodeUnknown)
@@ -96,8 +111,10 @@ func (m Method[Q, R, PQ, PR]) Exchange(ctx context.Context, client *Client, targ
 	var encoded, attachment []byte
 	finished := make(chan error, 1)
 	connection := client.getConnection(target, m.lane)
-	callID := connection.startCall(m.id, request, attachments, 0, func(message, data []byte, err error) {
-		encoded, attachment = message, data
+	callID := connection.startCall(m.id, request, attachments, 0, func(message []byte, reader *AttachmentReader, err error) {
+		if encoded = message; err == nil {
+			attachment, err = reader.readRest()
+		}
 		finished <- err
 	})
 	select {
@@ -137,12 +154,35 @@ type Incoming struct {
 
 // Handle serves the method with one goroutine per request. ctx ends when the connection closes.
 func (m Method[Q, R, PQ, PR]) Handle(server *Server, handle func(ctx context.Context, call *Incoming, request PQ) (PR, error)) {
-	server.register(m.id, handler{name: m.name, callers: m.callers, blocking: func(ctx context.Context, call *Incoming, encoded []byte) (Encodable, error) {
-		request, err := decodeMessage[Q, PQ](m.name, encoded, CodeInvalid)
-		if err != nil {
-			return nil, err
+	server.register(m.id, handler{name: m.name, callers: m.callers, receive: func(encoded []byte, source io.Reader, attachment []byte) serveFunc {
+		_, _ = io.ReadFull(source, attachment) // a failure ends the connection before the request is served
+		return func(ctx context.Context, call *Incoming) (Encodable, error) {
+			request, err := decodeMessage[Q, PQ](m.name, encoded, CodeInvalid)
+			if err != nil {
+				return nil, err
+			}
+			return handle(ctx, call, request)
 		}
-		return handle(ctx, call, request)
+	}})
+}
+
+// HandleUpload is Handle for a method that processes its attachment as it arrives. read runs on the
+// connection's reader and fills attachment from source. handle gets its result, and the caller its error.
+func HandleUpload[U, Q, R any, PQ Message[Q], PR Message[R]](m Method[Q, R, PQ, PR], server *Server,
+	read func(request PQ, source io.Reader, attachment []byte) (U, error), handle func(ctx context.Context, call *Incoming, upload U) (PR, error),
+) {
+	server.register(m.id, handler{name: m.name, callers: m.callers, receive: func(encoded []byte, source io.Reader, attachment []byte) serveFunc {
+		var upload U
+		request, err := decodeMessage[Q, PQ](m.name, encoded, CodeInvalid)
+		if err == nil {
+			upload, err = read(request, source, attachment)
+		}
+		return func(ctx context.Context, call *Incoming) (Encodable, error) {
+			if err != nil {
+				return nil, err
+			}
+			return handle(ctx, call, upload)
+		}
 	}})
 }
 

@@ -40,6 +40,7 @@ func startServer(t *testing.T, handle func(context.Context, *rpc.Incoming, *wire
 	}, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	echo.Handle(f.server, handle)
+	registerUpload(f.server)
 	f.server.Serve()
 	t.Cleanup(f.server.Close)
 	f.target = rpc.Target{Address: f.server.Address(), NodeID: node.Identity.NodeID}

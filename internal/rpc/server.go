@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -28,11 +29,15 @@ const (
 	acceptRetryDelay        = 100 * time.Millisecond
 )
 
+// serveFunc answers a request that has arrived completely. It may block.
+type serveFunc func(ctx context.Context, call *Incoming) (Encodable, error)
+
+// handler has either inline or receive. Both run on the connection's reader.
 type handler struct {
-	name     string
-	callers  Callers
-	inline   func(connection *serverConnection, callID uint32, encoded []byte)
-	blocking func(ctx context.Context, call *Incoming, encoded []byte) (Encodable, error)
+	name    string
+	callers Callers
+	inline  func(connection *serverConnection, callID uint32, encoded []byte)
+	receive func(encoded []byte, source io.Reader, attachment []byte) serveFunc
 }
 
 // Server accepts connections from the cluster's nodes. Methods are registered before Serve.
@@ -155,17 +160,14 @@ type serverConnection struct {
 }
 
 func (c *serverConnection) readRequests(ctx context.Context) error {
-	reader := frameReader{source: c.Conn}
+	reader, source := frameReader{source: c.Conn}, &AttachmentReader{socket: c.secureSocket}
 	role := callersByRole[c.peer.Role]
 	for {
 		frame, message, err := reader.readFrame()
 		if err != nil {
 			return err
 		}
-		attachment, err := c.readAttachment(ctx, frame.attachmentSize)
-		if err != nil {
-			return err
-		}
+		source.remainingBytes = frame.attachmentSize
 		switch method := &c.server.handlers[frame.kind]; {
 		case method.callers&role == 0:
 			c.sendReply(frame.callID, nil, Errorf(CodeInvalid, "method %d (%s) is not served to role %s", frame.kind, method.name, c.peer.Role), nil, nil)
@@ -174,35 +176,39 @@ func (c *serverConnection) readRequests(ctx context.Context) error {
 		case !c.handlerSlots.TryAcquire(1):
 			c.sendReply(frame.callID, nil, Errorf(CodeUnavailable, "connection has %d requests in progress", maxHandlersPerConnection), nil, nil)
 		default:
-			c.server.running.Go(func() {
-				call := Incoming{Peer: &c.peer, Attachment: attachment}
-				response, err := method.blocking(ctx, &call, message)
-				c.sendReply(frame.callID, response, err, call.ReplyAttachments, call.Release)
-				c.releaseAttachment(attachment)
-				c.handlerSlots.Release(1)
-			})
-			continue
+			err = c.startRequest(ctx, frame.callID, method, message, source)
 		}
-		c.releaseAttachment(attachment)
+		if err := cmp.Or(err, source.discardRest()); err != nil {
+			return err
+		}
 	}
 }
 
-func (c *serverConnection) readAttachment(ctx context.Context, size int) ([]byte, error) {
-	if size == 0 {
-		return nil, nil
+// startRequest receives the attachment, and serves the request on a goroutine that releases the handler slot.
+func (c *serverConnection) startRequest(ctx context.Context, callID uint32, method *handler, message []byte, source *AttachmentReader) error {
+	var attachment []byte
+	if size := source.Len(); size > 0 {
+		if err := c.server.attachmentMemory.Acquire(ctx, int64(size)); err != nil {
+			return err
+		}
+		if size >= minTimedAttachmentBytes {
+			defer time.AfterFunc(attachmentTimeout, c.abort).Stop()
+		}
+		attachment = buffer.Get(size)
 	}
-	if err := c.server.attachmentMemory.Acquire(ctx, int64(size)); err != nil {
-		return nil, err
-	}
-	if size >= minTimedAttachmentBytes {
-		defer time.AfterFunc(attachmentTimeout, c.abort).Stop()
-	}
-	attachment := buffer.Get(size)
-	if _, err := io.ReadFull(c.Conn, attachment); err != nil {
+	serve := method.receive(message, source, attachment)
+	if err := source.discardRest(); err != nil {
 		c.releaseAttachment(attachment)
-		return nil, err
+		return err
 	}
-	return attachment, nil
+	c.server.running.Go(func() {
+		call := Incoming{Peer: &c.peer, Attachment: attachment}
+		response, err := serve(ctx, &call)
+		c.sendReply(callID, response, err, call.ReplyAttachments, call.Release)
+		c.releaseAttachment(attachment)
+		c.handlerSlots.Release(1)
+	})
+	return nil
 }
 
 func (c *serverConnection) releaseAttachment(attachment []byte) {

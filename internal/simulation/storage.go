@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -159,11 +160,15 @@ func serveStore(server *process, _ *node, request attached[*wire.StoreBodiesRequ
 	item := request.message.Items[0]
 	server.waitForEpoch(item.Epoch, storeMapWait)
 	wasCorrupt := server.isCorruptOnDisk(server.node, body.Hash(item.Hash))
-	response, err := server.storage.service.StoreBodies(newEndedContext(), request.message, request.data)
-	if err == nil && response.Results[0].Status == wire.StoreStatus_STORE_STATUS_STORED {
+	uploads, err := storage.ReadUploads(request.message, bytes.NewReader(request.data), make([]byte, len(request.data)))
+	if err != nil {
+		return nil, err
+	}
+	response := server.storage.service.StoreBodies(newEndedContext(), uploads)
+	if response.Results[0].Status == wire.StoreStatus_STORE_STATUS_STORED {
 		server.observeReceipt(server.node, item, request.data, wasCorrupt)
 	}
-	return response, err
+	return response, nil
 }
 
 func serveFetch(server *process, _ *node, request *wire.FetchBodiesRequest) (fetched attached[*wire.FetchBodiesResponse], err error) {

@@ -281,8 +281,16 @@ func (n *testNode) renewReceipt(value segment.Body, epoch uint64) wire.StoreStat
 	return n.storeItem(item, nil)
 }
 
+func (n *testNode) serveStore(ctx context.Context, request *wire.StoreBodiesRequest, attachment []byte) (*wire.StoreBodiesResponse, error) {
+	uploads, err := ReadUploads(request, bytes.NewReader(attachment), make([]byte, len(attachment)))
+	if err != nil {
+		return nil, err
+	}
+	return n.StoreBodies(ctx, uploads), nil
+}
+
 func (n *testNode) storeItem(item *wire.StoreItem, data []byte) wire.StoreStatus {
-	response, err := n.StoreBodies(context.Background(), &wire.StoreBodiesRequest{Items: []*wire.StoreItem{item}}, data)
+	response, err := n.serveStore(context.Background(), &wire.StoreBodiesRequest{Items: []*wire.StoreItem{item}}, data)
 	if err != nil {
 		panic(err)
 	}

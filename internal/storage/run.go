@@ -163,11 +163,11 @@ func (p *process) admitRequest(call *rpc.Incoming) error {
 }
 
 func (p *process) registerHandlers(server *rpc.Server) {
-	wire.StoreBodies.Handle(server, func(ctx context.Context, call *rpc.Incoming, request *wire.StoreBodiesRequest) (*wire.StoreBodiesResponse, error) {
+	rpc.HandleUpload(wire.StoreBodies, server, ReadUploads, func(ctx context.Context, call *rpc.Incoming, uploads []Upload) (*wire.StoreBodiesResponse, error) {
 		if err := p.admitRequest(call); err != nil {
 			return nil, err
 		}
-		return p.service.StoreBodies(ctx, request, call.Attachment)
+		return p.service.StoreBodies(ctx, uploads), nil
 	})
 	wire.FetchBodies.Handle(server, func(ctx context.Context, call *rpc.Incoming, request *wire.FetchBodiesRequest) (*wire.FetchBodiesResponse, error) {
 		if err := p.admitRequest(call); err != nil {

@@ -102,39 +102,30 @@ func (s *Service) newRepairLimiter() *throttle.Limiter {
 func (s *Service) PinAll(registered *clustermap.Map) { s.pins.RaiseAll(registered.Epoch) }
 
 // StoreBodies returns a receipt for each item that is pinned, verified and fsynced.
-func (s *Service) StoreBodies(ctx context.Context, request *wire.StoreBodiesRequest, attachment []byte) (*wire.StoreBodiesResponse, error) {
-	items := request.Items
-	if err := validateItems(items); err != nil {
-		return nil, err
-	}
-	if expected := sumUploadSizes(items); expected != len(attachment) {
-		return nil, rpc.Errorf(rpc.CodeInvalid, "attachment is %d bytes, but the items' sizes add up to %d", len(attachment), expected)
-	}
-	current := s.waitForMap(ctx, items)
+func (s *Service) StoreBodies(ctx context.Context, uploads []Upload) *wire.StoreBodiesResponse {
+	current := s.waitForMap(ctx, uploads)
 	startTime := s.config.Runtime.Now()
-	results := make([]storeResult, len(items))
-	uploads := make([]segment.Body, 0, len(items))
-	remaining := attachment
-	for index, item := range items {
-		var data []byte
-		if !item.IsRenewal {
-			data, remaining = remaining[:item.Size], remaining[item.Size:]
-		}
-		status := s.admitItem(current, item, data)
+	results := make([]storeResult, len(uploads))
+	bodies, byteCount := make([]segment.Body, 0, len(uploads)), 0
+	for index, item := range uploads {
+		status := s.admitItem(current, item)
 		results[index].Status = status
-		if status == wire.StoreStatus_STORE_STATUS_STORED && !item.IsRenewal || status == wire.StoreStatus_STORE_STATUS_STALE_EPOCH && s.admitStaleUpload(current, item, data) {
-			uploads = append(uploads, segment.Body{Hash: body.Hash(item.Hash), Data: data})
+		if status == wire.StoreStatus_STORE_STATUS_STORED && !item.IsRenewal || status == wire.StoreStatus_STORE_STATUS_STALE_EPOCH && s.admitStaleUpload(current, item) {
+			bodies = append(bodies, item.verified)
+		}
+		if !item.IsRenewal {
+			byteCount += int(item.Size)
 		}
 	}
 	// A batch of renewals calls Put too, which fails if the disk is out of service.
-	err := s.config.Store.Put(uploads)
+	err := s.config.Store.Put(bodies)
 	if err != nil {
 		s.logFailure("cannot store bodies", err)
-	} else if len(uploads) > 0 && len(attachment) <= maxTimedRequestBytes {
+	} else if len(bodies) > 0 && byteCount <= maxTimedRequestBytes {
 		s.governor.Writes.Record(s.config.Runtime.Now().Sub(startTime))
 	}
-	s.storedBytes.Add(int64(len(attachment)))
-	return &wire.StoreBodiesResponse{Results: s.signReceipts(items, results, err), MapEpoch: current.Epoch}, nil
+	s.storedBytes.Add(int64(byteCount))
+	return &wire.StoreBodiesResponse{Results: s.signReceipts(uploads, results, err), MapEpoch: current.Epoch}
 }
 
 // storeResult lets one allocation hold the results and signatures of a batch.
@@ -143,7 +134,7 @@ type storeResult struct {
 	signature [receipt.SignatureSize]byte
 }
 
-func (s *Service) signReceipts(items []*wire.StoreItem, results []storeResult, putErr error) []*wire.StoreResult {
+func (s *Service) signReceipts(items []Upload, results []storeResult, putErr error) []*wire.StoreResult {
 	messages := make([]*wire.StoreResult, len(items))
 	for index, item := range items {
 		result := &results[index]
@@ -161,27 +152,8 @@ func (s *Service) signReceipts(items []*wire.StoreItem, results []storeResult, p
 	return messages
 }
 
-func validateItems(items []*wire.StoreItem) error {
-	for index, item := range items {
-		if len(item.Hash) != body.HashSize || item.Size > body.MaxSize {
-			return rpc.Errorf(rpc.CodeInvalid, "item %d has a hash of %d bytes and size %d; expected %d bytes and at most %d",
-				index, len(item.Hash), item.Size, body.HashSize, body.MaxSize)
-		}
-	}
-	return nil
-}
-
-func sumUploadSizes(items []*wire.StoreItem) (byteCount int) {
-	for _, item := range items {
-		if !item.IsRenewal {
-			byteCount += int(item.Size)
-		}
-	}
-	return byteCount
-}
-
 // waitForMap returns a map that has reached the epochs of items or, after maxMapWait, the newest one.
-func (s *Service) waitForMap(ctx context.Context, items []*wire.StoreItem) *clustermap.Map {
+func (s *Service) waitForMap(ctx context.Context, items []Upload) *clustermap.Map {
 	var epoch uint64
 	for _, item := range items {
 		epoch = max(epoch, item.Epoch)
@@ -197,18 +169,16 @@ func (s *Service) waitForMap(ctx context.Context, items []*wire.StoreItem) *clus
 
 // admitItem pins an acceptable item. The pin precedes every look at the stored copy: a deletion then
 // either sees the pin, or has finished and leaves the body to be written again.
-func (s *Service) admitItem(current *clustermap.Map, item *wire.StoreItem, data []byte) wire.StoreStatus {
+func (s *Service) admitItem(current *clustermap.Map, item Upload) wire.StoreStatus {
 	hash := body.Hash(item.Hash)
 	group := current.FindPlacementGroup(hash)
 	// From changed_epoch to the map's epoch, the members were those that the map lists.
 	if !slices.Contains(group.GetMembers(), s.config.NodeID) || item.Epoch < max(group.ChangedEpoch, current.EpochFloor) || item.Epoch > current.Epoch {
 		return wire.StoreStatus_STORE_STATUS_STALE_EPOCH
 	}
-	if !item.IsRenewal {
-		if err := body.Verify(data, hash); err != nil {
-			s.logFailure("refused an upload", err)
-			return wire.StoreStatus_STORE_STATUS_FAILED
-		}
+	if item.hashErr != nil {
+		s.logFailure("refused an upload", item.hashErr)
+		return wire.StoreStatus_STORE_STATUS_FAILED
 	}
 	s.pins.Raise(hash, item.Epoch, current.EpochFloor)
 	if item.IsRenewal {
@@ -221,9 +191,9 @@ func (s *Service) admitItem(current *clustermap.Map, item *wire.StoreItem, data 
 
 // admitStaleUpload reports whether to store a large upload without a receipt, as if it had the map's epoch. The gateway
 // can then renew it. Otherwise an upload that takes longer than the time between fences would never succeed.
-func (s *Service) admitStaleUpload(current *clustermap.Map, item *wire.StoreItem, data []byte) bool {
-	currentItem := &wire.StoreItem{Hash: item.Hash, Size: item.Size, Epoch: current.Epoch}
-	return len(data) >= wire.MinKeptStaleUploadSize && s.admitItem(current, currentItem, data) == wire.StoreStatus_STORE_STATUS_STORED
+func (s *Service) admitStaleUpload(current *clustermap.Map, item Upload) bool {
+	item.StoreItem = &wire.StoreItem{Hash: item.Hash, Size: item.Size, Epoch: current.Epoch}
+	return len(item.verified.Data) >= wire.MinKeptStaleUploadSize && s.admitItem(current, item) == wire.StoreStatus_STORE_STATUS_STORED
 }
 
 // checkRead reports whether a read succeeded. The store itself reports a corrupt copy for repair.

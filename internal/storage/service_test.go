@@ -34,7 +34,7 @@ func TestStoreBodiesJudgesEachItem(t *testing.T) {
 		newItem(absent, epoch), newItem(empty, epoch), newItem(existing, epoch),
 	}
 	items[0].IsRenewal, items[4].IsRenewal, items[6].IsRenewal, items[6].Size = true, true, true, 11
-	response, err := c.nodes[1].StoreBodies(t.Context(), &wire.StoreBodiesRequest{Items: items}, slices.Concat(corrupt.Data, absent.Data, added.Data))
+	response, err := c.nodes[1].serveStore(t.Context(), &wire.StoreBodiesRequest{Items: items}, slices.Concat(corrupt.Data, absent.Data, added.Data))
 	require.NoError(t, err)
 	require.Equal(t, epoch, response.MapEpoch)
 	for index, expected := range []wire.StoreStatus{statusStored, statusFailed, statusStale, statusStored, statusAbsent, statusStored, statusAbsent} {
@@ -99,7 +99,7 @@ func TestFullDiskRenewsAndFailedDiskIssuesNoReceipt(t *testing.T) {
 func TestMalformedRequestsAreInvalid(t *testing.T) {
 	node, value := newTestCluster(t, 3).nodes[1], newBody(1, 10)
 	storeItem := func(item *wire.StoreItem, attachment []byte) error {
-		_, err := node.StoreBodies(t.Context(), &wire.StoreBodiesRequest{Items: []*wire.StoreItem{item}}, attachment)
+		_, err := node.serveStore(t.Context(), &wire.StoreBodiesRequest{Items: []*wire.StoreItem{item}}, attachment)
 		return err
 	}
 	_, _, fetchErr := node.FetchBodies(t.Context(), &wire.FetchBodiesRequest{Hashes: value.Hash[1:]})
@@ -166,7 +166,7 @@ func BenchmarkStoreBodies(b *testing.B) {
 		for _, item := range request.Items {
 			item.Epoch = c.current.Epoch
 		}
-		if _, err := node.StoreBodies(context.Background(), &request, attachment[first*1024:][:batchLength*1024]); err != nil {
+		if _, err := node.serveStore(context.Background(), &request, attachment[first*1024:][:batchLength*1024]); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -23,7 +23,7 @@ var defects = []defect{
 		name: "unverified bytes", scenario: "TestBitFlipsNeverReachClients", expected: []history.Promise{history.PromiseHashes},
 		substitutions: []substitution{
 			{"storage/segment/read.go", "	if !valid {\n", "	if !valid {\ndata = extent[len(extent)-int(stored.size):]\n}\nif false {\n"},
-			{"gateway/fetch.go", "err := body.Verify(result.data, hash)", "var err error"},
+			{"gateway/fetch.go", "err := body.CompareHashes(result.actualHash, hash, len(result.data))", "var err error"},
 		},
 	},
 	{

@@ -57,12 +57,6 @@ type Options struct {
 	CPUThrottle *pace.Throttle
 }
 
-// Body is one value to store. Hash must equal body.Sum(Data): recovery recomputes it.
-type Body struct {
-	Hash body.Hash
-	Data []byte
-}
-
 // Stats describes a Store at one moment.
 type Stats struct {
 	BodyCount     int64

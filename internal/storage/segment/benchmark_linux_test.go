@@ -83,7 +83,7 @@ func BenchmarkPacedPuts(b *testing.B) {
 			data, bodyCount, start := make([]byte, 1<<10), 0, getCPUTime(b)
 			for b.Loop() {
 				for range 4 {
-					value := Body{makeNumberedHash(bodyCount), data}
+					value := Body{Hash: makeNumberedHash(bodyCount), Data: data}
 					bodyCount++
 					calls.Go(func() {
 						if err := store.Put([]Body{value}); err != nil {

@@ -20,7 +20,7 @@ func makeNestedBody(options Options, offset uint32) Body {
 	offset += recordHeaderSize
 	data := file.appendRecord(nil, offset, makeBody(77, 20))
 	data = file.appendRecord(data, offset+uint32(len(data)), makeBody(78, 60))[:len(data)+recordHeaderSize]
-	return Body{body.Sum(data), data}
+	return Body{Hash: body.Sum(data), Data: data}
 }
 
 func TestFlippedByteLosesOnlyItsBody(t *testing.T) {
@@ -150,7 +150,7 @@ func TestWrongBytesWithValidChecksumAreDetected(t *testing.T) {
 	store := openStore(t, makeOptions(vfs.NewMem()))
 	defer closeStore(t, store)
 	bodies := makeBodies(0, 3, 100)
-	requireNoError(t, store.Put([]Body{{bodies[0].Hash, bodies[2].Data}, {bodies[1].Hash, bodies[2].Data}}))
+	requireNoError(t, store.Put([]Body{{Hash: bodies[0].Hash, Data: bodies[2].Data}, {Hash: bodies[1].Hash, Data: bodies[2].Data}}))
 	requireNoError(t, store.Put(bodies[:1]))
 	requireNoError(t, store.Scrub(0, func(ScrubResult) error { return nil }))
 	if store.Has(bodies[1].Hash) {

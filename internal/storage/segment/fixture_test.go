@@ -38,7 +38,7 @@ func makeBody(seed, size int) Body {
 	binary.LittleEndian.PutUint64(key[:], uint64(seed))
 	data := make([]byte, size)
 	_, _ = rand.NewChaCha8(key).Read(data)
-	return Body{body.Sum(data), data}
+	return Body{Hash: body.Sum(data), Data: data}
 }
 
 func makeBodies(firstSeed, count, size int) (bodies []Body) {

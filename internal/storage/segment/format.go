@@ -109,11 +109,6 @@ func (i identity) verify(encoded []byte) error {
 	return nil
 }
 
-// checksumBody is seeded from the hash, so the intact bytes of another body do not match.
-func checksumBody(hash body.Hash, data []byte) uint32 {
-	return crc32.Update(binary.LittleEndian.Uint32(hash[body.HashSize-4:]), castagnoli, data)
-}
-
 // checksumHeader covers the position too, so a record that is embedded in a value does not match.
 func (i identity) checksumHeader(offset uint32, header []byte) uint32 {
 	var input [36]byte
@@ -127,7 +122,7 @@ func (i identity) checksumHeader(offset uint32, header []byte) uint32 {
 
 func (i identity) appendRecord(output []byte, offset uint32, value Body) []byte {
 	output = binary.LittleEndian.AppendUint32(output, uint32(len(value.Data)))
-	output = binary.LittleEndian.AppendUint32(output, checksumBody(value.Hash, value.Data))
+	output = binary.LittleEndian.AppendUint32(output, value.getChecksum())
 	output = binary.LittleEndian.AppendUint32(output, i.checksumHeader(offset, output[len(output)-8:]))
 	return append(output, value.Data...)
 }
@@ -181,7 +176,7 @@ func (i identity) scanRecords(content []byte) (entries []entry) {
 }
 
 func (i identity) appendLargeTrailer(output []byte, value Body) []byte {
-	return binary.LittleEndian.AppendUint32(i.appendTo(output), checksumBody(value.Hash, value.Data))
+	return binary.LittleEndian.AppendUint32(i.appendTo(output), value.getChecksum())
 }
 
 // footerBuilder accumulates the footer of a segment, in offset order.

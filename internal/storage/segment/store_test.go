@@ -38,7 +38,7 @@ func TestBodiesOfEverySizeSurviveRestart(t *testing.T) {
 			bodies = append(bodies, makeBody(seed, size))
 		}
 		misaligned := makeBody(99, 2<<20+5).Data[1:]
-		bodies = append(bodies, Body{body.Sum(misaligned), misaligned})
+		bodies = append(bodies, Body{Hash: body.Sum(misaligned), Data: misaligned})
 		store := openStore(t, options)
 		for index, value := range bodies {
 			requireNoError(t, store.Put([]Body{value}))
@@ -342,7 +342,7 @@ func TestScrubAndCompactionSpanSeveralIndexPasses(t *testing.T) {
 	bodies := make([]Body, maxCollectedEntries*3/2)
 	for index := range bodies {
 		data := binary.LittleEndian.AppendUint32(nil, uint32(index))
-		bodies[index] = Body{body.Sum(data), data}
+		bodies[index] = Body{Hash: body.Sum(data), Data: data}
 	}
 	requireNoError(t, store.Put(bodies))
 	deleted, live := splitBodies(bodies, 3)

@@ -1,0 +1,44 @@
+package rpc
+
+import "io"
+
+// AttachmentReader reads the attachment of a frame from its connection, so that the receiver chooses the
+// buffers and can hash the bytes as they arrive. It is valid only during the call that receives it.
+// A failed read ends the connection.
+type AttachmentReader struct {
+	socket         *secureSocket
+	remainingBytes int
+	err            error
+}
+
+// Len returns the number of unread bytes.
+func (r *AttachmentReader) Len() int { return r.remainingBytes }
+
+// Read implements io.Reader.
+func (r *AttachmentReader) Read(destination []byte) (int, error) {
+	if r.err != nil {
+		return 0, r.err
+	}
+	if r.remainingBytes == 0 {
+		return 0, io.EOF
+	}
+	count, err := r.socket.Read(destination[:min(len(destination), r.remainingBytes)])
+	if r.remainingBytes -= count; err != nil {
+		r.err = Errorf(CodeUnknown, "attachment from %s ended %d bytes early: %v", r.socket.peer.Name, r.remainingBytes, err)
+	}
+	return count, r.err
+}
+
+func (r *AttachmentReader) readRest() ([]byte, error) {
+	data := make([]byte, r.remainingBytes)
+	_, err := io.ReadFull(r, data)
+	return data, err
+}
+
+// discardRest advances to the next frame. It fails if any read of the attachment has failed.
+func (r *AttachmentReader) discardRest() error {
+	if r.remainingBytes > 0 {
+		_, _ = io.Copy(io.Discard, r) // Read keeps the error.
+	}
+	return r.err
+}

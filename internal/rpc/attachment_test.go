@@ -1,0 +1,69 @@
+package rpc_test
+
+import (
+	"context"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// upload reads as many bytes of its attachment as the request's Start has, and refuses an empty Start.
+var upload = rpc.NewMethod[wire.Span, wire.Span](201, "Upload", rpc.LaneData, rpc.FromGateway)
+
+func registerUpload(server *rpc.Server) {
+	rpc.HandleUpload(upload, server, func(request *wire.Span, source io.Reader, attachment []byte) ([]byte, error) {
+		if len(request.Start) == 0 {
+			return nil, rpc.Errorf(rpc.CodeInvalid, "start is empty")
+		}
+		count, err := io.ReadFull(source, attachment[:len(request.Start)])
+		return attachment[:count], err
+	}, func(_ context.Context, _ *rpc.Incoming, prefix []byte) (*wire.Span, error) {
+		return &wire.Span{Start: prefix}, nil
+	})
+}
+
+func TestUnreadAttachmentBytesDoNotReachTheNextFrame(t *testing.T) {
+	f := startServer(t, echoRequest)
+	client := newClient(t, f.authority, credentials.RoleGateway)
+	attachments := [][]byte{[]byte("abc"), make([]byte, 100<<10)}
+	for range 2 {
+		_, _, err := upload.Exchange(t.Context(), client, f.target, &wire.Span{}, attachments)
+		require.Equal(t, rpc.CodeInvalid, rpc.Classify(err).Code)
+		response, _, err := upload.Exchange(t.Context(), client, f.target, &wire.Span{Start: []byte("..")}, attachments)
+		require.NoError(t, err)
+		require.Equal(t, "ab", string(response.Start))
+
+		prefix, finished := make([]byte, 2), make(chan error, 1)
+		echo.StartDownload(client, f.target, &wire.Span{}, attachments, time.Minute, func(_ *wire.Span, attachment *rpc.AttachmentReader, err error) {
+			if err == nil {
+				_, err = io.ReadFull(attachment, prefix)
+			}
+			finished <- err
+		})
+		require.NoError(t, <-finished)
+		require.Equal(t, "ab", string(prefix))
+	}
+}
+
+func TestConnectionLossInsideAnAttachmentFailsItsRead(t *testing.T) {
+	f := startServer(t, func(_ context.Context, call *rpc.Incoming, request *wire.Span) (*wire.Span, error) {
+		call.ReplyAttachments = [][]byte{make([]byte, rpc.MaxAttachmentSize)} // more than the socket buffers hold
+		return request, nil
+	})
+	client := newClient(t, f.authority, credentials.RoleGateway)
+	finished := make(chan error, 1)
+	echo.StartDownload(client, f.target, &wire.Span{}, nil, time.Minute, func(_ *wire.Span, attachment *rpc.AttachmentReader, err error) {
+		if err == nil {
+			f.server.Close()
+			_, err = io.Copy(io.Discard, attachment)
+		}
+		finished <- err
+	})
+	require.ErrorContains(t, <-finished, "bytes early")
+}
