@@ -14,6 +14,8 @@ const (
 	// Four classes per doubling limit the unused capacity to 25% of the length.
 	stepShift  = 2
 	classCount = (maxShift-minShift)<<stepShift + 1
+	// Huge pages for smaller buffers would mostly add to the memory of idle processes.
+	minHugePageBytes = 1 << 20
 
 	// MaxPooledSize is the largest length that Get serves from the pool.
 	MaxPooledSize = 1 << maxShift
@@ -32,7 +34,11 @@ func Get(length int) []byte {
 	if first, ok := pools[class].Get().(*byte); ok {
 		return unsafe.Slice(first, capacity)[:length] //nolint:gosec // Put checked the capacity.
 	}
-	return make([]byte, length, capacity)
+	data := make([]byte, length, capacity)
+	if capacity >= minHugePageBytes {
+		requestHugePages(data)
+	}
+	return data
 }
 
 // Put recycles a slice that Get returned, at any length. The caller must own the whole slice and

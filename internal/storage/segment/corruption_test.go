@@ -243,7 +243,7 @@ func TestRecoveryAcceptsAValueThatEndsLikeAForeignSegment(t *testing.T) {
 	footer := new(footerBuilder).encodeFooter(identity{nodeID: 3, fileID: 1})
 	data := makeBody(0, 2*zeroFillWriteBytes-identitySize-recordHeaderSize).Data
 	copy(data[len(data)-len(footer):], footer)
-	bodies := []Body{{body.Sum(data), data}}
+	bodies := []Body{{Hash: body.Sum(data), Data: data}}
 	requireNoError(t, store.Put(bodies))
 
 	options.FS = memory.CrashClone(vfs.CrashCloneCfg{})
