@@ -48,6 +48,9 @@ func Put(data []byte) {
 		return
 	}
 	if class, capacity := selectClass(cap(data)); capacity == cap(data) {
+		if erasesOnPut {
+			clear(data[:capacity])
+		}
 		pools[class].Put(&data[:1][0])
 	}
 }

@@ -144,10 +144,7 @@ func (o *Operation) loadValues(items []BulkItem) error {
 		}
 	}
 	return o.runConcurrently(len(uncached), func(_ *Operation, index int) (err error) {
-		item := uncached[index]
-		if item.Value, err = g.fetchBody(item.Head, o.deadline); err == nil {
-			g.cache.add(body.Hash(item.Head.Hash), item.Value)
-		}
+		uncached[index].Value, err = g.fetchBody(uncached[index].Head, o.deadline)
 		return err
 	})
 }

@@ -52,6 +52,9 @@ func (c *bodyCache) get(hash body.Hash, size int) ([]byte, bool) {
 
 func (c *bodyCache) add(hash body.Hash, data []byte) { c.getClass(len(data)).add(hash, data) }
 
+// offer caches a copy of a fetched body, if it is likely to be read again.
+func (c *bodyCache) offer(hash body.Hash, data []byte) { c.getClass(len(data)).offer(hash, data) }
+
 func (c *bodyCache) rebalanceContinually(ctx context.Context) {
 	for routing.Sleep(ctx, cacheRebalanceInterval) {
 		c.rebalance()

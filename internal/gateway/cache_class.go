@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"hash/maphash"
 	"sync"
 
@@ -13,14 +14,17 @@ import (
 // cacheClass caches the bodies of one range of sizes.
 type cacheClass interface {
 	get(hash body.Hash) ([]byte, bool)
+	// add may keep data, and offer does not.
 	add(hash body.Hash, data []byte)
+	offer(hash body.Hash, data []byte)
 	getUsedBytes() uint64
 	setLimit(byteCount uint64)
 }
 
-// largeBodies evicts by frequency, and keeps each body in the allocation that it arrived in.
+// largeBodies evicts by frequency, and keeps each body in an allocation of its own.
 type largeBodies struct {
 	entries *otter.Cache[body.Hash, []byte]
+	misses  *missHistory
 }
 
 func newLargeBodies() largeBodies {
@@ -28,13 +32,20 @@ func newLargeBodies() largeBodies {
 	return largeBodies{otter.Must(&otter.Options[body.Hash, []byte]{
 		MaximumWeight: 1,
 		Weigher:       func(_ body.Hash, data []byte) uint32 { return uint32(cap(data) + entryOverhead) },
-	})}
+	}), &missHistory{}}
 }
 
 func (c largeBodies) get(hash body.Hash) ([]byte, bool) { return c.entries.GetIfPresent(hash) }
 func (c largeBodies) add(hash body.Hash, data []byte)   { c.entries.SetIfAbsent(hash, data) }
 func (c largeBodies) getUsedBytes() uint64              { return c.entries.WeightedSize() }
 func (c largeBodies) setLimit(byteCount uint64)         { c.entries.SetMaximum(max(1, byteCount)) }
+
+// offer admits a body while there is room, and then only if it would have been a hit had its previous miss been admitted.
+func (c largeBodies) offer(hash body.Hash, data []byte) {
+	if limit := c.entries.GetMaximum(); c.misses.recordMiss(hash, len(data), limit) || c.getUsedBytes()+uint64(len(data)) <= limit {
+		c.add(hash, bytes.Clone(data))
+	}
+}
 
 const (
 	smallShardCount = 16
@@ -79,6 +90,8 @@ func (c *smallBodies) add(hash body.Hash, data []byte) {
 		shard.Put(hash[:], data)
 	}
 }
+
+func (c *smallBodies) offer(hash body.Hash, data []byte) { c.add(hash, data) }
 
 func (c *smallBodies) getUsedBytes() (total uint64) {
 	for index := range c {

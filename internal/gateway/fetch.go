@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
@@ -44,7 +45,8 @@ type fetchResult struct {
 	err        error
 }
 
-// fetchBody asks one node after another, without waiting longer than the hedge delay for any.
+// fetchBody asks one node after another, without waiting longer than the hedge delay for any. It offers the
+// body to the cache, and returns it in a slice from buffer.Get.
 func (g *Gateway) fetchBody(head *wire.Head, deadline time.Time) ([]byte, error) {
 	hash, size := body.Hash(head.Hash), int(head.Size)
 	sources := g.listSources(g.Maps.Get(), head)
@@ -64,6 +66,7 @@ func (g *Gateway) fetchBody(head *wire.Head, deadline time.Time) ([]byte, error)
 		case result := <-results:
 			pendingCount--
 			if lastErr = g.verifyFetch(result, hash); lastErr == nil {
+				g.cache.offer(hash, result.data)
 				return result.data, nil
 			}
 		case <-timer.C:
@@ -154,7 +157,7 @@ func (g *Gateway) sendFetchRequest(lane rpc.Lane, nodeID uint32, tasks []fetchTa
 		for index, task := range tasks {
 			result := fetchResult{nodeID: nodeID, err: cmp.Or(err, errNoCopy)}
 			if index < len(sizes) && sizes[index] >= 0 && int(sizes[index]) <= attachment.Len() {
-				result.data = make([]byte, sizes[index])
+				result.data = buffer.Get(int(sizes[index]))
 				result.actualHash, _, result.err = body.ReadAndSum(attachment, result.data, nil)
 			}
 			task.results <- result

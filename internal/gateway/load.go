@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -19,6 +20,7 @@ type loadedBody struct {
 	userCount   int // guarded by loadedBodies.mutex
 	ready       chan struct{}
 	data        []byte
+	pooled      []byte // data if it was fetched, which the last user recycles
 	err         error
 	reservation reservation
 }
@@ -50,9 +52,8 @@ func (o *Operation) loadBody(head *wire.Head) ([]byte, error) {
 	defer close(loaded.ready)
 	loaded.reservation, loaded.err = g.admission.reserveMemory(o.tenant.ID, int(head.Size), o.deadline)
 	if loaded.err == nil && !isCached {
-		if data, loaded.err = g.fetchBody(head, o.deadline); loaded.err == nil {
-			g.cache.add(hash, data)
-		}
+		data, loaded.err = g.fetchBody(head, o.deadline)
+		loaded.pooled = data
 	}
 	if loaded.err != nil {
 		g.loads.forget(loaded)
@@ -81,6 +82,9 @@ func (c *loadedBodies) forget(loaded *loadedBody) {
 	delete(c.loaded, loaded.hash)
 }
 
+// HoldsBody reports whether Close would invalidate the value that Get returned.
+func (o *Operation) HoldsBody() bool { return o.loaded != nil }
+
 func (o *Operation) releaseBody() {
 	loaded, loads := o.loaded, &o.gateway.loads
 	if loaded == nil {
@@ -95,6 +99,7 @@ func (o *Operation) releaseBody() {
 	}
 	loads.mutex.Unlock()
 	if isLast {
+		buffer.Put(loaded.pooled)
 		loaded.reservation.release()
 	}
 }

@@ -58,10 +58,10 @@ func (c operationCloser) Close() error {
 	return nil
 }
 
-// CloseAfterResponse closes operation once a large response has been sent, so that a slow download stays
-// inside the memory budget, and at once otherwise.
+// CloseAfterResponse closes operation once the response has been sent, so that its body stays valid and a slow
+// download stays inside the memory budget. If neither applies, it closes operation at once.
 func CloseAfterResponse(ctx *fasthttp.RequestCtx, operation *gateway.Operation) {
-	if !ctx.Response.IsBodyStream() && len(ctx.Response.Body()) <= maxUntrackedResponseBytes {
+	if !operation.HoldsBody() && !ctx.Response.IsBodyStream() && len(ctx.Response.Body()) <= maxUntrackedResponseBytes {
 		operation.Close()
 		return
 	}
