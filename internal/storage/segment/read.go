@@ -56,13 +56,13 @@ func (s *Store) Verify(hash body.Hash) (size int, err error) {
 }
 
 // readBody returns the current copy of hash. data is a part of pooled, which goes to buffer.Put.
-// With mayCache, a large body enters the page cache at its second read, so that scans and repair do not fill it.
+// Without mayCache, a large body bypasses the page cache.
 func (s *Store) readBody(hash body.Hash, mayCache bool) (stored entry, data, pooled []byte, err error) {
 	for {
 		if stored, err = s.findCopy(hash); err != nil {
 			return entry{}, nil, nil, err
 		}
-		data, pooled, err = s.readCopy(stored, stored.size >= directReadBytes && (!mayCache || !s.recentReads.noteRead(hash)))
+		data, pooled, err = s.readCopy(stored, stored.size >= directReadBytes && (!mayCache || !s.prefersPageCache(stored)))
 		if err != nil && isDamage(err) && s.directIO {
 			// Only the disk's content condemns a copy, not a cached page or one failed read.
 			data, pooled, err = s.readCopy(stored, true)
@@ -77,6 +77,21 @@ func (s *Store) readBody(hash body.Hash, mayCache bool) (stored entry, data, poo
 		}
 		// The copy was moved or deleted during the read.
 	}
+}
+
+// prefersPageCache is true from a body's second read on, so that scans and repair do not fill the page cache.
+// The page cache can hold far more bodies of a segment than recentReads remembers, so it is asked too.
+func (s *Store) prefersPageCache(stored entry) bool {
+	if isRepeated := s.recentReads.noteRead(stored.hash); isRepeated || stored.isLarge() {
+		return isRepeated
+	}
+	shared, err := s.files.acquireFile(fileKey{stored.fileID, s.directIO})
+	if err != nil {
+		return false // The read reports it.
+	}
+	defer shared.release()
+	start, end := stored.getExtent()
+	return isInPageCache(shared.File, start, end)
 }
 
 func (s *Store) readCopy(stored entry, direct bool) (data, pooled []byte, err error) {

@@ -8,4 +8,6 @@ func enableDirectIO(vfs.File) bool { return false }
 
 func dropCachedPages(vfs.File) {}
 
+func isInPageCache(vfs.File, int64, int64) bool { return false }
+
 func adviseHugePages([]byte, bool) {}
