@@ -2,6 +2,7 @@
 package gatewaytest
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"testing"
@@ -24,6 +25,12 @@ const indexGroupID = clustermap.RootGroupID + 1
 // Tenants lists the names of the tenants, which are also their tokens. Ids count from 1.
 var Tenants = [...]string{"first", "second"}
 
+// ValueKey is the only key with a body, which is Value.
+const ValueKey = "with-value"
+
+// Value is large enough for the gateway to reserve memory for it.
+var Value = bytes.Repeat([]byte("0123456789"), 10_000)
+
 // Start returns a gateway that knows Tenants. Every key exists, and its head has its index key as metadata.
 func Start(t *testing.T) *gateway.Gateway {
 	t.Helper()
@@ -36,6 +43,7 @@ func Start(t *testing.T) *gateway.Gateway {
 	require.NoError(t, err)
 	wire.WatchTenants.Handle(server, watchTenants)
 	wire.Lookup.Handle(server, lookUpHeads)
+	wire.FetchBodies.Handle(server, fetchValue)
 	server.Serve()
 	t.Cleanup(server.Close)
 
@@ -69,11 +77,21 @@ func watchTenants(ctx context.Context, _ *rpc.Incoming, request *wire.WatchTenan
 func lookUpHeads(_ context.Context, _ *rpc.Incoming, request *wire.LookupRequest) (*wire.LookupResponse, error) {
 	response := &wire.LookupResponse{}
 	for _, indexKey := range request.Keys {
-		encoded, err := (&wire.Head{Version: 1, Hash: make([]byte, body.HashSize), Metadata: indexKey}).MarshalVT()
+		head := &wire.Head{Version: 1, Hash: make([]byte, body.HashSize), Metadata: indexKey}
+		if bytes.HasSuffix(indexKey, []byte(ValueKey)) {
+			hash := body.Sum(Value)
+			head = &wire.Head{Version: 1, Hash: hash[:], Size: uint32(len(Value)), Witnesses: []uint32{1}}
+		}
+		encoded, err := head.MarshalVT()
 		if err != nil {
 			return nil, err
 		}
 		response.Heads = append(response.Heads, encoded)
 	}
 	return response, nil
+}
+
+func fetchValue(_ context.Context, call *rpc.Incoming, _ *wire.FetchBodiesRequest) (*wire.FetchBodiesResponse, error) {
+	call.ReplyAttachments = [][]byte{Value}
+	return &wire.FetchBodiesResponse{Sizes: []int32{int32(len(Value))}}, nil
 }
