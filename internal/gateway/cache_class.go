@@ -32,6 +32,8 @@ func newLargeBodies() largeBodies {
 	return largeBodies{otter.Must(&otter.Options[body.Hash, []byte]{
 		MaximumWeight: 1,
 		Weigher:       func(_ body.Hash, data []byte) uint32 { return uint32(cap(data) + entryOverhead) },
+		// On a goroutine of its own, eviction lags on a busy gateway, and the cache exceeds its limit meanwhile.
+		Executor: func(maintain func()) { maintain() },
 	}), &missHistory{}}
 }
 
