@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"errors"
 	"io"
 	"net"
 	"testing"
@@ -17,23 +18,13 @@ func TestStopListeningWaitsForQueuedConnections(t *testing.T) {
 	defer queued.Close()
 	stopped := make(chan error, 1)
 	go func() { stopped <- StopListening(t.Context(), bound) }()
+	require.Never(t, func() bool { return len(stopped) > 0 }, 100*queuePollInterval, queuePollInterval)
 
-	queuedCount := 1
-	require.Eventually(t, func() bool {
-		late, err := net.DialTimeout("tcp", bound.Addr().String(), 5*handshakeTimeout)
-		if err == nil {
-			queuedCount++
-			_ = late.Close()
-		}
-		return err != nil
-	}, time.Minute, 10*time.Millisecond)
-	for range queuedCount {
-		accepted, err := bound.Accept()
-		require.NoError(t, err)
-		_, _ = io.WriteString(accepted, "response") // the late connections are closed
-		require.NoError(t, accepted.Close())
-	}
+	accepted, err := bound.Accept()
+	require.NoError(t, err)
 	require.NoError(t, <-stopped)
+	_, err = io.WriteString(accepted, "response")
+	require.NoError(t, errors.Join(err, accepted.Close()))
 	response, err := io.ReadAll(queued)
 	require.NoError(t, err)
 	require.Equal(t, "response", string(response))

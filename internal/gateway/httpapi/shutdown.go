@@ -17,6 +17,8 @@ import (
 )
 
 const (
+	// acceptTimeout bounds the wait for an empty accept queue.
+	acceptTimeout = time.Second
 	// Idle connections are closed once no request has ended for quietPeriod, or after drainTimeout.
 	quietPeriod       = time.Second
 	drainTimeout      = 8 * time.Second
@@ -55,7 +57,9 @@ func (s *shutdownState) stopDispatcher(ctx context.Context, dispatcher *dispatch
 	time.Sleep(delay)
 	ctx, cancel := context.WithTimeout(ctx, shutdownTimeout)
 	defer cancel()
-	listenerErr := errors.Join(socket.StopListening(ctx, listener), <-served)
+	acceptCtx, cancelAccept := context.WithTimeout(ctx, acceptTimeout)
+	defer cancelAccept()
+	listenerErr := errors.Join(socket.StopListening(acceptCtx, listener), <-served)
 	s.isDraining.Store(true)
 	s.waitUntilQuiet(ctx, dispatcher)
 	return errors.Join(listenerErr, dispatcher.ShutdownWithContext(ctx))
