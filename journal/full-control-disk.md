@@ -17,3 +17,10 @@ adding an index group reproduced it at once: the node creates a store, as it doe
 
 A failed creation also left its directory until the next start, once per retry. It is now removed.
 `TestControlNodeWithFullDiskRecoversWithoutRestart` panics on the earlier code. It ends by killing two other voters, so that every quorum needs the recovered node.
+A store that was removed while the log could not be written also stayed until the next start, and is now deleted when the write succeeds.
+
+## A stall that all disks share
+
+`TestFullLoadCausesNoElection` failed on a machine whose one disk stalled for about 1 s. Two leaders handed over to a follower on the same disk, because it had
+an entry that they had not applied. A follower that finished one more sync before the stall satisfies that. It must now also have the entries that were proposed
+in the first 400 ms of the stall (`TestCommonDiskStallCausesNoHandover`).

@@ -137,6 +137,26 @@ func TestStalledLeaderHandsOver(t *testing.T) {
 	}
 }
 
+func TestCommonDiskStallCausesNoHandover(t *testing.T) {
+	t.Parallel()
+	n := newSlowNetwork(t, 5, 1)
+	leader, start := n.waitForLeader(testGroup), n.simulator.Now()
+	expectedTerm := n.getReplica(leader).Status().Term
+	stallStart, stallEnd := start.Add(50*time.Millisecond), start.Add(1500*time.Millisecond)
+	n.simulator.TaskDelay = func(nodeID uint32, name string) time.Duration {
+		// The followers finish one more sync than the leader.
+		if now := n.simulator.Now(); name == "log" && now.Before(stallEnd) && (nodeID == leader || now.After(stallStart)) {
+			return stallEnd.Sub(now)
+		}
+		return 0
+	}
+	for range 30 {
+		n.propose(leader, testGroup)
+		n.simulator.RunFor(100 * time.Millisecond)
+	}
+	require.Equal(t, expectedTerm, n.getReplica(leader).Status().Term)
+}
+
 func TestIsolatedLeaderFailsItsRequests(t *testing.T) {
 	t.Parallel()
 	n := newSlowNetwork(t, 3, 1)

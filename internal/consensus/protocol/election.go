@@ -36,6 +36,8 @@ type electionState struct {
 	lastLeadingTick uint64
 	writeStallTicks int
 	applyStallTicks int
+	// stallIndex is the last index halfway through the timeout of a stalled write.
+	stallIndex uint64
 }
 
 func (n *Node) recordLeaderContact(leader uint64) {
@@ -86,7 +88,9 @@ func (n *Node) listSuccessors(leader uint64) []uint64 {
 func (n *Node) tickElection() {
 	e := &n.election
 	if len(n.writes) > 0 {
-		e.writeStallTicks++
+		if e.writeStallTicks++; e.writeStallTicks == maxWriteStallTicks/2 {
+			e.stallIndex = n.log.Last().Index
+		}
 	}
 	if n.applied.Index < n.emittedIndex {
 		e.applyStallTicks++
@@ -177,8 +181,13 @@ func (n *Node) HandOverLeadership() bool {
 	if !n.IsLeader() || n.raw.BasicStatus().LeadTransferee != raft.None {
 		return false
 	}
-	// A stalled leader hands over only to a voter whose disk has proved faster than its own.
-	return n.transferToBest(func(peer PeerProgress) bool { return !n.isStalled() || peer.MatchIndex > n.applied.Index })
+	return n.transferToBest(func(peer PeerProgress) bool { return !n.isStalled() || n.hasFasterDisk(peer) })
+}
+
+// hasFasterDisk reports whether peer has kept writing during this replica's stall. Disks that share a device
+// stall together, and one of them is usually a sync ahead.
+func (n *Node) hasFasterDisk(peer PeerProgress) bool {
+	return peer.MatchIndex > n.applied.Index && (n.election.writeStallTicks <= maxWriteStallTicks || peer.MatchIndex >= n.election.stallIndex)
 }
 
 func (n *Node) transferToBest(isEligible func(PeerProgress) bool) bool {
