@@ -6,7 +6,7 @@ the lookup and again after it, and a thread wakeup for each arrival, although th
 
 | option | outcome |
 |---|---|
-| Goroutine per connection | Kept for HTTPS. `experiments/gateway/goroutine-per-connection.patch` applies to 1a7b83a. |
+| Goroutine per connection | Kept for HTTPS at first; see below. `experiments/gateway/goroutine-per-connection.patch` applies to 1a7b83a. |
 | Our own HTTP server in an event loop | Not built: a second parser and a second get handler. |
 | A poller that answers simple gets and hands the rest to fasthttp | Not built: two paths for gets, and conditional or Workers KV gets stay slow. |
 | A poller that only schedules: prefetch the heads, then feed many connections' requests through one `ServeConn` | Chosen. Each get is parsed twice, and there is one handler. |

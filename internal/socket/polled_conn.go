@@ -35,12 +35,9 @@ func (c *PolledConn) watchEvents(operation int, events uint32) error {
 	return unix.EpollCtl(c.poller.epoll, operation, c.descriptor, &unix.EpollEvent{Events: events, Fd: int32(c.descriptor)})
 }
 
-// IsSecure reports whether the connection uses TLS.
-func (c *PolledConn) IsSecure() bool { return c.secure != nil }
-
 // TryRead reads without waiting, and returns 0 and nil if there is no input. destination is not empty.
 func (c *PolledConn) TryRead(destination []byte) (int, error) {
-	if c.IsSecure() {
+	if c.secure != nil {
 		return c.secure.read(destination, useSocket, time.Time{})
 	}
 	return c.tryReadSocket(destination)
@@ -52,15 +49,6 @@ func (c *PolledConn) tryReadSocket(destination []byte) (int, error) {
 		c.state.Store(stateMayHaveInput)
 	}
 	return count, ignoreWouldBlock(err)
-}
-
-// TryWrite writes as much of data, which is not empty, as it can without waiting. With TLS that is
-// nothing, because a record cannot be written in part.
-func (c *PolledConn) TryWrite(data []byte) (int, error) {
-	if c.IsSecure() {
-		return 0, nil
-	}
-	return c.tryWriteSocket(data)
 }
 
 func (c *PolledConn) tryWriteSocket(data []byte) (int, error) {
@@ -77,7 +65,7 @@ func ignoreWouldBlock(err error) error {
 
 // Read waits for input until deadline.
 func (c *PolledConn) Read(destination []byte, deadline time.Time) (int, error) {
-	if c.IsSecure() {
+	if c.secure != nil {
 		return c.secure.read(destination, waitForSocket, deadline)
 	}
 	return c.readSocket(destination, deadline)
@@ -95,23 +83,28 @@ func (c *PolledConn) readSocket(destination []byte, deadline time.Time) (int, er
 	return transferSome(syscall.SYS_RECVFROM, destination, raw.Read)
 }
 
-// Write writes all of data by deadline. It calls beforeWaiting, which may be nil, if it may have to wait.
+// Write writes all of data, which is not empty, by deadline. It calls beforeWaiting, which may be nil, if it has to wait.
 func (c *PolledConn) Write(data []byte, deadline time.Time, beforeWaiting func()) (int, error) {
-	if c.IsSecure() {
+	if c.secure != nil {
 		return c.secure.write(data, deadline, beforeWaiting)
 	}
 	return c.writeSocket(data, deadline, beforeWaiting)
 }
 
 func (c *PolledConn) writeSocket(data []byte, deadline time.Time, beforeWaiting func()) (int, error) {
+	count, err := c.tryWriteSocket(data)
+	if count == len(data) || err != nil {
+		return count, err
+	}
 	if beforeWaiting != nil {
 		beforeWaiting()
 	}
 	raw, err := c.prepareToWait(deadline)
 	if err != nil {
-		return 0, err
+		return count, err
 	}
-	return writeAll(data, raw.Write)
+	remainingCount, err := writeAll(data[count:], raw.Write)
+	return count + remainingCount, err
 }
 
 func (c *PolledConn) prepareToWait(deadline time.Time) (syscall.RawConn, error) {
@@ -140,7 +133,7 @@ func (c *PolledConn) Release(idleDeadline time.Time) {
 	c.closeFile()
 	c.idleDeadline = idleDeadline
 	events := uint32(inputEvents)
-	if c.IsSecure() && c.secure.mayHaveInput {
+	if c.secure != nil && c.secure.mayHaveInput {
 		events |= unix.EPOLLOUT // gives an event at once, and the next release stops watching for it
 	} else if c.state.CompareAndSwap(stateOwned, stateIdle) {
 		return
@@ -163,7 +156,7 @@ func (c *PolledConn) Drain() {
 }
 
 func (c *PolledConn) notifyClose() {
-	if c.IsSecure() {
+	if c.secure != nil {
 		c.secure.notifyClose()
 	}
 }

@@ -74,7 +74,7 @@ func (p *Poller) Add(accepted net.Conn, idleDeadline time.Time) error {
 		return errors.Join(err, unix.Close(connection.descriptor))
 	}
 	p.connections[int32(connection.descriptor)] = connection
-	if connection.IsSecure() {
+	if connection.secure != nil {
 		go connection.secure.runHandshake(idleDeadline)
 	}
 	return nil

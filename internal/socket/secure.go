@@ -92,15 +92,14 @@ func (t *transport) Read(destination []byte) (count int, err error) {
 
 // Write fails if the socket is full and mode forbids waiting. Only alerts and key updates are written in such a mode.
 func (t *transport) Write(data []byte) (int, error) {
-	count, err := t.connection.tryWriteSocket(data)
-	switch {
-	case count == len(data) || err != nil:
-		return count, err
-	case t.mode != waitForSocket:
-		return count, syscall.ENOBUFS
+	if t.mode == waitForSocket {
+		return t.connection.writeSocket(data, t.deadline, t.beforeWaiting)
 	}
-	remainingCount, err := t.connection.writeSocket(data[count:], t.deadline, t.beforeWaiting)
-	return count + remainingCount, err
+	count, err := t.connection.tryWriteSocket(data)
+	if count < len(data) && err == nil {
+		err = syscall.ENOBUFS
+	}
+	return count, err
 }
 
 func (*transport) Close() error                     { return nil }

@@ -38,7 +38,7 @@ func TestOnlyTheTenantOverItsShareIsDeferred(t *testing.T) {
 	require.GreaterOrEqual(t, time.Since(now), backlog)
 }
 
-// The handler limits whatever the polling loop has not charged, as it does every request over HTTPS.
+// The handler limits whatever the polling loop has not charged, such as a pipelined request.
 func TestHandlerRefusesARequestThatWouldWaitTooLong(t *testing.T) {
 	s := newTestServer(t)
 	s.start()

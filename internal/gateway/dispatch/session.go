@@ -110,12 +110,7 @@ func (s *session) Write(data []byte) (int, error) {
 	if s.connection == nil || len(data) == 0 {
 		return len(data), nil
 	}
-	count, err := s.connection.TryWrite(data)
-	if count == len(data) || err != nil {
-		return count, err
-	}
-	remainingCount, err := s.connection.Write(data[count:], s.writeDeadline, s.detachQueue)
-	return count + remainingCount, err
+	return s.connection.Write(data, s.writeDeadline, s.detachQueue)
 }
 
 func (s *session) Close() error {
