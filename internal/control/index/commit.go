@@ -19,7 +19,7 @@ const (
 	// These bound the requests that are queued or proposed.
 	maxPendingBytes = 32 << 20
 	requestOverhead = 256
-	// maxResultCount bounds the result table at about 1 GiB.
+	// maxResultCount bounds the result table at about 800 MiB.
 	maxResultCount = 10 << 20
 
 	// An entry costs a log sync on every voter, as much CPU time as 30 writes, so concurrent writes wait
