@@ -30,8 +30,8 @@ const (
 	workClassCount
 )
 
-// burstCosts is the work by which a tenant may exceed its share. One upload of the largest size delays nothing.
-var burstCosts = [workClassCount]Cost{requestWork: 2000, sizedWork: getTransferCost(body.MaxSize, uploadWeight)}
+// burstCosts is the work by which a tenant may exceed its share. A few uploads of the largest size delay nothing.
+var burstCosts = [workClassCount]Cost{requestWork: 2000, sizedWork: 3 * getTransferCost(body.MaxSize, uploadWeight)}
 
 // fairShares keeps one tenant from saturating the store, which would delay every tenant. Work beyond the
 // tenant's share is delayed, because a refusal costs as much as a get and brings the next request sooner.
