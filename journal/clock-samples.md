@@ -35,3 +35,6 @@ that is behind stopped group time. The upper median would expire keys early inst
 | **Chosen:** if they differ by over 1 s, refuse only what depends on the choice | Puts with a TTL get 503 until a voter returns or the clock is corrected. With 5 voters it takes two wrong clocks. |
 
 A write is refused by logging it with a deadline of 0. That needs no new field in the log, affects no other write of the entry, and still returns a stored result.
+
+The first version failed the simulation in 20 of 300 seeds, after 12 had passed. A refused list returned its partial page beside the error. The RPC layer sends
+only the error, but the simulation's transport passed both, and its gateway took the page. The function now returns no page.

@@ -20,6 +20,7 @@ func TestDisputedTimeRefusesOnlyTheRequestsThatDependOnIt(t *testing.T) {
 	require.Equal(t, []uint32{0}, h.startLookup(firstGroup, "short").waitForResponse().UnownedIndexes)
 	list := startCall(h, h.service.ListKeys, &wire.ListKeysRequest{GroupId: firstGroup, Start: makeKey(""), Limit: 10})
 	require.Equal(t, rpc.CodeUnavailable, rpc.Classify(list.waitForError()).Code)
+	require.Nil(t, list.response)
 	require.NotNil(t, h.getHead(firstGroup, "long"))
 
 	newReplacement := func(name string) *wire.Write {

@@ -83,5 +83,8 @@ func (s *snapshot) listKeys(request *wire.ListKeysRequest, clock clockReading) (
 		}
 		return true
 	})
-	return response, errors.Join(err, dueErr)
+	if err = errors.Join(err, dueErr); err != nil {
+		return nil, err // The page would claim to cover keys that it has not read.
+	}
+	return response, nil
 }
