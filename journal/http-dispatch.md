@@ -27,19 +27,10 @@ loopback delivery and the client's wakeup), and the user part still misses the C
 Arming it wakes nobody for input that arrived just before, so an idle gateway could hold a request until the next one came. The conformance
 suite caught it on two starved cores. The poller now looks once more after arming.
 
-**Fairness.** Refusing a flooding tenant does not protect the others: a 503 costs as much as a cached get and brings the next request sooner.
-The dispatcher sees each tick's requests together, so it defers the tenant's requests instead, to 15,000 gets per second and core, and only
-while other tenants are active. The cost is that one tenant cannot use more than about half of a shared gateway.
+**HTTPS** first kept a goroutine per connection. That cost 59 µs of gateway CPU per 1 KiB get at 60,000/s against 30 µs for plain HTTP, and 47 against 25 µs
+at saturation (105,000 against 198,000 gets/s on 8 cores; one run on a quiet machine, `measure.py https`). `crypto/tls` resumes a read that failed with a
+temporary error, so the poller now holds TLS connections too, and only the handshake has a goroutine. Input that TLS has buffered gives no socket event;
+such a connection is released with `EPOLLOUT`, which fires at once. Afterwards, on a loaded machine, the gateway took 28 against 22 µs per get at saturation, and 50 against 49 µs
+per put (78 against 55 before, on the quiet machine). The second frontend is gone.
 
-**Large transfers.** The first version charged a tenant for an upload's bytes in the same queue, which delayed that tenant's own gets, and charged nothing
-for downloads, whose size is unknown before the lookup. Values above 1 MiB now wait in a limiter of their own per tenant, also only while others are active.
-Other tenants' get p99 in ms, in three alternating runs (6184ab9 against 66bb8df, which also spreads the followers' batches; the host stole more CPU in the earlier commit's runs):
-
-| flood | before | after | the flooding tenant's rate |
-|---|---|---|---|
-| none | 4.4, 26.2, 5.5 | 1.5, 2.0, 1.5 | |
-| small requests | 24.8, 12.7, 6.8 | 9.6, 7.2, 5.3 | 66,000/s in both |
-| 25 MiB gets | 139, 237, 176 | 5.8, 8.7, 6.0 | 410/s, then 31/s |
-| 25 MiB puts | 338, 175, 28 | 9.2, 8.6, 22.4 | 22/s, then 5/s |
-
-The target of at most twice the p99 is still missed, and chunked uploads, whose size is unknown, are not limited.
+Fairness between tenants is in [tenant-isolation.md](tenant-isolation.md).

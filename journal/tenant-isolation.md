@@ -1,0 +1,75 @@
+# Isolating tenants, and overload
+
+**Problem.** A tenant that floods the store may at most double the other tenants' p99. It raised their get p99 from 1.5 ms to 6-9 ms.
+Two limiters each detected "other tenants are active": one in the dispatcher, for small requests over plain HTTP, and one for values above 1 MiB.
+HTTPS, pipelined requests, chunked uploads, bulk requests, list pages and values of up to 1 MiB passed one or both.
+
+All figures are from a quiet 32-core machine with 8 server cores. The other tenants send `mixed` at 7,500/s. Runs last 4 s, and there is one of each unless stated.
+
+## The first two limiters
+
+Others' get p99 in ms, in three alternating runs of 6184ab9 against 66bb8df, which added the limiter for large values:
+
+| flood | before | after | the flooding tenant's rate |
+|---|---|---|---|
+| none | 4.4, 26.2, 5.5 | 1.5, 2.0, 1.5 | |
+| small requests | 24.8, 12.7, 6.8 | 9.6, 7.2, 5.3 | 66,000/s in both |
+| 25 MiB gets | 139, 237, 176 | 5.8, 8.7, 6.0 | 410/s, then 31/s |
+| 25 MiB puts | 338, 175, 28 | 9.2, 8.6, 22.4 | 22/s, then 5/s |
+
+Two lessons stay. Refusing a flood does not protect the others, because a 503 costs as much as a cached get and brings the next request sooner; so work is delayed.
+And charging an upload's bytes in the queue of small requests delayed that tenant's own gets; so there are two shares.
+
+## Where the time went
+
+One tenant sent one kind of request at fixed rates, at 2840615. Alone, the others had a get p50 of 0.72 ms and a p99 of 1.5 to 1.7 ms.
+
+| the tenant's requests | rate: others' get p50 / p99, ms |
+|---|---|
+| gets of up to 1 KiB | 10,000: 0.78 / 1.9; 20,000: 1.70 / 3.3; 40,000: 1.87 / 3.6; 80,000: 2.16 / 4.5 |
+| puts of up to 1 KiB | 2,500: 0.69 / 1.8; 5,000: 0.76 / 2.8; 10,000: 1.87 / 4.4; 14,500 (its limit): 2.37 / 16 |
+| lists of 1,000 keys | 100: 0.75 / 1.8; 300: 0.79 / 2.1; 1,000: 0.95 / 3.8; 2,200 (a flood): 29 / 153 |
+| gets of 25 MiB | 11: 0.69 / 1.7; 23: 0.69 / 3.1; 31 (its limit): 0.71 / 2.6 |
+| puts of 25 MiB | 5: 0.76 / 5.4 |
+
+- **The largest step is not CPU.** Between 10,000 and 20,000 gets/s the flood switches on the dispatcher's pacing, and every tenant then waits for the 1 ms tick.
+  That alone more than doubles the p99.
+- A put delays others 12 to 16 times as much as a get, although it takes only 4 times the CPU. It had been charged as 6.
+- A list page was charged like a put, whatever its length.
+
+## Options
+
+| option | outcome |
+|---|---|
+| Lower the one rate until the pacing stays off | About 10,000 gets/s on a store that serves 200,000. The top tenant of the skewed workloads would be limited. |
+| Limit a tenant hard once it has exceeded a high threshold, until its backlog is gone | Not built. One failover gives a tenant at 40,000/s a backlog; at the low rate it would never drain it. |
+| Adapt the rate to the others' measured latency | Not built. Their latency without the flood is unknown, and a stall of the machine or a busy store would punish the largest tenant. |
+| Threads of low priority for the flood | Not built. A descheduled thread keeps its Go processor and locks, and blocks garbage collection. |
+| A fixed share, with the excess kept out of the pacing | Chosen. |
+
+`gateway/share.go` is the one mechanism, and `gateway/cost.go` has the weights. The dispatcher charges each request that it can identify, and restarts those over
+the share from a timer, so that its pacer does not count them. Everything else waits in its operation. A bulk request is charged as a whole, so that
+a refusal precedes all its writes, which then start spread over the reserved time. A list is charged for its limit, and refunded if the page is short.
+
+## Each change
+
+| change | others' get p99, ms |
+|---|---|
+| Excess outside the pacing, restarted every 1 ms | beside 72,000 gets/s: 3.8, and p50 0.93 (before, at 80,000: 4.5 and 2.16; alone in this run: 2.1) |
+| Restarted every 250 µs | 2.65 against 3.8 |
+| Restarted every 4 ms | beside a `small` flood, p50 1.61 against 1.34; not kept |
+| A put costs 12 | beside a flood of puts: 2.7 at 6,000/s, against 16 at 14,500/s |
+| Values of up to 1 MiB are charged | beside a flood of 1 MiB gets: 2.35 at 2,250/s |
+| Scheduler slices of 100 to 200 µs for gateway and control threads | no difference above the noise beside small or 25 MiB floods |
+
+**Wrong guesses.**
+
+- A flood of lists, limited to 287/s, still gave 12 ms, where 300/s without a backlog gave 2.1. Its 2,048 connections had more work waiting than fits in a request's timeout, so
+  the excess was refused, retried at once and refused again. Refused 25 MiB uploads did the same, and were also drained. A refusal for the share now comes only after the longest wait.
+- Uploads of up to 1 MiB were first weighted at a quarter of larger ones. A flood of 256 KiB puts got 225 MiB/s and gave 7.7 ms, so all uploaded bytes now count alike.
+- With a burst of one 25 MiB upload, the top tenant of `large` was delayed 224 times in 25 s. The burst is now three.
+
+## Overload
+
+With 16,000 connections the gateway refused nothing and gets waited for seconds: a prefetched get counted as a request in progress only while its handler ran.
+It now counts from before its lookup, and is refused there.
