@@ -33,13 +33,13 @@ def read_host_cpu_seconds():
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("log_directory", type=pathlib.Path)
-    parser.add_argument("interface", help="network interface whose bytes are counted")
+    parser.add_argument("interface", help="network interface whose traffic is counted")
     arguments = parser.parse_args()
     statistics = pathlib.Path("/sys/class/net", arguments.interface, "statistics")
-    print("time,node_cpu_seconds,node_resident_bytes,host_cpu_seconds,stolen_cpu_seconds,received_bytes,sent_bytes")
+    print("time,node_cpu_seconds,node_resident_bytes,host_cpu_seconds,stolen_cpu_seconds,received_bytes,sent_bytes,received_packets,sent_packets")
     while True:
         time.sleep(1 - time.time() % 1)
-        traffic = [int((statistics / name).read_text()) for name in ("rx_bytes", "tx_bytes")]
+        traffic = [int((statistics / name).read_text()) for name in ("rx_bytes", "tx_bytes", "rx_packets", "tx_packets")]
         print(int(time.time()), *read_node_usage(arguments.log_directory), *read_host_cpu_seconds(), *traffic, sep=",", flush=True)
 
 
