@@ -139,6 +139,12 @@ func (r *Replica) ListProgress() []PeerProgress {
 	return r.lock().ListProgress()
 }
 
+// ListSuccessors returns the up-to-date voters in the order in which they would replace this leader.
+func (r *Replica) ListSuccessors() []uint64 {
+	defer r.host.unlock()
+	return r.lock().ListFitSuccessors(func(PeerProgress) bool { return true })
+}
+
 // DeclareLost is the operator's assertion that the voters on nodeIDs will never return. The other
 // voters, which must all be running, continue from the most up-to-date log among them and remove the
 // lost voters. Entries that only lost voters held are lost. One call on any survivor suffices.

@@ -36,6 +36,7 @@ type Gateway struct {
 	admission *admission
 	health    *nodeHealth
 	leaders   *leaderTracker
+	rounds    roundPacer
 	lookups   *batcher[*lookup]
 	commits   *batcher[*pendingWrite]
 	stores    *batcher[storeTask]
@@ -63,6 +64,7 @@ func Start(base *node.Base, options Options) (*Gateway, error) {
 	g.loads.loaded = map[body.Hash]*loadedBody{}
 	g.directory = startTenantDirectory(base)
 	g.leaders = startLeaderTracker(base)
+	g.rounds.startRound = g.startReadRound
 	g.lookups = startBatcher(base, lookupPacing, g.sendLookups)
 	g.commits = startBatcher(base, commitPacing, g.sendCommits)
 	g.stores = startBatcher(base, storePacing, g.sendStores)

@@ -45,10 +45,12 @@ func (r *readRound) start() {
 		}
 	}
 	r.pendingTermCount = len(witnesses)
-	for _, nodeID := range witnesses {
-		g.requestTerms(current, nodeID, r.addTerms)
-	}
 	for _, batch := range confirmable {
+		// Consecutive calls to a node share a packet.
+		if position := slices.Index(witnesses, batch.leader.NodeID); position >= 0 {
+			witnesses = slices.Delete(witnesses, position, position+1)
+			g.requestTerms(current, batch.leader.NodeID, r.addTerms)
+		}
 		batch.request.CallerConfirmsTerm = true
 		startLeaderCall(g.leaders, batch.groupID, batch.leader, wire.Lookup, &batch.request, batch.deadline, func(response *wire.LookupResponse, err error) {
 			if err != nil || len(response.Voters) == 0 {
@@ -57,6 +59,9 @@ func (r *readRound) start() {
 			}
 			r.update(func() { r.unconfirmed = append(r.unconfirmed, answeredBatch{batch, response}) })
 		})
+	}
+	for _, nodeID := range witnesses {
+		g.requestTerms(current, nodeID, r.addTerms)
 	}
 }
 
@@ -88,8 +93,12 @@ func (r *readRound) selectWitnesses(current *clustermap.Map, batch *lookupBatch,
 }
 
 func (g *Gateway) requestTerms(current *clustermap.Map, nodeID uint32, done func([]*wire.ReplicaTerm)) {
+	start := time.Now()
 	wire.GetTerms.Start(g.Client, current.GetTarget(nodeID), &wire.Empty{}, nil, termTimeout, func(response *wire.GetTermsResponse, _ []byte, err error) {
 		g.health.record(nodeID, len(response.GetReplicas()) > 0 && err == nil)
+		if err == nil {
+			g.rounds.roundTrip.observe(time.Since(start))
+		}
 		done(response.GetReplicas())
 	})
 }

@@ -13,5 +13,6 @@ var (
 	FindKeys        = rpc.NewMethod[FindKeysRequest, FindKeysResponse](26, "FindKeys", rpc.LaneBulk, rpc.FromControl)
 	PurgeTenant     = rpc.NewMethod[PurgeTenantRequest, Empty](27, "PurgeTenant", rpc.LaneControl, rpc.FromControl)
 	GetUsage        = rpc.NewMethod[GetUsageRequest, GetUsageResponse](28, "GetUsage", rpc.LaneControl, rpc.FromGateway|rpc.FromControl)
+	WarmHeads       = rpc.NewMethod[LookupRequest, Empty](33, "WarmHeads", rpc.LaneData, rpc.FromControl)
 	GetGroupStats   = rpc.NewMethod[GetGroupStatsRequest, GetGroupStatsResponse](29, "GetGroupStats", rpc.LaneControl, rpc.FromControl)
 )

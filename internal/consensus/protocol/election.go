@@ -176,7 +176,7 @@ func (n *Node) TransferLeadership(nodeID uint32) error {
 	return nil
 }
 
-// HandOverLeadership starts a transfer to the most up-to-date voter, and reports whether it did.
+// HandOverLeadership starts a transfer to an up-to-date voter, and reports whether it did.
 func (n *Node) HandOverLeadership() bool {
 	if !n.IsLeader() || n.raw.BasicStatus().LeadTransferee != raft.None {
 		return false
@@ -190,19 +190,23 @@ func (n *Node) hasFasterDisk(peer PeerProgress) bool {
 	return peer.MatchIndex > n.applied.Index && (n.election.writeStallTicks <= maxWriteStallTicks || peer.MatchIndex >= n.election.stallIndex)
 }
 
+// ListFitSuccessors returns a leader's up-to-date, eligible voters in the order in which they campaign.
+func (n *Node) ListFitSuccessors(isEligible func(PeerProgress) bool) []uint64 {
+	progress := n.ListProgress()
+	return slices.DeleteFunc(n.listSuccessors(n.config.ID), func(id uint64) bool {
+		return !slices.Contains(n.membership.Voters, id) ||
+			!slices.ContainsFunc(progress, func(peer PeerProgress) bool { return peer.ReplicaID == id && n.isUpToDate(peer) && isEligible(peer) })
+	})
+}
+
+// transferToBest selects the first successor, which receives entries promptly and has warm caches.
 func (n *Node) transferToBest(isEligible func(PeerProgress) bool) bool {
-	var best PeerProgress
-	for _, peer := range n.ListProgress() {
-		isOtherVoter := peer.ReplicaID != n.config.ID && slices.Contains(n.membership.Voters, peer.ReplicaID)
-		if isOtherVoter && n.isUpToDate(peer) && isEligible(peer) && peer.MatchIndex > best.MatchIndex {
-			best = peer
-		}
-	}
-	if best.ReplicaID == raft.None {
+	successors := n.ListFitSuccessors(isEligible)
+	if len(successors) == 0 {
 		return false
 	}
 	n.releaseAppends(raft.None)
-	n.raw.TransferLeader(best.ReplicaID)
+	n.raw.TransferLeader(successors[0])
 	n.advance()
 	return true
 }

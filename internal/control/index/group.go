@@ -14,6 +14,7 @@ type replica interface {
 	Propose(data []byte, done func(result any, err error))
 	ReadBarrier(done func(err error))
 	MedianTime() (lowerMillis, upperMillis int64, ok bool)
+	ListSuccessors() []uint64
 }
 
 // group is this node's member of one index group.
@@ -25,6 +26,7 @@ type group struct {
 	committer  *committer
 	maintainer *maintainer
 	load       loadSampler
+	sample     keySample
 }
 
 func newGroup(service *Service, id uint32) *group {
@@ -61,20 +63,10 @@ func (g *group) propose(entry *wire.IndexEntry, done func(result any, err error)
 // attachPreviousHeads reads the heads of the entry's keys once, so that the replicas need not read them
 // again. After a failure it attaches nothing, which is correct too. It may wait for I/O.
 func (g *group) attachPreviousHeads(entry *wire.IndexEntry, keys [][]byte, shouldFillCache bool) {
-	heads := make([][]byte, len(keys))
-	basis, missingIndexes, err := g.machine.readCachedHeads(keys, heads)
+	// A head that is newer than basis was modified after basis, so apply ignores it.
+	heads, basis, err := g.machine.readHeads(keys, shouldFillCache)
 	if err != nil {
 		return
-	}
-	if len(missingIndexes) > 0 {
-		// A head that differs between basis and read was modified after basis, so apply ignores it.
-		read, err := g.machine.loadHeads(keys, heads, missingIndexes)
-		if err != nil {
-			return
-		}
-		if shouldFillCache {
-			g.machine.fillCache(&read, keys, heads, missingIndexes)
-		}
 	}
 	for index, head := range heads {
 		heads[index] = head[:parseIdentity(head).length]

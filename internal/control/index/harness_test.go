@@ -103,6 +103,10 @@ type testReplica struct {
 
 func (r *testReplica) Status() *consensus.Status { return &r.status }
 
+func (r *testReplica) ListSuccessors() []uint64 {
+	return []uint64{consensus.MakeReplicaID(1, 2), consensus.MakeReplicaID(1, 3)}
+}
+
 func (r *testReplica) MedianTime() (lowerMillis, upperMillis int64, ok bool) {
 	lower := r.runtime.now.Add(r.clockOffset)
 	return lower.UnixMilli(), lower.Add(r.clockSpread).UnixMilli(), true

@@ -26,6 +26,7 @@ func (s *Service) Lookup(request *wire.LookupRequest, reply func(*wire.LookupRes
 	l.response.TimeMs = l.clock.nowMs
 	s.metrics.lookups.Add(float64(len(request.Keys)))
 	g.load.recordReads(request.Keys)
+	g.sample.addKeys(request.Keys)
 	l.response.Heads = make([][]byte, len(request.Keys))
 	if request.CallerConfirmsTerm && len(status.Membership.Outgoing) == 0 {
 		l.response.Term, l.response.Voters = status.Term, status.Membership.Voters

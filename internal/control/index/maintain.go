@@ -35,6 +35,8 @@ type maintainer struct {
 
 	// lastMoveActivity is the time of the last request of a move.
 	lastMoveActivity atomic.Pointer[time.Time]
+	// lastStandbyActivity is when this replica last received keys or stopped leading, or nil.
+	lastStandbyActivity atomic.Pointer[time.Time]
 	// isSweeping transfers the cursors to the callback of the sweep in progress.
 	isSweeping atomic.Bool
 	cursors    sweepCursors
@@ -63,9 +65,10 @@ func (m *maintainer) runMaintenance() {
 	status := m.group.replica.Status()
 	if !status.IsServingLeader {
 		if m.ledTerm != 0 {
-			m.group.machine.clearCache()
+			m.recordStandbyActivity()
 		}
 		m.ledTerm = 0
+		m.maintainStandbyCache()
 		return
 	}
 	if m.ledTerm != status.Term {
@@ -75,7 +78,9 @@ func (m *maintainer) runMaintenance() {
 	}
 	m.task.Schedule(maintenanceInterval)
 	m.group.load.updateRates(m.runtime.Now())
-	m.group.machine.divideCache(max(1, m.group.service.countLedGroups()))
+	ledCount, _ := m.group.service.countCachingGroups()
+	m.group.machine.divideCache(max(1, ledCount))
+	m.group.forwardSample()
 	m.cancelAbandonedMove()
 	_ = m.group.machine.updateFlushedIndex() // After a failure, reads only search more; the sweep reports it.
 	if clock, err := m.group.readClock(); err == nil && !m.isSweeping.Load() {

@@ -40,7 +40,10 @@ type Options struct {
 	Registerer prometheus.Registerer
 	// Throttle slows scans.
 	Throttle *pace.Throttle
-	// CacheBytes bounds the head caches. The groups that this node leads get equal shares. The default is 256 MiB.
+	// SendWarmHeads sends wire.WarmHeads without blocking.
+	SendWarmHeads func(nodeID uint32, request *wire.LookupRequest)
+	// CacheBytes bounds the head caches. The groups that this node leads get equal shares, and its standbys
+	// share a quarter more. The default is 256 MiB.
 	CacheBytes int64
 	// CoreCount sizes the worker pools. The default is GOMAXPROCS.
 	CoreCount int
@@ -51,7 +54,7 @@ type Service struct {
 	options Options
 	metrics *metrics
 	// Separate pools keep slow requests from delaying fast ones.
-	lookupWorkers, commitWorkers, listWorkers, scanWorkers *workerPool
+	lookupWorkers, commitWorkers, listWorkers, standbyWorkers, scanWorkers *workerPool
 
 	mutex  sync.Mutex // serializes changes of groups
 	groups atomic.Pointer[map[uint32]*group]
@@ -68,10 +71,11 @@ func NewService(options Options) *Service {
 	readWorkerCount := max(minReadWorkerCount, options.CoreCount)
 	service := &Service{
 		options: options, metrics: newMetrics(options.Registerer),
-		lookupWorkers: newWorkerPool(options.Runtime, "index lookup", lookupWorkerFactor*readWorkerCount, false),
-		commitWorkers: newWorkerPool(options.Runtime, "index entry", readWorkerCount, false),
-		listWorkers:   newWorkerPool(options.Runtime, "index list", readWorkerCount, false),
-		scanWorkers:   newWorkerPool(options.Runtime, "index scan", max(1, options.CoreCount/coresPerScanWorker), true),
+		lookupWorkers:  newWorkerPool(options.Runtime, "index lookup", lookupWorkerFactor*readWorkerCount, false),
+		commitWorkers:  newWorkerPool(options.Runtime, "index entry", readWorkerCount, false),
+		standbyWorkers: newWorkerPool(options.Runtime, "index standby", 1, true),
+		listWorkers:    newWorkerPool(options.Runtime, "index list", readWorkerCount, false),
+		scanWorkers:    newWorkerPool(options.Runtime, "index scan", max(1, options.CoreCount/coresPerScanWorker), true),
 	}
 	service.groups.Store(&map[uint32]*group{})
 	return service
@@ -81,6 +85,7 @@ func NewService(options Options) *Service {
 func (s *Service) Register(server *rpc.Server) {
 	handle(server, wire.Lookup, s.Lookup)
 	handle(server, wire.GetTerms, s.GetTerms)
+	handle(server, wire.WarmHeads, s.WarmHeads)
 	handle(server, wire.Commit, s.Commit)
 	handle(server, wire.ListKeys, s.ListKeys)
 	handle(server, wire.ListReferences, s.ListReferences)
@@ -151,18 +156,21 @@ func (s *Service) Close() {
 	s.lookupWorkers.close()
 	s.commitWorkers.close()
 	s.listWorkers.close()
+	s.standbyWorkers.close()
 	s.scanWorkers.close()
 }
 
 func (s *Service) getGroup(groupID uint32) *group { return (*s.groups.Load())[groupID] }
 
-func (s *Service) countLedGroups() (groupCount int) {
+func (s *Service) countCachingGroups() (ledCount, standbyCount int) {
 	for _, g := range *s.groups.Load() {
 		if g.replica.Status().IsServingLeader {
-			groupCount++
+			ledCount++
+		} else if g.maintainer.isStandby() {
+			standbyCount++
 		}
 	}
-	return groupCount
+	return ledCount, standbyCount
 }
 
 // getLedGroup returns a group whose replica on this node is a serving leader, and that status.

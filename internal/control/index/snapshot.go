@@ -126,6 +126,20 @@ func (m *machine) readCachedHeads(keys, heads [][]byte) (current state, missingI
 	return m.published, missingIndexes, nil
 }
 
+// readHeads returns the stored heads of keys, as of basis or a later state. It may wait for I/O.
+func (m *machine) readHeads(keys [][]byte, shouldFillCache bool) (heads [][]byte, basis state, err error) {
+	heads = make([][]byte, len(keys))
+	basis, missingIndexes, err := m.readCachedHeads(keys, heads)
+	if err != nil || len(missingIndexes) == 0 {
+		return heads, basis, err
+	}
+	read, err := m.loadHeads(keys, heads, missingIndexes)
+	if err == nil && shouldFillCache {
+		m.fillCache(&read, keys, heads, missingIndexes)
+	}
+	return heads, basis, err
+}
+
 // loadHeads is snapshot.readHeads on a new snapshot, whose state it returns. It searches the memtables,
 // which costs a dozen CPU cache misses, only for the keys that may have changed since the last flush.
 func (m *machine) loadHeads(keys, heads [][]byte, indexes []int) (read state, err error) {

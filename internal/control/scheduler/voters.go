@@ -129,7 +129,7 @@ func (s *Scheduler) planGroups(now time.Time) []*root.Command {
 		if !slices.Equal(planned, voters) {
 			changeCount++
 			commands = append(commands, plan.assignVoters(group, planned))
-		} else if leader := plan.balanceLeader(group, voters); leader != group.PreferredLeader {
+		} else if leader := plan.balanceLeader(group, voters, changeCount == 0); leader != group.PreferredLeader {
 			commands = append(commands, plan.assignLeader(group, leader))
 		}
 	}
@@ -202,17 +202,30 @@ func (p *groupPlan) balanceVoters(voters []uint32) []uint32 {
 }
 
 // balanceLeader keeps the preference for a node that is merely suspect, so that a restart moves only its own groups.
-func (p *groupPlan) balanceLeader(group *wire.Group, voters []uint32) uint32 {
+// A transfer leaves the warm caches behind, so a lost node's elected successor stays until the voters have settled.
+func (p *groupPlan) balanceLeader(group *wire.Group, voters []uint32, isSettled bool) uint32 {
 	eligible := slices.DeleteFunc(slices.Clone(voters), func(nodeID uint32) bool { return !slices.Contains(p.stableNodes, nodeID) })
 	if group.Id == clustermap.RootGroupID || len(eligible) == 0 {
 		return group.PreferredLeader
 	}
 	best, preferred := p.selectLeader(eligible), p.nodes[group.PreferredLeader]
-	if !slices.Contains(voters, group.PreferredLeader) || preferred.isLost() || preferred.IsDraining || preferred.IsInMaintenance ||
-		p.leaders[preferred.Id]-p.leaders[best] > 1 {
+	if !slices.Contains(voters, group.PreferredLeader) || preferred.isLost() || preferred.IsDraining || preferred.IsInMaintenance {
+		return cmp.Or(p.findLeader(group.Id, eligible), best)
+	}
+	if isSettled && p.leaders[preferred.Id]-p.leaders[best] > 1 {
 		return best
 	}
 	return preferred.Id
+}
+
+// findLeader returns the node among nodeIDs that last reported leading the group, or 0.
+func (p *groupPlan) findLeader(groupID uint32, nodeIDs []uint32) uint32 {
+	for _, nodeID := range nodeIDs {
+		if slices.ContainsFunc(p.nodes[nodeID].control.GetLedGroups(), func(led *wire.LedGroup) bool { return led.GroupId == groupID }) {
+			return nodeID
+		}
+	}
+	return 0
 }
 
 func (p *groupPlan) assignVoters(group *wire.Group, nodeIDs []uint32) *root.Command {

@@ -137,3 +137,22 @@ func TestOnlyAControlNodeCanSettleAGroup(t *testing.T) {
 		}
 	}
 }
+
+func TestElectedSuccessorOfALostLeaderStaysWhileVotersChange(t *testing.T) {
+	s := newSimulation(t, clusterShape{6, 30, 6, 256})
+	lost, other := s.state.Map.Groups[2].PreferredLeader, s.state.Map.Groups[3].PreferredLeader
+	s.getNode(lost).isSilent, s.getNode(other).isSilent = true, true
+	s.runFor(testRepairDelay)
+	elected := map[uint32]uint32{}
+	for _, groupID := range []uint32{2, 3} {
+		elected[groupID] = s.findLeader(s.state.Map.Groups[groupID]).record.Id
+	}
+	s.runUntil(time.Minute, func() bool {
+		return s.state.Map.Groups[2].PreferredLeader != lost && s.state.Map.Groups[3].PreferredLeader != other
+	})
+	for groupID, nodeID := range elected {
+		require.Equal(t, nodeID, s.state.Map.Groups[groupID].PreferredLeader)
+	}
+	s.settle()
+	s.requireHealthyGroups()
+}

@@ -1,0 +1,107 @@
+package index
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	// A leader forwards at most this many keys per maintenanceInterval, which bounds the standby's work.
+	maxStandbyKeyCount = 4096
+	standbyJobKeyCount = maxStandbyKeyCount / maxQueuedJobsPerThrottledWorker
+	// A replica that neither leads nor receives keys keeps its head cache for this long. So an election
+	// that the same node wins, as after each rejoin, does not empty the cache.
+	cacheRetention = time.Minute
+	// Each standby's cache is this many times smaller than that of a node's only leader.
+	standbyCacheDivisor = 4
+)
+
+// keySample holds the first keys that a leader looks up in each maintenanceInterval. The leader forwards
+// them to its standby, the replica that would lead next. That replica reads them, and so keeps the hot
+// heads, blocks and pages in its caches. No answer depends on this. See journal/scale.md.
+type keySample struct {
+	isFull atomic.Bool
+	mutex  sync.Mutex
+	keys   [][]byte
+	copies arena
+}
+
+func (s *keySample) addKeys(keys [][]byte) {
+	if s.isFull.Load() {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, key := range keys[:min(len(keys), maxStandbyKeyCount-len(s.keys))] {
+		s.keys = append(s.keys, s.copies.clone(key))
+	}
+	s.isFull.Store(len(s.keys) == maxStandbyKeyCount)
+}
+
+func (s *keySample) takeKeys() (keys [][]byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	keys, s.keys, s.copies = s.keys, nil, arena{}
+	s.isFull.Store(false)
+	return keys
+}
+
+// forwardSample prefers the node that the leadership is about to be transferred to.
+func (g *group) forwardSample() {
+	options, keys := &g.service.options, g.sample.takeKeys()
+	if len(keys) == 0 || options.SendWarmHeads == nil {
+		return
+	}
+	successors := g.replica.ListSuccessors()
+	if len(successors) == 0 {
+		return
+	}
+	preferred := options.Maps.Get().Groups[g.id].GetPreferredLeader()
+	position := slices.IndexFunc(successors, func(replicaID uint64) bool { return consensus.NodeOf(replicaID) == preferred })
+	options.SendWarmHeads(consensus.NodeOf(successors[max(position, 0)]), &wire.LookupRequest{GroupId: g.id, Keys: keys})
+}
+
+// WarmHeads serves wire.WarmHeads. It discards the keys that its worker has no time for.
+func (s *Service) WarmHeads(request *wire.LookupRequest, reply func(*wire.Empty, error)) {
+	g, err := s.getGroup(request.GroupId), checkKeys(request.Keys...)
+	if g == nil {
+		err = rpc.NewNotLeaderError(request.GroupId, 0)
+	}
+	if err == nil {
+		g.maintainer.recordStandbyActivity()
+		for keys := range slices.Chunk(request.Keys, standbyJobKeyCount) {
+			s.standbyWorkers.submit(job{fail: func(error) {}, run: func() { _, _, _ = g.machine.readHeads(keys, true) }})
+		}
+	}
+	reply(&wire.Empty{}, err)
+}
+
+func (m *maintainer) recordStandbyActivity() {
+	if m.lastStandbyActivity.Swap(new(m.runtime.Now())) == nil {
+		m.task.Schedule(0)
+	}
+}
+
+func (m *maintainer) isStandby() bool { return m.lastStandbyActivity.Load() != nil }
+
+// maintainStandbyCache runs on a follower.
+func (m *maintainer) maintainStandbyCache() {
+	activeAt, machine := m.lastStandbyActivity.Load(), m.group.machine
+	if activeAt == nil {
+		return
+	}
+	if m.runtime.Now().Sub(*activeAt) >= cacheRetention && m.lastStandbyActivity.CompareAndSwap(activeAt, nil) {
+		machine.clearCache()
+		return
+	}
+	m.task.Schedule(maintenanceInterval)
+	_, standbyCount := m.group.service.countCachingGroups()
+	machine.divideCache(standbyCacheDivisor * max(1, standbyCount))
+	_ = machine.updateFlushedIndex() // After a failure, reads only search more.
+}
