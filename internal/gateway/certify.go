@@ -82,9 +82,8 @@ func (g *Gateway) startStoreRound(w *pendingWrite) {
 	}
 	tasks := make([]storeTask, 0, 3)
 	for _, nodeID := range group.Members {
-		if upCount >= clustermap.MinDomainCount && !current.IsUp(nodeID) {
-			g.damage.add(group.Prefix)
-		} else {
+		// A skipped member needs no report of damage: its return or replacement has a later epoch, and is reconciled.
+		if upCount < clustermap.MinDomainCount || current.IsUp(nodeID) {
 			tasks = append(tasks, storeTask{nodeID, c.upload, slices.Contains(c.holders, nodeID), round})
 		}
 	}

@@ -122,6 +122,19 @@ func TestPutWithOneCopyIsNeverCommitted(t *testing.T) {
 	require.Equal(t, []uint32{body.Prefix{}.Encode()}, heartbeat.DamagedPrefixes)
 }
 
+func TestPutReportsNoDamageForAMemberThatIsNotUp(t *testing.T) {
+	c := startFakeCluster(t, func(c *fakeCluster) {
+		c.onWrite = func(*wire.Write) (wire.WriteStatus, error) { return wire.WriteStatus_WRITE_STATUS_COMMITTED, nil }
+	})
+	suspect := c.gateway.Maps.Get().Nodes[storageIDs[2]].CloneVT()
+	suspect.State = wire.NodeState_NODE_STATE_SUSPECT
+	require.NoError(t, c.gateway.Maps.Apply(&wire.MapDelta{BaseEpoch: 1, Epoch: 2, Nodes: []*wire.Node{suspect}}))
+	require.NoError(t, c.putValue(t, "value", answerTimeout))
+	heartbeat := &wire.HeartbeatRequest{}
+	c.gateway.damage.addToHeartbeat(heartbeat)
+	require.Empty(t, heartbeat.DamagedPrefixes)
+}
+
 func TestRetriesAfterALostReplyAreTheSameWriteAndEndIn504(t *testing.T) {
 	var writes []*wire.Write
 	c := startFakeCluster(t, func(c *fakeCluster) {

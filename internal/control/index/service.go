@@ -38,7 +38,7 @@ type Options struct {
 	Runtime    consensus.Runtime
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
-	// Throttle slows scans.
+	// Throttle slows scans and the warming of caches.
 	Throttle *pace.Throttle
 	// SendWarmHeads sends wire.WarmHeads without blocking.
 	SendWarmHeads func(nodeID uint32, request *wire.LookupRequest)

@@ -13,8 +13,9 @@ import (
 
 const (
 	// A leader forwards at most this many keys per maintenanceInterval, which bounds the standby's work.
-	maxStandbyKeyCount = 4096
-	standbyJobKeyCount = maxStandbyKeyCount / maxQueuedJobsPerThrottledWorker
+	maxStandbyKeyCount   = 4096
+	standbyJobKeyCount   = maxStandbyKeyCount / maxQueuedJobsPerThrottledWorker
+	standbySliceKeyCount = 32
 	// A replica that neither leads nor receives keys keeps its head cache for this long. So an election
 	// that the same node wins, as after each rejoin, does not empty the cache.
 	cacheRetention = time.Minute
@@ -76,10 +77,20 @@ func (s *Service) WarmHeads(request *wire.LookupRequest, reply func(*wire.Empty,
 	if err == nil {
 		g.maintainer.recordStandbyActivity()
 		for keys := range slices.Chunk(request.Keys, standbyJobKeyCount) {
-			s.standbyWorkers.submit(job{fail: func(error) {}, run: func() { _, _, _ = g.machine.readHeads(keys, true) }})
+			s.standbyWorkers.submit(job{fail: func(error) {}, run: func() { g.warmHeads(keys) }})
 		}
 	}
 	reply(&wire.Empty{}, err)
+}
+
+func (g *group) warmHeads(keys [][]byte) {
+	work := g.service.options.Throttle.StartWork()
+	for slice := range slices.Chunk(keys, standbySliceKeyCount) {
+		if _, _, err := g.machine.readHeads(slice, true); err != nil {
+			return
+		}
+		work.Pause()
+	}
 }
 
 func (m *maintainer) recordStandbyActivity() {

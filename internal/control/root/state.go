@@ -33,9 +33,14 @@ func NewState() *State {
 // GetRequiredFloor returns the lowest floor with which a report of a member counts. index selects the
 // placement group, and slot the member.
 func (s *State) GetRequiredFloor(index, slot int) uint64 {
-	group := s.Map.PlacementGroups[index]
-	member := s.Map.Nodes[group.Members[slot]]
-	return max(group.ChangedEpoch, member.RegisteredEpoch, member.ReturnedEpoch, s.Progress[index].DamagedEpoch)
+	return max(s.Map.PlacementGroups[index].ChangedEpoch, s.GetLastLossEpoch(index, slot))
+}
+
+// GetLastLossEpoch returns the last epoch at which a member may have lost or missed bodies. A member that
+// has reconciled since then has nothing to pull after a change of the others, and can wait for the fence.
+func (s *State) GetLastLossEpoch(index, slot int) uint64 {
+	member := s.Map.Nodes[s.Map.PlacementGroups[index].Members[slot]]
+	return max(member.RegisteredEpoch, member.ReturnedEpoch, s.Progress[index].DamagedEpoch)
 }
 
 // IsReconciled reports whether a member is known to hold every body of the placement group.

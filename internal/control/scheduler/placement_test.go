@@ -3,6 +3,7 @@ package scheduler
 import (
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -155,8 +156,13 @@ func TestGroupWithOneLiveMemberGetsAnotherAtOnce(t *testing.T) {
 		var copyCounts []int
 		for _, order := range node.orders {
 			index, _ := s.state.ResolvePrefix(order.Prefix)
-			require.True(t, order.IsRepair)
-			copyCounts = append(copyCounts, s.scheduler.countLiveCopies(index))
+			slot := slices.Index(s.state.Map.PlacementGroups[index].Members, node.record.Id)
+			require.Equal(t, s.state.Progress[index].ReconciledFloors[slot] == 0, order.IsRepair, "only a new member has bodies to pull")
+			copyCount := math.MaxInt
+			if order.IsRepair {
+				copyCount = s.scheduler.countLiveCopies(index)
+			}
+			copyCounts = append(copyCounts, copyCount)
 		}
 		require.NotEmpty(t, copyCounts)
 		require.IsNonDecreasing(t, copyCounts)

@@ -139,10 +139,12 @@ func (s *Scheduler) listOrders(node *observedNode) []*wire.ReconcileOrder {
 		if done >= floor {
 			continue
 		}
-		order := &wire.ReconcileOrder{Prefix: s.state.Map.PlacementGroups[member.index].Prefix, MinEpochFloor: floor, IsRepair: done < required}
+		order := &wire.ReconcileOrder{Prefix: s.state.Map.PlacementGroups[member.index].Prefix, MinEpochFloor: floor}
 		rank := math.MaxInt
-		if order.IsRepair {
+		if order.IsRepair = done < s.state.GetLastLossEpoch(member.index, member.slot); order.IsRepair {
 			rank = s.countLiveCopies(member.index)
+		} else if done < required {
+			rank-- // ahead of the audits, because the group stays degraded until this member reports
 		}
 		ranked = append(ranked, rankedOrder{order, rank})
 	}
