@@ -59,10 +59,10 @@ func concatenateHashes(references []reference) []byte {
 // referenceList holds the references of one placement group.
 type referenceList struct {
 	references []reference // sorted and distinct
-	// fencedSpans are the spans of the snapshots that had applied the pass's floor. A snapshot with a
+	// fencedSnapshots are the snapshots that had applied the pass's floor. A snapshot with a
 	// lower floor contributes references, but may lack a put that is not pinned either.
-	fencedSpans []*wire.Span
-	isComplete  bool
+	fencedSnapshots []*wire.ListReferencesResponse
+	isComplete      bool
 }
 
 // groupAnswer is what one snapshot says about one prefix.
@@ -120,7 +120,7 @@ func (r *Reconciler) extendLists(ctx context.Context, prefixes []body.Prefix, li
 				list.references = append(list.references, reference{body.Hash(encoded), binary.BigEndian.Uint32(encoded[body.HashSize:])})
 			}
 			if answer.snapshot.EpochFloor >= epochFloor {
-				list.fencedSpans = append(list.fencedSpans, answer.snapshot.OwnedSpans...)
+				list.fencedSnapshots = append(list.fencedSnapshots, answer.snapshot)
 			}
 		}
 		slices.SortFunc(list.references, func(a, b reference) int {
@@ -128,14 +128,29 @@ func (r *Reconciler) extendLists(ctx context.Context, prefixes []body.Prefix, li
 			return compareReferences(a, b)
 		})
 		list.references = slices.CompactFunc(list.references, func(a, b reference) bool { return a.hash == b.hash })
-		list.isComplete = coversKeySpace(list.fencedSpans)
 		r.Counters.ListedReferences.Add(int64(len(list.references)))
 	}
+	markCompleteLists(lists)
 	return haveAllAnswered
 }
 
-// coversKeySpace reports whether every index key is in one of spans, which it sorts.
-func coversKeySpace(spans []*wire.Span) bool {
+// markCompleteLists checks each run of lists with the same snapshots once, because they can own thousands of spans.
+func markCompleteLists(lists []*referenceList) {
+	for index, list := range lists {
+		if index > 0 && slices.Equal(list.fencedSnapshots, lists[index-1].fencedSnapshots) {
+			list.isComplete = lists[index-1].isComplete
+		} else {
+			list.isComplete = coversKeySpace(list.fencedSnapshots)
+		}
+	}
+}
+
+// coversKeySpace reports whether one of snapshots owns each index key.
+func coversKeySpace(snapshots []*wire.ListReferencesResponse) bool {
+	var spans []*wire.Span
+	for _, snapshot := range snapshots {
+		spans = append(spans, snapshot.OwnedSpans...)
+	}
 	slices.SortFunc(spans, func(a, b *wire.Span) int { return bytes.Compare(a.Start, b.Start) })
 	var coveredEnd []byte
 	for _, span := range spans {
