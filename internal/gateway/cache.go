@@ -10,7 +10,10 @@ import (
 	"github.com/corvane/certkv/internal/routing"
 )
 
-const cacheRebalanceInterval = 250 * time.Millisecond
+const (
+	cacheRebalanceInterval = 250 * time.Millisecond
+	maxSmallBodySize       = 8 << 10
+)
 
 // A miss has a fixed cost besides its bytes, so a byte of a small body saves more than a byte of a large
 // one. Eviction by frequency alone ignores that: it lets one large body displace hundreds of small ones.
@@ -18,13 +21,14 @@ const cacheRebalanceInterval = 250 * time.Millisecond
 var cacheClasses = [...]struct {
 	maxSize int
 	percent uint64
-}{{8 << 10, 40}, {64 << 10, 40}, {math.MaxInt, 20}}
+}{{maxSmallBodySize, 40}, {64 << 10, 40}, {math.MaxInt, 20}}
 
 // bodyCache holds verified bodies. They are immutable, so nothing is ever invalidated. It says nothing
 // about what storage nodes hold: a put always stores its body.
 type bodyCache struct {
 	capacityBytes uint64
 	classes       [len(cacheClasses)]cacheClass
+	keys          *keyBodies
 	limits        [len(cacheClasses)]uint64 // used only by rebalance
 }
 
@@ -32,7 +36,7 @@ func newBodyCache(capacityBytes int64) (*bodyCache, error) {
 	if capacityBytes <= 0 {
 		return nil, fmt.Errorf("cache size is %d bytes; expected a positive number", capacityBytes)
 	}
-	c := &bodyCache{capacityBytes: uint64(capacityBytes)}
+	c := &bodyCache{capacityBytes: uint64(capacityBytes), keys: newKeyBodies(uint64(capacityBytes))}
 	c.classes = [...]cacheClass{newSmallBodies(c.capacityBytes), newLargeBodies(), newLargeBodies()}
 	c.rebalance()
 	return c, nil

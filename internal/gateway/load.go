@@ -29,6 +29,9 @@ type loadedBody struct {
 func (o *Operation) loadBody(head *wire.Head) ([]byte, error) {
 	g, hash := o.gateway, body.Hash(head.Hash)
 	o.releaseBody()
+	if head.Size > maxSmallBodySize {
+		g.cache.noteCurrentBody(o.lookup.indexKey, hash, int(head.Size))
+	}
 	data, isCached := g.cache.get(hash, int(head.Size))
 	if isCached {
 		g.metrics.cacheHits.Inc()

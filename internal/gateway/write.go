@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -83,10 +84,14 @@ func (g *Gateway) newPut(tenant clustermap.Account, key []byte, upload *Upload, 
 
 func (o *Operation) finishPut(w *pendingWrite) (*wire.WriteResult, error) {
 	result, err := o.finishWrite(w)
-	if upload := w.certification.upload; err == nil && len(upload.Data) <= maxWriteThroughBytes {
-		o.gateway.cache.add(upload.Hash, upload.Data)
+	if err != nil {
+		return result, err
 	}
-	return result, err
+	upload, cache := w.certification.upload, o.gateway.cache
+	if cache.noteCurrentBody(w.write.Key, upload.Hash, len(upload.Data)); len(upload.Data) <= maxWriteThroughBytes {
+		cache.add(upload.Hash, upload.Data)
+	}
+	return result, nil
 }
 
 // Delete removes the key. An absent key is a success.
@@ -95,6 +100,9 @@ func (o *Operation) Delete(key []byte, options WriteOptions) error {
 	err := identifyWrite(&w.write, o.tenant, key, options)
 	if err == nil {
 		_, err = o.commitWrite(w)
+	}
+	if err == nil {
+		o.gateway.cache.noteCurrentBody(w.write.Key, body.Hash{}, 0)
 	}
 	return err
 }
