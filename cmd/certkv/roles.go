@@ -83,6 +83,7 @@ func newRoleCommand(role credentials.Role, summary, defaultListenAddress string,
 			handler := slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel})
 			config.Logger = slog.New(handler).With("node", config.Credentials.Identity.Name)
 			config.Logger.Info("starting", "role", role, "listen", config.ListenAddress, "version", getVersion())
+			tuning.ShortenTimeSlice()
 			if err := run(command.Context(), config); err != nil {
 				return err
 			}

@@ -49,3 +49,30 @@ func TestSmallBodiesKeepWhatIsReadAndStayWithinTheirLimit(t *testing.T) {
 	cache.setLimit(capacity / 2)
 	require.EqualValues(t, capacity/2, cache.getUsedBytes())
 }
+
+func TestOverwriteAndDeleteEvictOnlyTheKeysOwnBody(t *testing.T) {
+	cache, err := newBodyCache(DefaultCacheBytes)
+	require.NoError(t, err)
+	const size = 100 << 10
+	store := func(key string, hash body.Hash) {
+		cache.noteCurrentBody([]byte(key), hash, size)
+		cache.add(hash, make([]byte, size))
+	}
+	isCached := func(hash body.Hash) bool {
+		_, ok := cache.get(hash, size)
+		return ok
+	}
+	first, second, other := body.Hash{1}, body.Hash{2}, body.Hash{3}
+	store("other", other)
+	store("key", first)
+	store("key", first)
+	require.True(t, isCached(first))
+
+	store("key", second)
+	require.False(t, isCached(first))
+	require.True(t, isCached(second))
+
+	cache.noteCurrentBody([]byte("key"), body.Hash{}, 0)
+	require.False(t, isCached(second))
+	require.True(t, isCached(other))
+}
