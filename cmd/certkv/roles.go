@@ -22,7 +22,7 @@ func newControlCommand() *cobra.Command {
 	var options control.Options
 	command := newRoleCommand(credentials.RoleControl, "Run a control node", "127.0.0.1:7500", func(ctx context.Context, config node.Config) error {
 		tuning.UseHugePages(2 << 30)
-		tuning.SetHeadroom(50, 64<<20)
+		tuning.SetHeadroom(150, 64<<20) // Scans replace the block cache quickly, and marking it takes tens of milliseconds.
 		tuning.RelaxTimers()
 		return control.Run(ctx, config, options)
 	})

@@ -24,7 +24,7 @@ var (
 	controlNodeCount = flag.Int("control-nodes", 5, "number of control nodes and of domains")
 	storageNodeCount = flag.Int("storage-nodes", 10, "number of storage nodes")
 	requestRate      = flag.Int("rate", 8000, "requests per second")
-	phaseDuration    = flag.Duration("duration", 20*time.Second, "longest measurement of one phase; 0 only creates the copy")
+	phaseDuration    = flag.Duration("duration", 30*time.Second, "unit of the phases' lengths; 0 only creates the copy")
 	serverCores      = flag.String("server-cores", "0-15", "cores of the cluster, for taskset")
 	generatorCores   = flag.String("generator-cores", "16-19", "cores of the load generator, for taskset")
 )

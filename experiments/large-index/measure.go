@@ -43,12 +43,10 @@ type benchReport struct {
 
 func measurePhases() {
 	runCommand("cluster", "up", "--detach")
-	measurePhase("compaction and scan", func() {
-		waitUntil(func() bool { return readStatus().PlacementGroups.Degraded == 0 })
-		waitForCompactions()
-	})
-	measurePhase("no background work", func() { time.Sleep(*phaseDuration) })
-	measurePhase("scan", func() { runCommand("reconcile") })
+	measurePhase("compaction and scan", *phaseDuration, func() { waitUntil(func() bool { return readStatus().PlacementGroups.Degraded == 0 }) })
+	measurePhase("compaction", 2**phaseDuration, waitForCompactions)
+	measurePhase("no background work", *phaseDuration/2, func() { time.Sleep(*phaseDuration / 2) })
+	measurePhase("scan", *phaseDuration, func() { runCommand("reconcile") })
 	status := readStatus()
 	group := status.Groups[1]
 	fmt.Printf("%d keys, %d missing bodies, %d bytes per key\n", group.KeyCount, status.MissingBodyCount, measureTableBytes(group.Leader)/int64(group.KeyCount))
@@ -57,22 +55,22 @@ func measurePhases() {
 	runCommand("cluster", "stop-node", emptied)
 	check(os.RemoveAll(filepath.Join(*clusterDirectory, "data", emptied)))
 	runCommand("cluster", "start-node", emptied)
-	measurePhase("snapshot", func() { waitUntil(func() bool { return countLogLines("installed a snapshot") >= 2 }) })
+	measurePhase("snapshot", 2**phaseDuration, func() { waitUntil(func() bool { return countLogLines("installed a snapshot") >= 2 }) })
 
 	runCommand("group", "add")
-	measurePhase("range moves", func() { time.Sleep(*phaseDuration) })
+	measurePhase("range moves", 3**phaseDuration, func() { time.Sleep(3 * *phaseDuration) })
 	fmt.Printf("the new group has %d keys after %d finished moves\n", readStatus().Groups[2].KeyCount, countLogLines("moved a range"))
 }
 
-// measurePhase prints the latencies of the requests that were scheduled while work ran, up to phaseDuration.
-func measurePhase(name string, work func()) {
+// measurePhase prints the latencies of the requests that were scheduled while work ran, for at most limit.
+func measurePhase(name string, limit time.Duration, work func()) {
 	start, workDuration := time.Now().Add(startDelay), make(chan time.Duration, 1)
 	time.AfterFunc(startDelay, func() {
 		work()
 		workDuration <- time.Since(start)
 	})
 	var report benchReport
-	check(json.Unmarshal(readOutput(newBenchCommand("--json", "--rate", strconv.Itoa(*requestRate), "--duration", phaseDuration.String(),
+	check(json.Unmarshal(readOutput(newBenchCommand("--json", "--rate", strconv.Itoa(*requestRate), "--duration", limit.String(),
 		"--warmup", "2s", "--verify-keys", "1000", "--start-at", start.Add(-2*time.Second).Format(time.RFC3339Nano))), &report))
 	duration, measurement := <-workDuration, report.Measurements[0]
 	var gets, writes []encodedHistogram
@@ -103,11 +101,11 @@ func waitUntil(isDone func() bool) {
 	}
 }
 
-// waitForCompactions returns once no replica has written a table for 2 s.
+// waitForCompactions returns once no replica has written a table for 5 s.
 func waitForCompactions() {
 	waitUntil(func() bool {
 		for _, store := range findStores(indexGroupID) {
-			if time.Since(must(os.Stat(store)).ModTime()) < 2*time.Second {
+			if time.Since(must(os.Stat(store)).ModTime()) < 5*time.Second {
 				return false
 			}
 		}

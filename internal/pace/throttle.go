@@ -16,7 +16,7 @@ const (
 	backgroundShare    = 0.25
 )
 
-// Throttle limits the background work of a process to a quarter of its cores, in short slices. The Go
+// Throttle limits the background work that uses it to a quarter of the cores, in short slices. The Go
 // scheduler has no priorities: it preempts a goroutine only after 10 ms, and polls the network no sooner while
 // all cores are busy. A nil Throttle never pauses. See journal/background-work.md.
 type Throttle struct {
@@ -29,7 +29,7 @@ type Throttle struct {
 	resumeAt time.Time
 }
 
-// NewThrottle returns the Throttle of a process that may use coreCount cores.
+// NewThrottle returns a Throttle for a process that may use coreCount cores.
 func NewThrottle(coreCount int) *Throttle {
 	return &Throttle{coreCount: backgroundShare * float64(coreCount), now: time.Now, sleep: time.Sleep}
 }
@@ -56,7 +56,7 @@ func (w *Work) CountStep() {
 	}
 }
 
-// Pause ends the current slice, and sleeps if the process has exceeded its share. The caller holds no lock.
+// Pause ends the current slice, and sleeps if the work has exceeded its share. The caller holds no lock.
 func (w *Work) Pause() {
 	t := w.throttle
 	if t == nil {

@@ -37,6 +37,7 @@ type state struct {
 	epochFloor   uint64
 	ownership    *wire.Ownership // immutable
 	resultCount  int
+	keyCount     uint64
 }
 
 func (s *state) getOwnedSpans() keyspan.Set { return s.ownership.Spans }
@@ -185,6 +186,7 @@ func (m *machine) Commit(commitBatch func() error) error {
 // publish requires commitMutex.
 func (m *machine) publish(updateCache func()) {
 	m.next.resultCount = m.results.countResults()
+	m.next.keyCount = m.tenants.getTotalUsage().keyCount
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	updateCache()

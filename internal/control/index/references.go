@@ -21,18 +21,21 @@ const (
 func (s *Service) ListReferences(request *wire.ListReferencesRequest, reply func(*wire.ListReferencesResponse, error)) {
 	serveScan(s, request.GroupId, reply, func(read *snapshot) (*wire.ListReferencesResponse, error) {
 		response := &wire.ListReferencesResponse{EpochFloor: read.epochFloor, OwnedSpans: read.getOwnedSpans()}
-		byteCount, expectedBytes := 0, 0
+		byteCount := 0
+		var spare []byte
 		for _, encoded := range request.Prefixes {
 			prefix, err := body.DecodePrefix(encoded)
 			if err != nil {
 				return nil, rpc.Errorf(rpc.CodeInvalid, "%v", err)
 			}
-			references, err := read.appendReferences(make([]byte, 0, expectedBytes), prefix)
+			if spare == nil {
+				spare = make([]byte, 0, estimateReplyBytes(read.keyCount, prefix, len(request.Prefixes)))
+			}
+			references, err := read.appendReferences(spare, prefix)
 			if err != nil {
 				return nil, err
 			}
-			// Hashes are uniform, so the lists have similar lengths.
-			response.References, expectedBytes = append(response.References, references), len(references)+len(references)/8
+			response.References, spare = append(response.References, references), references[len(references):]
 			if byteCount += len(references); byteCount >= maxReferenceBytes {
 				break
 			}
@@ -40,6 +43,12 @@ func (s *Service) ListReferences(request *wire.ListReferencesRequest, reply func
 		s.metrics.scannedReferences.Add(float64(byteCount / referenceSize))
 		return response, nil
 	})
+}
+
+// estimateReplyBytes sizes one buffer for all lists, whose growth would otherwise be a quarter of a scan's garbage.
+func estimateReplyBytes(keyCount uint64, prefix body.Prefix, prefixCount int) uint64 {
+	listBytes := min((keyCount+keyCount/16)>>prefix.Length*referenceSize, 2*maxReferenceBytes)
+	return min(listBytes*uint64(prefixCount), maxReferenceBytes+listBytes)
 }
 
 // appendReferences appends each hash with prefix that an owned key refers to, once. Its work is bounded by

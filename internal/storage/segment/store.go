@@ -91,6 +91,9 @@ func (s *Store) List(prefix body.Prefix) []body.Hash {
 			s.mutex.RLock()
 			hashes, more = s.index.appendHashes(hashes, prefix, getShardKey(&firstHash)+shardIndex, start, start+lockedBatchSize)
 			s.mutex.RUnlock()
+			if cap(hashes)-len(hashes) < min(len(hashes), 2*lockedBatchSize) {
+				hashes = slices.Grow(hashes, len(hashes)) // append would grow it by only a quarter, under the lock
+			}
 			work.Pause()
 		}
 	}
