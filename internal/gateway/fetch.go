@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/corvane/certkv/internal/body"
@@ -22,8 +21,6 @@ const (
 	maxBatchedFetchSize = 64 << 10
 	maxBatchBytes       = 1 << 20
 	transferTimeout     = 5 * time.Second
-
-	minHedgeDelay = 3 * time.Millisecond
 )
 
 // estimateTransferTime assumes a slow 32 MB/s, because giving up on a transfer repeats it.
@@ -51,7 +48,7 @@ func (g *Gateway) fetchBody(head *wire.Head, deadline time.Time) ([]byte, error)
 	hash, size := body.Hash(head.Hash), int(head.Size)
 	sources := g.listSources(g.Maps.Get(), head)
 	results := make(chan fetchResult, len(sources))
-	hedgeDelay := max(minHedgeDelay, 4*g.fetchLatency.get()) + estimateTransferTime(size)
+	hedgeDelay := g.fetchLatencies.getHedgeDelay(size)
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
 	lastErr := errNoCopy
@@ -129,8 +126,15 @@ func (g *Gateway) isSlowSource(nodeID uint32) bool {
 	return isSlow
 }
 
+func selectFetchLane(size int) rpc.Lane {
+	if size > maxBatchedFetchSize {
+		return rpc.LaneBulk
+	}
+	return rpc.LaneData
+}
+
 func (g *Gateway) startFetch(task fetchTask) {
-	if task.size > maxBatchedFetchSize {
+	if selectFetchLane(task.size) == rpc.LaneBulk {
 		g.sendFetchRequest(rpc.LaneBulk, task.nodeID, []fetchTask{task})
 	} else {
 		g.fetches.add(task)
@@ -150,9 +154,6 @@ func (g *Gateway) sendFetchRequest(lane rpc.Lane, nodeID uint32, tasks []fetchTa
 	start := time.Now()
 	wire.FetchBodies.On(lane).StartDownload(g.Client, g.Maps.Get().GetTarget(nodeID), request, nil, transferTimeout, func(response *wire.FetchBodiesResponse, attachment *rpc.AttachmentReader, err error) {
 		g.health.record(nodeID, err == nil)
-		if err == nil && lane == rpc.LaneData {
-			g.fetchLatency.observe(time.Since(start))
-		}
 		sizes := response.GetSizes()
 		for index, task := range tasks {
 			result := fetchResult{nodeID: nodeID, err: cmp.Or(err, errNoCopy)}
@@ -162,15 +163,8 @@ func (g *Gateway) sendFetchRequest(lane rpc.Lane, nodeID uint32, tasks []fetchTa
 			}
 			task.results <- result
 		}
+		if err == nil {
+			g.fetchLatencies[lane].observe(time.Since(start))
+		}
 	})
-}
-
-// latencyAverage is a moving average that one slow node cannot raise much. Lost updates are harmless.
-type latencyAverage struct{ nanoseconds atomic.Int64 }
-
-func (a *latencyAverage) get() time.Duration { return time.Duration(a.nanoseconds.Load()) }
-
-func (a *latencyAverage) observe(latency time.Duration) {
-	mean := a.get()
-	a.nanoseconds.Store(int64(mean + (min(latency, 4*mean+minHedgeDelay)-mean)/64))
 }

@@ -46,8 +46,8 @@ type Gateway struct {
 	damage    damageSet
 	metrics   *metrics
 	// settledEpoch is an epoch that the other nodes have had time to learn.
-	settledEpoch atomic.Uint64
-	fetchLatency latencyAverage
+	settledEpoch   atomic.Uint64
+	fetchLatencies laneLatencies
 }
 
 // Start returns a gateway whose background work runs until base is closed.
