@@ -200,7 +200,7 @@ func (g *Gateway) sendStoreRequest(lane rpc.Lane, nodeID uint32, tasks []storeTa
 		}
 	}
 	progressTimer := g.watchRounds(tasks)
-	wire.StoreBodies.On(lane).Start(g.Client, g.Maps.Get().GetTarget(nodeID), request, attachments, answerTimeout, func(response *wire.StoreBodiesResponse, _ []byte, err error) {
+	wire.StoreBodies.On(lane).Start(g.Client, g.Maps.Get().GetTarget(nodeID), request, attachments, answerTimeout, func(response *wire.StoreBodiesResponse, err error) {
 		progressTimer.Stop()
 		if err == nil && len(response.Results) != len(tasks) {
 			err = fmt.Errorf("%d results for %d bodies", len(response.Results), len(tasks))

@@ -83,7 +83,7 @@ func (g *Gateway) verifyFetch(result fetchResult, hash body.Hash) error {
 		g.Logger.Warn("storage node returned a corrupt body", "node_id", result.nodeID, "error", err)
 		// The node re-hashes its copy, which drops it and starts its repair.
 		wire.VerifyBody.Start(g.Client, g.Maps.Get().GetTarget(result.nodeID), &wire.VerifyBodyRequest{Hash: hash[:]}, nil, transferTimeout,
-			func(*wire.VerifyBodyResponse, []byte, error) {})
+			func(*wire.VerifyBodyResponse, error) {})
 	}
 	return err
 }

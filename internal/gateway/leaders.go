@@ -66,7 +66,7 @@ func startLeaderCall[Q, R any, PQ rpc.Message[Q], PR rpc.Message[R]](t *leaderTr
 	t.mutex.Lock()
 	t.calls[call] = struct{}{}
 	t.mutex.Unlock()
-	method.Start(t.router.Client, target, request, nil, max(time.Until(deadline), minLeaderCallTimeout), func(response PR, _ []byte, err error) {
+	method.Start(t.router.Client, target, request, nil, max(time.Until(deadline), minLeaderCallTimeout), func(response PR, err error) {
 		t.mutex.Lock()
 		_, isActive := t.calls[call]
 		delete(t.calls, call)
@@ -129,7 +129,7 @@ func (t *leaderTracker) probeReplica(groupID uint32, silent rpc.Target) {
 		return
 	}
 	probed := current.GetTarget(clustermap.GetReplicaNodeID(others[rand.IntN(len(others))]))
-	wire.Commit.Start(t.router.Client, probed, &wire.CommitRequest{GroupId: groupID}, nil, leaderProbeTimeout, func(_ *wire.CommitResponse, _ []byte, err error) {
+	wire.Commit.Start(t.router.Client, probed, &wire.CommitRequest{GroupId: groupID}, nil, leaderProbeTimeout, func(_ *wire.CommitResponse, err error) {
 		leaderID := probed.NodeID
 		if err != nil {
 			leaderID = rpc.Classify(err).LeaderNodeID

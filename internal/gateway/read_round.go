@@ -94,7 +94,7 @@ func (r *readRound) selectWitnesses(current *clustermap.Map, batch *lookupBatch,
 
 func (g *Gateway) requestTerms(current *clustermap.Map, nodeID uint32, done func([]*wire.ReplicaTerm)) {
 	start := time.Now()
-	wire.GetTerms.Start(g.Client, current.GetTarget(nodeID), &wire.Empty{}, nil, termTimeout, func(response *wire.GetTermsResponse, _ []byte, err error) {
+	wire.GetTerms.Start(g.Client, current.GetTarget(nodeID), &wire.Empty{}, nil, termTimeout, func(response *wire.GetTermsResponse, err error) {
 		g.health.record(nodeID, len(response.GetReplicas()) > 0 && err == nil)
 		if err == nil {
 			g.rounds.roundTrip.observe(time.Since(start))

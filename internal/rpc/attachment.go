@@ -29,12 +29,6 @@ func (r *AttachmentReader) Read(destination []byte) (int, error) {
 	return count, r.err
 }
 
-func (r *AttachmentReader) readRest() ([]byte, error) {
-	data := make([]byte, r.remainingBytes)
-	_, err := io.ReadFull(r, data)
-	return data, err
-}
-
 // discardRest advances to the next frame. It fails if any read of the attachment has failed.
 func (r *AttachmentReader) discardRest() error {
 	if r.remainingBytes > 0 {

@@ -81,15 +81,9 @@ func decodeMessage[T any, P Message[T]](name string, encoded []byte, code Code) 
 // otherwise on the connection's reader, so done must not block. request is encoded before Start
 // returns and before done is called. attachments must never be modified, because a call can time out while they are queued.
 func (m Method[Q, R, PQ, PR]) Start(client *Client, target Target, request PQ, attachments [][]byte, timeout time.Duration,
-	done func(response PR, attachment []byte, err error),
+	done func(response PR, err error),
 ) {
-	m.StartDownload(client, target, request, attachments, timeout, func(response PR, reader *AttachmentReader, err error) {
-		var attachment []byte
-		if err == nil {
-			attachment, err = reader.readRest()
-		}
-		done(response, attachment, err)
-	})
+	m.StartDownload(client, target, request, attachments, timeout, func(response PR, _ *AttachmentReader, err error) { done(response, err) })
 }
 
 // StartDownload is Start for a caller that reads the response's attachment itself, which it may do only
@@ -113,7 +107,8 @@ func (m Method[Q, R, PQ, PR]) Exchange(ctx context.Context, client *Client, targ
 	connection := client.getConnection(target, m.lane)
 	callID := connection.startCall(m.id, request, attachments, 0, func(message []byte, reader *AttachmentReader, err error) {
 		if encoded = message; err == nil {
-			attachment, err = reader.readRest()
+			attachment = make([]byte, reader.Len())
+			_, err = io.ReadFull(reader, attachment)
 		}
 		finished <- err
 	})

@@ -123,7 +123,7 @@ func TestFailuresStateWhetherTheRequestMayHaveTakenEffect(t *testing.T) {
 	client := newClient(t, f.authority, credentials.RoleGateway)
 	failures := make(chan *rpc.Error, 1)
 	start := func(client *rpc.Client, request *wire.Span, timeout time.Duration) {
-		echo.Start(client, f.target, request, nil, timeout, func(_ *wire.Span, _ []byte, err error) { failures <- rpc.Classify(err) })
+		echo.Start(client, f.target, request, nil, timeout, func(_ *wire.Span, err error) { failures <- rpc.Classify(err) })
 	}
 
 	start(client, &wire.Span{Start: []byte("x")}, time.Minute)

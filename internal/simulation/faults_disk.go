@@ -67,7 +67,7 @@ func (w *world) corruptCopy() {
 		return
 	}
 	hash := pickElement(w, listSortedHashes(n.copies))
-	value, err := n.process.storage.store.Read(hash, nil)
+	value, err := n.process.storage.store.Read(hash)
 	if err != nil {
 		return // The copy was corrupt already.
 	}

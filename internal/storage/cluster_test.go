@@ -381,7 +381,7 @@ func (m *memoryStore) Has(hash body.Hash) bool {
 
 func (m *memoryStore) Size(hash body.Hash) (int, bool) { return len(m.bodies[hash]), m.Has(hash) }
 
-func (m *memoryStore) Read(hash body.Hash, _ []byte) ([]byte, error) {
+func (m *memoryStore) Read(hash body.Hash) ([]byte, error) {
 	if !m.Has(hash) {
 		return nil, segment.ErrNotFound
 	}
@@ -389,7 +389,7 @@ func (m *memoryStore) Read(hash body.Hash, _ []byte) ([]byte, error) {
 }
 
 func (m *memoryStore) Verify(hash body.Hash) (int, error) {
-	data, err := m.Read(hash, nil)
+	data, err := m.Read(hash)
 	return len(data), err
 }
 

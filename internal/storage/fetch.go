@@ -68,7 +68,7 @@ func (s *Service) FetchBodies(ctx context.Context, request *wire.FetchBodiesRequ
 			continue
 		}
 		sizes[index] = wire.SizeAbsent
-		if data, err := s.config.Store.Read(body.Hash(request.Hashes[index*body.HashSize:]), nil); s.checkRead(err) {
+		if data, err := s.config.Store.Read(body.Hash(request.Hashes[index*body.HashSize:])); s.checkRead(err) {
 			sizes[index], attachments.Bodies = int32(len(data)), append(attachments.Bodies, data)
 		}
 	}

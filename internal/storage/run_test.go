@@ -307,7 +307,7 @@ func TestShutdownFinishesRequests(t *testing.T) {
 	results := make(chan error, requestCount)
 	for range requestCount {
 		wire.FetchBodies.Start(f.gateway, started.getTarget(), &wire.FetchBodiesRequest{Hashes: value.Hash[:]}, nil, waitTimeout,
-			func(_ *wire.FetchBodiesResponse, _ []byte, err error) { results <- err })
+			func(_ *wire.FetchBodiesResponse, err error) { results <- err })
 	}
 	require.NoError(t, <-results)
 	started.stop()

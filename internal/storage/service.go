@@ -37,8 +37,8 @@ const (
 type BodyStore interface {
 	reconcile.Store
 	Size(hash body.Hash) (size int, found bool)
-	// Read returns a slice from buffer.Get if destination is nil. It drops a copy that fails its checksum.
-	Read(hash body.Hash, destination []byte) ([]byte, error)
+	// Read returns a slice from buffer.Get. It drops a copy that fails its checksum.
+	Read(hash body.Hash) ([]byte, error)
 	// Verify re-hashes a copy, and drops it if it is corrupt.
 	Verify(hash body.Hash) (size int, err error)
 }

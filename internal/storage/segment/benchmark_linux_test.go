@@ -61,7 +61,7 @@ func BenchmarkPutAndRead(b *testing.B) {
 			reportCPUTime(b, start, bodyCount, "put-cpu-us/body")
 			start = getCPUTime(b)
 			for _, number := range rand.Perm(bodyCount) {
-				data, err := store.Read(makeNumberedHash(number), nil)
+				data, err := store.Read(makeNumberedHash(number))
 				if err != nil {
 					b.Fatal(err)
 				}

@@ -91,7 +91,7 @@ func TestCorruptCopyIsDroppedAndReplaced(t *testing.T) {
 		store := openStore(t, options)
 		detectors := []func(Body){
 			func(value Body) {
-				_, err := store.Read(value.Hash, nil)
+				_, err := store.Read(value.Hash)
 				requireErrorIs(t, err, body.ErrCorrupt)
 			},
 			func(value Body) {
@@ -133,7 +133,7 @@ func TestCompactionErasesCorruptCopies(t *testing.T) {
 	requireNoError(t, store.Put(bodies))
 	corruptBody(t, store, bodies[0])
 	corruptBody(t, store, bodies[1])
-	_, err := store.Read(bodies[0].Hash, nil)
+	_, err := store.Read(bodies[0].Hash)
 	requireErrorIs(t, err, body.ErrCorrupt)
 	requireNoError(t, store.Compact(nil))
 	closeStore(t, store)
@@ -186,7 +186,7 @@ func TestMissingFileCountsAsCorrupt(t *testing.T) {
 		requireNoError(t, store.Put([]Body{value}))
 		path, _, _ := locateBody(t, store, value)
 		requireNoError(t, store.options.FS.Remove(path))
-		_, err := store.Read(value.Hash, nil)
+		_, err := store.Read(value.Hash)
 		requireErrorIs(t, err, body.ErrCorrupt)
 	}
 }

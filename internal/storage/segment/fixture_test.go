@@ -110,7 +110,7 @@ func requireBodies(t reporter, store *Store, bodies []Body) {
 func findLostBodies(t reporter, store *Store, bodies []Body) (lost []Body) {
 	t.Helper()
 	for _, value := range bodies {
-		data, err := store.Read(value.Hash, nil)
+		data, err := store.Read(value.Hash)
 		if (errors.Is(err, ErrNotFound) || errors.Is(err, body.ErrCorrupt)) && !store.Has(value.Hash) {
 			lost = append(lost, value)
 			continue

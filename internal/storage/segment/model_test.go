@@ -43,7 +43,7 @@ func (m *model) restart(t *rapid.T) {
 	m.store = openStore(t, makeOptions(m.memory))
 	// Deleted copies may reappear.
 	for _, value := range m.pool {
-		if _, err := m.store.Read(value.Hash, nil); err == nil {
+		if _, err := m.store.Read(value.Hash); err == nil {
 			m.present[value.Hash] = value
 		} else if !errors.Is(err, body.ErrCorrupt) {
 			requireErrorIs(t, err, ErrNotFound)

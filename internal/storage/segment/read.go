@@ -22,17 +22,12 @@ func (r *recentReads) noteRead(hash body.Hash) (isRepeated bool) {
 	return r[binary.LittleEndian.Uint32(hash[12:])%uint32(len(r))].Swap(tag) == tag
 }
 
-// Read returns a body whose checksum matched. It fills destination if its capacity suffices, and
-// otherwise (with nil, for example) a slice from buffer.Get. The error wraps ErrNotFound, or
-// body.ErrCorrupt if the copy was damaged and has been dropped from the index.
-func (s *Store) Read(hash body.Hash, destination []byte) ([]byte, error) {
+// Read returns a body whose checksum matched, in a slice from buffer.Get. The error wraps ErrNotFound,
+// or body.ErrCorrupt if the copy was damaged and has been dropped from the index.
+func (s *Store) Read(hash body.Hash) ([]byte, error) {
 	_, data, pooled, err := s.readBody(hash, true)
 	if err != nil {
 		return nil, err
-	}
-	if destination != nil && cap(destination) >= len(data) {
-		defer buffer.Put(pooled)
-		return append(destination[:0], data...), nil
 	}
 	// The result must start where the pooled slice starts, so that buffer.Put accepts it.
 	if cap(data) != cap(pooled) {

@@ -22,7 +22,7 @@ func TestBodyInThePageCacheIsReadFromThereAfterItsReadIsForgotten(t *testing.T) 
 		t.Skipf("the test needs cachestat and direct writes: error %v, %d cached pages", err, status.Cache)
 	}
 	require.False(t, store.prefersPageCache(stored), "first read")
-	_, err = store.Read(stored.hash, nil)
+	_, err = store.Read(stored.hash)
 	require.NoError(t, err)
 	store.recentReads = recentReads{}
 	require.True(t, store.prefersPageCache(stored))

@@ -52,22 +52,6 @@ func TestBodiesOfEverySizeSurviveRestart(t *testing.T) {
 	})
 }
 
-func TestReadFillsDestination(t *testing.T) {
-	t.Parallel()
-	store := openStore(t, makeOptions(vfs.NewMem()))
-	defer closeStore(t, store)
-	value := makeBody(1, 100)
-	requireNoError(t, store.Put([]Body{value}))
-	for _, capacity := range []int{99, 100} {
-		destination := make([]byte, 1, capacity)
-		data, err := store.Read(value.Hash, destination)
-		requireNoError(t, err)
-		if isShared := &data[0] == &destination[0]; !bytes.Equal(data, value.Data) || isShared != (capacity == 100) {
-			t.Fatalf("capacity %d: wrong bytes or isShared=%t", capacity, isShared)
-		}
-	}
-}
-
 func TestOpenRefusesWrongDirectory(t *testing.T) {
 	t.Parallel()
 	newerIdentity := identity{}.appendTo(nil)
@@ -136,7 +120,7 @@ func TestCloseInterruptsCompaction(t *testing.T) {
 	deleteBodies(t, store, deleted)
 	requireErrorIs(t, store.Compact(func(int) error { return store.Close() }), ErrClosed)
 
-	_, readErr := store.Read(bodies[0].Hash, nil)
+	_, readErr := store.Read(bodies[0].Hash)
 	_, deleteErr := store.Delete(getHashes(bodies))
 	for _, err := range []error{readErr, deleteErr, store.Put(bodies), store.Scrub(0, nil), store.Close()} {
 		requireErrorIs(t, err, ErrClosed)
@@ -303,7 +287,7 @@ func TestConcurrentOperationsKeepBodies(t *testing.T) {
 func verifyReadable(store *Store, bodies []Body) error {
 	listed := store.List(body.Prefix{})
 	for _, value := range bodies {
-		data, err := store.Read(value.Hash, nil)
+		data, err := store.Read(value.Hash)
 		if err != nil {
 			return err
 		}
