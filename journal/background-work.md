@@ -1,0 +1,46 @@
+# Background work in a large index group
+
+## Problem
+
+With 15 million keys, get p99 was 16 to 50 ms during scans, snapshots and range moves. The limit is 10 ms.
+
+The Go scheduler has no priorities. It preempts a goroutine after 10 ms, and while every thread has work it polls the network only that often. A control node with 2 threads
+ran two compactions, a flush, a scan of 4 MiB and a snapshot without any pause. A storage node ran three passes that each list, sort and look up over 100,000 hashes.
+
+## Options
+
+| option | judgement |
+|---|---|
+| `runtime.Gosched` in the loops | Reasoned: the scheduler takes the yielding goroutine back before it polls the network. |
+| Background threads with a low kernel priority | Reasoned: a descheduled thread keeps its share of `GOMAXPROCS`, and delays every collection. |
+| A pause after each job, as scans had | It halves the CPU time, but a job still holds a thread for tens of milliseconds. |
+| **Slices of 0.5 ms, and sleeps that keep the sum at a quarter of the cores** | `pace.Throttle` |
+
+- Compactions are throttled in the writes of their tables. They run freely once 6 consecutive flushes have ended during a compaction, so the throttle cannot stall writes.
+- Scans first shared one throttle with compactions. They have their own now, because a node with ten compacting replicas would have starved a repair (reasoned).
+- A received snapshot is written as tables of the last level. Before, it passed through memtables and flushes, a second busy thread.
+- A move copies and purges 256 heads at a time, at about 20,000 a second. The change log is still copied at full speed, or a busy range could never catch up.
+
+## Measurements
+
+`experiments/large-index` with 14 million keys, 5 voters with 3 threads each, 10 storage nodes and 8,000 requests/s. Each cell is the get p99 in ms of the median second
+and of the whole window of up to 10 s, from one run. In the cells with a star the generator's own lag had a p99 of 3 to 55 ms, because the host took the cores away.
+
+| | compaction and scan | scan | snapshot | range move | compaction ends after |
+|---|--:|--:|--:|--:|--:|
+| Before | 55, 85 * | 8.7, 14 * | 11, 23 * | 6.8, 81 * | 36 s |
+| Throttled, except compactions and storage nodes | 46, 52 | 14, 36 * | 19, 20 * | 4.0, 5.3 | 26 s |
+| All throttled | 15, 15 | 9.6, 72 * | 6.0, 6.3 | not run | 88 s |
+| All throttled, `GOGC=600` in every process | 5.4, 5.4 | 5.9, 6.0 | 3.9, 4.1 | not run | 87 s |
+
+Only the first column compares undisturbed runs. It shows that throttling the index's scans alone is not enough, and that garbage collection was the rest.
+Without cgo, Pebble's block cache is on the Go heap. A scan allocates every block that it reads, and a mark took 20 ms of CPU time or more, about once a second.
+Pebble cannot read past its cache, so the control node's heap now grows by 150% between collections in place of 50%, and reply buffers are sized in advance.
+That costs up to one more live heap of memory. These two changes were not measured apart; docs/scale.md has the final run.
+
+Block cache pollution was the first guess. It was not measured by itself: with the tables in the page cache, a miss costs microseconds. It may matter for an index that is larger than memory.
+
+## One value under many keys
+
+A reference scan stepped over every key of a hash. It now seeks after 16 steps without a new hash: past the hash if it is listed, and otherwise to the next span that the group owns.
+A seek for every duplicate was rejected (reasoned), because it repositions every level, and most shared values have only a few keys.
