@@ -24,3 +24,20 @@ one object per body, and 33.6 µs and 1,052 MiB with the chunked cache that the 
 on a busy machine and with the index still compacting. A cache library that packs entries (fastcache) was rejected because it cannot shrink, which lending needs.
 
 **Large puts are not cached.** Filling the cache with 4 MiB uploads was 15% of their profile, all of it page faults. Values above 1 MiB now enter at their first get.
+
+The three trials below ran both variants at the same time ([get-latency.md](get-latency.md) has the method), in operations per CPU second.
+
+**Overwritten bodies.** A hot key's old body kept its high frequency, and stayed cached in place of the new one. A lossy table from key to body now evicts it
+at the overwrite, or at the next get if another gateway wrote. Keying the cache by key was rejected by reasoning: a value shared by many keys would be held many times.
+
+| | before | after |
+|---|---|---|
+| `mixed`, 80,000 keys, 18,000/s | 6,259, 6,136, 6,663, 6,397, 6,130, 6,180 | 6,472, 6,450, 7,274, 6,521, 6,373, 6,404 |
+| peers' mix | 11,994, 13,809, 13,173 | 12,106, 13,615, 13,787 |
+
+That is 4% on `mixed` and nothing certain on the peers' mix, where the guess was 13%: misses fell by 40%, but they were only 5% of the bytes.
+
+**Other shares.** If hit rates grow with the logarithm of a class's size, its share should be proportional to the cost of missing all of it, which gives 35%, 20% and 45%.
+On `mixed` with 60,000 keys and a 300 MiB cache, eight pairs had medians of 6,027 (kept) and 5,976, and the hit rate fell from 94% to 92%.
+
+**A stricter admission window**, a quarter of the class in place of all of it, was meant to cut the copies that are evicted unread. Six pairs: 5,762 (kept) and 5,767.

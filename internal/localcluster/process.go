@@ -137,7 +137,8 @@ func (n Node) checkAddressIsFree() error {
 	return listener.Close()
 }
 
-// launch starts the node in a session of its own, so that it outlives the caller and its terminal.
+// launch starts the node in a process group of its own, so that it outlives the caller and its terminal.
+// In a session of its own, Linux's autogroups would give the busy gateway only an idle node's share of the cores.
 func (n *Node) launch(executable string, maxProcs int) error {
 	for _, directory := range []string{n.DataDirectory, filepath.Dir(n.LogFile)} {
 		if err := os.MkdirAll(directory, 0o700); err != nil {
@@ -156,7 +157,7 @@ func (n *Node) launch(executable string, maxProcs int) error {
 	command := exec.Command(executable, append(arguments, n.Arguments...)...)
 	// The last value of a variable wins, so the caller's environment overrides the default.
 	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(maxProcs)}, os.Environ()...)
-	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, &syscall.SysProcAttr{Setsid: true}
+	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, &syscall.SysProcAttr{Setpgid: true}
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("start %s: %w", n.Name, err)
 	}

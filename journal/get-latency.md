@@ -1,0 +1,49 @@
+# The tail of get latency
+
+**Problem.** Get p99 reached its 10 ms limit at about 60% CPU, so the tail and not the cost per operation limited the rate.
+
+**Method.** Temporary histograms in the gateway timed each stage. With `small` at 110,000/s on 8 cores of a quiet machine, p50 / p99 in ms were about:
+waiting for the poll 1.1 / 3.3, reading the batch 0.4 / 1.6, the lookup 0.5 / 3.0, waiting to be served 0.5 / 2.4, and a fetch 0.4 / 2.4. No stage dominates.
+Each has a tail of about one scheduler slice (2.8 ms, enforced at 4 ms ticks), and garbage collections add a few long stalls.
+
+On a shared host, CPU per operation varied by a factor of 2 between consecutive runs. Running both variants at the same time, on 4 server cores each and with the sides
+swapped every round, brought the difference between equal variants to about 3%. That works for CPU, not for latency.
+
+## Kept
+
+**A tenant directory without pointers.** Marking took 20 to 35 ms of every 3 s in the gateway and in each control node, and a lookup needs most of the control nodes.
+The wrong guess was the caches, which have no pointers. Two thirds of the live objects were 40,000 decoded tenant records, which a control node held twice. As encoded
+records in one string, a control node's mark went from 29-36 ms to 3-6 ms, and the gateway's from 21-46 ms to 8 ms (`gctrace`, on a busy host).
+Get p99 in ms at 110,000/s, three alternating runs of four settings each: a median of 8.5 (6.5-149) before and 7.3 (5.9-17.9) after.
+The first run of the old commit had a noisy host; without it the medians are 7.2 and 7.3, so the gain is in the stalls and not shown in p99.
+With `mixed` the gateway still marks for 16 ms every 1.5 s at 50,000/s, because cached bodies of over 8 KiB are separate objects.
+
+The same profile showed that profile-guided optimization makes `sha256.Sum256` allocate, which was 15% of the gateway's allocated bytes. Token hashes now use a pool.
+
+**Time slices of 300 µs** (`sched_setattr`, which needs no privilege). In the same runs, 12 pairs: a median p99 of 8.6 ms without and 7.0 ms with, better in 9 pairs, at equal CPU.
+The run with short slices was always the second of its pair.
+
+**One session for a local cluster.** Each node had its own session and so its own autogroup, which gave the gateway's 3 busy threads together the weight of one storage node.
+With `small` one session made no clear difference (medians 8.4 and 7.3 ms, within the noise). With `mixed` at 45,000/s, raising the gateway's weight took p99 from 9.3, 12.0 and 11.5 to 9.7, 9.7 and 7.9 ms,
+and the wait for the poll from 4.3-4.9 to 3.0-3.2 ms.
+
+## Lost
+
+In operations per CPU second, without and with the change.
+
+| change | peers' mix | other rows |
+|---|---|---|
+| Large values bypass the response buffer, with the headers held by `MSG_MORE` | 12,135, 10,138 and 11,637, 9,916 | 64 KiB get: 12,719, 12,973 and 12,776, 13,990 |
+| On top of that, `sendfile` from memory files of the hottest bodies | 10,461, 11,817, 13,384, 11,512 and 10,583, 11,969, 13,876, 12,086 | 64 KiB get: equal; 4 MiB get: 499, 485 and 374, 357 |
+| Reused goroutines for serving, so that stacks stay grown | 10,792, 12,280 and 11,262, 12,153 | |
+| No handoff of the queue before a cached value of up to 256 KiB | 11,740, 10,783 and 11,743, 10,795 | |
+| Recycled request objects | 10,615, 10,813 and 10,705, 10,811 | 1 KiB get: 26,708, 25,896 and 26,523, 28,277 |
+
+`sendfile` looked certain: zeroing new socket pages was 27% of the gateway in one profile. In a later profile it was 12%, so much of it was probably the host faulting pages in.
+`sendfile` then pays a lookup and a reference count for each 4 KiB page, and wakes the receiver for every 64 KiB. It may still win on a real network card, which was not available.
+
+`experiments/gateway/sendfile-from-memory-files.patch` (the first two rows) applies to c19662f, and `recycled-workers-and-requests.patch` (the others) to 1f78e07.
+
+## What is left
+
+A get's cost in the gateway is half kernel time, most of it the loopback send, which includes the receiver's TCP processing and wakeup. No function of ours has over 2%.
