@@ -75,5 +75,6 @@ The largest sample of any process, taken every 10 s: resident MiB / file descrip
 Gateways had about 55 descriptors between faults, and more while requests waited. At the end, 2,497 MiB of copies took 2,880 MiB on disk.
 Control and storage memory grew with uptime and data. In a control node's profile, 69% of the heap was Pebble's memtables and cache, which have configured limits.
 The growth on storage nodes was not profiled. Restarts limited uptime to about 16 minutes there, and to 27 on gateways, so a slow leak is not excluded.
+[memory-growth.md](memory-growth.md) has a later run that looked for one.
 
 The native run's checker used 1.2 GiB, took 91 s for its final reads and checks, and saved 105 MB.
