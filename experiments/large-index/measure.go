@@ -1,12 +1,12 @@
 package main
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"time"
@@ -18,7 +18,7 @@ import (
 
 const (
 	// startDelay lets the generator load its state and warm up.
-	startDelay   = 4 * time.Second
+	startDelay   = 6 * time.Second
 	pollInterval = 500 * time.Millisecond
 )
 
@@ -55,7 +55,7 @@ func measurePhases() {
 	runCommand("cluster", "stop-node", emptied)
 	check(os.RemoveAll(filepath.Join(*clusterDirectory, "data", emptied)))
 	runCommand("cluster", "start-node", emptied)
-	measurePhase("snapshot", 2**phaseDuration, func() { waitUntil(func() bool { return countLogLines("installed a snapshot") >= 2 }) })
+	measurePhase("snapshot", 2**phaseDuration, func() { waitUntil(func() bool { return countLogLines(`installed a snapshot.*"group":2,`) > 0 }) })
 
 	runCommand("group", "add")
 	measurePhase("range moves", 3**phaseDuration, func() { time.Sleep(3 * *phaseDuration) })
@@ -118,9 +118,9 @@ func readStatus() (status admin.Status) {
 	return status
 }
 
-func countLogLines(message string) (lineCount int) {
+func countLogLines(pattern string) (lineCount int) {
 	for _, path := range must(filepath.Glob(filepath.Join(*clusterDirectory, "logs", "control-*.log"))) {
-		lineCount += bytes.Count(must(os.ReadFile(path)), []byte(message))
+		lineCount += len(regexp.MustCompile(pattern).FindAll(must(os.ReadFile(path)), -1))
 	}
 	return lineCount
 }
