@@ -240,3 +240,13 @@ func TestEncodeMetadataShortensEscapes(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, `["`+strings.Repeat("é😀", 100)+`","\\u00e9 \u0022 \ud800"]`, encoded)
 }
+
+func TestListKeepsUnusualMetadata(t *testing.T) {
+	const metadata = `{"a":"\ud800","a":1e999}`
+	gateway := startGateway(t, func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(writer, `{"keys":[{"key":"a","version":"7","metadata":`+metadata+`},{"key":"b","expires_at":null,"metadata":null}],"cursor":null}`)
+	})
+	page, err := newClient(t, client.Config{RetryTimeout: -1}, gateway).ListPage(t.Context(), client.ListOptions{})
+	require.NoError(t, err)
+	require.Equal(t, &client.Page{Entries: []client.Entry{{Key: "a", Version: 7, Metadata: []byte(metadata)}, {Key: "b"}}}, page)
+}

@@ -27,7 +27,7 @@ const (
 // WriteList writes up to limit entries as they arrive, so that its memory use is constant. A limit of 0 means all.
 func WriteList(output io.Writer, entries iter.Seq2[client.Entry, error], format ListFormat, limit uint64) error {
 	const rowFormat = "%10v  %12v  %-20s  %s\n"
-	buffered := bufio.NewWriter(output)
+	buffered := bufio.NewWriterSize(output, 64<<10)
 	header := map[ListFormat]string{ListTable: fmt.Sprintf(rowFormat, "SIZE", "VERSION", "EXPIRES", "KEY"), ListJSON: `{"keys": [`}[format]
 	var entryCount uint64
 	for entry, err := range entries {

@@ -34,10 +34,20 @@ func FuzzAgainstLibrary(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		checkInput(t, input)
-		for shift := range 4 {
+		for shift := range 2 * wordBytes {
 			checkInput(t, slices.Concat([]byte(`\"`+strings.Repeat("x", blockBytes-shift)), input))
 		}
 	})
+}
+
+func TestFindEndCountsBackslashesAtEveryOffset(t *testing.T) {
+	for length := range 3 * wordBytes {
+		for pairCount := range wordBytes {
+			content := `\"` + strings.Repeat("x", length) + strings.Repeat(`\\`, pairCount)
+			require.Equal(t, len(content), FindEnd([]byte(content+`", no other quote follows`)), "content is %s", content)
+			require.Equal(t, -1, FindEnd([]byte(content+`\", no other quote follows`)), "content is %s", content)
+		}
+	}
 }
 
 func checkInput(t *testing.T, input []byte) {
@@ -49,7 +59,7 @@ func checkInput(t *testing.T, input []byte) {
 	quoted, err := jsontext.AppendQuote(nil, input)
 	require.NoError(t, err)
 	require.Equal(t, string(quoted), string(AppendEscaped([]byte(`"`), input))+`"`)
-	require.Equal(t, len(quoted)-2, FindEnd(append(quoted[1:], `,"next"`...)))
+	require.Equal(t, len(quoted)-2, FindEnd(append(quoted[1:], `,"next":"member"`...)))
 	require.Equal(t, -1, FindEnd(quoted[1:len(quoted)-1]))
 
 	expected, err := jsontext.AppendUnquote([]byte("prefix"), `"`+string(input)+`"`)

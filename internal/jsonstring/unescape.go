@@ -2,6 +2,7 @@ package jsonstring
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/hex"
 	"slices"
 	"unicode/utf16"
@@ -21,17 +22,28 @@ func FindEnd(text []byte) int {
 		if backslashCount := offset - len(bytes.TrimRight(text[:offset], `\`)); backslashCount%2 == 0 {
 			return offset
 		}
-		// More escaped quotes are likely to follow, and a search for each costs more than this loop.
-		offset++
-		block, isEscaped := text[offset:min(offset+blockBytes, len(text))], uint8(0)
-		for index, character := range block {
-			if character|isEscaped == '"' { // a quote is even
-				return offset + index
-			}
-			isEscaped = backslashes[character] &^ isEscaped
-		}
-		offset += len(block)
+		offset = skipEscapedQuotes(text, offset+1)
 	}
+}
+
+// skipEscapedQuotes advances offset, which is at least 2, by up to a block, over words in which each quote follows
+// exactly one backslash. After one escaped quote more are likely, and a search for each costs more than this loop.
+func skipEscapedQuotes(text []byte, offset int) int {
+	window := text[offset-2 : min(offset+blockBytes, len(text))]
+	for ; len(window) >= 2+wordBytes; window, offset = window[wordBytes:], offset+wordBytes {
+		// A byte of isUnescaped has its high bit set if the two bytes before it are not another byte and a backslash.
+		isUnescaped := markOthers(window[1:], '\\') | ^markOthers(window, '\\')
+		if isUnescaped&^markOthers(window[2:], '"')&highBits != 0 {
+			break
+		}
+	}
+	return offset
+}
+
+// markOthers sets the high bit of each of the first 8 bytes of text that differs from character.
+func markOthers(text []byte, character uint64) uint64 {
+	difference := binary.LittleEndian.Uint64(text) ^ ones*character
+	return (difference&^highBits + ^uint64(highBits)) | difference
 }
 
 // notDecoded marks the entries of unescapes that are no single byte.

@@ -11,7 +11,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/corvane/certkv/client"
-	"github.com/corvane/certkv/internal/buffer"
 )
 
 // ImportOptions describe an import. Path is a file, a directory, or "-" for Input.
@@ -55,11 +54,10 @@ func checkSource(ctx context.Context, input source, options Options) (keyCount i
 	bar := options.newProgressBar("checking", 0)
 	defer bar.Close()
 	hasher := xxhash.New()
-	for checked, err := range input.readPairs(ctx, hasher, options.Messages) {
+	for _, err := range input.readPairs(ctx, hasher, options.Messages) {
 		if err != nil {
 			return 0, nil, err
 		}
-		buffer.Put(checked.value)
 		keyCount++
 		_ = bar.Add(1)
 	}

@@ -52,7 +52,8 @@ type pair struct {
 	// path, if set, is the file that has the value.
 	path      string
 	sizeBytes int64
-	// checksum identifies the text of the record.
+	// position and checksum identify the text of the record in its file.
+	position span
 	checksum uint64
 }
 

@@ -20,13 +20,15 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/corvane/certkv/client"
+	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/display"
 	"github.com/corvane/certkv/internal/fileutil"
 )
 
 // source is an input that can be read more than once, each time in the same order.
 type source interface {
-	// readPairs writes what identifies the content to digest, and notices to messages.
+	// readPairs writes what identifies the content to digest, and notices to messages. The first call is the check, whose
+	// pairs may lack their values.
 	readPairs(ctx context.Context, digest, messages io.Writer) iter.Seq2[*pair, error]
 	io.Closer
 }
@@ -50,7 +52,7 @@ func openSource(ctx context.Context, options ImportOptions) (source, error) {
 	case information.Mode().IsRegular() && !isUTF16(file):
 		// Some file systems cannot map files.
 		if content, err := mapFile(file); err == nil {
-			return &fileSource{content, options.Path, options.Prefix}, nil
+			return newFileSource(content, options.Path, options.Prefix), nil
 		}
 	}
 	return spoolInput(ctx, file, options.Path, options.Prefix)
@@ -81,25 +83,37 @@ func spoolInput(ctx context.Context, input io.Reader, name, keyPrefix string) (s
 		return nil, fmt.Errorf("copy %s to a temporary file: %w", name, err)
 	}
 	content, err := mapFile(file)
-	return &fileSource{content, name, keyPrefix}, err
+	return newFileSource(content, name, keyPrefix), err
 }
 
 type fileSource struct {
 	content         mappedFile
 	name, keyPrefix string
+	isChecked       bool
+	// retained has the first large pairs of the check by their offsets, so that their puts start without a second parse.
+	retained      map[int]*pair
+	retainedBytes int64
+}
+
+func newFileSource(content mappedFile, name, keyPrefix string) *fileSource {
+	return &fileSource{content: content, name: name, keyPrefix: keyPrefix, retained: map[int]*pair{}}
 }
 
 func (s *fileSource) Close() error { return s.content.Close() }
 
 func (s *fileSource) readPairs(ctx context.Context, digest, _ io.Writer) iter.Seq2[*pair, error] {
 	return func(yield func(*pair, error) bool) {
+		defer func() { s.isChecked = true }()
 		isInsideExport := false
-		for parsed, err := range mapInOrder(ctx, splitRecords(s.content), runtime.GOMAXPROCS(0), s.prepareParse) {
+		for parsed, err := range mapInOrder(ctx, splitRecords(s.content, s.retained), runtime.GOMAXPROCS(0), s.prepareParse) {
 			if err != nil {
 				yield(nil, fmt.Errorf("%s: %w", s.name, err))
 				return
 			}
 			_, _ = digest.Write(binary.LittleEndian.AppendUint64(nil, parsed.checksum)) // a hash never fails
+			if !s.isChecked {
+				s.retainOrRecycle(parsed)
+			}
 			if parsed.isMarker() {
 				isInsideExport = !parsed.marker.IsComplete
 			} else if !yield(parsed, nil) {
@@ -112,14 +126,28 @@ func (s *fileSource) readPairs(ctx context.Context, digest, _ io.Writer) iter.Se
 	}
 }
 
+func (s *fileSource) retainOrRecycle(checked *pair) {
+	const minRetainedBytes = 64 << 10
+	if checked.sizeBytes >= minRetainedBytes && s.retainedBytes+checked.sizeBytes <= maxBytesInFlight {
+		s.retained[checked.position.start], s.retainedBytes = checked, s.retainedBytes+checked.sizeBytes
+		return
+	}
+	buffer.Put(checked.value)
+	checked.value = nil
+}
+
 func (s *fileSource) prepareParse(record span) job[*pair] {
+	if checked, ok := s.retained[record.start]; ok {
+		delete(s.retained, record.start)
+		return job[*pair]{checked.sizeBytes, func() (*pair, error) { return checked, nil }}
+	}
 	return job[*pair]{int64(record.end - record.start), func() (parsed *pair, err error) {
 		err = guardMapping(func() (err error) {
 			text := s.content[record.start:record.end]
 			if parsed, err = parsePair(text, s.keyPrefix); err != nil {
 				return newRecordError(s.content, record, err)
 			}
-			parsed.checksum = xxhash.Sum64(text)
+			parsed.position, parsed.checksum = record, xxhash.Sum64(text)
 			return nil
 		})
 		return parsed, err

@@ -22,8 +22,9 @@ const (
 // span is the position of one unchecked JSON value in a file.
 type span struct{ start, end int }
 
-// splitRecords yields the elements of a JSON array, or the lines of JSON Lines that are not blank.
-func splitRecords(content mappedFile) iter.Seq2[span, error] {
+// splitRecords yields the elements of a JSON array, or the lines of JSON Lines that are not blank. It does not scan
+// the elements that parsed has by their offsets.
+func splitRecords(content mappedFile, parsed map[int]*pair) iter.Seq2[span, error] {
 	return func(yield func(span, error) bool) {
 		err := guardMapping(func() error {
 			start := skipCharacters(content, 0, linePadding)
@@ -31,7 +32,7 @@ func splitRecords(content mappedFile) iter.Seq2[span, error] {
 			case start == len(content):
 				return errors.New("the file is empty")
 			case content[start] == '[':
-				return splitArray(content, start+1, yield)
+				return splitArray(content, start+1, parsed, yield)
 			}
 			splitLines(content, start, yield)
 			return nil
@@ -57,7 +58,7 @@ func splitLines(content []byte, start int, yield func(span, error) bool) {
 }
 
 // splitArray starts behind the opening bracket.
-func splitArray(content []byte, offset int, yield func(span, error) bool) error {
+func splitArray(content []byte, offset int, parsed map[int]*pair, yield func(span, error) bool) error {
 	for isFirst := true; ; isFirst = false {
 		offset = skipCharacters(content, offset, jsonWhitespace)
 		switch {
@@ -73,7 +74,12 @@ func splitArray(content []byte, offset int, yield func(span, error) bool) error 
 		case !isFirst:
 			offset = skipCharacters(content, offset+1, jsonWhitespace)
 		}
-		end := findValueEnd(content, offset)
+		var end int
+		if known, ok := parsed[offset]; ok {
+			end = known.position.end
+		} else {
+			end = findValueEnd(content, offset)
+		}
 		if end > offset && !yield(span{offset, end}, nil) {
 			return nil
 		}

@@ -167,6 +167,21 @@ func TestLargeRecordsRoundTrip(t *testing.T) {
 	require.Equal(t, client.PutOptions{Metadata: []byte(`{"a":1,"value":"inner"}`), ExpiresAt: 2000000000}, parsed.options)
 }
 
+func TestArrayOfLargeAndSmallValuesIsImportedWhole(t *testing.T) {
+	expected := map[string]string{}
+	var records []Record
+	for index := range 8 {
+		key, value := fmt.Sprint("k", index), strings.Repeat(fmt.Sprint(index, `"},\`), 1<<(2*index+1))
+		expected[key], records = value, append(records, Record{Key: &key, Value: &value})
+	}
+	text, err := json.MarshalIndent(records, "", "  ")
+	require.NoError(t, err)
+	gateway, tenant := startGateway(t)
+	_, err = importText(t, tenant, t.TempDir(), string(text))
+	require.NoError(t, err)
+	require.Equal(t, expected, gateway.getValues())
+}
+
 func TestLargeRecordsParseAsSmallOnesDo(t *testing.T) {
 	filler := strings.Repeat("QUJD", minLargeRecordBytes)
 	records := []string{

@@ -68,12 +68,12 @@ func discardResponse(request *http.Request) error {
 
 // BenchmarkWorkersKV compares each route with the native requests that do the same work. Use -benchtime=1x.
 func BenchmarkWorkersKV(b *testing.B) {
-	for _, input := range []struct{ size, keyCount, batchSize, concurrency int }{{200, 20_000, 100, 64}, {4 << 20, 40, 4, 8}} {
+	for _, input := range []struct{ size, keyCount, batchSize, concurrency int }{{200, 20_000, 100, 64}, {4 << 20, 32, 4, 8}} {
 		n, filler := createNamespace(b), strings.Repeat("x", input.size-16)
 		newValue := func(int) string { return fmt.Sprintf("%016x%s", rand.Uint64(), filler) }
 		run := func(name string, step int, build func(key string, index int) *http.Request) {
-			// Bulk requests get fewer connections, so that about as many keys are in progress.
-			runRequests(b, fmt.Sprintf("%dB/%s", input.size, name), input.keyCount, max(2, input.concurrency/step), func() (requests []*http.Request) {
+			// Bulk requests of small values get fewer connections, so that they do not have far more keys in progress.
+			runRequests(b, fmt.Sprintf("%dB/%s", input.size, name), input.keyCount, max(8, input.concurrency/step), func() (requests []*http.Request) {
 				for index := 0; index < input.keyCount; index += step {
 					requests = append(requests, build(fmt.Sprint("key-", index), index))
 				}
@@ -87,32 +87,34 @@ func BenchmarkWorkersKV(b *testing.B) {
 			}
 			return "[" + strings.Join(elements, ",") + "]"
 		}
-		runPair := func(method string, getContent func(int) string) {
-			run(method+"/native", 1, func(key string, index int) *http.Request {
-				return newRequest(b, n.Token, method, "/v1/keys/"+key, getContent(index))
-			})
-			run(method+"/workers", 1, func(key string, index int) *http.Request {
-				return n.newRequest(b, method, "/values/"+key, getContent(index))
-			})
+		buildPut := func(key string, index int) *http.Request {
+			return newRequest(b, n.Token, "PUT", "/v1/keys/"+key, newValue(index))
 		}
-		runPair("PUT", newValue)
+		// A put does not fill the gateway's cache, so the first get after it fetches the value.
+		runGets := func(name string, step int, build func(key string, index int) *http.Request) {
+			run("GET/"+name+"-first", step, build)
+			run("GET/"+name+"-cached", step, build)
+		}
+		run("PUT/warmup", 1, buildPut)
+		run("GET/warmup", 1, func(key string, _ int) *http.Request { return newRequest(b, n.Token, "GET", "/v1/keys/"+key, "") })
+		run("PUT/native", 1, buildPut)
+		runGets("native", 1, func(key string, _ int) *http.Request { return newRequest(b, n.Token, "GET", "/v1/keys/"+key, "") })
+		run("PUT/single", 1, func(key string, index int) *http.Request {
+			return n.newRequest(b, "PUT", "/values/"+key, newValue(index))
+		})
+		runGets("single", 1, func(key string, _ int) *http.Request { return n.newRequest(b, "GET", "/values/"+key, "") })
 		run("PUT/multipart", 1, func(key string, index int) *http.Request {
 			return n.newRequest(b, "PUT", "/values/"+key, encodeForm("value", newValue(index), "metadata", "{}"), "Content-Type", formType)
 		})
-		buildBulkPut := func(_ string, first int) *http.Request {
-			return n.newRequest(b, "PUT", "/bulk", joinBatch(first, func(key string) string { return `{"key":"` + key + `","value":"` + newValue(0) + `"}` }))
+		for _, name := range []string{"bulk", "bulk-escapes"} {
+			run("PUT/"+name, input.batchSize, func(_ string, first int) *http.Request {
+				return n.newRequest(b, "PUT", "/bulk", joinBatch(first, func(key string) string { return `{"key":"` + key + `","value":"` + newValue(0) + `"}` }))
+			})
+			runGets(name, input.batchSize, func(_ string, first int) *http.Request {
+				return n.newRequest(b, "POST", "/bulk/get", `{"keys":`+joinBatch(first, strconv.Quote)+"}")
+			})
+			filler = strings.Repeat(`xxxxxxxxxxx\"`, len(filler)/12)
 		}
-		run("PUT/bulk", input.batchSize, buildBulkPut)
-		runPair("GET", func(int) string { return "" })
-		buildBulkGet := func(_ string, first int) *http.Request {
-			return n.newRequest(b, "POST", "/bulk/get", `{"keys":`+joinBatch(first, strconv.Quote)+"}")
-		}
-		run("GET/bulk-first", input.batchSize, buildBulkGet)
-		run("GET/bulk-repeated", input.batchSize, buildBulkGet)
-		filler = strings.Repeat(`xxxxxxxxxxx\"`, len(filler)/12)
-		run("PUT/bulk-with-escapes", input.batchSize, buildBulkPut)
-		run("GET/bulk-with-escapes-first", input.batchSize, buildBulkGet)
-		run("GET/bulk-with-escapes-repeated", input.batchSize, buildBulkGet)
 		if input.keyCount >= 1000 {
 			run("list/native", 100, func(string, int) *http.Request { return newRequest(b, n.Token, "GET", "/v1/keys?limit=100", "") })
 			run("list/workers", 100, func(string, int) *http.Request { return n.newRequest(b, "GET", "/keys?limit=100", "") })

@@ -175,7 +175,7 @@ func (n namespace) exportNative(b *testing.B, path string) {
 func BenchmarkTransfer(b *testing.B) {
 	for _, d := range datasets {
 		n := createNamespace(b)
-		measureTime(b, d.name+"/import/native", func(b *testing.B) func() {
+		prepareNativeImport := func(b *testing.B) func() {
 			directory := d.writeDirectory(b)
 			return func() {
 				d.runForKeys(b, func(index int) error {
@@ -183,7 +183,9 @@ func BenchmarkTransfer(b *testing.B) {
 					return cmp.Or(err, n.sendNative("PUT", "/v1/keys/"+formatKey(index), value, nil))
 				})
 			}
-		})
+		}
+		prepareNativeImport(b)() // the first puts of a size also grow the nodes' heaps
+		measureTime(b, d.name+"/import/native", prepareNativeImport)
 		measureImport := func(format string, writeInput func(*testing.B) string) {
 			measureTime(b, d.name+"/import/"+format, func(b *testing.B) func() {
 				path := writeInput(b)
@@ -217,6 +219,7 @@ func BenchmarkClient(b *testing.B) {
 				return func() { d.runForKeys(b, func(index int) error { return put(formatKey(index), values[index]) }) }
 			})
 		}
+		measurePuts("warmup", func(key string, value []byte) error { return n.sendNative("PUT", "/v1/keys/"+key, value, nil) })
 		measurePuts("native", func(key string, value []byte) error { return n.sendNative("PUT", "/v1/keys/"+key, value, nil) })
 		measurePuts("client", func(key string, value []byte) error {
 			_, err := store.Put(b.Context(), key, value, nil)
