@@ -31,3 +31,40 @@ No answer was wrong. Outside the overload, the only errors were gets on a connec
 | A deleted tenant could not be restored once its name had been reused. | Reserve the name, or restore by id. | By id, so a name can still be reused at once. |
 | A gateway that forwarded its own removal lost the response. | Delay the disconnection, or refuse. | 503, on which clients try another gateway. |
 | New control addresses enter the map through the root group, which cannot form at the old ones (found by reading the code). | Rewrite the saved map offline, or learn from `--control`. | A failed dial falls back to the address at which that node's certificate was last seen. Log replay would overwrite a rewritten map. |
+
+## Under systemd
+
+systemd 252 ran as PID 1 of a Debian 12 container (`systemd-nspawn --boot --private-network`), with the unchanged units and the unpacked archive.
+All nodes were in that one container, each on its own address, so the upgrade restarted a domain's units by name. Under 300 requests/s for 200 s, without retries, ran:
+the upgrade of 5 domains, a new storage node, control node and index group, doubling, a drain and removal, an empty filesystem under a storage and a control node,
+SIGKILL with automatic restart, renewal, and the loss and removal of a domain. None of 59,687 requests failed. A rotation of the receipt key, over HTTPS, failed none either.
+Tokens, limits, tenant deletion, a new address and `declare-lost` ran without load. A reboot was not tried.
+
+It found that a gateway could not stop cleanly without privileges ([gateway-shutdown.md](gateway-shutdown.md)), that the archive lacked the `CHANGELOG.md`
+which the upgrade starts with, and that the manual did not say who must be able to read the TLS key.
+
+## Alerts
+
+Prometheus 2.42 scraped local clusters with the example configuration. The rules kept their durations, except CollectionPaused (20 minutes for 6 hours).
+All 19 fired. A healthy cluster with traffic fired none in 15 minutes.
+
+| fault | alerts, and minutes until each fired |
+|---|---|
+| 4 of 6 storage nodes killed | BodiesMissing 1.5 |
+| storage nodes filled to their capacity | PlacementGroupsUnwritable 1, DiskFilling 15, HighErrorRate, HighLatency |
+| a storage node killed in maintenance, and a gateway | GatewayDown 2, NodesDown 10, PlacementGroupsDegraded 30 |
+| an emptied storage node that a firewall cuts off from the others | RepairStalled 10 |
+| bytes of a segment overwritten, then read | CorruptCopies 0.5 |
+| ext4 shut down under a storage node | DiskFailed 1 |
+| bytes of a Raft log overwritten | ControlStateDamaged 0.1 |
+| a control node's filesystem frozen for 300 of every 400 ms | SlowLogSync 10 |
+| a control node restarted every 35 s | FrequentElections 2 |
+| 3 of an index group's voters killed | GroupsLeaderless 1 |
+| 2 of 3 control nodes killed, and one started again | RootLeaderless 1, HighErrorRate 6, HighLatency 11, ReplicaNotCaughtUp 30 |
+| a certificate of 20 days; collection paused | CertificateExpiring 0.3; CollectionPaused 20 |
+
+| finding | change |
+|---|---|
+| RepairStalled did not fire in 23 minutes: the backlog is 0 between failed passes, which reset its timer. | It also counts failed fetches. |
+| `increase()` missed damage that a node had counted before its first scrape. | ControlStateDamaged and CorruptCopies also fire for a positive counter in a process's first hour. |
+| The cut-off node made BodiesMissing fire, although two members had every body: the root group trusts one member's report. | Not fixed. The manual says how to tell. |
