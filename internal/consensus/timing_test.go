@@ -344,3 +344,23 @@ func TestMediansEncloseTheRightOneOfTwoClocks(t *testing.T) {
 	require.InDelta(t, simulator.Now().Add(-time.Hour).UnixMilli(), lower, 10)
 	require.InDelta(t, simulator.Now().UnixMilli(), upper, 10)
 }
+
+// A withheld append that leaves during the election is answered in the new term, with index 0.
+func TestReelectedLeaderServesWithoutSnapshots(t *testing.T) {
+	t.Parallel()
+	c, simulator := newSimulatedCluster(t, 5, func(options *consensus.Options) { options.RetainedLogBytes = 32 << 10 })
+	c.commit(testGroup, 1000)
+	c.requireConvergence(testGroup, c.listRunning()...)
+	delays := map[string]time.Duration{"snapshot": time.Hour}
+	simulator.TaskDelay = func(_ uint32, name string) time.Duration { return delays[name] }
+	for phase := time.Duration(0); phase < 100*time.Millisecond; phase += 5 * time.Millisecond {
+		simulator.RunFor(5*time.Second - time.Duration(simulator.Now().UnixNano())%time.Second + phase)
+		leader := c.waitForLeader(testGroup)
+		delays["log"] = 0
+		c.commit(testGroup, 1)
+		delays["log"] = 10 * time.Millisecond
+		c.restart(leader%5 + 1)
+		simulator.RunFor(time.Second)
+		c.requireConvergence(testGroup, c.listRunning()...)
+	}
+}

@@ -192,6 +192,12 @@ func (n *Node) receiveRaftMessage(m *pb.Message) {
 		if n.replication.isBacklogged && len(m.GetEntries()) > 0 {
 			return
 		}
+	case pb.MsgAppResp:
+		// This answers a message of an earlier term, only to announce the follower's term. A re-elected leader
+		// would take it for the acknowledgement of an empty log, and send a snapshot instead of entries.
+		if m.GetTerm() == n.getTerm() && m.GetIndex() == 0 && !m.GetReject() {
+			return
+		}
 	case pb.MsgTimeoutNow:
 		if !n.isFitToLead() {
 			return
