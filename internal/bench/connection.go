@@ -83,7 +83,8 @@ type connection struct {
 
 // prepare connects if necessary, and leaves at least requestTimeout until the deadline.
 func (c *connection) prepare(now int64) error {
-	if idleTime := time.Duration(now - c.usedAt); c.socket != nil && (idleTime > maxIdleTime || idleTime > probeIdleTime && hasInput(c.socket)) {
+	idleTime := time.Duration(now - c.usedAt)
+	if c.socket != nil && (idleTime > maxIdleTime || idleTime > probeIdleTime && hasInput(c.socket)) {
 		c.close()
 	}
 	c.usedAt = now
@@ -208,7 +209,8 @@ func (c *connection) readHeader() (header responseHeader, err error) {
 	}
 	header.status = int(parseDecimal(line[9:12]))
 	for {
-		if line, err = c.reader.ReadSlice('\n'); err != nil || len(line) <= len("\r\n") {
+		line, err = c.reader.ReadSlice('\n')
+		if err != nil || len(line) <= len("\r\n") {
 			return header, err
 		}
 		name, content, _ := bytes.Cut(line, []byte(":"))
@@ -262,7 +264,8 @@ func (c *connection) readChunkedBody() ([]byte, error) {
 	}
 	for err == nil {
 		var trailer []byte
-		if trailer, err = c.reader.ReadSlice('\n'); len(trailer) <= len("\r\n") {
+		trailer, err = c.reader.ReadSlice('\n')
+		if len(trailer) <= len("\r\n") {
 			break
 		}
 	}

@@ -105,7 +105,8 @@ func (s *registerSimulation) planRead() []func() {
 	during, floor, hasStamp := interval{start: s.now}, s.history.getVersionFloor(), s.random.IntN(2) == 0
 	var answer observation
 	return []func(){func() { answer = s.current }, func() { during.end = s.now }, func() {
-		if answer.hasStamp = hasStamp; answer.version == 0 {
+		answer.hasStamp = hasStamp
+		if answer.version == 0 {
 			require.NoError(s.t, s.history.checkAbsent(during))
 		} else {
 			require.NoError(s.t, s.history.checkPresent(answer, floor, during))
@@ -120,7 +121,8 @@ func (s *registerSimulation) planWrite() []func() {
 	sequence, floor := s.history.beginWrite(pending, s.getHorizon())
 	var answer observation
 	apply := func() {
-		if s.lastVersion++; !pending.IsDelete {
+		s.lastVersion++
+		if !pending.IsDelete {
 			answer = observation{value: pending.Value, hasStamp: true, version: s.lastVersion}
 		}
 		s.current = answer

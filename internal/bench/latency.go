@@ -106,7 +106,8 @@ func (h *Histogram) MarshalJSON() ([]byte, error) {
 // UnmarshalJSON implements json.Unmarshaler.
 func (h *Histogram) UnmarshalJSON(content []byte) (err error) {
 	var summary histogramJSON
-	if err = json.Unmarshal(content, &summary); err == nil && summary.Encoded != "" {
+	err = json.Unmarshal(content, &summary)
+	if err == nil && summary.Encoded != "" {
 		h.counts, err = hdrhistogram.Decode([]byte(summary.Encoded))
 	}
 	return err

@@ -48,7 +48,8 @@ func (w *worker) listNextPage() outcome {
 }
 
 func (w *worker) listPage(current *scan) (result outcome, isComplete bool) {
-	if result = w.beginRequest(classList, http.MethodGet, "/v1/keys?limit="); result.err != nil {
+	result = w.beginRequest(classList, http.MethodGet, "/v1/keys?limit=")
+	if result.err != nil {
 		return result, false
 	}
 	w.connection.request = strconv.AppendInt(w.connection.request, int64(w.workload.ListLimit), 10)
@@ -117,7 +118,8 @@ func (w *worker) checkPage(current *scan, during interval) error {
 func (w *worker) skipAbsentKeys(current *scan, end *string, during interval) (*keyHistory, error) {
 	for {
 		var history *keyHistory
-		if current.position, history = current.position.seekKey(); history == nil {
+		current.position, history = current.position.seekKey()
+		if history == nil {
 			return nil, nil
 		}
 		w.scratch = w.data.appendName(w.scratch[:0], current.position)

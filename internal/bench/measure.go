@@ -48,12 +48,13 @@ func (s *session) runMeasurement(ctx context.Context, plan measurementPlan) (*Me
 	runtime.GC()
 	startAt := s.clock.getTime() + int64(startDelay)
 	if !plan.startAt.IsZero() {
-		if lateness := time.Duration(startAt - plan.startAt.UnixNano()); lateness > plan.warmup+startDelay {
+		switch lateness := time.Duration(startAt - plan.startAt.UnixNano()); {
+		case lateness > plan.warmup+startDelay:
 			return nil, fmt.Errorf("start time %s passed %s ago; choose a later one, or preload into a state file first",
 				plan.startAt.Format(time.RFC3339), lateness.Round(time.Millisecond))
-		} else if lateness > 0 {
+		case lateness > 0:
 			plan.warmup = max(plan.warmup-lateness, 0)
-		} else {
+		default:
 			startAt = plan.startAt.UnixNano()
 		}
 	}

@@ -131,7 +131,8 @@ func (s *session) verifyWrites(ctx context.Context, since int64) (int, error) {
 			if !history.hasWriteSince(since) {
 				continue
 			}
-			if writtenCount++; len(keys) < s.options.VerifyKeyCount {
+			writtenCount++
+			if len(keys) < s.options.VerifyKeyCount {
 				keys = append(keys, key)
 			} else if slot := rand.IntN(writtenCount); slot < len(keys) {
 				keys[slot] = key

@@ -28,7 +28,8 @@ func newAliasTable(weights []float64) aliasTable {
 		small, large := underfull[len(underfull)-1], overfull[len(overfull)-1]
 		underfull = underfull[:len(underfull)-1]
 		table[small] = aliasEntry{threshold: uint32(max(weights[small], 0) * math.MaxUint32), alias: large}
-		if weights[large] -= 1 - weights[small]; weights[large] < 1 {
+		weights[large] -= 1 - weights[small]
+		if weights[large] < 1 {
 			overfull = overfull[:len(overfull)-1]
 			underfull = append(underfull, large)
 		}

@@ -19,7 +19,8 @@ func searchMaxRate(startRate float64, measure measureFunc) error {
 	rate, err := probeMaxRate(startRate, measure)
 	for attempt := 0; err == nil && attempt < maxConfirmationCount; attempt++ {
 		var summary Summary
-		if summary, err = measure(rate, false); summary.MeetsLimits || rate <= minSearchRate {
+		summary, err = measure(rate, false)
+		if summary.MeetsLimits || rate <= minSearchRate {
 			break
 		}
 		rate = math.Round(rate * confirmationStep)

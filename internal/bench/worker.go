@@ -199,7 +199,8 @@ func (w *worker) deleteKey(key keyReference) outcome {
 	w.connection.endHeader(key.tenant.token, -1)
 	history := key.getHistory()
 	sequence, _ := history.beginWrite(write{IsDelete: true, StartedAt: result.during.start}, w.horizon.Load())
-	if w.exchangeRequest(&result, nil, http.StatusNoContent); result.err != nil {
+	w.exchangeRequest(&result, nil, http.StatusNoContent)
+	if result.err != nil {
 		w.recordFailedWrite(key, sequence, &result)
 	} else {
 		history.acknowledgeDelete(sequence, result.during)

@@ -42,7 +42,8 @@ func WriteList(output io.Writer, entries iter.Seq2[client.Entry, error], format 
 		case ListJSON:
 			err = writeJSONElement(buffered, header, entryCount == 0, entry)
 		}
-		if header, entryCount = "", entryCount+1; err != nil {
+		header, entryCount = "", entryCount+1
+		if err != nil {
 			return err
 		}
 		if entryCount == limit {

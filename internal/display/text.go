@@ -109,7 +109,8 @@ func NewTable(output io.Writer) *Table { return &Table{tabwriter.NewWriter(outpu
 func (t *Table) AddRow(cells ...any) {
 	texts := make([]string, len(cells))
 	for index, cell := range cells {
-		if texts[index] = Quote(fmt.Sprint(cell)); texts[index] == "" {
+		texts[index] = Quote(fmt.Sprint(cell))
+		if texts[index] == "" {
 			texts[index] = "-"
 		}
 	}

@@ -40,7 +40,8 @@ func (c *AdminCall) Attempt(request *wire.AdminRequest, deadline time.Time) (*wi
 	response, err := wire.CallAdmin.Call(ctx, c.router.Client, target, request)
 	if err != nil {
 		current := c.router.Maps.Get()
-		if c.target = current.GetTarget(rpc.Classify(err).LeaderNodeID); c.target.Address == "" || c.target == target {
+		c.target = current.GetTarget(rpc.Classify(err).LeaderNodeID)
+		if c.target.Address == "" || c.target == target {
 			c.target = selectNext(c.router.listReplicas(current, clustermap.RootGroupID), target)
 		}
 	}

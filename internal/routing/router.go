@@ -113,8 +113,11 @@ func CallLeader[Q, R any, PQ rpc.Message[Q], PR rpc.Message[R]](ctx context.Cont
 			return response, err
 		}
 		hasHint := router.ReportFailure(groupID, target, err)
-		// The delay grows, so that 1,000 nodes that wait for an election do not slow it.
-		if (!hasHint || attempt >= 2) && !Sleep(ctx, RetryDelay*time.Duration(min(1+attempt/2, 10))) || ctx.Err() != nil {
+		if !hasHint || attempt >= 2 {
+			// The delay grows, so that 1,000 nodes that wait for an election do not slow it.
+			Sleep(ctx, RetryDelay*time.Duration(min(1+attempt/2, 10)))
+		}
+		if ctx.Err() != nil {
 			return nil, err
 		}
 	}

@@ -88,7 +88,8 @@ func (n *Node) listSuccessors(leader uint64) []uint64 {
 func (n *Node) tickElection() {
 	e := &n.election
 	if len(n.writes) > 0 {
-		if e.writeStallTicks++; e.writeStallTicks == maxWriteStallTicks/2 {
+		e.writeStallTicks++
+		if e.writeStallTicks == maxWriteStallTicks/2 {
 			e.stallIndex = n.log.Last().Index
 		}
 	}
@@ -106,7 +107,8 @@ func (n *Node) tickElection() {
 		return
 	}
 	n.raw.TickQuiesced() // It ages the vote lease without the library's timer.
-	if e.idleTicks++; e.idleTicks < n.getElectionTimeout() {
+	e.idleTicks++
+	if e.idleTicks < n.getElectionTimeout() {
 		return
 	}
 	if n.rejoin.isCaughtUp && n.membership.IsVoter(n.config.ID) && n.isFitToLead() {

@@ -84,7 +84,8 @@ func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*pb.Entry, error) {
 	entries := log.Entries[low-log.Base.Index-1 : high-log.Base.Index-1]
 	size := uint64(0)
 	for i, entry := range entries {
-		if size += uint64(getEntrySize(entry)); size > maxBytes && i > 0 {
+		size += uint64(getEntrySize(entry))
+		if size > maxBytes && i > 0 {
 			return slices.Clip(entries[:i]), nil
 		}
 	}

@@ -25,7 +25,8 @@ type fenceBudget struct {
 
 func (p *pollResponder) tick() {
 	for nodeID, budget := range p.budgets {
-		if budget.debtTicks--; budget.debtTicks > 0 {
+		budget.debtTicks--
+		if budget.debtTicks > 0 {
 			p.budgets[nodeID] = budget
 		} else {
 			delete(p.budgets, nodeID)

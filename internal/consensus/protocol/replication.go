@@ -34,6 +34,11 @@ type withheldAppend struct {
 	byteCount int
 }
 
+func (w withheldAppend) isContinuedBy(next *pb.Message) bool {
+	m := w.message
+	return len(m.Entries) > 0 && m.GetTerm() == next.GetTerm() && m.GetIndex()+uint64(len(m.Entries)) == next.GetIndex()
+}
+
 func (n *Node) sendAppend(m *pb.Message) {
 	r, to := &n.replication, m.GetTo()
 	pending := withheldAppend{message: m}
@@ -43,8 +48,7 @@ func (n *Node) sendAppend(m *pb.Message) {
 	isDeferred := len(m.GetEntries()) == 0 || r.isProposing && r.deferredTerm == n.getTerm() && slices.Contains(r.deferred, to)
 	// A withheld append that m does not continue is obsolete: Raft has started over for this follower.
 	if i := slices.IndexFunc(r.withheld, func(w withheldAppend) bool { return w.message.GetTo() == to }); i >= 0 {
-		if old := r.withheld[i]; len(old.message.Entries) > 0 && old.message.GetTerm() == m.GetTerm() &&
-			old.message.GetIndex()+uint64(len(old.message.Entries)) == m.GetIndex() {
+		if old := r.withheld[i]; old.isContinuedBy(m) {
 			old.message.Entries, old.message.Commit = append(old.message.Entries, m.Entries...), m.Commit
 			pending = withheldAppend{old.message, old.byteCount + pending.byteCount}
 		}

@@ -37,7 +37,8 @@ func declareLost(c *call) (int, any, error) {
 		return 0, nil, err
 	}
 	response := api.DeclareLostResponse{Warning: lossWarning, IsApplied: request.Confirm}
-	if response.Groups, err = c.listAffectedGroups(nodeIDs); err != nil || !request.Confirm {
+	response.Groups, err = c.listAffectedGroups(nodeIDs)
+	if err != nil || !request.Confirm {
 		return http.StatusOK, response, err
 	}
 	if err := c.applyLoss(nodeIDs, response.Groups); err != nil {

@@ -38,8 +38,8 @@ func (c *call) findTenant() (*wire.Tenant, error) {
 	if err == nil {
 		return tenant, nil
 	}
-	if tenant = c.state.Tenants.FindDeleted(c.PathValue("name")); tenant != nil {
-		return tenant, nil
+	if deleted := c.state.Tenants.FindDeleted(c.PathValue("name")); deleted != nil {
+		return deleted, nil
 	}
 	return nil, &httpError{http.StatusNotFound, "tenant_not_found", fmt.Sprintf("tenant %q does not exist", c.PathValue("name"))}
 }

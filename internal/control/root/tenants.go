@@ -129,7 +129,8 @@ func (t *transaction) setTenantState(command *SetTenantState) error {
 	if err := t.checkTenantTransition(tenant, command); err != nil {
 		return err
 	}
-	switch tenant.State = command.State; tenant.State {
+	tenant.State = command.State
+	switch tenant.State {
 	case wire.TenantState_TENANT_STATE_DELETED:
 		tenant.DeletedAtMs = t.Header.ClockMs
 	case wire.TenantState_TENANT_STATE_PURGING, wire.TenantState_TENANT_STATE_PURGED:

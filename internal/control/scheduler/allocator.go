@@ -97,7 +97,8 @@ func (a *allocator) rankDomain(domain *domainAllocation) {
 	domain.best = nil
 	for _, node := range domain.nodes {
 		var ok bool
-		if node.score, ok = a.rank(node); ok && node.precedes(domain.best) {
+		node.score, ok = a.rank(node)
+		if ok && node.precedes(domain.best) {
 			domain.best = node
 		}
 	}

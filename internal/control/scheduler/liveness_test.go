@@ -21,7 +21,8 @@ func TestNodeThatReturnsWithinTheDelayIsReconciledInPlace(t *testing.T) {
 		node := s.listStorage()[0]
 		node.isSilent = true
 		s.runFor(testRepairDelay / 2)
-		if node.isSilent = false; isRestart {
+		node.isSilent = false
+		if isRestart {
 			s.restart(node)
 		}
 		s.runFor(1400 * time.Millisecond)
@@ -81,7 +82,8 @@ func TestSilentDomainWaitsLonger(t *testing.T) {
 	s := newSimulation(t, defaultShape)
 	var survivors []*simulatedNode
 	for _, node := range s.listStorage() {
-		if node.isSilent = node.record.Domain == getDomainName(0); !node.isSilent {
+		node.isSilent = node.record.Domain == getDomainName(0)
+		if !node.isSilent {
 			survivors = append(survivors, node)
 		}
 	}

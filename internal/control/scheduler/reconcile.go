@@ -33,6 +33,8 @@ type audit struct {
 	missingHashes               []byte
 }
 
+func (a *audit) isDamaged() bool { return a.hasFailedWrite || a.hasLostCopy }
+
 // passResult has the highest floors with which a node finished a pass over a complete list.
 type passResult struct {
 	complete uint64 // perhaps with missing bodies
@@ -141,7 +143,8 @@ func (s *Scheduler) listOrders(node *observedNode) []*wire.ReconcileOrder {
 		}
 		order := &wire.ReconcileOrder{Prefix: s.state.Map.PlacementGroups[member.index].Prefix, MinEpochFloor: floor}
 		rank := math.MaxInt
-		if order.IsRepair = done < s.state.GetLastLossEpoch(member.index, member.slot); order.IsRepair {
+		order.IsRepair = done < s.state.GetLastLossEpoch(member.index, member.slot)
+		if order.IsRepair {
 			rank = s.countLiveCopies(member.index)
 		} else if done < required {
 			rank-- // ahead of the audits, because the group stays degraded until this member reports
@@ -205,10 +208,14 @@ func (s *Scheduler) planDamage(now time.Time) []*root.Command {
 		if audit.hasFailedWrite && slices.ContainsFunc(group.Members, func(nodeID uint32) bool { return !s.state.Map.IsUp(nodeID) }) {
 			audit.hasFailedWrite = false
 		}
-		s.needsScan = s.needsScan || (audit.hasFailedWrite || audit.hasLostCopy) && audit.damageInterval < idleScanInterval && len(group.PreviousMembers) == 0
 		// Repeated reports must not keep a change of members from completing.
-		if (audit.hasFailedWrite || audit.hasLostCopy) && now.Sub(audit.damagedAt) >= audit.damageInterval && len(group.PreviousMembers) == 0 {
-			if audit.damageInterval = min(2*audit.damageInterval, maxDamageInterval); now.Sub(audit.damagedAt) > 2*maxDamageInterval {
+		if !audit.isDamaged() || len(group.PreviousMembers) > 0 {
+			continue
+		}
+		s.needsScan = s.needsScan || audit.damageInterval < idleScanInterval
+		if now.Sub(audit.damagedAt) >= audit.damageInterval {
+			audit.damageInterval = min(2*audit.damageInterval, maxDamageInterval)
+			if now.Sub(audit.damagedAt) > 2*maxDamageInterval {
 				audit.damageInterval = minDamageInterval
 			}
 			audit.hasFailedWrite, audit.hasLostCopy, audit.damagedAt = false, false, now

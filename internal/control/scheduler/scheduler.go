@@ -92,7 +92,9 @@ func (s *Scheduler) Plan(state *root.State, now time.Time) []*root.Command {
 	s.scheduleAudits(elapsed, now)
 	commands := s.planNodeStates(elapsed, now)
 	// Placement waits for the new node states, unless they keep changing.
-	if sinceScan := now.Sub(s.lastScanAt); s.needsScan && (len(commands) == 0 || sinceScan >= 2*TickInterval) || sinceScan >= idleScanInterval {
+	sinceScan := now.Sub(s.lastScanAt)
+	mayScan := len(commands) == 0 || sinceScan >= 2*TickInterval
+	if s.needsScan && mayScan || sinceScan >= idleScanInterval {
 		commands = append(commands, s.scan(now)...)
 	}
 	if now.Sub(s.lastFenceAt) >= min(epochInterval, max(getReconcileInterval(state.Map), 2*fenceDelay)) {

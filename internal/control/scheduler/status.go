@@ -47,7 +47,7 @@ func (s *Scheduler) countPlacementGroups(counts *admin.PlacementGroups) map[uint
 	previousCounts := map[uint32]int{}
 	counts.Total = len(s.state.Progress)
 	for index, group := range s.state.Map.PlacementGroups {
-		if s.state.IsDegraded(index) || s.audits[index].hasFailedWrite || s.audits[index].hasLostCopy {
+		if s.state.IsDegraded(index) || s.audits[index].isDamaged() {
 			counts.Degraded++
 		}
 		if len(group.PreviousMembers) > 0 {
