@@ -56,6 +56,19 @@ func (h *Holder) WaitForEpoch(ctx context.Context, epoch uint64) (*Map, error) {
 	}
 }
 
+// Follow calls onMap with the newest map, now and after each replacement, until ctx ends. It may skip epochs.
+func (h *Holder) Follow(ctx context.Context, onMap func(*Map)) {
+	for {
+		current, replaced := h.Watch()
+		onMap(current)
+		select {
+		case <-replaced:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
 // Publish replaces the map if next is newer.
 func (h *Holder) Publish(next *Map) {
 	h.mutex.Lock()

@@ -97,21 +97,16 @@ func loadMap(dataDirectory string, clusterID credentials.ClusterID, holder *clus
 // keepMapSaved saves the map whenever the groups or the addresses of control nodes change.
 func (n *controlNode) keepMapSaved(ctx context.Context) {
 	saved := &clustermap.Map{}
-	for {
-		current, replaced := n.Maps.Watch()
-		if !hasSameTopology(saved, current) {
-			if err := saveMap(n.options.DataDirectory, n.Identity.ClusterID, current); err != nil {
-				n.Logger.Warn("cannot save the map", "error", err)
-			} else {
-				saved = current
-			}
-		}
-		select {
-		case <-replaced:
-		case <-ctx.Done():
+	n.Maps.Follow(ctx, func(current *clustermap.Map) {
+		if hasSameTopology(saved, current) {
 			return
 		}
-	}
+		if err := saveMap(n.options.DataDirectory, n.Identity.ClusterID, current); err != nil {
+			n.Logger.Warn("cannot save the map", "error", err)
+			return
+		}
+		saved = current
+	})
 }
 
 func hasSameTopology(saved, current *clustermap.Map) bool {

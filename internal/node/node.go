@@ -90,17 +90,7 @@ func (b *Base) Listen() (*rpc.Server, error) {
 	wire.GetDiagnostics.Handle(server, func(ctx context.Context, _ *rpc.Incoming, request *wire.DiagnosticsRequest) (*wire.DiagnosticsResponse, error) {
 		return b.GetDiagnostics(ctx, request.Target)
 	})
-	b.Go(func(ctx context.Context) {
-		for {
-			_, replaced := b.Maps.Watch()
-			server.Reauthorize()
-			select {
-			case <-replaced:
-			case <-ctx.Done():
-				return
-			}
-		}
-	})
+	b.Go(func(ctx context.Context) { b.Maps.Follow(ctx, func(*clustermap.Map) { server.Reauthorize() }) })
 	return server, nil
 }
 

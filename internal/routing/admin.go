@@ -39,11 +39,7 @@ func (c *AdminCall) Attempt(request *wire.AdminRequest, deadline time.Time) (*wi
 	}()
 	response, err := wire.CallAdmin.Call(ctx, c.router.Client, target, request)
 	if err != nil {
-		current := c.router.Maps.Get()
-		c.target = current.GetTarget(rpc.Classify(err).LeaderNodeID)
-		if c.target.Address == "" || c.target == target {
-			c.target = selectNext(c.router.listReplicas(current, clustermap.RootGroupID), target)
-		}
+		c.target, _ = c.router.selectAfterFailure(clustermap.RootGroupID, target, err)
 	}
 	return response, err
 }

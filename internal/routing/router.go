@@ -3,6 +3,7 @@
 package routing
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -47,18 +48,22 @@ func (r *Router) GetLeader(groupID uint32) rpc.Target {
 // ReportFailure replaces the guess, if it is still failed, by the leader that err names or by the next
 // replica. It reports whether err named another leader, in which case a retry need not wait.
 func (r *Router) ReportFailure(groupID uint32, failed rpc.Target, err error) (hasHint bool) {
-	current := r.Maps.Get()
-	next := current.GetTarget(rpc.Classify(err).LeaderNodeID)
-	hasHint = next.Address != "" && next != failed
-	if !hasHint {
-		next = selectNext(r.listReplicas(current, groupID), failed)
-	}
+	next, hasHint := r.selectAfterFailure(groupID, failed, err)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.leaders[groupID] == failed {
 		r.leaders[groupID] = next
 	}
 	return hasHint
+}
+
+// selectAfterFailure returns the leader that err names, or else the replica after failed.
+func (r *Router) selectAfterFailure(groupID uint32, failed rpc.Target, err error) (next rpc.Target, hasHint bool) {
+	current := r.Maps.Get()
+	if hint := current.GetTarget(rpc.Classify(err).LeaderNodeID); hint.Address != "" && hint != failed {
+		return hint, true
+	}
+	return selectNext(r.listReplicas(current, groupID), failed), false
 }
 
 func (r *Router) listReplicas(current *clustermap.Map, groupID uint32) (targets []rpc.Target) {
@@ -78,7 +83,7 @@ func (r *Router) listControlNodes(current *clustermap.Map) (targets []rpc.Target
 			targets = append(targets, current.GetTarget(node.Id))
 		}
 	}
-	slices.SortFunc(targets, func(a, b rpc.Target) int { return int(a.NodeID) - int(b.NodeID) })
+	slices.SortFunc(targets, func(a, b rpc.Target) int { return cmp.Compare(a.NodeID, b.NodeID) })
 	for _, address := range r.seeds {
 		if !slices.ContainsFunc(targets, func(target rpc.Target) bool { return target.Address == address }) {
 			targets = append(targets, rpc.Target{Address: address})

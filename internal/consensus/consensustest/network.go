@@ -12,10 +12,9 @@ const inboxCapacity = 4096
 
 // Network connects hosts that run on consensus.SystemRuntime. It delivers frames in order.
 type Network struct {
-	mu       sync.Mutex
-	inboxes  map[uint32]chan packet
-	isolated map[uint32]bool
-	workers  sync.WaitGroup
+	mu      sync.Mutex
+	inboxes map[uint32]chan packet
+	workers sync.WaitGroup
 }
 
 type packet struct {
@@ -25,7 +24,7 @@ type packet struct {
 
 // NewNetwork returns a network with no hosts.
 func NewNetwork() *Network {
-	return &Network{inboxes: map[uint32]chan packet{}, isolated: map[uint32]bool{}}
+	return &Network{inboxes: map[uint32]chan packet{}}
 }
 
 // Transport returns the transport for the host on nodeID.
@@ -54,13 +53,6 @@ func (n *Network) Attach(nodeID uint32, host *consensus.Host) {
 	})
 }
 
-// SetIsolated drops, or stops dropping, all frames from and to nodeID.
-func (n *Network) SetIsolated(nodeID uint32, isIsolated bool) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.isolated[nodeID] = isIsolated
-}
-
 // Close ends delivery.
 func (n *Network) Close() {
 	n.mu.Lock()
@@ -85,7 +77,7 @@ func (e endpoint) Send(to uint32, frame []byte) {
 	n := e.network
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if inbox, ok := n.inboxes[e.nodeID]; ok && inbox == nil || n.isolated[e.nodeID] || n.isolated[to] {
+	if inbox, ok := n.inboxes[e.nodeID]; ok && inbox == nil {
 		return
 	}
 	select {

@@ -62,7 +62,7 @@ func (n *Node) hasProposedConfirmation() bool {
 // majority has written a later entry, a power loss can return the group to the joint configuration,
 // which needs the replicas that the caller is about to delete.
 func (n *Node) confirmMembership() {
-	position := Position{n.getTerm(), n.log.Last().Index + 1}
+	position := n.getNextPosition()
 	if !n.hasProposedConfirmation() && n.raw.Propose(nil) == nil {
 		n.convergence.proposed, n.convergence.confirmed = position, Position{n.getTerm(), n.membership.Index}
 		n.advance()
@@ -142,7 +142,7 @@ func makeChange(changeType pb.ConfChangeType, replicaID uint64) *pb.ConfChangeSi
 }
 
 func (n *Node) proposeChange(change *pb.ConfChangeV2) {
-	position := Position{n.getTerm(), n.log.Last().Index + 1}
+	position := n.getNextPosition()
 	if n.raw.ProposeConfChange(change) == nil { // A refused change is proposed again at the next tick.
 		n.convergence.proposed = position
 		n.advance()

@@ -27,11 +27,6 @@ func (m Membership) Contains(replicaID uint64) bool {
 	return m.IsVoter(replicaID) || slices.Contains(m.Learners, replicaID)
 }
 
-// HasQuorum reports whether a majority of each half of the configuration satisfies predicate.
-func (m Membership) HasQuorum(predicate func(replicaID uint64) bool) bool {
-	return hasMajority(m.Voters, predicate) && (len(m.Outgoing) == 0 || hasMajority(m.Outgoing, predicate))
-}
-
 // ListVoters returns the voters of both halves, without duplicates.
 func (m Membership) ListVoters() []uint64 {
 	return slices.Compact(sortIDs(slices.Concat(m.Voters, m.Outgoing)))

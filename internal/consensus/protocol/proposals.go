@@ -24,7 +24,7 @@ func (n *Node) Propose(data []byte, done func(result any, err error)) error {
 	if err := n.requireLeader(); err != nil {
 		return err
 	}
-	position := Position{n.getTerm(), n.log.Last().Index + 1}
+	position := n.getNextPosition()
 	if n.raw.Propose(data) != nil {
 		if transferee := n.raw.BasicStatus().LeadTransferee; transferee != raft.None {
 			return &NotLeaderError{n.config.GroupID, NodeOf(transferee)}
@@ -40,6 +40,9 @@ func (n *Node) Propose(data []byte, done func(result any, err error)) error {
 	n.advance()
 	return nil
 }
+
+// getNextPosition returns the position of the next entry that a leader appends.
+func (n *Node) getNextPosition() Position { return Position{n.getTerm(), n.log.Last().Index + 1} }
 
 func (n *Node) requireLeader() error {
 	switch {
@@ -76,7 +79,8 @@ func (n *Node) expireProposals() {
 	isDeposed := !n.IsLeader() && n.tickCount-n.election.lastLeadingTick > deposedProposalTicks
 	var expired []uint64
 	for index, pending := range n.proposals {
-		if n.isStopped || isDeposed && n.tickCount-pending.startTick > deposedProposalTicks || n.tickCount-pending.startTick > proposalTimeoutTicks {
+		ageTicks := n.tickCount - pending.startTick
+		if n.isStopped || isDeposed && ageTicks > deposedProposalTicks || ageTicks > proposalTimeoutTicks {
 			expired = append(expired, index)
 		}
 	}

@@ -109,14 +109,19 @@ func (n *Node) startWrite(m *pb.Message) {
 
 // sendWhenDurable delivers e after all writes that have started.
 func (n *Node) sendWhenDurable(e Envelope) {
-	switch {
-	case len(n.writes) > 0:
-		last := &n.writes[len(n.writes)-1]
-		last.responses = append(last.responses, e)
-		n.pendingResponseCount++
-	case e.To == n.config.ID:
+	if len(n.writes) == 0 {
+		n.deliverResponse(e)
+		return
+	}
+	last := &n.writes[len(n.writes)-1]
+	last.responses = append(last.responses, e)
+	n.pendingResponseCount++
+}
+
+func (n *Node) deliverResponse(e Envelope) {
+	if e.To == n.config.ID {
 		n.step(e.Raft)
-	default:
+	} else {
 		n.send(e)
 	}
 }
@@ -131,11 +136,7 @@ func (n *Node) CompleteWrite() {
 	n.pendingResponseCount -= len(write.responses)
 	n.durableLast, n.election.writeStallTicks = write.last, 0
 	for _, e := range write.responses {
-		if e.To == n.config.ID {
-			n.step(e.Raft)
-		} else {
-			n.send(e)
-		}
+		n.deliverResponse(e)
 	}
 	n.advance()
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+
+	"github.com/corvane/certkv/internal/clustermap"
 )
 
 // allocation is a storage node's share of the placement groups while a plan is made.
@@ -46,8 +48,8 @@ type allocator struct {
 	meanLoad float64
 }
 
-// newAllocator divides copyCount copies of groupCount groups among nodes, by capacity.
-func newAllocator(nodes []*observedNode, groupCount, copyCount int, random *rand.Rand) *allocator {
+// newAllocator divides the copies of groupCount groups among nodes, by capacity.
+func newAllocator(nodes []*observedNode, groupCount int, random *rand.Rand) *allocator {
 	a := &allocator{nodes: make(map[uint32]*allocation, len(nodes)), random: random}
 	domains := map[string]*domainAllocation{}
 	for _, node := range nodes {
@@ -63,7 +65,7 @@ func newAllocator(nodes []*observedNode, groupCount, copyCount int, random *rand
 		}
 	}
 	a.domains = slices.DeleteFunc(a.domains, func(domain *domainAllocation) bool { return len(domain.nodes) == 0 })
-	a.assignTargets(float64(groupCount), float64(groupCount*copyCount))
+	a.assignTargets(float64(groupCount), float64(groupCount*clustermap.CopyCount))
 	return a
 }
 
@@ -107,7 +109,7 @@ func (a *allocator) rankDomain(domain *domainAllocation) {
 // selectDestination returns the best node to take slot, in a domain that no other member uses, or nil.
 // The slot may be one past the end of members.
 func (a *allocator) selectDestination(members []uint32, slot int) (best *allocation) {
-	var used [3]*domainAllocation
+	var used [clustermap.CopyCount]*domainAllocation
 	for index, nodeID := range members {
 		if index != slot {
 			used[index] = a.nodes[nodeID].domain

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -22,7 +23,7 @@ const (
 )
 
 func (s *Scheduler) newAllocator(groupCount int) *allocator {
-	return newAllocator(s.nodes, groupCount, clustermap.CopyCount, rand.New(rand.NewPCG(s.state.Map.Epoch, s.scanCount)))
+	return newAllocator(s.nodes, groupCount, rand.New(rand.NewPCG(s.state.Map.Epoch, s.scanCount)))
 }
 
 func rankByLoad(node *allocation) (score float64, ok bool) {
@@ -187,7 +188,7 @@ func (p *placementPlan) moveGroups(now time.Time) {
 func (a *allocation) mustEvacuate() bool { return a.IsDraining || a.isFull() }
 
 func (a *allocation) isImbalanced() bool {
-	return max(a.getSurplus(), -a.getSurplus()) > max(1, balanceTolerance*a.target)
+	return math.Abs(a.getSurplus()) > max(1, balanceTolerance*a.target)
 }
 
 // canSend uses at least the mean load, so that a drain does not slow down as the node empties.
