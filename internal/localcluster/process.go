@@ -1,7 +1,6 @@
 package localcluster
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +14,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/prometheus/procfs"
 
 	"github.com/corvane/certkv/internal/credentials"
 )
@@ -34,19 +35,13 @@ type processState struct {
 }
 
 func readProcessState(pid int) (processState, error) {
-	content, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	process, err := procfs.NewProc(pid)
 	if err != nil {
 		return processState{}, err
 	}
-	// Indexes of the fields that follow the command name in proc_pid_stat(5).
-	const stateIndex, threadCountIndex, startTimeIndex = 0, 17, 19
-	fields := strings.Fields(string(content[bytes.LastIndexByte(content, ')')+1:]))
-	if len(fields) <= startTimeIndex {
-		return processState{}, fmt.Errorf("/proc/%d/stat is %q; expected more fields", pid, content)
-	}
-	isZombie := fields[stateIndex] == "Z" || fields[stateIndex] == "X"
-	startTicks, err := strconv.ParseUint(fields[startTimeIndex], 10, 64)
-	return processState{startTicks, isZombie && slices.Contains([]string{"0", "1"}, fields[threadCountIndex])}, err
+	stat, err := process.Stat()
+	isZombie := stat.State == "Z" || stat.State == "X"
+	return processState{stat.Starttime, isZombie && stat.NumThreads <= 1}, err
 }
 
 // IsRunning reports whether PID is still this node's process. A paused node is running.
