@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"strconv"
 	"strings"
 	"time"
@@ -153,4 +154,27 @@ func (s *session) planMeasurement(rate float64, isProbe bool, index int) measure
 		plan.startAt = s.options.StartAt.Add(time.Duration(index) * (plan.warmup + plan.duration + synchronizedGap))
 	}
 	return plan
+}
+
+// verifyWrites reads back a uniform sample of the keys written since the given time, and returns the sample's size.
+// Without it, the loss of a key that no request happened to read would go unnoticed.
+func (s *session) verifyWrites(ctx context.Context, since int64) (int, error) {
+	var keys []keyReference
+	writtenCount := 0
+	for i := range s.data.tenants {
+		for key, history := (keyReference{tenant: &s.data.tenants[i]}).seekKey(); history != nil; key, history = key.getSuccessor().seekKey() {
+			if !history.hasWriteSince(since) {
+				continue
+			}
+			writtenCount++
+			if len(keys) < s.options.VerifyKeyCount {
+				keys = append(keys, key)
+			} else if slot := rand.IntN(writtenCount); slot < len(keys) {
+				keys[slot] = key
+			}
+		}
+	}
+	return len(keys), s.runClosedLoop(ctx, "read back written keys", len(keys), func(w *worker, index int) error {
+		return w.getKey(keys[index]).err
+	})
 }

@@ -270,10 +270,3 @@ func (w *worker) computeHexHash(content value) []byte {
 	w.scratch = hex.AppendEncode(w.scratch, w.scratch)
 	return w.scratch[32:]
 }
-
-// findJSONScalar returns the unquoted text of a field of a flat JSON object whose strings have no escapes.
-func findJSONScalar(object []byte, quotedName string) []byte {
-	_, rest, _ := bytes.Cut(object, []byte(quotedName))
-	rest = bytes.TrimLeft(rest, ": \t\r\n\"")
-	return rest[:max(bytes.IndexAny(rest, "\",} \r\n"), 0)]
-}

@@ -9,7 +9,6 @@ import (
 	"os"
 	"strconv"
 	"strings"
-	"text/tabwriter"
 	"unicode/utf16"
 	"unicode/utf8"
 
@@ -96,26 +95,3 @@ func WriteJSON(output io.Writer, value any) error {
 	}
 	return err
 }
-
-// Table aligns rows in columns. A blank line starts a new set of columns.
-type Table struct {
-	writer *tabwriter.Writer
-}
-
-// NewTable returns a table that writes to output on Flush.
-func NewTable(output io.Writer) *Table { return &Table{tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)} }
-
-// AddRow adds a row of quoted cells. An empty cell is shown as a dash, and no cells make a blank line.
-func (t *Table) AddRow(cells ...any) {
-	texts := make([]string, len(cells))
-	for index, cell := range cells {
-		texts[index] = Quote(fmt.Sprint(cell))
-		if texts[index] == "" {
-			texts[index] = "-"
-		}
-	}
-	fmt.Fprintln(t.writer, strings.Join(texts, "\t"))
-}
-
-// Flush writes the rows.
-func (t *Table) Flush() error { return t.writer.Flush() }

@@ -64,3 +64,8 @@ func (c *call) parseSpan(request api.MoveRangeRequest) (*wire.Span, error) {
 	}
 	return span, nil
 }
+
+func doublePlacementGroups(c *call) (int, any, error) {
+	err := c.propose(&root.Command{RequestId: c.deriveID("request id"), Kind: &root.Command_DoublePlacementGroups{DoublePlacementGroups: &wire.Empty{}}})
+	return http.StatusOK, c.leader.BuildStatus().PlacementGroups, err
+}

@@ -2,14 +2,8 @@
 package admin
 
 import (
-	"bytes"
 	"context"
-	"crypto/hmac"
 	"crypto/rand"
-	"crypto/sha256"
-	"encoding/binary"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -104,20 +98,6 @@ func NeedsLeader(request *wire.AdminRequest) bool {
 	return path != pathPrefix+statusPath && path != pathPrefix+declareLostPath
 }
 
-// call is one authenticated request.
-type call struct {
-	*http.Request
-	router *routing.Router
-	// state is the one at the start of the request, or after its last command.
-	state *root.State
-	// leader is nil if the root group has none.
-	leader Leader
-	seed   []byte
-	body   []byte
-	// gatewayID is the node that forwarded the request.
-	gatewayID uint32
-}
-
 // Serve answers request from state. leader may be nil unless NeedsLeader. An error is a failure of the
 // root group, which the gateway may retry.
 func (s *Server) Serve(ctx context.Context, gatewayID uint32, request *wire.AdminRequest, state *root.State, leader Leader) (*wire.AdminResponse, error) {
@@ -165,75 +145,4 @@ func (s *Server) dispatch(ctx context.Context, request *wire.AdminRequest, c *ca
 		return nil, err
 	}
 	return encodeResponse(status, value)
-}
-
-type httpError struct {
-	status        int
-	code, message string
-}
-
-func (e *httpError) Error() string { return e.message }
-
-// encodeFailure returns err itself unless it is a final answer.
-func encodeFailure(err error) (*wire.AdminResponse, error) {
-	failure, isFinal := errors.AsType[*httpError](err)
-	if refusal, ok := errors.AsType[*root.RefusalError](err); ok {
-		failure, isFinal = convertRefusal(refusal), true
-	}
-	if !isFinal {
-		return nil, err
-	}
-	return encodeResponse(failure.status, api.ErrorResponse{Error: api.ErrorDetail{Code: failure.code, Message: failure.message}})
-}
-
-func convertRefusal(refusal *root.RefusalError) *httpError {
-	switch refusal.Reason {
-	case root.ReasonNotFound:
-		return &httpError{http.StatusNotFound, "not_found", refusal.Message}
-	case root.ReasonConflict:
-		return &httpError{http.StatusConflict, "conflict", refusal.Message}
-	default:
-		return &httpError{http.StatusBadRequest, "invalid_request", refusal.Message}
-	}
-}
-
-func encodeResponse(status int, value any) (response *wire.AdminResponse, err error) {
-	response = &wire.AdminResponse{Status: uint32(status)}
-	if value != nil {
-		response.Body, err = json.Marshal(value)
-	}
-	return response, err
-}
-
-// decodeBody treats an empty body as an empty object.
-func (c *call) decodeBody(destination any) error {
-	if len(bytes.TrimSpace(c.body)) == 0 {
-		return nil
-	}
-	decoder := json.NewDecoder(bytes.NewReader(c.body))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(destination); err != nil {
-		return root.Refuse(root.ReasonInvalid, "request body: %v", err)
-	}
-	if decoder.More() {
-		return root.Refuse(root.ReasonInvalid, "request body has more data after byte %d, expected one JSON object", decoder.InputOffset())
-	}
-	return nil
-}
-
-// deriveBytes returns 32 secret bytes that are the same in every attempt of the request.
-func (c *call) deriveBytes(purpose string) []byte {
-	digest := hmac.New(sha256.New, c.seed)
-	digest.Write([]byte(purpose))
-	return digest.Sum(nil)
-}
-
-func (c *call) deriveID(purpose string) uint64 {
-	return binary.BigEndian.Uint64(c.deriveBytes(purpose))
-}
-
-func (c *call) propose(command *root.Command) error {
-	err := c.leader.Propose(c.Context(), command)
-	c.state = c.leader.GetState()
-	return err
 }

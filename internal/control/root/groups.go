@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/consensus"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -122,3 +123,23 @@ func (t *transaction) checkRoutes(routes []*wire.Route) error {
 	}
 	return nil
 }
+
+// ListReplicaNodes returns the nodes that run replicaIDs.
+func ListReplicaNodes(replicaIDs []uint64) []uint32 {
+	nodeIDs := make([]uint32, len(replicaIDs))
+	for index, replicaID := range replicaIDs {
+		nodeIDs[index] = clustermap.GetReplicaNodeID(replicaID)
+	}
+	return nodeIDs
+}
+
+// FindReplica returns the id among replicaIDs that nodeID runs, or 0.
+func FindReplica(replicaIDs []uint64, nodeID uint32) uint64 {
+	if index := slices.Index(ListReplicaNodes(replicaIDs), nodeID); index >= 0 {
+		return replicaIDs[index]
+	}
+	return 0
+}
+
+// GetReplicaEpoch returns the epoch that added a replica to the map.
+func GetReplicaEpoch(replicaID uint64) uint64 { return replicaID >> 32 }

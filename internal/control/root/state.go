@@ -6,9 +6,6 @@
 package root
 
 import (
-	"fmt"
-	"slices"
-
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/wire"
@@ -77,47 +74,4 @@ func (s *State) FindNode(name string) *wire.Node {
 		}
 	}
 	return nil
-}
-
-// ListReplicaNodes returns the nodes that run replicaIDs.
-func ListReplicaNodes(replicaIDs []uint64) []uint32 {
-	nodeIDs := make([]uint32, len(replicaIDs))
-	for index, replicaID := range replicaIDs {
-		nodeIDs[index] = clustermap.GetReplicaNodeID(replicaID)
-	}
-	return nodeIDs
-}
-
-// FindReplica returns the id among replicaIDs that nodeID runs, or 0.
-func FindReplica(replicaIDs []uint64, nodeID uint32) uint64 {
-	if index := slices.Index(ListReplicaNodes(replicaIDs), nodeID); index >= 0 {
-		return replicaIDs[index]
-	}
-	return 0
-}
-
-// GetReplicaEpoch returns the epoch that added a replica to the map.
-func GetReplicaEpoch(replicaID uint64) uint64 { return replicaID >> 32 }
-
-// Reason classifies a RefusalError.
-type Reason int
-
-// The reasons.
-const (
-	ReasonInvalid Reason = iota
-	ReasonNotFound
-	ReasonConflict
-)
-
-// RefusalError is the result of a command that changed nothing.
-type RefusalError struct {
-	Reason  Reason
-	Message string
-}
-
-func (r *RefusalError) Error() string { return r.Message }
-
-// Refuse returns a *RefusalError with a formatted message.
-func Refuse(reason Reason, format string, arguments ...any) error {
-	return &RefusalError{reason, fmt.Sprintf(format, arguments...)}
 }

@@ -5,54 +5,12 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"time"
 
 	api "github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/control/scheduler"
 	"github.com/corvane/certkv/internal/wire"
 )
-
-// Longer durations could overflow when the scheduler multiplies them.
-const maxSettingDuration = 10 * 365 * 24 * time.Hour
-
-func describeSettings(settings *wire.Settings) api.Settings {
-	convert := func(milliseconds uint64) api.Duration {
-		return api.Duration(time.Duration(milliseconds) * time.Millisecond)
-	}
-	return api.Settings{
-		RepairDelay: convert(settings.RepairDelayMs), ReconcileInterval: convert(settings.ReconcileIntervalMs), TenantRetention: convert(settings.TenantRetentionMs),
-		RepairBytesPerSecond: settings.RepairBytesPerSecond, IsCollectionPaused: settings.IsCollectionPaused,
-	}
-}
-
-func getSettings(c *call) (int, any, error) {
-	return http.StatusOK, describeSettings(c.state.Map.Settings), nil
-}
-
-func updateSettings(c *call) (int, any, error) {
-	var request api.UpdateSettingsRequest
-	err := c.decodeBody(&request)
-	convert := func(name string, value *api.Duration, minimum time.Duration) *uint64 {
-		if value == nil {
-			return nil
-		}
-		if duration := time.Duration(*value); duration < minimum || duration > maxSettingDuration {
-			err = cmp.Or(err, root.Refuse(root.ReasonInvalid, "%s is %s, expected %s to %s", name, duration, minimum, maxSettingDuration))
-		}
-		return new(uint64(time.Duration(*value).Milliseconds()))
-	}
-	update := &root.UpdateSettings{
-		RepairDelayMs:        convert("repair_delay", request.RepairDelay, 0),
-		ReconcileIntervalMs:  convert("reconcile_interval", request.ReconcileInterval, time.Second),
-		TenantRetentionMs:    convert("tenant_retention", request.TenantRetention, 0),
-		RepairBytesPerSecond: request.RepairBytesPerSecond, IsCollectionPaused: request.IsCollectionPaused,
-	}
-	if err == nil {
-		err = c.propose(&root.Command{Kind: &root.Command_UpdateSettings{UpdateSettings: update}})
-	}
-	return http.StatusOK, describeSettings(c.state.Map.Settings), err
-}
 
 func (c *call) findNode(name string) (*wire.Node, error) {
 	if node := c.state.FindNode(name); node != nil {
@@ -131,9 +89,4 @@ func (c *call) proposeRemoval(node *wire.Node) error {
 			node.Name, nodes[index].PlacementGroupCount, nodes[index].ReplicaCount)
 	}
 	return c.propose(&root.Command{Kind: &root.Command_RemoveNode{RemoveNode: &root.RemoveNode{NodeId: node.Id}}})
-}
-
-func doublePlacementGroups(c *call) (int, any, error) {
-	err := c.propose(&root.Command{RequestId: c.deriveID("request id"), Kind: &root.Command_DoublePlacementGroups{DoublePlacementGroups: &wire.Empty{}}})
-	return http.StatusOK, c.leader.BuildStatus().PlacementGroups, err
 }

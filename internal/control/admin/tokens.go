@@ -1,0 +1,74 @@
+package admin
+
+import (
+	"cmp"
+	"encoding/hex"
+	"net/http"
+	"time"
+
+	api "github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/control/root"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	tokenSecretSize = 24
+	tokenIDSize     = 6
+)
+
+func describeToken(token *wire.Token) api.Token {
+	return api.Token{ID: token.Id, ReadOnly: token.IsReadOnly, CreatedAt: time.Unix(token.CreatedAt, 0).UTC()}
+}
+
+func describeTokens(tokens []*wire.Token) []api.Token {
+	described := make([]api.Token, len(tokens))
+	for index, token := range tokens {
+		described[index] = describeToken(token)
+	}
+	return described
+}
+
+func (c *call) generateToken(isReadOnly bool) (text string, token *wire.Token) {
+	text = "ckv_" + hex.EncodeToString(c.deriveBytes("token")[:tokenSecretSize])
+	hash := clustermap.HashToken([]byte(text))
+	return text, &wire.Token{Id: hex.EncodeToString(c.deriveBytes("token id")[:tokenIDSize]), Hash: hash[:], IsReadOnly: isReadOnly, CreatedAt: time.Now().Unix()}
+}
+
+// findTokenOwner returns the id of the tenant in the path, or 0 on the routes of admin tokens.
+func (c *call) findTokenOwner() (uint64, error) {
+	if c.PathValue("name") == "" {
+		return 0, nil
+	}
+	tenant, err := c.findActiveTenant(c.PathValue("name"))
+	return tenant.GetId(), err
+}
+
+func createToken(c *call) (int, any, error) {
+	var request api.CreateTokenRequest
+	tenantID, err := c.findTokenOwner()
+	if err = cmp.Or(err, c.decodeBody(&request)); err != nil {
+		return 0, nil, err
+	}
+	if tenantID == 0 && request.ReadOnly {
+		return 0, nil, root.Refuse(root.ReasonInvalid, "read_only is true, but an admin token cannot be read-only")
+	}
+	text, token := c.generateToken(request.ReadOnly)
+	described := describeToken(token)
+	described.Token = text
+	return http.StatusCreated, described, c.propose(&root.Command{Kind: &root.Command_AddToken{AddToken: &root.AddToken{TenantId: tenantID, Token: token}}})
+}
+
+func revokeToken(c *call) (int, any, error) {
+	tenantID, err := c.findTokenOwner()
+	if err != nil {
+		return 0, nil, err
+	}
+	revoke := &root.RevokeToken{TenantId: tenantID, TokenId: c.PathValue("id")}
+	err = c.propose(&root.Command{RequestId: c.deriveID("request id"), Kind: &root.Command_RevokeToken{RevokeToken: revoke}})
+	return http.StatusNoContent, nil, c.confirmRevocation(err)
+}
+
+func listAdminTokens(c *call) (int, any, error) {
+	return http.StatusOK, api.TokenList{Tokens: describeTokens(c.state.Header.AdminTokens)}, nil
+}

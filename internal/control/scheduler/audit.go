@@ -1,0 +1,136 @@
+package scheduler
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/corvane/certkv/internal/control/root"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	// The reconciliations that reports of damage start in one placement group are separated by an
+	// interval that doubles while the reports continue.
+	minDamageInterval = time.Second
+	maxDamageInterval = 16 * time.Second
+	// A filling disk is reconciled this many times more often, and a full one at least every fullAuditInterval.
+	fillingAuditFactor = 8
+	fullAuditInterval  = time.Minute
+	maxMissingBytes    = 64 << 20
+)
+
+// audit is what the leader knows about a placement group beyond the replicated state.
+type audit struct {
+	// A failed write may be explained by a member that is not up; a lost copy is not.
+	hasFailedWrite, hasLostCopy bool
+	damagedAt                   time.Time
+	damageInterval              time.Duration
+	missingCount                uint32
+	missingHashes               []byte
+}
+
+func (a *audit) isDamaged() bool { return a.hasFailedWrite || a.hasLostCopy }
+
+func (s *Scheduler) resizeAudits() {
+	parents := s.audits
+	s.audits, s.missingBytes = make([]audit, len(s.state.Progress)), 0
+	if len(parents) == 0 {
+		return
+	}
+	childCount := len(s.audits) / len(parents)
+	for index := range s.audits {
+		// The members of a group with missing bodies keep reporting, and will do so for each child.
+		parent := parents[index/childCount]
+		s.audits[index] = audit{hasFailedWrite: parent.hasFailedWrite, hasLostCopy: parent.hasLostCopy}
+	}
+	for _, node := range s.nodes {
+		inherited := make(map[int]passResult, childCount*len(node.completedFloors))
+		for parent, result := range node.completedFloors {
+			for child := range childCount {
+				inherited[parent*childCount+child] = result
+			}
+		}
+		node.completedFloors = inherited
+	}
+}
+
+// getAuditPhase returns when in each interval, as a fraction of it, the node's audit is due.
+func (n *observedNode) getAuditPhase() float64 {
+	_, fraction := math.Modf(float64(n.Id) * math.Phi) // spreads consecutive ids evenly
+	return fraction
+}
+
+// scheduleAudits spreads the nodes' periodic reconciliations over the interval. A node audits all of its placement
+// groups together, so that they share connections, calls and read barriers. See journal/idle-cpu.md.
+func (s *Scheduler) scheduleAudits(elapsed time.Duration, now time.Time) {
+	interval, floor := getReconcileInterval(s.state.Map), s.state.Map.EpochFloor
+	start, end := s.auditCursor, s.auditCursor+min(float64(elapsed)/float64(interval), 1)
+	s.auditCursor = end - math.Floor(end)
+	for _, node := range s.nodes {
+		age, phase := now.Sub(node.auditedAt), node.getAuditPhase()
+		isDue := start <= phase && phase < end || phase+1 < end
+		if isDue || node.isFilling() && age >= interval/fillingAuditFactor || node.isFull() && age >= fullAuditInterval {
+			node.auditFloor, node.auditedAt = floor, now
+		}
+	}
+}
+
+func (s *Scheduler) observeDamage(prefixes []uint32, isLostCopy bool) {
+	for _, prefix := range prefixes {
+		for index, end := s.state.ResolvePrefix(prefix); index < end; index++ {
+			audit := &s.audits[index]
+			audit.hasLostCopy, audit.hasFailedWrite, s.needsScan = audit.hasLostCopy || isLostCopy, audit.hasFailedWrite || !isLostCopy, true
+		}
+	}
+}
+
+// recordMissing keeps the latest report: a body that one member obtained is not missing.
+func (s *Scheduler) recordMissing(audit *audit, report *wire.ReconcileReport) {
+	s.missingBytes -= len(audit.missingHashes)
+	audit.missingCount, audit.missingHashes = report.MissingCount, nil
+	if report.MissingCount > 0 && s.missingBytes+len(report.MissingHashes) <= maxMissingBytes {
+		audit.missingHashes = bytes.Clone(report.MissingHashes)
+		s.missingBytes += len(audit.missingHashes)
+	}
+}
+
+func (s *Scheduler) planDamage(now time.Time) []*root.Command {
+	var prefixes []uint32
+	for index, group := range s.state.Map.PlacementGroups {
+		audit := &s.audits[index]
+		// A member that is not up is reconciled when it returns, or is replaced.
+		if audit.hasFailedWrite && slices.ContainsFunc(group.Members, func(nodeID uint32) bool { return !s.state.Map.IsUp(nodeID) }) {
+			audit.hasFailedWrite = false
+		}
+		// Repeated reports must not keep a change of members from completing.
+		if !audit.isDamaged() || len(group.PreviousMembers) > 0 {
+			continue
+		}
+		s.needsScan = s.needsScan || audit.damageInterval < idleScanInterval
+		if now.Sub(audit.damagedAt) >= audit.damageInterval {
+			audit.damageInterval = min(2*audit.damageInterval, maxDamageInterval)
+			if now.Sub(audit.damagedAt) > 2*maxDamageInterval {
+				audit.damageInterval = minDamageInterval
+			}
+			audit.hasFailedWrite, audit.hasLostCopy, audit.damagedAt = false, false, now
+			prefixes = append(prefixes, group.Prefix)
+		}
+	}
+	if len(prefixes) == 0 {
+		return nil
+	}
+	return []*root.Command{{Kind: &root.Command_MarkDamaged{MarkDamaged: &root.MarkDamaged{Prefixes: prefixes}}}}
+}
+
+// ListMissing returns the number of bodies that no reachable node holds, and the concatenated hashes
+// of those that the reports named, up to maxBytes.
+func (s *Scheduler) ListMissing(maxBytes int) (count uint64, hashes []byte) {
+	for index := range s.audits {
+		audit := &s.audits[index]
+		count += uint64(audit.missingCount)
+		hashes = append(hashes, audit.missingHashes[:min(len(audit.missingHashes), maxBytes-len(hashes))]...)
+	}
+	return count, hashes
+}

@@ -1,0 +1,142 @@
+package scheduler
+
+import (
+	"time"
+
+	"github.com/corvane/certkv/internal/control/root"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	// From its second return on, a node gets no voluntary move for a time that doubles with each return.
+	minFlapPenalty = 10 * time.Second
+	maxFlapPenalty = 10 * time.Minute
+	// A disk is full below this much free space, or below 2% if that is more.
+	minFreeBytes = 64 << 20
+)
+
+// observedNode is a node's record in the map and what its heartbeats have shown.
+type observedNode struct {
+	*wire.Node
+	lastHeardAt time.Time
+	wasHeard    bool
+	storage     *wire.StorageStats
+	gateway     *wire.GatewayStats
+	control     *wire.ControlStats
+
+	statsAt                                         time.Time
+	rateBase                                        *wire.StorageStats
+	repairedBodiesPerSecond, repairedBytesPerSecond float64
+
+	returnCount          int
+	returnedAt, stableAt time.Time
+
+	memberships     []membership
+	completedFloors map[int]passResult // by placement group index, for the current incarnation
+	auditFloor      uint64
+	auditedAt       time.Time
+}
+
+type membership struct{ index, slot int }
+
+func (n *observedNode) isUp() bool { return n.State == wire.NodeState_NODE_STATE_UP }
+
+func (n *observedNode) isRemoved() bool { return n.State == wire.NodeState_NODE_STATE_REMOVED }
+
+func (n *observedNode) isStorage() bool { return n.Role == wire.Role_ROLE_STORAGE && !n.isRemoved() }
+
+// isLost reports whether the node's copies and replicas must be rebuilt elsewhere.
+func (n *observedNode) isLost() bool {
+	return n.isRemoved() || n.State == wire.NodeState_NODE_STATE_DEAD && !n.IsInMaintenance
+}
+
+// isStable reports whether the node may be the destination of a voluntary move.
+func (n *observedNode) isStable(now time.Time) bool {
+	return n.isUp() && n.wasHeard && !n.IsDraining && !n.IsInMaintenance && !now.Before(n.stableAt)
+}
+
+// getUsableBytes ignores the space that other programs take on the node's file system.
+func (n *observedNode) getUsableBytes() uint64 {
+	return n.storage.GetDiskBytes() + n.storage.GetFreeBytes()
+}
+
+func (n *observedNode) isFull() bool {
+	return n.storage != nil && n.storage.FreeBytes < max(min(minFreeBytes, n.CapacityBytes/10), n.getUsableBytes()/50)
+}
+
+// isFilling holds well before isFull, so that a node that was just relieved is not filled again.
+func (n *observedNode) isFilling() bool {
+	return n.storage != nil && n.storage.FreeBytes < max(min(2*minFreeBytes, n.CapacityBytes/5), n.getUsableBytes()/5)
+}
+
+func (n *observedNode) isWritable() bool { return n.isUp() && !n.isFull() }
+
+func (s *Scheduler) observeRecord(node *observedNode, record *wire.Node, now time.Time) {
+	previous := node.Node
+	node.Node = record
+	hasRestarted := record.Incarnation != previous.Incarnation
+	// A registration in this term counts as a heartbeat.
+	if hasRestarted || !node.wasHeard && record.RegisteredEpoch > s.startEpoch {
+		if record.Role == wire.Role_ROLE_STORAGE {
+			s.lastRegistrationAt = now
+			if !node.wasHeard {
+				s.lastArrivalAt = now
+			}
+		}
+		node.lastHeardAt, node.wasHeard = now, true
+		node.storage, node.rateBase, node.control = nil, nil, nil
+		clear(node.completedFloors)
+	}
+	if node.isUp() && (hasRestarted && previous.Incarnation != 0 || previous.State != record.State) {
+		node.countReturn(now)
+	}
+}
+
+func (n *observedNode) countReturn(now time.Time) {
+	if now.Sub(n.returnedAt) > 2*maxFlapPenalty {
+		n.returnCount = 0
+	}
+	if n.returnCount > 0 {
+		n.stableAt = now.Add(min(minFlapPenalty<<min(n.returnCount-1, 8), maxFlapPenalty))
+	}
+	n.returnCount, n.returnedAt = n.returnCount+1, now
+}
+
+// HandleHeartbeat records a node's heartbeat and returns its orders.
+func (s *Scheduler) HandleHeartbeat(state *root.State, nodeID uint32, request *wire.HeartbeatRequest, now time.Time) *wire.HeartbeatResponse {
+	s.observeState(state, now)
+	node := s.nodesByID[nodeID]
+	if node == nil || node.isRemoved() || node.Incarnation != request.Incarnation {
+		return &wire.HeartbeatResponse{MustRegister: true}
+	}
+	// These statistics settle changes of voters, so no other role may send them.
+	if request.Control != nil && node.Role != wire.Role_ROLE_CONTROL {
+		return &wire.HeartbeatResponse{}
+	}
+	wasFull := node.isFull()
+	s.needsScan = s.needsScan || !node.wasHeard || !node.control.EqualVT(request.Control)
+	node.lastHeardAt, node.wasHeard = now, true
+	node.storage, node.gateway, node.control = request.Storage, request.Gateway, request.Control
+	s.needsScan = s.needsScan || wasFull != node.isFull()
+	node.measureRepairRate(now)
+	s.observeDamage(request.DamagedPrefixes, node.isStorage())
+	if !node.isStorage() {
+		return &wire.HeartbeatResponse{}
+	}
+	for _, report := range request.Reports {
+		s.observeReport(node, report)
+	}
+	return &wire.HeartbeatResponse{Orders: s.listOrders(node)}
+}
+
+func (n *observedNode) measureRepairRate(now time.Time) {
+	seconds := now.Sub(n.statsAt).Seconds()
+	if n.storage == nil || n.rateBase != nil && seconds < 0.9 {
+		return
+	}
+	if base := n.rateBase; base != nil && n.storage.RepairedBytes >= base.RepairedBytes && n.storage.RepairedBodies >= base.RepairedBodies {
+		n.repairedBodiesPerSecond = float64(n.storage.RepairedBodies-base.RepairedBodies) / seconds
+		n.repairedBytesPerSecond = float64(n.storage.RepairedBytes-base.RepairedBytes) / seconds
+	}
+	n.rateBase, n.statsAt = n.storage, now
+}
