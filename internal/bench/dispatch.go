@@ -21,9 +21,9 @@ const (
 
 var errNotSent = errors.New("no connection became available in time")
 
-// dispatcher hands each ticket, at its scheduled time, to an idle worker.
+// dispatcher hands each request, at its scheduled time, to an idle worker.
 //
-// It needs no queue: when all workers are busy it blocks, and later tickets keep their scheduled times.
+// It needs no queue: when all workers are busy it blocks, and later requests keep their scheduled times.
 type dispatcher struct {
 	*session
 	mutex      sync.Mutex
@@ -41,24 +41,24 @@ func (s *session) dispatchSchedule(ctx context.Context, phases []phase, results 
 	for i := range s.workers {
 		// The first workers, which the preload has connected, go on top.
 		w := s.workers[len(s.workers)-1-i]
-		w.tickets = make(chan ticket, 1)
+		w.requests = make(chan scheduledRequest, 1)
 		d.releaseWorker(w)
-		group.Go(func() { d.serveTickets(w) })
+		group.Go(func() { d.serveRequests(w) })
 	}
 	s.scheduleCount++
 	random := rand.New(rand.NewPCG(mixBits(s.workload.Seed)+s.scheduleCount, uint64(s.options.Shard.Index)))
 	lastSendAt := phases[len(phases)-1].during.end + int64(drainTimeout)
-	generateTickets(phases, random, func(next ticket) bool {
+	generateRequests(phases, random, func(next scheduledRequest) bool {
 		now := s.waitUntil(ctx, next.scheduledAt)
 		if now > min(next.scheduledAt+int64(requestTimeout), lastSendAt) {
 			results.addUnsent(next, now)
 		} else if ctx.Err() == nil {
-			d.acquireWorker().tickets <- next
+			d.acquireWorker().requests <- next
 		}
 		return ctx.Err() == nil
 	})
 	for _, w := range s.workers {
-		close(w.tickets)
+		close(w.requests)
 	}
 	group.Wait()
 }
@@ -79,8 +79,8 @@ func (s *session) waitUntil(ctx context.Context, target int64) int64 {
 	return now
 }
 
-func (d *dispatcher) serveTickets(w *worker) {
-	for next := range w.tickets {
+func (d *dispatcher) serveRequests(w *worker) {
+	for next := range w.requests {
 		w.busySince.Store(next.scheduledAt)
 		w.seedRandom(next.seed)
 		result := w.executeOperation(next.kind)

@@ -95,7 +95,7 @@ func (c *collector) collectSamples() {
 }
 
 // addUnsent counts a request that was too late to be sent as an error.
-func (c *collector) addUnsent(unsent ticket, now int64) {
+func (c *collector) addUnsent(unsent scheduledRequest, now int64) {
 	classes := [operationCount]class{classGetSmall, classGetAbsent, classPutSmall, classPutSmall, classDelete, classList}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -6,8 +6,7 @@ import (
 	"time"
 )
 
-// ticket is one scheduled request.
-type ticket struct {
+type scheduledRequest struct {
 	scheduledAt int64
 	seed        uint64
 	kind        operation
@@ -59,8 +58,8 @@ func (p *phase) applyBurst(burst Burst) {
 	}
 }
 
-// generateTickets emits Poisson arrivals until emit returns false. They never depend on the clock or on answers.
-func generateTickets(phases []phase, random *rand.Rand, emit func(ticket) bool) {
+// generateRequests emits Poisson arrivals until emit returns false. They never depend on the clock or on answers.
+func generateRequests(phases []phase, random *rand.Rand, emit func(scheduledRequest) bool) {
 	for _, current := range phases {
 		totalRate := sumWeights(current.rates[:])
 		if totalRate == 0 {
@@ -69,7 +68,7 @@ func generateTickets(phases []phase, random *rand.Rand, emit func(ticket) bool) 
 		kinds := newAliasTable(current.rates[:])
 		meanGap, length := float64(time.Second)/totalRate, float64(current.during.end-current.during.start)
 		for offset := random.ExpFloat64() * meanGap; offset < length; offset += random.ExpFloat64() * meanGap {
-			next := ticket{scheduledAt: current.during.start + int64(offset), seed: random.Uint64(), kind: operation(kinds.sample(random.Uint64()))}
+			next := scheduledRequest{scheduledAt: current.during.start + int64(offset), seed: random.Uint64(), kind: operation(kinds.sample(random.Uint64()))}
 			if !emit(next) {
 				return
 			}

@@ -51,7 +51,7 @@ type worker struct {
 	hasher     *blake3.Hasher
 	scratch    []byte
 	page       listPage
-	tickets    chan ticket
+	requests   chan scheduledRequest
 	// busySince is at or before the start of the request in flight, and 0 without one.
 	busySince atomic.Int64
 

@@ -87,7 +87,7 @@ func TestBurstMultipliesOneOperation(t *testing.T) {
 	workload := &Workload{Mix: map[string]float64{"get": 3, "put": 1}, Bursts: []Burst{{AtFraction: 0.5, LengthFraction: 0.25, RateMultiplier: 3, Operation: "put"}}}
 	var gets, puts [5]float64
 	phases := planPhases(workload, 40_000, time.Second, interval{int64(time.Second), int64(5 * time.Second)})
-	generateTickets(phases, rand.New(rand.NewPCG(1, 2)), func(next ticket) bool {
+	generateRequests(phases, rand.New(rand.NewPCG(1, 2)), func(next scheduledRequest) bool {
 		if second := next.scheduledAt / int64(time.Second); next.kind == operationGet {
 			gets[second]++
 		} else {

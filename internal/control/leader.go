@@ -81,8 +81,8 @@ func (l *leader) isCurrent() bool {
 	return status.IsServingLeader && status.Term == l.term && l.node.root.Load() == l.replica
 }
 
-// consult calls a method of the scheduler with the current state and time.
-func consult[T any](l *leader, method func(*scheduler.Scheduler, *root.State, time.Time) T) T {
+// callScheduler calls a method of the scheduler with the current state and time.
+func callScheduler[T any](l *leader, method func(*scheduler.Scheduler, *root.State, time.Time) T) T {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return method(l.scheduler, l.GetState(), time.Now())
@@ -90,7 +90,7 @@ func consult[T any](l *leader, method func(*scheduler.Scheduler, *root.State, ti
 
 func (l *leader) executePlans(ctx context.Context) {
 	for routing.Sleep(ctx, scheduler.TickInterval) {
-		commands := consult(l, (*scheduler.Scheduler).Plan)
+		commands := callScheduler(l, (*scheduler.Scheduler).Plan)
 		if len(commands) == 0 {
 			continue
 		}
@@ -120,7 +120,7 @@ func (l *leader) logPlan(commands []*root.Command) {
 func (l *leader) executeFences(ctx context.Context) {
 	isFailing := false
 	for routing.Sleep(ctx, fencePollInterval) {
-		floor := consult(l, (*scheduler.Scheduler).GetDueFence)
+		floor := callScheduler(l, (*scheduler.Scheduler).GetDueFence)
 		if floor == 0 {
 			continue
 		}
@@ -156,7 +156,7 @@ func (l *leader) Propose(ctx context.Context, command *root.Command) error {
 }
 
 func (l *leader) BuildStatus() *adminapi.Status {
-	return consult(l, (*scheduler.Scheduler).BuildStatus)
+	return callScheduler(l, (*scheduler.Scheduler).BuildStatus)
 }
 
 func (l *leader) ListMissing(maxBytes int) (count uint64, hashes []byte) {
@@ -175,7 +175,7 @@ func (l *leader) Reconcile(ctx context.Context) (uint64, error) {
 		s.RequestPass(floor)
 		return s.IsPassComplete(floor)
 	}
-	for !consult(l, requestAndCheck) {
+	for !callScheduler(l, requestAndCheck) {
 		select {
 		case <-time.After(fencePollInterval):
 		case <-l.ended:

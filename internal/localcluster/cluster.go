@@ -18,9 +18,9 @@ import (
 const (
 	// DefaultReadyTimeout is how long Up waits for the cluster to serve.
 	DefaultReadyTimeout = 2 * time.Minute
-	// exitAllowance lets a node that was just killed finish exiting before it is started again.
-	exitAllowance = 5 * time.Second
-	lockFileName  = "cluster.lock"
+	// exitTimeout lets a node that was just killed finish exiting before it is started again.
+	exitTimeout  = 5 * time.Second
+	lockFileName = "cluster.lock"
 )
 
 // Cluster controls the cluster in one directory. All state is in cluster.json, under a file lock,
@@ -128,12 +128,12 @@ func (c *Cluster) create(options Options) error {
 	}
 	description, files := planCluster(directory, options), deployment.Directory(directory)
 	controlNodes := description.SelectRole(credentials.RoleControl)
-	genesis, adminToken, err := files.Initialize(toNodeSpecs(controlNodes), options.toGenesisOptions())
+	genesis, adminToken, err := files.Initialize(convertToNodeSpecs(controlNodes), options.buildGenesisOptions())
 	if err != nil {
 		return err
 	}
 	description.ClusterID, description.AdminToken = genesis.ClusterID, adminToken
-	if err := files.Issue(toNodeSpecs(description.Nodes[len(controlNodes):])); err != nil {
+	if err := files.Issue(convertToNodeSpecs(description.Nodes[len(controlNodes):])); err != nil {
 		return err
 	}
 	for _, node := range controlNodes {

@@ -76,7 +76,7 @@ func (o Options) validate() error {
 	return nil
 }
 
-func (o Options) toGenesisOptions() control.GenesisOptions {
+func (o Options) buildGenesisOptions() control.GenesisOptions {
 	return control.GenesisOptions{
 		IndexGroupCount: o.IndexGroupCount, PlacementGroupCount: o.PlacementGroupCount, StorageNodeCount: o.StorageNodeCount,
 		RepairDelay: o.RepairDelay, ReconcileInterval: o.ReconcileInterval,
@@ -131,7 +131,7 @@ func (n *Node) setPaths(directory string) {
 	n.CredentialsFile = deployment.Directory(directory).GetCredentialsPath(n.Name)
 }
 
-func toNodeSpecs(nodes []Node) (specs []deployment.NodeSpec) {
+func convertToNodeSpecs(nodes []Node) (specs []deployment.NodeSpec) {
 	for _, node := range nodes {
 		specs = append(specs, deployment.NodeSpec{Name: node.Name, Role: node.Role, Domain: node.Domain, Address: node.Address})
 	}

@@ -22,7 +22,7 @@ func (c *Cluster) StartNodes(ctx context.Context, names ...string) error {
 			if err != nil {
 				return err
 			}
-			if len(waitForExit(ctx, []Node{*node}, exitAllowance)) > 0 {
+			if len(waitForExit(ctx, []Node{*node}, exitTimeout)) > 0 {
 				return fmt.Errorf("%s is already running with pid %d", name, node.PID)
 			}
 			stopped = append(stopped, node)
@@ -53,7 +53,7 @@ func (c *Cluster) AddNode(ctx context.Context, role credentials.Role, domain str
 		if err := node.checkAddressIsFree(); err != nil {
 			return err
 		}
-		if err := deployment.Directory(directory).Issue(toNodeSpecs([]Node{*node})); err != nil {
+		if err := deployment.Directory(directory).Issue(convertToNodeSpecs([]Node{*node})); err != nil {
 			return err
 		}
 		node.Arguments, *description = peers[0].Arguments, grown

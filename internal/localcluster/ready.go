@@ -19,8 +19,8 @@ import (
 const (
 	readyPollInterval = 100 * time.Millisecond
 	listenTimeout     = 3 * time.Second
-	// reconcileAllowance is how long a restarted cluster that serves may take to reconcile before Up returns regardless.
-	reconcileAllowance = 10 * time.Second
+	// reconcileTimeout is how long a restarted cluster that serves may take to reconcile before Up returns regardless.
+	reconcileTimeout = 10 * time.Second
 )
 
 func waitUntilListening(ctx context.Context, nodes []Node) error {
@@ -102,7 +102,7 @@ func (r *readinessCheck) run(ctx context.Context) error {
 		}
 		r.servingSince = time.Now()
 	}
-	if groups := status.PlacementGroups; groups.Degraded > 0 && (r.isNew || time.Since(r.servingSince) < reconcileAllowance) {
+	if groups := status.PlacementGroups; groups.Degraded > 0 && (r.isNew || time.Since(r.servingSince) < reconcileTimeout) {
 		return fmt.Errorf("%d of %d placement groups are degraded", groups.Degraded, groups.Total)
 	}
 	return nil

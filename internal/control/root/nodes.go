@@ -7,8 +7,8 @@ import (
 	"github.com/corvane/certkv/internal/wire"
 )
 
-// lossJump exceeds the epochs and tenant versions that lost voters can have issued without the survivors.
-const lossJump = 1 << 22
+// lossIncrement exceeds the epochs and tenant versions that lost voters can have issued without the survivors.
+const lossIncrement = 1 << 22
 
 func (t *transaction) getNode(nodeID uint32) (*wire.Node, error) {
 	node := t.Map.Nodes[nodeID]
@@ -107,7 +107,7 @@ func (t *transaction) recordLoss(nodeIDs []uint32) error {
 			return Refuse(ReasonInvalid, "node %d has role %s, expected control", nodeID, role)
 		}
 	}
-	t.editMap().Epoch += lossJump
+	t.editMap().Epoch += lossIncrement
 	t.Map.RoutesEpoch = t.requestFence()
 	t.updateSettings(&UpdateSettings{IsCollectionPaused: new(true)})
 	for nodeID := range t.Map.Nodes {
@@ -124,7 +124,7 @@ func (t *transaction) recordLoss(nodeIDs []uint32) error {
 	tenants := t.Tenants.BuildDelta(0).Tenants
 	// The order of the history depends on when a replica last restored its state.
 	slices.SortFunc(tenants, compareTenants)
-	t.Header.TenantVersion += lossJump
+	t.Header.TenantVersion += lossIncrement
 	t.publishTenants(tenants...)
 	return nil
 }
