@@ -10,7 +10,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const drainTimeout = 2 * time.Second
+// The bounds of Drain. Many clients read the response only after they have sent their whole request.
+const (
+	drainIdleTimeout = 5 * time.Second
+	drainTimeout     = 30 * time.Second
+	maxDrainedBytes  = 128 << 20 // above the largest request
+)
 
 // The states of a PolledConn. The Poller is edge-triggered, so it must be told to look again at a
 // connection that is released with input for which no further event will come.
@@ -145,13 +150,22 @@ func (c *PolledConn) Release(idleDeadline time.Time) {
 	_ = c.watchEvents(unix.EPOLL_CTL_MOD, events) // fails only for invalid arguments
 }
 
-// Drain ends the output and discards input for a short time. Closing with unread input resets the
+// Drain ends the output and discards input while the peer keeps sending. Closing with unread input resets the
 // connection, and the peer could lose the last response.
-func (c *PolledConn) Drain() {
+func (c *PolledConn) Drain() { c.drain(drainIdleTimeout) }
+
+func (c *PolledConn) drain(idleTimeout time.Duration) {
 	c.notifyClose()
 	deadline, discarded := time.Now().Add(drainTimeout), make([]byte, 32<<10)
-	for err := unix.Shutdown(c.descriptor, unix.SHUT_WR); err == nil && time.Now().Before(deadline); {
-		_, err = c.readSocket(discarded, deadline)
+	if unix.Shutdown(c.descriptor, unix.SHUT_WR) != nil {
+		return
+	}
+	for total := 0; total < maxDrainedBytes && time.Now().Before(deadline); {
+		count, err := c.readSocket(discarded, time.Now().Add(idleTimeout))
+		if err != nil {
+			return
+		}
+		total += count
 	}
 }
 
