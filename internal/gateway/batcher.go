@@ -16,8 +16,7 @@ var (
 	lookupPacing = pace.Pacer{PerItem: 100 * time.Microsecond, Max: time.Millisecond}
 	fetchPacing  = pace.Pacer{PerItem: 200 * time.Microsecond, Max: time.Millisecond}
 	storePacing  = pace.Pacer{PerItem: 500 * time.Microsecond, Max: 8 * time.Millisecond}
-	// The leader paces its log on the same grid, so a batch that arrives just before an entry is not late.
-	commitPacing = pace.Pacer{PerItem: 500 * time.Microsecond, Max: 8 * time.Millisecond, Lead: 2 * time.Millisecond}
+	commitPacing = pace.Pacer{PerItem: 500 * time.Microsecond, Max: 2 * time.Millisecond} // the leader paces its log
 )
 
 // NewLookupPacer returns the pacing for a caller of SendPrefetches.

@@ -11,7 +11,6 @@ import (
 type Pacer struct {
 	PerItem time.Duration // interval added for each item of a batch beyond the first
 	Max     time.Duration // upper bound of the interval
-	Lead    time.Duration // how much earlier than its multiple of the interval AlignedDelay starts a batch
 
 	meanSize  float64
 	lastStart time.Time
@@ -41,7 +40,6 @@ func (p *Pacer) AlignedDelay(now time.Time) time.Duration {
 		return 0
 	}
 	interval := time.Millisecond << (bits.Len64(uint64(milliseconds)) - 1)
-	now = now.Add(p.Lead)
 	return now.Truncate(interval).Add(interval).Sub(now)
 }
 

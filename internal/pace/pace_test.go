@@ -22,7 +22,4 @@ func TestLargeBatchesStartOnTheGrid(t *testing.T) {
 	pacer.Record(now, 1000)
 	require.Equal(t, 13*time.Millisecond, pacer.AlignedDelay(now))
 	require.Equal(t, pacer.Max, pacer.Delay(now))
-	pacer.Lead = 2 * time.Millisecond
-	require.Equal(t, 11*time.Millisecond, pacer.AlignedDelay(now))
-	require.Equal(t, 15*time.Millisecond, pacer.AlignedDelay(now.Add(12*time.Millisecond)))
 }
