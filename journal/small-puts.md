@@ -1,0 +1,53 @@
+# The CPU of a small put
+
+## Problem
+
+A 1 KiB put cost 150 µs over all servers, and half of etcd's cost is 108 µs. The gateway had half of it, although its two system calls are a fifth of that half.
+Each put had a goroutine that grew its stack (10% of the gateway), woke four times, and twice touched buffers that had left the CPU cache.
+
+"Quiet" figures are from the peers' `put-1k` row (1,024 closed-loop clients, 5 s, 8 server cores) on a machine that ran nothing else. Of three alternating rounds,
+the vCPUs waited for the host during the third, and it is given in parentheses. CPU is µs per put for gateway + control + storage.
+
+## The suspected regression
+
+| version, quiet | puts per CPU-second | CPU |
+|---|---|---|
+| a8770a3 | 7,190, 7,692 (3,612) | 72 + 38 + 29, 67 + 36 + 28 |
+| 2840615 | 6,421, 6,646 (6,973) | 79 + 49 + 28, 79 + 41 + 31 |
+| etcd | 4,638, 4,644 (2,797) | |
+
+So of the fall from 1.99x to 1.4x, about 12% is code. The rest is the machine: here a8770a3 itself reaches only 1.55x to 1.66x. Side by side on loaded cores, in builds with cgo, 6184ab9 cost 2% and 7% more than a8770a3.
+Two commits in between touch the path, and the split by role fits them: small bodies are copied into cache chunks (gateway), and followers apply every tick (control). They were not timed one by one.
+
+## Adopted
+
+| change | own gain |
+|---|---|
+| An attempt runs in the callbacks of its calls, and one timer per store request replaces a timer per put. A waiting write wakes once. | Gateway 79 to 59 µs, quiet, with early puts switched off. This includes other work on the tenant directory. |
+| **Early puts.** The dispatcher starts a put that arrived whole (up to 16 KiB), and its handler runs in a batch after the commit. The server reads a constant request in its place. | Gateway 59, 59 (92) to 42, 44 (78) µs, quiet, by a switch. |
+| Request results are in one append-only hash table per 8 s of retention, whose slots are prefetched per entry. A new group skips its memtables for unchanged keys before its first flush too. | Control 41 to 49 µs before, 35 µs after, quiet; the two were not separated. |
+| The body index prefetches a batch's chains before the search for duplicates, and its shards are an array. | Storage 28 to 31 µs before, 26 to 28 µs after, quiet. Its share of a loaded profile fell from 16% to 8%. |
+
+Together: 9,666 and 9,388 (4,571) puts per CPU-second, which is 2.08 and 2.02 times etcd, with a p99 of 48 and 47 ms. A 64 KiB put did not change in two loaded pairs.
+
+## Not adopted
+
+The patches in `experiments/small-puts` apply to 364b3f8.
+
+| option | result |
+|---|---|
+| Commits every 8 ms, 2 ms before the leader's entry (`fewer-commit-batches.patch`) | Quiet: 10,525 and 9,561 (4,175), and no change on open-loop `mixed` and `small`. With the generator on the same 8 cores: 6,050 to 6,900 against 6,170 to 7,900 in seven pairs, and a lower rate in five. A late batch probably waits a whole entry. |
+| That, and stores every 16 ms, 11 ms before the entry (`fewer-store-rounds.patch`) | Quiet: 11,086 and 10,622 (4,534), but 9% fewer puts per second and a p99 of 62 ms. On `mixed` at 40,000/s and `small` at 80,000/s it saved -1% to 5% of all CPU, and put p99 rose from 29 ms to between 32 and 39 ms. |
+| No caching of written values | No difference in three contended runs, against a guess of 4%. Most overwrites in the peers' mix are read again. |
+| 64 MiB memtables | 176, 176 and 182 µs against 177, 183 and 212 on loaded cores. The gateway's share moved as much as the control nodes', so this is noise. |
+| Pins in a list in place of a map | Written and not timed: with rare fences, sorting the list to bound it costs what the map does (reasoned). |
+| Followers that ingest sorted tables | Not built. Memtable insertion is 6% of a put, and a follower would have to hold about 100,000 puts uncommitted to write tables of today's size, and sort them at a failover. |
+| `fdatasync` as a raw system call, which would not wake the runtime's monitor thread (10% to 18% of a storage node) | Not built: a stalled disk would stop the whole process at its next garbage collection. |
+
+A wrong start: the first profiles were of a build with cgo, which has no timer slack and allocates Pebble's memory differently. Measure what `make build` builds.
+
+## What is left
+
+Shares of each role in loaded profiles. Gateway: socket calls 30%, the scheduler 10% to 15%, first touch of heap pages 8%. Control: memtable insertion 13% to 17%, wakeups and syncs 20% to 25%,
+first touch 9% to 20%, the leader's read 6%. Storage: syncs, writes and their wakeups 35% to 45%, hashing 11%, pins 6%.
+The profiles of these short runs show no compaction, so a long run costs more: see [index-cpu.md](index-cpu.md).
