@@ -12,6 +12,7 @@ import (
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/gateway/bodycache"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -110,6 +111,11 @@ func (o *Operation) GetMany(keys [][]byte, maxBytes int) ([]BulkItem, error) {
 	}
 }
 
+// Derive returns compute(item.Value), which may come from the cache and must not be modified.
+func (g *Gateway) Derive(item BulkItem, derivation bodycache.Derivation, compute func(value []byte) ([]byte, error)) ([]byte, error) {
+	return g.cache.Derive(body.Hash(item.Head.Hash), item.Value, derivation, compute)
+}
+
 func (o *Operation) readHeads(keys [][]byte, needsBarrier bool) (items []BulkItem, byteCount int, err error) {
 	items = make([]BulkItem, len(keys))
 	err = o.runConcurrently(len(keys), func(worker *Operation, index int) error {
@@ -136,10 +142,8 @@ func (o *Operation) loadValues(items []BulkItem) error {
 			continue
 		}
 		var isCached bool
-		if item.Value, isCached = g.cache.get(body.Hash(item.Head.Hash), int(item.Head.Size)); isCached {
-			g.metrics.cacheHits.Inc()
-		} else {
-			g.metrics.cacheMisses.Inc()
+		item.Value, isCached = g.getCachedBody(item.Head)
+		if !isCached {
 			uncached = append(uncached, item)
 		}
 	}

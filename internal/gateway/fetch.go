@@ -63,7 +63,7 @@ func (g *Gateway) fetchBody(head *wire.Head, deadline time.Time) ([]byte, error)
 		case result := <-results:
 			pendingCount--
 			if lastErr = g.verifyFetch(result, hash); lastErr == nil {
-				g.cache.offer(hash, result.data)
+				g.cache.Offer(hash, result.data)
 				return result.data, nil
 			}
 		case <-timer.C:

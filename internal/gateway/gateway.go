@@ -1,5 +1,6 @@
 // Package gateway implements put, get, delete and list on top of the storage nodes and index groups.
-// It holds no state that matters after a restart. Its subpackages translate HTTP APIs onto it.
+// It holds no state that matters after a restart. The packages httpapi and workerskv translate
+// the HTTP APIs onto it.
 package gateway
 
 import (
@@ -10,6 +11,7 @@ import (
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/gateway/bodycache"
 	"github.com/corvane/certkv/internal/node"
 	"github.com/corvane/certkv/internal/routing"
 	"github.com/corvane/certkv/internal/wire"
@@ -42,7 +44,7 @@ type Gateway struct {
 	stores    *batcher[storeTask]
 	fetches   *batcher[fetchTask]
 	loads     loadedBodies
-	cache     *bodyCache
+	cache     *bodycache.Cache
 	damage    damageSet
 	metrics   *metrics
 	// settledEpoch is an epoch that the other nodes have had time to learn.
@@ -56,7 +58,7 @@ func Start(base *node.Base, options Options) (*Gateway, error) {
 	if err != nil {
 		return nil, err
 	}
-	cache, err := newBodyCache(cmp.Or(options.CacheBytes, DefaultCacheBytes))
+	cache, err := bodycache.New(cmp.Or(options.CacheBytes, DefaultCacheBytes))
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +71,7 @@ func Start(base *node.Base, options Options) (*Gateway, error) {
 	g.commits = startBatcher(base, commitPacing, g.sendCommits)
 	g.stores = startBatcher(base, storePacing, g.sendStores)
 	g.fetches = startBatcher(base, fetchPacing, g.sendFetches)
-	base.Go(cache.rebalanceContinually)
+	base.Go(cache.RebalanceContinually)
 	base.Go(g.trackSettledEpoch)
 	base.Go(func(ctx context.Context) {
 		base.Router.KeepRegistered(ctx, base.NewRegistration(0), func(request *wire.HeartbeatRequest) func() {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/buffer"
+	"github.com/corvane/certkv/internal/gateway/bodycache"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -29,17 +30,12 @@ type loadedBody struct {
 func (o *Operation) loadBody(head *wire.Head) ([]byte, error) {
 	g, hash := o.gateway, body.Hash(head.Hash)
 	o.releaseBody()
-	if head.Size > maxSmallBodySize {
-		g.cache.noteCurrentBody(o.lookup.indexKey, hash, int(head.Size))
+	if head.Size > bodycache.MaxSmallSize {
+		g.cache.RecordCurrentBody(o.lookup.indexKey, hash, int(head.Size))
 	}
-	data, isCached := g.cache.get(hash, int(head.Size))
-	if isCached {
-		g.metrics.cacheHits.Inc()
-		if len(data) <= maxUnreservedBytes {
-			return data, nil
-		}
-	} else {
-		g.metrics.cacheMisses.Inc()
+	data, isCached := g.getCachedBody(head)
+	if isCached && len(data) <= maxUnreservedBytes {
+		return data, nil
 	}
 	o.announceWait()
 	if err := o.waitForBandwidth(int(head.Size), downloadWeight); err != nil {
@@ -64,6 +60,16 @@ func (o *Operation) loadBody(head *wire.Head) ([]byte, error) {
 	}
 	loaded.data = data
 	return data, nil
+}
+
+func (g *Gateway) getCachedBody(head *wire.Head) (data []byte, isCached bool) {
+	data, isCached = g.cache.Get(body.Hash(head.Hash), int(head.Size))
+	if isCached {
+		g.metrics.cacheHits.Inc()
+	} else {
+		g.metrics.cacheMisses.Inc()
+	}
+	return data, isCached
 }
 
 func (c *loadedBodies) join(hash body.Hash) (loaded *loadedBody, isFirst bool) {

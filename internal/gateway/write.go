@@ -88,8 +88,8 @@ func (o *Operation) finishPut(w *pendingWrite) (*wire.WriteResult, error) {
 		return result, err
 	}
 	upload, cache := w.certification.upload, o.gateway.cache
-	if cache.noteCurrentBody(w.write.Key, upload.Hash, len(upload.Data)); len(upload.Data) <= maxWriteThroughBytes {
-		cache.add(upload.Hash, upload.Data)
+	if cache.RecordCurrentBody(w.write.Key, upload.Hash, len(upload.Data)); len(upload.Data) <= maxWriteThroughBytes {
+		cache.Add(upload.Hash, upload.Data)
 	}
 	return result, nil
 }
@@ -102,7 +102,7 @@ func (o *Operation) Delete(key []byte, options WriteOptions) error {
 		_, err = o.commitWrite(w)
 	}
 	if err == nil {
-		o.gateway.cache.noteCurrentBody(w.write.Key, body.Hash{}, 0)
+		o.gateway.cache.RecordCurrentBody(w.write.Key, body.Hash{}, 0)
 	}
 	return err
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/bodycache"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/jsonstring"
 )
@@ -79,7 +80,7 @@ func (q *bulkGetRequest) listDistinctKeys() (keys [][]byte, err error) {
 
 // valueEncoding turns a value into its part of a response.
 type valueEncoding struct {
-	derivation gateway.Derivation
+	derivation bodycache.Derivation
 	// encode returns nil if the value needs no change.
 	encode    func(value []byte) ([]byte, error)
 	delimiter string
@@ -135,7 +136,7 @@ func (q *bulkGetRequest) encodeValues(core *gateway.Gateway, keys [][]byte, item
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	var err error
 	for index := 0; index < len(items) && err == nil; index++ {
-		if gateway.IsDerivationCached(len(items[index].Value)) {
+		if bodycache.IsDerivationCached(len(items[index].Value)) {
 			workers.Go(func() error { return encodeItem(index) })
 		} else if items[index].Head != nil {
 			err = encodeItem(index)

@@ -1,4 +1,4 @@
-package gateway
+package bodycache
 
 import (
 	"hash/maphash"
@@ -8,7 +8,7 @@ import (
 )
 
 // There is one slot for this many bytes of the cache, which is about two for each large body.
-const cacheBytesPerKeySlot = 16 << 10
+const bytesPerKeySlot = 16 << 10
 
 // keyBodies remembers the large bodies of recently used keys, so that an overwritten body leaves the cache at
 // once. Its past hits would otherwise keep it there, in place of its successor. A slot is only a hint: a wrong
@@ -26,18 +26,18 @@ type keyBody struct {
 }
 
 func newKeyBodies(capacityBytes uint64) *keyBodies {
-	return &keyBodies{seed: maphash.MakeSeed(), slots: make([]keyBody, 1+capacityBytes/cacheBytesPerKeySlot)}
+	return &keyBodies{seed: maphash.MakeSeed(), slots: make([]keyBody, 1+capacityBytes/bytesPerKeySlot)}
 }
 
-// noteCurrentBody records the body that indexKey has now, with size 0 for none, and evicts the one that it had.
-func (c *bodyCache) noteCurrentBody(indexKey []byte, hash body.Hash, size int) {
+// RecordCurrentBody records the body that indexKey has now, with size 0 for none, and evicts the one that it had.
+func (c *Cache) RecordCurrentBody(indexKey []byte, hash body.Hash, size int) {
 	keys := c.keys
 	current := keyBody{maphash.Bytes(keys.seed, indexKey), hash, size}
 	slot := &keys.slots[current.keyHash%uint64(len(keys.slots))]
 	keys.mutex.Lock()
 	previous := *slot
 	isSameKey := previous.keyHash == current.keyHash
-	if isSameKey || size > maxSmallBodySize {
+	if isSameKey || size > MaxSmallSize {
 		*slot = current
 	}
 	keys.mutex.Unlock()

@@ -1,4 +1,4 @@
-package gateway
+package bodycache
 
 import (
 	"encoding/binary"

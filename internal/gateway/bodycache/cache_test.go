@@ -1,4 +1,4 @@
-package gateway
+package bodycache
 
 import (
 	"bytes"
@@ -14,13 +14,13 @@ import (
 func TestCacheClassesKeepTheirSharesAndLendTheRest(t *testing.T) {
 	const capacity = 1 << 30
 	rapid.Check(t, func(t *rapid.T) {
-		var used [len(cacheClasses)]uint64
+		var used [len(sizeClasses)]uint64
 		for index := range used {
 			used[index] = rapid.Uint64Range(0, capacity).Draw(t, "used")
 		}
 		total := uint64(0)
 		for index, limit := range divideCache(capacity, used) {
-			require.GreaterOrEqual(t, limit, min(used[index]+1, capacity*cacheClasses[index].percent/100))
+			require.GreaterOrEqual(t, limit, min(used[index]+1, capacity*sizeClasses[index].percent/100))
 			total += limit
 		}
 		require.EqualValues(t, capacity, total)
@@ -51,15 +51,15 @@ func TestSmallBodiesKeepWhatIsReadAndStayWithinTheirLimit(t *testing.T) {
 }
 
 func TestOverwriteAndDeleteEvictOnlyTheKeysOwnBody(t *testing.T) {
-	cache, err := newBodyCache(DefaultCacheBytes)
+	cache, err := New(1 << 30)
 	require.NoError(t, err)
 	const size = 100 << 10
 	store := func(key string, hash body.Hash) {
-		cache.noteCurrentBody([]byte(key), hash, size)
-		cache.add(hash, make([]byte, size))
+		cache.RecordCurrentBody([]byte(key), hash, size)
+		cache.Add(hash, make([]byte, size))
 	}
 	isCached := func(hash body.Hash) bool {
-		_, ok := cache.get(hash, size)
+		_, ok := cache.Get(hash, size)
 		return ok
 	}
 	first, second, other := body.Hash{1}, body.Hash{2}, body.Hash{3}
@@ -72,7 +72,7 @@ func TestOverwriteAndDeleteEvictOnlyTheKeysOwnBody(t *testing.T) {
 	require.False(t, isCached(first))
 	require.True(t, isCached(second))
 
-	cache.noteCurrentBody([]byte("key"), body.Hash{}, 0)
+	cache.RecordCurrentBody([]byte("key"), body.Hash{}, 0)
 	require.False(t, isCached(second))
 	require.True(t, isCached(other))
 }

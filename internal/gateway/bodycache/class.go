@@ -1,0 +1,25 @@
+package bodycache
+
+import (
+	"math"
+
+	"github.com/corvane/certkv/internal/body"
+)
+
+// classCache caches the bodies of one range of sizes.
+type classCache interface {
+	get(hash body.Hash) ([]byte, bool)
+	// add may keep data, and offer does not.
+	add(hash body.Hash, data []byte)
+	offer(hash body.Hash, data []byte)
+	getUsedBytes() uint64
+	setLimit(byteCount uint64)
+}
+
+// A miss has a fixed cost besides its bytes, so a byte of a small body saves more than a byte of a large
+// one. Eviction by frequency alone ignores that: it lets one large body displace hundreds of small ones.
+// So each size class is guaranteed a share of the cache. See journal/body-cache.md.
+var sizeClasses = [...]struct {
+	maxSize int
+	percent uint64
+}{{MaxSmallSize, 40}, {64 << 10, 40}, {math.MaxInt, 20}}
