@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -10,10 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/routing"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
@@ -54,19 +50,6 @@ func (g *Gateway) CallAdmin(request *wire.AdminRequest) (*wire.AdminResponse, er
 	}
 }
 
-// FindTenant returns the active tenant with that name, or 404.
-func (g *Gateway) FindTenant(name string) (clustermap.Account, error) {
-	if g.directory.tenants.FindByName(name) == nil {
-		if err := g.RefreshTenants(); err != nil {
-			return clustermap.Account{}, err
-		}
-	}
-	if tenant := g.directory.tenants.FindByName(name); tenant != nil {
-		return clustermap.GetAccount(tenant), nil
-	}
-	return clustermap.Account{}, Errorf(http.StatusNotFound, "tenant_not_found", "tenant %q does not exist", name)
-}
-
 // Locate returns the hash of the key's value, and the nodes that re-hashed their copy for this call.
 func (o *Operation) Locate(key []byte) (body.Hash, []*wire.Node, error) {
 	head, err := o.GetHead(key)
@@ -90,41 +73,6 @@ func (o *Operation) Locate(key []byte) (body.Hash, []*wire.Node, error) {
 	}
 	calls.Wait()
 	return body.Hash(head.Hash), slices.DeleteFunc(holders, func(node *wire.Node) bool { return node == nil }), nil
-}
-
-// GetUsage returns the number of the tenant's keys and the sum of their values' sizes.
-func (o *Operation) GetUsage() (keyCount, valueBytes uint64, err error) {
-	ctx, cancel := context.WithDeadline(context.Background(), o.deadline)
-	defer cancel()
-	var mutex sync.Mutex
-	var calls errgroup.Group
-	for _, groupID := range listTenantGroups(o.gateway.Maps.Get(), o.tenant.ID) {
-		calls.Go(func() error {
-			request := &wire.GetUsageRequest{GroupId: groupID, TenantIds: []uint64{o.tenant.ID}}
-			response, err := routing.CallLeader(ctx, o.gateway.Router, groupID, wire.GetUsage, request, verifyTimeout)
-			if err != nil || len(response.KeyCounts) != 1 || len(response.ValueBytes) != 1 {
-				return newUnavailableError("index group %d did not report usage: %v", groupID, err)
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			keyCount, valueBytes = keyCount+response.KeyCounts[0], valueBytes+response.ValueBytes[0]
-			return nil
-		})
-	}
-	err = calls.Wait()
-	return keyCount, valueBytes, err
-}
-
-func listTenantGroups(current *clustermap.Map, tenantID uint64) []uint32 {
-	prefix := wire.AppendIndexKey(nil, tenantID, nil)
-	groupIDs := []uint32{current.FindIndexGroup(prefix)}
-	for _, route := range current.Routes {
-		if bytes.HasPrefix(route.Start, prefix) {
-			groupIDs = append(groupIDs, route.GroupId)
-		}
-	}
-	slices.Sort(groupIDs)
-	return slices.Compact(groupIDs)
 }
 
 // GetNodeDiagnostics returns the metrics or a profile of a control or storage node, or of this gateway if name is empty.

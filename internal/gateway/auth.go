@@ -50,3 +50,19 @@ func CheckAdmin(grant clustermap.Grant) error {
 	}
 	return nil
 }
+
+// FindGrant returns what Authenticate would return without waiting, or a Grant without a tenant.
+func (g *Gateway) FindGrant(token []byte, now time.Time) (grant clustermap.Grant) {
+	if g.directory.isConfirmed(now) {
+		grant, _ = g.directory.tenants.FindGrant(clustermap.HashToken(token))
+	}
+	return grant
+}
+
+// CheckWritable refuses a write with a read-only token.
+func CheckWritable(grant clustermap.Grant) error {
+	if grant.IsReadOnly {
+		return Errorf(http.StatusForbidden, "token_read_only", "token %s is read-only", grant.TokenID)
+	}
+	return nil
+}

@@ -105,7 +105,7 @@ func (o *Operation) GetMany(keys [][]byte, maxBytes int) ([]BulkItem, error) {
 			return nil, err
 		}
 		// After a failure, a body may have moved, or its key was overwritten and the body collected.
-		if err = o.loadValues(items); err == nil || round >= maxFetchRounds || !o.waitToRetry(8*(round-1)) {
+		if err = o.loadValues(items); err == nil || !o.waitToRefetch(round) {
 			return items, err
 		}
 	}

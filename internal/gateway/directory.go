@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -187,3 +188,19 @@ func (g *Gateway) RefreshTenants() error {
 	g.directory.refreshes.add(finished)
 	return <-finished
 }
+
+// FindTenant returns the active tenant with that name, or 404.
+func (g *Gateway) FindTenant(name string) (clustermap.Account, error) {
+	if g.directory.tenants.FindByName(name) == nil {
+		if err := g.RefreshTenants(); err != nil {
+			return clustermap.Account{}, err
+		}
+	}
+	if tenant := g.directory.tenants.FindByName(name); tenant != nil {
+		return clustermap.GetAccount(tenant), nil
+	}
+	return clustermap.Account{}, Errorf(http.StatusNotFound, "tenant_not_found", "tenant %q does not exist", name)
+}
+
+// Tenants returns the gateway's copy of the tenant directory.
+func (g *Gateway) Tenants() *clustermap.Tenants { return g.directory.tenants }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/gateway/bodycache"
 	"github.com/corvane/certkv/internal/node"
 	"github.com/corvane/certkv/internal/routing"
@@ -67,7 +66,7 @@ func Start(base *node.Base, options Options) (*Gateway, error) {
 	g.directory = startTenantDirectory(base)
 	g.leaders = startLeaderTracker(base)
 	g.rounds.startRound = g.startReadRound
-	g.lookups = startBatcher(base, lookupPacing, g.sendLookups)
+	g.lookups = startBatcher(base, lookupPacing, g.rounds.add)
 	g.commits = startBatcher(base, commitPacing, g.sendCommits)
 	g.stores = startBatcher(base, storePacing, g.sendStores)
 	g.fetches = startBatcher(base, fetchPacing, g.sendFetches)
@@ -103,6 +102,3 @@ func (g *Gateway) trackSettledEpoch(ctx context.Context) {
 		g.settledEpoch.Store(current.Epoch)
 	}
 }
-
-// Tenants returns the gateway's copy of the tenant directory.
-func (g *Gateway) Tenants() *clustermap.Tenants { return g.directory.tenants }

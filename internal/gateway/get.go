@@ -20,13 +20,9 @@ func (o *Operation) findHead(key []byte, needsBarrier bool) (*wire.Head, error) 
 }
 
 func (o *Operation) readHead() error {
-	for attempt, isRead := 0, o.takePrefetchedHead(); !isRead; attempt++ {
-		o.announceWait()
-		o.lookup.groupID, o.lookup.deadline = o.gateway.Maps.Get().FindIndexGroup(o.lookup.indexKey), o.deadline
-		o.gateway.lookups.add(&o.lookup)
-		err := <-o.lookup.finished
-		if isRead = err == nil; !isRead && !o.waitToRetry(attempt) {
-			return newUnavailableError("index group %d did not answer: %v", o.lookup.groupID, err)
+	if !o.takePrefetchedHead() {
+		if err := o.runLookup(); err != nil {
+			return err
 		}
 	}
 	if len(o.lookup.encodedHead) == 0 {
@@ -34,6 +30,22 @@ func (o *Operation) readHead() error {
 	}
 	o.head.Reset()
 	return decodeHead(&o.head, o.lookup.encodedHead)
+}
+
+// runLookup repeats o.lookup until its group answers or the time is used up.
+func (o *Operation) runLookup() error {
+	for attempt := 0; ; attempt++ {
+		o.announceWait()
+		o.lookup.groupID, o.lookup.deadline = o.gateway.Maps.Get().FindIndexGroup(o.lookup.indexKey), o.deadline
+		o.gateway.lookups.add(&o.lookup)
+		err := <-o.lookup.finished
+		if err == nil {
+			return nil
+		}
+		if !o.waitToRetry(attempt) {
+			return newUnavailableError("index group %d did not answer: %v", o.lookup.groupID, err)
+		}
+	}
 }
 
 func decodeHead(head *wire.Head, encoded []byte) error {
@@ -58,12 +70,19 @@ func (o *Operation) Get(key []byte, needsValue func(*wire.Head) bool) (*wire.Hea
 		// The body may have moved, or it was collected after an overwrite, which the leader may not have applied yet.
 		failedVersion := head.Version
 		o.lookup.needsBarrier = true
-		if round >= maxFetchRounds || !o.waitToRetry(8*(round-1)) {
+		if !o.waitToRefetch(round) {
 			return nil, nil, loadErr
 		}
-		if err = o.readHead(); head.Version != failedVersion {
+		err = o.readHead()
+		if head.Version != failedVersion {
 			round = 0
 		}
 	}
 	return nil, nil, err
+}
+
+// waitToRefetch reports false if no round may follow failedRound, which counts from 1.
+func (o *Operation) waitToRefetch(failedRound int) bool {
+	const attemptsPerRound = 8 // so that the delay reaches routing.RetryDelay within maxFetchRounds
+	return failedRound < maxFetchRounds && o.waitToRetry(attemptsPerRound*(failedRound-1))
 }

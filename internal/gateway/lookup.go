@@ -36,8 +36,6 @@ type lookupBatch struct {
 	request  wire.LookupRequest
 }
 
-func (g *Gateway) sendLookups(lookups []*lookup) { g.rounds.add(lookups) }
-
 func (g *Gateway) startReadRound(lookups []*lookup) {
 	round := &readRound{gateway: g}
 	describe := func(item *lookup) (uint32, int) { return item.groupID, 1 }

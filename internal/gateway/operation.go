@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"net/http"
 	"sync"
 	"time"
 
@@ -78,12 +77,4 @@ func (o *Operation) waitToRetry(attempt int) bool {
 	o.gateway.metrics.retries.Inc()
 	time.Sleep(delay)
 	return true
-}
-
-// CheckWritable refuses a write with a read-only token.
-func CheckWritable(grant clustermap.Grant) error {
-	if grant.IsReadOnly {
-		return Errorf(http.StatusForbidden, "token_read_only", "token %s is read-only", grant.TokenID)
-	}
-	return nil
 }

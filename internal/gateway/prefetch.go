@@ -4,15 +4,14 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/wire"
 )
 
-// Prefetch is a lookup that is made for a request after it has arrived and before its Operation begins,
-// so that no goroutine has to wait for it. It serves only that request.
+// Prefetch is the lookup of a get, or the first attempt of a put, that is made after the request has arrived
+// and before its handler runs, so that no goroutine has to wait for it. It serves only that request.
 type Prefetch struct {
 	lookup
-	// Request is the caller's.
+	// Request lets the caller find its own state from a finished Prefetch.
 	Request any
 	// BeforeWaiting is called if the Operation has to wait after all.
 	BeforeWaiting func()
@@ -23,14 +22,6 @@ type Prefetch struct {
 
 	err        error
 	onFinished func([]*Prefetch)
-}
-
-// FindGrant returns what Authenticate would return without waiting, or a Grant without a tenant.
-func (g *Gateway) FindGrant(token []byte, now time.Time) (grant clustermap.Grant) {
-	if g.directory.isConfirmed(now) {
-		grant, _ = g.directory.tenants.FindGrant(clustermap.HashToken(token))
-	}
-	return grant
 }
 
 // PreparePrefetch reports false if key is invalid.
@@ -49,7 +40,7 @@ func (g *Gateway) SendPrefetches(prefetches []*Prefetch, onFinished func([]*Pref
 	for index, prefetch := range prefetches {
 		prefetch.onFinished, lookups[index] = onFinished, &prefetch.lookup
 	}
-	g.sendLookups(lookups)
+	g.rounds.add(lookups)
 }
 
 // UsePrefetch lets the operation's first read take the result of a finished prefetch, which may be nil.

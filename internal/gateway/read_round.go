@@ -35,20 +35,20 @@ type answeredBatch struct {
 func (r *readRound) start() {
 	g := r.gateway
 	current := g.Maps.Get()
-	var witnesses []uint32
+	var confirmers []uint32
 	var confirmable []*lookupBatch
 	for _, batch := range r.batches {
-		if extended, ok := r.selectWitnesses(current, batch, witnesses); ok {
-			witnesses, confirmable = extended, append(confirmable, batch)
+		if extended, ok := r.selectConfirmers(current, batch, confirmers); ok {
+			confirmers, confirmable = extended, append(confirmable, batch)
 		} else {
 			g.sendWithBarrier(batch)
 		}
 	}
-	r.pendingTermCount = len(witnesses)
+	r.pendingTermCount = len(confirmers)
 	for _, batch := range confirmable {
 		// Consecutive calls to a node share a packet.
-		if position := slices.Index(witnesses, batch.leader.NodeID); position >= 0 {
-			witnesses = slices.Delete(witnesses, position, position+1)
+		if position := slices.Index(confirmers, batch.leader.NodeID); position >= 0 {
+			confirmers = slices.Delete(confirmers, position, position+1)
 			g.requestTerms(current, batch.leader.NodeID, r.addTerms)
 		}
 		batch.request.CallerConfirmsTerm = true
@@ -60,21 +60,21 @@ func (r *readRound) start() {
 			r.update(func() { r.unconfirmed = append(r.unconfirmed, answeredBatch{batch, response}) })
 		})
 	}
-	for _, nodeID := range witnesses {
+	for _, nodeID := range confirmers {
 		g.requestTerms(current, nodeID, r.addTerms)
 	}
 }
 
-// selectWitnesses extends witnesses until they and the leader are a quorum of the batch's group. It
-// prefers nodes that this round contacts anyway.
-func (r *readRound) selectWitnesses(current *clustermap.Map, batch *lookupBatch, witnesses []uint32) ([]uint32, bool) {
+// selectConfirmers extends confirmers, the nodes that are asked for their terms, until they and the leader
+// are a quorum of the batch's group. It prefers nodes that this round contacts anyway.
+func (r *readRound) selectConfirmers(current *clustermap.Map, batch *lookupBatch, confirmers []uint32) ([]uint32, bool) {
 	replicaIDs := current.Groups[batch.groupID].GetReplicaIds()
 	missingCount := len(replicaIDs) / 2
 	var candidates []uint32
 	for _, replicaID := range replicaIDs {
 		switch nodeID := clustermap.GetReplicaNodeID(replicaID); {
 		case nodeID == batch.leader.NodeID || !current.IsUp(nodeID):
-		case slices.Contains(witnesses, nodeID):
+		case slices.Contains(confirmers, nodeID):
 			missingCount--
 		case r.gateway.health.isSlow(nodeID):
 			if r.gateway.health.takeProbe(nodeID) {
@@ -89,7 +89,7 @@ func (r *readRound) selectWitnesses(current *clustermap.Map, batch *lookupBatch,
 	if len(candidates) < missingCount {
 		return nil, false
 	}
-	return append(witnesses, candidates[:max(missingCount, 0)]...), true
+	return append(confirmers, candidates[:max(missingCount, 0)]...), true
 }
 
 func (g *Gateway) requestTerms(current *clustermap.Map, nodeID uint32, done func([]*wire.ReplicaTerm)) {
@@ -139,9 +139,10 @@ func (r *readRound) update(change func()) {
 func hasQuorumInTerm(groupID, leaderNodeID uint32, response *wire.LookupResponse, terms []*wire.ReplicaTerm) bool {
 	confirmedCount := 0
 	for _, voter := range response.Voters {
-		if clustermap.GetReplicaNodeID(voter) == leaderNodeID || slices.ContainsFunc(terms, func(reported *wire.ReplicaTerm) bool {
+		confirmsTerm := func(reported *wire.ReplicaTerm) bool {
 			return reported.GroupId == groupID && reported.ReplicaId == voter && reported.Term == response.Term
-		}) {
+		}
+		if clustermap.GetReplicaNodeID(voter) == leaderNodeID || slices.ContainsFunc(terms, confirmsTerm) {
 			confirmedCount++
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"net/http"
+	"net/url"
 	"strconv"
 
 	"github.com/valyala/fasthttp"
@@ -13,6 +14,7 @@ import (
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/httpio"
+	"github.com/corvane/certkv/internal/gateway/workerskv"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -83,4 +85,22 @@ func selectRange(ctx *fasthttp.RequestCtx, rangeHeader, value []byte) ([]byte, e
 	ctx.SetStatusCode(http.StatusPartialContent)
 	ctx.Response.Header.SetContentRange(first, last, len(value))
 	return value[first : last+1], nil
+}
+
+// findReadKey implements dispatch.KeyFinder.
+func findReadKey(header *fasthttp.RequestHeader) (key []byte) {
+	path, rawQuery, _ := bytes.Cut(header.RequestURI(), []byte("?"))
+	encoded, isKeyPath := bytes.CutPrefix(path, []byte(keyPathPrefix))
+	switch {
+	case isKeyPath:
+	case string(path) == keyQueryPath:
+		query, _ := url.ParseQuery(string(rawQuery))
+		return []byte(query.Get("key"))
+	case bytes.HasPrefix(path, []byte(workerskv.PathPrefix)):
+		encoded = workerskv.FindReadKey(path)
+	default:
+		return nil
+	}
+	key, _ = httpio.DecodeKey(header, encoded) // the handler reports an error
+	return key
 }

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"bytes"
 	"net/http"
 	"net/url"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/httpio"
-	"github.com/corvane/certkv/internal/gateway/workerskv"
 )
 
 const (
@@ -28,24 +26,6 @@ func (s *server) authenticateTenant(ctx *fasthttp.RequestCtx, now time.Time) (cl
 		err = gateway.Errorf(http.StatusForbidden, "tenant_token_required", "token %s is an admin token; expected a tenant's token", grant.TokenID)
 	}
 	return grant, err
-}
-
-// findReadKey implements dispatch.KeyFinder.
-func findReadKey(header *fasthttp.RequestHeader) (key []byte) {
-	path, rawQuery, _ := bytes.Cut(header.RequestURI(), []byte("?"))
-	encoded, isKeyPath := bytes.CutPrefix(path, []byte(keyPathPrefix))
-	switch {
-	case isKeyPath:
-	case string(path) == keyQueryPath:
-		query, _ := url.ParseQuery(string(rawQuery))
-		return []byte(query.Get("key"))
-	case bytes.HasPrefix(path, []byte(workerskv.PathPrefix)):
-		encoded = workerskv.FindReadKey(path)
-	default:
-		return nil
-	}
-	key, _ = httpio.DecodeKey(header, encoded) // the handler reports an error
-	return key
 }
 
 // serveTenant writes its own errors, so that it can record the status.
