@@ -22,9 +22,9 @@ const (
 type transferWeight struct{ first, later int }
 
 var (
-	downloadWeight = transferWeight{1, 4}
+	downloadWeight = transferWeight{1, 6}
 	// An uploaded byte is also hashed, encrypted and written three times.
-	uploadWeight = transferWeight{32, 32}
+	uploadWeight = transferWeight{32, 64}
 )
 
 func getTransferCost(size int, weight transferWeight) Cost {

@@ -11,7 +11,7 @@ import (
 
 const (
 	// tenantCostPerCoreSecond is a tenant's share of a gateway, which counts as having at least minCoreCount cores.
-	tenantCostPerCoreSecond = 12_000
+	tenantCostPerCoreSecond = 10_000
 	minCoreCount            = 4
 	// contentionTime is how long the shares apply after two tenants were active together.
 	contentionTime = time.Second

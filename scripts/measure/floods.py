@@ -72,10 +72,10 @@ def measure_other_floods(options):
 
 
 def measure_busy_tenant(options):
-    """Measures `small` with 61% of the requests from one tenant, which must not be limited."""
+    """Measures `small` with 61% of the requests from one tenant, which stays within its share."""
     with Cluster(options, "busy") as cluster:
         workload = cluster.write_workload("small", key_count=200_000 // options.key_divisor, tenant_count=1000, tenant_zipf=2)
-        cluster.print_with_share_delays("busy-tenant", workload, [30_000, 45_000, 60_000])
+        cluster.print_with_share_delays("busy-tenant", workload, [20_000, 30_000, 45_000])
 
 
 def measure_overload(options):
