@@ -69,7 +69,47 @@ a refusal precedes all its writes, which then start spread over the reserved tim
 - Uploads of up to 1 MiB were first weighted at a quarter of larger ones. A flood of 256 KiB puts got 225 MiB/s and gave 7.7 ms, so all uploaded bytes now count alike.
 - With a burst of one 25 MiB upload, the top tenant of `large` was delayed 224 times in 25 s. The burst is now three.
 
+## Choosing the share
+
+Others' get p99 as a multiple of their p99 without a flood (1.7 to 1.8 ms), and the flood's rate, from `measure.py floods other-floods` near 68c60af:
+
+| flood | 12,000 units per core-second | 6,000 |
+|---|---|---|
+| `small` | 2.0x at 41,800/s | 1.2x at 21,000/s |
+| 25 MiB gets | 2.2x at 24/s | 6.9x at 12/s; 1.7x in the median second |
+| 25 MiB puts | 2.6x at 3/s, and put p99 2.1x | 1.6x at 1/s |
+| 1 KiB gets; 1 KiB puts | 1.6x at 72,000/s; 1.4x at 5,500/s | |
+| 1 MiB gets; 256 KiB puts; lists | 1.2x at 2,250/s; 1.0x at 281/s; 1.0x at 288/s | |
+
+The share is now 10,000, and bytes beyond a value's first MiB weigh 6 and 64 in place of 4 and 32, which gives 25 MiB values about the rates of the last column.
+
+**The cost.** Beside other tenants, on a gateway with 6 cores, one tenant gets at most 60,000 gets/s, 35,000/s of `small` (66,000 before), or 30 to 58 MiB/s of uploads
+(128 before), even if the store could serve more. The two aims conflict there: a tenant above those rates doubles the others' p99 whether or not it saturates the store.
+At 12,000 units no request of `large` (up to 24,000/s) or `writes` (up to 40,000/s) was delayed.
+
 ## Overload
 
 With 16,000 connections the gateway refused nothing and gets waited for seconds: a prefetched get counted as a request in progress only while its handler ran.
 It now counts from before its lookup, and is refused there.
+
+`measure.py overload`, with `mixed` on 40,000 keys, which saturates at 92,600/s with 2,048 connections:
+
+| offered | correct answers | refusals | refusal p50 / p99, from the send | gateway memory |
+|---|---|---|---|---|
+| 110,000/s | 71,300/s | the rest | 86 / 241 ms | 1.6 GiB |
+| 185,000/s | 68,700/s | 33,000/s; the rest was not sent | 88 / 219 ms | 1.7 GiB |
+
+An earlier run served 60,000/s with a get p99 of 14 ms, so the maximum within the limits is below that, and both rows are above it. They are only 74 to 77% of saturation:
+a refusal costs about as much as a cached get. A refusal also waits its turn behind the 8,192 admitted requests. A lower limit would shorten that, but the requests that wait
+for one group's election would then fill it, and get the other groups' keys refused.
+
+## Faults
+
+`measure.py storage-faults` at 21,000/s, with a 256 MiB cache (92 to 96% hits) and windows of 8 s. No request failed, and put p99 stayed at 28 to 29 ms.
+
+| storage node | get p99 / p99.9 / max, ms |
+|---|---|
+| no fault, twice | 3.7 / 5.2 / 10.6 and 3.6 / 5.5 / 12.5 |
+| stopped for 90 of every 100 ms | 3.5 / 5.3 / 8.1 |
+| paused | 3.7 / 5.1 / 10.0 |
+| killed | 4.3 / 7.5 / 11.9 |

@@ -105,6 +105,6 @@ def measure_control_faults(options):
         for group_id in tokens:
             inject_fault = functools.partial(kill_leader_and_probe, cluster, group_id, tokens)
             measurement, (node_name, latencies) = measure_window(cluster, workload, rate, inject_fault, seconds=4)
-            print(f"killed {node_name} {rate}/s errors={measurement['error_count']}", *latencies, flush=True)
+            print(f"killed {node_name} {rate}/s errors={measurement['error_count']}", *measurement["errors"], *latencies, flush=True)
             cluster.run_command("start-node", node_name)
             time.sleep(REJOIN_SECONDS)
