@@ -121,3 +121,11 @@ The last three changes, and the replacements in the table, are the reviewer's ow
 
 A separate review read the changes to the checker's search, the skipped-rejoin scenario, the simulation rules, the planted head cache defect and the scrape target test.
 All are as strict as before or stricter, with one exception: in the short suite, `TestSymmetricPartition` does not check the reply bound. The full suite does.
+
+## A scenario that a speed change weakened
+
+Once surviving members waited for the fence before they listed, `TestUnreachableIndexGroupStopsCollectionOnly` passed with its planted defect: no fence comes while a
+group is down, so no node with bodies made a pass. The scenario now also pauses each storage node until it is suspect, which makes it list at once. Its checks are unchanged.
+
+`TestFullLoadCausesNoElection` depends on its nodes getting CPU time. It passed at load averages of up to about 150 on 16 shared cores, and failed once at over 400, where one group held
+an election and kept its leader. Its limits were not changed.

@@ -138,6 +138,12 @@ func TestUnreachableIndexGroupStopsCollectionOnly(t *testing.T) {
 				return nil
 			})
 		}
+		// A member that has missed nothing waits for the fence. After a pause it lists at once, and has no newer pins.
+		for _, name := range testcluster.Subtract(s.ListNodes(testcluster.Storage), storage) {
+			s.PauseNodes(name)
+			s.WaitUntilSuspected(name)
+			s.ResumeNodes(name)
+		}
 		ctx, cancel := context.WithTimeout(t.Context(), 2*faultDuration)
 		defer cancel()
 		require.Error(t, s.Admin.Call(ctx, http.MethodPost, "/v1/admin/reconcile", nil, nil), "a reconcile completed without group %d", groups[0].ID)
