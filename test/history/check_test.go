@@ -179,6 +179,11 @@ type plantedCase struct {
 // Each case follows a put of "a" with version 1 under the key "k".
 var plantedCases = []plantedCase{
 	{"stale read", PromiseLinearizable, func(b *builder) { b.putKey("k", "b", 2); b.getKey("k", "a", 1) }},
+	{"range of another value", PromiseHashes, func(b *builder) {
+		b.putKey("k", "b", 2).SuffixHash = sumText("suffix of b")
+		get := b.getKey("k", "b", 2)
+		get.Form, get.Attempts[0].RangeHash = FormSuffix, sumText("suffix of a")
+	}},
 	{"stale list entry", PromiseLinearizable, func(b *builder) { b.putKey("k", "b", 2); b.scanKeys([]*Entry{{"k", 1, sumText("a")}}) }},
 	{"new then old during one put", PromiseLinearizable, func(b *builder) {
 		put := b.putKey("k", "b", 2)

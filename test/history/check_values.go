@@ -11,7 +11,7 @@ func (a *analysis) checkHashes(verdict *Verdict) {
 			if operation.Kind == KindPut {
 				expected = operation.Hash
 			}
-			if attempt.ReportedHash != (Hash{}) && expected != (Hash{}) {
+			if attempt.ReportedHash != (Hash{}) && expected != (Hash{}) && operation.Form == "" {
 				verdict.expect(attempt.ReportedHash == expected, "reported hash %s, expected %s: %s", attempt.ReportedHash, expected, operation)
 			}
 		}
@@ -21,6 +21,10 @@ func (a *analysis) checkHashes(verdict *Verdict) {
 			put := observed.key.puts[observed.hash]
 			verdict.expect(put != nil && put.call <= observed.end,
 				"key %q has hash %s, which no earlier put sent: %s", observed.key.key, observed.hash, observed.operation)
+			if put != nil && observed.operation.Form == FormSuffix {
+				rangeHash := observed.operation.GetResult().RangeHash
+				verdict.expect(rangeHash == put.operation.SuffixHash, "range has hash %s, expected %s: %s", rangeHash, put.operation.SuffixHash, observed.operation)
+			}
 		}
 	}
 }

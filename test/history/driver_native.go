@@ -25,6 +25,12 @@ func (NativeDriver) EncodeRequest(request *Request, value []byte) HTTPRequest {
 		encoded.Header.Set("Content-Type", formatContentType(request.Hash))
 		encoded.Header.Set("X-Metadata", formatMetadata(request.Hash))
 	}
+	switch request.Form {
+	case FormHead:
+		encoded.Method = http.MethodHead
+	case FormSuffix:
+		encoded.Header.Set("Range", fmt.Sprintf("bytes=%d-", suffixOffset))
+	}
 	if request.TTLSeconds != 0 {
 		encoded.Target += "?ttl=" + strconv.Itoa(request.TTLSeconds)
 	}
@@ -102,6 +108,12 @@ func (NativeDriver) DecodeReply(request *Request, header http.Header, body []byt
 		}
 		if err := reply.ReportedHash.UnmarshalText([]byte(header.Get("X-Content-Hash"))); err != nil {
 			return err
+		}
+		if request.Form == FormSuffix {
+			reply.RangeHash = reply.ValueHash
+		}
+		if request.Form != "" {
+			reply.ValueHash = reply.ReportedHash
 		}
 		return checkAttributes(header, reply.ReportedHash)
 	case KindList:

@@ -51,6 +51,19 @@ const (
 	KindLocate Kind = "locate"
 )
 
+// Form selects what a get asks for. The zero value is the whole value.
+type Form string
+
+// The partial forms, which only the native API has.
+const (
+	FormHead Form = "head"
+	// FormSuffix is the byte range from suffixOffset to the end.
+	FormSuffix Form = "suffix"
+)
+
+// suffixOffset is below the size of the workload's smallest value.
+const suffixOffset = 100
+
 // Outcome classifies a reply by what it says about the request's effect.
 type Outcome string
 
@@ -82,6 +95,9 @@ type Request struct {
 	Prefix         string `json:",omitzero"`
 	Cursor         string `json:",omitzero"`
 	Limit          int    `json:",omitzero"`
+	Form           Form   `json:",omitzero"`
+	// SuffixHash is the hash of a put's bytes from suffixOffset, if the workload reads ranges.
+	SuffixHash Hash `json:",omitzero"`
 	// ScanID joins the pages of one scan.
 	ScanID int64 `json:",omitzero"`
 	// IsFinal marks the reads made after the last fault has ended, which must be answered.
@@ -107,8 +123,10 @@ type Reply struct {
 	Status  int    `json:",omitzero"`
 	Version uint64 `json:",omitzero"`
 	// ReportedHash is the hash that the server stated; ValueHash is that of the bytes received.
+	// A partial get copies ReportedHash to ValueHash, and has the hash of its range in RangeHash.
 	ReportedHash Hash     `json:",omitzero"`
 	ValueHash    Hash     `json:",omitzero"`
+	RangeHash    Hash     `json:",omitzero"`
 	Entries      []*Entry `json:",omitzero"`
 	Cursor       string   `json:",omitzero"`
 	Copies       []Copy   `json:",omitzero"`
@@ -177,6 +195,7 @@ func (o *Operation) String() string {
 		}
 	}
 	appendIf(o.Kind == KindPut, " hash=%.8s", o.Hash)
+	appendIf(o.Form != "", " form=%s", o.Form)
 	appendIf(o.TTLSeconds != 0, " ttl=%d", o.TTLSeconds)
 	appendIf(o.IfMatchVersion != 0, " if-match=%d", o.IfMatchVersion)
 	appendIf(o.IfAbsent, " if-none-match=%s", "*")

@@ -47,13 +47,20 @@ func (t *task) makeUniqueValue() []byte {
 }
 
 func (t *task) getKey(key string) Attempt {
-	return t.recorder.Send("", Request{Kind: KindGet, Tenant: t.tenant.name, Key: key}, nil).GetResult()
+	request := Request{Kind: KindGet, Tenant: t.tenant.name, Key: key}
+	if t.workload.HasPartialGets && t.random.IntN(4) == 0 {
+		request.Form = []Form{FormHead, FormSuffix}[t.random.IntN(2)]
+	}
+	return t.recorder.Send("", request, nil).GetResult()
 }
 
 // writeKey sends half of the writes once. The others carry an idempotency key and are repeated until
 // they have a definite reply, and some of those once more.
 func (t *task) writeKey(ctx context.Context, request Request, value []byte) Attempt {
 	request.Tenant = t.tenant.name
+	if t.workload.HasPartialGets && request.Kind == KindPut {
+		request.SuffixHash = SumValue(value[suffixOffset:])
+	}
 	if !t.recorder.driver.HasVersions() || t.random.IntN(2) == 0 {
 		return t.recorder.Send("", request, value).GetResult()
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -28,6 +29,11 @@ const (
 
 // Workload is a skewed, open-loop mix of short tasks, each a few requests on one key.
 type Workload struct {
+	// HasPartialGets makes a quarter of the gets HEAD or Range requests. It needs NativeDriver.
+	HasPartialGets bool
+	// WideSizePercent is the share of values whose size is log-uniform from 2 KiB to 8 MiB, 1 MiB on average.
+	WideSizePercent int
+
 	recorder *Recorder
 	seed     uint64
 	tenants  []*tenantState
@@ -108,6 +114,8 @@ func (w *Workload) makeValueByID(valueID uint64) []byte {
 		size = 1<<20 + random.IntN(2<<20)
 	case draw < 300:
 		size = 16<<10 + random.IntN(128<<10)
+	case draw < 300+100*w.WideSizePercent:
+		size = int(math.Exp2(11 + 12*random.Float64()))
 	}
 	return MakeValue(w.seed, valueID, size)
 }

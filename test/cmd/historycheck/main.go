@@ -22,6 +22,7 @@ type settings struct {
 	inputPath, outputPath           string
 	duration, recoveryTimeout       time.Duration
 	tenantCount, tasksPerSecond     int
+	wideSizePercent                 int
 	seed                            uint64
 	options                         history.Options
 }
@@ -37,6 +38,7 @@ func parseFlags() settings {
 	flag.DurationVar(&s.recoveryTimeout, "recovery-timeout", 3*time.Minute, "time allowed for tenant creation, and for each final read")
 	flag.IntVar(&s.tenantCount, "tenants", 8, "number of tenants to create")
 	flag.IntVar(&s.tasksPerSecond, "rate", 400, "tasks per second; a task is about 1.6 requests")
+	flag.IntVar(&s.wideSizePercent, "wide-size-percent", 0, "additional share of values with sizes from 2 KiB to 8 MiB, 1 MiB on average")
 	flag.Uint64Var(&s.seed, "seed", 1, "seed of the tasks and values")
 	flag.DurationVar(&s.options.ClockTolerance, "clock-tolerance", s.options.ClockTolerance, "how far from its due time a value may expire")
 	flag.DurationVar(&s.options.MaxReplyTime, "max-reply-time", s.options.MaxReplyTime, "bound on each request; 0 if gateways are paused or cut off from this machine")
@@ -97,7 +99,9 @@ func recordHistory(s settings, driver history.Driver) (*history.History, error) 
 	loadContext, stopLoad := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	time.AfterFunc(s.duration, stopLoad)
 	go reportProgress(loadContext, recorder)
-	history.NewWorkload(recorder, s.seed).Run(loadContext, s.tasksPerSecond)
+	workload := history.NewWorkload(recorder, s.seed)
+	workload.HasPartialGets, workload.WideSizePercent = s.protocol == "native", s.wideSizePercent
+	workload.Run(loadContext, s.tasksPerSecond)
 	stopLoad()
 	fmt.Println("load ended; reading the final state")
 	recorder.ReadFinalState(context.Background(), s.options.DomainCount, s.recoveryTimeout)
