@@ -15,6 +15,7 @@ const (
 	minControlRepairDelay = 10 * time.Second
 	// The repair delay is this many times longer for a domain whose storage nodes are all silent.
 	silentDomainFactor = 4
+	domainReturnPeriod = 10 * time.Second
 
 	// A new leader suspects no silent node for up to quietStartTimeout while most storage nodes are
 	// silent, and for up to busyStartTimeout while they keep arriving: the cluster is probably starting.
@@ -24,7 +25,7 @@ const (
 )
 
 func (s *Scheduler) planNodeStates(sinceLastPlan time.Duration, now time.Time) (commands []*root.Command) {
-	isStarting, silentDomains := s.isClusterStarting(now), s.findSilentDomains()
+	isStarting, silentDomains := s.isClusterStarting(now), s.findSilentDomains(now)
 	for _, node := range s.nodes {
 		if sinceLastPlan > maxPlanGap && node.isUp() {
 			node.lastHeardAt = now
@@ -81,11 +82,13 @@ func (s *Scheduler) isClusterStarting(now time.Time) bool {
 	return heardCount < silentCount && age < quietStartTimeout || now.Sub(s.lastArrivalAt) < arrivalPause
 }
 
-// findSilentDomains returns the domains with several suspect storage nodes and none that is up.
-func (s *Scheduler) findSilentDomains() map[string]bool {
+// findSilentDomains returns the domains with several suspect storage nodes and none that is up. A node that has just
+// returned counts as suspect: the first one back from a partition must not have the others declared dead.
+func (s *Scheduler) findSilentDomains(now time.Time) map[string]bool {
+	isReturning := func(node *observedNode) bool { return node.isUp() && now.Sub(node.returnedAt) < domainReturnPeriod }
 	suspectCounts := map[string]int{}
 	for _, node := range s.nodes {
-		if node.isStorage() && node.State == wire.NodeState_NODE_STATE_SUSPECT {
+		if node.isStorage() && (node.State == wire.NodeState_NODE_STATE_SUSPECT || isReturning(node)) {
 			suspectCounts[node.Domain]++
 		}
 	}
@@ -94,7 +97,7 @@ func (s *Scheduler) findSilentDomains() map[string]bool {
 		silent[domain] = count > 1
 	}
 	for _, node := range s.nodes {
-		if len(silent) > 0 && node.isStorage() && node.isUp() {
+		if len(silent) > 0 && node.isStorage() && node.isUp() && !isReturning(node) {
 			delete(silent, node.Domain)
 		}
 	}

@@ -120,3 +120,20 @@ func TestFlappingNodeIsNotRefilledEveryTime(t *testing.T) {
 	s.runFor(maxFlapPenalty + time.Minute)
 	s.requireBalanced(s.listStorage())
 }
+
+func TestDomainWhoseNodesReturnInTurnStartsNoRepair(t *testing.T) {
+	s := newSimulation(t, clusterShape{6, 6, 18, 256})
+	var returning []*simulatedNode
+	for _, node := range s.listStorage() {
+		if node.record.Domain == getDomainName(0) {
+			node.isSilent, returning = true, append(returning, node)
+		}
+	}
+	require.Len(t, returning, 3)
+	s.runFor(2 * testRepairDelay)
+	for _, node := range returning {
+		node.isSilent = false
+		s.runFor(2 * time.Second)
+	}
+	require.Zero(t, s.movedCopyCount)
+}
