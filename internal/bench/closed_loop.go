@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/corvane/certkv/internal/pace"
 )
 
 const (
@@ -53,7 +55,7 @@ func retryRequest(ctx context.Context, send func() error) error {
 		if err == nil || !canRetry(err, time.Since(startedAt)) {
 			return err
 		}
-		sleepFor(ctx, delay/2+rand.N(delay))
+		pace.Sleep(ctx, delay/2+rand.N(delay))
 	}
 	return ctx.Err()
 }
@@ -68,11 +70,4 @@ func canRetry(err error, elapsed time.Duration) bool {
 		return elapsed < retryTimeout
 	}
 	return false
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/corvane/certkv/internal/pace"
 )
 
 const (
@@ -69,7 +71,7 @@ func (s *session) waitUntil(ctx context.Context, target int64) int64 {
 	for ; now < target && ctx.Err() == nil; now = s.clock.getTime() {
 		remaining := time.Duration(target - now)
 		if remaining > maxPreciseSleep {
-			sleepFor(ctx, remaining-maxPreciseSleep/2)
+			pace.Sleep(ctx, remaining-maxPreciseSleep/2)
 			continue
 		}
 		// The runtime's timers round up to 1 ms, which would add latency and send requests in batches.

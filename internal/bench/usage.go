@@ -12,6 +12,8 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/corvane/certkv/internal/pace"
 )
 
 const (
@@ -53,12 +55,12 @@ type resourceUsage struct {
 
 // measureUsage returns at the end of during.
 func (s *session) measureUsage(ctx context.Context, during interval) resourceUsage {
-	sleepFor(ctx, time.Duration(during.start-s.clock.getTime()))
+	pace.Sleep(ctx, time.Duration(during.start-s.clock.getTime()))
 	var before resourceUsage
 	var group sync.WaitGroup
 	// A gateway that is slow to answer must not delay the second reading of the CPU times.
 	group.Go(func() { before = s.readUsage(ctx) })
-	sleepFor(ctx, time.Duration(during.end-s.clock.getTime()))
+	pace.Sleep(ctx, time.Duration(during.end-s.clock.getTime()))
 	after := s.readUsage(ctx)
 	group.Wait()
 	return subtractUsage(after, before)

@@ -11,7 +11,7 @@ import (
 	"github.com/corvane/certkv/internal/control/rangemove"
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/control/scheduler"
-	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -89,7 +89,7 @@ func callScheduler[T any](l *leader, method func(*scheduler.Scheduler, *root.Sta
 }
 
 func (l *leader) executePlans(ctx context.Context) {
-	for routing.Sleep(ctx, scheduler.TickInterval) {
+	for pace.Sleep(ctx, scheduler.TickInterval) {
 		commands := callScheduler(l, (*scheduler.Scheduler).Plan)
 		if len(commands) == 0 {
 			continue
@@ -119,7 +119,7 @@ func (l *leader) logPlan(commands []*root.Command) {
 
 func (l *leader) executeFences(ctx context.Context) {
 	isFailing := false
-	for routing.Sleep(ctx, fencePollInterval) {
+	for pace.Sleep(ctx, fencePollInterval) {
 		floor := callScheduler(l, (*scheduler.Scheduler).GetDueFence)
 		if floor == 0 {
 			continue

@@ -52,25 +52,13 @@ type controlNode struct {
 	fallback        fallbackGate
 
 	root        atomic.Pointer[rootReplica] // nil if the node runs none
-	rootChanged signal
+	rootChanged node.Signal
 	leader      atomic.Pointer[leader] // nil unless the node leads the root group
 }
 
 type rootReplica struct {
 	*consensus.Replica
 	machine *root.Machine
-}
-
-// signal wakes one goroutine. Notifications that arrive before it wakes are merged.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
 }
 
 // Run serves until ctx ends, and then hands over leadership. A node with an empty directory joins the
@@ -85,7 +73,7 @@ func Run(ctx context.Context, config node.Config, options Options) error {
 	}
 	defer base.Close()
 	options.CacheBytes = cmp.Or(options.CacheBytes, defaultCacheBytes)
-	n := &controlNode{Base: base, options: options, tenants: clustermap.NewTenants(), rootChanged: newSignal(), admin: admin.NewServer(base.Router, base.Logger)}
+	n := &controlNode{Base: base, options: options, tenants: clustermap.NewTenants(), rootChanged: node.NewSignal(), admin: admin.NewServer(base.Router, base.Logger)}
 	server, err := base.Listen()
 	if err != nil {
 		return err
@@ -183,7 +171,7 @@ func (n *controlNode) startRootReplica(options consensus.ReplicaOptions) (*conse
 	notifyCaller := options.OnStatusChange
 	options.Machine, options.IsEager, options.IsBatchUnindexed = machine, true, true
 	options.OnStatusChange = func() {
-		n.rootChanged.notify()
+		n.rootChanged.Notify()
 		notifyCaller()
 	}
 	replica, err := n.host.StartReplica(options)
@@ -195,7 +183,7 @@ func (n *controlNode) startRootReplica(options consensus.ReplicaOptions) (*conse
 
 func (n *controlNode) setRootReplica(replica *rootReplica) {
 	n.root.Store(replica)
-	n.rootChanged.notify()
+	n.rootChanged.Notify()
 }
 
 // publishTenants skips a replica that has not caught up: an old map costs a retry, but an old

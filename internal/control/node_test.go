@@ -16,6 +16,7 @@ import (
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/node"
+	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/routing"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -57,7 +58,7 @@ func (c *testCluster) startStorage(domain int) *node.Base {
 	require.NoError(c.t, err)
 	base.Go(func(ctx context.Context) {
 		var response *wire.HeartbeatResponse
-		for routing.Sleep(ctx, 100*time.Millisecond) {
+		for pace.Sleep(ctx, 100*time.Millisecond) {
 			request := &wire.HeartbeatRequest{Incarnation: base.Incarnation, Storage: &wire.StorageStats{FreeBytes: 1 << 40}}
 			for _, order := range response.GetOrders() {
 				request.Reports = append(request.Reports, &wire.ReconcileReport{Prefix: order.Prefix, EpochFloor: base.Maps.Get().EpochFloor, IsComplete: true})

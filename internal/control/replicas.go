@@ -8,6 +8,7 @@ import (
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/consensus"
 	"github.com/corvane/certkv/internal/control/supervisor"
+	"github.com/corvane/certkv/internal/node"
 	"github.com/corvane/certkv/internal/routing"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -18,15 +19,15 @@ const mapReadTimeout = 2 * time.Second
 type replicaSet struct {
 	*supervisor.Supervisor
 	node          *controlNode
-	statusChanged signal
+	statusChanged node.Signal
 	stats         atomic.Pointer[wire.ControlStats]
 }
 
-func newReplicaSet(node *controlNode) *replicaSet {
-	s := &replicaSet{node: node, statusChanged: newSignal()}
+func newReplicaSet(n *controlNode) *replicaSet {
+	s := &replicaSet{node: n, statusChanged: node.NewSignal()}
 	s.Supervisor = supervisor.New(supervisor.Config{
-		NodeID: node.Identity.NodeID, Host: node.host, Maps: node.Maps,
-		RefreshMap: s.refreshMap, StartReplica: s.startReplica, StopGroup: s.stopGroup, Logger: node.Logger,
+		NodeID: n.Identity.NodeID, Host: n.host, Maps: n.Maps,
+		RefreshMap: s.refreshMap, StartReplica: s.startReplica, StopGroup: s.stopGroup, Logger: n.Logger,
 	})
 	return s
 }
@@ -63,7 +64,7 @@ func (s *replicaSet) refreshMap(ctx context.Context) error {
 }
 
 func (s *replicaSet) startReplica(options consensus.ReplicaOptions) (*consensus.Replica, error) {
-	options.OnStatusChange = s.statusChanged.notify
+	options.OnStatusChange = s.statusChanged.Notify
 	if options.GroupID == clustermap.RootGroupID {
 		return s.node.startRootReplica(options)
 	}

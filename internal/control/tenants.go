@@ -6,7 +6,7 @@ import (
 
 	"github.com/corvane/certkv/internal/control/broadcast"
 	"github.com/corvane/certkv/internal/control/root"
-	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -19,7 +19,7 @@ const (
 // enforceQuotas keeps Tenant.IsOverQuota in line with the usage that the index groups report.
 func (l *leader) enforceQuotas(ctx context.Context) {
 	var tenantIDs []uint64
-	for routing.Sleep(ctx, tenantCheckInterval+time.Duration(len(tenantIDs))*quotaIntervalPerTenant) {
+	for pace.Sleep(ctx, tenantCheckInterval+time.Duration(len(tenantIDs))*quotaIntervalPerTenant) {
 		tenants := l.GetState().Tenants
 		tenantIDs = tenantIDs[:0]
 		for _, tenant := range tenants.ListMonitored() {
@@ -45,7 +45,7 @@ func (l *leader) enforceQuotas(ctx context.Context) {
 
 // purgeTenants purges each deleted tenant whose retention period has ended.
 func (l *leader) purgeTenants(ctx context.Context) {
-	for routing.Sleep(ctx, tenantCheckInterval) {
+	for pace.Sleep(ctx, tenantCheckInterval) {
 		state := l.GetState()
 		for _, tenant := range state.Tenants.ListMonitored() {
 			isDue := tenant.State == wire.TenantState_TENANT_STATE_DELETED && state.GetRetentionRemainingMs(tenant, l.GetClockMs()) == 0

@@ -118,7 +118,7 @@ func (d *tenantDirectory) confirmContinually(ctx context.Context) {
 		if !d.confirmedAt.isWithin(0, start) {
 			d.failedAt.advance(start)
 		}
-		routing.Sleep(ctx, confirmationInterval-time.Since(start))
+		pace.Sleep(ctx, confirmationInterval-time.Since(start))
 	}
 }
 

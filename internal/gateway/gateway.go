@@ -12,7 +12,7 @@ import (
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/gateway/bodycache"
 	"github.com/corvane/certkv/internal/node"
-	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -96,7 +96,7 @@ const epochSettleDelay = 250 * time.Millisecond
 func (g *Gateway) trackSettledEpoch(ctx context.Context) {
 	for {
 		current, err := g.Maps.WaitForEpoch(ctx, g.settledEpoch.Load()+1)
-		if err != nil || !routing.Sleep(ctx, epochSettleDelay) {
+		if err != nil || !pace.Sleep(ctx, epochSettleDelay) {
 			return
 		}
 		g.settledEpoch.Store(current.Epoch)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/node"
+	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/routing"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
@@ -51,7 +52,7 @@ type groupClock struct {
 func startLeaderTracker(base *node.Base) *leaderTracker {
 	t := &leaderTracker{router: base.Router, calls: map[*leaderCall]struct{}{}, clocks: map[uint32]groupClock{}}
 	base.Go(func(ctx context.Context) {
-		for routing.Sleep(ctx, leaderCheckInterval) {
+		for pace.Sleep(ctx, leaderCheckInterval) {
 			t.checkOverdueCalls()
 		}
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/deployment"
 	"github.com/corvane/certkv/internal/fileutil"
+	"github.com/corvane/certkv/internal/pace"
 )
 
 const (
@@ -186,7 +187,7 @@ func (c *Cluster) Down(ctx context.Context) error {
 
 // WaitForDown returns true when another process has called Down, and false when ctx ends.
 func (c *Cluster) WaitForDown(ctx context.Context) bool {
-	for sleep(ctx, time.Second) {
+	for pace.Sleep(ctx, time.Second) {
 		description, err := LoadDescription(c.Directory)
 		if err == nil && !slices.ContainsFunc(description.Nodes, func(node Node) bool { return node.PID != 0 }) {
 			return true

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/pace"
 )
 
 const (
@@ -94,7 +95,7 @@ func waitForExit(ctx context.Context, nodes []Node, timeout time.Duration) []Nod
 	running := slices.Clone(nodes)
 	for {
 		running = slices.DeleteFunc(running, func(node Node) bool { return !node.IsRunning() })
-		if len(running) == 0 || !sleep(ctx, pollInterval) {
+		if len(running) == 0 || !pace.Sleep(ctx, pollInterval) {
 			return running
 		}
 	}
@@ -188,14 +189,4 @@ func readLogTail(path string) string {
 		return wholeLines
 	}
 	return tail
-}
-
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/pace"
 )
 
 const (
@@ -28,7 +29,7 @@ func waitUntilListening(ctx context.Context, nodes []Node) error {
 	defer cancel()
 	for _, node := range nodes {
 		for node.IsRunning() && !node.isListening(ctx) && ctx.Err() == nil {
-			sleep(ctx, pollInterval)
+			pace.Sleep(ctx, pollInterval)
 		}
 	}
 	return findExitError(nodes)
@@ -73,7 +74,7 @@ func (c *Cluster) waitUntilReady(parent context.Context, description *Descriptio
 		if c.OnWait != nil {
 			c.OnWait(lastCause.Error())
 		}
-		if !sleep(ctx, readyPollInterval) {
+		if !pace.Sleep(ctx, readyPollInterval) {
 			if parent.Err() != nil {
 				return parent.Err()
 			}

@@ -1,4 +1,5 @@
-// Package pace spaces batches under load, so that one fsync or one round trip serves many requests.
+// Package pace spaces batches under load, so that one fsync or one round trip serves many requests. It also
+// throttles background work, and has the cancelable sleep that all packages use.
 package pace
 
 import (

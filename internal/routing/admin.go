@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -46,7 +47,7 @@ func (c *AdminCall) Attempt(request *wire.AdminRequest, deadline time.Time) (*wi
 
 // waitForSilence returns when a control node fails a probe, or ctx ends.
 func (r *Router) waitForSilence(ctx context.Context, target rpc.Target) {
-	for timeout := firstProbeTimeout; Sleep(ctx, probeInterval); timeout = probeTimeout {
+	for timeout := firstProbeTimeout; pace.Sleep(ctx, probeInterval); timeout = probeTimeout {
 		probeCtx, cancel := context.WithTimeout(ctx, timeout)
 		_, err := wire.WatchMap.Call(probeCtx, r.Client, target, &wire.WatchMapRequest{KnownEpoch: math.MaxUint64})
 		cancel()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -36,7 +37,7 @@ func (r *Router) pollControlNodes(ctx context.Context, logger *slog.Logger, poll
 			logger.Debug("poll failed", "address", target.Address, "error", err)
 			// A large delta needs longer than an empty one.
 			slack = min(slack+pollSlack, firstPollSlack)
-			Sleep(ctx, pollRetryDelay*time.Duration(min(failureCount, 5)))
+			pace.Sleep(ctx, pollRetryDelay*time.Duration(min(failureCount, 5)))
 			failureCount++
 		}
 		if !hasRootContact {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -120,22 +121,10 @@ func CallLeader[Q, R any, PQ rpc.Message[Q], PR rpc.Message[R]](ctx context.Cont
 		hasHint := router.ReportFailure(groupID, target, err)
 		if !hasHint || attempt >= 2 {
 			// The delay grows, so that 1,000 nodes that wait for an election do not slow it.
-			Sleep(ctx, RetryDelay*time.Duration(min(1+attempt/2, 10)))
+			pace.Sleep(ctx, RetryDelay*time.Duration(min(1+attempt/2, 10)))
 		}
 		if ctx.Err() != nil {
 			return nil, err
 		}
-	}
-}
-
-// Sleep waits for duration, and reports false if ctx ended first.
-func Sleep(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

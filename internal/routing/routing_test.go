@@ -13,6 +13,7 @@ import (
 
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -218,7 +219,7 @@ func TestAdminCallAbandonsASilentNodeButWaitsForASlowOne(t *testing.T) {
 			if nodeID == 1 {
 				<-ctx.Done()
 			}
-			for len(probed) < slowProbeCount && Sleep(ctx, time.Millisecond) {
+			for len(probed) < slowProbeCount && pace.Sleep(ctx, time.Millisecond) {
 				continue
 			}
 			return &wire.AdminResponse{Status: nodeID}, nil

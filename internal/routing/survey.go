@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -30,7 +31,7 @@ func (r *Router) SurveyTenants(ctx context.Context, current *clustermap.Map, req
 		accepted := make(chan uint32, len(hasAccepted))
 		for nodeID := range hasAccepted {
 			go func() {
-				for isActive := true; isActive; isActive = Sleep(ctx, pollRetryDelay) {
+				for isActive := true; isActive; isActive = pace.Sleep(ctx, pollRetryDelay) {
 					if response, err := wire.WatchTenants.Call(ctx, r.Client, current.GetTarget(nodeID), request); err == nil && accept(response) {
 						accepted <- nodeID
 						return

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/routing"
 	"github.com/corvane/certkv/internal/storage/segment"
 	"github.com/corvane/certkv/internal/storage/throttle"
@@ -21,61 +23,29 @@ const (
 	minFreeFraction    = 0.05
 )
 
-// signal wakes one goroutine. Notifications that arrive while it works are merged into one.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-// newWorker returns a task that calls work after each notification.
-func (s signal) newWorker(work func(context.Context)) func(context.Context) {
-	return func(ctx context.Context) {
-		for {
-			select {
-			case <-s:
-				work(ctx)
-			case <-ctx.Done():
-				return
-			}
-		}
-	}
-}
-
 func (p *process) listBackgroundTasks() []func(context.Context) {
 	reconciler := p.service.Reconciler
 	tasks := []func(context.Context){
 		p.sendHeartbeats,
 		p.followMap,
-		p.restoreSignal.newWorker(func(ctx context.Context) { reconciler.RunRestores(ctx) }),
-		p.dropSignal.newWorker(reconciler.RunDrops),
-		p.compactionSignal.newWorker(p.compactSegments),
-		p.scrubSignal.newWorker(newScrubber(p).scrubIfDue),
+		p.restoreSignal.NewWorker(func(ctx context.Context) { reconciler.RunRestores(ctx) }),
+		p.dropSignal.NewWorker(reconciler.RunDrops),
+		p.compactionSignal.NewWorker(p.compactSegments),
+		p.scrubSignal.NewWorker(newScrubber(p).scrubIfDue),
 	}
 	for range passWorkerCount {
-		tasks = append(tasks, p.passSignal.newWorker(p.runPasses))
+		tasks = append(tasks, p.passSignal.NewWorker(p.runPasses))
 	}
 	return tasks
 }
 
 // followMap starts the passes that wait for a floor or a membership, without waiting for a heartbeat.
 func (p *process) followMap(ctx context.Context) {
-	for {
-		_, replaced := p.Maps.Watch()
+	p.Maps.Follow(ctx, func(*clustermap.Map) {
 		if p.service.Reconciler.HasOrders() {
-			p.passSignal.notify()
+			p.passSignal.Notify()
 		}
-		select {
-		case <-replaced:
-		case <-ctx.Done():
-			return
-		}
-	}
+	})
 }
 
 func (p *process) runPasses(ctx context.Context) {
@@ -84,9 +54,9 @@ func (p *process) runPasses(ctx context.Context) {
 		if batch == nil {
 			return
 		}
-		p.passSignal.notify() // another worker takes the next batch
+		p.passSignal.Notify() // another worker takes the next batch
 		batch.Run(ctx)
-		p.heartbeatSignal.notify()
+		p.heartbeatSignal.Notify()
 	}
 }
 
@@ -118,10 +88,10 @@ func (m *maintenanceSchedule) isCompactionDue(stats *segment.Stats, deletedCount
 func (p *process) scheduleMaintenance(schedule *maintenanceSchedule, stats *segment.Stats, now time.Time) {
 	p.service.governor.UpdateShare(now, false) // learns the latency without background work
 	if schedule.isCompactionDue(stats, p.service.Reconciler.Counters.DeletedBodies.Load(), now) {
-		p.compactionSignal.notify()
+		p.compactionSignal.Notify()
 	}
-	p.dropSignal.notify()
-	p.scrubSignal.notify()
+	p.dropSignal.Notify()
+	p.scrubSignal.Notify()
 }
 
 func (p *process) compactSegments(ctx context.Context) {
@@ -129,6 +99,6 @@ func (p *process) compactSegments(ctx context.Context) {
 	err := p.store.Compact(func(byteCount int) error { return limiter.Wait(ctx, byteCount) })
 	if err != nil && ctx.Err() == nil {
 		p.Logger.Warn("compaction failed", "error", err)
-		routing.Sleep(ctx, compactionRetryDelay)
+		pace.Sleep(ctx, compactionRetryDelay)
 	}
 }

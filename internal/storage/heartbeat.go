@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/routing"
 	"github.com/corvane/certkv/internal/storage/segment"
 	"github.com/corvane/certkv/internal/wire"
@@ -32,7 +33,7 @@ func (p *process) sendHeartbeats(ctx context.Context) {
 		select {
 		case <-ticker.C:
 		case <-p.heartbeatSignal:
-			routing.Sleep(ctx, minHeartbeatSpacing)
+			pace.Sleep(ctx, minHeartbeatSpacing)
 		case <-ctx.Done():
 			return
 		}
@@ -67,6 +68,6 @@ func (p *process) exchangeHeartbeat(ctx context.Context, stats *segment.Stats) {
 		reconciler.ApplyHeartbeat(request, response.Orders)
 	}
 	if reconciler.HasOrders() {
-		p.passSignal.notify()
+		p.passSignal.Notify()
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/clustermap"
-	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -83,7 +83,7 @@ type systemRuntime struct{}
 func (systemRuntime) Now() time.Time { return time.Now() }
 
 func (systemRuntime) Sleep(ctx context.Context, duration time.Duration) bool {
-	return routing.Sleep(ctx, duration)
+	return pace.Sleep(ctx, duration)
 }
 
 func (systemRuntime) RunAll(count, limit int, task func(index int)) {

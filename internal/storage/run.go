@@ -49,7 +49,7 @@ type process struct {
 	requestGate   sync.RWMutex
 	finishRequest func()
 
-	heartbeatSignal, passSignal, restoreSignal, dropSignal, compactionSignal, scrubSignal signal
+	heartbeatSignal, passSignal, restoreSignal, dropSignal, compactionSignal, scrubSignal node.Signal
 }
 
 // Run serves until ctx ends, and then finishes the requests in progress.
@@ -78,8 +78,8 @@ func Run(ctx context.Context, config node.Config, options Options) (err error) {
 
 func openProcess(base *node.Base, options Options) (*process, error) {
 	p := &process{
-		Base: base, options: options, heartbeatSignal: newSignal(), passSignal: newSignal(), restoreSignal: newSignal(),
-		dropSignal: newSignal(), compactionSignal: newSignal(), scrubSignal: newSignal(),
+		Base: base, options: options, heartbeatSignal: node.NewSignal(), passSignal: node.NewSignal(), restoreSignal: node.NewSignal(),
+		dropSignal: node.NewSignal(), compactionSignal: node.NewSignal(), scrubSignal: node.NewSignal(),
 	}
 	cpuThrottle := pace.NewThrottle(runtime.GOMAXPROCS(0))
 	var err error
@@ -106,7 +106,7 @@ func (p *process) restoreCorruptCopy(hash body.Hash) {
 	// A copy that is dropped while the store opens is found by the reconciliation that follows every start.
 	if p.service != nil {
 		p.service.Reconciler.QueueRestore(hash, assumedBodySize)
-		p.restoreSignal.notify()
+		p.restoreSignal.Notify()
 	}
 }
 

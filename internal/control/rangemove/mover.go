@@ -18,7 +18,7 @@ import (
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/consensus"
 	"github.com/corvane/certkv/internal/control/keyspan"
-	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -56,7 +56,7 @@ func (systemClock) WithTimeout(ctx context.Context, timeout time.Duration) (cont
 }
 
 func (systemClock) Sleep(ctx context.Context, duration time.Duration) bool {
-	return routing.Sleep(ctx, duration)
+	return pace.Sleep(ctx, duration)
 }
 
 // Options configures a Mover.

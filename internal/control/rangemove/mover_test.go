@@ -16,7 +16,7 @@ import (
 	"github.com/corvane/certkv/internal/control/index"
 	"github.com/corvane/certkv/internal/control/index/indextest"
 	"github.com/corvane/certkv/internal/control/keyspan"
-	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -138,7 +138,7 @@ func (e *environment) commitWrite(write *wire.Write) (*wire.WriteResult, error) 
 		if result := response.Results[0]; result.Status != wire.WriteStatus_WRITE_STATUS_NOT_OWNED {
 			return result, nil
 		}
-		routing.Sleep(e.ctx, time.Millisecond)
+		pace.Sleep(e.ctx, time.Millisecond)
 	}
 }
 
@@ -153,7 +153,7 @@ func (e *environment) getHead(key []byte) (*wire.Head, error) {
 			head := &wire.Head{}
 			return head, head.UnmarshalVT(response.Heads[0])
 		}
-		routing.Sleep(e.ctx, time.Millisecond)
+		pace.Sleep(e.ctx, time.Millisecond)
 	}
 }
 
@@ -255,7 +255,7 @@ func TestNewGroupGetsHalfOfOneTenant(t *testing.T) {
 	e.preloadKeys(t, 1000)
 	e.startMover(t, Policy{Interval: 10 * time.Millisecond, MinKeyDifference: 100, MaxKeyCount: 250})
 	for e.getKeyCounts(t) != [2]uint64{500, 500} {
-		require.True(t, routing.Sleep(e.ctx, 10*time.Millisecond))
+		require.True(t, pace.Sleep(e.ctx, 10*time.Millisecond))
 	}
 	require.Len(t, e.Maps.Get().Routes, 2, "adjacent spans coalesce")
 }

@@ -18,7 +18,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/corvane/certkv/internal/gateway"
-	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/socket"
 )
 
@@ -64,7 +64,7 @@ func New(core *gateway.Gateway, server *fasthttp.Server, tlsConfig *tls.Config, 
 func (d *Dispatcher) Serve(listener net.Listener) error {
 	go d.pollConnections()
 	d.gateway.Go(func(ctx context.Context) {
-		for routing.Sleep(ctx, idleCheckInterval) {
+		for pace.Sleep(ctx, idleCheckInterval) {
 			d.poller.CloseIdle(time.Now())
 		}
 	})
@@ -93,7 +93,7 @@ func (d *Dispatcher) CountConnections() int { return d.poller.Count() }
 func (d *Dispatcher) ShutdownWithContext(ctx context.Context) error {
 	defer d.poller.Interrupt()
 	for d.poller.Count() > 0 {
-		if !routing.Sleep(ctx, shutdownInterval) {
+		if !pace.Sleep(ctx, shutdownInterval) {
 			return ctx.Err()
 		}
 		d.poller.CloseIdle(time.Now().Add(d.server.IdleTimeout + d.server.ReadTimeout))

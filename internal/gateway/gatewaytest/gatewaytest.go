@@ -15,7 +15,7 @@ import (
 	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/node"
-	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -64,7 +64,7 @@ func Start(t *testing.T) *gateway.Gateway {
 
 func watchTenants(ctx context.Context, _ *rpc.Incoming, request *wire.WatchTenantsRequest) (*wire.WatchTenantsResponse, error) {
 	if request.KnownVersion > 0 {
-		routing.Sleep(ctx, time.Duration(request.WaitMs)*time.Millisecond)
+		pace.Sleep(ctx, time.Duration(request.WaitMs)*time.Millisecond)
 	}
 	delta := &wire.TenantDelta{Version: 1}
 	for index, name := range Tenants {

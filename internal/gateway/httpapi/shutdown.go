@@ -12,7 +12,7 @@ import (
 
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/dispatch"
-	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/socket"
 )
 
@@ -69,7 +69,7 @@ func (s *shutdownState) waitUntilQuiet(ctx context.Context, dispatcher *dispatch
 	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
 	var lastCount int64
-	for quietSince := time.Now(); dispatcher.CountConnections() > 0 && time.Since(quietSince) < quietPeriod && routing.Sleep(ctx, drainPollInterval); {
+	for quietSince := time.Now(); dispatcher.CountConnections() > 0 && time.Since(quietSince) < quietPeriod && pace.Sleep(ctx, drainPollInterval); {
 		if count := s.drainedCount.Load(); count != lastCount {
 			lastCount, quietSince = count, time.Now()
 		}

@@ -18,8 +18,8 @@ import (
 	"github.com/corvane/certkv/internal/consensus"
 	"github.com/corvane/certkv/internal/consensus/consensustest"
 	"github.com/corvane/certkv/internal/control/index"
+	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/receipt"
-	"github.com/corvane/certkv/internal/routing"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -122,7 +122,7 @@ func Call[Q, R any](ctx context.Context, c *Cluster, method func(*index.Service,
 			return received.response, received.err
 		}
 		if attempt >= nodeCount {
-			routing.Sleep(ctx, time.Millisecond)
+			pace.Sleep(ctx, time.Millisecond)
 		}
 	}
 	return nil, ctx.Err()
