@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"runtime"
@@ -33,10 +32,11 @@ type admission struct {
 	memory       *semaphore.Weighted
 	budgetBytes  int64
 	fairShares   *fairShares
-	shares       sync.Map // tenant id to *tenantShare
+	tenants      sync.Map // tenant id to *tenantAdmission
 }
 
-type tenantShare struct {
+// tenantAdmission is one tenant's part of admission. Its rate of work is in fairShares.
+type tenantAdmission struct {
 	requestCount atomic.Int64
 	memory       *semaphore.Weighted
 	limiter      atomic.Pointer[rate.Limiter]
@@ -49,25 +49,25 @@ func newAdmission(budgetBytes int64) (*admission, error) {
 	return &admission{memory: semaphore.NewWeighted(budgetBytes), budgetBytes: budgetBytes, fairShares: newFairShares(runtime.GOMAXPROCS(0))}, nil
 }
 
-func (a *admission) getShare(tenantID uint64) *tenantShare {
-	stored, ok := a.shares.Load(tenantID)
+func (a *admission) getTenant(tenantID uint64) *tenantAdmission {
+	stored, ok := a.tenants.Load(tenantID)
 	if !ok {
-		stored, _ = a.shares.LoadOrStore(tenantID, &tenantShare{memory: semaphore.NewWeighted(a.budgetBytes / 2)})
+		stored, _ = a.tenants.LoadOrStore(tenantID, &tenantAdmission{memory: semaphore.NewWeighted(a.budgetBytes / 2)})
 	}
-	return stored.(*tenantShare)
+	return stored.(*tenantAdmission)
 }
 
-// admitRequest returns the argument for finishRequest. It counts the request in its tenant's share only
-// while many are in progress, because finding the share costs several cache misses.
-func (a *admission) admitRequest(tenant clustermap.Account, now time.Time) (counted *tenantShare, err error) {
-	if limit := tenant.RequestsPerSecond; limit > 0 && !a.getShare(tenant.ID).getLimiter(limit).AllowN(now, 1) {
+// admitRequest returns the argument for finishRequest. It counts the request for its tenant only
+// while many are in progress, because finding the tenant costs several cache misses.
+func (a *admission) admitRequest(tenant clustermap.Account, now time.Time) (counted *tenantAdmission, err error) {
+	if limit := tenant.RequestsPerSecond; limit > 0 && !a.getTenant(tenant.ID).getLimiter(limit).AllowN(now, 1) {
 		return nil, Errorf(http.StatusTooManyRequests, "rate_limited", "tenant %s is over its requests_per_second of %d", tenant.Name, limit)
 	}
 	total := a.requestCount.Add(1)
 	if total <= maxRequests/4 {
 		return nil, nil
 	}
-	counted = a.getShare(tenant.ID)
+	counted = a.getTenant(tenant.ID)
 	if own := counted.requestCount.Add(1); total > maxRequests || total > maxRequests/2 && own > guaranteedTenantRequests {
 		a.finishRequest(counted)
 		return nil, Errorf(http.StatusServiceUnavailable, "overloaded", "the gateway has %d requests in progress, at least %d of them this tenant's", total-1, own-1)
@@ -75,7 +75,7 @@ func (a *admission) admitRequest(tenant clustermap.Account, now time.Time) (coun
 	return counted, nil
 }
 
-func (a *admission) finishRequest(counted *tenantShare) {
+func (a *admission) finishRequest(counted *tenantAdmission) {
 	a.requestCount.Add(-1)
 	if counted != nil {
 		counted.requestCount.Add(-1)
@@ -105,44 +105,11 @@ func (g *Gateway) ReleasePrefetch(prefetch *Prefetch) {
 }
 
 // getLimiter returns a limiter that allows bursts of one second's requests.
-func (s *tenantShare) getLimiter(requestsPerSecond uint32) *rate.Limiter {
+func (s *tenantAdmission) getLimiter(requestsPerSecond uint32) *rate.Limiter {
 	limiter := s.limiter.Load()
 	if limiter == nil || limiter.Burst() != int(requestsPerSecond) {
 		limiter = rate.NewLimiter(rate.Limit(requestsPerSecond), int(requestsPerSecond))
 		s.limiter.Store(limiter)
 	}
 	return limiter
-}
-
-// reservation is a part of the memory budget. The zero value holds nothing.
-type reservation struct {
-	pools []*semaphore.Weighted
-	size  int64
-}
-
-func (r reservation) release() {
-	for _, pool := range r.pools {
-		pool.Release(r.size)
-	}
-}
-
-// reserveMemory waits in the tenant's own queue first, so that its backlog delays no other tenant.
-func (a *admission) reserveMemory(tenantID uint64, size int, deadline time.Time) (reservation, error) {
-	if size <= maxUnreservedBytes {
-		return reservation{}, nil
-	}
-	pools := []*semaphore.Weighted{a.getShare(tenantID).memory, a.memory}
-	for index, pool := range pools {
-		if !pool.TryAcquire(int64(size)) && !acquireWithin(pool, int64(size), min(maxMemoryWait, time.Until(deadline))) {
-			reservation{pools[:index], int64(size)}.release()
-			return reservation{}, Errorf(http.StatusServiceUnavailable, "overloaded", "the gateway has no memory for a value of %d bytes", size)
-		}
-	}
-	return reservation{pools, int64(size)}, nil
-}
-
-func acquireWithin(pool *semaphore.Weighted, size int64, timeout time.Duration) bool {
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
-	defer cancel()
-	return pool.Acquire(ctx, size) == nil
 }

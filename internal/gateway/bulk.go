@@ -32,7 +32,7 @@ type BulkWrite struct {
 // Validate checks the write against the limits, so that a request can be refused before any of it takes effect.
 func (w *BulkWrite) Validate(now time.Time) error {
 	if expiresAt := w.Attributes.ExpiresAt; expiresAt > 0 && expiresAt <= now.Unix() {
-		return Invalidf("expires_at_invalid", "expires_at is %d; expected Unix seconds in the future", expiresAt)
+		return newPastExpiryError(expiresAt)
 	}
 	return cmp.Or(ValidateKey(w.Key), ValidateValueSize(len(w.Value)), w.Attributes.Validate())
 }
@@ -158,7 +158,7 @@ func (o *Operation) loadValues(items []BulkItem) error {
 func (o *Operation) chargeRequests(count int) {
 	limit := o.tenant.RequestsPerSecond
 	for now := time.Now(); limit > 0 && count > 0; count -= int(limit) {
-		o.gateway.admission.getShare(o.tenant.ID).getLimiter(limit).ReserveN(now, min(count, int(limit)))
+		o.gateway.admission.getTenant(o.tenant.ID).getLimiter(limit).ReserveN(now, min(count, int(limit)))
 	}
 }
 

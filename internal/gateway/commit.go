@@ -134,7 +134,7 @@ func convertWriteStatus(status wire.WriteStatus, write *wire.Write) error {
 	case wire.WriteStatus_WRITE_STATUS_TENANT_DELETED:
 		return Errorf(http.StatusUnauthorized, "tenant_deleted", "the tenant was deleted")
 	case wire.WriteStatus_WRITE_STATUS_EXPIRY_IN_PAST:
-		return Invalidf("expires_at_invalid", "expires_at is %d; expected Unix seconds in the future", write.ExpiresAtMs/1000)
+		return newPastExpiryError(write.ExpiresAtMs / 1000)
 	default:
 		return Errorf(http.StatusGatewayTimeout, "outcome_unknown", "the index returned the unknown status %d", status)
 	}

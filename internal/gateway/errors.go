@@ -40,6 +40,10 @@ func newWriteFailure(mayHaveApplied bool, cause error) error {
 	return newUnavailableError("the request did not take effect: %v", cause)
 }
 
+func newPastExpiryError(expiresAt int64) error {
+	return Invalidf("expires_at_invalid", "expires_at is %d; expected Unix seconds in the future", expiresAt)
+}
+
 // Classify returns the *Error in err's chain. Any other error is from a request without effect.
 func Classify(err error) *Error {
 	if classified, ok := errors.AsType[*Error](err); ok {

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/buffer"
-	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -86,44 +84,6 @@ func (g *Gateway) verifyFetch(result fetchResult, hash body.Hash) error {
 			func(*wire.VerifyBodyResponse, error) {})
 	}
 	return err
-}
-
-// listSources returns every node that may hold the body, the most promising first.
-func (g *Gateway) listSources(current *clustermap.Map, head *wire.Head) []uint32 {
-	group := current.FindPlacementGroup(body.Hash(head.Hash))
-	var ranked []uint64
-	for position, nodeID := range slices.Concat(head.Witnesses, group.GetMembers(), group.GetPreviousMembers()) {
-		node := current.Nodes[nodeID]
-		if node == nil || node.State == wire.NodeState_NODE_STATE_REMOVED || slices.ContainsFunc(ranked, func(entry uint64) bool { return uint32(entry) == nodeID }) {
-			continue
-		}
-		rank := uint64(position)
-		if node.Domain != g.Identity.Domain {
-			rank |= 1 << 20
-		}
-		if !slices.Contains(group.GetMembers(), nodeID) {
-			rank |= 1 << 21
-		}
-		if !current.IsUp(nodeID) || g.isSlowSource(nodeID) {
-			rank |= 1 << 22
-		}
-		ranked = append(ranked, rank<<32|uint64(nodeID))
-	}
-	slices.Sort(ranked)
-	sources := make([]uint32, len(ranked))
-	for index, entry := range ranked {
-		sources[index] = uint32(entry)
-	}
-	return sources
-}
-
-// isSlowSource also probes a slow node, with a fetch of nothing, so that it is used again once it answers.
-func (g *Gateway) isSlowSource(nodeID uint32) bool {
-	isSlow := g.health.isSlow(nodeID)
-	if isSlow && g.health.takeProbe(nodeID) {
-		g.sendFetchRequest(rpc.LaneData, nodeID, nil)
-	}
-	return isSlow
 }
 
 func selectFetchLane(size int) rpc.Lane {

@@ -19,7 +19,7 @@ const (
 type Operation struct {
 	gateway  *Gateway
 	tenant   clustermap.Account
-	share    *tenantShare // in which the request is counted, or nil
+	counted  *tenantAdmission // in which the request is counted, or nil
 	deadline time.Time
 
 	lookup lookup
@@ -35,12 +35,12 @@ var operationPool = sync.Pool{New: func() any { return &Operation{lookup: lookup
 
 // Begin admits a request that arrived at now, or refuses it with 429 or 503. The caller closes the Operation.
 func (g *Gateway) Begin(tenant clustermap.Account, now time.Time) (*Operation, error) {
-	share, err := g.admission.admitRequest(tenant, now)
+	counted, err := g.admission.admitRequest(tenant, now)
 	if err != nil {
 		return nil, err
 	}
 	operation := operationPool.Get().(*Operation)
-	operation.gateway, operation.tenant, operation.share, operation.deadline = g, tenant, share, now.Add(answerTimeout)
+	operation.gateway, operation.tenant, operation.counted, operation.deadline = g, tenant, counted, now.Add(answerTimeout)
 	return operation, nil
 }
 
@@ -48,7 +48,7 @@ func (g *Gateway) Begin(tenant clustermap.Account, now time.Time) (*Operation, e
 func (o *Operation) Close() {
 	o.releaseBody()
 	o.releaseUpload()
-	o.gateway.admission.finishRequest(o.share)
+	o.gateway.admission.finishRequest(o.counted)
 	o.lookup.encodedHead, o.prefetch, o.beforeWaiting = nil, nil, nil
 	o.head.Reset()
 	operationPool.Put(o)

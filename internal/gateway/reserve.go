@@ -1,22 +1,20 @@
 package gateway
 
 import (
-	"io"
+	"context"
 	"net/http"
 	"time"
 
-	"github.com/corvane/certkv/internal/body"
+	"golang.org/x/sync/semaphore"
 )
 
-// GetMaxReservation returns the most memory that one operation can reserve: its tenant's whole share.
+// GetMaxReservation returns the most memory that one operation can reserve: its tenant's half of the budget.
 func (o *Operation) GetMaxReservation() int { return int(o.gateway.admission.budgetBytes / 2) }
 
 // ReserveMemory waits for size bytes of the memory budget, at most GetMaxReservation. It first releases
 // what the operation holds: operations that waited while they held memory could deadlock.
 func (o *Operation) ReserveMemory(size int) (err error) {
-	o.releaseUpload()
-	o.upload = &Upload{}
-	o.upload.userCount.Store(1)
+	o.resetUpload()
 	o.upload.reservation, err = o.gateway.admission.reserveMemory(o.tenant.ID, min(size, o.GetMaxReservation()), o.deadline)
 	return err
 }
@@ -40,25 +38,35 @@ func (r *reservation) split(size int64) reservation {
 	return reservation{r.pools, size}
 }
 
-// ReadBoundedValue is ReadValue for a source whose length is unknown, but less than bound. It reserves
-// only that much, where ReadValue would reserve the largest size.
-func (o *Operation) ReadBoundedValue(source io.Reader, bound int) (*Upload, error) {
-	bound = min(bound, body.MaxSize+1)
-	if err := o.ReserveMemory(bound); err != nil {
-		return nil, err
+// reservation is a part of the memory budget. The zero value holds nothing.
+type reservation struct {
+	pools []*semaphore.Weighted
+	size  int64
+}
+
+func (r reservation) release() {
+	for _, pool := range r.pools {
+		pool.Release(r.size)
 	}
-	data, size := make([]byte, bound), 0
-	for size < bound {
-		count, err := source.Read(data[size:])
-		if size += count; err == io.EOF {
-			break
-		} else if err != nil {
-			return nil, NewUploadError(size, err)
+}
+
+// reserveMemory waits in the tenant's own queue first, so that its backlog delays no other tenant.
+func (a *admission) reserveMemory(tenantID uint64, size int, deadline time.Time) (reservation, error) {
+	if size <= maxUnreservedBytes {
+		return reservation{}, nil
+	}
+	pools := []*semaphore.Weighted{a.getTenant(tenantID).memory, a.memory}
+	for index, pool := range pools {
+		if !pool.TryAcquire(int64(size)) && !acquireWithin(pool, int64(size), min(maxMemoryWait, time.Until(deadline))) {
+			reservation{pools[:index], int64(size)}.release()
+			return reservation{}, Errorf(http.StatusServiceUnavailable, "overloaded", "the gateway has no memory for a value of %d bytes", size)
 		}
 	}
-	if size == bound {
-		return nil, Errorf(http.StatusRequestEntityTooLarge, "value_too_large", "value is more than %d bytes, which is the limit", bound-1)
-	}
-	o.upload.Data = data[:size]
-	return o.finishUnknownSize()
+	return reservation{pools, int64(size)}, nil
+}
+
+func acquireWithin(pool *semaphore.Weighted, size int64, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	return pool.Acquire(ctx, size) == nil
 }

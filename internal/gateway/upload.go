@@ -32,6 +32,11 @@ func NewUploadError(byteCount int, cause error) error {
 	return Invalidf("upload_incomplete", "the request body ended after %d bytes: %v", byteCount, cmp.Or(cause, io.ErrUnexpectedEOF))
 }
 
+// newValueTooLargeError describes a value of unknown size that was not read beyond limit.
+func newValueTooLargeError(limit int) error {
+	return Errorf(http.StatusRequestEntityTooLarge, "value_too_large", "value is more than %d bytes, which is the limit", limit)
+}
+
 // Upload is a value in memory, counted against the memory budget until the operation is closed and
 // every storage node has answered.
 type Upload struct {
@@ -62,6 +67,13 @@ func (o *Operation) releaseUpload() {
 	}
 }
 
+// resetUpload replaces the operation's upload by an empty one.
+func (o *Operation) resetUpload() {
+	o.releaseUpload()
+	o.upload = &Upload{}
+	o.upload.userCount.Store(1)
+}
+
 // ReadValue reads and hashes a value of size bytes, or up to the end of source if size is negative.
 // The operation's time to answer starts again afterwards.
 func (o *Operation) ReadValue(source io.Reader, size int) (*Upload, error) {
@@ -71,10 +83,8 @@ func (o *Operation) ReadValue(source io.Reader, size int) (*Upload, error) {
 	if err := o.waitForBandwidth(size, uploadWeight); err != nil {
 		return nil, err
 	}
-	o.releaseUpload()
-	upload := &Upload{}
-	upload.userCount.Store(1)
-	o.upload = upload
+	o.resetUpload()
+	upload := o.upload
 	var err error
 	if size >= 0 {
 		err = o.readInto(upload, source, size)
@@ -126,8 +136,31 @@ func (o *Operation) readUnknownSize(upload *Upload, source io.Reader) (err error
 		return err
 	}
 	if content.Len() > body.MaxSize {
-		return Errorf(http.StatusRequestEntityTooLarge, "value_too_large", "value is more than %d bytes, which is the limit", body.MaxSize)
+		return newValueTooLargeError(body.MaxSize)
 	}
 	upload.Data = bytes.Clone(upload.Data) // drops the spare capacity
 	return nil
+}
+
+// ReadBoundedValue is ReadValue for a source whose length is unknown, but less than bound. It reserves
+// only that much, where ReadValue would reserve the largest size.
+func (o *Operation) ReadBoundedValue(source io.Reader, bound int) (*Upload, error) {
+	bound = min(bound, body.MaxSize+1)
+	if err := o.ReserveMemory(bound); err != nil {
+		return nil, err
+	}
+	data, size := make([]byte, bound), 0
+	for size < bound {
+		count, err := source.Read(data[size:])
+		if size += count; err == io.EOF {
+			break
+		} else if err != nil {
+			return nil, NewUploadError(size, err)
+		}
+	}
+	if size == bound {
+		return nil, newValueTooLargeError(bound - 1)
+	}
+	o.upload.Data = data[:size]
+	return o.finishUnknownSize()
 }

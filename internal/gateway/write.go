@@ -113,9 +113,10 @@ func identifyWrite(write *wire.Write, tenant clustermap.Account, key []byte, opt
 		return err
 	}
 	write.Key, write.Condition = wire.AppendIndexKey(make([]byte, 0, wire.TenantIDSize+len(key)), tenant.ID, key), options.Condition
-	if size := len(options.IdempotencyKey); size > MaxIdempotencyKeySize {
+	switch size := len(options.IdempotencyKey); {
+	case size > MaxIdempotencyKeySize:
 		return Invalidf("idempotency_key_too_long", "Idempotency-Key is %d bytes; the limit is %d", size, MaxIdempotencyKeySize)
-	} else if size == 0 {
+	case size == 0:
 		write.RequestId = make([]byte, requestIDSize)
 		rand.Read(write.RequestId)
 		return nil

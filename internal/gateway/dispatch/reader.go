@@ -60,9 +60,8 @@ func (r *requestReader) readRequest(connection *socket.PolledConn, now time.Time
 	length := r.header.ContentLength()
 	// Only input that is one whole read can be answered without waiting for the client.
 	isWhole := len(rest) == 0 && length <= 0 && length != httpio.ChunkedLength
-	if isWhole && next.tenantID != 0 && (r.header.IsGet() || r.header.IsHead()) &&
-		d.gateway.PreparePrefetch(&next.Prefetch, next.tenantID, d.findKey(&r.header), now) {
-		next.isPrefetched = true
+	if isWhole && next.tenantID != 0 && (r.header.IsGet() || r.header.IsHead()) {
+		next.isPrefetched = d.gateway.PreparePrefetch(&next.Prefetch, next.tenantID, d.findKey(&r.header), now)
 	}
 	next.isWholePut = r.header.IsPut() && len(rest) == length && next.tenantID != 0 && r.header.IsHTTP11() && !r.header.ConnectionClose()
 	return next

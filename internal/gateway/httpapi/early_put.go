@@ -16,8 +16,9 @@ func (s *server) admitEarlyPut(header *fasthttp.RequestHeader, value []byte, now
 	uri := fasthttp.AcquireURI()
 	defer fasthttp.ReleaseURI(uri)
 	// The server answers a request with an invalid host or target, or with an expectation.
-	if host := header.Host(); len(host) == 0 || bytes.IndexByte(host, '@') >= 0 || !bytes.HasPrefix(header.RequestURI(), []byte(keyQueryPath)) ||
-		len(header.Peek(fasthttp.HeaderExpect)) > 0 || uri.Parse(host, header.RequestURI()) != nil {
+	host, target := header.Host(), header.RequestURI()
+	isPlainHost := len(host) > 0 && bytes.IndexByte(host, '@') < 0
+	if !isPlainHost || !bytes.HasPrefix(target, []byte(keyQueryPath)) || len(header.Peek(fasthttp.HeaderExpect)) > 0 || uri.Parse(host, target) != nil {
 		return nil
 	}
 	path, grant := uri.PathOriginal(), s.gateway.FindGrant(httpio.GetBearerToken(header), now)

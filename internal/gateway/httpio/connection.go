@@ -71,7 +71,8 @@ func DrainOnClose(ctx *fasthttp.RequestCtx) {
 // PrepareConnection is called between a handler and the sending of its response.
 func PrepareConnection(ctx *fasthttp.RequestCtx) {
 	// A handler may have refused the request without reading its body.
-	if length := ctx.Request.Header.ContentLength(); ctx.Response.StatusCode() >= fasthttp.StatusBadRequest && (length > prefetchedBodyBytes || length == ChunkedLength) {
+	length := ctx.Request.Header.ContentLength()
+	if ctx.Response.StatusCode() >= fasthttp.StatusBadRequest && (length > prefetchedBodyBytes || length == ChunkedLength) {
 		ctx.SetConnectionClose()
 		DrainOnClose(ctx)
 	}
