@@ -109,7 +109,8 @@ func (s *scrubber) scrubIfDue(ctx context.Context) {
 func (s *scrubber) recordCopy(ctx context.Context, result segment.ScrubResult) error {
 	s.process.scrubbedBytes.Add(int64(result.Size))
 	s.cursor = result.Cursor
-	for s.budgetBytes -= float64(result.Size + reconcile.BodyOverheadBytes); s.budgetBytes < 0 && pace.Sleep(ctx, time.Second); {
+	s.budgetBytes -= float64(result.Size + reconcile.BodyOverheadBytes)
+	for s.budgetBytes < 0 && pace.Sleep(ctx, time.Second) {
 		s.budgetBytes += scrubBytesPerSecond * s.process.service.governor.UpdateShare(time.Now(), true)
 		if time.Since(s.lastSaveTime) >= scrubCursorSaveInterval {
 			s.saveCursor()

@@ -110,7 +110,8 @@ func (s *Service) StoreBodies(ctx context.Context, uploads []Upload) *wire.Store
 	for index, item := range uploads {
 		status := s.admitItem(current, item)
 		results[index].Status = status
-		if status == wire.StoreStatus_STORE_STATUS_STORED && !item.IsRenewal || status == wire.StoreStatus_STORE_STATUS_STALE_EPOCH && s.admitStaleUpload(current, item) {
+		isAdmittedUpload := status == wire.StoreStatus_STORE_STATUS_STORED && !item.IsRenewal
+		if isAdmittedUpload || status == wire.StoreStatus_STORE_STATUS_STALE_EPOCH && s.admitStaleUpload(current, item) {
 			bodies = append(bodies, item.verified)
 		}
 		if !item.IsRenewal {

@@ -1,11 +1,8 @@
 package index
 
 import (
-	"sync"
 	"time"
 
-	"github.com/corvane/certkv/internal/consensus"
-	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -21,15 +18,6 @@ const (
 	requestOverhead = 256
 	// maxResultCount bounds the result table at about 800 MiB.
 	maxResultCount = 10 << 20
-
-	// An entry costs a log sync on every voter, as much CPU time as 30 writes, so concurrent writes wait
-	// for each other. See journal/index-commit-pacing.md.
-	paceIntervalPerWrite = 32 * time.Millisecond
-	maxPaceInterval      = 16 * time.Millisecond
-
-	// A request with an epoch beyond the leader's map waits this long for the map.
-	mapTimeout      = 200 * time.Millisecond
-	mapPollInterval = 2 * time.Millisecond
 )
 
 // Commit serves wire.Commit.
@@ -103,151 +91,4 @@ func newPendingCommit(request *wire.CommitRequest) (*pendingCommit, error) {
 		pending.maxEpoch = max(pending.maxEpoch, write.Epoch)
 	}
 	return pending, nil
-}
-
-// committer packs a leader's concurrent requests into log entries.
-type committer struct {
-	group   *group
-	runtime consensus.Runtime
-	task    consensus.Task
-
-	mutex        sync.Mutex
-	pacer        pace.Pacer
-	queue        []*pendingCommit
-	pendingBytes int
-	// isScheduled reports that the task will run when the pacer permits.
-	isScheduled bool
-	isStopped   bool
-}
-
-func newCommitter(g *group) *committer {
-	c := &committer{group: g, runtime: g.service.options.Runtime, pacer: pace.Pacer{PerItem: paceIntervalPerWrite, Max: maxPaceInterval}}
-	c.task = c.runtime.NewTask("index commit", c.proposeQueued)
-	return c
-}
-
-// advanceTime calls done(nil) once group time is at least timeMs, which must come from group.readClock.
-func (c *committer) advanceTime(timeMs int64, done func(error)) {
-	c.enqueue(&pendingCommit{clock: clockReading{nowMs: timeMs}, byteCount: requestOverhead, done: func(_ []outcome, err error) { done(err) }})
-}
-
-func (c *committer) enqueue(pending *pendingCommit) {
-	c.mutex.Lock()
-	if c.isStopped || c.pendingBytes > maxPendingBytes {
-		err := rpc.Errorf(rpc.CodeUnavailable, "group %d accepts no commit: stopped=%t, pending_bytes=%d", c.group.id, c.isStopped, c.pendingBytes)
-		c.mutex.Unlock()
-		pending.done(nil, err)
-		return
-	}
-	defer c.mutex.Unlock()
-	c.queue = append(c.queue, pending)
-	c.pendingBytes += pending.byteCount
-	if len(pending.writes) == 0 {
-		c.task.Schedule(0) // A read is waiting.
-	} else if !c.isScheduled {
-		c.task.Schedule(c.pacer.AlignedDelay(c.runtime.Now()))
-	}
-	c.isScheduled = true
-}
-
-// proposeQueued builds the last entry itself and hands the others to workers, because reading the
-// previous heads on one core would limit the group's throughput. Concurrent requests have no order.
-func (c *committer) proposeQueued() {
-	service := c.group.service
-	for ready := c.takeReady(service.options.Maps.Get().Epoch); len(ready) > 0; {
-		batch := &entryBatch{committer: c}
-		for ; len(ready) > 0 && batch.byteCount < entryTargetBytes; ready = ready[1:] {
-			batch.requests, batch.byteCount = append(batch.requests, ready[0]), batch.byteCount+ready[0].byteCount
-		}
-		if len(ready) == 0 {
-			batch.proposeEntry()
-		} else {
-			service.commitWorkers.submit(job{batch.proposeEntry, func(err error) { batch.finish(nil, err) }})
-		}
-	}
-}
-
-// takeReady empties the queue, except for the requests that wait for a newer map than mapEpoch.
-func (c *committer) takeReady(mapEpoch uint64) []*pendingCommit {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	now, queued, writeCount, proposedBytes := c.runtime.Now(), c.queue, 0, c.pendingBytes
-	ready := queued[:0]
-	c.queue, c.isScheduled = nil, false
-	for _, pending := range queued {
-		proposedBytes -= pending.byteCount
-		if pending.maxEpoch > mapEpoch && pending.mapDeadline.IsZero() {
-			pending.mapDeadline = now.Add(mapTimeout)
-		}
-		if pending.maxEpoch > mapEpoch && now.Before(pending.mapDeadline) {
-			c.queue = append(c.queue, pending)
-		} else {
-			ready, writeCount = append(ready, pending), writeCount+len(pending.writes)
-		}
-	}
-	if len(c.queue) > 0 {
-		c.task.Schedule(mapPollInterval)
-	}
-	if writeCount > 0 {
-		// An entry in flight shows concurrency even if every batch has one write.
-		c.pacer.Record(now, writeCount+min(proposedBytes, 1))
-	}
-	return ready
-}
-
-func (c *committer) stop() {
-	c.mutex.Lock()
-	discarded := c.queue
-	c.queue, c.isStopped = nil, true
-	c.mutex.Unlock()
-	for _, pending := range discarded {
-		c.enqueue(pending) // fails it
-	}
-	c.task.Stop()
-}
-
-// entryBatch is the requests that share one log entry.
-type entryBatch struct {
-	committer *committer
-	requests  []*pendingCommit
-	byteCount int
-}
-
-func (b *entryBatch) proposeEntry() {
-	g, entry, writeCount := b.committer.group, &wire.IndexEntry{}, 0
-	var possibleMs int64
-	for _, pending := range b.requests {
-		entry.TimeMs, possibleMs = max(entry.TimeMs, pending.clock.nowMs), max(possibleMs, pending.clock.possibleMs)
-		writeCount += len(pending.writes)
-	}
-	checker := certifier{clusterMap: g.service.options.Maps.Get(), verifier: g.service.options.Verifier}
-	loggedWrites, keys := make([]wire.LoggedWrite, writeCount), make([][]byte, 0, writeCount)
-	entry.Writes = make([]*wire.LoggedWrite, 0, writeCount)
-	for _, pending := range b.requests {
-		for _, write := range pending.writes {
-			logged := &loggedWrites[len(keys)]
-			checker.fillLoggedWrite(logged, write)
-			entry.Writes, keys = append(entry.Writes, logged), append(keys, write.Key)
-		}
-	}
-	g.load.recordWrites(keys)
-	g.attachPreviousHeads(entry, keys, true)
-	clockReading{entry.TimeMs, possibleMs}.adjustWrites(entry)
-	g.service.metrics.writeEntries.Inc()
-	g.propose(entry, b.finish)
-}
-
-func (b *entryBatch) finish(result any, err error) {
-	b.committer.mutex.Lock()
-	b.committer.pendingBytes -= b.byteCount
-	b.committer.mutex.Unlock()
-	outcomes, _ := result.([]outcome)
-	for _, pending := range b.requests {
-		if err != nil {
-			pending.done(nil, err)
-			continue
-		}
-		pending.done(outcomes[:len(pending.writes)], nil)
-		outcomes = outcomes[len(pending.writes):]
-	}
 }

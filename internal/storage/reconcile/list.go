@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/corvane/certkv/internal/body"
@@ -30,31 +29,6 @@ const (
 	relistDelay    = 100 * time.Millisecond
 	maxRelistCount = 2
 )
-
-// reference names a body that a head needs.
-type reference struct {
-	hash body.Hash
-	size uint32
-}
-
-func compareHashes(a, b *body.Hash) int { return bytes.Compare(a[:], b[:]) }
-
-func compareReferences(a, b reference) int { return compareHashes(&a.hash, &b.hash) }
-
-func sumSizes(references []reference) (byteCount int64) {
-	for index := range references {
-		byteCount += int64(references[index].size)
-	}
-	return byteCount
-}
-
-func concatenateHashes(references []reference) []byte {
-	hashes := make([]byte, 0, len(references)*body.HashSize)
-	for index := range references {
-		hashes = append(hashes, references[index].hash[:]...)
-	}
-	return hashes
-}
 
 // referenceList holds the references of one placement group.
 type referenceList struct {
@@ -217,36 +191,4 @@ func validateReferences(response *wire.ListReferencesResponse, prefixes []body.P
 		}
 	}
 	return nil
-}
-
-// groupHealth lets only one call at a time wait for an index group that has failed, so that the other
-// passes go on pulling the remaining groups' references.
-type groupHealth struct {
-	mutex      sync.Mutex
-	retryTimes map[uint32]time.Time // of the groups whose last call failed
-}
-
-func (h *groupHealth) tryStartCall(groupID uint32, now time.Time, timeout time.Duration) bool {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if retryTime, hasFailed := h.retryTimes[groupID]; hasFailed {
-		if now.Before(retryTime) {
-			return false
-		}
-		h.retryTimes[groupID] = now.Add(timeout)
-	}
-	return true
-}
-
-func (h *groupHealth) finishCall(groupID uint32, now time.Time, hasSucceeded bool) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if hasSucceeded {
-		delete(h.retryTimes, groupID)
-		return
-	}
-	if h.retryTimes == nil {
-		h.retryTimes = map[uint32]time.Time{}
-	}
-	h.retryTimes[groupID] = now.Add(groupRetryDelay)
 }

@@ -48,7 +48,7 @@ func (r *Reconciler) runPasses(ctx context.Context, passes []*pass, epochFloor u
 			}
 		}
 	}
-	unfinished := slices.DeleteFunc(slices.Clone(passes), func(current *pass) bool { return len(current.missing) == 0 })
+	unfinished := selectUnfinished(passes)
 	if err == nil && len(unfinished) > 0 {
 		// The slow second pull goes between two fresh lists: the first spares it the bodies that were
 		// collected meanwhile, and the second keeps those out of the report.
@@ -63,6 +63,11 @@ func (r *Reconciler) runPasses(ctx context.Context, passes []*pass, epochFloor u
 		}
 	}
 	return weight
+}
+
+// selectUnfinished returns the passes that still lack a body.
+func selectUnfinished(passes []*pass) []*pass {
+	return slices.DeleteFunc(slices.Clone(passes), func(current *pass) bool { return len(current.missing) == 0 })
 }
 
 func (r *Reconciler) selectAbsent(references []reference) (absent []reference) {
@@ -92,7 +97,7 @@ func (r *Reconciler) pullMissing(ctx context.Context, passes []*pass, policy sou
 // forgetUnreferenced keeps only the missing bodies that a fresh list names. If that list is incomplete,
 // the others may still be referenced, and the pass cannot be done.
 func (r *Reconciler) forgetUnreferenced(ctx context.Context, passes []*pass, epochFloor uint64) {
-	passes = slices.DeleteFunc(slices.Clone(passes), func(current *pass) bool { return len(current.missing) == 0 })
+	passes = selectUnfinished(passes)
 	if len(passes) == 0 {
 		return
 	}

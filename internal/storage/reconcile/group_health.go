@@ -1,0 +1,38 @@
+package reconcile
+
+import (
+	"sync"
+	"time"
+)
+
+// groupHealth lets only one call at a time wait for an index group that has failed, so that the other
+// passes go on pulling the remaining groups' references.
+type groupHealth struct {
+	mutex      sync.Mutex
+	retryTimes map[uint32]time.Time // of the groups whose last call failed
+}
+
+func (h *groupHealth) tryStartCall(groupID uint32, now time.Time, timeout time.Duration) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if retryTime, hasFailed := h.retryTimes[groupID]; hasFailed {
+		if now.Before(retryTime) {
+			return false
+		}
+		h.retryTimes[groupID] = now.Add(timeout)
+	}
+	return true
+}
+
+func (h *groupHealth) finishCall(groupID uint32, now time.Time, hasSucceeded bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if hasSucceeded {
+		delete(h.retryTimes, groupID)
+		return
+	}
+	if h.retryTimes == nil {
+		h.retryTimes = map[uint32]time.Time{}
+	}
+	h.retryTimes[groupID] = now.Add(groupRetryDelay)
+}
