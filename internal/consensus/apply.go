@@ -43,7 +43,7 @@ func (q *applyQueue) addRestore(store *Store, position protocol.Position) {
 	q.items, q.isUrgent = append(q.items, applyItem{store: store, position: position}), true
 }
 
-// abandonApplyQueue drops the work that a stopped node left. The caller holds Host.mu.
+// abandonApplyQueue drops the work that a stopped node left. The caller holds Host.mutex.
 func (r *Replica) abandonApplyQueue() {
 	items := r.applyQueue.items
 	r.applyQueue = applyQueue{}
@@ -64,10 +64,10 @@ func abandonItems(items []applyItem) {
 }
 
 func (r *Replica) runApplyTask() {
-	r.host.mu.Lock()
+	r.host.mutex.Lock()
 	items, isStopped := r.applyQueue.items, r.isStopped
 	r.applyQueue = applyQueue{}
-	r.host.mu.Unlock()
+	r.host.mutex.Unlock()
 	var err error
 	for len(items) > 0 && err == nil && !isStopped && !r.machineStore.isDamaged.Load() {
 		count := 1
@@ -160,10 +160,10 @@ func (r *Replica) applyEntries(batch *pebble.Batch, items []applyItem) (notifica
 // switchMachineStore has the state machine restore store, and takes over one reference to it.
 func (r *Replica) switchMachineStore(store *Store) error {
 	err := r.options.Machine.Restore(store)
-	r.host.mu.Lock()
+	r.host.mutex.Lock()
 	previous := r.machineStore
 	r.machineStore = store
-	r.host.mu.Unlock()
+	r.host.mutex.Unlock()
 	if err != nil {
 		// The machine may still refer to the previous store, until a Restore succeeds or it is closed.
 		r.staleStores = append(r.staleStores, previous)

@@ -30,7 +30,7 @@ type clockSamples struct {
 	// probeBase is random, so that an answer to an earlier process matches no time of this one.
 	probeBase uint64
 
-	mu      sync.Mutex
+	mutex   sync.Mutex
 	samples map[uint32]clockSample
 }
 
@@ -45,15 +45,15 @@ func newClockSamples(now time.Time) *clockSamples {
 	return &clockSamples{startedAt: now, probeBase: probeFlag | drawRandomID()>>2, samples: map[uint32]clockSample{}}
 }
 
-// addClockProbe sends a probe with a leader's message e if the receiver's sample is due. The caller holds h.mu.
+// addClockProbe sends a probe with a leader's message e if the receiver's sample is due. The caller holds h.mutex.
 func (h *Host) addClockProbe(e *protocol.Envelope) {
 	if messageType := e.Raft.GetType(); messageType != pb.MsgHeartbeat && messageType != pb.MsgApp {
 		return
 	}
 	c, now := h.clocks, h.options.Runtime.Now()
-	c.mu.Lock()
-	sample, ok := c.samples[NodeOf(e.To)]
-	c.mu.Unlock()
+	c.mutex.Lock()
+	sample, ok := c.samples[GetReplicaNodeID(e.To)]
+	c.mutex.Unlock()
 	if ok && now.Sub(sample.receivedAt) < sampleRefreshTicks*h.options.TickInterval {
 		return
 	}
@@ -73,9 +73,9 @@ func (c *clockSamples) consumeProbeAnswer(e *protocol.Envelope, unixMillis int64
 		return false
 	}
 	if roundTrip := now.Sub(c.startedAt) - time.Duration(context-c.probeBase); roundTrip >= 0 && roundTrip <= maxProbeRoundTrip {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.samples[NodeOf(e.From)] = clockSample{unixMillis, now}
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.samples[GetReplicaNodeID(e.From)] = clockSample{unixMillis, now}
 	}
 	return true
 }
@@ -84,18 +84,18 @@ func (c *clockSamples) consumeProbeAnswer(e *protocol.Envelope, unixMillis int64
 func (h *Host) getMedianTime(voters []uint64) (lowerMillis, upperMillis int64, ok bool) {
 	var storage [7]int64
 	times := storage[:0]
-	h.clocks.mu.Lock()
+	h.clocks.mutex.Lock()
 	now := h.options.Runtime.Now()
 	for _, id := range voters {
-		if NodeOf(id) == h.options.NodeID {
+		if GetReplicaNodeID(id) == h.options.NodeID {
 			times = append(times, h.options.WallClock().UnixMilli())
-		} else if sample, ok := h.clocks.samples[NodeOf(id)]; ok {
+		} else if sample, ok := h.clocks.samples[GetReplicaNodeID(id)]; ok {
 			if age := now.Sub(sample.receivedAt); age <= sampleLifetimeTicks*h.options.TickInterval {
 				times = append(times, sample.unixMillis+age.Milliseconds())
 			}
 		}
 	}
-	h.clocks.mu.Unlock()
+	h.clocks.mutex.Unlock()
 	if len(times) <= len(voters)/2 {
 		return 0, 0, false
 	}

@@ -138,13 +138,13 @@ func (c *cluster) start(nodeID uint32) {
 }
 
 func (c *cluster) startReplica(groupID uint32, replicaID uint64, genesis *consensus.Genesis) error {
-	node, history := c.nodes[consensus.NodeOf(replicaID)], c.histories[groupID]
+	node, history := c.nodes[consensus.GetReplicaNodeID(replicaID)], c.histories[groupID]
 	host, machine := node.host, &chainMachine{history: history}
 	_, err := host.StartReplica(consensus.ReplicaOptions{
 		GroupID: groupID, ReplicaID: replicaID, Machine: machine, Peers: listNodeIDs(9), Genesis: genesis,
 		OnStatusChange: func() {
 			if replica := host.Replica(groupID); replica != nil {
-				if status := replica.Status(); status.LeaderNode == consensus.NodeOf(replicaID) {
+				if status := replica.Status(); status.LeaderNode == consensus.GetReplicaNodeID(replicaID) {
 					history.recordLeader(status.Term, replica)
 				}
 			}

@@ -93,18 +93,18 @@ func TestConcurrentLoadSurvivesRestartsAndEmptyDisks(t *testing.T) {
 	}
 	for round := range 4 {
 		c.commit(testGroup, 30)
-		victim := c.waitForLeader(testGroup)
-		c.crash(victim)
-		stops[victim]()
+		crashedID := c.waitForLeader(testGroup)
+		c.crash(crashedID)
+		stops[crashedID]()
 		c.commit(testGroup, 30)
 		if round%2 == 0 {
-			c.start(victim)
+			c.start(crashedID)
 		} else {
-			c.replaceDisk(victim, nil)
+			c.replaceDisk(crashedID, nil)
 		}
-		stops[victim] = c.startLoad(victim)
+		stops[crashedID] = c.startLoad(crashedID)
 		for groupID := range c.histories {
-			c.requireConvergence(groupID, victim)
+			c.requireConvergence(groupID, crashedID)
 		}
 	}
 }

@@ -100,7 +100,8 @@ func (d *directory) checkMarker() (isIntact bool, err error) {
 		return false, err
 	}
 	var found marker
-	switch isIntact = json.Unmarshal(data, &found) == nil && found.Checksum == found.computeChecksum(); {
+	isIntact = json.Unmarshal(data, &found) == nil && found.Checksum == found.computeChecksum()
+	switch {
 	case !isIntact:
 	case found.FormatVersion != formatVersion:
 		err = fmt.Errorf("directory=%s has format_version=%d, but this program supports %d", d.path, found.FormatVersion, formatVersion)

@@ -19,18 +19,18 @@ const handoverTimeoutTicks = 5
 
 // Host runs the replicas of one control node.
 //
-// One lock, mu, covers the protocol state of all groups, and is never held during I/O. Whichever
+// One lock, mutex, covers the protocol state of all groups, and is never held during I/O. Whichever
 // goroutine brings an input (a frame, a proposal, a completed sync) steps the protocol itself, so the
-// only handoffs are to the log task and to a replica's apply task. Effects are collected while mu is
+// only handoffs are to the log task and to a replica's apply task. Effects are collected while mutex is
 // held and released by unlock, which publishes statuses before it sends frames.
 type Host struct {
 	options    Options
 	directory  *directory
-	blockCache *blockCache // guarded by lifecycleMu
+	blockCache *blockCache // guarded by lifecycleMutex
 	metrics    *metrics
 	clocks     *clockSamples
 	writer     logWriter
-	running    atomic.Pointer[[]*Replica] // ordered by group; replaced under mu
+	running    atomic.Pointer[[]*Replica] // ordered by group; replaced under mutex
 
 	tickTask, logTask, checkpointTask Task
 
@@ -39,10 +39,10 @@ type Host struct {
 	failure  error
 	failOnce sync.Once
 
-	lifecycleMu sync.Mutex // serializes StartReplica, RemoveReplica and Close; precedes all other locks
-	isClosed    bool
+	lifecycleMutex sync.Mutex // serializes StartReplica, RemoveReplica and Close; precedes all other locks
+	isClosed       bool
 
-	mu           sync.Mutex
+	mutex        sync.Mutex
 	dormant      map[uint32]*logRecord // the groups in the log that have no running replica
 	superseded   []*Store              // stores whose replacement is not durable yet
 	nextTick     time.Time
@@ -50,7 +50,7 @@ type Host struct {
 	logSequence  uint64
 	isTruncating bool
 	outbox       outbox
-	touched      []*Replica // replicas whose protocol state may have changed since mu was locked
+	touched      []*Replica // replicas whose protocol state may have changed since mutex was locked
 	callbacks    []func()
 }
 
@@ -61,9 +61,9 @@ func Open(options Options) (*Host, error) {
 	}
 	h, err := openHost(options)
 	if err == nil {
-		h.mu.Lock()
+		h.mutex.Lock()
 		h.scheduleTick()
-		h.mu.Unlock()
+		h.mutex.Unlock()
 	}
 	return h, err
 }
@@ -148,12 +148,12 @@ func (h *Host) Deliver(fromNode uint32, frame []byte) error {
 		return fmt.Errorf("frame from node_id=%d: %w", fromNode, err)
 	}
 	for i := range envelopes {
-		if from := envelopes[i].From; NodeOf(from) != fromNode || fromNode == h.options.NodeID {
+		if from := envelopes[i].From; GetReplicaNodeID(from) != fromNode || fromNode == h.options.NodeID {
 			return fmt.Errorf("frame from node_id=%d has a message of replica_id=%#x", fromNode, from)
 		}
 	}
 	now := h.options.Runtime.Now()
-	h.mu.Lock()
+	h.mutex.Lock()
 	defer h.unlock()
 	for i := range envelopes {
 		e := &envelopes[i]
@@ -172,7 +172,7 @@ func (h *Host) Deliver(fromNode uint32, frame []byte) error {
 
 // runTickTask counts one tick however late it runs, so a paused process suspects no peer.
 func (h *Host) runTickTask() {
-	h.mu.Lock()
+	h.mutex.Lock()
 	defer h.unlock()
 	h.scheduleTick()
 	for _, r := range h.listRunning() {
@@ -192,7 +192,7 @@ func (h *Host) scheduleTick() {
 	h.tickTask.Schedule(delay)
 }
 
-// unlock releases the effects that were collected under mu, and mu itself.
+// unlock releases the effects that were collected under mutex, and mutex itself.
 func (h *Host) unlock() {
 	for _, r := range h.touched {
 		r.settle()
@@ -202,7 +202,7 @@ func (h *Host) unlock() {
 	h.flushOutbox()
 	callbacks := h.callbacks
 	h.callbacks = nil
-	h.mu.Unlock()
+	h.mutex.Unlock()
 	for _, callback := range callbacks {
 		callback()
 	}
@@ -234,8 +234,8 @@ func (h *Host) fail(err error) {
 // all replicas. The transport must still work when it is called. With a ctx that has already ended,
 // it sends and writes nothing more, like a crash of the process.
 func (h *Host) Close(ctx context.Context) error {
-	h.lifecycleMu.Lock()
-	defer h.lifecycleMu.Unlock()
+	h.lifecycleMutex.Lock()
+	defer h.lifecycleMutex.Unlock()
 	if h.isClosed {
 		return nil
 	}
@@ -268,7 +268,7 @@ func (h *Host) handOverLeadership(ctx context.Context) {
 	const pollsPerTick = 20
 	var leaders []*Replica
 	for attempt := 0; attempt < handoverTimeoutTicks*pollsPerTick && ctx.Err() == nil; attempt++ {
-		h.mu.Lock()
+		h.mutex.Lock()
 		for _, r := range h.listRunning() {
 			r.node.BeginShutdown()
 			if r.touch().HandOverLeadership() {

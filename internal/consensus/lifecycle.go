@@ -31,7 +31,7 @@ func Initialize(options Options, groups map[uint32]Genesis) (err error) {
 	var records []*logRecord
 	for _, groupID := range slices.Sorted(maps.Keys(groups)) {
 		genesis := groups[groupID]
-		i := slices.IndexFunc(genesis.Voters, func(id uint64) bool { return NodeOf(id) == options.NodeID })
+		i := slices.IndexFunc(genesis.Voters, func(id uint64) bool { return GetReplicaNodeID(id) == options.NodeID })
 		if i < 0 {
 			continue
 		}
@@ -42,7 +42,7 @@ func Initialize(options Options, groups map[uint32]Genesis) (err error) {
 		records = append(records, &logRecord{recordCheckpoint, groupID, genesis.Voters[i], store.id, recovered.Log})
 		store.Release()
 	}
-	h.mu.Lock()
+	h.mutex.Lock()
 	for _, record := range records {
 		h.enqueueRecord(record, nil)
 	}
@@ -86,11 +86,11 @@ func (h *Host) createGenesis(groupID uint32, replicaID uint64, genesis *Genesis)
 // StartReplica opens the replica that the directory holds, or else starts an empty one, which joins
 // the existing group. It calls Machine.Restore before it returns.
 func (h *Host) StartReplica(options ReplicaOptions) (*Replica, error) {
-	h.lifecycleMu.Lock()
-	defer h.lifecycleMu.Unlock()
-	h.mu.Lock()
+	h.lifecycleMutex.Lock()
+	defer h.lifecycleMutex.Unlock()
+	h.mutex.Lock()
 	stored := h.dormant[options.GroupID]
-	h.mu.Unlock()
+	h.mutex.Unlock()
 	if err := h.checkStart(options, stored); err != nil {
 		return nil, fmt.Errorf("start replica_id=%#x of group %d: %w", options.ReplicaID, options.GroupID, err)
 	}
@@ -102,7 +102,7 @@ func (h *Host) StartReplica(options ReplicaOptions) (*Replica, error) {
 	}
 	store.Retain()
 	r.machineStore = store
-	h.mu.Lock()
+	h.mutex.Lock()
 	r.store = store
 	needsCheckpoint := stored == nil || stored.storeID != store.id || stored.log.Base != recovered.Log.Base
 	if needsCheckpoint {
@@ -126,7 +126,7 @@ func (h *Host) checkStart(options ReplicaOptions, stored *logRecord) error {
 		return ErrStopped
 	case options.GroupID == 0 || options.Machine == nil:
 		return errors.New("GroupID and Machine must be set")
-	case NodeOf(options.ReplicaID) != h.options.NodeID:
+	case GetReplicaNodeID(options.ReplicaID) != h.options.NodeID:
 		return fmt.Errorf("the id does not name node_id=%d", h.options.NodeID)
 	case h.Replica(options.GroupID) != nil:
 		return fmt.Errorf("a replica is already running: %w", ErrReplicaConflict)
@@ -195,8 +195,8 @@ func (h *Host) recoverStore(stored *logRecord) (*Store, protocol.Recovered, erro
 // RemoveReplica stops the group's replica, deletes its data, and refuses its id from then on. The
 // caller must know that a committed configuration excludes the replica.
 func (h *Host) RemoveReplica(groupID uint32) error {
-	h.lifecycleMu.Lock()
-	defer h.lifecycleMu.Unlock()
+	h.lifecycleMutex.Lock()
+	defer h.lifecycleMutex.Unlock()
 	if h.isClosed {
 		return ErrStopped
 	}
@@ -204,7 +204,7 @@ func (h *Host) RemoveReplica(groupID uint32) error {
 	if r != nil {
 		r.stop()
 	}
-	h.mu.Lock()
+	h.mutex.Lock()
 	stored := h.dormant[groupID]
 	if r != nil {
 		stored = r.makeCheckpoint(protocol.Log{})
@@ -221,7 +221,7 @@ func (h *Host) RemoveReplica(groupID uint32) error {
 	case r != nil && err == nil:
 		r.store.discard()
 	case r != nil: // The log task repeats the write, and a full disk needs the store's space.
-		h.mu.Lock()
+		h.mutex.Lock()
 		h.supersedeStore(r.store, h.dormant[groupID], func() {})
 		h.unlock()
 	case err == nil && stored != nil && stored.kind != recordRemoval:
@@ -232,8 +232,8 @@ func (h *Host) RemoveReplica(groupID uint32) error {
 
 // ListReplicas returns the replicas in the directory, running or not, ordered by group.
 func (h *Host) ListReplicas() (replicas []ReplicaInfo) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
 	for _, r := range h.listRunning() {
 		replicas = append(replicas, ReplicaInfo{r.GroupID(), r.ID()})
 	}
@@ -247,14 +247,14 @@ func (h *Host) ListReplicas() (replicas []ReplicaInfo) {
 }
 
 // replaceStore makes store the replica's current one, in the same record that resets its log. The
-// previous store is deleted once that record is durable. The caller holds mu.
+// previous store is deleted once that record is durable. The caller holds mutex.
 func (r *Replica) replaceStore(store *Store, log protocol.Log, onDurable func()) {
 	previous := r.store
 	r.store = store
 	r.host.supersedeStore(previous, r.makeCheckpoint(log), onDurable)
 }
 
-// supersedeStore takes over one reference to previous, and deletes it once record is durable. The caller holds mu.
+// supersedeStore takes over one reference to previous, and deletes it once record is durable. The caller holds mutex.
 func (h *Host) supersedeStore(previous *Store, record *logRecord, onDurable func()) {
 	h.superseded = append(h.superseded, previous)
 	h.enqueueRecord(record, func() {

@@ -25,13 +25,13 @@ const (
 // logBatch is the content of one sync.
 type logBatch struct {
 	frame          []byte
-	completions    []func() // run under Host.mu once frame is durable
+	completions    []func() // run under Host.mutex once frame is durable
 	truncateBefore uint64   // a log file whose predecessors frame makes obsolete, or 0
 }
 
-// logWriter is the state of the host's group commit. Its lock precedes Host.mu.
+// logWriter is the state of the host's group commit. Its lock precedes Host.mutex.
 type logWriter struct {
-	mu      sync.Mutex
+	mutex   sync.Mutex
 	wal     *wal.Log
 	pacer   pace.Pacer
 	writing logBatch // stays set after an error, and is then written again
@@ -64,7 +64,7 @@ func (h *Host) openLog() error {
 	return open()
 }
 
-// enqueueRecord adds record to the next sync. onDurable may be nil. The caller holds h.mu.
+// enqueueRecord adds record to the next sync. onDurable may be nil. The caller holds h.mutex.
 func (h *Host) enqueueRecord(record *logRecord, onDurable func()) {
 	if len(h.queued.frame) == 0 {
 		h.logTask.Schedule(0)
@@ -78,9 +78,9 @@ func (h *Host) enqueueRecord(record *logRecord, onDurable func()) {
 // runLogTask syncs the queued records. After an error the host behaves as if its disk had stalled,
 // so it gives up leadership, and it recovers by itself when space is freed.
 func (h *Host) runLogTask() {
-	h.writer.mu.Lock()
+	h.writer.mutex.Lock()
 	delay := h.writer.pacer.Delay(h.options.Runtime.Now())
-	h.writer.mu.Unlock()
+	h.writer.mutex.Unlock()
 	if delay > 0 {
 		h.logTask.Schedule(delay)
 	} else if err := h.syncLog(); err != nil {
@@ -88,7 +88,7 @@ func (h *Host) runLogTask() {
 	}
 }
 
-// syncLog returns nil once all queued records are durable. The caller must not hold h.mu.
+// syncLog returns nil once all queued records are durable. The caller must not hold h.mutex.
 func (h *Host) syncLog() error {
 	for {
 		isRetry, err := h.writeBatch()
@@ -103,21 +103,21 @@ func (h *Host) syncLog() error {
 
 func (h *Host) writeBatch() (isRetry bool, err error) {
 	w := &h.writer
-	w.mu.Lock()
+	w.mutex.Lock()
 	if isRetry = len(w.writing.frame) > 0; !isRetry {
-		h.mu.Lock()
+		h.mutex.Lock()
 		w.writing, h.queued = h.queued, w.writing
-		h.mu.Unlock()
+		h.mutex.Unlock()
 	}
 	if len(w.writing.frame) == 0 {
-		w.mu.Unlock()
+		w.mutex.Unlock()
 		return false, nil
 	}
 	if err := h.appendBatch(); err != nil {
-		w.mu.Unlock()
+		w.mutex.Unlock()
 		return isRetry, err
 	}
-	h.mu.Lock()
+	h.mutex.Lock()
 	h.logSequence = w.wal.LastSequence()
 	if w.wal.FileCount() > maxLogFiles && !h.isTruncating {
 		h.isTruncating = true
@@ -131,7 +131,7 @@ func (h *Host) writeBatch() (isRetry bool, err error) {
 	}
 	clear(w.writing.completions)
 	w.writing = logBatch{frame: recycleBuffer(w.writing.frame), completions: w.writing.completions[:0]}
-	w.mu.Unlock()
+	w.mutex.Unlock()
 	h.unlock()
 	return isRetry, nil
 }
@@ -170,8 +170,8 @@ func (h *Host) runCheckpointTask() {
 			store.Release()
 		}
 	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
 	var records []*logRecord
 	for _, r := range h.listRunning() {
 		position, isFlushed := flushed[r.store]

@@ -29,7 +29,7 @@ type chainMachine struct {
 	pending chainState
 	onClose func()
 
-	mu    sync.Mutex
+	mutex sync.Mutex
 	store *consensus.Store
 	state chainState
 }
@@ -53,8 +53,8 @@ func (m *chainMachine) Restore(store *consensus.Store) error {
 		return err
 	}
 	m.history.recordState(state)
-	m.mu.Lock()
-	defer m.mu.Unlock()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	m.store, m.state, m.pending = store, state, state
 	return nil
 }
@@ -66,15 +66,15 @@ func (m *chainMachine) Apply(batch *pebble.Batch, entry consensus.Entry) (any, e
 }
 
 func (m *chainMachine) Commit(commitBatch func() error) error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	m.state = m.pending
 	return commitBatch()
 }
 
 func (m *chainMachine) Close() {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	m.store = nil
 	if m.onClose != nil {
 		m.onClose()
@@ -82,20 +82,20 @@ func (m *chainMachine) Close() {
 }
 
 func (m *chainMachine) getState() chainState {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	return m.state
 }
 
 // scanStore reads the whole store outside the machine's lock. ok is false after Close.
 func (m *chainMachine) scanStore() (state chainState, ok bool, err error) {
-	m.mu.Lock()
+	m.mutex.Lock()
 	store := m.store
 	if store != nil {
 		store.Retain()
 		defer store.Release()
 	}
-	m.mu.Unlock()
+	m.mutex.Unlock()
 	if store == nil {
 		return state, false, nil
 	}
@@ -105,7 +105,7 @@ func (m *chainMachine) scanStore() (state chainState, ok bool, err error) {
 
 // history checks the safety properties of one group across all replicas and restarts.
 type history struct {
-	mu         sync.Mutex
+	mutex      sync.Mutex
 	hashes     map[uint64]uint64 // by entry count
 	count      uint64            // the most entries that any replica has applied
 	leaders    map[uint64]*consensus.Replica
@@ -127,8 +127,8 @@ func (h *history) check(condition bool, format string, values ...any) {
 }
 
 func (h *history) recordState(state chainState) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
 	expected, ok := h.hashes[state.count]
 	h.check(!ok || expected == state.hash, "replicas differ after entry_count=%d", state.count)
 	h.hashes[state.count], h.count = state.hash, max(h.count, state.count)
@@ -136,41 +136,41 @@ func (h *history) recordState(state chainState) {
 
 func (h *history) recordApply(state chainState, data []byte) {
 	h.recordState(state)
-	h.mu.Lock()
-	defer h.mu.Unlock()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
 	h.applied[string(data)] = true
 	h.check(!h.refused[string(data)], "entry=%.20q was applied after ErrNotAppended", data)
 }
 
 func (h *history) recordRefusal(data []byte) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
 	h.refused[string(data)] = true
 	h.check(!h.applied[string(data)], "entry=%.20q got ErrNotAppended after it was applied", data)
 }
 
 func (h *history) recordLeader(term uint64, replica *consensus.Replica) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
 	previous := h.leaders[term]
 	h.check(previous == nil || previous == replica, "term=%d has two leaders", term)
 	h.leaders[term] = replica
 }
 
 func (h *history) recordRead(minimumCount uint64, state chainState) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
 	h.check(state.count >= minimumCount, "stale read: entry_count=%d, expected at least %d", state.count, minimumCount)
 }
 
 func (h *history) getCount() uint64 {
-	h.mu.Lock()
-	defer h.mu.Unlock()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
 	return h.count
 }
 
 func (h *history) listViolations() []string {
-	h.mu.Lock()
-	defer h.mu.Unlock()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
 	return h.violations
 }

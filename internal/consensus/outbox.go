@@ -17,7 +17,7 @@ type outgoingFrame struct {
 }
 
 func (o *outbox) add(e *protocol.Envelope) {
-	frame := o.getFrame(NodeOf(e.To), e.Chunk != nil)
+	frame := o.getFrame(GetReplicaNodeID(e.To), e.Chunk != nil)
 	frame.data = protocol.AppendEnvelope(frame.data, e)
 }
 
@@ -38,7 +38,7 @@ func (o *outbox) getFrame(nodeID uint32, isBulk bool) *outgoingFrame {
 	return frame
 }
 
-// flushOutbox sends under mu, which keeps the frames for each peer in order.
+// flushOutbox sends under mutex, which keeps the frames for each peer in order.
 func (h *Host) flushOutbox() {
 	frames := h.outbox.frames
 	if len(frames) == 0 {

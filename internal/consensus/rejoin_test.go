@@ -173,7 +173,7 @@ var doubleVoteSchedules = []rejoinSchedule{
 		s.campaign(2)
 		recorded := s.deliverAll(matchPreVotes(1, 2, 3, 4, 5))
 		s.campaign(2)
-		s.network = slices.DeleteFunc(recorded, func(e protocol.Envelope) bool { return consensus.NodeOf(e.To) != 2 })
+		s.network = slices.DeleteFunc(recorded, func(e protocol.Envelope) bool { return consensus.GetReplicaNodeID(e.To) != 2 })
 		s.deliverRound(matchAny)
 		voteTwice(s, backup)
 	}},
@@ -227,7 +227,9 @@ var progressSchedules = []rejoinSchedule{
 		s.replicate(2, 1)
 		s.replaceDisk(3, backup)
 		for range 2 {
-			s.deliverAll(func(e *protocol.Envelope) bool { return consensus.NodeOf(e.To) != 3 || !hasType(e, pb.MsgApp) })
+			s.deliverAll(func(e *protocol.Envelope) bool {
+				return consensus.GetReplicaNodeID(e.To) != 3 || !hasType(e, pb.MsgApp)
+			})
 			s.tick(2)
 		}
 		s.network = nil

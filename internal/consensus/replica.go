@@ -22,7 +22,7 @@ type Replica struct {
 
 	applyTask, readTask, hedgeTask, snapshotTask Task
 
-	// Guarded by Host.mu.
+	// Guarded by Host.mutex.
 	node           *protocol.Node
 	store          *Store // the store that the newest log record names; holds one reference
 	nodeGeneration int    // counts the replacements of node
@@ -36,7 +36,7 @@ type Replica struct {
 	incoming       incomingSnapshot
 
 	// machineStore is the store of the last Restore. It holds one reference. Only the apply task
-	// replaces it, under Host.mu.
+	// replaces it, under Host.mutex.
 	machineStore *Store
 	staleStores  []*Store // predecessors of machineStore that a failed Restore may still use
 }
@@ -52,7 +52,7 @@ func (r *Replica) Status() *Status { return r.status.Load() }
 
 // lock locks the host and returns the protocol state. The caller ends with Host.unlock.
 func (r *Replica) lock() *protocol.Node {
-	r.host.mu.Lock()
+	r.host.mutex.Lock()
 	return r.touch()
 }
 

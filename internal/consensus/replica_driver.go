@@ -39,7 +39,7 @@ func newReplica(h *Host, options ReplicaOptions) *Replica {
 	return r
 }
 
-// startNode starts the protocol, and with it a rejoin. The caller holds Host.mu.
+// startNode starts the protocol, and with it a rejoin. The caller holds Host.mutex.
 func (r *Replica) startNode(recovered protocol.Recovered) {
 	node, err := protocol.NewNode(protocol.Config{
 		GroupID: r.GroupID(), ID: r.ID(), Peers: r.options.Peers, IsEager: r.options.IsEager,
@@ -53,7 +53,7 @@ func (r *Replica) startNode(recovered protocol.Recovered) {
 	r.touch()
 }
 
-// touch returns the protocol state and has Host.unlock settle it. The caller holds Host.mu.
+// touch returns the protocol state and has Host.unlock settle it. The caller holds Host.mutex.
 func (r *Replica) touch() *protocol.Node {
 	if !r.isTouched {
 		r.isTouched = true
@@ -162,8 +162,8 @@ func (r *Replica) makeCheckpoint(log protocol.Log) *logRecord {
 
 // retainStore returns a new reference to the current store, or nil if the replica has stopped.
 func (r *Replica) retainStore() *Store {
-	r.host.mu.Lock()
-	defer r.host.mu.Unlock()
+	r.host.mutex.Lock()
+	defer r.host.mutex.Unlock()
 	if r.isStopped {
 		return nil
 	}
@@ -193,7 +193,7 @@ func (r *Replica) stopTasks() {
 	r.snapshotTask.Stop()
 }
 
-// replicaOutput performs the effects of a replica's protocol. Its methods run under Host.mu.
+// replicaOutput performs the effects of a replica's protocol. Its methods run under Host.mutex.
 type replicaOutput Replica
 
 func (o *replicaOutput) Send(e protocol.Envelope) {

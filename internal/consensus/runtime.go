@@ -47,7 +47,7 @@ type goroutineTask struct {
 	wakeup chan struct{}
 	done   chan struct{}
 
-	mu        sync.Mutex
+	mutex     sync.Mutex
 	deadline  time.Time // when the timer fires; zero if it is not set
 	isStopped bool
 }
@@ -59,10 +59,10 @@ func (t *goroutineTask) serve(run func()) {
 		case <-t.wakeup:
 		case <-t.timer.C:
 		}
-		t.mu.Lock()
+		t.mutex.Lock()
 		t.stopTimer()
 		isStopped := t.isStopped
-		t.mu.Unlock()
+		t.mutex.Unlock()
 		if isStopped {
 			return
 		}
@@ -78,8 +78,8 @@ func (t *goroutineTask) Schedule(delay time.Duration) {
 		}
 		return
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	if deadline := time.Now().Add(delay); t.deadline.IsZero() || deadline.Before(t.deadline) {
 		t.deadline = deadline
 		t.timer.Reset(delay)
@@ -87,8 +87,8 @@ func (t *goroutineTask) Schedule(delay time.Duration) {
 }
 
 func (t *goroutineTask) Cancel() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	t.stopTimer()
 }
 
@@ -100,9 +100,9 @@ func (t *goroutineTask) stopTimer() {
 }
 
 func (t *goroutineTask) Stop() {
-	t.mu.Lock()
+	t.mutex.Lock()
 	t.isStopped = true
-	t.mu.Unlock()
+	t.mutex.Unlock()
 	t.Schedule(0)
 	<-t.done
 }

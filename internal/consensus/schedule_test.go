@@ -152,7 +152,7 @@ type filter func(*protocol.Envelope) bool
 func matchAny(*protocol.Envelope) bool { return true }
 
 func isAmong(e *protocol.Envelope, nodeIDs []uint32) bool {
-	return slices.Contains(nodeIDs, consensus.NodeOf(e.From)) && slices.Contains(nodeIDs, consensus.NodeOf(e.To))
+	return slices.Contains(nodeIDs, consensus.GetReplicaNodeID(e.From)) && slices.Contains(nodeIDs, consensus.GetReplicaNodeID(e.To))
 }
 
 func hasType(e *protocol.Envelope, types ...pb.MessageType) bool {
@@ -179,7 +179,7 @@ var (
 // matchRejoin selects the polls of rejoining to peers, and their reports.
 func matchRejoin(rejoining uint32, peers ...uint32) filter {
 	return func(e *protocol.Envelope) bool {
-		from, to := consensus.NodeOf(e.From), consensus.NodeOf(e.To)
+		from, to := consensus.GetReplicaNodeID(e.From), consensus.GetReplicaNodeID(e.To)
 		return e.Poll != nil && from == rejoining && slices.Contains(peers, to) || e.Report != nil && to == rejoining && slices.Contains(peers, from)
 	}
 }
@@ -200,10 +200,10 @@ func (s *schedule) deliverRound(match filter) []protocol.Envelope {
 	s.runTasks()
 	envelopes := s.take(match)
 	for _, e := range envelopes {
-		if host := s.hosts[consensus.NodeOf(e.To)]; host != nil {
+		if host := s.hosts[consensus.GetReplicaNodeID(e.To)]; host != nil {
 			frame := protocol.AppendEnvelope(make([]byte, protocol.FrameHeaderBytes), &e)
 			protocol.PutFrameHeader(frame, s.now.UnixMilli())
-			require.NoError(s.t, host.Deliver(consensus.NodeOf(e.From), frame))
+			require.NoError(s.t, host.Deliver(consensus.GetReplicaNodeID(e.From), frame))
 		}
 		if s.lag == lagNone {
 			s.runTasks()
@@ -277,7 +277,7 @@ func (s *schedule) campaignUpTo(term uint64, candidate uint32, voters ...uint32)
 
 // replaceVoter has node 2 replace oldNode by newNode, while only the nodes in reachable communicate.
 func (s *schedule) replaceVoter(oldNode, newNode uint32, reachable ...uint32) {
-	target := slices.DeleteFunc(slices.Clone(s.getReplica(2).Status().Membership.Voters), func(id uint64) bool { return consensus.NodeOf(id) == oldNode })
+	target := slices.DeleteFunc(slices.Clone(s.getReplica(2).Status().Membership.Voters), func(id uint64) bool { return consensus.GetReplicaNodeID(id) == oldNode })
 	target = append(target, consensus.MakeReplicaID(1, newNode))
 	s.start(newNode)
 	for range 30 {
@@ -296,8 +296,8 @@ func (s *schedule) requireProgress() {
 	clear(s.heldTask)
 	s.commit(testGroup, 2)
 	for _, id := range s.getReplica(s.waitForLeader(testGroup)).Status().Membership.Voters {
-		if s.hosts[consensus.NodeOf(id)] != nil {
-			s.requireConvergence(testGroup, consensus.NodeOf(id))
+		if s.hosts[consensus.GetReplicaNodeID(id)] != nil {
+			s.requireConvergence(testGroup, consensus.GetReplicaNodeID(id))
 		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 // incomingSnapshot builds a new store from chunks. No log record names that store before it is
 // complete and synced, so a crash at any point leaves the previous store in effect.
 type incomingSnapshot struct {
-	// Guarded by Host.mu.
+	// Guarded by Host.mutex.
 	from      uint64
 	chunk     *protocol.Chunk // waits for the snapshot task
 	idleTicks int
@@ -39,7 +39,7 @@ func (s *incomingSnapshot) abort() {
 	s.transferID = 0
 }
 
-// receiveChunk runs under Host.mu.
+// receiveChunk runs under Host.mutex.
 func (r *Replica) receiveChunk(from uint64, chunk *protocol.Chunk) {
 	if r.node.CanReceiveSnapshot(chunk.Term) {
 		r.incoming.from, r.incoming.chunk, r.incoming.idleTicks = from, chunk, 0
@@ -49,10 +49,10 @@ func (r *Replica) receiveChunk(from uint64, chunk *protocol.Chunk) {
 
 func (r *Replica) advanceIncomingSnapshot() {
 	h, s := r.host, &r.incoming
-	h.mu.Lock()
+	h.mutex.Lock()
 	from, chunk, hasTimedOut := s.from, s.chunk, s.idleTicks >= snapshotTimeoutTicks
 	s.chunk = nil
-	h.mu.Unlock()
+	h.mutex.Unlock()
 	if chunk == nil {
 		if hasTimedOut {
 			s.abort()
@@ -64,7 +64,7 @@ func (r *Replica) advanceIncomingSnapshot() {
 		r.logger.Error("receiving a snapshot failed", "error", err)
 		s.abort()
 	}
-	h.mu.Lock()
+	h.mutex.Lock()
 	h.outbox.add(&protocol.Envelope{GroupID: r.GroupID(), From: r.ID(), To: from, ChunkReply: &protocol.ChunkReply{
 		TransferID: chunk.TransferID, Sequence: chunk.Sequence, IsRejected: !isAccepted || err != nil,
 	}})

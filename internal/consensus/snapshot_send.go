@@ -18,7 +18,7 @@ const (
 // one snapshot at a time. The transfer survives a re-election of its sender, because the view
 // contains only committed entries.
 type outgoingSnapshot struct {
-	// Guarded by Host.mu.
+	// Guarded by Host.mutex.
 	to          uint64
 	chunk       protocol.Chunk // the last one read
 	needsChunk  bool
@@ -32,7 +32,7 @@ type outgoingSnapshot struct {
 	buffer   []byte
 }
 
-// startSnapshot runs under Host.mu.
+// startSnapshot runs under Host.mutex.
 func (r *Replica) startSnapshot(to uint64) bool {
 	if r.outgoing != nil {
 		return r.outgoing.to == to && !r.outgoing.isFinished
@@ -50,10 +50,10 @@ func (r *Replica) runSnapshotTask() {
 
 func (r *Replica) advanceOutgoingSnapshot() {
 	h := r.host
-	h.mu.Lock()
+	h.mutex.Lock()
 	s := r.outgoing
 	isFinished, needsChunk := s != nil && s.isFinished, s != nil && s.needsChunk
-	h.mu.Unlock()
+	h.mutex.Unlock()
 	if isFinished {
 		s.close()
 		node := r.lock()
@@ -153,10 +153,10 @@ func (r *Replica) tickSnapshots() {
 
 // closeSnapshots releases the transfers of a replica whose tasks have stopped.
 func (r *Replica) closeSnapshots() {
-	r.host.mu.Lock()
+	r.host.mutex.Lock()
 	outgoing := r.outgoing
 	r.outgoing = nil
-	r.host.mu.Unlock()
+	r.host.mutex.Unlock()
 	if outgoing != nil {
 		outgoing.close()
 	}

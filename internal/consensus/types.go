@@ -22,8 +22,8 @@ const MaxEntryBytes = 8 << 20
 // removed needs a higher generation, so that no id is ever reused. nodeID must not be 0.
 func MakeReplicaID(generation, nodeID uint32) uint64 { return uint64(generation)<<32 | uint64(nodeID) }
 
-// NodeOf returns the node that hosts replicaID.
-func NodeOf(replicaID uint64) uint32 { return protocol.NodeOf(replicaID) }
+// GetReplicaNodeID returns the node that hosts replicaID.
+func GetReplicaNodeID(replicaID uint64) uint32 { return protocol.GetReplicaNodeID(replicaID) }
 
 // Membership is the configuration of a group: Voters, Outgoing voters and Learners, as replica ids.
 type Membership = protocol.Membership

@@ -57,7 +57,7 @@ func (w *world) observeReplica(replica *consensus.Replica) {
 	key := groupTerm{replica.GroupID(), replica.Status().Term}
 	if previous, ok := w.oracle.leaders[key]; !ok {
 		w.oracle.leaders[key] = replica.ID()
-		w.recordEvent("election", "group_id", key.groupID, "term", key.term, "node_id", consensus.NodeOf(replica.ID()))
+		w.recordEvent("election", "group_id", key.groupID, "term", key.term, "node_id", consensus.GetReplicaNodeID(replica.ID()))
 	} else if previous != replica.ID() {
 		w.reportViolation(OldDiskTolerance, "replicas %#x and %#x both led group %d in term %d", previous, replica.ID(), key.groupID, key.term)
 	}

@@ -12,7 +12,7 @@ const inboxCapacity = 4096
 
 // Network connects hosts that run on consensus.SystemRuntime. It delivers frames in order.
 type Network struct {
-	mu      sync.Mutex
+	mutex   sync.Mutex
 	inboxes map[uint32]chan packet
 	workers sync.WaitGroup
 }
@@ -33,8 +33,8 @@ func (n *Network) Transport(nodeID uint32) consensus.Transport { return endpoint
 // Attach delivers the frames for nodeID to host, replacing any earlier host of that node. nil drops
 // the frames from and to nodeID.
 func (n *Network) Attach(nodeID uint32, host *consensus.Host) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
 	if previous := n.inboxes[nodeID]; previous != nil {
 		close(previous)
 	}
@@ -55,14 +55,14 @@ func (n *Network) Attach(nodeID uint32, host *consensus.Host) {
 
 // Close ends delivery.
 func (n *Network) Close() {
-	n.mu.Lock()
+	n.mutex.Lock()
 	for _, inbox := range n.inboxes {
 		if inbox != nil {
 			close(inbox)
 		}
 	}
 	clear(n.inboxes)
-	n.mu.Unlock()
+	n.mutex.Unlock()
 	n.workers.Wait()
 }
 
@@ -75,8 +75,8 @@ func (e endpoint) SendBulk(to uint32, frame []byte) { e.Send(to, frame) }
 
 func (e endpoint) Send(to uint32, frame []byte) {
 	n := e.network
-	n.mu.Lock()
-	defer n.mu.Unlock()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
 	if inbox, ok := n.inboxes[e.nodeID]; ok && inbox == nil {
 		return
 	}

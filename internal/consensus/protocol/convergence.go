@@ -23,10 +23,10 @@ type convergenceState struct {
 func ValidateVoters(voters []uint64) error {
 	nodeIDs := map[uint32]bool{}
 	for _, id := range voters {
-		if NodeOf(id) == 0 || nodeIDs[NodeOf(id)] || raft.IsLocalMsgTarget(id) {
+		if GetReplicaNodeID(id) == 0 || nodeIDs[GetReplicaNodeID(id)] || raft.IsLocalMsgTarget(id) {
 			return fmt.Errorf("voters=%#x: replica_id=%#x is invalid or repeats a node", voters, id)
 		}
-		nodeIDs[NodeOf(id)] = true
+		nodeIDs[GetReplicaNodeID(id)] = true
 	}
 	if len(voters) == 0 {
 		return fmt.Errorf("voters=%#x: expected at least one", voters)

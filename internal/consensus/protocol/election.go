@@ -169,10 +169,10 @@ func (n *Node) isUpToDate(peer PeerProgress) bool {
 
 // TransferLeadership starts a transfer to the voter on nodeID.
 func (n *Node) TransferLeadership(nodeID uint32) error {
-	if err := n.requireLeader(); err != nil || nodeID == NodeOf(n.config.ID) {
+	if err := n.requireLeader(); err != nil || nodeID == GetReplicaNodeID(n.config.ID) {
 		return err
 	}
-	if !n.transferToBest(func(peer PeerProgress) bool { return NodeOf(peer.ReplicaID) == nodeID }) {
+	if !n.transferToBest(func(peer PeerProgress) bool { return GetReplicaNodeID(peer.ReplicaID) == nodeID }) {
 		return fmt.Errorf("node_id=%d hosts no responsive, up-to-date voter of group %d", nodeID, n.config.GroupID)
 	}
 	return nil

@@ -6,8 +6,8 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// NodeOf returns the node that hosts replicaID.
-func NodeOf(replicaID uint64) uint32 { return uint32(replicaID) }
+// GetReplicaNodeID returns the node that hosts replicaID.
+func GetReplicaNodeID(replicaID uint64) uint32 { return uint32(replicaID) }
 
 // Membership is the configuration of a group, as sorted replica ids. Its slices are immutable.
 type Membership struct {

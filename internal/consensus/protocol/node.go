@@ -104,7 +104,7 @@ func NewNode(config Config, recovered Recovered) (*Node, error) {
 // Status returns the current status.
 func (n *Node) Status() Status {
 	return Status{
-		Term: n.getTerm(), LeaderNode: NodeOf(n.leader), IsCaughtUp: n.rejoin.isCaughtUp && !n.isStopped,
+		Term: n.getTerm(), LeaderNode: GetReplicaNodeID(n.leader), IsCaughtUp: n.rejoin.isCaughtUp && !n.isStopped,
 		IsServingLeader: n.isServingLeader(), IsRemoved: n.isRemoved(), AppliedIndex: n.applied.Index, Membership: n.membership,
 	}
 }

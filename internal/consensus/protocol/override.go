@@ -32,7 +32,7 @@ func (o *overrideState) isLost(replicaID uint64) bool { return slices.Contains(o
 // DeclareLost starts the override for the voters on nodeIDs. Nodes without a voter are ignored.
 func (n *Node) DeclareLost(nodeIDs []uint32) error {
 	membership := n.getNewestMembership()
-	isOnLostNode := func(id uint64) bool { return slices.Contains(nodeIDs, NodeOf(id)) }
+	isOnLostNode := func(id uint64) bool { return slices.Contains(nodeIDs, GetReplicaNodeID(id)) }
 	switch {
 	case n.isStopped:
 		return ErrStopped

@@ -54,7 +54,7 @@ func (n *Node) receivePoll(from uint64, poll Poll) {
 	if n.rejoin.poll.NeedsConfirmation {
 		return
 	}
-	if poll.MinimumTerm > n.getTerm() && !n.responder.admitFence(NodeOf(from), poll.Nonce) {
+	if poll.MinimumTerm > n.getTerm() && !n.responder.admitFence(GetReplicaNodeID(from), poll.Nonce) {
 		return
 	}
 	n.raiseTerm(poll.MinimumTerm)

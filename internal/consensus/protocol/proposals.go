@@ -27,7 +27,7 @@ func (n *Node) Propose(data []byte, done func(result any, err error)) error {
 	position := n.getNextPosition()
 	if n.raw.Propose(data) != nil {
 		if transferee := n.raw.BasicStatus().LeadTransferee; transferee != raft.None {
-			return &NotLeaderError{n.config.GroupID, NodeOf(transferee)}
+			return &NotLeaderError{n.config.GroupID, GetReplicaNodeID(transferee)}
 		}
 		return ErrOverloaded
 	}
@@ -49,7 +49,7 @@ func (n *Node) requireLeader() error {
 	case n.isStopped:
 		return ErrStopped
 	case !n.IsLeader():
-		return &NotLeaderError{n.config.GroupID, NodeOf(n.leader)}
+		return &NotLeaderError{n.config.GroupID, GetReplicaNodeID(n.leader)}
 	}
 	return nil
 }
@@ -61,7 +61,7 @@ func (n *Node) takeProposal(position Position) func(any, error) {
 		return nil
 	}
 	if pending.term != position.Term {
-		n.failProposal(position.Index, &NotLeaderError{n.config.GroupID, NodeOf(n.leader)})
+		n.failProposal(position.Index, &NotLeaderError{n.config.GroupID, GetReplicaNodeID(n.leader)})
 		return nil
 	}
 	delete(n.proposals, position.Index)

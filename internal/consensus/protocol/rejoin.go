@@ -60,11 +60,11 @@ func (n *Node) tickRejoin() {
 func (n *Node) sendPolls() {
 	nodeIDs := slices.Clone(n.config.Peers)
 	for _, id := range n.getNewestMembership().ListVoters() {
-		nodeIDs = append(nodeIDs, NodeOf(id))
+		nodeIDs = append(nodeIDs, GetReplicaNodeID(id))
 	}
 	slices.Sort(nodeIDs)
 	for _, nodeID := range slices.Compact(nodeIDs) {
-		if nodeID != NodeOf(n.config.ID) {
+		if nodeID != GetReplicaNodeID(n.config.ID) {
 			n.send(Envelope{To: uint64(nodeID), Poll: &n.rejoin.poll})
 		}
 	}

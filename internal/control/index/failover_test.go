@@ -30,7 +30,7 @@ func startSimulatedGroup(t *testing.T) *simulatedGroup {
 	s := &simulatedGroup{consensustest.NewSimulator(), t, newHarnessWithStores(t), map[uint32]*Service{}}
 	genesis := consensus.Genesis{Voters: []uint64{1, 2, 3}, Entries: BuildGenesisEntries(firstGroup, []*wire.Route{{GroupId: firstGroup}})}
 	for _, replicaID := range genesis.Voters {
-		nodeID, logger := consensus.NodeOf(replicaID), slog.New(slog.DiscardHandler)
+		nodeID, logger := consensus.GetReplicaNodeID(replicaID), slog.New(slog.DiscardHandler)
 		host, err := consensus.Open(consensus.Options{
 			Directory: "data", ClusterID: "test", NodeID: nodeID, FS: vfs.NewMem(), Logger: logger,
 			Transport: s.Transport(nodeID), Runtime: s.Runtime(nodeID),

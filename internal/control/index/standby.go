@@ -64,8 +64,8 @@ func (g *group) forwardSample() {
 		return
 	}
 	preferred := options.Maps.Get().Groups[g.id].GetPreferredLeader()
-	position := slices.IndexFunc(successors, func(replicaID uint64) bool { return consensus.NodeOf(replicaID) == preferred })
-	options.SendWarmHeads(consensus.NodeOf(successors[max(position, 0)]), &wire.LookupRequest{GroupId: g.id, Keys: keys})
+	position := slices.IndexFunc(successors, func(replicaID uint64) bool { return consensus.GetReplicaNodeID(replicaID) == preferred })
+	options.SendWarmHeads(consensus.GetReplicaNodeID(successors[max(position, 0)]), &wire.LookupRequest{GroupId: g.id, Keys: keys})
 }
 
 // WarmHeads serves wire.WarmHeads. It discards the keys that its worker has no time for.

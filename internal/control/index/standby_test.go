@@ -21,7 +21,7 @@ func TestLeaderForwardsABoundedSampleToItsNextLeader(t *testing.T) {
 	keyCounts := map[uint32]int{}
 	h.service.options.SendWarmHeads = func(nodeID uint32, request *wire.LookupRequest) { keyCounts[nodeID] += len(request.Keys) }
 	successors := h.replicas[firstGroup].ListSuccessors()
-	first, second := consensus.NodeOf(successors[0]), consensus.NodeOf(successors[1])
+	first, second := consensus.GetReplicaNodeID(successors[0]), consensus.GetReplicaNodeID(successors[1])
 	for _, name := range makeKeyNames(maxStandbyKeyCount + 1) {
 		h.startLookup(firstGroup, name).waitForResponse()
 	}

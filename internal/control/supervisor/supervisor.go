@@ -179,16 +179,16 @@ func (s *Supervisor) convergeVoters(replica *supervisedReplica, current *cluster
 func (r *supervisedReplica) isCreatedOnAllVoters(current *clustermap.Map) bool {
 	peers := r.ListProgress()
 	return len(peers) > 0 && !slices.ContainsFunc(peers, func(peer consensus.PeerProgress) bool {
-		return peer.MatchIndex == 0 && current.Nodes[consensus.NodeOf(peer.ReplicaID)].GetState() != wire.NodeState_NODE_STATE_REMOVED
+		return peer.MatchIndex == 0 && current.Nodes[consensus.GetReplicaNodeID(peer.ReplicaID)].GetState() != wire.NodeState_NODE_STATE_REMOVED
 	})
 }
 
 func (r *supervisedReplica) transferToPreferred(current *clustermap.Map, group *wire.Group, now time.Time) {
 	preferred := group.PreferredLeader
 	isReady := func(peer consensus.PeerProgress) bool {
-		return peer.IsResponsive && consensus.NodeOf(peer.ReplicaID) == preferred
+		return peer.IsResponsive && consensus.GetReplicaNodeID(peer.ReplicaID) == preferred
 	}
-	if preferred == consensus.NodeOf(r.ID()) || !current.IsUp(preferred) || group.Phase != wire.GroupPhase_GROUP_PHASE_STABLE ||
+	if preferred == consensus.GetReplicaNodeID(r.ID()) || !current.IsUp(preferred) || group.Phase != wire.GroupPhase_GROUP_PHASE_STABLE ||
 		!slices.ContainsFunc(r.ListProgress(), isReady) {
 		r.preferredSince = time.Time{}
 		return

@@ -114,12 +114,12 @@ func (c *fileCache) acquireFile(key fileKey) (*sharedFile, error) {
 		if err != nil {
 			return nil, err
 		}
-		for victim := range c.files {
+		for evictedID := range c.files {
 			if len(c.files) < maxCachedFiles {
 				break
 			}
-			c.files[victim].release()
-			delete(c.files, victim)
+			c.files[evictedID].release()
+			delete(c.files, evictedID)
 		}
 		shared = &sharedFile{File: file}
 		shared.referenceCount.Store(1)

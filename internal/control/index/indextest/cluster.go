@@ -72,7 +72,7 @@ func Start(t testing.TB, nodeCount uint32, groupIDs ...uint32) *Cluster {
 }
 
 func (c *Cluster) startNode(t testing.TB, replicaID uint64, groups map[uint32]consensus.Genesis) {
-	nodeID := consensus.NodeOf(replicaID)
+	nodeID := consensus.GetReplicaNodeID(replicaID)
 	options := consensus.Options{
 		Directory: filepath.Join(c.Directory, fmt.Sprint(nodeID)), ClusterID: "test", NodeID: nodeID,
 		Transport: c.Network.Transport(nodeID), Logger: slog.New(slog.DiscardHandler),
