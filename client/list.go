@@ -62,7 +62,8 @@ func (c *Client) List(ctx context.Context, options ListOptions) iter.Seq2[Entry,
 					return
 				}
 			}
-			if next.Cursor = page.Cursor; next.Cursor == "" {
+			next.Cursor = page.Cursor
+			if next.Cursor == "" {
 				return
 			}
 		}

@@ -25,7 +25,8 @@ func ReadAndSum(source io.Reader, destination []byte, observe func(piece []byte)
 	for count < len(destination) {
 		piece := destination[count:min(count+readPieceSize, len(destination))]
 		pieceCount, err := io.ReadFull(source, piece)
-		if count += pieceCount; err == io.EOF && count > 0 {
+		count += pieceCount
+		if err == io.EOF && count > 0 {
 			return Hash{}, count, io.ErrUnexpectedEOF
 		} else if err != nil {
 			return Hash{}, count, err

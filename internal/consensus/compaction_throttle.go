@@ -29,7 +29,8 @@ func (c *compactionThrottle) install(options *pebble.Options, throttle *pace.Thr
 	options.EventListener.CompactionBegin = func(pebble.CompactionInfo) { c.runningCount.Add(1) }
 	options.EventListener.CompactionEnd = func(pebble.CompactionInfo) { c.runningCount.Add(-1) }
 	options.EventListener.FlushEnd = func(pebble.FlushInfo) {
-		if c.overlappedFlushCount.Add(1); c.runningCount.Load() == 0 {
+		c.overlappedFlushCount.Add(1)
+		if c.runningCount.Load() == 0 {
 			c.overlappedFlushCount.Store(0)
 		}
 	}

@@ -104,7 +104,8 @@ func (h *Host) syncLog() error {
 func (h *Host) writeBatch() (isRetry bool, err error) {
 	w := &h.writer
 	w.mutex.Lock()
-	if isRetry = len(w.writing.frame) > 0; !isRetry {
+	isRetry = len(w.writing.frame) > 0
+	if !isRetry {
 		h.mutex.Lock()
 		w.writing, h.queued = h.queued, w.writing
 		h.mutex.Unlock()

@@ -130,7 +130,8 @@ func (r *Replica) armHedge() {
 		}
 	}
 	if r.hedgeIndex == 0 {
-		if r.hedgeIndex = r.node.HedgeIndex(); r.hedgeIndex != 0 {
+		r.hedgeIndex = r.node.HedgeIndex()
+		if r.hedgeIndex != 0 {
 			r.hedgeTask.Schedule(hedgeDelay)
 		}
 	}

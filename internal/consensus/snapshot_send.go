@@ -134,14 +134,16 @@ func (r *Replica) finishOutgoingSnapshot(isDelivered bool) {
 }
 
 func (r *Replica) tickSnapshots() {
-	if r.incoming.idleTicks++; r.incoming.idleTicks == snapshotTimeoutTicks {
+	r.incoming.idleTicks++
+	if r.incoming.idleTicks == snapshotTimeoutTicks {
 		r.snapshotTask.Schedule(0)
 	}
 	s := r.outgoing
 	if s == nil || s.isFinished {
 		return
 	}
-	if s.idleTicks++; s.idleTicks%chunkRetryTicks != 0 {
+	s.idleTicks++
+	if s.idleTicks%chunkRetryTicks != 0 {
 		return
 	}
 	if s.idleTicks >= snapshotTimeoutTicks || !r.node.IsLeader() || !r.node.IsResponsive(s.to) {

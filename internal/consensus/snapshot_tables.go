@@ -60,7 +60,8 @@ func (l *tableLoader) writeRecord(store *Store, key, value []byte) error {
 
 func (l *tableLoader) closeTable() error {
 	writer := l.writer
-	if l.writer = nil; writer == nil {
+	l.writer = nil
+	if writer == nil {
 		return nil
 	}
 	return writer.Close()

@@ -43,7 +43,8 @@ func InitializeDirectory(dataDirectory string, nodeCredentials *credentials.Node
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == "lost+found" }); len(entries) > 0 {
+	entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == "lost+found" })
+	if len(entries) > 0 {
 		return fmt.Errorf("data directory %s contains %s; expected an empty directory", dataDirectory, entries[0].Name())
 	}
 	groups, err := genesis.BuildGroups(first)

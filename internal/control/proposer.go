@@ -67,7 +67,8 @@ func (p *proposer) collectBatch(next *proposal) (batch []*proposal) {
 	deadline := next.deadline
 	for size := 0; next != nil; {
 		batch = append(batch, next)
-		if size += (&root.Entry{Commands: next.commands}).SizeVT(); size >= entryTargetBytes {
+		size += (&root.Entry{Commands: next.commands}).SizeVT()
+		if size >= entryTargetBytes {
 			break
 		}
 		if next.deadline.Before(deadline) {

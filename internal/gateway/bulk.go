@@ -63,7 +63,8 @@ func (o *Operation) WriteMany(writes []BulkWrite) error {
 			_, err = worker.Put(write.Key, upload, write.Attributes, WriteOptions{})
 			upload.release()
 		}
-		if write.IsApplied = err == nil; write.IsApplied {
+		write.IsApplied = err == nil
+		if write.IsApplied {
 			appliedCount.Add(1)
 		} else if Classify(err).Status == http.StatusGatewayTimeout {
 			mayHaveApplied.Store(true)
@@ -105,7 +106,8 @@ func (o *Operation) GetMany(keys [][]byte, maxBytes int) ([]BulkItem, error) {
 			return nil, err
 		}
 		// After a failure, a body may have moved, or its key was overwritten and the body collected.
-		if err = o.loadValues(items); err == nil || !o.waitToRefetch(round) {
+		err = o.loadValues(items)
+		if err == nil || !o.waitToRefetch(round) {
 			return items, err
 		}
 	}

@@ -156,7 +156,8 @@ func (g *Gateway) sendCommits(commits []*pendingWrite) {
 			}
 			g.leaders.recordGroupTime(groupID, response.GetTimeMs())
 			for index, item := range items {
-				if item.err = err; err == nil {
+				item.err = err
+				if err == nil {
 					item.result, item.mapEpoch = response.Results[index], response.MapEpoch
 				} else if rpc.Classify(err).Code == rpc.CodeUnknown {
 					item.mayHaveApplied = true

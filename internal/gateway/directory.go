@@ -149,7 +149,8 @@ func (d *tenantDirectory) recordSurvey(start time.Time, answeredCount, groupCoun
 	if answeredCount == 0 {
 		return false
 	}
-	if isComplete = 2*answeredCount >= groupCount; isComplete {
+	isComplete = 2*answeredCount >= groupCount
+	if isComplete {
 		d.majorityContactAt.advance(start)
 	}
 	if d.majorityContactAt.isWithin(maxControlSilence, start) {

@@ -22,7 +22,8 @@ func (o *Operation) ReserveMemory(size int) (err error) {
 // ResizeReservation changes the size of what ReserveMemory reserved. It fails instead of waiting.
 func (o *Operation) ResizeReservation(size int) (err error) {
 	held := &o.upload.reservation
-	if size = min(size, o.GetMaxReservation()); int64(size) <= held.size {
+	size = min(size, o.GetMaxReservation())
+	if int64(size) <= held.size {
 		held.split(held.size - int64(size)).release()
 		return nil
 	}

@@ -11,7 +11,8 @@ const maxRequestDelay = 500 * time.Millisecond
 // ReserveRequest charges a request that has no Operation yet, and returns how long after now it may
 // start. If that would exceed maxRequestDelay, it charges nothing, and the caller uses WaitForRequestShare.
 func (g *Gateway) ReserveRequest(tenantID uint64, cost Cost, now time.Time) (delay time.Duration, isCharged bool) {
-	if delay = g.admission.fairShares.reserve(tenantID, requestWork, cost, now, maxRequestDelay).start; delay > maxRequestDelay {
+	delay = g.admission.fairShares.reserve(tenantID, requestWork, cost, now, maxRequestDelay).start
+	if delay > maxRequestDelay {
 		return 0, false
 	}
 	if delay > 0 {

@@ -132,7 +132,8 @@ func (o *Operation) readUnknownSize(upload *Upload, source io.Reader) (err error
 			_, err = content.ReadFrom(io.LimitReader(source, int64(body.MaxSize+1-content.Len())))
 		}
 	}
-	if upload.Data = content.Bytes(); err != nil {
+	upload.Data = content.Bytes()
+	if err != nil {
 		return err
 	}
 	if content.Len() > body.MaxSize {
@@ -152,7 +153,8 @@ func (o *Operation) ReadBoundedValue(source io.Reader, bound int) (*Upload, erro
 	data, size := make([]byte, bound), 0
 	for size < bound {
 		count, err := source.Read(data[size:])
-		if size += count; err == io.EOF {
+		size += count
+		if err == io.EOF {
 			break
 		} else if err != nil {
 			return nil, NewUploadError(size, err)

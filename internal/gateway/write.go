@@ -88,7 +88,8 @@ func (o *Operation) finishPut(w *pendingWrite) (*wire.WriteResult, error) {
 		return result, err
 	}
 	upload, cache := w.certification.upload, o.gateway.cache
-	if cache.RecordCurrentBody(w.write.Key, upload.Hash, len(upload.Data)); len(upload.Data) <= maxWriteThroughBytes {
+	cache.RecordCurrentBody(w.write.Key, upload.Hash, len(upload.Data))
+	if len(upload.Data) <= maxWriteThroughBytes {
 		cache.Add(upload.Hash, upload.Data)
 	}
 	return result, nil

@@ -70,7 +70,8 @@ func AppendUnescaped(destination, content []byte) (result []byte, isValid bool) 
 	destination = slices.Grow(destination, len(content))
 	for {
 		length, rest, isEscaped := unescapeBytes(destination[len(destination):cap(destination)], content)
-		if destination = destination[:len(destination)+length]; len(rest) == 0 || !isEscaped {
+		destination = destination[:len(destination)+length]
+		if len(rest) == 0 || !isEscaped {
 			return destination, len(rest) == 0 && !isEscaped
 		}
 		character, sizeBytes := decodeRune(rest)
@@ -107,7 +108,8 @@ func decodeRune(text []byte) (character rune, sizeBytes int) {
 		return first, unitBytes
 	}
 	second, hasBackslash := bytes.CutPrefix(text[unitBytes:], []byte(`\`))
-	if character = utf16.DecodeRune(first, decodeUnit(second)); !hasBackslash || character == utf8.RuneError {
+	character = utf16.DecodeRune(first, decodeUnit(second))
+	if !hasBackslash || character == utf8.RuneError {
 		return 0, 0
 	}
 	return character, 2*unitBytes + 1

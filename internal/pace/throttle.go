@@ -51,7 +51,8 @@ func (t *Throttle) StartWork() Work {
 
 // CountStep follows each step of at most some tens of microseconds, and pauses at the end of a slice.
 func (w *Work) CountStep() {
-	if w.stepCount++; w.throttle != nil && w.stepCount%stepsPerClockCheck == 0 && w.throttle.now().Sub(w.sliceStart) >= sliceDuration {
+	w.stepCount++
+	if w.throttle != nil && w.stepCount%stepsPerClockCheck == 0 && w.throttle.now().Sub(w.sliceStart) >= sliceDuration {
 		w.Pause()
 	}
 }

@@ -23,7 +23,8 @@ func (r *AttachmentReader) Read(destination []byte) (int, error) {
 		return 0, io.EOF
 	}
 	count, err := r.socket.Read(destination[:min(len(destination), r.remainingBytes)])
-	if r.remainingBytes -= count; err != nil {
+	r.remainingBytes -= count
+	if err != nil {
 		r.err = Errorf(CodeUnknown, "attachment from %s ended %d bytes early: %v", r.socket.peer.Name, r.remainingBytes, err)
 	}
 	return count, r.err

@@ -65,7 +65,8 @@ func (c *Client) getConnection(target Target, lane Lane) *clientConnection {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if connection = c.connections[key]; connection != nil {
+	connection = c.connections[key]
+	if connection != nil {
 		return connection
 	}
 	connection = newClientConnection(target)

@@ -106,7 +106,8 @@ func (m Method[Q, R, PQ, PR]) Exchange(ctx context.Context, client *Client, targ
 	finished := make(chan error, 1)
 	connection := client.getConnection(target, m.lane)
 	callID := connection.startCall(m.id, request, attachments, 0, func(message []byte, reader *AttachmentReader, err error) {
-		if encoded = message; err == nil {
+		encoded = message
+		if err == nil {
 			attachment = make([]byte, reader.Len())
 			_, err = io.ReadFull(reader, attachment)
 		}

@@ -29,7 +29,8 @@ func (g *gatewayProcess) executeGet(key []byte, isTermConfirmed bool) (head *wir
 	ok = g.retryUntil(g.Now().Add(requestTimeout), func() bool {
 		request := &wire.LookupRequest{GroupId: g.routeRead(key), Keys: [][]byte{key}}
 		hasLaggingLeader = g.hasLaggingLeader(request.GroupId)
-		if response = nil; isTermConfirmed {
+		response = nil
+		if isTermConfirmed {
 			response = g.lookUpWithTerms(request)
 		}
 		if response == nil {
@@ -63,7 +64,8 @@ func (g *gatewayProcess) lookUpWithTerms(request *wire.LookupRequest) *wire.Look
 		return response
 	}
 	isConfirmed := func() bool { return hasQuorumInTerm(request.GroupId, leaderID, response, terms) }
-	if g.waitUntil(&answered, termTimeout, func() bool { return isConfirmed() || pendingCount == 0 }); !isConfirmed() {
+	g.waitUntil(&answered, termTimeout, func() bool { return isConfirmed() || pendingCount == 0 })
+	if !isConfirmed() {
 		g.recordEvent("term not confirmed")
 		return nil
 	}

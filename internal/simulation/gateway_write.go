@@ -48,7 +48,8 @@ func startGateway(p *process) {
 // retryUntil calls attempt until it reports success, and reports false once deadline has passed.
 func (g *gatewayProcess) retryUntil(deadline time.Time, attempt func() bool) bool {
 	for count := 1; !attempt(); count++ {
-		if g.sleepFor(getRetryDelay(count)); !g.Now().Before(deadline) {
+		g.sleepFor(getRetryDelay(count))
+		if !g.Now().Before(deadline) {
 			return false
 		}
 	}
@@ -173,7 +174,8 @@ func (a *writeAttempts) collectReceipts() bool {
 		return false
 	}
 	a.write.Epoch, a.write.Receipts = epoch, slices.Clone(receipts[:clustermap.MinDomainCount])
-	if a.operation.witnesses = nil; !a.mayHaveApplied {
+	a.operation.witnesses = nil
+	if !a.mayHaveApplied {
 		a.operation.witnesses = slices.Clone(witnesses[:clustermap.MinDomainCount])
 	}
 	if a.drawChance(a.faults.commitStallRate) {

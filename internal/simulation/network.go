@@ -157,7 +157,8 @@ func (p *process) updateLeader(groupID, calledID uint32, err error) {
 	if err == nil || p.leaders[groupID] != calledID {
 		return
 	}
-	if p.leaders[groupID] = rpc.Classify(err).LeaderNodeID; p.leaders[groupID] == 0 {
+	p.leaders[groupID] = rpc.Classify(err).LeaderNodeID
+	if p.leaders[groupID] == 0 {
 		nodeIDs := p.listReplicaNodes(groupID)
 		p.leaders[groupID] = nodeIDs[(slices.Index(nodeIDs, calledID)+1)%len(nodeIDs)]
 	}

@@ -129,7 +129,8 @@ func (w *world) observeWriteResult(write *wire.Write, result *wire.WriteResult) 
 			w.reportViolation(AtMostOnce, "%s had the statuses %s and %s", o, previous, result.Status)
 		}
 	}
-	if w.oracle.statuses[o] = result.Status; result.Version != 0 {
+	w.oracle.statuses[o] = result.Status
+	if result.Version != 0 {
 		w.observeVersion(o, result.Version, result.ExpiresAtMs)
 	}
 }
@@ -138,7 +139,8 @@ func (w *world) observeVersion(put *operation, version uint64, expiresAtMs int64
 	if put.version != 0 && put.version != version {
 		w.reportViolation(AtMostOnce, "%s also created version %d", put, version)
 	}
-	if put.version = version; expiresAtMs != 0 {
+	put.version = version
+	if expiresAtMs != 0 {
 		put.expiryTime = time.UnixMilli(expiresAtMs).Sub(w.startTime)
 	}
 }

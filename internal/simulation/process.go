@@ -166,7 +166,8 @@ func (p *process) RunAll(count, limit int, task func(index int)) {
 				for startedCount < count {
 					startedCount++
 					task(startedCount - 1)
-					if finishedCount++; finishedCount == count {
+					finishedCount++
+					if finishedCount == count {
 						wake()
 					}
 				}

@@ -161,10 +161,12 @@ func (w *world) drawWrite(key []byte) (*operation, *wire.Write) {
 		return w.startOperation(kindDelete, key), &wire.Write{}
 	}
 	put, write := w.startOperation(kindPut, key), &wire.Write{}
-	if put.value = pickElement(w, w.history.values); w.drawChance(0.3) {
+	put.value = pickElement(w, w.history.values)
+	if w.drawChance(0.3) {
 		put.value = w.drawValue()
 	}
-	if put.hash, put.expiryTime = body.Sum(put.value), never; w.drawChance(0.25) {
+	put.hash, put.expiryTime = body.Sum(put.value), never
+	if w.drawChance(0.25) {
 		put.expiryTime, write.TtlMs = 0, 1+w.drawDuration(maxTTL).Milliseconds()
 	}
 	return put, write

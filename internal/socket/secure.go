@@ -50,7 +50,8 @@ func (s *secureLayer) read(destination []byte, mode ioMode, deadline time.Time) 
 		count, err = s.tls.Read(destination[total:])
 		total += count
 	}
-	if s.mayHaveInput = !errors.Is(err, syscall.EAGAIN); total > 0 {
+	s.mayHaveInput = !errors.Is(err, syscall.EAGAIN)
+	if total > 0 {
 		return total, nil // the next read repeats a permanent error
 	}
 	return 0, ignoreWouldBlock(err)

@@ -48,10 +48,12 @@ func (p peers) ListReferences(ctx context.Context, request *wire.ListReferencesR
 		}
 		select {
 		case finished := <-outcomes:
-			if err = finished.err; err == nil || ctx.Err() != nil {
+			err = finished.err
+			if err == nil || ctx.Err() != nil {
 				return finished.response, err
 			}
-			if failedCount++; failedCount == startedCount && rpc.Classify(err).Code == rpc.CodeBusy {
+			failedCount++
+			if failedCount == startedCount && rpc.Classify(err).Code == rpc.CodeBusy {
 				return nil, err
 			}
 		case <-time.After(timeout / 3):

@@ -26,7 +26,8 @@ func ReadUploads(request *wire.StoreBodiesRequest, source io.Reader, attachment 
 	uploads := make([]Upload, len(request.Items))
 	for index, item := range request.Items {
 		upload := &uploads[index]
-		if upload.StoreItem = item; item.IsRenewal {
+		upload.StoreItem = item
+		if item.IsRenewal {
 			continue
 		}
 		upload.verified, upload.hashErr = segment.ReadBody(source, attachment[:item.Size], body.Hash(item.Hash))

@@ -45,7 +45,8 @@ func openCheckpoint(options ImportOptions, digest []byte) *checkpoint {
 }
 
 func (c *checkpoint) advance() {
-	if c.FinishedCount++; time.Since(c.savedAt) >= checkpointInterval {
+	c.FinishedCount++
+	if time.Since(c.savedAt) >= checkpointInterval {
 		c.save()
 	}
 }

@@ -131,7 +131,8 @@ type writebackFile struct {
 
 func (f *writebackFile) Write(data []byte) (int, error) {
 	count, err := f.file.Write(data)
-	if f.unsyncedBytes += count; f.unsyncedBytes >= writebackBytes {
+	f.unsyncedBytes += count
+	if f.unsyncedBytes >= writebackBytes {
 		f.unsyncedBytes = 0
 		_ = unix.SyncFileRange(int(f.file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE) // the fsync reports errors
 	}

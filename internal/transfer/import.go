@@ -37,7 +37,8 @@ func Import(ctx context.Context, tenant *client.Client, options ImportOptions) (
 		return nil, fmt.Errorf("%w; nothing was imported", err)
 	}
 	run := &importRun{tenant: tenant, checkpoint: openCheckpoint(options, digest), lastPuts: map[string]*putResult{}}
-	if run.summary.ResumedCount = run.checkpoint.FinishedCount; run.summary.ResumedCount > 0 {
+	run.summary.ResumedCount = run.checkpoint.FinishedCount
+	if run.summary.ResumedCount > 0 {
 		fmt.Fprintf(options.Messages, "continuing an interrupted import after %d of %d keys; --restart starts from the beginning\n", run.summary.ResumedCount, keyCount)
 	}
 	if err := run.putAll(ctx, input, options.Options, keyCount); err != nil {
@@ -108,7 +109,8 @@ func skipPairs(pairs iter.Seq2[*pair, error], skippedCount int64) iter.Seq2[*pai
 	return func(yield func(*pair, error) bool) {
 		var index int64
 		for next, err := range pairs {
-			if index++; (index > skippedCount || err != nil) && !yield(next, err) {
+			index++
+			if (index > skippedCount || err != nil) && !yield(next, err) {
 				return
 			}
 		}

@@ -69,7 +69,8 @@ func parseLargePair(encoded []byte, keyPrefix string) *pair {
 	}
 	// Base64 without escapes is decoded in place. The decoder refuses what a string cannot contain, except line breaks.
 	if !parsed.IsBase64 || bytes.IndexByte(content, '\\') >= 0 {
-		if content, ok = jsonstring.AppendUnescaped(buffer.Get(len(content))[:0], content); !ok {
+		content, ok = jsonstring.AppendUnescaped(buffer.Get(len(content))[:0], content)
+		if !ok {
 			return nil
 		}
 	}
@@ -92,7 +93,8 @@ func cutValue(encoded []byte) (frame, content []byte, ok bool) {
 		}
 		offset += match[1]
 		// The member belongs to the record, and not to its metadata, if one brace completes the text up to it.
-		if frame = slices.Concat(encoded[:offset-1], []byte("null")); json.Valid(append(frame, '}')) {
+		frame = slices.Concat(encoded[:offset-1], []byte("null"))
+		if json.Valid(append(frame, '}')) {
 			length := jsonstring.FindEnd(encoded[offset:])
 			if length < 0 {
 				return nil, nil, false

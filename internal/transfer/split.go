@@ -65,7 +65,8 @@ func splitArray(content []byte, offset int, parsed map[int]*pair, yield func(spa
 		case offset == len(content):
 			return newLineError(content, offset, errors.New("the file ends inside the array"))
 		case content[offset] == ']':
-			if offset = skipCharacters(content, offset+1, jsonWhitespace); offset < len(content) {
+			offset = skipCharacters(content, offset+1, jsonWhitespace)
+			if offset < len(content) {
 				return newLineError(content, offset, errors.New("text follows the end of the array"))
 			}
 			return nil
@@ -104,7 +105,8 @@ func findValueEnd(content []byte, start int) int {
 			if depth == 0 {
 				return max(offset, start+1)
 			}
-			if depth--; depth == 0 {
+			depth--
+			if depth == 0 {
 				return offset + 1
 			}
 		case ',':

@@ -79,7 +79,8 @@ func (s *Simulator) RunUntil(timeout time.Duration, isDone func() bool) bool {
 			return false
 		}
 		next := heap.Pop(&s.events).(event)
-		if s.now = next.time; s.IsPaused(next.nodeID) {
+		s.now = next.time
+		if s.IsPaused(next.nodeID) {
 			s.After(next.nodeID, s.pausedUntil[next.nodeID].Sub(s.now), next.run)
 		} else {
 			next.run()

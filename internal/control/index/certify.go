@@ -80,7 +80,8 @@ func (c *certifier) findWitnesses(write *wire.Write) {
 		if node == nil || !slices.Contains(placement.Members, node.Id) || slices.Contains(c.head.Witnesses, node.Id) {
 			continue
 		}
-		if claim.Incarnation = node.Incarnation; !c.verifier.Verify(node.Id, claim, signed.Signature) {
+		claim.Incarnation = node.Incarnation
+		if !c.verifier.Verify(node.Id, claim, signed.Signature) {
 			continue
 		}
 		c.head.Witnesses = append(c.head.Witnesses, node.Id)

@@ -48,7 +48,8 @@ func getHeadBounds(span *wire.Span) bounds {
 func getReferenceBounds(prefix body.Prefix) bounds {
 	first := prefix.FirstHash()
 	references := bounds{appendReferenceKey(nil, first[:], nil), []byte{referencePrefix + 1}}
-	if prefix.Value++; prefix.Value < 1<<prefix.Length {
+	prefix.Value++
+	if prefix.Value < 1<<prefix.Length {
 		next := prefix.FirstHash()
 		references.upper = appendReferenceKey(nil, next[:], nil)
 	}

@@ -175,7 +175,8 @@ func (m *machine) Commit(commitBatch func() error) error {
 		return err
 	}
 	m.publish(func() { m.cache.replaceAll(m.pendingHeads) })
-	if m.maxPendingCount = max(m.maxPendingCount, len(m.pendingHeads)); m.maxPendingCount > maxPendingHeadsSparsity*(1+len(m.pendingHeads)) {
+	m.maxPendingCount = max(m.maxPendingCount, len(m.pendingHeads))
+	if m.maxPendingCount > maxPendingHeadsSparsity*(1+len(m.pendingHeads)) {
 		m.pendingHeads, m.maxPendingCount = map[string][]byte{}, 0
 	}
 	clear(m.pendingHeads)

@@ -194,7 +194,8 @@ func (b *sweepBatch) addPurgedKeys(s *snapshot, tenants *tenantTable) (err error
 		b.cursors.purge, b.cursors.purgeSpan, b.cursors.purgeMoveNumber = nil, span, move.GetNumber()
 	}
 	previousCount := len(b.keys)
-	if b.cursors.purge, err = b.addKeys(s, getHeadBounds(span), b.cursors.purge, 1, maxPurgeKeyCount); len(b.keys) > previousCount {
+	b.cursors.purge, err = b.addKeys(s, getHeadBounds(span), b.cursors.purge, 1, maxPurgeKeyCount)
+	if len(b.keys) > previousCount {
 		b.hasMorePurged = true
 	} else {
 		// The tenant table can be ahead of the snapshot, so a tenant that remains is scanned again.

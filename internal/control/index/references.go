@@ -36,7 +36,8 @@ func (s *Service) ListReferences(request *wire.ListReferencesRequest, reply func
 				return nil, err
 			}
 			response.References, spare = append(response.References, references), references[len(references):]
-			if byteCount += len(references); byteCount >= maxReferenceBytes {
+			byteCount += len(references)
+			if byteCount >= maxReferenceBytes {
 				break
 			}
 		}
@@ -60,7 +61,8 @@ func (s *snapshot) appendReferences(references []byte, prefix body.Prefix) ([]by
 	for ok := iterator.First(); ok; s.work.CountStep() {
 		hash, key := iterator.Key()[1:referenceKeyOffset], iterator.Key()[referenceKeyOffset:]
 		isListed := len(references) > 0 && bytes.HasPrefix(references[len(references)-referenceSize:], hash)
-		if skippedCount++; !isListed && s.owns(key) {
+		skippedCount++
+		if !isListed && s.owns(key) {
 			size, err := iterator.ValueAndErr()
 			if err != nil {
 				return nil, err

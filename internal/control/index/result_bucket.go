@@ -37,7 +37,8 @@ func (b *resultBucket) findSlot(id requestID, hash uint32) (index int, found *id
 	for index = b.getFirstSlot(hash); b.slots[index] != 0; index = b.getNextSlot(index) {
 		if slot := b.slots[index]; uint32(slot>>32) == hash {
 			resultIndex := uint32(slot) - 1
-			if found = &b.chunks[resultIndex/resultChunkLength][resultIndex%resultChunkLength]; found.id == id {
+			found = &b.chunks[resultIndex/resultChunkLength][resultIndex%resultChunkLength]
+			if found.id == id {
 				return index, found
 			}
 		}

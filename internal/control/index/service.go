@@ -138,7 +138,8 @@ func (s *Service) replaceGroup(groupID uint32, replacement *group) {
 	s.mutex.Lock()
 	groups := maps.Clone(*s.groups.Load())
 	previous := groups[groupID]
-	if groups[groupID] = replacement; replacement == nil {
+	groups[groupID] = replacement
+	if replacement == nil {
 		delete(groups, groupID)
 	}
 	s.groups.Store(&groups)

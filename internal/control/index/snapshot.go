@@ -119,7 +119,8 @@ func (m *machine) readCachedHeads(keys, heads [][]byte) (current state, missingI
 	}
 	for index, key := range keys {
 		var ok bool
-		if heads[index], ok = m.cache.Get(key); !ok {
+		heads[index], ok = m.cache.Get(key)
+		if !ok {
 			missingIndexes = append(missingIndexes, index)
 		}
 	}
@@ -171,7 +172,8 @@ func (m *machine) loadHeads(keys, heads [][]byte, indexes []int) (read state, er
 func (m *machine) updateFlushedIndex() error {
 	return m.readSnapshotWith(func() bool { return true }, func(s *snapshot) error {
 		journal := getPrefixBounds(journalPrefix)
-		if s.iterator.SetBounds(journal.lower, journal.upper); !s.iterator.Last() {
+		s.iterator.SetBounds(journal.lower, journal.upper)
+		if !s.iterator.Last() {
 			return s.iterator.Error()
 		}
 		m.commitMutex.RLock()

@@ -114,7 +114,8 @@ func (d *driver) copyChunks(ctx context.Context, target *wire.MoveProgress, isLa
 		if err != nil {
 			return nil, fmt.Errorf("export from group %d: %w", d.record.SourceGroupId, err)
 		}
-		if target, err = d.importChunk(ctx, chunk); err != nil || isLast(chunk) {
+		target, err = d.importChunk(ctx, chunk)
+		if err != nil || isLast(chunk) {
 			return target, err
 		}
 		if index.HasMoreHeads(chunk) && !d.options.Clock.Sleep(ctx, headChunkPause) {

@@ -116,7 +116,8 @@ func (m *Mover) Run(ctx context.Context) {
 		if err != nil && ctx.Err() == nil {
 			m.options.Logger.Warn("range move failed", "error", err)
 		}
-		if isResuming = err != nil; isResuming {
+		isResuming = err != nil
+		if isResuming {
 			delay = resumeDelay
 		}
 		timer.Reset(delay)

@@ -25,7 +25,8 @@ func (d *Dispatcher) deferOverShare(requests []*request, now time.Time) []*reque
 			return false
 		}
 		var delay time.Duration
-		if delay, next.isCharged = d.gateway.ReserveRequest(next.tenantID, next.cost, now); delay > 0 {
+		delay, next.isCharged = d.gateway.ReserveRequest(next.tenantID, next.cost, now)
+		if delay > 0 {
 			d.deferred.add(next, now.Add(delay), d.startRequests)
 		}
 		return delay > 0
@@ -40,7 +41,8 @@ func (q *deferredRequests) add(next *request, startTime time.Time, start func([]
 	if q.byTick == nil {
 		q.byTick = map[int64][]*request{}
 	}
-	if q.byTick[tick] = append(q.byTick[tick], next); len(q.byTick[tick]) == 1 {
+	q.byTick[tick] = append(q.byTick[tick], next)
+	if len(q.byTick[tick]) == 1 {
 		untilTick := time.Duration(tick*int64(deferralInterval) - startTime.UnixNano())
 		time.AfterFunc(time.Until(startTime)+untilTick, func() { start(q.take(tick)) })
 	}

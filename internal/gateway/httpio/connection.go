@@ -43,7 +43,8 @@ func BeginOperation(core *gateway.Gateway, ctx *fasthttp.RequestCtx, tenant clus
 	if err != nil {
 		return nil, err
 	}
-	if operation.UsePrefetch(prefetch); isCharged {
+	operation.UsePrefetch(prefetch)
+	if isCharged {
 		return operation, nil
 	}
 	if err := operation.WaitForRequestShare(GetRequestCost(&ctx.Request.Header)); err != nil {

@@ -24,7 +24,8 @@ func (b *bodyReader) Read(destination []byte) (int, error) {
 		return 0, b.failure
 	}
 	count, err := b.source.Read(destination)
-	if b.byteCount += count; err != nil && err != io.EOF { // a wrapped EOF is a truncated chunk
+	b.byteCount += count
+	if err != nil && err != io.EOF { // a wrapped EOF is a truncated chunk
 		b.failure = gateway.NewUploadError(b.byteCount, err)
 		return count, b.failure
 	}

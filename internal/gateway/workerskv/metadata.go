@@ -68,7 +68,8 @@ func (m *metadataFields) addLeaf(suffix, text string) bool {
 	}
 	switch previous := parent[leafName].(type) {
 	case nil:
-		if parent[leafName] = text; isElement {
+		parent[leafName] = text
+		if isElement {
 			parent[leafName] = []string{text}
 		}
 	case string:

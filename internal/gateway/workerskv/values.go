@@ -116,7 +116,8 @@ func (r *request) listKeys() error {
 	r.Response.AppendBodyString("[")
 	entry, keyCount := make([]byte, 0, 512), 0
 	cursor, err := r.operation.List(listQuery, func(key []byte, head *wire.Head) {
-		if entry = entry[:0]; keyCount > 0 {
+		entry = entry[:0]
+		if keyCount > 0 {
 			entry = append(entry, ',')
 		}
 		entry = appendExpiration(httpio.AppendJSONString(append(entry, `{"name":`...), key), head)

@@ -44,7 +44,8 @@ func (r *Reconciler) FillHeartbeat(request *wire.HeartbeatRequest) {
 	defer r.mutex.Unlock()
 	byteCount := 0
 	for _, report := range r.outbox.reports {
-		if byteCount += report.SizeVT(); byteCount > maxHeartbeatReportBytes {
+		byteCount += report.SizeVT()
+		if byteCount > maxHeartbeatReportBytes {
 			break
 		}
 		request.Reports = append(request.Reports, report)

@@ -74,7 +74,8 @@ func (r *Reconciler) selectAbsent(references []reference) (absent []reference) {
 	work := r.config.CPUThrottle.StartWork()
 	defer work.Pause()
 	for _, candidate := range references {
-		if work.CountStep(); !r.config.Store.Has(candidate.hash) {
+		work.CountStep()
+		if !r.config.Store.Has(candidate.hash) {
 			absent = append(absent, candidate)
 		}
 	}

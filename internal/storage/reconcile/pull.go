@@ -31,7 +31,8 @@ func splitIntoChunks(references []reference, prefixLength uint8) (chunks [][]ref
 	for len(references) > 0 {
 		prefix, count, cost := references[0].hash.Prefix(prefixLength), 1, computeCost(references[:1])
 		for ; count < len(references) && prefix.Contains(references[count].hash); count++ {
-			if cost += computeCost(references[count : count+1]); cost > maxChunkBytes {
+			cost += computeCost(references[count : count+1])
+			if cost > maxChunkBytes {
 				break
 			}
 		}

@@ -127,7 +127,8 @@ func (x *index) setEntry(stored entry) (previous location, err error) {
 		return location{}, err
 	}
 	*x.getSlot(*link) = slot{entry: stored}
-	if table.entryCount++; table.entryCount > len(table.buckets) {
+	table.entryCount++
+	if table.entryCount > len(table.buckets) {
 		x.splitBucket(table)
 	}
 	return location{}, nil
@@ -178,7 +179,8 @@ func (x *index) removeEntry(hash body.Hash) (previous location) {
 	removed := x.getSlot(number)
 	previous, *link = removed.location, removed.next
 	*removed, x.freeSlot = slot{next: x.freeSlot}, number
-	if table.entryCount--; table.entryCount == 0 {
+	table.entryCount--
+	if table.entryCount == 0 {
 		table.buckets = nil
 	}
 	return previous

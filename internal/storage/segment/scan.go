@@ -122,7 +122,8 @@ func (s *Store) findScrubRangeEnd(cursor uint32) uint32 {
 	var entryCount int64
 	for _, fileID := range slices.Sorted(maps.Keys(s.segments)) {
 		if fileID >= cursor {
-			if entryCount += s.segments[fileID].liveCount; entryCount >= maxCollectedEntries {
+			entryCount += s.segments[fileID].liveCount
+			if entryCount >= maxCollectedEntries {
 				return fileID
 			}
 		}

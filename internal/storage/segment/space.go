@@ -50,7 +50,8 @@ func (s *Store) reserveSpace(byteCount int64) error {
 		filesystemBytes, _ := s.getFilesystemSpace()
 		budget.uncheckedBytes = min(filesystemBytes-budget.inflightBytes, byteCount+spaceCheckBytes)
 	}
-	if freeBytes = min(freeBytes, budget.uncheckedBytes); byteCount > freeBytes {
+	freeBytes = min(freeBytes, budget.uncheckedBytes)
+	if byteCount > freeBytes {
 		return fmt.Errorf("%w: %d bytes requested, %d free in %s", ErrFull, byteCount, max(0, freeBytes), s.options.Directory)
 	}
 	budget.uncheckedBytes -= byteCount
