@@ -29,6 +29,17 @@ type defect struct {
 	expected []history.Promise
 }
 
+// The full suite takes long, so this test reports at once that a quoted line of the product has changed.
+func TestSubstitutionsMatchTheProduct(t *testing.T) {
+	moduleDirectory := testcluster.FindModuleDirectory(t)
+	for _, planted := range defects {
+		writeOverlay(t, moduleDirectory, t.TempDir(), planted.substitutions)
+	}
+	for _, removed := range removedSafeguards {
+		writeOverlay(t, moduleDirectory, t.TempDir(), []substitution{removed.removal})
+	}
+}
+
 func TestScenariosCatchPlantedDefects(t *testing.T) {
 	testcluster.RequireFullSuite(t)
 	moduleDirectory := testcluster.FindModuleDirectory(t)
