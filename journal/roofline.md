@@ -41,3 +41,4 @@ One profile of each row of the peers' load generator, on the final code.
   Sending from the cache without a copy (`vmsplice`) was rejected unbuilt: the kernel would keep referring to heap pages after the garbage collector may reuse them, and a client could get wrong bytes.
 - **4 MiB puts.** AES-GCM for three copies is 27%, BLAKE3 12%, the segment checksum 5%, and copies in and around `crypto/tls` 9%. The fastest peer makes two copies,
   without TLS and without verifying a hash on each. Reaching twice its rate would take a third less CPU, which those shares do not leave without dropping a guarantee.
+  [large-values.md](large-values.md) has the later work and the current shares.
