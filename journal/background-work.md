@@ -36,7 +36,13 @@ and of the whole window of up to 10 s, from one run. In the cells with a star th
 Only the first column compares undisturbed runs. It shows that throttling the index's scans alone is not enough, and that garbage collection was the rest.
 Without cgo, Pebble's block cache is on the Go heap. A scan allocates every block that it reads, and a mark took 20 ms of CPU time or more, about once a second.
 Pebble cannot read past its cache, so the control node's heap now grows by 150% between collections in place of 50%, and reply buffers are sized in advance.
-That costs up to one more live heap of memory. These two changes were not measured apart; docs/scale.md has the final run.
+That costs up to one more live heap of memory. These two changes were not measured apart.
+
+The final run, in docs/scale.md, has 35 million keys and 2 threads. Each kind of work alone met the limits. Compaction and scans together, on cold caches, had a get p99 of 34 ms:
+their two throttles can fill both threads. Whether one shared throttle would have met the limit is unknown. The run reached its time limit before the range moves.
+
+The throttle's price is time. A snapshot took 146 s, and a leader retains 256 MiB of log for it, so with 2 threads a group that logs over 1.8 MB/s could not add a voter of this size (calculated).
+Before, a snapshot of 14 million keys took 26 s against 30 to 39 s, with 3 threads. From 4 threads on, a lone snapshot never pauses.
 
 Block cache pollution was the first guess. It was not measured by itself: with the tables in the page cache, a miss costs microseconds. It may matter for an index that is larger than memory.
 
