@@ -41,7 +41,7 @@ func (w *BulkWrite) Validate(now time.Time) error {
 // what ReserveMemory reserved. It stops at the first failure, which is a 504 if any write may have taken effect.
 func (o *Operation) WriteMany(writes []BulkWrite) error {
 	o.chargeRequests(len(writes) - 1)
-	o.deadline = time.Now().Add(answerTimeout)
+	o.restartDeadline()
 	waitForItem, err := o.reserveBatch(getBulkWriteCost(writes), len(writes))
 	if err != nil {
 		return err

@@ -21,6 +21,8 @@ type Operation struct {
 	tenant   clustermap.Account
 	counted  *tenantAdmission // in which the request is counted, or nil
 	deadline time.Time
+	// remainingTime is what authentication and admission have left of answerTimeout.
+	remainingTime time.Duration
 
 	lookup lookup
 	head   wire.Head
@@ -41,8 +43,12 @@ func (g *Gateway) Begin(tenant clustermap.Account, now time.Time) (*Operation, e
 	}
 	operation := operationPool.Get().(*Operation)
 	operation.gateway, operation.tenant, operation.counted, operation.deadline = g, tenant, counted, now.Add(answerTimeout)
+	operation.remainingTime = time.Until(operation.deadline)
 	return operation, nil
 }
+
+// restartDeadline follows the reading of a request's body, which does not count against answerTimeout.
+func (o *Operation) restartDeadline() { o.deadline = time.Now().Add(o.remainingTime) }
 
 // Close releases the operation's memory and its admission.
 func (o *Operation) Close() {

@@ -22,7 +22,11 @@ func (g *Gateway) ReserveRequest(tenantID uint64, cost Cost, now time.Time) (del
 }
 
 // WaitForRequestShare charges a request that ReserveRequest has not charged, and waits until it may start.
-func (o *Operation) WaitForRequestShare(cost Cost) error { return o.waitForShare(requestWork, cost) }
+func (o *Operation) WaitForRequestShare(cost Cost) error {
+	err := o.waitForShare(requestWork, cost)
+	o.remainingTime = time.Until(o.deadline)
+	return err
+}
 
 // waitForBandwidth charges the transfer of a value, and waits until it may start.
 func (o *Operation) waitForBandwidth(size int, weight transferWeight) error {

@@ -75,7 +75,7 @@ func (o *Operation) resetUpload() {
 }
 
 // ReadValue reads and hashes a value of size bytes, or up to the end of source if size is negative.
-// The operation's time to answer starts again afterwards.
+// The time that this takes extends the operation's deadline.
 func (o *Operation) ReadValue(source io.Reader, size int) (*Upload, error) {
 	if err := ValidateValueSize(size); err != nil {
 		return nil, err
@@ -99,13 +99,13 @@ func (o *Operation) ReadValue(source io.Reader, size int) (*Upload, error) {
 	if size < 0 {
 		return o.finishUnknownSize()
 	}
-	o.deadline = time.Now().Add(answerTimeout)
+	o.restartDeadline()
 	return upload, nil
 }
 
 // finishUnknownSize charges and hashes a value that was just read, and whose size was not known before.
 func (o *Operation) finishUnknownSize() (*Upload, error) {
-	o.deadline = time.Now().Add(answerTimeout)
+	o.restartDeadline()
 	if err := o.waitForBandwidth(len(o.upload.Data), uploadWeight); err != nil {
 		return nil, err
 	}
