@@ -10,6 +10,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -43,9 +44,11 @@ type Dispatcher struct {
 	poller   *socket.Poller
 	readers  sync.Pool
 	deferred deferredRequests
+
+	maxConnections int
 }
 
-// New returns a Dispatcher that applies the connection limit and the timeouts of server, and sets its ConnState.
+// New returns a Dispatcher that applies the connection limit and the timeouts of server, and replaces its ConnState and Concurrency.
 // It serves HTTPS unless tlsConfig is nil.
 func New(core *gateway.Gateway, server *fasthttp.Server, tlsConfig *tls.Config, findKey KeyFinder, admitPut PutAdmitter) (*Dispatcher, error) {
 	poller, err := socket.NewPoller(tlsConfig)
@@ -55,7 +58,9 @@ func New(core *gateway.Gateway, server *fasthttp.Server, tlsConfig *tls.Config, 
 	server.ConnState = func(connection net.Conn, state fasthttp.ConnState) {
 		connection.(*session).isBetweenRequests = state == fasthttp.StateIdle
 	}
-	d := &Dispatcher{gateway: core, server: server, findKey: findKey, admitPut: admitPut, poller: poller}
+	d := &Dispatcher{gateway: core, server: server, findKey: findKey, admitPut: admitPut, poller: poller, maxConnections: server.Concurrency}
+	// The server counts sessions, which outlive their connections, and must not refuse one whose put has taken effect.
+	server.Concurrency = math.MaxInt32
 	d.readers.New = func() any { return newRequestReader(d) }
 	return d, nil
 }
@@ -74,7 +79,7 @@ func (d *Dispatcher) Serve(listener net.Listener) error {
 		case errors.Is(err, net.ErrClosed):
 			return nil
 		case err != nil:
-		case d.poller.Count() >= d.server.Concurrency:
+		case d.poller.Count() >= d.maxConnections:
 			err = errors.Join(errors.New("the connection limit is reached"), connection.Close())
 		default:
 			err = d.poller.Add(connection, time.Now().Add(d.server.ReadTimeout))

@@ -30,7 +30,8 @@ import (
 )
 
 const (
-	clientTimeout = 30 * time.Second
+	maxTestConnections = 1024
+	clientTimeout      = 30 * time.Second
 	// The server's timeouts are longer than a client's, so that they cannot unblock a batch in time.
 	serverTimeout = time.Hour
 	// The response for largeKey is padded beyond what the kernel buffers.
@@ -76,7 +77,7 @@ func newTestServerWithTLS(t *testing.T, tlsConfig *tls.Config) *testServer {
 	require.NoError(t, err)
 	s := &testServer{t: t, listener: listener, stopped: make(chan error, 1), sessions: map[net.Conn]int{}}
 	s.Dispatcher, err = New(core, &fasthttp.Server{
-		Handler: s.serveRequest, Concurrency: 1024, ReadBufferSize: 4 << 10, StreamRequestBody: true,
+		Handler: s.serveRequest, Concurrency: maxTestConnections, ReadBufferSize: 4 << 10, StreamRequestBody: true,
 		ReadTimeout: serverTimeout, WriteTimeout: serverTimeout, IdleTimeout: serverTimeout,
 	}, tlsConfig, findPathKey, func(*fasthttp.RequestHeader, []byte, time.Time) *gateway.EarlyPut { return nil })
 	require.NoError(t, err)
@@ -391,4 +392,25 @@ func TestShutdownUnderLoadAnswersEveryHandledRequest(t *testing.T) {
 	clients.Wait()
 	require.Equal(t, s.handledCount.Load(), answeredCount.Load())
 	require.Zero(t, s.poller.Count())
+}
+
+// A session outlives its last connection. If the server refused the next one, an early put would take effect and get 503.
+func TestEndingSessionsDoNotCountAgainstTheConnectionLimit(t *testing.T) {
+	s, resumed := newTestServer(t), make(chan struct{})
+	defer close(resumed)
+	recordState := s.server.ConnState
+	s.server.ConnState = func(connection net.Conn, state fasthttp.ConnState) {
+		recordState(connection, state)
+		if state == fasthttp.StateClosed {
+			<-resumed
+		}
+	}
+	s.start()
+	for range maxTestConnections + 1 {
+		client := s.connect()
+		client.send(client.formatGet("key", "Connection: close"))
+		client.requireResponse("key")
+		client.requireClosed()
+		require.NoError(t, client.Close())
+	}
 }
