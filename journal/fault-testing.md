@@ -129,3 +129,18 @@ group is down, so no node with bodies made a pass. The scenario now also pauses 
 
 `TestFullLoadCausesNoElection` depends on its nodes getting CPU time. It passed at load averages of up to about 150 on 16 shared cores, and failed once at over 400, where one group held
 an election and kept its leader. Its limits were not changed.
+
+## Second review of the changes since `2840615`
+
+The reviewer wrote none of them. None is weaker, so nothing was restored.
+
+| change | verdict |
+|---|---|
+| Pauses in `TestUnreachableIndexGroupStopsCollectionOnly` | Stricter. They follow the wait for repair, so they cannot cause the repair that it expects, and no limit or check changed. The planted incomplete list was caught in 3 of 3 runs. |
+| The planted defect "unverified bytes" quotes `CompareHashes` | It removes the same check, and was caught in 3 of 3 runs. |
+| The simulation stores through `ReadUploads` | As strict: it is the product's path, and every receipt still reaches the I1 check. |
+| Statements moved out of `if` headers in the simulation and its oracle; `Read` without a destination | The same statements in the same order. |
+| `controlLoopVolume` in place of `shutDownFileSystem` | A power loss makes the same ioctl request, behind the same check of the device. |
+
+The reviewer then added `HEAD`, `Range` and more value sizes to `test/history`. Only `historycheck` enables them, so the scenarios draw the same tasks and values as before.
+That addition has a bad history in the unit tests, and has had no further review.
