@@ -11,7 +11,7 @@
 Import reads its input twice, so that a bad record changes nothing. The first pass also yields the total for the progress
 bar and a digest that names the checkpoint. Results are consumed in input order, so the checkpoint is one number.
 
-## Speed
+## Speed of the first design
 
 The first version took 48 s (42 s of CPU) to import an export of twelve 16 MiB values. The decoding transformer returns 4 KiB
 per read, and `bufio.Scanner` searches a line from its start after each read, which is quadratic. Two changes were made
@@ -31,3 +31,44 @@ figures are noisy. curl sends the same values with 12 processes, or with 128 par
 The target of 1.5 is missed for large values in JSON. curl neither hashes nor encodes. Export's CPU is mostly system time
 (1.2 to 1.5 s against 0.3 s of user time), probably page faults of fresh buffers and the single output file; it was not
 profiled. Pooled buffers or a binary format would be the next things to try.
+
+## Second design
+
+The comparison above was unfair in both directions: curl did not fsync, and it left out text and arrays, which were far worse.
+`BenchmarkTransfer` replaces it; docs/cli.md has the method and the final figures. Milliseconds on a quiet 32-core VM: one run before, and medians of 3 after each step.
+
+| twelve 16 MiB values | before | step 1 | step 2 | native |
+|---|---|---|---|---|
+| binary, import of lines | 1,803 | 349 | 338 | 253 |
+| binary, import of an array | 7,566 | 360 | 323 | 253 |
+| text, import of lines | 1,813 | 433 | 348 | 231 |
+| text, import of an array | 6,668 | 692 | 493 | 231 |
+| binary, export | 300 | 150 | 161 | 165 |
+| text, export | 708 | 183 | 176 | 153 |
+| 20,000 small values, import of lines | 4,159 | 2,741 | | 3,031 |
+| 20,000 small values, export | 1,214 | 431 | | 722 |
+
+The changes within a step were not timed apart.
+
+1. The file is mapped, the splitter only finds the ends of records, and workers parse them in place. Values bypass `encoding/json`. Base64 and UTF-8 checks
+   use `segmentio/asm`. Buffers are pooled and on huge pages. Export starts writeback every 8 MiB and lists one page ahead. Results wait in a window
+   of 8 times the concurrency; before, the oldest request stalled the other 127.
+2. The check keeps its first 256 MiB of large values, so that puts start at once. The search for a string's end takes 8 bytes at a time (0.9 to 2.1 GB/s on overloaded cores).
+
+With an escape at random in every 12 bytes, the table-driven loops of `jsonstring` escaped at 480 to 610 MB/s and unescaped at 430 to 480, against 220 to 270 and 270 to 290
+for `jsontext` (overloaded cores).
+
+**Still missed:** an array of large text values, at 2.1 times. One goroutine must scan the whole array for the ends of its strings before the first put,
+because a quote's meaning depends on everything before it. Speculative scans of chunks in parallel would be next.
+
+| tried or guessed | result |
+|---|---|
+| Huge pages for `certkv get` and `put` | Lost. Preparing them forces a collection, which added 17 ms of CPU to a small get and saved nothing on 16 MiB. |
+| A native import of 440 ms, which made step 1 look finished | Wrong: the first large puts grow the nodes' heaps. The benchmark now warms up. |
+| Base64 for large text with escapes | Not built. It would be faster, but scripts read text values from exports. |
+
+## Clients
+
+The worst gap to raw HTTP was the TypeScript client's hash in JavaScript: a put of 4 MiB took 2.1 times as long as `fetch`, and a get 1.6 (one run).
+With `hash-wasm` they take 1.3 to 1.6 and 1.1 to 1.3. Cloudflare's runtime forbids compiling WebAssembly, so the old hash remains as a fallback; the client was run in workerd, but not timed there.
+`certkv list` of 1,000 keys went from 1.5-1.7 to 1.5 times curl when decoding a page fell from 4.5 to 2.0 ms.

@@ -44,6 +44,20 @@ A bulk get of large cached values **misses the target**, because the native get 
 What remains is one pass over memory, which JSON requires. Values with escapes still take the first path, at 4 to 9 times. A faster quoting loop
 could not bring that to 1.5, since the scan alone uses up the allowance (reasoned), so the manual says to get large values one by one.
 
+## Caching the encoding
+
+That conclusion assumed that every response must scan its values. They are immutable, so the gateway now caches the escaped form of a large value, or the fact that it
+needs none, under its hash with one byte changed. The hash of the hash would be unsafe as a key: a tenant can store a value that has it.
+
+| CPU per 4 MiB key, quiet VM | before (one run) | after (3 runs) | native |
+|---|---|---|---|
+| cached | 2587 | 1692 to 2039 | 1584 to 1752 |
+| cached, with escapes | not run; 7.6 times above | 1838 to 2183 | the same |
+| from a storage node, with escapes | 23904 | 20660 to 21005 | 11889 to 12689 |
+
+The first bulk get of a value still pays for the pass: 1.7 times the CPU with escapes, and 1.3 times the elapsed time, because values are encoded in parallel.
+If single gets have already cached the value, that first bulk get costs 2788 to 3653 without escapes, or 1.6 times.
+
 ## Wrong guess
 
 `mime/multipart` was assumed to return a bare `io.EOF` only after the final boundary. It also does when the input ends inside a part's headers,
