@@ -1,0 +1,46 @@
+# Reading the code against its libraries
+
+## Problem
+
+About 7,000 lines changed after commit 2840615, which had been read this way. A reviewer who wrote none of them read the changes against etcd Raft 3.7.0,
+Pebble 2.1.7, fasthttp 1.80.0, otter 2.4.0 and crypto/tls of Go 1.26.8, for anything that could lose a put or give a wrong, stale or foreign answer.
+
+## Faults
+
+Each test fails on the earlier code.
+
+| fault | cause and fix | test |
+|---|---|---|
+| A put was answered after 12.5 s, against a promise of 10 s. | The 9 s deadline started again once the value was read, so the waits for authentication and for the tenant's share came on top. Now they count. | `TestWaitsBeforeAnUploadCountAgainstTheAnswerTimeout` |
+| Near 16,384 connections, an early put could commit, get 503 and leak its admission. | `ServeConn` counts its calls against `Concurrency`, and a session outlives its connection. Now only the dispatcher applies the limit. | `TestEndingSessionsDoNotCountAgainstTheConnectionLimit` |
+
+The first was seen once in `TestFullDisks`, on overloaded cores. All disks were full, so each put retried until its deadline. The 25 slowest requests were puts in the
+first 3 s after their gateway's restart, when other requests there took up to 4.9 s. Later puts mostly took 9 to 10 s. The logs do not show how much of the
+difference was the wait for the tenant directory, and how much the wait for a core before the handler started, which no deadline covers.
+
+## Read without finding a fault
+
+| area | why it holds |
+|---|---|
+| Hashing during arrival | A failed read ends the connection before the request is served. A body with another hash reaches neither a pin nor the store. |
+| Pooled bodies | The cache copies them. Hedges that lose, and bulk gets, recycle nothing. fasthttp closes the operation in `Request.Reset`, after the body was copied or written. Uploads are not pooled, so a queued attachment survives a timeout. |
+| Early puts and pipelining | A connection is released only with an empty read buffer, and fasthttp has flushed by then. Input with bytes after the value is never an early put. |
+| Store rounds | One mutex hands the write to exactly one of commit and failure. |
+| HTTPS | `EAGAIN` is a temporary `net.Error`, so a partial record resumes. A wrong guess was that key updates could hold the polling goroutine: crypto/tls allows 16 in a row. |
+| otter | It supports an executor that runs inline. |
+| Snapshots as tables | `Ingest` syncs the directory and the MANIFEST, and the new store has no memtable to overlap. The outbox copies a chunk before its buffer is reused. |
+| Standby caches | Every replica updates cached heads when it publishes a batch. A fill checks the generation and the key's last modification, and `Restore` clears the cache. |
+| Result tables | A table is freed only when group time has passed every result in it, and a search takes the latest. |
+| Clock probes, old-term `MsgAppResp` | A probe has commit index 0, and its answer never reaches Raft's read counter. Only the answer to a message of an earlier term is dropped; a higher term still deposes the leader. |
+| Reference lists | A seek skips only keys of a listed hash, or keys before the next owned span. Lists share a coverage result only if they have the same snapshots. |
+
+Two throwaway checks found nothing either:
+
+- 96 clients sent pipelined and fragmented puts and gets of 0 to 200,000 bytes for 40 s, over HTTP, TLS 1.2 and TLS 1.3, and reset some connections. The cluster was built with
+  the race detector, which also erases recycled buffers, and had caches of 1 MiB. All 84,975 answers were right, with no race. Each gateway ended with 53 goroutines and at most 27 descriptors.
+- `jsonstring` and the vectorized base64 and UTF-8 routines agreed with `jsontext` and the standard library on 1.5 million generated inputs each.
+
+## Limits
+
+A value above 32 KiB waits for bandwidth and memory before it is read, for up to 9 s in all, and that still extends its deadline. If the whole value fits into the
+socket buffers, its client can wait longer than 10 s after sending it. Counting that wait would leave a large upload no time to commit. This was reasoned, not reproduced.
