@@ -11,12 +11,26 @@ Each test fails on the earlier code.
 
 | fault | cause and fix | test |
 |---|---|---|
-| A put was answered after 12.5 s, against a promise of 10 s. | The 9 s deadline started again once the value was read, so the waits for authentication and for the tenant's share came on top. Now they count. | `TestWaitsBeforeAnUploadCountAgainstTheAnswerTimeout` |
+| A put could take 9 s plus its authentication, against a promise of 10 s. | The 9 s deadline started again once the value was read, so the waits for authentication and for the tenant's share came on top. Now they count. | `TestWaitsBeforeAnUploadCountAgainstTheAnswerTimeout` |
 | Near 16,384 connections, an early put could commit, get 503 and leak its admission. | `ServeConn` counts its calls against `Concurrency`, and a session outlives its connection. Now only the dispatcher applies the limit. | `TestEndingSessionsDoNotCountAgainstTheConnectionLimit` |
 
-The first was seen once in `TestFullDisks`, on overloaded cores. All disks were full, so each put retried until its deadline. The 25 slowest requests were puts in the
-first 3 s after their gateway's restart, when other requests there took up to 4.9 s. Later puts mostly took 9 to 10 s. The logs do not show how much of the
-difference was the wait for the tenant directory, and how much the wait for a core before the handler started, which no deadline covers.
+## A put of 12.5 s in `TestFullDisks`
+
+It happened once, on overloaded cores, while the storage disks were full and each put retried until its deadline. The first guess, which the message of the
+fix still gives, was that the first fault above explained all of it. Aligning the history with the logs showed otherwise:
+
+| time in the history | event |
+|---|---|
+| 24.55 s | The test starts to kill gateway-0. |
+| 24.88 s | The put is sent to it, with an `Idempotency-Key`. |
+| 27.4 s or later | The new process listens. |
+| 37.40 s | The put gets 503. Only the new process can have sent that. |
+
+So `net/http` sent the request again, as it does for one with that header when a reused connection fails, and the recorded attempt has at least 2.5 s before
+the answering process listened. That process took at most 10.0 s. On idle cores the second dial is refused at once, because the gateway is still down. The checker is unchanged.
+
+Other puts did take 11.7 to 12.0 s on a process that had just started, while its gets took up to 4.9 s. That fits the first fault, but the logs cannot
+separate the wait for the tenant directory from the wait for a core before the handler starts, which no deadline covers.
 
 ## Read without finding a fault
 
