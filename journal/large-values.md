@@ -64,9 +64,16 @@ for every system, a 128 MiB cache and 640 MiB of values. "After" includes the un
 
 The earlier ratios of 0.92 and 0.98 compared different generators and distributions, and flattered certkv.
 
-The `uniform-64k` and `uniform-4m` rows of `scripts/measure/compare-peers.sh` use the default cache and 5 GiB. They ran once, two clusters at a time on one disk, so that
-one system's preload slowed the other's reads: 64 KiB 1,692 against etcd's 3,003, and 4 MiB 85 and 120 against SeaweedFS's 116. The 64 KiB run made only 5,000 gets/s, so it still read nearly every body from the disk.
-The peers write through the page cache and never read the disk; certkv needs two reads of a body before it is there.
+The `uniform-64k` and `uniform-4m` rows of `scripts/measure/compare-peers.sh` use the default cache and 5 GiB. At 35b7dff, with 8 server cores and 3 s per measurement:
+
+| | 64 KiB | etcd | 4 MiB | SeaweedFS |
+|---|--:|--:|--:|--:|
+| alone on a quiet machine, one run each | 3,688 | 692 | 110 | 140 |
+| its warm-up, s | 25 | 4 | 10 | 10 |
+| two clusters at a time on one disk, 12 s of warm-up | 1,692 | 3,003 | 85, 120 | 116 |
+
+etcd's 692 is no evidence of a lead: its warm-up was cut short to save time, and the cause was not investigated. certkv's 1,692 came at only 5,000 gets/s, while another cluster
+wrote to the disk, so it probably still read most bodies from there. The peers write through the page cache; certkv needs two reads of a body before it is cached.
 
 ## What remains
 

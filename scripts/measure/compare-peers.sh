@@ -31,7 +31,7 @@ select_flags() {
   generator=$harness_directory/loadgen/loadgen
   [[ $2 != uniform-* ]] || build_uniform_generator
   # The unmeasured sweep brings every system's caches, the page cache included, near their steady state.
-  local uniform_flags=(-workload get -sweep-duration "${WARMUP_DURATION:-15s}")
+  local uniform_flags=(-workload get -sweep-duration "${WARMUP_DURATION:-25s}")
   local large_flags=(-value-size $((4 << 20)) -preload-concurrency 16)
   case $1:$2 in
     # Garage writes about 350 keys per second, so it gets a smaller data set.
