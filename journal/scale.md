@@ -17,10 +17,38 @@ A gateway sends about 4.5 packets per request at this size, and its machine's tu
 | 50, 20 | 52 and 189 ms | 62 |
 
 More gateways would shorten their queues and lengthen those of the control nodes, because lookups stop sharing messages: 50 gateways and 30 groups leave about 200 lookups/s per pair.
-Not tried: fewer index leaders, and routing each tenant to a few gateways, which would raise both the batch sizes and the cache hits.
+Not tried: fewer index leaders.
 
 In the 5-minute run the median second's get p99 rose from 142 ms in the first minute to 319 ms in the last. A profile showed 0.66 CPU seconds of garbage collection every 10 s,
 with 4.9 million objects on a gateway's heap. The body cache's growth is the probable cause; that was not tested.
+
+### The network's share
+
+`scripts/scale/probe-network` forwards 256 bytes along the hops of a get that misses the cache, and does nothing else. With 12 gateways and no other load:
+
+| messages/s per gateway | p50 | p99, range of 4 clients |
+|--:|--:|--:|
+| 67 | 6.7 to 8.0 ms | 13 to 14 ms |
+| 1,333 | 5.3 to 7.2 ms | 14 to 18 ms |
+| 5,333 | 7.2 to 10.1 ms | 21 to 25 ms |
+
+So this network misses the limit when it is idle. Beside real load the probe has 70 to 90% of a get's p99. But the load's own packets cause that queueing, so their number is ours to reduce.
+The servers ran at nice 5 in these runs, to favor the tunnel; its effect was not measured apart.
+
+### Fewer packets
+
+The pacer starts at about 11 lookups per poll. At 6,400 requests/s per gateway it never did, and nearly every get was a round of three messages.
+
+| at 320,000/s, 6 million keys, one run each on the same machines | control packets/s, in | gateway packets/s, in and out | gateway cores | get p50 and p99 |
+|---|--:|--:|--:|--:|
+| before | 512,000 | 2.50 million | 50 | 49 and 127 ms |
+| rounds one round trip apart; a node's two calls adjacent | 307,000 | 2.12 million | 46 | 37 and 113 ms |
+| and each tenant on 5 of the 50 gateways (62 million keys, later) | 303,000 | 1.62 million | 45 | 14 and 63 ms |
+
+The second build also had unrelated changes. On 12 gateways the pacing halved the control nodes' packets, and the hosts' stolen time hid any change of latency.
+The interval follows the measured round trip, so it grows with congestion and is off on loopback. ReadIndex for small rounds was not built: by calculation it saves as many messages, and adds 1.5 round trips where pacing adds 0.5.
+Terms inside the lookup's response would let one slow leader delay other groups. What remains is the fetch: with 600 nodes it shares no message, and costs a third packet for the delayed acknowledgement.
+Only cache hits remove it, which is why routing by tenant gains most.
 
 ## Reference scans collapsed under their own retries
 
@@ -44,23 +72,25 @@ A batch takes the earliest deadline of its items. Once some requests had retried
 Each request also retried every 20 ms, so the gateways made 1.2 million retries per second for a group that normally sees 10,000 lookups.
 
 Now a call to a leader gets at least 500 ms, and the retry delay is an eighth of the request's age. The answer timeout fell from 9.5 s to 9 s to make room.
-The two changes were not measured apart. In the next three overloads of a new leader, errors ended within 11 s or did not occur. The rolling restart itself was not repeated.
+The two changes were not measured apart. In the next three overloads of a new leader, errors ended within 11 s or did not occur.
 
 The first rolling restart, which included the gateways, had about 0.1% errors. Its reports were deleted before they were fetched, so their cause is unknown.
 
-## Cold leaders (open)
+The failures after a lost domain, and a third fault that the next rolling restart found, are in [cold-leaders.md](cold-leaders.md).
 
-After a failover the head cache and the block cache are empty, and these machines kept little in the page cache. A control machine used 2.3 of its 4 cores before, and 3.2 during the overload.
+## A storm listed each reference 13 times
 
-| lookup workers on 4 cores | fault | errors | get p99 at worst | p99 back after |
-|---|---|--:|--:|--:|
-| 4 | domain cut off | 21,064 | over 9 s | 20 s |
-| 32 (adopted) | domain destroyed | 0 | 7.7 s | 13 s |
-| 32 | three leader changes as that repair began | 96,747 | over 15 s | 28 s |
+With 10 million bodies on the lost node, the control nodes listed 131 million references and their CPU time doubled. The traffic had two humps.
+Gateways reported damage for every put that skipped the dead member, and the last reports arrived after its replacement, so each placement group was reconciled a second time.
+In both rounds all three members listed before the fence and again after it.
 
-The runs differ in more than the worker count, so its gain is not shown; it stays because the workers wait for the disk. No profile caught the overload.
-In the third row, two nodes that had each gained leaderships lost them again, just as scans and snapshots began. Options, not built:
-warm the next leader's cache with a sample of the lookups; hold leader balancing while a repair runs; bound the lookup queue by waiting time.
+A skipped member is no longer reported: its return or replacement has a later epoch than the put. Only a member that may lack bodies lists before the fence. That makes 4 lists by calculation.
+Making every repair wait up to 2 s for its fence would have made 3, but it delays the copy of a group that has one left, and was dropped. The two changes were not measured apart.
+
+## A healed partition started a repair
+
+A silent domain waits four times the repair delay. When a partition healed after 25 s with a delay of 8 s, the first node to return ended the domain's silence, and the nodes that were a second later were declared dead:
+5,300 placement groups moved for nothing. A node now counts as silent for this purpose until it has been back for 10 s. Only the scheduler's test has run that.
 
 ## Large uploads never finished
 
@@ -81,9 +111,12 @@ were degraded before the fault, probably because one slow machine kept failing t
 ## Other observations
 
 - A preload at 120,000 puts/s made 111 storage nodes suspect in turn. A put waits for two of three members, so nothing slows writers down for the slowest machines. All recovered 55 s after the load ended.
+  At 158,000 puts/s the storage machines were saturated and up to 5 nodes were suspect at a time; all recovered within 15 s of the end.
 - One control machine disappeared about 9 s after the power loss run restarted it. The other control nodes stayed under 1.7 GB, so memory exhaustion is unlikely, but its log is gone.
+- In two rolling restarts that included the 50 gateways, 5,683 and 5,906 requests had their connection reset after about 2 s, mostly in seconds with a high p99. 10 gateways alone restarted without one. The cause is open.
 - Graceful shutdown of a busy control node took 0.3 to 4.3 s, after it had handed over leadership within 40 ms in the one log that was read.
-- No node could hold 300,000 bodies without 60 million keys, so the storm destroyed a machine with 10 nodes. That has ten times the placement groups of one node, and also ten times the destinations.
+- The first storm destroyed a machine with 10 nodes, because one node holds 300,000 bodies only with 60 million keys. Its control CPU rose by 11%, with ten times the placement groups of one node.
+- A large `--capacity` makes one node of a small cluster a member of nearly every placement group, which gives it 27 GB or 10 million bodies cheaply.
 
 ## Placement group count
 
