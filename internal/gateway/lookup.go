@@ -11,7 +11,7 @@ import (
 
 const maxLookupsPerRequest = 1024
 
-var errNotOwned = errors.New("the key's range is moving between index groups, its group's clocks disagree on its expiry, or its leader's disk is overloaded")
+var errNotOwned = errors.New("the key's range is moving between index groups, or its group's clocks disagree on its expiry")
 
 // lookup is one linearizable read of a head.
 type lookup struct {

@@ -254,7 +254,7 @@ type LookupResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One encoded Head per key; empty if the key is absent, expired or not owned.
 	Heads [][]byte `protobuf:"bytes,1,rep,name=heads,proto3" json:"heads,omitempty"`
-	// Positions in keys that this group does not own, on whose expiry its clocks disagree, or that it has no time to read.
+	// Positions in keys that this group does not own, or on whose expiry its clocks disagree.
 	UnownedIndexes []uint32 `protobuf:"varint,2,rep,packed,name=unowned_indexes,json=unownedIndexes,proto3" json:"unowned_indexes,omitempty"`
 	// The group's median clock.
 	TimeMs int64 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`

@@ -93,14 +93,6 @@ func (l *lookup) readCache(err error) {
 func (l *lookup) readDatabase(indexes []int) {
 	service, machine := l.group.service, l.group.machine
 	service.metrics.lookupMisses.Add(float64(len(indexes)))
-	if service.lookupWorkers.isBacklogged() {
-		// The cached keys do not wait for an overloaded disk, and no job outlives its caller in the queue.
-		for _, index := range indexes {
-			l.deferKey(index)
-		}
-		l.finish()
-		return
-	}
 	service.lookupWorkers.submit(job{fail: l.fail, run: func() {
 		read, err := machine.loadHeads(l.keys, l.response.Heads, indexes)
 		if err != nil {
@@ -115,17 +107,12 @@ func (l *lookup) readDatabase(indexes []int) {
 	}})
 }
 
-// deferKey has the caller repeat the key at index.
-func (l *lookup) deferKey(index int) {
-	l.response.Heads[index] = nil
-	l.response.UnownedIndexes = append(l.response.UnownedIndexes, uint32(index))
-}
-
 // resolveKey turns the stored head at index into the answer.
 func (l *lookup) resolveKey(read *state, index int) {
 	switch expiresAtMs := parseExpiry(l.response.Heads[index]); {
 	case !read.owns(l.keys[index]) || l.clock.isUndecided(expiresAtMs):
-		l.deferKey(index)
+		l.response.Heads[index] = nil
+		l.response.UnownedIndexes = append(l.response.UnownedIndexes, uint32(index))
 	case isExpired(expiresAtMs, read.timeMs):
 		l.response.Heads[index] = nil
 	case isExpired(expiresAtMs, l.response.TimeMs):

@@ -33,21 +33,6 @@ func TestCachedLookupRepliesInline(t *testing.T) {
 	require.Equal(t, uint64(1), decodeHead(t, present.response.Heads[0]).Version)
 }
 
-func TestBackloggedLeaderAnswersCachedKeysAndDefersTheOthers(t *testing.T) {
-	h := newHarness(t)
-	h.putKeys("cached")
-	for !h.service.lookupWorkers.isBacklogged() {
-		h.startLookup(firstGroup, "queued")
-	}
-	request := &wire.LookupRequest{GroupId: firstGroup, Keys: [][]byte{makeKey("uncached"), makeKey("cached")}, CallerConfirmsTerm: true}
-	partial := startCall(h, h.service.Lookup, request)
-	require.True(t, partial.isDone)
-	require.Equal(t, []uint32{0}, partial.response.UnownedIndexes)
-	require.Equal(t, uint64(1), decodeHead(t, partial.response.Heads[1]).Version)
-	h.runUntilIdle()
-	require.Empty(t, call(h, h.service.Lookup, request).UnownedIndexes)
-}
-
 func TestLookupSkipsTheBarrierOnlyIfTheCallerCanConfirmTheTerm(t *testing.T) {
 	h := newHarness(t)
 	replica := h.replicas[firstGroup]

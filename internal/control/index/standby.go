@@ -14,7 +14,7 @@ import (
 const (
 	// A leader forwards at most this many keys per maintenanceInterval, which bounds the standby's work.
 	maxStandbyKeyCount   = 4096
-	standbyJobKeyCount   = maxStandbyKeyCount / backlogJobsPerWorker
+	standbyJobKeyCount   = maxStandbyKeyCount / maxQueuedJobsPerThrottledWorker
 	standbySliceKeyCount = 32
 	// A replica that neither leads nor receives keys keeps its head cache for this long. So an election
 	// that the same node wins, as after each rejoin, does not empty the cache.

@@ -9,9 +9,9 @@ import (
 
 const (
 	maxQueuedJobs = 8192
-	// A job takes tens of milliseconds if it is throttled or the disk is overloaded. In a longer queue jobs would
-	// outlive their callers' timeouts, and the workers would run only jobs that nobody waits for.
-	backlogJobsPerWorker = 16
+	// A throttled job takes tens of milliseconds with its pauses. In a longer queue jobs would outlive their
+	// callers' timeouts, and the workers would run only jobs that nobody waits for.
+	maxQueuedJobsPerThrottledWorker = 16
 )
 
 // job is blocking work. Exactly one of its functions is called.
@@ -42,13 +42,6 @@ func newWorkerPool(runtime consensus.Runtime, name string, workerCount int, isTh
 	return pool
 }
 
-// isBacklogged reports whether a new job would wait for many others, even with every worker running.
-func (p *workerPool) isBacklogged() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return len(p.queue) >= backlogJobsPerWorker*len(p.workers)
-}
-
 // checkRoom returns the error with which a job would fail if it were submitted now.
 func (p *workerPool) checkRoom() error {
 	p.mutex.Lock()
@@ -60,7 +53,7 @@ func (p *workerPool) checkRoomLocked() error {
 	switch length := len(p.queue); {
 	case p.isClosed || length >= maxQueuedJobs:
 		return rpc.Errorf(rpc.CodeUnavailable, "%s queue accepts no request: closed=%t, length=%d", p.name, p.isClosed, length)
-	case p.isThrottled && length >= backlogJobsPerWorker*len(p.workers):
+	case p.isThrottled && length >= maxQueuedJobsPerThrottledWorker*len(p.workers):
 		return rpc.Errorf(rpc.CodeBusy, "%s queue is full: length=%d", p.name, length)
 	}
 	return nil

@@ -16,7 +16,7 @@ func TestThrottledPoolRefusesJobsAsBusyUntilItsQueueHasRoom(t *testing.T) {
 	pool.submit(job{run: func() { close(started); <-released }})
 	<-started
 
-	outcomes := make(chan error, backlogJobsPerWorker+1)
+	outcomes := make(chan error, maxQueuedJobsPerThrottledWorker+1)
 	for range cap(outcomes) {
 		pool.submit(job{run: func() { outcomes <- nil }, fail: func(err error) { outcomes <- err }})
 	}
@@ -24,7 +24,7 @@ func TestThrottledPoolRefusesJobsAsBusyUntilItsQueueHasRoom(t *testing.T) {
 	close(released)
 	require.Equal(t, rpc.CodeBusy, rpc.Classify(refusal).Code)
 	require.Equal(t, refusal, <-outcomes)
-	for range backlogJobsPerWorker {
+	for range maxQueuedJobsPerThrottledWorker {
 		require.NoError(t, <-outcomes)
 	}
 	require.NoError(t, pool.checkRoom())
