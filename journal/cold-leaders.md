@@ -26,8 +26,8 @@ The failures include requests that the generator could not send. The limit is th
 - **A standby.** The order in which voters campaign is deterministic, so the leader knows its successor. Once a second it forwards the first 4,096 keys that it looked up, and the successor reads them
   as background work. A sample gives a FIFO cache the same steady hit ratio as the whole stream, only later. A planned handover now selects the same successor, and a pending transfer warms its target.
   The cost is bounded by 4,096 misses per second and group, and a quarter more head cache. Forwarding to all followers would cost four times that, and forwarding only misses would never send the hottest keys.
-- **Deferred misses, which lost** (65d9804). With 16 jobs per worker queued, a lookup answers its cached keys and has the gateway repeat the others. The guess was that hot keys would then stop waiting for the disk.
-  But a cold cache has no hot keys, and the gateways' first retries are immediate, so the load grew 16-fold. With a standby the lookup rate shows no deferral.
+- **Deferred misses, which lost** (65d9804, reverted by b2a5e5d; the runs at 600 nodes still had it). With 16 jobs per worker queued, a lookup answers its cached keys and has the gateway repeat the others. The guess was that hot keys would then stop waiting for the disk.
+  But a cold cache has no hot keys, and the gateways' first retries are immediate, so the load grew 16-fold. With a standby the lookup rate shows no deferral. `experiments/cold-leaders/deferred-misses.patch` applies to b2a5e5d.
 - **A cache survives an election.** Every restart or new voter forces one, which the same node usually wins, and the cache was cleared at each. Replacing a lost domain's voters did that to most groups.
 - **No transfer as a repair begins.** When a preferred leader was declared dead, the scheduler chose the least loaded voter, and so replaced the successor that had just become warm.
   It now adopts the elected leader, and balances only while no voter change runs.
