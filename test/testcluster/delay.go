@@ -2,6 +2,7 @@ package testcluster
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net"
 	"time"
@@ -9,11 +10,16 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const maxDelayedChunks = 1024
+const (
+	maxDelayedChunks = 1024
+	// delayTable is separate from firewallTable, which HealNetwork deletes.
+	delayTable = "ip certkv_delay"
+)
 
 // DelayNodes restarts the nodes behind proxies that add roundTrip to every connection to them. Kernels
 // without netem have no other way to delay loopback traffic. Partitions do not apply to these connections.
 func (c *Cluster) DelayNodes(roundTrip time.Duration, names ...string) {
+	requireIsolatedTools(c.t, "nft")
 	for _, name := range names {
 		node := c.GetNode(name)
 		listener, err := net.Listen("tcp", net.JoinHostPort(node.GetHost(), "0"))
@@ -22,10 +28,20 @@ func (c *Cluster) DelayNodes(roundTrip time.Duration, names ...string) {
 		go serveDelayProxy(listener, node.Address, roundTrip/2)
 		require.NoError(c.t, c.launcher.SetArguments(name, append(node.Arguments, "--advertise", listener.Addr().String())...))
 		c.StopNodes(name)
+		c.rejectDirectConnections(name)
 		c.WaitUntilSuspected(name)
 		c.StartNodes(name)
 		c.WaitUntilHealthy()
 	}
+}
+
+// rejectDirectConnections closes the named node's listen address to all nodes. They would otherwise bypass
+// the proxy, because they keep using a seed or a leader's previous address for as long as it answers.
+func (c *Cluster) rejectDirectConnections(name string) {
+	_, port, _ := net.SplitHostPort(c.GetNode(name).Address)
+	runCommand(c.t, "nft", fmt.Sprintf(
+		"add table %[1]s; add chain %[1]s input { type filter hook input priority 0; }; add rule %[1]s input %[2]s tcp dport %[3]s reject with tcp reset",
+		delayTable, c.formatAddressMatch(c.ListNodes(), []string{name}), port))
 }
 
 func serveDelayProxy(listener net.Listener, address string, delay time.Duration) {
