@@ -92,7 +92,7 @@ the short suite, with its bound unchanged; the review below measured the share.
 
 ## Second review of changed tests
 
-The reviewer wrote none of these tests and none of the product.
+The review was independent of the work on these tests and on the product.
 
 | change | verdict | now |
 |---|---|---|
@@ -115,7 +115,7 @@ paused leader had sent, so the stale voters caught up. They now stay cut off fro
 **The simulation hung** on 2 of 1,500 seeds, with 55 million queued events. It looked like a storm of Raft messages, and was the simulator: a short pause
 that replaced a long one left a context's cancellation postponed, and a retry loop spun in zero virtual time. Both seeds pass with the fix.
 
-The last three changes, and the replacements in the table, are the reviewer's own and have had no further review.
+The last three changes, and the replacements in the table, came from this review and have had no further one.
 
 ## Second review of the later test changes
 
@@ -132,7 +132,7 @@ an election and kept its leader. Its limits were not changed.
 
 ## Second review of the changes since `2840615`
 
-The reviewer wrote none of them. None is weaker, so nothing was restored.
+The review was independent of the work on them. None is weaker, so nothing was restored.
 
 | change | verdict |
 |---|---|
@@ -142,5 +142,22 @@ The reviewer wrote none of them. None is weaker, so nothing was restored.
 | Statements moved out of `if` headers in the simulation and its oracle; `Read` without a destination | The same statements in the same order. |
 | `controlLoopVolume` in place of `shutDownFileSystem` | A power loss makes the same ioctl request, behind the same check of the device. |
 
-The reviewer then added `HEAD`, `Range` and more value sizes to `test/history`. Only `historycheck` enables them, so the scenarios draw the same tasks and values as before.
+The review then added `HEAD`, `Range` and more value sizes to `test/history`. Only `historycheck` enables them, so the scenarios draw the same tasks and values as before.
 That addition has a bad history in the unit tests, and has had no further review.
+
+## Second review of three unit tests
+
+| change | verdict | now |
+|---|---|---|
+| `TestPeriodicPassesAreSpreadByNodeAndNotReplicated` | It follows a change of design: a node audits its 32 placement groups together, so the old tolerance of 3 groups cannot hold. It is stricter in checking every second, one pass per member and a separate second for each node. Its tolerance of three nodes' passes was wider than needed. | The tolerance is two nodes' passes. |
+| `TestGroupWithOneLiveMemberGetsAnotherAtOnce` | Surviving members no longer get repair orders, and the test checks exactly who does. But it no longer required any repair order, so the check of their priority could pass on none. | Each node's first order must be a repair. |
+| `TestImportContinuesOnlySameContent` | It gained a check of the values, and lost the one for surplus keys, because the failed import may now write past key 70. Values left by earlier steps could also satisfy it. | The store is cleared before each step, and must then hold exactly the records that were not resumed. |
+
+## Connections that bypassed the delay proxies
+
+`TestFailoverWithSlowRoundTrips` once failed its precondition: a delete took 28 ms, where two round trips take 40. The nodes advertised their proxies, but still answered on their
+listen addresses. A seed, or the remembered address of a leader, is used for as long as it answers, which is right for the product. In 3 of 3 runs `ss` showed 40 or more direct connections
+from nodes of all roles, and the delete took 26 to 27 ms. So the scenario had been running with only some of its connections delayed, and the precondition can have passed only through other delays.
+
+`DelayNodes` now rejects every node's connections to those addresses with a firewall rule. In 3 of 3 runs no direct connection remained, and the delete took 60 to 76 ms.
+The scenario passed 3 of 3 runs with its limits, timing, workload and seed unchanged. Its 12 failovers stopped gets for 0.54 to 0.66 s and puts for 0.59 to 1.08 s, on a busy machine.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-About 7,000 lines changed after commit 2840615, which had been read this way. A reviewer who wrote none of them read the changes against etcd Raft 3.7.0,
+About 7,000 lines changed after commit 2840615, which had been read this way. An independent review read the changes against etcd Raft 3.7.0,
 Pebble 2.1.7, fasthttp 1.80.0, otter 2.4.0 and crypto/tls of Go 1.26.8, for anything that could lose a put or give a wrong, stale or foreign answer.
 
 ## Faults

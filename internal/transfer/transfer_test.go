@@ -75,6 +75,12 @@ func (g *fakeGateway) refuseKey(key string) {
 	g.refusedKey = key
 }
 
+func (g *fakeGateway) clearValues() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	clear(g.values)
+}
+
 func (g *fakeGateway) getValues() map[string]string {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -244,18 +250,24 @@ func TestImportContinuesOnlySameContent(t *testing.T) {
 	gateway.refuseKey("k060")
 	_, err := importText(t, tenant, checkpointDirectory, buildNumberedRecords(100))
 	require.ErrorContains(t, err, "60 of 100 keys are imported")
+	for index := range 60 {
+		require.Equal(t, fmt.Sprint("v", index), gateway.getValues()[fmt.Sprintf("k%03d", index)])
+	}
 	gateway.refuseKey("")
 	for _, step := range []struct {
 		recordCount          int
 		expectedResumedCount int64
 	}{{70, 0}, {100, 60}, {100, 0}} {
+		gateway.clearValues()
 		summary, err := importText(t, tenant, checkpointDirectory, buildNumberedRecords(step.recordCount))
 		require.NoError(t, err)
 		require.Equal(t, step.expectedResumedCount, summary.ResumedCount)
 		require.Equal(t, int64(step.recordCount), summary.ResumedCount+summary.KeyCount)
-		for index := range step.recordCount {
-			require.Equal(t, fmt.Sprint("v", index), gateway.getValues()[fmt.Sprintf("k%03d", index)])
+		expected := map[string]string{}
+		for index := int(step.expectedResumedCount); index < step.recordCount; index++ {
+			expected[fmt.Sprintf("k%03d", index)] = fmt.Sprint("v", index)
 		}
+		require.Equal(t, expected, gateway.getValues())
 	}
 }
 

@@ -165,6 +165,7 @@ func TestGroupWithOneLiveMemberGetsAnotherAtOnce(t *testing.T) {
 			copyCounts = append(copyCounts, copyCount)
 		}
 		require.NotEmpty(t, copyCounts)
+		require.True(t, node.orders[0].IsRepair, "every surviving node is a new member of some placement group")
 		require.IsNonDecreasing(t, copyCounts)
 	}
 }

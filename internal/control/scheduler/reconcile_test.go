@@ -67,7 +67,7 @@ func TestPeriodicPassesAreSpreadByNodeAndNotReplicated(t *testing.T) {
 		for _, count := range s.passCounts {
 			passCount += count
 		}
-		require.InDelta(t, 3*256*second/600, passCount, 3*32, "second %d", second)
+		require.InDelta(t, 3*256*second/600, passCount, 2*32, "second %d", second)
 		if passCount > previousCount {
 			busySecondCount, previousCount = busySecondCount+1, passCount
 		}
