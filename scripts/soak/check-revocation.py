@@ -10,6 +10,8 @@ import time
 from gateway_client import ENDPOINTS, NO_REPLY, call_admin, create_tenant, send_request
 
 MAX_DELAY_SECONDS = 5
+# A gateway must learn a token before a partition begins, and miss its revocation afterwards.
+TOKEN_LIFETIME_SECONDS = 8
 PROBE_DELAYS_SECONDS = (0, 1, 2, 3, 3.5, 4, 4.5, 5, 6, 9, 15)
 ACCEPTED, REJECTED = 404, 401
 probe_pool = concurrent.futures.ThreadPoolExecutor(2048)
@@ -29,7 +31,9 @@ def check_token(deletes_tenant):
     """Returns the endpoint, the seconds since the acknowledgement and the status of each probe after the revocation."""
     name, _ = create_tenant("revocation")
     _, created = call_admin("POST", f"/tenants/{name}/tokens", {})
-    answered, _ = concurrent.futures.wait(start_probes(created["token"]), timeout=1)
+    first_probes = start_probes(created["token"])
+    time.sleep(TOKEN_LIFETIME_SECONDS)
+    answered = [probe for probe in first_probes if probe.done()]
     status, reply = call_admin("DELETE", f"/tenants/{name}" + ("" if deletes_tenant else f"/tokens/{created['id']}"))
     acknowledged_at = time.monotonic()
     if status // 100 != 2 and status != 404:
