@@ -141,6 +141,7 @@ The review was independent of the work on them. None is weaker, so nothing was r
 | The simulation stores through `ReadUploads` | As strict: it is the product's path, and every receipt still reaches the I1 check. |
 | Statements moved out of `if` headers in the simulation and its oracle; `Read` without a destination | The same statements in the same order. |
 | `controlLoopVolume` in place of `shutDownFileSystem` | A power loss makes the same ioctl request, behind the same check of the device. |
+| `DelayNodes` rejects connections that bypass its proxies | Stricter: all traffic between nodes now gets the delay. `TestFailoverWithSlowRoundTrips` is unchanged, but is skipped without `nft`. |
 
 The review then added `HEAD`, `Range` and more value sizes to `test/history`. Only `historycheck` enables them, so the scenarios draw the same tasks and values as before.
 That addition has a bad history in the unit tests, and has had no further review.

@@ -1,6 +1,7 @@
 # Independent check on separate machines
 
 The checker wrote none of the product, and none of the tests before this check. [fault-testing.md](fault-testing.md) has its review of changed tests.
+The check was [repeated on `b2a5e5d`](#repetition-on-b2a5e5d), with more promises.
 
 ## Promises and their checks
 
@@ -78,3 +79,73 @@ The growth on storage nodes was not profiled. Restarts limited uptime to about 1
 [memory-growth.md](memory-growth.md) has a later run that looked for one.
 
 The native run's checker used 1.2 GiB, took 91 s for its final reads and checks, and saved 105 MB.
+
+## Repetition on `b2a5e5d`
+
+A second checker, which also wrote none of the product, repeated the soak with new seeds. Every node ran `b2a5e5d` throughout. **It found no violation.**
+
+### Further promises
+
+| promise | source | checked as |
+|---|---|---|
+| `HEAD` and `Range` are linearizable, and a range has its value's bytes | `api.md` | **added** to a quarter of the native gets |
+| Recycled buffers and early puts mix up no values | requirements | **added** log-uniform sizes from 2 KiB to 8 MiB, beside those of 200 B to 25 MiB |
+| A new token works at once, and a revoked one stops within 5 s | `guarantees.md` | **added** `scripts/soak/check-revocation.py` |
+| Bulk gets are linearizable, and a refused bulk put changes nothing | `workers-kv.md` | **added** `scripts/soak/check-bulk.py`, with one writer per key |
+| HTTPS has the same guarantees | `operations.md` | 4 of the 9 gateways |
+| A gateway's graceful stop fails no request | `operations.md` | a count of lost connections in the short runs |
+| Late clock samples do not shift expiry | `guarantees.md` | `expiry-punctual`, with all control nodes paused, and with round trips of 0.8 to 3 s |
+| Nodes recover from a full disk without a restart | `guarantees.md` | the running processes after each such fault |
+
+Still without a check under faults: `expires_at`, quotas, rate limits, the fair share and key rotation. The two scripts have not been tried against a planted defect.
+
+### Method
+
+- The same 21 machines of 2 cores, with round trips of about 3 ms, and 2 checker machines. Cluster settings were as before. Seven gateways had caches of 16 MiB, and two of 256 MiB.
+  On the one whose counters were read, 67% of the gets missed the cache.
+- Two runs of `historycheck -duration 1830s -rate 250 -wide-size-percent 3 -domains 3 -max-reply-time 0` through all gateways. Beside them ran ten of 3 minutes, with
+  the bound on reply time, through 3 gateways that got only partitions from servers and graceful restarts. 1,519 ranges moved, and 1,800 tenants were created and deleted.
+- 162 faults in 4 random schedules (seeds 9301 to 9304), 2 to 6 s apart, with under a minute of recovery between schedules. Crashes and pauses of 15 to 25 s overlapped the next faults.
+
+| kind | faults |
+|---|---|
+| Power loss that drops unsynced writes | a machine, a domain, and 5 times all control and storage machines |
+| Kills and pauses | a machine, a domain, all storage nodes paused; all control nodes killed 7 times, and paused for 12 s 7 times |
+| Partitions | 1, 2 or 3 domains from the rest; three sides; partial; one-way; a gateway from the servers; storage from control nodes |
+| Network | up to 20% loss, duplication, reordering, up to 3 s of delay, 20 Mbit/s |
+| Disks | down to 10 operations per second; full 6 times, 3 of them all disks at once |
+| One domain per schedule | 5 wipes and 5 rollbacks; in the last, two rounds of bit flips, for which 737 log lines report a dropped copy |
+| Clocks | another domain an hour ahead or behind throughout each schedule, and jumping between both |
+
+### Results
+
+| run | seeds | size | result |
+|---|---|--:|---|
+| 30.5 minutes, native | 9200 | 808,323 attempts | passed |
+| 30.5 minutes, Workers KV | 9201 | 764,152 attempts | passed |
+| 3 minutes, ten runs, alternating APIs | 9210 to 9219 | 399,784 attempts | passed; the slowest reply took 9.5 s |
+| Revocations, a quarter by deleting the tenant | | 1,800 | none of 64,800 probes from 5 s on was accepted; the last accepted one was sent after 3.0 s |
+| Bulk puts of 3 keys and gets of 8 | 9220 | 12,222 and 36,877 answered | no wrong value |
+| Two trials of 70 and 230 s, on `8f98390` | 9000 to 9120 | | passed |
+
+The first version of the revocation check was nearly vacuous: it revoked each token within milliseconds, so a gateway that was cut off had never learned it.
+Only 4 probes were accepted after a revocation, all within 0.02 s. With tokens that live for 8 s, 447 were.
+
+The short runs lost no connection during 7 graceful restarts, as far as `net/http` shows: it repeats an idempotent request by itself.
+No node crashed, and every logged error was about a full disk. The longest time without service for a tenant was 12.9 s.
+`missing` counted up to 851 bodies in 8 of 824 samples, each while at least 5 nodes were not up. Each of the 98,894 values left by the long runs had copies in 3 domains.
+
+### Resources
+
+The largest sample of any process: resident MiB / file descriptors / MiB on disk.
+
+| role | minutes 0 to 10 | 10 to 20 | 20 to 30 |
+|---|---|---|---|
+| control | 598 / 141 / 58 | 902 / 147 / 83 | 767 / 141 / 105 |
+| storage | 465 / 71 / 695 | 524 / 90 / 2,448 | 508 / 93 / 2,713 |
+| gateway | 690 / 1,067 / 0 | 657 / 1,399 / 0 | 691 / 413 / 0 |
+
+- The gateway that was never restarted stayed at 348 to 422 MiB from minute 3 on. At the end it had 47 descriptors, 95 goroutines and 23 MiB of live heap.
+- At the end, 13,075 MiB of copies took 14,542 MiB on disk, and no storage node had over 1,281 MiB. The peaks of twice that were transient, and their cause was not examined.
+- One control node grew from 231 to 873 MiB in 10 minutes, mostly in three steps. That is within the 1.3 GiB that `cli.md` gives for these settings, but the steps were not profiled.
+  Another had 165 MiB of live heap at the end. Restarts limited uptime to 11 minutes on control nodes and 13 on storage nodes, so this run does not exclude a slow leak there.
