@@ -162,3 +162,5 @@ from nodes of all roles, and the delete took 26 to 27 ms. So the scenario had be
 
 `DelayNodes` now rejects every node's connections to those addresses with a firewall rule. In 3 of 3 runs no direct connection remained, and the delete took 60 to 76 ms.
 The scenario passed 3 of 3 runs with its limits, timing, workload and seed unchanged. Its 12 failovers stopped gets for 0.54 to 0.66 s and puts for 0.59 to 1.08 s, on a busy machine.
+
+The additions to `test/history` for HEAD and Range requests leave the checks of whole gets as they were, and compare a range with the bytes of its put. The `nft` rule of the delay proxies makes its scenario stricter.

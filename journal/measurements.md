@@ -110,3 +110,217 @@ The followers' return to applying every tick may explain certkv's part; that was
 | etcd mix | 2735, 2167, 2417 | 20338, 14037, 14318 | 215, 216, 201 |
 | certkv put-1k | 6792, 3274, 3220 | 30456, 16575, 14375 | 53, 108, 142 |
 | etcd put-1k | 5008, 2304, 2549 | 36029, 14565, 15530 | 69, 166, 152 |
+
+## Series 5: peers, `b2a5e5d`
+
+Operations per CPU-second by round; each round ran the peers and then certkv. Rounds 4 to 6 were added for the three rows near their targets, after seeing rounds 1 to 3.
+The vCPUs waited for the host 0.4, 155, 30, 34, 34 and 14 s in the peers' runs, and 0.3, 123, 38, 54, 4 and 29 s in certkv's. No errors and no wrong answers.
+certkv's mix follows that wait closely: its two quiet runs gave 14,430 and 14,131, which is 3.8 to 3.9 times etcd's best run.
+
+| row | certkv | peer |
+|---|---|---|
+| mix | 14430, 9516, 11412, 8559, 14131, 10341 | etcd 2396, 3428, 3685, 1425, 2485, 3522 |
+| put-1k | 9779, 7739, 8632, 7028, 9086, 7096 | etcd 4921, 3493, 3919, 3866, 3354, 3462 |
+| put-4m | 32.2, 24.8, 26.6, 31.9, 24.8, 23.6 | SeaweedFS 13.0, 17.1, 17.7, 9.7, 16.0, 16.5 |
+| get-1k | 33426, 25385, 25712 | Garage 4406, 3610, 3821 |
+| get-64k | 14803, 12017, 12851 | etcd 3993, 3984, 4367 |
+| put-64k | 1464, 1134, 1224 | SeaweedFS 316, 512, 420 |
+| get-4m | 412, 437, 403 | SeaweedFS 124, 116, 121 |
+
+## Series 6: `e017f0f` and `b2a5e5d`
+
+Three alternating rounds on a quiet machine, with a new cluster for each workload and round. A leftover directory cost the baseline its second round of `small`.
+The current commit ran its first rate twice. Cells are achieved rate, operations per CPU-second and get p99 in ms; F fails a limit.
+
+| | offered | round 1 | round 2 | round 3 |
+|---|--:|---|---|---|
+| baseline `mixed` | 10,000 | 1631, 9.1 | F 1599, 14.4 | 1663, 6.3 |
+| | 20,000 | F 3008, 33.8 | F 3054, 34.6 | F 3077, 22.5 |
+| | 60,000 | F 34258/s, 5107 | F 31850/s, 4879 | F 38884/s, 5836 |
+| current `mixed` | 30,000 | 5815, 4.7; 6349, 4.0 | 6184, 4.0; 6358, 4.4 | 6313, 3.9; 5931, 4.3 |
+| | 40,000 | 7391, 4.5 | 7365, 4.8 | 6642, 6.1 |
+| | 50,000 | 7938, 9.0 | 7889, 8.1 | 7698, 7.8 |
+| | 100,000 | F 76236/s, 10141 | F 66883/s, 9041 | F 74218/s, 9863 |
+| baseline `small` | 15,000 | 2427, 7.9 | | 2480, 6.9 |
+| | 30,000 | 4899, 8.8 | | 4944, 6.9 |
+| | 100,000 | F 65214/s, 9744 | | F 67440/s, 10180 |
+| current `small` | 60,000 | 10697, 6.3; 11342, 5.6 | 11789, 4.9; 11540, 5.3 | 10428, 6.5; 9919, 9.9 |
+| | 90,000 | F 13573, 26.8 | F 13792, 18.9 | F 12425, 199 |
+| | 110,000 | F 16383, 20.9 | F 15609, 38.4 | F 88922/s, 12804 |
+| | 200,000 | F 132924/s, 18372 | F 127485/s, 17351 | F 105216/s, 14914 |
+
+The baseline too did better than in series 2 (`small` passed at 30,000/s, and `mixed` at 10,000/s), so a part of the rise of `mixed` from 21,000/s to 50,000/s is the machine.
+
+Floods in the same rounds, as the other tenants' get p99 / put p99 / get p99 of the median second, in ms:
+
+| | round 1 | round 2 | round 3 |
+|---|---|---|---|
+| none | 2.0 / 20.5 / 2.0 | 1.7 / 19.8 / 1.7 | 1.9 / 20.7 / 1.9 |
+| small | 5.9 / 30.0 / 4.8 | 2.6 / 27.3 / 2.6 | 3.4 / 28.4 / 3.4 |
+| 25 MiB gets | 95.7 / 106 / 5.8 | 24.8 / 48.6 / 5.4 | 5.3 / 23.9 / 4.2 |
+| 25 MiB puts | 4.4 / 39.7 / 4.0 | 3.3 / 44.8 / 3.5 | 3.4 / 55.0 / 3.2 |
+
+Beside 25 MiB gets, single stalls decide the p99. The guess, not tested, is the first fetches of those values, with their page faults and a garbage collection.
+
+## Series 7: other scenarios, `b2a5e5d`, on a second machine
+
+This machine had stalls of about 8 ms even at 7,500/s, for `2840615` as well, so its floods are not used. Other work ran on it until 12:18.
+The last cluster of `large` shared its cores with another cluster.
+
+```
+== floods 12:12:50
+no-flood get_p99=8.6 (1.0x) put_p99=26.6 (1.0x) median_second=8.4 lag=0.4
+small get_p99=6.6 (0.8x) put_p99=34.6 (1.3x) median_second=5.2 lag=1.3 flood=34816/s
+25m-get get_p99=61.4 (7.1x) put_p99=77.3 (2.9x) median_second=42.5 lag=0.9 flood=14/s
+25m-put get_p99=6.7 (0.8x) put_p99=54.3 (2.0x) median_second=6.3 lag=1.5 flood=1/s
+== control-faults 12:13:44
+killed control-0 28000/s errors=0 led=510/522 other=31/59 other=44/43
+killed control-1 28000/s errors=0 other=40/80 led=522/558 other=47/59
+killed control-2 28000/s errors=0 other=53/69 other=59/96 led=495/586
+== storage-faults 12:14:30
+no-fault 28000/s errors=0 get_p99/p99.9/max=62.7/126.5/154.6 put_p99=70 hit=97% lag=23.6
+slow 28000/s errors=0 get_p99/p99.9/max=5.8/10.9/16.9 put_p99=32 hit=96% lag=0.7
+paused 28000/s errors=0 get_p99/p99.9/max=4.7/9.7/12.9 put_p99=30 hit=97% lag=0.5
+no-fault 28000/s errors=0 get_p99/p99.9/max=8.1/12.4/15.4 put_p99=33 hit=96% lag=1.4
+killed 28000/s errors=0 get_p99/p99.9/max=10.5/15.2/23.2 put_p99=46 hit=95% lag=2.9
+== overload 12:15:34
+saturation 200000 fail(7) 74942/s 12074/cpu-s p99=15007.7/15007.7/15007.7 lag=3211.3 cpu=46/18/18 rss=1.4/1.0/0.7 hit=98% not_sent=442685
+overload 80000 fail(7) 80835/s 12244/cpu-s p99=15007.7/15007.7/15007.7 lag=26.2 cpu=47/16/18 rss=1.6/1.3/0.8 hit=96% status_503=10945 useful=202% get_p50=49 refusal_p50=88.1 refusal_p99=205.8
+overload 149883 fail(7) 67638/s 10298/cpu-s p99=15007.7/15007.7/15007.7 lag=3424.3 cpu=58/16/23 rss=1.6/1.4/0.9 hit=93% not_sent=362791 status_503=112148 useful=90% get_p50=15008 refusal_p50=110.6 refusal_p99=284.7
+== peak 12:16:10
+peak 160000 fail(5) 149528/s 11965/cpu-s p99=380.9/407.6/374.8 lag=354.3 cpu=47/21/16 rss=1.2/2.2/0.4 hit=69%
+peak 240000 fail(5) 152080/s 12820/cpu-s p99=15007.7/15007.7/15007.7 lag=2162.7 cpu=42/22/14 rss=1.3/2.8/0.4 hit=80% not_sent=280403
+peak 320000 fail(5) 153756/s 12582/cpu-s p99=15007.7/15007.7/15007.7 lag=3031.0 cpu=44/20/15 rss=1.4/3.0/0.4 hit=86% not_sent=654516
+hot-key 201000 fail(2) 206960/s 19330/cpu-s p99=71.7/92.2/0.0 lag=63.5 cpu=36/7/9 rss=1.5/3.2/0.4 hit=93%
+hot-key 201000 fail(get_small) 201185/s 19596/cpu-s p99=14.0/36.6/0.0 lag=3.1 cpu=35/7/9 rss=1.5/3.2/0.4 hit=94%
+hot-key 201000 PASS 200823/s 23270/cpu-s p99=4.7/23.0/0.0 lag=1.2 cpu=30/6/6 rss=1.5/3.2/0.4 hit=97%
+== index-group 12:17:05
+one-group 30000 PASS 30103/s 6889/cpu-s p99=0.0/33.5/0.0 lag=0.6 cpu=62/35/48 rss=0.5/1.0/0.3 hit=0%
+one-group 50000 fail(put_small) 50130/s 6910/cpu-s p99=0.0/85.5/0.0 lag=0.8 cpu=53/50/42 rss=0.9/1.7/0.4 hit=0%
+one-group 80000 fail(put_small) 82592/s 7905/cpu-s p99=0.0/233.5/0.0 lag=176.1 cpu=52/43/31 rss=1.4/2.3/0.7 hit=0%
+== operations 12:17:26
+put 117us 29884/s
+get 40us 63750/s
+head 33us 72378/s
+range 32us 72961/s
+list-100 250us 12300/s
+list-1000 1000us 3890/s
+put-if-match 157us 25698/s
+put-if-absent 220us 21607/s
+put-duplicate 179us 23336/s
+put-ttl 229us 20780/s
+delete 123us 30395/s
+== floods 12:18:03
+no-flood get_p99=11.0 (1.0x) put_p99=30.7 (1.0x) median_second=11.0 lag=2.0
+small get_p99=11.8 (1.1x) put_p99=37.6 (1.2x) median_second=11.3 lag=2.3 flood=34851/s
+25m-get get_p99=130.6 (11.9x) put_p99=161.8 (5.3x) median_second=9.2 lag=2.9 flood=14/s
+25m-put get_p99=7.3 (0.7x) put_p99=53.5 (1.7x) median_second=7.4 lag=0.9 flood=1/s
+== storage-faults 12:18:55
+no-fault 28000/s errors=0 get_p99/p99.9/max=8.7/13.8/17.9 put_p99=33 hit=97% lag=1.2
+slow 28000/s errors=0 get_p99/p99.9/max=8.5/12.6/20.6 put_p99=36 hit=97% lag=1.2
+paused 28000/s errors=0 get_p99/p99.9/max=7.6/12.4/20.6 put_p99=33 hit=97% lag=0.6
+no-fault 28000/s errors=0 get_p99/p99.9/max=5.1/10.2/14.3 put_p99=31 hit=96% lag=0.4
+killed 28000/s errors=0 get_p99/p99.9/max=4.4/8.0/14.1 put_p99=30 hit=96% lag=0.4
+== peak 12:20:00
+peak 160000 fail(2) 160270/s 11337/cpu-s p99=20.2/39.9/15.3 lag=1.1 cpu=51/21/17 rss=1.3/2.3/0.4 hit=70%
+peak 240000 fail(2) 240257/s 16130/cpu-s p99=23.6/48.1/21.4 lag=1.9 cpu=37/15/10 rss=1.4/2.9/0.4 hit=82%
+peak 320000 fail(5) 302244/s 18855/cpu-s p99=294.9/321.5/292.9 lag=280.6 cpu=32/13/8 rss=1.5/3.7/0.4 hit=88%
+hot-key 201000 fail(2) 221492/s 25976/cpu-s p99=124.4/133.1/0.0 lag=120.3 cpu=28/5/5 rss=1.5/3.8/0.4 hit=97%
+hot-key 201000 PASS 201129/s 27742/cpu-s p99=9.7/25.5/0.0 lag=0.8 cpu=26/5/5 rss=1.6/3.9/0.4 hit=98%
+hot-key 201000 fail(get_small) 201134/s 24529/cpu-s p99=10.8/25.2/0.0 lag=1.0 cpu=29/6/6 rss=1.6/4.0/0.4 hit=97%
+== floods 12:20:46
+no-flood get_p99=5.0 (1.0x) put_p99=20.7 (1.0x) median_second=1.3 lag=0.3
+small get_p99=8.2 (1.6x) put_p99=31.2 (1.5x) median_second=7.8 lag=0.3 flood=34826/s
+25m-get get_p99=52.5 (10.5x) put_p99=56.8 (2.7x) median_second=7.1 lag=0.3 flood=14/s
+25m-put get_p99=3.6 (0.7x) put_p99=39.4 (1.9x) median_second=3.6 lag=0.3 flood=1/s
+== storage-faults 12:21:36
+no-fault 28000/s errors=0 get_p99/p99.9/max=7.8/31.6/42.8 put_p99=31 hit=97% lag=0.5
+slow 28000/s errors=0 get_p99/p99.9/max=5.7/10.2/13.0 put_p99=30 hit=96% lag=0.4
+paused 28000/s errors=0 get_p99/p99.9/max=10.2/45.6/72.2 put_p99=35 hit=97% lag=0.6
+no-fault 28000/s errors=0 get_p99/p99.9/max=6.4/10.2/16.0 put_p99=30 hit=96% lag=0.4
+killed 28000/s errors=0 get_p99/p99.9/max=4.7/9.0/18.9 put_p99=29 hit=95% lag=0.4
+== control-faults 12:22:39
+killed control-0 28000/s errors=0 led=507/580 other=25/68 other=22/53
+killed control-1 28000/s errors=0 other=37/62 led=525/544 other=27/45
+killed control-2 28000/s errors=0 other=28/64 other=22/47 led=552/594
+== other-floods 12:23:24
+no-flood get_p99=6.9 (1.0x) put_p99=23.2 (1.0x) median_second=6.8 lag=0.3
+1k-get get_p99=6.6 (1.0x) put_p99=20.4 (0.9x) median_second=6.6 lag=0.3 flood=60000/s
+1k-put get_p99=4.6 (0.7x) put_p99=27.5 (1.2x) median_second=4.4 lag=0.3 flood=4616/s
+1m-get get_p99=1.2 (0.2x) put_p99=19.1 (0.8x) median_second=1.3 lag=0.3 flood=1875/s
+256k-put get_p99=1.9 (0.3x) put_p99=20.5 (0.9x) median_second=1.9 lag=0.3 flood=234/s
+list get_p99=1.2 (0.2x) put_p99=19.6 (0.8x) median_second=1.2 lag=0.3 flood=240/s
+== https 12:24:25
+http-get 60000 PASS 60202/s 33695/cpu-s p99=2.9/0.0/0.0 lag=0.4 cpu=23/6/0 rss=0.3/0.6/0.2 hit=100%
+http-get 300000 fail(get_small) 267538/s 55315/cpu-s p99=397.3/0.0/0.0 lag=393.2 cpu=16/2/0 rss=0.3/0.7/0.2 hit=100%
+http-put 20000 PASS 20001/s 8475/cpu-s p99=0.0/34.0/0.0 lag=0.4 cpu=36/49/33 rss=0.4/1.1/0.3 hit=0%
+https-get 60000 PASS 59980/s 21345/cpu-s p99=6.8/0.0/0.0 lag=0.5 cpu=33/6/8 rss=0.3/1.2/0.3 hit=90%
+https-get 300000 fail(get_small) 235011/s 45781/cpu-s p99=15007.7/0.0/0.0 lag=1351.7 cpu=19/2/1 rss=0.4/1.3/0.3 hit=99% not_sent=108187
+https-put 20000 PASS 20056/s 5440/cpu-s p99=0.0/45.1/0.0 lag=0.4 cpu=54/85/45 rss=0.4/1.7/0.3 hit=0%
+== large 12:24:58
+large 4000 fail(delete) 4009/s 1243/cpu-s p99=5.6/29.7/7.1 lag=0.3 cpu=445/233/127 rss=1.5/0.5/2.0 hit=99%
+large 8000 fail(get_absent) 8049/s 2093/cpu-s p99=9.9/30.2/7.4 lag=0.3 cpu=253/133/92 rss=1.7/0.6/2.0 hit=98%
+large 12000 PASS 12039/s 2617/cpu-s p99=4.2/24.4/3.7 lag=0.3 cpu=198/96/89 rss=1.8/0.6/2.1 hit=98%
+large 16000 fail(get_absent) 16089/s 3591/cpu-s p99=9.6/46.8/8.8 lag=0.4 cpu=142/48/88 rss=1.9/0.6/2.2 hit=98%
+large 24000 fail(5) 23992/s 4455/cpu-s p99=34.6/74.8/36.1 lag=4.3 cpu=112/41/71 rss=1.8/0.7/2.3 hit=97%
+large share_delays=0
+== peak 12:54:12
+peak 160000 fail(2) 160180/s 11077/cpu-s p99=20.6/41.0/16.9 lag=1.3 cpu=51/22/17 rss=1.3/2.4/0.4 hit=70%
+peak 240000 fail(2) 240325/s 15410/cpu-s p99=21.4/47.1/16.6 lag=2.5 cpu=39/15/11 rss=1.4/2.8/0.4 hit=83%
+peak 320000 fail(5) 303210/s 18588/cpu-s p99=321.5/344.1/319.5 lag=311.3 cpu=32/14/8 rss=1.5/3.8/0.4 hit=88%
+hot-key 201000 fail(2) 221543/s 21986/cpu-s p99=183.3/198.7/0.0 lag=179.2 cpu=32/6/7 rss=1.5/4.0/0.4 hit=96%
+hot-key 201000 PASS 201179/s 22328/cpu-s p99=6.8/24.8/0.0 lag=1.7 cpu=32/6/7 rss=1.6/4.0/0.4 hit=97%
+hot-key 201000 PASS 200740/s 22674/cpu-s p99=6.8/23.0/0.0 lag=1.1 cpu=32/6/6 rss=1.6/4.0/0.4 hit=97%
+== index-group 12:54:59
+one-group 30000 PASS 30108/s 6086/cpu-s p99=0.0/35.3/0.0 lag=0.7 cpu=64/43/57 rss=0.5/1.0/0.3 hit=0%
+one-group 50000 fail(put_small) 49648/s 6794/cpu-s p99=0.0/82.9/0.0 lag=0.9 cpu=55/49/44 rss=0.9/1.8/0.4 hit=0%
+one-group 80000 fail(put_small) 78799/s 7392/cpu-s p99=0.0/299.0/0.0 lag=240.6 cpu=57/47/32 rss=1.3/2.2/0.7 hit=0%
+== index-group 12:55:19
+one-group 30000 PASS 30108/s 6037/cpu-s p99=0.0/36.9/0.0 lag=0.7 cpu=65/43/58 rss=0.5/1.0/0.3 hit=0%
+one-group 50000 fail(put_small) 50081/s 6456/cpu-s p99=0.0/74.8/0.0 lag=0.8 cpu=55/56/44 rss=0.9/1.8/0.4 hit=0%
+one-group 80000 fail(put_small) 79538/s 7420/cpu-s p99=0.0/258.0/0.0 lag=197.6 cpu=56/47/32 rss=1.4/2.3/0.7 hit=0%
+== ten 12:55:40
+3m 60000 PASS 60116/s 11200/cpu-s p99=9.4/31.5/8.3 lag=0.5 cpu=44/28/17 rss=1.4/5.8/0.8 hit=71%
+3m 75000 fail(2) 74739/s 13866/cpu-s p99=11.8/32.8/11.0 lag=0.6 cpu=38/21/14 rss=1.4/5.8/0.8 hit=76%
+300k 60000 fail(4) 60116/s 15142/cpu-s p99=49.7/74.8/48.4 lag=32.4 cpu=35/24/7 rss=0.5/1.9/0.3 hit=100%
+300k 110000 fail(2) 109778/s 20577/cpu-s p99=18.4/40.4/15.8 lag=0.9 cpu=28/17/4 rss=0.5/2.3/0.3 hit=100%
+300k 130000 fail(2) 130443/s 22231/cpu-s p99=17.4/39.7/15.4 lag=1.8 cpu=27/14/4 rss=0.5/2.6/0.4 hit=100%
+3m 60000 PASS 59967/s 10938/cpu-s p99=8.1/30.8/8.1 lag=0.8 cpu=43/31/17 rss=1.4/5.9/0.8 hit=78%
+3m 75000 PASS 74907/s 12433/cpu-s p99=9.6/32.4/7.6 lag=0.9 cpu=39/27/14 rss=1.4/5.9/0.8 hit=79%
+300k 60000 PASS 59955/s 14543/cpu-s p99=6.4/30.2/6.2 lag=0.8 cpu=36/25/8 rss=0.5/2.7/0.3 hit=100%
+300k 110000 fail(2) 110290/s 19307/cpu-s p99=18.7/45.1/19.8 lag=1.9 cpu=29/18/5 rss=0.5/3.0/0.3 hit=100%
+300k 130000 fail(2) 130109/s 21087/cpu-s p99=22.4/45.3/22.3 lag=6.7 cpu=27/16/4 rss=0.6/3.4/0.4 hit=100%
+3m 60000 PASS 60209/s 11629/cpu-s p99=7.1/29.8/5.4 lag=0.7 cpu=45/24/17 rss=1.4/6.0/0.8 hit=80%
+3m 75000 PASS 75153/s 13173/cpu-s p99=9.6/32.6/8.5 lag=1.0 cpu=40/21/15 rss=1.4/6.0/0.8 hit=81%
+300k 60000 fail(2) 59793/s 15411/cpu-s p99=10.9/33.3/11.7 lag=0.9 cpu=34/25/7 rss=0.6/3.7/0.4 hit=100%
+300k 110000 fail(2) 109642/s 20503/cpu-s p99=20.6/42.0/17.4 lag=4.9 cpu=28/16/4 rss=0.6/3.9/0.4 hit=100%
+300k 130000 fail(2) 130142/s 21326/cpu-s p99=24.8/49.4/22.4 lag=8.3 cpu=27/16/4 rss=0.6/4.2/0.4 hit=100%
+== uniform 13:00:11
+uniform-1024 120000 fail(get_small) 117485/s 17315/cpu-s p99=116.7/0.0/0.0 lag=107.0 cpu=43/4/11 rss=0.4/2.1/0.4 hit=15%
+uniform-65536 40000 fail(get_small) 34054/s 4582/cpu-s p99=15007.7/0.0/0.0 lag=1044.5 cpu=120/7/91 rss=0.5/2.1/1.0 hit=8% not_sent=1889
+uniform-4194304 1500 fail(2) 767/s 112/cpu-s p99=15007.7/0.0/0.0 lag=3145.7 cpu=4839/332/3770 rss=0.5/2.1/1.5 hit=1% not_sent=3142
+```
+
+One index group at 50,000 puts/s and the peak at 160,000/s had met their limits in series 3, so this looked like a regression. It is not:
+`2840615` (old) misses them on this machine too, and so does `b2a5e5d` with the earlier heap headroom of 50% (h50).
+
+```
+== index-group old
+one-group 50000 fail(put_small) 50367/s 5576/cpu-s p99=0.0/106.5/0.0 lag=1.2 cpu=91/48/40
+== index-group h50
+one-group 50000 fail(put_small) 50238/s 7144/cpu-s p99=0.0/67.6/0.0 lag=1.0 cpu=52/48/41
+== peak old
+peak 160000 fail(2) 160200/s 12199/cpu-s p99=20.2/41.7/15.3 lag=0.8 cpu=49/18/15
+peak 240000 fail(2) 240246/s 16338/cpu-s p99=20.0/44.3/17.7 lag=1.1 cpu=37/14/10
+== peak h50
+peak 160000 fail(2) 160187/s 13013/cpu-s p99=12.6/34.6/11.5 lag=0.8 cpu=45/17/14
+peak 240000 fail(2) 240304/s 16872/cpu-s p99=13.8/37.1/12.2 lag=0.8 cpu=36/14/10
+== index-group old
+one-group 50000 fail(put_small) 50071/s 5294/cpu-s p99=0.0/153.6/0.0 lag=52.0 cpu=97/49/43
+== index-group final
+one-group 50000 fail(put_small) 49929/s 6959/cpu-s p99=0.0/73.2/0.0 lag=1.1 cpu=52/51/41
+== index-group old
+one-group 50000 fail(put_small) 49894/s 5117/cpu-s p99=0.0/103.4/0.0 lag=1.1 cpu=99/51/45
+```
+
+The smaller headroom did have the better p99 at the peak, in this one run. It was raised for reference scans of a large index, and was not compared further.
