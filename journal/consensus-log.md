@@ -37,3 +37,10 @@ appeared under its old name with a new header.
 - The compaction scheduler without its 100 ms ticker is meant for tests. The ticker matters only when the concurrency limit changes, so the limit is constant.
 - With the index machine on 5 replicas, `L0CompactionThreshold` 12 in place of 4 lowered CPU per put from 99 to 91 µs for overwrites and from 91 to 77 µs for
   inserts. One `write` per 4 KiB block was 7.5% of all CPU, so tables go through a 256 KiB buffer. Snappy stays: no compression costs 50% more disk.
+
+## Spare files leaked after I/O errors
+
+`TestCrashOrErrorAtAnyOperation` failed once, on its bound of the file count. Its errors vary between runs despite its seed, probably because the crash images draw from the same generator in map order.
+The log forgot a spare when starting a file from it failed, or when the directory sync after its renaming failed. The file stayed on disk until the next start. No frame was at risk.
+With one operation in ten failing, 2,000 appends left 352 spares; now at most 5 remain (`TestErrorsLeakNoSpareFiles`).
+The fix followed the soak of `b2a5e5d`, which was not repeated. It changes only what happens after an I/O error.

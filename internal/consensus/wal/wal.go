@@ -38,6 +38,8 @@ type Log struct {
 	options   Options
 	sequences []uint64 // of the log files, ascending
 	spares    []uint64
+	// unsyncedSpares may return under their old names after a crash, so they must not be written yet.
+	unsyncedSpares []uint64
 
 	file        vfs.File // nil after Open and after an error: the next append starts a new file
 	salt        uint64
@@ -174,7 +176,8 @@ func (l *Log) startFile() error {
 	header := fileHeader{hashOwner(l.options.Owner), l.LastSequence() + 1, byteOrder.Uint64(salt[:]), uint64(l.end)}
 	sparePath := l.getPath(spareNameFormat, 0)
 	if len(l.spares) > 0 {
-		sparePath, l.spares = l.getPath(spareNameFormat, l.spares[0]), l.spares[1:]
+		// The spare stays listed until it is published. After an error, another one is tried first.
+		sparePath, l.spares = l.getPath(spareNameFormat, l.spares[0]), append(l.spares[1:], l.spares[0])
 	}
 	file, err := l.options.FS.OpenReadWrite(sparePath, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -184,7 +187,7 @@ func (l *Log) startFile() error {
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
-	l.sequences = append(l.sequences, header.sequence)
+	l.sequences, l.spares = append(l.sequences, header.sequence), l.spares[:max(len(l.spares)-1, 0)]
 	l.file, l.salt, l.end, l.writtenSize = file, header.salt, fileHeaderBytes, size
 	return nil
 }
@@ -217,7 +220,7 @@ func (l *Log) FileCount() int { return len(l.sequences) }
 // TruncateBefore recycles or deletes the files numbered below sequence, except the last file.
 func (l *Log) TruncateBefore(sequence uint64) error {
 	for len(l.sequences) > 1 && l.sequences[0] < sequence {
-		oldest, isRecycled := l.sequences[0], len(l.spares) < maxSpareFiles
+		oldest, isRecycled := l.sequences[0], len(l.spares)+len(l.unsyncedSpares) < maxSpareFiles
 		var err error
 		if isRecycled {
 			err = l.options.FS.Rename(l.getPath(logNameFormat, oldest), l.getPath(spareNameFormat, oldest))
@@ -228,14 +231,15 @@ func (l *Log) TruncateBefore(sequence uint64) error {
 			return err
 		}
 		l.sequences = l.sequences[1:]
+		if isRecycled {
+			l.unsyncedSpares = append(l.unsyncedSpares, oldest)
+		}
 		// One sync per file, so that a crash leaves neither a gap in the sequence nor an overwritten
 		// spare under its old name.
 		if err := SyncDirectory(l.options.FS, l.options.Directory); err != nil {
 			return err
 		}
-		if isRecycled {
-			l.spares = append(l.spares, oldest)
-		}
+		l.spares, l.unsyncedSpares = append(l.spares, l.unsyncedSpares...), nil
 	}
 	return nil
 }

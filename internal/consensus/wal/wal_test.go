@@ -181,3 +181,24 @@ func FuzzOpen(f *testing.F) {
 		}
 	})
 }
+
+func TestErrorsLeakNoSpareFiles(t *testing.T) {
+	t.Parallel()
+	random, disk, isFailing := rand.New(rand.NewPCG(3, 4)), vfs.NewMem(), false
+	log, _, err := openLog(makeOptions(errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
+		if isFailing && random.IntN(10) == 0 {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})), 200))
+	require.NoError(t, err)
+	isFailing = true
+	for i := range 2000 {
+		_ = log.Append([]byte(makePayload(i, 100)))
+		_ = log.TruncateBefore(log.LastSequence())
+	}
+	names, err := disk.List("/")
+	require.NoError(t, err)
+	require.Greater(t, log.LastSequence(), uint64(100))
+	require.LessOrEqual(t, len(parseNames(names, spareNameFormat)), maxSpareFiles+1, "the spare with number 0 is not counted")
+}
