@@ -58,3 +58,4 @@ Two throwaway checks found nothing either:
 
 A value above 32 KiB waits for bandwidth and memory before it is read, for up to 9 s in all, and that still extends its deadline. If the whole value fits into the
 socket buffers, its client can wait longer than 10 s after sending it. Counting that wait would leave a large upload no time to commit. This was reasoned, not reproduced.
+It was [fixed later](tenant-isolation.md#waits-and-the-response-time).

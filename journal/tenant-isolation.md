@@ -113,3 +113,9 @@ for one group's election would then fill it, and get the other groups' keys refu
 | stopped for 90 of every 100 ms | 3.5 / 5.3 / 8.1 |
 | paused | 3.7 / 5.1 / 10.0 |
 | killed | 4.3 / 7.5 / 11.9 |
+
+## Waits and the response time
+
+A value above 32 KiB waited up to 4.5 s for its share and 4.5 s for memory, and then got a new deadline of 9 s. A value that fits into the socket buffers has arrived by then,
+so its answer could take 18 s. Both waits now count, and each may take half of the remaining time, which leaves a put at least 2.25 s. The price is that a put which has waited
+outlasts a shorter fault. Counting only values that have arrived whole was not built: the gateway cannot see the client's buffer.

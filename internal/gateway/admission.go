@@ -21,7 +21,6 @@ const (
 	guaranteedTenantRequests = 32
 	// maxRequests bounds the memory of smaller values.
 	maxUnreservedBytes = 32 << 10
-	maxMemoryWait      = 5 * time.Second
 	minMemoryBudget    = 2 * body.MaxSize
 )
 

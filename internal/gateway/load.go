@@ -49,7 +49,7 @@ func (o *Operation) loadBody(head *wire.Head) ([]byte, error) {
 		return loaded.data, loaded.err
 	}
 	defer close(loaded.ready)
-	loaded.reservation, loaded.err = g.admission.reserveMemory(o.tenant.ID, int(head.Size), o.deadline)
+	loaded.reservation, loaded.err = o.waitForMemory(int(head.Size))
 	if loaded.err == nil && !isCached {
 		data, loaded.err = g.fetchBody(head, o.deadline)
 		loaded.pooled = data

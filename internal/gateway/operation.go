@@ -21,7 +21,7 @@ type Operation struct {
 	tenant   clustermap.Account
 	counted  *tenantAdmission // in which the request is counted, or nil
 	deadline time.Time
-	// remainingTime is what authentication and admission have left of answerTimeout.
+	// remainingTime is what authentication and the waits for shares and memory have left of answerTimeout.
 	remainingTime time.Duration
 
 	lookup lookup
@@ -49,6 +49,13 @@ func (g *Gateway) Begin(tenant clustermap.Account, now time.Time) (*Operation, e
 
 // restartDeadline follows the reading of a request's body, which does not count against answerTimeout.
 func (o *Operation) restartDeadline() { o.deadline = time.Now().Add(o.remainingTime) }
+
+// countWait keeps restartDeadline from returning the time since start. A request may have arrived whole,
+// in the socket's buffer, before its body is read.
+func (o *Operation) countWait(start time.Time) { o.remainingTime -= time.Since(start) }
+
+// getMaxWait returns the longest wait for a share or for memory, which leaves as much time for the work.
+func (o *Operation) getMaxWait(now time.Time) time.Duration { return max(o.deadline.Sub(now)/2, 0) }
 
 // Close releases the operation's memory and its admission.
 func (o *Operation) Close() {

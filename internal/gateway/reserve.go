@@ -15,8 +15,14 @@ func (o *Operation) GetMaxReservation() int { return int(o.gateway.admission.bud
 // what the operation holds: operations that waited while they held memory could deadlock.
 func (o *Operation) ReserveMemory(size int) (err error) {
 	o.resetUpload()
-	o.upload.reservation, err = o.gateway.admission.reserveMemory(o.tenant.ID, min(size, o.GetMaxReservation()), o.deadline)
+	o.upload.reservation, err = o.waitForMemory(min(size, o.GetMaxReservation()))
 	return err
+}
+
+func (o *Operation) waitForMemory(size int) (reservation, error) {
+	now := time.Now()
+	defer o.countWait(now)
+	return o.gateway.admission.reserveMemory(o.tenant.ID, size, now.Add(o.getMaxWait(now)))
 }
 
 // ResizeReservation changes the size of what ReserveMemory reserved. It fails instead of waiting.
@@ -58,7 +64,7 @@ func (a *admission) reserveMemory(tenantID uint64, size int, deadline time.Time)
 	}
 	pools := []*semaphore.Weighted{a.getTenant(tenantID).memory, a.memory}
 	for index, pool := range pools {
-		if !pool.TryAcquire(int64(size)) && !acquireWithin(pool, int64(size), min(maxMemoryWait, time.Until(deadline))) {
+		if !pool.TryAcquire(int64(size)) && !acquireBefore(pool, int64(size), deadline) {
 			reservation{pools[:index], int64(size)}.release()
 			return reservation{}, Errorf(http.StatusServiceUnavailable, "overloaded", "the gateway has no memory for a value of %d bytes", size)
 		}
@@ -66,8 +72,8 @@ func (a *admission) reserveMemory(tenantID uint64, size int, deadline time.Time)
 	return reservation{pools, int64(size)}, nil
 }
 
-func acquireWithin(pool *semaphore.Weighted, size int64, timeout time.Duration) bool {
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+func acquireBefore(pool *semaphore.Weighted, size int64, deadline time.Time) bool {
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
 	return pool.Acquire(ctx, size) == nil
 }

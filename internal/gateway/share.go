@@ -22,11 +22,7 @@ func (g *Gateway) ReserveRequest(tenantID uint64, cost Cost, now time.Time) (del
 }
 
 // WaitForRequestShare charges a request that ReserveRequest has not charged, and waits until it may start.
-func (o *Operation) WaitForRequestShare(cost Cost) error {
-	err := o.waitForShare(requestWork, cost)
-	o.remainingTime = time.Until(o.deadline)
-	return err
-}
+func (o *Operation) WaitForRequestShare(cost Cost) error { return o.waitForShare(requestWork, cost) }
 
 // waitForBandwidth charges the transfer of a value, and waits until it may start.
 func (o *Operation) waitForBandwidth(size int, weight transferWeight) error {
@@ -37,10 +33,12 @@ func (o *Operation) waitForBandwidth(size int, weight transferWeight) error {
 }
 
 func (o *Operation) waitForShare(class workClass, cost Cost) error {
-	reserved, err := o.reserveShare(class, cost, time.Now())
+	now := time.Now()
+	reserved, err := o.reserveShare(class, cost, now)
 	if reserved.start > 0 {
 		o.announceWait()
 		time.Sleep(reserved.start)
+		o.countWait(now)
 	}
 	return err
 }
@@ -57,10 +55,10 @@ func (o *Operation) reserveBatch(cost Cost, itemCount int) (waitForItem func(ind
 	}, err
 }
 
-// reserveShare returns a schedule that leaves the operation at least half of its remaining time. It delays a
+// reserveShare returns a schedule that ends within getMaxWait. It delays a
 // refusal by as much, because a client that retried at once would cost more than the work that it is refused.
 func (o *Operation) reserveShare(class workClass, cost Cost, now time.Time) (schedule, error) {
-	maxDelay := max(o.deadline.Sub(now)/2, 0)
+	maxDelay := o.getMaxWait(now)
 	reserved := o.gateway.admission.fairShares.reserve(o.tenant.ID, class, cost, now, maxDelay)
 	if reserved.start > 0 {
 		o.gateway.metrics.shareDelays.Inc()

@@ -71,13 +71,13 @@ func TestIdleTenantsAreForgotten(t *testing.T) {
 	require.Len(t, shares.busyUntil, 1)
 }
 
-// setBacklog keeps the shares contended, and gives the operation's tenant sized work for the next backlog.
-func setBacklog(operation *Operation, backlog time.Duration) {
+// setBacklog keeps the shares contended, and gives the operation's tenant work of class for the next backlog.
+func setBacklog(operation *Operation, class workClass, backlog time.Duration) {
 	shares := operation.gateway.admission.fairShares
 	shares.lastTenantID, shares.contendedUntil = operation.tenant.ID, time.Hour
-	shares.busyUntil[operation.tenant.ID] = [workClassCount]time.Duration{
-		sizedWork: time.Since(shares.origin) + time.Duration(burstCosts[sizedWork])*shares.costTime + backlog,
-	}
+	var ends [workClassCount]time.Duration
+	ends[class] = time.Since(shares.origin) + time.Duration(burstCosts[class])*shares.costTime + backlog
+	shares.busyUntil[operation.tenant.ID] = ends
 }
 
 func TestEveryKindOfSizedWorkIsLimited(t *testing.T) {
@@ -100,7 +100,7 @@ func TestEveryKindOfSizedWorkIsLimited(t *testing.T) {
 				c.onLookup = func(uint32, *wire.LookupRequest) (*wire.Head, error) { return newHead(1, string(value)), nil }
 			})
 			operation := c.beginOperation(t)
-			setBacklog(operation, time.Hour)
+			setBacklog(operation, sizedWork, time.Hour)
 			start := time.Now()
 			require.ErrorContains(t, run(operation), "over its share")
 			require.Greater(t, time.Since(start), answerTimeout/4, "the refusal was not delayed")
@@ -115,7 +115,7 @@ func TestBatchIsSpreadOverItsReservedTime(t *testing.T) {
 	const duration, itemCount = 100 * time.Millisecond, 10
 	operation := startFakeCluster(t, func(*fakeCluster) {}).beginOperation(t)
 	start := time.Now()
-	setBacklog(operation, 0)
+	setBacklog(operation, sizedWork, 0)
 	waitForItem, err := operation.reserveBatch(Cost(duration/operation.gateway.admission.fairShares.costTime), itemCount)
 	require.NoError(t, err)
 	waitForItem(itemCount - 1)
@@ -124,7 +124,7 @@ func TestBatchIsSpreadOverItsReservedTime(t *testing.T) {
 
 func TestLargestBatchLeavesTimeToFinish(t *testing.T) {
 	operation := startFakeCluster(t, func(*fakeCluster) {}).beginOperation(t)
-	setBacklog(operation, 0)
+	setBacklog(operation, sizedWork, 0)
 	reserved, err := operation.reserveShare(sizedWork, 1e9, time.Now())
 	require.NoError(t, err)
 	require.LessOrEqual(t, reserved.end, answerTimeout/2)

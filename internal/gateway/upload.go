@@ -75,7 +75,7 @@ func (o *Operation) resetUpload() {
 }
 
 // ReadValue reads and hashes a value of size bytes, or up to the end of source if size is negative.
-// The time that this takes extends the operation's deadline.
+// The time of the reading extends the operation's deadline; the waits for bandwidth and memory do not.
 func (o *Operation) ReadValue(source io.Reader, size int) (*Upload, error) {
 	if err := ValidateValueSize(size); err != nil {
 		return nil, err
@@ -114,7 +114,7 @@ func (o *Operation) finishUnknownSize() (*Upload, error) {
 }
 
 func (o *Operation) readInto(upload *Upload, source io.Reader, size int) (err error) {
-	if upload.reservation, err = o.gateway.admission.reserveMemory(o.tenant.ID, size, o.deadline); err != nil {
+	if upload.reservation, err = o.waitForMemory(size); err != nil {
 		return err
 	}
 	data := make([]byte, size)
@@ -128,7 +128,8 @@ func (o *Operation) readUnknownSize(upload *Upload, source io.Reader) (err error
 	var content bytes.Buffer
 	_, err = content.ReadFrom(io.LimitReader(source, maxUnreservedBytes+1))
 	if err == nil && content.Len() > maxUnreservedBytes {
-		if upload.reservation, err = o.gateway.admission.reserveMemory(o.tenant.ID, body.MaxSize, o.deadline); err == nil {
+		o.restartDeadline()
+		if upload.reservation, err = o.waitForMemory(body.MaxSize); err == nil {
 			_, err = content.ReadFrom(io.LimitReader(source, int64(body.MaxSize+1-content.Len())))
 		}
 	}

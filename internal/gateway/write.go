@@ -18,6 +18,7 @@ import (
 const (
 	requestIDSize     = 16
 	idempotencyWindow = 60 * time.Second
+	retentionMargin   = 10 * time.Second
 	// A larger value is cached only once it is read, so that bulk uploads do not churn the cache.
 	maxWriteThroughBytes = 1 << 20
 )
@@ -129,7 +130,7 @@ func identifyWrite(write *wire.Write, tenant clustermap.Account, key []byte, opt
 	fingerprint := sha256.Sum256(content)
 	requestID := sha256.Sum256(slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(len(write.Key))), write.Key, options.IdempotencyKey))
 	write.RequestId, write.Fingerprint = requestID[:requestIDSize], binary.BigEndian.Uint64(fingerprint[:])|1
-	// A repeat that starts at the end of the window may still wait for bandwidth and memory, upload and commit.
-	write.RetentionMs = uint32((idempotencyWindow + 2*maxMemoryWait + GetUploadTimeout(int(write.Size)) + answerTimeout).Milliseconds())
+	// A repeat that starts at the end of the window may still send its headers, upload and commit.
+	write.RetentionMs = uint32((idempotencyWindow + retentionMargin + GetUploadTimeout(int(write.Size)) + answerTimeout).Milliseconds())
 	return nil
 }
