@@ -141,6 +141,7 @@ func TestMissingBodyIsReportedUntilASourceReturns(t *testing.T) {
 	report := node.exchangeHeartbeat(orders...).Reports[0]
 	require.EqualValues(t, 1, report.MissingCount)
 	require.Equal(t, value.Hash[:], report.MissingHashes)
+	require.Equal(t, []uint32{3}, report.AnsweredNodeIds, "node 2 did not answer, and so may hold the body")
 	require.Zero(t, node.runDueBatches(), "the retry is delayed")
 
 	c.nodes[2].isPaused = false

@@ -136,10 +136,12 @@ type ReconcileReport struct {
 	IsComplete bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// Listed bodies that no node supplied. The pass is done(F) if it is complete and this is 0.
 	MissingCount uint32 `protobuf:"varint,4,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
-	// Concatenated hashes of the missing bodies.
+	// Sorted, concatenated hashes of the missing bodies.
 	MissingHashes []byte `protobuf:"bytes,5,opt,name=missing_hashes,json=missingHashes,proto3" json:"missing_hashes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The sources that answered every fetch, and so lack the missing bodies too. Any other source may hold them.
+	AnsweredNodeIds []uint32 `protobuf:"varint,6,rep,packed,name=answered_node_ids,json=answeredNodeIds,proto3" json:"answered_node_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReconcileReport) Reset() {
@@ -203,6 +205,13 @@ func (x *ReconcileReport) GetMissingCount() uint32 {
 func (x *ReconcileReport) GetMissingHashes() []byte {
 	if x != nil {
 		return x.MissingHashes
+	}
+	return nil
+}
+
+func (x *ReconcileReport) GetAnsweredNodeIds() []uint32 {
+	if x != nil {
+		return x.AnsweredNodeIds
 	}
 	return nil
 }
@@ -910,7 +919,7 @@ const file_internal_wire_root_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
 	"\x0ecapacity_bytes\x18\x03 \x01(\x04R\rcapacityBytes\"=\n" +
 	"\x10RegisterResponse\x12)\n" +
-	"\x10registered_epoch\x18\x01 \x01(\x04R\x0fregisteredEpoch\"\xb7\x01\n" +
+	"\x10registered_epoch\x18\x01 \x01(\x04R\x0fregisteredEpoch\"\xe3\x01\n" +
 	"\x0fReconcileReport\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\rR\x06prefix\x12\x1f\n" +
 	"\vepoch_floor\x18\x02 \x01(\x04R\n" +
@@ -918,7 +927,8 @@ const file_internal_wire_root_proto_rawDesc = "" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
 	"isComplete\x12#\n" +
 	"\rmissing_count\x18\x04 \x01(\rR\fmissingCount\x12%\n" +
-	"\x0emissing_hashes\x18\x05 \x01(\fR\rmissingHashes\"\xe6\x02\n" +
+	"\x0emissing_hashes\x18\x05 \x01(\fR\rmissingHashes\x12*\n" +
+	"\x11answered_node_ids\x18\x06 \x03(\rR\x0fansweredNodeIds\"\xe6\x02\n" +
 	"\fStorageStats\x12\x1d\n" +
 	"\n" +
 	"body_count\x18\x01 \x01(\x04R\tbodyCount\x12\x1d\n" +

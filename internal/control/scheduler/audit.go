@@ -1,13 +1,11 @@
 package scheduler
 
 import (
-	"bytes"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/corvane/certkv/internal/control/root"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 const (
@@ -18,7 +16,6 @@ const (
 	// A filling disk is reconciled this many times more often, and a full one at least every fullAuditInterval.
 	fillingAuditFactor = 8
 	fullAuditInterval  = time.Minute
-	maxMissingBytes    = 64 << 20
 )
 
 // audit is what the leader knows about a placement group beyond the replicated state.
@@ -27,8 +24,7 @@ type audit struct {
 	hasFailedWrite, hasLostCopy bool
 	damagedAt                   time.Time
 	damageInterval              time.Duration
-	missingCount                uint32
-	missingHashes               []byte
+	shortfalls                  []shortfall // newest first
 }
 
 func (a *audit) isDamaged() bool { return a.hasFailedWrite || a.hasLostCopy }
@@ -86,16 +82,6 @@ func (s *Scheduler) observeDamage(prefixes []uint32, isLostCopy bool) {
 	}
 }
 
-// recordMissing keeps the latest report: a body that one member obtained is not missing.
-func (s *Scheduler) recordMissing(audit *audit, report *wire.ReconcileReport) {
-	s.missingBytes -= len(audit.missingHashes)
-	audit.missingCount, audit.missingHashes = report.MissingCount, nil
-	if report.MissingCount > 0 && s.missingBytes+len(report.MissingHashes) <= maxMissingBytes {
-		audit.missingHashes = bytes.Clone(report.MissingHashes)
-		s.missingBytes += len(audit.missingHashes)
-	}
-}
-
 func (s *Scheduler) planDamage(now time.Time) []*root.Command {
 	var prefixes []uint32
 	for index, group := range s.state.Map.PlacementGroups {
@@ -122,15 +108,4 @@ func (s *Scheduler) planDamage(now time.Time) []*root.Command {
 		return nil
 	}
 	return []*root.Command{{Kind: &root.Command_MarkDamaged{MarkDamaged: &root.MarkDamaged{Prefixes: prefixes}}}}
-}
-
-// ListMissing returns the number of bodies that no reachable node holds, and the concatenated hashes
-// of those that the reports named, up to maxBytes.
-func (s *Scheduler) ListMissing(maxBytes int) (count uint64, hashes []byte) {
-	for index := range s.audits {
-		audit := &s.audits[index]
-		count += uint64(audit.missingCount)
-		hashes = append(hashes, audit.missingHashes[:min(len(audit.missingHashes), maxBytes-len(hashes))]...)
-	}
-	return count, hashes
 }

@@ -26,7 +26,7 @@ func (s *Scheduler) observeReport(node *observedNode, report *wire.ReconcileRepo
 		}
 		s.needsScan = true
 		if end == first+1 {
-			s.recordMissing(&s.audits[index], report)
+			s.recordShortfall(&s.audits[index], node.Id, report)
 		}
 		result := node.completedFloors[index]
 		if report.IsComplete {

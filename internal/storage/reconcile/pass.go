@@ -22,12 +22,15 @@ type pass struct {
 	// isComplete: the list was complete, and each listed body is fsynced here, in missing, or no longer referenced.
 	isComplete bool
 	missing    []reference
+	// answeredSources were asked for all of missing, and supplied none of it.
+	answeredSources []uint32
 }
 
 func (p *pass) buildReport(epochFloor uint64) *wire.ReconcileReport {
 	return &wire.ReconcileReport{
 		Prefix: p.order.prefix.Encode(), EpochFloor: epochFloor, IsComplete: p.isComplete,
 		MissingCount: uint32(len(p.missing)), MissingHashes: concatenateHashes(p.missing[:min(len(p.missing), maxReportedHashes)]),
+		AnsweredNodeIds: p.answeredSources,
 	}
 }
 
@@ -39,7 +42,7 @@ func (r *Reconciler) runPasses(ctx context.Context, passes []*pass, epochFloor u
 		current.isComplete, current.missing = lists[index].isComplete, r.selectAbsent(lists[index].references)
 		weight += int64(len(lists[index].references))*referenceWeight + sumSizes(current.missing)
 	}
-	err := r.pullMissing(ctx, passes, healthySources)
+	_, err := r.pullMissing(ctx, passes, healthySources)
 	// Deletion goes on after a failed pull, because it makes room on a full disk.
 	for index, current := range passes {
 		if lists[index].isComplete && ctx.Err() == nil {
@@ -53,7 +56,7 @@ func (r *Reconciler) runPasses(ctx context.Context, passes []*pass, epochFloor u
 		// The slow second pull goes between two fresh lists: the first spares it the bodies that were
 		// collected meanwhile, and the second keeps those out of the report.
 		r.forgetUnreferenced(ctx, unfinished, epochFloor)
-		err = r.pullMissing(ctx, unfinished, allSources)
+		err = r.pullFromAllSources(ctx, unfinished)
 		r.forgetUnreferenced(ctx, unfinished, epochFloor)
 	}
 	if err != nil && ctx.Err() == nil {
@@ -83,14 +86,24 @@ func (r *Reconciler) selectAbsent(references []reference) (absent []reference) {
 }
 
 // pullMissing leaves in each pass the bodies that it could not pull.
-func (r *Reconciler) pullMissing(ctx context.Context, passes []*pass, policy sourcePolicy) error {
+func (r *Reconciler) pullMissing(ctx context.Context, passes []*pass, policy sourcePolicy) (failedSources []uint32, err error) {
 	var chunks [][]reference
 	for _, current := range passes {
 		chunks = append(chunks, splitIntoChunks(current.missing, r.config.GetMap().PrefixLength)...)
 	}
-	err := r.pullChunks(ctx, chunks, policy)
+	failedSources, err = r.pullChunks(ctx, chunks, policy)
 	for _, current := range passes {
 		current.missing = r.selectAbsent(current.missing)
+	}
+	return failedSources, err
+}
+
+// pullFromAllSources is pullMissing with allSources. It records in each pass the sources that answered.
+func (r *Reconciler) pullFromAllSources(ctx context.Context, passes []*pass) error {
+	before := r.config.GetMap() // A source of a later map may not be asked for every chunk.
+	failedSources, err := r.pullMissing(ctx, passes, allSources)
+	for _, current := range selectUnfinished(passes) {
+		current.answeredSources = r.listPeers(before, current.order.prefix.FirstHash(), failedSources)
 	}
 	return err
 }

@@ -57,7 +57,7 @@ func (p *pull) getFailures() (failedSources []uint32, err error) {
 }
 
 // pullChunks stores the bodies that some source supplies. It fails only if ctx ends or the local store fails.
-func (r *Reconciler) pullChunks(ctx context.Context, chunks [][]reference, policy sourcePolicy) error {
+func (r *Reconciler) pullChunks(ctx context.Context, chunks [][]reference, policy sourcePolicy) (failedSources []uint32, err error) {
 	addBacklog := func(chunk []reference, sign int64) {
 		r.Counters.BacklogBodies.Add(sign * int64(len(chunk)))
 		r.Counters.BacklogBytes.Add(sign * sumSizes(chunk))
@@ -74,7 +74,7 @@ func (r *Reconciler) pullChunks(ctx context.Context, chunks [][]reference, polic
 			shared.mutex.Unlock()
 		}
 	})
-	return shared.err
+	return shared.getFailures()
 }
 
 func (r *Reconciler) pullChunk(ctx context.Context, shared *pull, pending []reference) error {

@@ -39,7 +39,7 @@ func (r *Reconciler) RunRestores(ctx context.Context) bool {
 	}
 	slices.SortFunc(queued, compareReferences)
 	queued = slices.Compact(queued)
-	if err := r.pullChunks(ctx, splitIntoChunks(queued, r.config.GetMap().PrefixLength), healthySources); err != nil {
+	if _, err := r.pullChunks(ctx, splitIntoChunks(queued, r.config.GetMap().PrefixLength), healthySources); err != nil {
 		r.config.Logger.Debug("cannot restore bodies", "error", err)
 	}
 	absent := r.selectAbsent(queued)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -28,17 +29,22 @@ const (
 	allSources
 )
 
-// listSources returns the members and previous members to choose from: the healthy ones if any is left.
+// listPeers returns the other members and previous members for hash, without the removed and the excluded ones.
+func (r *Reconciler) listPeers(current *clustermap.Map, hash body.Hash, excluded []uint32) []uint32 {
+	group := current.FindPlacementGroup(hash)
+	return slices.DeleteFunc(slices.Concat(group.GetMembers(), group.GetPreviousMembers()), func(nodeID uint32) bool {
+		return nodeID == r.config.NodeID || slices.Contains(excluded, nodeID) || current.Nodes[nodeID].GetState() == wire.NodeState_NODE_STATE_REMOVED
+	})
+}
+
+// listSources returns the peers to choose from: the healthy ones if any is left.
 func (r *Reconciler) listSources(hash body.Hash, policy sourcePolicy, excluded []uint32) []uint32 {
 	current, now := r.config.GetMap(), r.config.Runtime.Now()
-	group := current.FindPlacementGroup(hash)
 	var healthy, unhealthy []uint32
-	for _, nodeID := range slices.Concat(group.GetMembers(), group.GetPreviousMembers()) {
-		switch {
-		case nodeID == r.config.NodeID || slices.Contains(excluded, nodeID):
-		case current.IsUp(nodeID) && !r.sources.isPenalized(nodeID, now):
+	for _, nodeID := range r.listPeers(current, hash, excluded) {
+		if current.IsUp(nodeID) && !r.sources.isPenalized(nodeID, now) {
 			healthy = append(healthy, nodeID)
-		case current.Nodes[nodeID].GetState() != wire.NodeState_NODE_STATE_REMOVED:
+		} else {
 			unhealthy = append(unhealthy, nodeID)
 		}
 	}

@@ -1,0 +1,103 @@
+package scheduler
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// buildHashes returns one hash for each letter of bodyNames.
+func buildHashes(bodyNames string) (hashes []byte) {
+	for _, name := range []byte(bodyNames) {
+		hashes = append(hashes, bytes.Repeat([]byte{name}, body.HashSize)...)
+	}
+	return hashes
+}
+
+// reportShortfall delivers a report about placement group 0.
+func (s *simulation) reportShortfall(reporterID uint32, bodyNames string, answeredNodeIDs ...uint32) {
+	report := &wire.ReconcileReport{
+		Prefix: s.state.Map.PlacementGroups[0].Prefix, EpochFloor: s.state.Map.EpochFloor, IsComplete: true,
+		MissingCount: uint32(len(bodyNames)), MissingHashes: buildHashes(bodyNames), AnsweredNodeIds: answeredNodeIDs,
+	}
+	request := &wire.HeartbeatRequest{Incarnation: s.getNode(reporterID).record.Incarnation, Reports: []*wire.ReconcileReport{report}}
+	s.scheduler.HandleHeartbeat(s.state, reporterID, request, s.now)
+}
+
+func (s *simulation) requireMissing(expectedNames string) {
+	s.t.Helper()
+	require.EqualValues(s.t, len(expectedNames), s.getStatus().MissingBodyCount)
+	_, hashes := s.scheduler.ListMissing(1 << 10)
+	require.Equal(s.t, buildHashes(expectedNames), hashes)
+}
+
+// newStalledSimulation returns the members of placement group 0 in a cluster whose nodes send no reports of their own.
+func newStalledSimulation(t *testing.T) (s *simulation, members []uint32) {
+	s = newSimulation(t, smallShape)
+	for _, node := range s.listStorage() {
+		node.isStalled = true
+	}
+	return s, s.state.Map.PlacementGroups[0].Members
+}
+
+func TestBodyIsMissingOnlyWhileItsPossibleHolderIsNotUp(t *testing.T) {
+	s, members := newStalledSimulation(t)
+	holder := s.getNode(members[2])
+	s.reportShortfall(members[0], "ab", members[1])
+	s.requireMissing("")
+
+	holder.isSilent = true
+	s.runUntil(5*time.Second, func() bool { return !s.state.Map.IsUp(members[2]) })
+	s.requireMissing("ab")
+
+	holder.isSilent = false
+	s.runUntil(5*time.Second, func() bool { return s.state.Map.IsUp(members[2]) })
+	s.requireMissing("")
+}
+
+func TestOneReportSufficesIfEverySourceAnswered(t *testing.T) {
+	s, members := newStalledSimulation(t)
+	s.reportShortfall(members[0], "ab", members[1], members[2])
+	s.requireMissing("ab")
+	s.reportShortfall(members[1], "b", members[0], members[2])
+	s.requireMissing("b")
+	require.Equal(t, body.HashSize, s.scheduler.missingBytes)
+	s.reportShortfall(members[2], "")
+	s.requireMissing("")
+	require.Zero(t, s.scheduler.missingBytes)
+}
+
+func TestMembersThatCannotReachEachOtherMissOnlyWhatAllLack(t *testing.T) {
+	s, members := newStalledSimulation(t)
+	s.reportShortfall(members[0], "abce")
+	s.reportShortfall(members[1], "bcde")
+	s.requireMissing("")
+	for range 3 {
+		s.reportShortfall(members[2], "acde")
+		s.requireMissing("ce")
+	}
+	s.reportShortfall(members[1], "e", members[2])
+	s.requireMissing("e")
+	require.Equal(t, 5*body.HashSize, s.scheduler.missingBytes)
+}
+
+func TestBodyIsNotMissingWhileAPreviousMemberMayHoldIt(t *testing.T) {
+	s, members := newStalledSimulation(t)
+	previous := s.getNode(members[0])
+	previous.isSilent = true
+	s.runUntil(time.Minute, func() bool { return len(s.state.Map.PlacementGroups[0].PreviousMembers) > 0 })
+	previous.isSilent = false
+	s.runUntil(5*time.Second, func() bool { return s.state.Map.IsUp(previous.record.Id) })
+	group := s.state.Map.PlacementGroups[0]
+	require.Equal(t, []uint32{previous.record.Id}, group.PreviousMembers)
+
+	s.reportShortfall(group.Members[0], "a", group.Members[1], group.Members[2])
+	s.requireMissing("")
+	s.reportShortfall(group.Members[0], "a", group.Members[1], group.Members[2], previous.record.Id)
+	s.requireMissing("a")
+}
