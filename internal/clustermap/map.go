@@ -140,11 +140,27 @@ func (m *Map) FindPlacementGroup(hash body.Hash) *wire.PlacementGroup {
 
 // FindIndexGroup returns the group to which indexKey is routed, or 0 in a map that has no routes yet.
 func (m *Map) FindIndexGroup(indexKey []byte) uint32 {
-	after := sort.Search(len(m.Routes), func(index int) bool { return bytes.Compare(m.Routes[index].Start, indexKey) > 0 })
-	if after == 0 {
-		return 0
+	if index := m.findRoute(indexKey); index >= 0 {
+		return m.Routes[index].GroupId
 	}
-	return m.Routes[after-1].GroupId
+	return 0
+}
+
+func (m *Map) findRoute(indexKey []byte) int {
+	return sort.Search(len(m.Routes), func(index int) bool { return bytes.Compare(m.Routes[index].Start, indexKey) > 0 }) - 1
+}
+
+// ListTenantGroups returns the groups to which some of the tenant's keys are routed, in ascending order.
+func (m *Map) ListTenantGroups(tenantID uint64) (groupIDs []uint32) {
+	prefix := wire.AppendIndexKey(nil, tenantID, nil)
+	for index, route := range m.Routes[max(m.findRoute(prefix), 0):] {
+		if index > 0 && !bytes.HasPrefix(route.Start, prefix) {
+			break
+		}
+		groupIDs = append(groupIDs, route.GroupId)
+	}
+	slices.Sort(groupIDs)
+	return slices.Compact(groupIDs)
 }
 
 // ListIndexGroups returns the ids of the index groups whose creation is complete, in ascending order.

@@ -53,6 +53,17 @@ func TestDeltaWithAGapIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "base_epoch 4")
 }
 
+func TestTenantGroupsOwnSomeOfItsKeys(t *testing.T) {
+	require.Empty(t, (&Map{}).ListTenantGroups(1))
+	current := &Map{Routes: []*wire.Route{
+		{GroupId: 5}, {Start: wire.AppendIndexKey(nil, 2, []byte("m")), GroupId: 3}, {Start: wire.AppendIndexKey(nil, 2, []byte("x")), GroupId: 5},
+		{Start: wire.AppendIndexKey(nil, 3, nil), GroupId: 4},
+	}}
+	for tenantID, expected := range map[uint64][]uint32{1: {5}, 2: {3, 5}, 3: {4}, 4: {4}} {
+		require.Equal(t, expected, current.ListTenantGroups(tenantID), "tenant %d", tenantID)
+	}
+}
+
 func TestTenantDeltaRevokesTokensAndReusesNames(t *testing.T) {
 	newTenant := func(id, version uint64, token string, state wire.TenantState) *wire.Tenant {
 		hash := HashToken([]byte(token))

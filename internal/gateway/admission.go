@@ -39,6 +39,7 @@ type tenantAdmission struct {
 	requestCount atomic.Int64
 	memory       *semaphore.Weighted
 	limiter      atomic.Pointer[rate.Limiter]
+	quota        quotaMeter
 }
 
 func newAdmission(budgetBytes int64) (*admission, error) {

@@ -42,6 +42,9 @@ func (w *BulkWrite) Validate(now time.Time) error {
 func (o *Operation) WriteMany(writes []BulkWrite) error {
 	o.chargeRequests(len(writes) - 1)
 	o.restartDeadline()
+	if err := o.chargeBulkQuota(writes); err != nil {
+		return err
+	}
 	waitForItem, err := o.reserveBatch(getBulkWriteCost(writes), len(writes))
 	if err != nil {
 		return err
@@ -74,6 +77,20 @@ func (o *Operation) WriteMany(writes []BulkWrite) error {
 	if err != nil && (appliedCount.Load() > 0 || mayHaveApplied.Load()) {
 		return Errorf(http.StatusGatewayTimeout, "bulk_incomplete", "%d of %d writes took effect, and the others may or may not have: %v", appliedCount.Load(), len(writes), err)
 	}
+	return err
+}
+
+// chargeBulkQuota admits the puts among writes as one, so that a quota refuses all of a request or none of it.
+func (o *Operation) chargeBulkQuota(writes []BulkWrite) error {
+	byteCount, hasPut := 0, false
+	for _, write := range writes {
+		byteCount, hasPut = byteCount+len(write.Value), hasPut || !write.IsDelete
+	}
+	if !hasPut {
+		return nil
+	}
+	err := o.gateway.chargeQuota(o.tenant, byteCount)
+	o.tenant.QuotaBytes = 0 // exempts the single puts
 	return err
 }
 

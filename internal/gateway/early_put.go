@@ -22,7 +22,7 @@ type EarlyPut struct {
 // NewEarlyPut admits a put of upload, which is from NewUpload. It does not block, and returns nil for a put
 // that is refused or has to wait: Operation.Put handles those. The caller passes the result to StartPut.
 func (g *Gateway) NewEarlyPut(tenant clustermap.Account, key []byte, upload *Upload, attributes Attributes, options WriteOptions, now time.Time) *EarlyPut {
-	if len(upload.Data) > maxUnreservedBytes || tenant.IsOverQuota {
+	if len(upload.Data) > maxUnreservedBytes || !g.tryChargeQuota(tenant, len(upload.Data)) {
 		return nil
 	}
 	pending, err := g.newPut(tenant, key, upload, attributes, options, now.Add(answerTimeout))

@@ -39,6 +39,7 @@ type fakeCluster struct {
 	stores   []*wire.StoreItem
 	onLookup func(nodeID uint32, request *wire.LookupRequest) (*wire.Head, error)
 	onWrite  func(write *wire.Write) (wire.WriteStatus, error)
+	onUsage  func() (valueBytes uint64, err error)
 	// brokenNodes fail every store, and silentNodes never answer a fetch.
 	brokenNodes, silentNodes map[uint32]bool
 }
@@ -98,6 +99,12 @@ func (c *fakeCluster) registerIndex(server *rpc.Server, nodeID uint32) {
 			response.Term, response.Voters = c.terms[nodeID], []uint64{1, 2, 3}
 		}
 		reply(response, err)
+	})
+	wire.GetUsage.HandleInline(server, func(_ *credentials.Identity, _ *wire.GetUsageRequest, reply func(*wire.GetUsageResponse, error)) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		valueBytes, err := c.onUsage()
+		reply(&wire.GetUsageResponse{KeyCounts: []uint64{0}, ValueBytes: []uint64{valueBytes}}, err)
 	})
 	wire.Commit.HandleInline(server, func(_ *credentials.Identity, request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) {
 		c.mutex.Lock()

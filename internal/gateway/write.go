@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"net/http"
 	"slices"
 	"time"
 
@@ -41,21 +40,13 @@ type WriteOptions struct {
 // ConvertExpiry returns an expiry time in Unix seconds, rounded up so that the key is absent from then on.
 func ConvertExpiry(expiresAtMs int64) int64 { return (expiresAtMs + 999) / 1000 }
 
-// CheckQuota refuses a put of a tenant that is over its quota.
-func CheckQuota(tenant clustermap.Account) error {
-	if tenant.IsOverQuota {
-		return Errorf(http.StatusForbidden, "quota_exceeded", "tenant %s has reached its quota_bytes of %d; delete keys first", tenant.Name, tenant.QuotaBytes)
-	}
-	return nil
-}
-
 // Put stores upload, which this operation read, and returns once its head is committed.
 func (o *Operation) Put(key []byte, upload *Upload, attributes Attributes, options WriteOptions) (*wire.WriteResult, error) {
 	w, err := o.gateway.newPut(o.tenant, key, upload, attributes, options, o.deadline)
 	if err != nil {
 		return nil, err
 	}
-	if err := CheckQuota(o.tenant); err != nil {
+	if err := o.gateway.chargeQuota(o.tenant, len(upload.Data)); err != nil {
 		if len(options.IdempotencyKey) == 0 {
 			return nil, err
 		}

@@ -43,6 +43,7 @@ func TestConformance(t *testing.T) {
 			"authentication":         checkAuthentication,
 			"tenant-isolation":       checkTenantIsolation,
 			"tenant-limits":          checkTenantLimits,
+			"quota-overshoot":        checkQuotaOvershoot,
 			"admin-api":              checkAdminAPI,
 		} {
 			t.Run(name, func(t *testing.T) {

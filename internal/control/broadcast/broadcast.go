@@ -2,13 +2,11 @@
 package broadcast
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"sort"
 	"sync"
 	"time"
 
@@ -46,9 +44,9 @@ type Usage struct {
 
 // MeasureUsage asks the groups that own keys of tenantIDs. It omits each tenant for which a group did not answer.
 func MeasureUsage(ctx context.Context, router *routing.Router, tenantIDs []uint64, timeout time.Duration) map[uint64]Usage {
-	routes, requested := router.Maps.Get().Routes, map[uint32][]uint64{}
+	current, requested := router.Maps.Get(), map[uint32][]uint64{}
 	for _, tenantID := range tenantIDs {
-		for _, groupID := range listOwners(routes, tenantID) {
+		for _, groupID := range current.ListTenantGroups(tenantID) {
 			requested[groupID] = append(requested[groupID], tenantID)
 		}
 	}
@@ -73,14 +71,4 @@ func MeasureUsage(ctx context.Context, router *routing.Router, tenantIDs []uint6
 		delete(usages, tenantID)
 	}
 	return usages
-}
-
-func listOwners(routes []*wire.Route, tenantID uint64) (groupIDs []uint32) {
-	prefix := wire.AppendIndexKey(nil, tenantID, nil)
-	first := sort.Search(len(routes), func(index int) bool { return bytes.Compare(routes[index].Start, prefix) > 0 }) - 1
-	for index := first; index >= 0 && index < len(routes) && (index == first || bytes.HasPrefix(routes[index].Start, prefix)); index++ {
-		groupIDs = append(groupIDs, routes[index].GroupId)
-	}
-	slices.Sort(groupIDs)
-	return slices.Compact(groupIDs)
 }

@@ -1,0 +1,66 @@
+package gateway
+
+import (
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/corvane/certkv/internal/clustermap"
+)
+
+const (
+	// A gateway measures a tenant's usage this many times while it accepts one quota's worth of bytes.
+	measurementsPerQuota = 100
+	// An index group that does not report within this time counts as empty, so that puts to the others continue.
+	quotaMeasurementTimeout = 500 * time.Millisecond
+)
+
+// quotaMeter bounds the bytes that one gateway accepts from a tenant between two measurements of its usage.
+// Account.IsOverQuota alone would bound nothing, because it follows the usage by seconds. See journal/quotas.md.
+type quotaMeter struct {
+	unmeasuredBytes atomic.Uint64
+	measurements    singleflight.Group
+}
+
+// CheckQuota refuses a put of a tenant that the root group has found over its quota.
+func CheckQuota(tenant clustermap.Account) error {
+	if tenant.IsOverQuota {
+		return newQuotaError(tenant)
+	}
+	return nil
+}
+
+func newQuotaError(tenant clustermap.Account) error {
+	return Errorf(http.StatusForbidden, "quota_exceeded", "tenant %s has reached its quota_bytes of %d; delete keys first", tenant.Name, tenant.QuotaBytes)
+}
+
+// tryChargeQuota reports whether the tenant may put byteCount bytes without a measurement. It does not block.
+func (g *Gateway) tryChargeQuota(tenant clustermap.Account, byteCount int) bool {
+	if tenant.QuotaBytes == 0 || tenant.IsOverQuota {
+		return !tenant.IsOverQuota
+	}
+	// The sum includes at least 1 for each put, so that empty values are refused with the others.
+	return g.admission.getTenant(tenant.ID).quota.unmeasuredBytes.Add(uint64(max(byteCount, 1))) <= tenant.QuotaBytes/measurementsPerQuota
+}
+
+// chargeQuota admits a put of byteCount bytes, or refuses it with 403. Concurrent puts share a measurement.
+func (g *Gateway) chargeQuota(tenant clustermap.Account, byteCount int) error {
+	if tenant.IsOverQuota || g.tryChargeQuota(tenant, byteCount) {
+		return CheckQuota(tenant)
+	}
+	meter := &g.admission.getTenant(tenant.ID).quota
+	_, err, _ := meter.measurements.Do("", func() (any, error) {
+		// After an error, valueBytes is the sum of the groups that answered.
+		if _, valueBytes, _ := g.measureUsage(tenant.ID, time.Now().Add(quotaMeasurementTimeout)); valueBytes >= tenant.QuotaBytes {
+			return nil, newQuotaError(tenant)
+		}
+		meter.unmeasuredBytes.Store(0)
+		return nil, nil
+	})
+	if err == nil {
+		meter.unmeasuredBytes.Add(uint64(byteCount))
+	}
+	return err
+}

@@ -1,0 +1,68 @@
+package gateway
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const testQuotaBytes = 10_000
+
+// startQuotaCluster counts 100 bytes of usage for each write, on top of initialBytes.
+func startQuotaCluster(t *testing.T, initialBytes uint64) *fakeCluster {
+	return startFakeCluster(t, func(c *fakeCluster) {
+		usedBytes := initialBytes
+		c.onUsage = func() (uint64, error) { return usedBytes, nil }
+		c.onWrite = func(*wire.Write) (wire.WriteStatus, error) {
+			usedBytes += 100
+			return wire.WriteStatus_WRITE_STATUS_COMMITTED, nil
+		}
+	})
+}
+
+func (c *fakeCluster) writeBulk(t *testing.T, count int, isDelete bool) error {
+	operation := c.beginOperation(t)
+	operation.tenant.QuotaBytes = testQuotaBytes
+	require.NoError(t, operation.ReserveMemory(1<<20))
+	writes := make([]BulkWrite, count)
+	for index := range writes {
+		writes[index] = BulkWrite{Key: fmt.Append(nil, index), IsDelete: isDelete, Value: make([]byte, 100)}
+	}
+	return operation.WriteMany(writes)
+}
+
+func TestQuotaRefusesAllOfABulkPutOrNoneOfIt(t *testing.T) {
+	c := startQuotaCluster(t, testQuotaBytes-1)
+	require.NoError(t, c.writeBulk(t, 2*maxBulkConcurrency, false))
+	require.Equal(t, "quota_exceeded", Classify(c.writeBulk(t, 2, false)).Code)
+	require.NoError(t, c.writeBulk(t, 2, true))
+}
+
+func TestUsageIsMeasuredOncePerHundredthOfTheQuota(t *testing.T) {
+	measurementCount := 0
+	c := startFakeCluster(t, func(c *fakeCluster) {
+		c.onUsage = func() (uint64, error) {
+			measurementCount++
+			return 0, nil
+		}
+	})
+	for range 1001 {
+		require.NoError(t, c.gateway.chargeQuota(clustermap.Account{ID: 1, QuotaBytes: testQuotaBytes}, 1))
+		require.NoError(t, c.gateway.chargeQuota(clustermap.Account{ID: 2}, testQuotaBytes))
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	require.InDelta(t, 10, measurementCount, 1)
+}
+
+func TestPutIsAdmittedIfUsageCannotBeMeasured(t *testing.T) {
+	c := startFakeCluster(t, func(c *fakeCluster) {
+		c.onUsage = func() (uint64, error) { return 0, rpc.Errorf(rpc.CodeUnavailable, "no leader") }
+	})
+	require.NoError(t, c.gateway.chargeQuota(clustermap.Account{ID: 1, QuotaBytes: testQuotaBytes}, testQuotaBytes))
+}

@@ -1,0 +1,36 @@
+package conformance
+
+import (
+	"fmt"
+	"net/http"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A writer with one put in progress exceeds its quota by at most 1% and that put, however fast it is.
+func checkQuotaOvershoot(c client) {
+	const quotaBytes = 1_000_000
+	c.sendAdmin(http.MethodPatch, "tenants/"+c.tenant, fmt.Sprintf(`{"quota_bytes": %d}`, quotaBytes)).requireStatus(http.StatusOK)
+	// A gateway that accepts this token has the quota too.
+	var token struct{ Token string }
+	c.sendAdmin(http.MethodPost, "tenants/"+c.tenant+"/tokens", "").requireStatus(http.StatusCreated).decodeJSON(&token)
+	c = c.selectToken(token.Token)
+
+	// The small values take the path of early puts.
+	const largeSize, smallSize = 490_000, 2000
+	c.putKey("first", makeValue(largeSize)).requireHead()
+	c.putKey("second", makeValue(largeSize)).requireHead()
+	for storedBytes := 2 * largeSize; ; storedBytes += smallSize {
+		require.LessOrEqual(c.t, storedBytes, quotaBytes+quotaBytes/100+smallSize)
+		key := fmt.Sprint(storedBytes)
+		if reply := c.putKey(key, makeValue(smallSize)); reply.status != http.StatusOK {
+			reply.requireError(http.StatusForbidden, "quota_bytes")
+			require.GreaterOrEqual(c.t, storedBytes, quotaBytes)
+			c.getKey(key).requireError(http.StatusNotFound)
+			break
+		}
+	}
+	c.putKey("empty", "").requireError(http.StatusForbidden)
+	c.deleteKey("first").requireStatus(http.StatusNoContent)
+	c.waitForStatus(http.StatusOK, func() response { return c.putKey("first", "value") })
+}
