@@ -113,4 +113,13 @@ func TestGrantsSurviveCompactionOfSupersededRecords(t *testing.T) {
 	}
 	require.Len(t, tenants.BuildDelta(0).Tenants, 2)
 	require.LessOrEqual(t, len(tenants.table.history), 4)
+	recordBytes := (&wire.TenantDelta{Tenants: tenants.BuildDelta(0).Tenants}).SizeVT()
+	require.Equal(t, DirectorySize{TenantCount: 2, ByteCount: recordBytes + 2}, tenants.GetSize(), "each length takes 1 byte and counts as 2")
+}
+
+func TestTenantDeltaHasCopiesOfAdminTokens(t *testing.T) {
+	tenants, hash := NewTenants(), HashToken([]byte("admin"))
+	require.NoError(t, tenants.Apply(&wire.TenantDelta{Version: 1, AdminTokens: []*wire.Token{{Id: "initial", Hash: hash[:]}}}))
+	tenants.BuildDelta(0).AdminTokens[0].Id = "changed"
+	require.Equal(t, "initial", tenants.BuildDelta(0).AdminTokens[0].Id)
 }

@@ -18,6 +18,8 @@ type tenantTable struct {
 	grants map[TokenHash]storedGrant
 	// history lists records by version, superseded ones included, so that a delta needs no full scan.
 	history []tenantVersion
+	// recordBytes is the size of the current records.
+	recordBytes int
 }
 
 type textSpan struct{ start, end int }
@@ -77,6 +79,7 @@ func (t *tenantTable) replaceTenant(tenant *wire.Tenant) {
 	t.replaceGrants(previous.GetTokens(), tokens, GetAccount(tenant))
 	encoded, _ := tenant.MarshalVT() // cannot fail
 	record := t.appendText(string(encoded))
+	t.recordBytes += len(encoded) - len(t.getText(t.byID[tenant.Id]))
 	t.byID[tenant.Id], t.history = record, append(t.history, tenantVersion{tenant.Id, tenant.ModifiedVersion, record})
 }
 

@@ -58,6 +58,21 @@ func (t *Tenants) CountActive() int {
 	return len(t.table.byName)
 }
 
+// DirectorySize describes the records of all tenants, including deleted and purged ones.
+type DirectorySize struct {
+	TenantCount int
+	// ByteCount is at least their size in a whole delta.
+	ByteCount int
+}
+
+// GetSize returns the size of the directory.
+func (t *Tenants) GetSize() DirectorySize {
+	const maxFramingBytes = 3 // a tag, and a length under 16 KiB
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return DirectorySize{len(t.table.byID), t.table.recordBytes + maxFramingBytes*len(t.table.byID)}
+}
+
 // Apply merges delta, whose tenants are sorted by ModifiedVersion. An older delta changes nothing.
 func (t *Tenants) Apply(delta *wire.TenantDelta) error {
 	t.mutex.Lock()
@@ -92,5 +107,9 @@ func hasEqualHash(a, b *wire.Token) bool { return bytes.Equal(a.Hash, b.Hash) }
 func (t *Tenants) BuildDelta(baseVersion uint64) *wire.TenantDelta {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return &wire.TenantDelta{BaseVersion: baseVersion, Version: t.version, Tenants: t.table.selectChanged(baseVersion), AdminTokens: t.adminTokens}
+	delta := &wire.TenantDelta{BaseVersion: baseVersion, Version: t.version, Tenants: t.table.selectChanged(baseVersion)}
+	for _, token := range t.adminTokens {
+		delta.AdminTokens = append(delta.AdminTokens, token.CloneVT())
+	}
+	return delta
 }

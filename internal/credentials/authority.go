@@ -90,6 +90,9 @@ func (a *Authority) RotateReceiptKey() {
 // ClusterID returns the id of the authority's cluster.
 func (a *Authority) ClusterID() ClusterID { return a.clusterID }
 
+// maxNodeCount bounds the map, in which a removed node keeps the record that revokes its credentials.
+const maxNodeCount = 1 << 16
+
 // Issue creates the credentials of a new node, with the next node id.
 func (a *Authority) Issue(name string, role Role, domain string) (*Node, error) {
 	switch {
@@ -99,6 +102,8 @@ func (a *Authority) Issue(name string, role Role, domain string) (*Node, error) 
 		return nil, fmt.Errorf("domain %q does not match %s", domain, namePattern)
 	case role != RoleControl && role != RoleStorage && role != RoleGateway:
 		return nil, fmt.Errorf("role is %q; expected control, storage or gateway", role)
+	case len(a.Nodes) >= maxNodeCount:
+		return nil, fmt.Errorf("the cluster has issued credentials to %d nodes, including removed ones; the limit is %d", len(a.Nodes), maxNodeCount)
 	case a.findNode(name) >= 0:
 		return nil, fmt.Errorf("name %q was issued before; renew its credentials or choose another name", name)
 	}

@@ -117,6 +117,14 @@ func TestInvalidIssueRequestsTakeNoNodeID(t *testing.T) {
 	require.Len(t, authority.Nodes, 1)
 }
 
+func TestNodeCountIsLimited(t *testing.T) {
+	authority := newTestAuthority(t)
+	authority.Nodes = make([]Identity, maxNodeCount-1)
+	issueNode(t, authority, "last", RoleStorage)
+	_, err := authority.Issue("refused", RoleStorage, "domain")
+	require.ErrorContains(t, err, "the limit is 65536")
+}
+
 func TestNodeFileIsPrivateAndVersioned(t *testing.T) {
 	expected, path := issueNode(t, newTestAuthority(t), "storage", RoleStorage), filepath.Join(t.TempDir(), "node.json")
 	require.NoError(t, os.WriteFile(path, nil, 0o644))

@@ -61,6 +61,10 @@ func createTenant(c *call) (int, any, error) {
 	}
 	text, token := c.generateToken(false)
 	tenant := &wire.Tenant{Id: c.deriveID("tenant id"), Name: request.Name, Tokens: []*wire.Token{token}}
+	// An earlier attempt may have created the tenant.
+	if err := checkCapacityForTenant(c.state.Tenants.GetSize()); err != nil && c.state.Tenants.FindByID(tenant.Id) == nil {
+		return 0, nil, err
+	}
 	err := c.propose(&root.Command{Kind: &root.Command_CreateTenant{CreateTenant: tenant}})
 	return http.StatusCreated, api.CreateTenantResponse{Name: request.Name, Token: text, TokenID: token.Id}, err
 }

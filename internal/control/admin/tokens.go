@@ -53,6 +53,9 @@ func createToken(c *call) (int, any, error) {
 	if tenantID == 0 && request.ReadOnly {
 		return 0, nil, root.Refuse(root.ReasonInvalid, "read_only is true, but an admin token cannot be read-only")
 	}
+	if err := checkCapacityForToken(c.state.Tenants.GetSize()); err != nil && tenantID != 0 {
+		return 0, nil, err
+	}
 	text, token := c.generateToken(request.ReadOnly)
 	described := describeToken(token)
 	described.Token = text
