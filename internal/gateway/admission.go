@@ -13,6 +13,7 @@ import (
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/wire"
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 	// maxRequests bounds the memory of smaller values.
 	maxUnreservedBytes = 32 << 10
 	minMemoryBudget    = 2 * body.MaxSize
+
+	tenantSweepInterval = 10 * time.Minute
 )
 
 // admission bounds the requests in progress and the memory that their values hold, and keeps a part of
@@ -55,6 +58,15 @@ func (a *admission) getTenant(tenantID uint64) *tenantAdmission {
 		stored, _ = a.tenants.LoadOrStore(tenantID, &tenantAdmission{memory: semaphore.NewWeighted(a.budgetBytes / 2)})
 	}
 	return stored.(*tenantAdmission)
+}
+
+// forgetDeletedTenants drops the state of the tenants that are not active. Their requests in progress keep theirs.
+func (a *admission) forgetDeletedTenants(tenants *clustermap.Tenants) {
+	for tenantID := range a.tenants.Range {
+		if tenants.FindByID(tenantID.(uint64)).GetState() != wire.TenantState_TENANT_STATE_ACTIVE {
+			a.tenants.Delete(tenantID)
+		}
+	}
 }
 
 // admitRequest returns the argument for finishRequest. It counts the request for its tenant only

@@ -73,6 +73,11 @@ func Start(base *node.Base, options Options) (*Gateway, error) {
 	base.Go(cache.RebalanceContinually)
 	base.Go(g.trackSettledEpoch)
 	base.Go(func(ctx context.Context) {
+		for pace.Sleep(ctx, tenantSweepInterval) {
+			admission.forgetDeletedTenants(g.directory.tenants)
+		}
+	})
+	base.Go(func(ctx context.Context) {
 		base.Router.KeepRegistered(ctx, base.NewRegistration(0), func(request *wire.HeartbeatRequest) func() {
 			request.Gateway = g.metrics.takeStats()
 			return g.damage.addToHeartbeat(request)

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -197,6 +198,19 @@ func TestOnlyLargeStaleUploadsAreRenewed(t *testing.T) {
 		require.Error(t, c.recordResult(storeResult{nodeID: 4, status: wire.StoreStatus_STORE_STATUS_ABSENT}, 1))
 		require.Empty(t, c.holders)
 	}
+}
+
+func TestAdmissionForgetsDeletedTenants(t *testing.T) {
+	limits, err := newAdmission(minMemoryBudget)
+	require.NoError(t, err)
+	tenants := clustermap.NewTenants()
+	require.NoError(t, tenants.Apply(&wire.TenantDelta{Version: 1, Tenants: []*wire.Tenant{
+		{Id: 1, ModifiedVersion: 1}, {Id: 2, ModifiedVersion: 1, State: wire.TenantState_TENANT_STATE_DELETED},
+	}}))
+	active, deleted := limits.getTenant(1), limits.getTenant(2)
+	limits.forgetDeletedTenants(tenants)
+	require.Same(t, active, limits.getTenant(1))
+	require.NotSame(t, deleted, limits.getTenant(2))
 }
 
 func TestOneTenantCannotTakeAllMemory(t *testing.T) {
