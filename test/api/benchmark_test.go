@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -33,28 +32,6 @@ func measureClusterCPU(b *testing.B) (total time.Duration) {
 	return total
 }
 
-// runRequests reports the cluster's CPU time and the elapsed time for each of keyCount keys.
-func runRequests(b *testing.B, name string, keyCount, concurrency int, buildRequests func() []*http.Request) {
-	b.Run(name, func(b *testing.B) {
-		var cpu, elapsed time.Duration
-		for range b.N {
-			requests := buildRequests()
-			var calls errgroup.Group
-			calls.SetLimit(concurrency)
-			startCPU, start := measureClusterCPU(b), time.Now()
-			for _, request := range requests {
-				calls.Go(func() error { return discardResponse(request) })
-			}
-			require.NoError(b, calls.Wait())
-			elapsed += time.Since(start)
-			cpu += measureClusterCPU(b) - startCPU
-		}
-		b.ReportMetric(0, "ns/op")
-		b.ReportMetric(cpu.Seconds()*1e6/float64(b.N*keyCount), "cpu-us/key")
-		b.ReportMetric(elapsed.Seconds()*1e6/float64(b.N*keyCount), "us/key")
-	})
-}
-
 func discardResponse(request *http.Request) error {
 	received, err := httpClient.Do(request)
 	if err != nil {
@@ -67,57 +44,110 @@ func discardResponse(request *http.Request) error {
 }
 
 // BenchmarkWorkersKV compares each route with the native requests that do the same work. Use -benchtime=1x.
+// A run for one content at a time keeps the gateway's cache from filling.
 func BenchmarkWorkersKV(b *testing.B) {
-	for _, input := range []struct{ size, keyCount, batchSize, concurrency int }{{200, 20_000, 100, 64}, {4 << 20, 32, 4, 8}} {
-		n, filler := createNamespace(b), strings.Repeat("x", input.size-16)
-		newValue := func(int) string { return fmt.Sprintf("%016x%s", rand.Uint64(), filler) }
-		run := func(name string, step int, build func(key string, index int) *http.Request) {
-			// Bulk requests of small values get fewer connections, so that they do not have far more keys in progress.
-			runRequests(b, fmt.Sprintf("%dB/%s", input.size, name), input.keyCount, max(8, input.concurrency/step), func() (requests []*http.Request) {
-				for index := 0; index < input.keyCount; index += step {
-					requests = append(requests, build(fmt.Sprint("key-", index), index))
-				}
-				return requests
-			})
+	for _, kind := range contents {
+		for _, r := range []routeComparison{{dataset{kind, "small", 200, 20_000}, 100, 64}, {dataset{kind, "large", 4 << 20, 32}, 4, 8}} {
+			b.Run(r.size+"/"+r.name, r.compareRoutes)
 		}
-		joinBatch := func(first int, format func(key string) string) string {
-			elements := make([]string, input.batchSize)
-			for offset := range elements {
-				elements[offset] = format(fmt.Sprint("key-", first+offset))
+	}
+}
+
+type routeComparison struct {
+	dataset
+	batchSize, concurrency int
+}
+
+// route builds one request for every step keys.
+type route struct {
+	step  int
+	build func(firstIndex int) *http.Request
+}
+
+// measure runs the routes in order, and reports the last.
+func (r routeComparison) measure(b *testing.B, name string, routes ...route) {
+	b.Run(name, func(b *testing.B) {
+		var cpu, elapsed time.Duration
+		for range b.N {
+			for _, preparation := range routes[:len(routes)-1] {
+				r.sendRequests(b, preparation)
 			}
-			return "[" + strings.Join(elements, ",") + "]"
+			runCPU, runElapsed := r.sendRequests(b, routes[len(routes)-1])
+			cpu, elapsed = cpu+runCPU, elapsed+runElapsed
 		}
-		buildPut := func(key string, index int) *http.Request {
-			return newRequest(b, n.Token, "PUT", "/v1/keys/"+key, newValue(index))
+		b.ReportMetric(0, "ns/op")
+		b.ReportMetric(cpu.Seconds()*1e6/float64(b.N*r.keyCount), "cpu-us/key")
+		b.ReportMetric(elapsed.Seconds()*1e6/float64(b.N*r.keyCount), "us/key")
+	})
+}
+
+// sendRequests returns the cluster's CPU time and the elapsed time.
+func (r routeComparison) sendRequests(b *testing.B, sent route) (cpu, elapsed time.Duration) {
+	requests := mapConcurrently(r.keyCount/sent.step, func(index int) *http.Request { return sent.build(index * sent.step) })
+	var calls errgroup.Group
+	// Bulk requests of small values get fewer connections, so that they do not have far more keys in progress.
+	calls.SetLimit(max(8, r.concurrency/sent.step))
+	waitUntilClusterIsIdle(b)
+	startCPU, start := measureClusterCPU(b), time.Now()
+	for _, request := range requests {
+		calls.Go(func() error { return discardResponse(request) })
+	}
+	require.NoError(b, calls.Wait())
+	elapsed = time.Since(start)
+	return measureClusterCPU(b) - startCPU, elapsed
+}
+
+// waitUntilClusterIsIdle keeps the third copies and the garbage collection of earlier requests out of a measurement.
+func waitUntilClusterIsIdle(b *testing.B) {
+	const interval, maxIntervalCount = 20 * time.Millisecond, 50
+	for range maxIntervalCount {
+		startCPU := measureClusterCPU(b)
+		time.Sleep(interval)
+		if measureClusterCPU(b)-startCPU < interval/4 {
+			return
 		}
-		// A put does not fill the gateway's cache, so the first get after it fetches the value.
-		runGets := func(name string, step int, build func(key string, index int) *http.Request) {
-			run("GET/"+name+"-first", step, build)
-			run("GET/"+name+"-cached", step, build)
-		}
-		run("PUT/warmup", 1, buildPut)
-		run("GET/warmup", 1, func(key string, _ int) *http.Request { return newRequest(b, n.Token, "GET", "/v1/keys/"+key, "") })
-		run("PUT/native", 1, buildPut)
-		runGets("native", 1, func(key string, _ int) *http.Request { return newRequest(b, n.Token, "GET", "/v1/keys/"+key, "") })
-		run("PUT/single", 1, func(key string, index int) *http.Request {
-			return n.newRequest(b, "PUT", "/values/"+key, newValue(index))
-		})
-		runGets("single", 1, func(key string, _ int) *http.Request { return n.newRequest(b, "GET", "/values/"+key, "") })
-		run("PUT/multipart", 1, func(key string, index int) *http.Request {
-			return n.newRequest(b, "PUT", "/values/"+key, encodeForm("value", newValue(index), "metadata", "{}"), "Content-Type", formType)
-		})
-		for _, name := range []string{"bulk", "bulk-escapes"} {
-			run("PUT/"+name, input.batchSize, func(_ string, first int) *http.Request {
-				return n.newRequest(b, "PUT", "/bulk", joinBatch(first, func(key string) string { return `{"key":"` + key + `","value":"` + newValue(0) + `"}` }))
-			})
-			runGets(name, input.batchSize, func(_ string, first int) *http.Request {
-				return n.newRequest(b, "POST", "/bulk/get", `{"keys":`+joinBatch(first, strconv.Quote)+"}")
-			})
-			filler = strings.Repeat(`xxxxxxxxxxx\"`, len(filler)/12)
-		}
-		if input.keyCount >= 1000 {
-			run("list/native", 100, func(string, int) *http.Request { return newRequest(b, n.Token, "GET", "/v1/keys?limit=100", "") })
-			run("list/workers", 100, func(string, int) *http.Request { return n.newRequest(b, "GET", "/keys?limit=100", "") })
-		}
+	}
+}
+
+func (r routeComparison) encodeBatch(firstIndex int, encode func(key string) string) string {
+	return "[" + strings.Join(mapConcurrently(r.batchSize, func(offset int) string { return encode(formatKey(firstIndex + offset)) }), ",") + "]"
+}
+
+func (r routeComparison) compareRoutes(b *testing.B) {
+	n := createNamespace(b)
+	newValue := func() string { return string(r.generateValue(r.valueBytes)) }
+	nativePut := route{1, func(index int) *http.Request {
+		return newRequest(b, n.Token, "PUT", "/v1/keys/"+formatKey(index), newValue())
+	}}
+	nativeGet := route{1, func(index int) *http.Request { return newRequest(b, n.Token, "GET", "/v1/keys/"+formatKey(index), "") }}
+	// A put of a large value does not fill the gateway's cache, so the first get after it fetches the value.
+	measureGets := func(name string, get route) {
+		r.measure(b, "get/"+name+"-first", get)
+		r.measure(b, "get/"+name+"-cached", get)
+	}
+	r.sendRequests(b, nativePut) // the first requests also grow the nodes' heaps
+	r.sendRequests(b, nativeGet)
+	r.measure(b, "put/native", nativePut)
+	measureGets("native", nativeGet)
+	r.measure(b, "put/single", route{1, func(index int) *http.Request { return n.newRequest(b, "PUT", "/values/"+formatKey(index), newValue()) }})
+	measureGets("single", route{1, func(index int) *http.Request { return n.newRequest(b, "GET", "/values/"+formatKey(index), "") }})
+	r.measure(b, "put/bulk", route{r.batchSize, func(index int) *http.Request {
+		return n.newRequest(b, "PUT", "/bulk", r.encodeBatch(index, func(key string) string { return string(r.encodeRecord(key, r.generateValue(r.valueBytes), "")) }))
+	}})
+	bulkGet := route{r.batchSize, func(index int) *http.Request {
+		return n.newRequest(b, "POST", "/bulk/get", `{"keys":`+r.encodeBatch(index, strconv.Quote)+"}")
+	}}
+	if r.alphabet != nil {
+		measureGets("bulk", bulkGet)
+	}
+	r.measure(b, "put/multipart", route{1, func(index int) *http.Request {
+		return n.newRequest(b, "PUT", "/values/"+formatKey(index), encodeForm("value", newValue(), "metadata", "{}"), "Content-Type", formType)
+	}})
+	if r.alphabet != nil {
+		r.measure(b, "get/bulk-after-native", nativeGet, bulkGet)
+	}
+	if r.keyCount >= 1000 {
+		r.measure(b, "list/native", route{100, func(int) *http.Request { return newRequest(b, n.Token, "GET", "/v1/keys?limit=100", "") }})
+		r.measure(b, "list/workers", route{100, func(int) *http.Request { return n.newRequest(b, "GET", "/keys?limit=100", "") }})
 	}
 }

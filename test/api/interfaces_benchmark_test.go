@@ -3,8 +3,6 @@ package api_test
 import (
 	"bytes"
 	"cmp"
-	"crypto/rand"
-	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -24,52 +22,38 @@ import (
 	"github.com/corvane/certkv/internal/transfer"
 )
 
-// dataset describes the values of a comparison. Every use gets new values, so that none is deduplicated.
+// dataset describes the values of a comparison.
 type dataset struct {
-	name                 string
+	content
+	size                 string
 	valueBytes, keyCount int
-	isText               bool
 }
 
-var datasets = []dataset{{"small", 300, 20_000, true}, {"large-binary", 16 << 20, 12, false}, {"large-text", 16 << 20, 12, true}}
+func newSmallDataset(kind content) dataset { return dataset{kind, "small", 300, 20_000} }
+
+func newLargeDataset(kind content) dataset { return dataset{kind, "large", 16 << 20, 12} }
 
 func formatKey(index int) string { return fmt.Sprintf("key-%06d", index) }
 
-// generateValues returns random bytes, or text in which one byte in 12, at random offsets, needs a JSON escape.
 func (d dataset) generateValues() [][]byte {
-	const alphabet = "\"\nabcdefghijklmnopqrstu "
-	values := make([][]byte, d.keyCount)
-	for index := range values {
-		values[index] = make([]byte, d.valueBytes)
-		rand.Read(values[index])
-		for offset := 0; d.isText && offset < d.valueBytes; offset++ {
-			values[index][offset] = alphabet[int(values[index][offset])*len(alphabet)>>8]
-		}
-	}
-	return values
+	return mapConcurrently(d.keyCount, func(int) []byte { return d.generateValue(d.valueBytes) })
 }
 
 // writeRecords writes new values as an export or as wrangler's array, and returns the path.
 func (d dataset) writeRecords(b *testing.B, isArray bool) string {
-	var records [][]byte
-	for index, value := range d.generateValues() {
-		record := map[string]any{"key": formatKey(index), "value": string(value)}
-		if !d.isText {
-			record["value"], record["base64"] = base64.StdEncoding.EncodeToString(value), true
+	records := mapConcurrently(d.keyCount, func(index int) []byte {
+		value := d.generateValue(d.valueBytes)
+		if isArray {
+			return d.encodeRecord(formatKey(index), value, "")
 		}
-		if !isArray {
-			record["hash"] = body.Sum(value).String()
-		}
-		encoded, err := json.Marshal(record)
-		require.NoError(b, err)
-		records = append(records, encoded)
-	}
-	content := bytes.Join(records, []byte("\n"))
+		return d.encodeRecord(formatKey(index), value, fmt.Sprintf(`,"hash":"%s"`, body.Sum(value)))
+	})
+	text := bytes.Join(records, []byte("\n"))
 	if isArray {
-		content = fmt.Appendf(nil, "[%s]", bytes.Join(records, []byte(",\n")))
+		text = fmt.Appendf(nil, "[%s]", bytes.Join(records, []byte(",\n")))
 	}
 	path := filepath.Join(b.TempDir(), "records.json")
-	require.NoError(b, os.WriteFile(path, content, 0o600))
+	require.NoError(b, os.WriteFile(path, text, 0o600))
 	return path
 }
 
@@ -173,48 +157,54 @@ func (n namespace) exportNative(b *testing.B, path string) {
 
 // BenchmarkTransfer compares the import and export commands with native requests from this process.
 func BenchmarkTransfer(b *testing.B) {
-	for _, d := range datasets {
-		n := createNamespace(b)
-		prepareNativeImport := func(b *testing.B) func() {
-			directory := d.writeDirectory(b)
-			return func() {
-				d.runForKeys(b, func(index int) error {
-					value, err := os.ReadFile(filepath.Join(directory, formatKey(index)))
-					return cmp.Or(err, n.sendNative("PUT", "/v1/keys/"+formatKey(index), value, nil))
-				})
-			}
+	for _, kind := range contents {
+		for _, d := range []dataset{newSmallDataset(kind), newLargeDataset(kind)} {
+			b.Run(d.size+"/"+d.name, d.compareTransfers)
 		}
-		prepareNativeImport(b)() // the first puts of a size also grow the nodes' heaps
-		measureTime(b, d.name+"/import/native", prepareNativeImport)
-		measureImport := func(format string, writeInput func(*testing.B) string) {
-			measureTime(b, d.name+"/import/"+format, func(b *testing.B) func() {
-				path := writeInput(b)
-				return func() { n.runCLI(b, "import", path) }
-			})
-		}
-		measureImport("directory", d.writeDirectory)
-		measureImport("lines", func(b *testing.B) string { return d.writeRecords(b, false) })
-		measureImport("array", func(b *testing.B) string { return d.writeRecords(b, true) })
-		measureExport := func(name string, export func(b *testing.B, path string)) {
-			measureTime(b, d.name+"/export/"+name, func(b *testing.B) func() {
-				// Both sides find the values in the gateway's cache.
-				n.exportNative(b, filepath.Join(b.TempDir(), "warmup"))
-				return func() { export(b, filepath.Join(b.TempDir(), "export")) }
-			})
-		}
-		measureExport("native", n.exportNative)
-		measureExport("command", func(b *testing.B, path string) { n.runCLI(b, "export", path) })
 	}
+}
+
+func (d dataset) compareTransfers(b *testing.B) {
+	n := createNamespace(b)
+	prepareNativeImport := func(b *testing.B) func() {
+		directory := d.writeDirectory(b)
+		return func() {
+			d.runForKeys(b, func(index int) error {
+				value, err := os.ReadFile(filepath.Join(directory, formatKey(index)))
+				return cmp.Or(err, n.sendNative("PUT", "/v1/keys/"+formatKey(index), value, nil))
+			})
+		}
+	}
+	prepareNativeImport(b)() // the first puts of a size also grow the nodes' heaps
+	measureTime(b, "import/native", prepareNativeImport)
+	measureImport := func(format string, writeInput func(*testing.B) string) {
+		measureTime(b, "import/"+format, func(b *testing.B) func() {
+			path := writeInput(b)
+			return func() { n.runCLI(b, "import", path) }
+		})
+	}
+	measureImport("directory", d.writeDirectory)
+	measureImport("lines", func(b *testing.B) string { return d.writeRecords(b, false) })
+	measureImport("array", func(b *testing.B) string { return d.writeRecords(b, true) })
+	measureExport := func(name string, export func(b *testing.B, path string)) {
+		measureTime(b, "export/"+name, func(b *testing.B) func() {
+			// Both sides find the values in the gateway's cache.
+			n.exportNative(b, filepath.Join(b.TempDir(), "warmup"))
+			return func() { export(b, filepath.Join(b.TempDir(), "export")) }
+		})
+	}
+	measureExport("native", n.exportNative)
+	measureExport("command", func(b *testing.B, path string) { n.runCLI(b, "export", path) })
 }
 
 // BenchmarkClient compares the Go client with net/http. Both sides return each value in memory.
 func BenchmarkClient(b *testing.B) {
-	for _, d := range datasets[:2] {
+	for _, d := range []dataset{newSmallDataset(escapesContent), newLargeDataset(binaryContent)} {
 		n := createNamespace(b)
 		store, err := client.New(client.Config{Endpoints: description.Gateways, Token: n.Token})
 		require.NoError(b, err)
 		measurePuts := func(name string, put func(key string, value []byte) error) {
-			measureTime(b, d.name+"/put/"+name, func(b *testing.B) func() {
+			measureTime(b, d.size+"/put/"+name, func(b *testing.B) func() {
 				values := d.generateValues()
 				return func() { d.runForKeys(b, func(index int) error { return put(formatKey(index), values[index]) }) }
 			})
@@ -226,7 +216,7 @@ func BenchmarkClient(b *testing.B) {
 			return err
 		})
 		measureGets := func(name string, get func(key string) error) {
-			measureTime(b, d.name+"/get/"+name, func(b *testing.B) func() {
+			measureTime(b, d.size+"/get/"+name, func(b *testing.B) func() {
 				getAll := func() { d.runForKeys(b, func(index int) error { return get(formatKey(index)) }) }
 				getAll()
 				return getAll
@@ -242,8 +232,8 @@ func BenchmarkClient(b *testing.B) {
 			_, err := store.Get(b.Context(), key, nil)
 			return err
 		})
-		measureTime(b, d.name+"/list/native", func(b *testing.B) func() { return func() { n.listNative(b, func(client.Entry) {}) } })
-		measureTime(b, d.name+"/list/client", func(b *testing.B) func() {
+		measureTime(b, d.size+"/list/native", func(b *testing.B) func() { return func() { n.listNative(b, func(client.Entry) {}) } })
+		measureTime(b, d.size+"/list/client", func(b *testing.B) func() {
 			return func() {
 				for _, err := range store.List(b.Context(), client.ListOptions{}) {
 					require.NoError(b, err)
@@ -257,7 +247,7 @@ func BenchmarkClient(b *testing.B) {
 // BenchmarkCommand compares single commands with curl. Each figure is for runCount processes, one after another.
 func BenchmarkCommand(b *testing.B) {
 	const runCount = 12
-	for _, d := range []dataset{{"small", 300, 5000, true}, {"large", 16 << 20, runCount, false}} {
+	for _, d := range []dataset{{escapesContent, "small", 300, 5000}, {binaryContent, "large", 16 << 20, runCount}} {
 		n := createNamespace(b)
 		n.runCLI(b, "import", d.writeDirectory(b))
 		runCurl := func(b *testing.B, target string, arguments ...string) {
@@ -266,8 +256,8 @@ func BenchmarkCommand(b *testing.B) {
 			require.NoError(b, err, "%s", output)
 		}
 		measureRuns := func(name string, run func(b *testing.B, key, path string)) {
-			measureTime(b, d.name+"/"+name, func(b *testing.B) func() {
-				directory := dataset{d.name, d.valueBytes, runCount, d.isText}.writeDirectory(b)
+			measureTime(b, d.size+"/"+name, func(b *testing.B) func() {
+				directory := dataset{d.content, d.size, d.valueBytes, runCount}.writeDirectory(b)
 				return func() {
 					for index := range runCount {
 						run(b, formatKey(index), filepath.Join(directory, formatKey(index)))
