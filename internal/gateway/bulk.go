@@ -10,9 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/clustermap"
-	"github.com/corvane/certkv/internal/gateway/bodycache"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -98,11 +96,13 @@ func (o *Operation) chargeBulkQuota(writes []BulkWrite) error {
 type BulkItem struct {
 	Head  *wire.Head
 	Value []byte // must not be modified
+	// IsEncoded is false if the encoding refused the value.
+	IsEncoded bool
 }
 
 // GetMany reads each key linearizably, but not all at one instant. It reserves memory for the values and
 // for a response of the same size.
-func (o *Operation) GetMany(keys [][]byte, maxBytes int) ([]BulkItem, error) {
+func (o *Operation) GetMany(keys [][]byte, maxBytes int, encoding Encoding) ([]BulkItem, error) {
 	o.chargeRequests(len(keys) - 1)
 	if err := o.waitForShare(sizedWork, Cost(len(keys))*ReadCost); err != nil {
 		return nil, err
@@ -123,16 +123,11 @@ func (o *Operation) GetMany(keys [][]byte, maxBytes int) ([]BulkItem, error) {
 			return nil, err
 		}
 		// After a failure, a body may have moved, or its key was overwritten and the body collected.
-		err = o.loadValues(items)
+		err = o.loadItems(items, encoding)
 		if err == nil || !o.waitToRefetch(round) {
 			return items, err
 		}
 	}
-}
-
-// Derive returns compute(item.Value), which may come from the cache and must not be modified.
-func (g *Gateway) Derive(item BulkItem, derivation bodycache.Derivation, compute func(value []byte) ([]byte, error)) ([]byte, error) {
-	return g.cache.Derive(body.Hash(item.Head.Hash), item.Value, derivation, compute)
 }
 
 func (o *Operation) readHeads(keys [][]byte, needsBarrier bool) (items []BulkItem, byteCount int, err error) {
@@ -150,26 +145,6 @@ func (o *Operation) readHeads(keys [][]byte, needsBarrier bool) (items []BulkIte
 		byteCount += int(item.Head.GetSize())
 	}
 	return items, byteCount, err
-}
-
-func (o *Operation) loadValues(items []BulkItem) error {
-	g := o.gateway
-	var uncached []*BulkItem
-	for index := range items {
-		item := &items[index]
-		if item.Head == nil {
-			continue
-		}
-		var isCached bool
-		item.Value, isCached = g.getCachedBody(item.Head)
-		if !isCached {
-			uncached = append(uncached, item)
-		}
-	}
-	return o.runConcurrently(len(uncached), func(_ *Operation, index int) (err error) {
-		uncached[index].Value, err = g.fetchBody(uncached[index].Head, o.deadline)
-		return err
-	})
 }
 
 // chargeRequests counts further requests against the tenant's rate limit. The limiter goes into debt, and

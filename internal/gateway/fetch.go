@@ -40,8 +40,8 @@ type fetchResult struct {
 	err        error
 }
 
-// fetchBody asks one node after another, without waiting longer than the hedge delay for any. It offers the
-// body to the cache, and returns it in a slice from buffer.Get.
+// fetchBody asks one node after another, without waiting longer than the hedge delay for any. It returns the
+// verified body in a slice from buffer.Get.
 func (g *Gateway) fetchBody(head *wire.Head, deadline time.Time) ([]byte, error) {
 	hash, size := body.Hash(head.Hash), int(head.Size)
 	sources := g.listSources(g.Maps.Get(), head)
@@ -61,7 +61,6 @@ func (g *Gateway) fetchBody(head *wire.Head, deadline time.Time) ([]byte, error)
 		case result := <-results:
 			pendingCount--
 			if lastErr = g.verifyFetch(result, hash); lastErr == nil {
-				g.cache.Offer(hash, result.data)
 				return result.data, nil
 			}
 		case <-timer.C:

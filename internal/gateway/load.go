@@ -51,7 +51,9 @@ func (o *Operation) loadBody(head *wire.Head) ([]byte, error) {
 	defer close(loaded.ready)
 	loaded.reservation, loaded.err = o.waitForMemory(int(head.Size))
 	if loaded.err == nil && !isCached {
-		data, loaded.err = g.fetchBody(head, o.deadline)
+		if data, loaded.err = g.fetchBody(head, o.deadline); loaded.err == nil {
+			g.cache.Offer(hash, data)
+		}
 		loaded.pooled = data
 	}
 	if loaded.err != nil {

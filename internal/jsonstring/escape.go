@@ -1,27 +1,29 @@
 // Package jsonstring converts between large values and the content of JSON strings, without the quotes.
 //
-// General JSON libraries branch on every escape, and text such as a stored JSON document has one every few bytes, at
-// offsets that the processor cannot predict. The loops here use tables instead. See journal/import-export.md.
+// General JSON libraries mispredict a branch at every escape, and text such as a stored JSON document has one every few
+// bytes. The loops here find all escapes of a block at once. See journal/json-strings.md.
 package jsonstring
 
 import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"slices"
 
+	"github.com/segmentio/asm/ascii"
 	"github.com/segmentio/asm/utf8"
 )
 
 const (
-	// blockBytes of input stay in the first-level cache between the check for escapes and the conversion.
-	blockBytes      = 4 << 10
-	maxEscapeBytes  = len(`\u0000`)
-	wordBytes       = 8
-	escapedBytes    = "\"\\\b\f\n\r\t"
-	escapeLetters   = `"\bfnrt`
-	ones, highBits  = 0x0101010101010101, 0x8080808080808080
-	escapeSizeShift = 56
+	// A chunk stays in the first-level cache between passes.
+	chunkBytes  = 8 << 10
+	sampleBytes = 32 << 10
+	// maxBlockOutputBytes has room for a copy of a block at any index of 8 bits. A block grows to 192 bytes at most.
+	maxBlockOutputBytes = 256 + blockBytes
+	escapedBytes        = "\"\\\b\f\n\r\t"
+	escapeLetters       = `"\bfnrt`
+	escapeSizeShift     = 56
 )
 
 // escapes has the encoding of each byte in little-endian order, and its length in the highest byte.
@@ -45,21 +47,29 @@ func IsUTF8(text []byte) bool { return utf8.Valid(text) }
 
 // NeedsEscapes reports whether text has a control character, a quote or a backslash.
 func NeedsEscapes(text []byte) bool {
-	for ; len(text) >= wordBytes; text = text[wordBytes:] {
-		// Subtracting n from every byte sets a high bit that was clear only if some byte is less than n.
-		// Flipping bit 1 keeps control characters below 0x20 and turns the quote into 0x20.
-		word := binary.LittleEndian.Uint64(text)
-		if (((word^ones*2)-ones*0x21)|((word^ones*'\\')-ones))&^word&highBits != 0 {
+	for chunk := range slices.Chunk(text, chunkBytes) {
+		if bytes.IndexByte(chunk, '"') >= 0 || bytes.IndexByte(chunk, '\\') >= 0 || (!ascii.ValidPrint(chunk) && hasControl(chunk)) {
 			return true
 		}
 	}
-	return slices.ContainsFunc(text, func(character byte) bool { return escapes[character]>>escapeSizeShift > 1 })
+	return false
 }
+
+func hasControl(text []byte) bool {
+	var marks uint64
+	for ; len(text) >= blockBytes; text = text[blockBytes:] {
+		marks |= markControls(loadWord(text)) | markControls(loadWord(text[8:])) | markControls(loadWord(text[16:])) | markControls(loadWord(text[24:]))
+	}
+	return marks&highBits != 0 || slices.ContainsFunc(text, func(character byte) bool { return character < ' ' })
+}
+
+// markControls sets the high bit of some byte if any byte of word is a control character.
+func markControls(word uint64) uint64 { return (word - ones*' ') &^ word }
 
 // IsText reports whether value is UTF-8 without control characters other than tab, line feed and carriage return.
 func IsText(value []byte) bool {
-	for block := range slices.Chunk(value, blockBytes) {
-		if NeedsEscapes(block) && hasBinaryControl(block) {
+	for chunk := range slices.Chunk(value, chunkBytes) {
+		if hasControl(chunk) && hasBinaryControl(chunk) {
 			return false
 		}
 	}
@@ -74,9 +84,9 @@ var binaryControls = func() (table [256]uint8) {
 	return table
 }()
 
-func hasBinaryControl(block []byte) bool {
+func hasBinaryControl(text []byte) bool {
 	var found uint8
-	for _, character := range block {
+	for _, character := range text {
 		found |= binaryControls[character]
 	}
 	return found != 0
@@ -84,22 +94,58 @@ func hasBinaryControl(block []byte) bool {
 
 // AppendEscaped appends text with the escapes that JSON requires. It does not check that text is UTF-8.
 func AppendEscaped(destination, text []byte) []byte {
-	for block := range slices.Chunk(text, blockBytes) {
-		if !NeedsEscapes(block) {
-			destination = append(destination, block...)
-			continue
-		}
-		destination = slices.Grow(destination, maxEscapeBytes*len(block)+wordBytes)
-		destination = destination[:len(destination)+escapeBlock(destination[len(destination):cap(destination)], block)]
+	if !NeedsEscapes(text) {
+		return append(destination, text...)
 	}
-	return destination
+	startLength, offset := len(destination), 0
+	for len(text)-offset >= len(window{}) {
+		if cap(destination)-len(destination) < maxBlockOutputBytes {
+			// The rest probably grows as the text before it did, so the allocation after a sample is usually the last.
+			expectedBytes := int64(min(len(text), sampleBytes))
+			if offset > 0 {
+				expectedBytes = int64(len(text)-offset) * int64(len(destination)-startLength) / int64(offset)
+			}
+			destination = slices.Grow(destination, int(expectedBytes+expectedBytes/32)+maxBlockOutputBytes)
+		}
+		length, readBytes := escapeBlocks(destination[len(destination):cap(destination)], text[offset:])
+		destination, offset = destination[:len(destination)+length], offset+readBytes
+	}
+	destination = slices.Grow(destination, unitBytes*len(text[offset:])+wordBytes)
+	return destination[:len(destination)+escapeBytes(destination[len(destination):cap(destination)], text[offset:])]
 }
 
-func escapeBlock(output, block []byte) (length int) {
-	for _, character := range block {
+func escapeBytes(output, text []byte) (length int) {
+	for _, character := range text {
 		escape := escapes[character]
 		binary.LittleEndian.PutUint64(output[length:length+wordBytes], escape)
 		length += int(escape >> escapeSizeShift)
 	}
 	return length
+}
+
+// escapeBlocks converts blocks while text has a window and output has room.
+func escapeBlocks(output, text []byte) (length, readBytes int) {
+	for ; len(text)-readBytes >= len(window{}) && len(output)-length >= maxBlockOutputBytes; readBytes += blockBytes {
+		length += escapeBlock((*[maxBlockOutputBytes]byte)(output[length:]), (*window)(text[readBytes:]))
+	}
+	return length, readBytes
+}
+
+// escapeBlock copies the block, and after each escape what follows it. Indexes of 8 bits need no bounds checks.
+func escapeBlock(output *[maxBlockOutputBytes]byte, input *window) (length int) {
+	const maxSparseCount = 7 // from which a store per byte costs less than a copy per escape
+	marks := markSpecialBytes(input)
+	if bits.OnesCount32(marks) > maxSparseCount {
+		return escapeBytes(output[:], input[:blockBytes])
+	}
+	var addedBytes uint8
+	copyBlock(output[:], input[:])
+	for ; marks != 0; marks &= marks - 1 {
+		index := bits.TrailingZeros32(marks) & (blockBytes - 1)
+		escape, start := escapes[input[index]], uint8(index)+addedBytes
+		binary.LittleEndian.PutUint64(output[start:], escape)
+		copyBlock(output[start+uint8(escape>>escapeSizeShift):], input[index+1:])
+		addedBytes += uint8(escape>>escapeSizeShift) - 1
+	}
+	return blockBytes + int(addedBytes)
 }

@@ -2,6 +2,7 @@ package jsonstring
 
 import (
 	"bytes"
+	"encoding/json"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -14,11 +15,13 @@ import (
 
 func TestNeedsEscapesChecksEveryByteAtEveryIndex(t *testing.T) {
 	for _, filler := range []string{"  ", "!!", "##", "\x7f\x7f", "\u0080", "\u00a2", "\u0700"} {
-		for index := range 20 {
+		for index := range len(window{}) {
 			for character := range 256 {
-				text := bytes.Repeat([]byte(filler), 10)
+				text := bytes.Repeat([]byte(filler), 40)
 				text[index] = byte(character)
-				require.Equal(t, character < ' ' || character == '"' || character == '\\', NeedsEscapes(text), "text is %q", text)
+				isSpecial := character < ' ' || character == '"' || character == '\\'
+				require.Equal(t, isSpecial, NeedsEscapes(text), "text is %q", text)
+				require.Equal(t, isSpecial && index < blockBytes, markSpecialBytes((*window)(text)) == 1<<(index%blockBytes), "text is %q", text)
 			}
 		}
 	}
@@ -34,10 +37,48 @@ func FuzzAgainstLibrary(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		checkInput(t, input)
-		for shift := range 2 * wordBytes {
-			checkInput(t, slices.Concat([]byte(`\"`+strings.Repeat("x", blockBytes-shift)), input))
+		for shift := range blockBytes + 1 {
+			checkInput(t, slices.Concat([]byte(`\"`+strings.Repeat("x", shift)), input, bytes.Repeat([]byte("x"), len(window{}))))
 		}
 	})
+}
+
+func TestEscapesAtEveryOffsetFromTheEndOfAPiece(t *testing.T) {
+	for _, escape := range []string{`\"`, `\\\\\"`, `\u00e9\n`, `\ud83d\ude42\ud83d\ude42`, `\\u0041`, `\ud83d\ud83d`, `\x`, `"`} {
+		for shift := range len(escape) + 2 {
+			checkInput(t, []byte(strings.Repeat("x", pieceBytes-shift)+escape+strings.Repeat("y", pieceBytes+shift)))
+		}
+	}
+}
+
+func TestRandomContentOfEveryDensity(t *testing.T) {
+	tokens := []string{`\"`, `\\`, `\n`, `\/`, `\u0001`, `\u6c20`, `\ud83d\ude42`, "é", "u", "n"}
+	for _, plainBytes := range []int{1, 4, 16, 200} {
+		for _, sizeBytes := range []int{100, 1000, 3 * pieceBytes} {
+			var content []byte
+			for len(content) < sizeBytes {
+				content = append(content, strings.Repeat("x", rand.N(plainBytes))+tokens[rand.N(len(tokens))]...)
+			}
+			checkInput(t, content)
+			value, _ := AppendUnescaped(nil, content)
+			checkInput(t, value)
+		}
+	}
+}
+
+func TestOutlineRemovesOnlyLargeStrings(t *testing.T) {
+	large := strings.Repeat(`\"`, MinLargeBytes)
+	outline := NewOutline([]byte(`["small\"", "` + large + `", "small", "` + large + `x"]`))
+	var elements []string
+	require.NoError(t, json.Unmarshal(outline.Text, &elements))
+	for index, expected := range []string{"", large, "", large + "x"} {
+		require.Equal(t, expected, string(outline.TakeContent([]byte(elements[index]))))
+	}
+	require.Zero(t, outline.CountContents())
+}
+
+func TestPanicOfAWorkerReachesTheCaller(t *testing.T) {
+	require.PanicsWithValue(t, "fault", func() { runInParallel(100, func(int) bool { panic("fault") }) })
 }
 
 func TestFindEndCountsBackslashesAtEveryOffset(t *testing.T) {

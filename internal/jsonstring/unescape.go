@@ -2,127 +2,142 @@ package jsonstring
 
 import (
 	"bytes"
-	"encoding/binary"
-	"encoding/hex"
+	"math/bits"
 	"slices"
+	"strconv"
 	"unicode/utf16"
 	"unicode/utf8"
 )
 
-var backslashes = [256]uint8{'\\': 1}
+const unitBytes = len(`\u0000`)
 
-// FindEnd returns the index of the quote that ends the string whose content starts text, or -1.
-func FindEnd(text []byte) int {
-	for offset := 0; ; {
-		quoteIndex := bytes.IndexByte(text[offset:], '"')
-		if quoteIndex < 0 {
-			return -1
-		}
-		offset += quoteIndex
-		if backslashCount := offset - len(bytes.TrimRight(text[:offset], `\`)); backslashCount%2 == 0 {
-			return offset
-		}
-		offset = skipEscapedQuotes(text, offset+1)
-	}
-}
-
-// skipEscapedQuotes advances offset, which is at least 2, by up to a block, over words in which each quote follows
-// exactly one backslash. After one escaped quote more are likely, and a search for each costs more than this loop.
-func skipEscapedQuotes(text []byte, offset int) int {
-	window := text[offset-2 : min(offset+blockBytes, len(text))]
-	for ; len(window) >= 2+wordBytes; window, offset = window[wordBytes:], offset+wordBytes {
-		// A byte of isUnescaped has its high bit set if the two bytes before it are not another byte and a backslash.
-		isUnescaped := markOthers(window[1:], '\\') | ^markOthers(window, '\\')
-		if isUnescaped&^markOthers(window[2:], '"')&highBits != 0 {
-			break
-		}
-	}
-	return offset
-}
-
-// markOthers sets the high bit of each of the first 8 bytes of text that differs from character.
-func markOthers(text []byte, character uint64) uint64 {
-	difference := binary.LittleEndian.Uint64(text) ^ ones*character
-	return (difference&^highBits + ^uint64(highBits)) | difference
-}
-
-// notDecoded marks the entries of unescapes that are no single byte.
-const notDecoded = 0
-
-// unescapes has what each byte stands for: by itself, and from index 256 on after a backslash.
-var unescapes = func() (table [512]byte) {
-	for character := int(' '); character < 256; character++ {
-		table[character] = byte(character)
-	}
+// unescapes has what each byte stands for after a backslash, or 0.
+var unescapes = func() (table [256]byte) {
 	for index, letter := range []byte(escapeLetters) {
-		table[256+int(letter)] = escapedBytes[index]
+		table[letter] = escapedBytes[index]
 	}
-	table['"'], table[256+'/'] = notDecoded, '/'
+	table['/'] = '/'
 	return table
 }()
 
 // AppendUnescaped appends what content stands for, which is never longer. isValid is false if content is not that of a
 // JSON string, or has an unpaired surrogate. It does not check that content is UTF-8.
 func AppendUnescaped(destination, content []byte) (result []byte, isValid bool) {
-	if !NeedsEscapes(content) {
-		return append(destination, content...), true
-	}
 	destination = slices.Grow(destination, len(content))
+	output, unescape := destination[len(destination):cap(destination)], unescapeInto
+	if len(content) >= 2*pieceBytes {
+		unescape = unescapeInParallel
+	}
+	length := unescape(output, content)
+	return destination[:len(destination)+max(length, 0)], length >= 0
+}
+
+// unescapeInParallel is unescapeInto for several pieces.
+func unescapeInParallel(output, content []byte) (length int) {
+	// No piece grows, so each is decoded at its own offset, and the gaps are closed afterwards.
+	offsets := splitContent(content)
+	lengths := make([]int, len(offsets)-1)
+	runInParallel(len(lengths), func(index int) bool {
+		lengths[index] = unescapeInto(output[offsets[index]:offsets[index+1]], content[offsets[index]:offsets[index+1]])
+		return lengths[index] >= 0
+	})
+	if slices.Contains(lengths, -1) {
+		return -1
+	}
+	for index, pieceLength := range lengths {
+		length += copy(output[length:], output[offsets[index]:][:pieceLength])
+	}
+	return length
+}
+
+// splitContent returns ascending offsets from 0 to len(content), none of which is inside an escape or a surrogate pair.
+func splitContent(content []byte) []int {
+	offsets := []int{0}
+	for offset := pieceBytes; offset+unitBytes < len(content); offset++ {
+		startsEscape := content[offset] == '\\' && content[offset-1] != '\\'
+		isLowSurrogate := decodeUnit(content[offset:])>>10 == 0xdc00>>10
+		if (startsEscape && !isLowSurrogate) || bytes.IndexByte(content[offset-unitBytes:offset], '\\') < 0 {
+			offsets, offset = append(offsets, offset), offset+pieceBytes
+		}
+	}
+	return append(offsets, len(content))
+}
+
+// unescapeInto returns the decoded length, or -1. output is at least as long as content.
+func unescapeInto(output, content []byte) (length int) {
+	if !NeedsEscapes(content) {
+		return copy(output, content)
+	}
+	for len(content) > 0 {
+		var writtenBytes, readBytes int
+		switch first := content[0]; {
+		case len(content) > 1 && string(content[:2]) == `\u`:
+			writtenBytes, readBytes = unescapeUnits(output[length:], content)
+		case len(content) >= len(window{}):
+			writtenBytes, readBytes = unescapeBlock((*window)(output[length:]), (*window)(content))
+		case first == '\\' && len(content) > 1 && unescapes[content[1]] != 0:
+			output[length], writtenBytes, readBytes = unescapes[content[1]], 1, 2
+		case escapes[first]>>escapeSizeShift == 1:
+			output[length], writtenBytes, readBytes = first, 1, 1
+		}
+		if readBytes == 0 {
+			return -1
+		}
+		length, content = length+writtenBytes, content[readBytes:]
+	}
+	return length
+}
+
+// unescapeBlock copies the block, and after each escape what follows it. It stops before a \u escape or an error.
+func unescapeBlock(output, input *window) (writtenBytes, readBytes int) {
+	removedBytes, escapeEnd := 0, 0
+	copyBlock(output[:], input[:])
+	for marks := markSpecialBytes(input); marks != 0; removedBytes++ {
+		index := bits.TrailingZeros32(marks) & (blockBytes - 1)
+		decoded, start := unescapes[input[index+1]], (index-removedBytes)&(blockBytes-1)
+		if decoded == 0 || input[index] != '\\' {
+			return start, index
+		}
+		output[start], escapeEnd = decoded, index+2
+		copyBlock(output[start+1:], input[escapeEnd:])
+		marks &= marks - 1
+		marks &^= 2 << index
+	}
+	readBytes = max(blockBytes, escapeEnd)
+	return readBytes - removedBytes, readBytes
+}
+
+// unescapeUnits decodes a run of \u escapes. It stops before an unpaired surrogate.
+func unescapeUnits(output, content []byte) (writtenBytes, readBytes int) {
 	for {
-		length, rest, isEscaped := unescapeBytes(destination[len(destination):cap(destination)], content)
-		destination = destination[:len(destination)+length]
-		if len(rest) == 0 || !isEscaped {
-			return destination, len(rest) == 0 && !isEscaped
+		character := decodeUnit(content[readBytes:])
+		if utf16.IsSurrogate(character) {
+			if character = utf16.DecodeRune(character, decodeUnit(content[readBytes+unitBytes:])); character == utf8.RuneError {
+				return writtenBytes, readBytes
+			}
+			readBytes += unitBytes
+		} else if character < 0 {
+			return writtenBytes, readBytes
 		}
-		character, sizeBytes := decodeRune(rest)
-		if sizeBytes == 0 {
-			return destination, false
-		}
-		destination, content = utf8.AppendRune(destination, character), rest[sizeBytes:]
+		writtenBytes, readBytes = writtenBytes+utf8.EncodeRune(output[writtenBytes:], character), readBytes+unitBytes
 	}
 }
 
-// unescapeBytes stops at the first byte that unescapes does not decode, and reports whether a backslash precedes it.
-func unescapeBytes(output, content []byte) (length int, rest []byte, isEscaped bool) {
-	var state uint8
-	for index, character := range content {
-		decoded := unescapes[uint(state&1)<<8|uint(character)]
-		if decoded == notDecoded {
-			return length, content[index:], state == 1
+// hexDigits has the value of each hexadecimal digit, and -1 for other bytes.
+var hexDigits = func() (table [256]rune) {
+	for character := range table {
+		table[character] = -1
+		if digit, err := strconv.ParseUint(string(rune(character)), 16, 4); err == nil {
+			table[character] = rune(digit)
 		}
-		output[length] = decoded
-		state = backslashes[character] &^ state
-		length += int(state ^ 1)
 	}
-	return length, nil, state == 1
-}
+	return table
+}()
 
-// decodeRune decodes uXXXX or a surrogate pair at the start of text. It returns a size of 0 for anything else.
-func decodeRune(text []byte) (character rune, sizeBytes int) {
-	const unitBytes = len("u0000")
-	first := decodeUnit(text)
-	switch {
-	case first < 0:
-		return 0, 0
-	case !utf16.IsSurrogate(first):
-		return first, unitBytes
-	}
-	second, hasBackslash := bytes.CutPrefix(text[unitBytes:], []byte(`\`))
-	character = utf16.DecodeRune(first, decodeUnit(second))
-	if !hasBackslash || character == utf8.RuneError {
-		return 0, 0
-	}
-	return character, 2*unitBytes + 1
-}
-
-// decodeUnit returns -1 unless text starts with uXXXX.
+// decodeUnit returns a negative number unless text starts with \uXXXX.
 func decodeUnit(text []byte) rune {
-	var unit [2]byte
-	if len(text) < len("u0000") || text[0] != 'u' {
+	if len(text) < unitBytes || string(text[:2]) != `\u` {
 		return -1
 	}
-	if _, err := hex.Decode(unit[:], text[1:5]); err != nil {
-		return -1
-	}
-	return rune(unit[0])<<8 | rune(unit[1])
+	return hexDigits[text[2]]<<12 | hexDigits[text[3]]<<8 | hexDigits[text[4]]<<4 | hexDigits[text[5]]
 }

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
-	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -16,14 +14,6 @@ import (
 	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/jsonstring"
 )
-
-const (
-	// The value of a record of at least minLargeRecordBytes bypasses encoding/json if it starts within maxValueOffset.
-	minLargeRecordBytes = 2 << 10
-	maxValueOffset      = 16 << 10
-)
-
-var valueStartPattern = regexp.MustCompile(`"value"\s*:\s*"`)
 
 type parsedRecord struct {
 	Record
@@ -59,18 +49,21 @@ func parsePair(encoded []byte, keyPrefix string) (*pair, error) {
 
 // parseLargePair is a shortcut for a large, valid record. It returns nil for any other, which the caller then explains.
 func parseLargePair(encoded []byte, keyPrefix string) *pair {
-	frame, content, ok := cutValue(encoded)
-	if !ok {
+	outline := jsonstring.NewOutline(encoded)
+	if outline.CountContents() != 1 {
 		return nil
 	}
-	parsed, err := decodeRecord(frame)
-	if err != nil || parsed.Key == nil || parsed.Value != nil {
+	parsed, err := decodeRecord(outline.Text)
+	if err != nil || parsed.Key == nil || parsed.Value == nil {
 		return nil
 	}
-	// Base64 without escapes is decoded in place. The decoder refuses what a string cannot contain, except line breaks.
-	if !parsed.IsBase64 || bytes.IndexByte(content, '\\') >= 0 {
-		content, ok = jsonstring.AppendUnescaped(buffer.Get(len(content))[:0], content)
-		if !ok {
+	content := outline.TakeContent([]byte(*parsed.Value))
+	if content == nil {
+		return nil
+	}
+	if !parsed.IsBase64 || jsonstring.NeedsEscapes(content) { // base64 without escapes is decoded in place
+		var isValid bool
+		if content, isValid = jsonstring.AppendUnescaped(buffer.Get(len(content))[:0], content); !isValid {
 			return nil
 		}
 	}
@@ -79,29 +72,6 @@ func parseLargePair(encoded []byte, keyPrefix string) *pair {
 		return nil
 	}
 	return result
-}
-
-// cutValue returns a large record with null as its value, and the content of the value's string.
-func cutValue(encoded []byte) (frame, content []byte, ok bool) {
-	if len(encoded) < minLargeRecordBytes {
-		return nil, nil, false
-	}
-	for offset, limit := 0, min(len(encoded), maxValueOffset); ; {
-		match := valueStartPattern.FindIndex(encoded[offset:limit])
-		if match == nil {
-			return nil, nil, false
-		}
-		offset += match[1]
-		// The member belongs to the record, and not to its metadata, if one brace completes the text up to it.
-		frame = slices.Concat(encoded[:offset-1], []byte("null"))
-		if json.Valid(append(frame, '}')) {
-			length := jsonstring.FindEnd(encoded[offset:])
-			if length < 0 {
-				return nil, nil, false
-			}
-			return append(frame, encoded[offset+length+1:]...), encoded[offset : offset+length], true
-		}
-	}
 }
 
 func decodeRecord(encoded []byte) (*parsedRecord, error) {

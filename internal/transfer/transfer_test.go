@@ -24,6 +24,7 @@ import (
 
 	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/jsonstring"
 )
 
 // fakeGateway keeps values in memory, and refuses requests for one key.
@@ -189,16 +190,15 @@ func TestArrayOfLargeAndSmallValuesIsImportedWhole(t *testing.T) {
 }
 
 func TestLargeRecordsParseAsSmallOnesDo(t *testing.T) {
-	filler := strings.Repeat("QUJD", minLargeRecordBytes)
+	filler := strings.Repeat("QUJD", jsonstring.MinLargeBytes)
 	records := []string{
 		"{\n  \"key\": \"k\",\n  \"value\": \"%s\\u00e9\\ud83d\\ude42\\/\"\n}", `{"value":"%s\ud800","key":"k"}`, `{"key":"k","value":"%s","value":"later"}`,
 		`{"key":"k","value":"earlier","value":"%s"}`, `{"key":"k","value":"%s\/\/\/\/\r\nQQ==","base64":true}`, `{"key":"k","value":"%s\x"}`, `{"key":"k","value":"%s`,
+		`{"key":"k","value":"%s\x","value":"later"}`, `{"key":"k","value":"%[1]s","value":"A%[1]s"}`,
 	}
 	for character := range utf8.RuneSelf {
 		inserted := strings.ReplaceAll(string(rune(character)), "%", "%%")
-		if character != '\r' && character != '\n' {
-			records = append(records, `{"key":"k","value":"%[1]s`+inserted+`AAA%[1]s","base64":true}`, `{"key":"k","value":"%[1]s`+inserted+`AAA%[1]s"}`)
-		}
+		records = append(records, `{"key":"k","value":"%[1]s`+inserted+`AAA%[1]s","base64":true}`, `{"key":"k","value":"%[1]s`+inserted+`AAA%[1]s"}`)
 	}
 	for _, format := range records {
 		encoded := fmt.Appendf(nil, format, filler)

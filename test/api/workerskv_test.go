@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -131,6 +132,12 @@ func TestInvalidBulkPutChangesNothing(t *testing.T) {
 	} {
 		n.call(t, 400, "PUT", "/bulk", `[{"key":"valid","value":"v"}`+rest)
 	}
+	for _, format := range []string{
+		`{"key":"k","value":"%s\ud800"}`, `{"key":"k","value":"%s\x"}`, "{\"key\":\"k\",\"value\":\"%s\xff\"}", "{\"key\":\"k\",\"value\":\"%s\n\",\"base64\":true}",
+		`{"key":"%s","value":"v"}`, `{"key":"k","value":"v","metadata":"%s"}`, `{"key":"k","value":"v","unknown":"%s\x"}`, `{"key":"k","value":"%s}`,
+	} {
+		n.call(t, 400, "PUT", "/bulk", `[{"key":"valid","value":"v"},`+fmt.Sprintf(format, strings.Repeat("QUJD", 1000))+"]")
+	}
 	n.call(t, 400, "PUT", "/bulk", encodePairs(10_001, func(int) string { return "" }))
 	require.JSONEq(t, `[]`, getResult(t, n.call(t, 200, "GET", "/keys", "")))
 }
@@ -154,6 +161,32 @@ func TestBulkGetNeverAltersValues(t *testing.T) {
 	n.call(t, 400, "POST", "/bulk/get", `{"keys":["binary"]}`)
 	n.call(t, 400, "POST", "/bulk/get", `{"keys":["escaped"],"type":"json"}`)
 	n.call(t, 413, "POST", "/bulk/get", `{"keys":["large","json"]}`)
+}
+
+// Each value is read from a storage node, from the cache as it is stored, and from the cache as it is encoded.
+func TestLargeValuesSurviveBulkPutAndGet(t *testing.T) {
+	n := createNamespace(t)
+	for _, kind := range contents {
+		for _, isRawCached := range []bool{false, true} {
+			value := kind.generateValue(1<<20 + 1) // a put does not cache it
+			n.call(t, 200, "PUT", "/bulk", "["+string(kind.encodeRecord("k", value, ""))+"]")
+			if isRawCached || kind.alphabet == nil {
+				require.True(t, bytes.Equal(value, n.call(t, 200, "GET", "/values/k", "").body), "content is %s", kind.name)
+			}
+			for round := 0; round < 2 && kind.alphabet != nil; round++ {
+				type result struct{ Values map[string]string }
+				actual := decodeJSON[struct{ Result result }](t, n.call(t, 200, "POST", "/bulk/get", `{"keys":["k"]}`)).Result.Values["k"]
+				require.True(t, string(value) == actual, "content is %s", kind.name)
+				require.Contains(t, string(n.call(t, 400, "POST", "/bulk/get", `{"keys":["k"],"type":"json"}`).body), "is not JSON")
+			}
+		}
+	}
+	quoted := `"` + strings.Repeat("é", 100<<10) + `"`
+	n.call(t, 200, "PUT", "/values/k", quoted)
+	for range 2 {
+		require.True(t, `{"values":{"k":`+quoted+`}}` == getResult(t, n.call(t, 200, "POST", "/bulk/get", `{"keys":["k"],"type":"json"}`)))
+		n.call(t, 200, "POST", "/bulk/get", `{"keys":["k"]}`)
+	}
 }
 
 // Together the requests need more than a tenant's share of the memory budget, and the last, of unknown length, needs most of it.

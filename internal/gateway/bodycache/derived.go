@@ -7,24 +7,22 @@ import (
 // Derivation names a pure function of a value, such as an encoding. It is not 0.
 type Derivation byte
 
-// IsDerivationCached reports whether Derive caches its result for a value of size bytes.
+// IsDerivationCached reports whether what is derived from a value of size bytes is worth caching.
 func IsDerivationCached(size int) bool { return size > sizeClasses[len(sizeClasses)-2].maxSize }
 
-// Derive returns compute(value), which must not be modified. For a large value it is cached among the large bodies.
-func (c *Cache) Derive(hash body.Hash, value []byte, derivation Derivation, compute func(value []byte) ([]byte, error)) ([]byte, error) {
-	if !IsDerivationCached(len(value)) {
-		return compute(value)
-	}
-	// No tenant can store a body whose hash is this key, because that takes a preimage. With a hash of
-	// the hash as the key, storing the hash itself would suffice.
-	key, class := hash, c.classes[len(sizeClasses)-1]
-	key[len(key)-1] ^= byte(derivation)
-	if derived, ok := class.get(key); ok {
-		return derived, nil
-	}
-	derived, err := compute(value)
-	if err == nil {
-		class.add(key, derived)
-	}
-	return derived, err
+// GetDerived returns what AddDerived stored, which must not be modified.
+func (c *Cache) GetDerived(hash body.Hash, derivation Derivation) ([]byte, bool) {
+	return c.classes[len(sizeClasses)-1].get(deriveKey(hash, derivation))
+}
+
+// AddDerived keeps derived, which may be nil, among the large bodies.
+func (c *Cache) AddDerived(hash body.Hash, derivation Derivation, derived []byte) {
+	c.classes[len(sizeClasses)-1].add(deriveKey(hash, derivation), derived)
+}
+
+// deriveKey returns a hash for which no tenant can store a body, because that takes a preimage. With a hash of the
+// hash as the key, storing the hash itself would suffice.
+func deriveKey(hash body.Hash, derivation Derivation) body.Hash {
+	hash[len(hash)-1] ^= byte(derivation)
+	return hash
 }

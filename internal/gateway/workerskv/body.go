@@ -1,8 +1,12 @@
 package workerskv
 
 import (
+	"bytes"
+	"errors"
 	"io"
+	"net/http"
 
+	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 )
@@ -30,4 +34,34 @@ func (b *bodyReader) Read(destination []byte) (int, error) {
 		return count, b.failure
 	}
 	return count, err
+}
+
+// decodeBody reserves the memory for a JSON request body, and passes it to decode, which must not keep it.
+func (r *request) decodeBody(maxBytes int, decode func(text []byte) error) error {
+	maxBytes = min(maxBytes, r.operation.GetMaxReservation()/bulkMemoryFactor)
+	stream, length := r.openBody()
+	text := bytes.NewBuffer(nil)
+	if length <= maxBytes {
+		bound := length
+		if length < 0 {
+			bound = maxBytes
+		}
+		if err := r.operation.ReserveMemory(bulkMemoryFactor*bound + writeOverheadBytes*min(bound/minElementBytes, maxBulkWriteCount)); err != nil {
+			return err
+		}
+		pooled := buffer.Get(length + 1 + bytes.MinRead)
+		defer buffer.Put(pooled)
+		text = bytes.NewBuffer(pooled[:0])
+		if _, err := text.ReadFrom(io.LimitReader(stream, int64(maxBytes)+1)); err != nil {
+			return err
+		}
+	}
+	if max(length, text.Len()) > maxBytes {
+		return gateway.Errorf(http.StatusRequestEntityTooLarge, "body_too_large", "the request body exceeds the limit of %d bytes", maxBytes)
+	}
+	err := decode(text.Bytes())
+	if _, isClassified := errors.AsType[*gateway.Error](err); err != nil && !isClassified {
+		return gateway.Invalidf("body_invalid", "the request body is invalid: %.300s", err.Error())
+	}
+	return err
 }

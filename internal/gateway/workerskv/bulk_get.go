@@ -1,18 +1,13 @@
 package workerskv
 
 import (
-	"cmp"
-	"errors"
-	"runtime"
 	"slices"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/gateway"
-	"github.com/corvane/certkv/internal/gateway/bodycache"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/jsonstring"
 )
@@ -31,7 +26,7 @@ type bulkGetRequest struct {
 
 func (r *request) getMany() error {
 	var query bulkGetRequest
-	err := r.decodeBody(maxBulkGetBodyBytes, func(decoder *jsontext.Decoder) error { return json.UnmarshalDecode(decoder, &query) })
+	err := r.decodeBody(maxBulkGetBodyBytes, func(text []byte) error { return json.Unmarshal(text, &query) })
 	if err != nil {
 		return err
 	}
@@ -39,12 +34,15 @@ func (r *request) getMany() error {
 	if err != nil {
 		return err
 	}
-	items, err := r.operation.GetMany(keys, body.MaxSize)
+	encoding := query.getEncoding()
+	items, err := r.operation.GetMany(keys, body.MaxSize, encoding.Encoding)
 	if err != nil {
 		return err
 	}
-	if err := query.encodeValues(r.gateway, keys, items); err != nil {
-		return err
+	for index, item := range items {
+		if item.Head != nil && !item.IsEncoded {
+			return gateway.Invalidf(encoding.failureCode, encoding.failureFormat, keys[index])
+		}
 	}
 	response := query.buildResponse(keys, items)
 	// The response holds all that is still needed of the values. Escapes can make it larger than reserved.
@@ -78,38 +76,30 @@ func (q *bulkGetRequest) listDistinctKeys() (keys [][]byte, err error) {
 	return keys, nil
 }
 
-// valueEncoding turns a value into its part of a response.
 type valueEncoding struct {
-	derivation bodycache.Derivation
-	// encode returns nil if the value needs no change.
-	encode    func(value []byte) ([]byte, error)
+	gateway.Encoding
 	delimiter string
-	// failureCode and failureFormat, which takes the key, describe a value that encode refuses.
+	// failureCode and failureFormat, which takes the key, describe a value that Encode refuses.
 	failureCode, failureFormat string
 }
 
 var (
-	textEncoding = valueEncoding{1, escapeText, `"`, "value_not_text", "the value of key %q is not UTF-8; get it by itself"}
-	jsonEncoding = valueEncoding{2, checkJSON, "", "value_not_json", `type is "json", but the value of key %q is not JSON`}
-
-	errNotEncodable = errors.New("the value has no encoding of the requested type")
+	textEncoding = valueEncoding{gateway.Encoding{Derivation: 1, Encode: escapeText}, `"`, "value_not_text", "the value of key %q is not UTF-8; get it by itself"}
+	jsonEncoding = valueEncoding{gateway.Encoding{Derivation: 2, Encode: checkJSON}, "", "value_not_json", `type is "json", but the value of key %q is not JSON`}
 )
 
-func escapeText(value []byte) ([]byte, error) {
+func escapeText(value []byte) ([]byte, bool) {
 	switch {
 	case !jsonstring.IsUTF8(value): // replacement characters would return a value that was never stored
-		return nil, errNotEncodable
+		return nil, false
 	case !jsonstring.NeedsEscapes(value):
-		return nil, nil
+		return nil, true
 	}
-	return jsonstring.AppendEscaped(make([]byte, 0, len(value)+len(value)/4), value), nil
+	return jsonstring.AppendEscaped(nil, value), true
 }
 
-func checkJSON(value []byte) ([]byte, error) {
-	if !jsontext.Value(value).IsValid(jsontext.AllowDuplicateNames(true)) {
-		return nil, errNotEncodable
-	}
-	return nil, nil
+func checkJSON(value []byte) ([]byte, bool) {
+	return nil, jsontext.Value(value).IsValid(jsontext.AllowDuplicateNames(true))
 }
 
 func (q *bulkGetRequest) getEncoding() *valueEncoding {
@@ -117,32 +107,6 @@ func (q *bulkGetRequest) getEncoding() *valueEncoding {
 		return &jsonEncoding
 	}
 	return &textEncoding
-}
-
-// encodeValues replaces each value by its encoding. Large values are encoded in parallel.
-func (q *bulkGetRequest) encodeValues(core *gateway.Gateway, keys [][]byte, items []gateway.BulkItem) error {
-	encoding := q.getEncoding()
-	encodeItem := func(index int) error {
-		encoded, err := core.Derive(items[index], encoding.derivation, encoding.encode)
-		if err != nil {
-			return gateway.Invalidf(encoding.failureCode, encoding.failureFormat, keys[index])
-		}
-		if encoded != nil {
-			items[index].Value = encoded
-		}
-		return nil
-	}
-	var workers errgroup.Group
-	workers.SetLimit(runtime.GOMAXPROCS(0))
-	var err error
-	for index := 0; index < len(items) && err == nil; index++ {
-		if bodycache.IsDerivationCached(len(items[index].Value)) {
-			workers.Go(func() error { return encodeItem(index) })
-		} else if items[index].Head != nil {
-			err = encodeItem(index)
-		}
-	}
-	return cmp.Or(err, workers.Wait())
 }
 
 // buildResponse takes items with encoded values.

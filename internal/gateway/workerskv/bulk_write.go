@@ -1,11 +1,11 @@
 package workerskv
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"slices"
 	"time"
 
@@ -20,7 +20,7 @@ import (
 const (
 	maxBulkWriteCount = 10_000
 	maxBulkBodyBytes  = 100 << 20
-	// A body is held once decoded, and its largest element once more in the decoder.
+	// A body is held as it arrived, and once more decoded.
 	bulkMemoryFactor = 2
 	// The memory of one write apart from its key, value and metadata, and the shortest element that yields one.
 	writeOverheadBytes = 160
@@ -56,28 +56,45 @@ type bulkPair struct {
 	Metadata      jsontext.Value `json:"metadata"`
 }
 
-func decodePut(decoder *jsontext.Decoder) (write gateway.BulkWrite, err error) {
+func decodePut(decoder *jsontext.Decoder, outline *jsonstring.Outline) (write gateway.BulkWrite, err error) {
 	var pair bulkPair
 	if err := json.UnmarshalDecode(decoder, &pair); err != nil {
 		return write, err
 	}
-	write = gateway.BulkWrite{Key: pair.Key, Value: pair.Value, Attributes: newAttributes(pair.ExpirationTTL, pair.Expiration)}
+	write = gateway.BulkWrite{Key: pair.Key, Attributes: newAttributes(pair.ExpirationTTL, pair.Expiration)}
 	if pair.Value == nil {
 		return write, errors.New("value is absent; expected a string")
 	}
-	if pair.IsBase64 {
-		write.Value = make([]byte, base64.StdEncoding.DecodedLen(len(pair.Value)))
-		length, err := base64.StdEncoding.Decode(write.Value, pair.Value)
-		if err != nil {
-			return write, errors.New("value is not padded base64")
-		}
-		write.Value = write.Value[:length]
+	if write.Value, err = pair.decodeValue(outline); err != nil {
+		return write, err
 	}
 	write.Attributes.Metadata, err = compactMetadata(pair.Metadata)
 	return write, err
 }
 
-func decodeDelete(decoder *jsontext.Decoder) (gateway.BulkWrite, error) {
+func (p *bulkPair) decodeValue(outline *jsonstring.Outline) ([]byte, error) {
+	text := []byte(p.Value)
+	if content := outline.TakeContent(text); content != nil {
+		isValid := jsonstring.IsUTF8(content)
+		if text = content; isValid && (!p.IsBase64 || jsonstring.NeedsEscapes(content)) { // base64 without escapes is decoded in place
+			text, isValid = jsonstring.AppendUnescaped(nil, content)
+		}
+		if !isValid {
+			return nil, errors.New("value is not a JSON string")
+		}
+	}
+	if !p.IsBase64 {
+		return text, nil
+	}
+	value := make([]byte, base64.StdEncoding.DecodedLen(len(text)))
+	length, err := base64.StdEncoding.Decode(value, text)
+	if err != nil {
+		return nil, errors.New("value is not padded base64")
+	}
+	return value[:length], nil
+}
+
+func decodeDelete(decoder *jsontext.Decoder, _ *jsonstring.Outline) (gateway.BulkWrite, error) {
 	var key jsonString
 	err := key.UnmarshalJSONFrom(decoder)
 	return gateway.BulkWrite{Key: key, IsDelete: true}, err
@@ -97,13 +114,14 @@ func (r *request) deleteMany() error {
 	return r.writeMany(decodeDelete)
 }
 
-type writeDecoder func(*jsontext.Decoder) (gateway.BulkWrite, error)
+// writeDecoder decodes the next element of an outline.
+type writeDecoder func(*jsontext.Decoder, *jsonstring.Outline) (gateway.BulkWrite, error)
 
 // writeMany answers a partial failure with an error status, because wrangler ignores unsuccessful_keys.
 func (r *request) writeMany(decode writeDecoder) error {
 	var writes []gateway.BulkWrite
-	err := r.decodeBody(maxBulkBodyBytes, func(decoder *jsontext.Decoder) (err error) {
-		writes, err = decodeWrites(decoder, decode)
+	err := r.decodeBody(maxBulkBodyBytes, func(text []byte) (err error) {
+		writes, err = decodeWrites(text, decode)
 		return err
 	})
 	if err != nil {
@@ -124,38 +142,19 @@ func (r *request) writeMany(decode writeDecoder) error {
 	return nil
 }
 
-// decodeBody reserves the memory for a JSON request body, and checks that decode consumes all of it.
-func (r *request) decodeBody(maxBytes int, decode func(*jsontext.Decoder) error) error {
-	maxBytes = min(maxBytes, r.operation.GetMaxReservation()/bulkMemoryFactor)
-	stream, length := r.openBody()
-	if length < 0 {
-		length = maxBytes
-	}
-	source := &io.LimitedReader{R: stream, N: int64(maxBytes) + 1}
-	var err error
-	if length <= maxBytes {
-		if err := r.operation.ReserveMemory(bulkMemoryFactor*length + writeOverheadBytes*min(length/minElementBytes, maxBulkWriteCount)); err != nil {
-			return err
-		}
-		decoder := jsontext.NewDecoder(source)
-		if err = decode(decoder); err == nil {
-			if _, endErr := decoder.ReadToken(); !errors.Is(endErr, io.EOF) {
-				err = errors.New("it does not end after the JSON document")
-			}
+// decodeWrites validates every element, so that an invalid request changes nothing. The result does not refer to text.
+func decodeWrites(text []byte, decode writeDecoder) ([]gateway.BulkWrite, error) {
+	// Large values bypass the general decoder, which is still needed to explain an error or to check other large strings.
+	if outline := jsonstring.NewOutline(text); outline.CountContents() > 0 {
+		if writes, err := decodeArray(outline, decode); err == nil && outline.CountContents() == 0 {
+			return writes, nil
 		}
 	}
-	if length > maxBytes || source.N == 0 {
-		return gateway.Errorf(http.StatusRequestEntityTooLarge, "body_too_large", "the request body exceeds the limit of %d bytes", maxBytes)
-	}
-	err = cmp.Or(stream.failure, err)
-	if _, isClassified := errors.AsType[*gateway.Error](err); err != nil && !isClassified {
-		return gateway.Invalidf("body_invalid", "the request body is invalid: %.300s", err.Error())
-	}
-	return err
+	return decodeArray(&jsonstring.Outline{Text: text}, decode)
 }
 
-// decodeWrites validates every element, so that an invalid request changes nothing.
-func decodeWrites(decoder *jsontext.Decoder, decode writeDecoder) (writes []gateway.BulkWrite, err error) {
+func decodeArray(outline *jsonstring.Outline, decode writeDecoder) (writes []gateway.BulkWrite, err error) {
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(outline.Text)) // which it reads in place
 	if token, err := decoder.ReadToken(); err != nil || token.Kind() != '[' {
 		return nil, errors.New("expected a JSON array")
 	}
@@ -163,7 +162,7 @@ func decodeWrites(decoder *jsontext.Decoder, decode writeDecoder) (writes []gate
 		if len(writes) == maxBulkWriteCount {
 			return nil, gateway.Invalidf("too_many_keys", "the request has more than %d keys, which is the limit", maxBulkWriteCount)
 		}
-		write, err := decode(decoder)
+		write, err := decode(decoder, outline)
 		if err != nil {
 			return nil, fmt.Errorf("element %d: %w", len(writes), err)
 		}
@@ -173,8 +172,13 @@ func decodeWrites(decoder *jsontext.Decoder, decode writeDecoder) (writes []gate
 		}
 		writes = append(writes, write)
 	}
-	_, err = decoder.ReadToken()
-	return writes, err
+	if _, err := decoder.ReadToken(); err != nil {
+		return nil, err
+	}
+	if _, err := decoder.ReadToken(); !errors.Is(err, io.EOF) {
+		return nil, errors.New("it does not end after the JSON document")
+	}
+	return writes, nil
 }
 
 // dropSupersededWrites keeps the last write of each key, because concurrent writes have no order.
