@@ -125,8 +125,10 @@ func (r routeComparison) compareRoutes(b *testing.B) {
 		r.measure(b, "get/"+name+"-first", get)
 		r.measure(b, "get/"+name+"-cached", get)
 	}
-	r.sendRequests(b, nativePut) // the first requests also grow the nodes' heaps
-	r.sendRequests(b, nativeGet)
+	for range 2 { // the first requests also grow the nodes' heaps
+		r.sendRequests(b, nativePut)
+		r.sendRequests(b, nativeGet)
+	}
 	r.measure(b, "put/native", nativePut)
 	measureGets("native", nativeGet)
 	r.measure(b, "put/single", route{1, func(index int) *http.Request { return n.newRequest(b, "PUT", "/values/"+formatKey(index), newValue()) }})
@@ -144,7 +146,7 @@ func (r routeComparison) compareRoutes(b *testing.B) {
 		return n.newRequest(b, "PUT", "/values/"+formatKey(index), encodeForm("value", newValue(), "metadata", "{}"), "Content-Type", formType)
 	}})
 	if r.alphabet != nil {
-		r.measure(b, "get/bulk-after-native", nativeGet, bulkGet)
+		r.measure(b, "get/bulk-after-native", nativePut, nativeGet, bulkGet)
 	}
 	if r.keyCount >= 1000 {
 		r.measure(b, "list/native", route{100, func(int) *http.Request { return newRequest(b, n.Token, "GET", "/v1/keys?limit=100", "") }})
