@@ -512,7 +512,7 @@ paths:
       parameters:
         - name: force
           in: query
-          description: Also removes a node that is up and holds data.
+          description: Also removes a node that is up and holds data, or that may hold the last copy of a value.
           schema: {type: boolean}
       responses:
         "204":

@@ -70,7 +70,7 @@ func newNodeCommand() *cobra.Command {
 		}
 		return call.confirm(call.target.RecordRemoval(call.arguments[0]), "Removed %s.", call.arguments[0])
 	})
-	remove.Flags().BoolVar(&isForced, "force", false, "remove the node even if it has not been drained, and give up its copies")
+	remove.Flags().BoolVar(&isForced, "force", false, "remove the node even if it has not been drained or may hold a last copy, and give up its copies")
 	return newParentCommand("node", "Drain and remove nodes", drain, remove)
 }
 

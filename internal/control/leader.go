@@ -165,6 +165,12 @@ func (l *leader) ListMissing(maxBytes int) (count uint64, hashes []byte) {
 	return l.scheduler.ListMissing(maxBytes)
 }
 
+func (l *leader) CountDependentGroups(nodeID uint32) int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.scheduler.CountDependentGroups(nodeID)
+}
+
 func (l *leader) Reconcile(ctx context.Context) (uint64, error) {
 	// The pass starts even if the caller disconnects during the proposal.
 	if err := l.Propose(context.WithoutCancel(ctx), &root.Command{Kind: &root.Command_AdvanceEpoch{AdvanceEpoch: &wire.Empty{}}}); err != nil {

@@ -90,6 +90,7 @@ func TestOutageOfEveryCopy(t *testing.T) {
 			}
 			return nil
 		})
+		c.sendAdmin(http.MethodDelete, "nodes/"+holders[0], "").requireError(http.StatusConflict, "last copy")
 		c.cluster.StartNodes(holders[0])
 		c.waitForStatus(http.StatusOK, func() response { return c.selectGateway(1).getKey("key") }).requireValue("value")
 		c.cluster.WaitForStatus("no body is missing", func(status *admin.Status) error {

@@ -60,8 +60,7 @@ func setMaintenance(c *call) (int, any, error) {
 	return c.updateNodes(&root.UpdateNodes{NodeIds: nodeIDs, IsInMaintenance: &request.Enabled})
 }
 
-// removeNode refuses a node that is up and holds data, unless the query has force=true.
-// Names are never reused, so a repeated request succeeds.
+// removeNode succeeds when it is repeated, because names are never reused.
 func removeNode(c *call) (int, any, error) {
 	node, err := c.findNode(c.PathValue("name"))
 	if err == nil {
@@ -80,13 +79,26 @@ func (c *call) proposeRemoval(node *wire.Node) error {
 	if node.Id == c.gatewayID {
 		return &httpError{http.StatusServiceUnavailable, "unavailable", fmt.Sprintf("gateway %s cannot remove itself; send the request to another gateway", node.Name)}
 	}
+	if c.URL.Query().Get("force") != "true" {
+		if err := c.checkRemoval(node); err != nil {
+			return err
+		}
+	}
+	return c.propose(&root.Command{Kind: &root.Command_RemoveNode{RemoveNode: &root.RemoveNode{NodeId: node.Id}}})
+}
+
+// checkRemoval refuses a node that is up and holds data, or that may hold the last copy of a body.
+func (c *call) checkRemoval(node *wire.Node) error {
 	nodes := c.leader.BuildStatus().Nodes
 	index := slices.IndexFunc(nodes, func(listed api.Node) bool {
 		return listed.Name == node.Name && listed.PlacementGroupCount+listed.ReplicaCount > 0
 	})
-	if index >= 0 && c.state.Map.IsUp(node.Id) && c.URL.Query().Get("force") != "true" {
+	if index >= 0 && c.state.Map.IsUp(node.Id) {
 		return root.Refuse(root.ReasonConflict, "node %s is up and holds %d placement groups and %d replicas; drain or stop it first, or set force=true",
 			node.Name, nodes[index].PlacementGroupCount, nodes[index].ReplicaCount)
 	}
-	return c.propose(&root.Command{Kind: &root.Command_RemoveNode{RemoveNode: &root.RemoveNode{NodeId: node.Id}}})
+	if count := c.leader.CountDependentGroups(node.Id); count > 0 {
+		return root.Refuse(root.ReasonConflict, "node %s may hold the last copy of bodies in %d placement groups; start it, wait for their repair, or set force=true", node.Name, count)
+	}
+	return nil
 }

@@ -35,9 +35,10 @@ type Leader interface {
 	// GetMembership returns the leader's node and the root group's current voters.
 	GetMembership() (nodeID uint32, voters []uint64)
 	Propose(ctx context.Context, command *root.Command) error
-	// BuildStatus and ListMissing are those of the scheduler.
+	// BuildStatus, ListMissing and CountDependentGroups are those of the scheduler.
 	BuildStatus() *api.Status
 	ListMissing(maxBytes int) (count uint64, hashes []byte)
+	CountDependentGroups(nodeID uint32) int
 	// Reconcile fences a new epoch, and returns it when every placement group has been reconciled.
 	Reconcile(ctx context.Context) (floor uint64, err error)
 	// MoveRange returns when groupID owns span.

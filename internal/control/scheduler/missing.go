@@ -78,6 +78,18 @@ func (s *Scheduler) findMissing(index int) (count uint32, hashes []byte) {
 	return count, hashes
 }
 
+// CountDependentGroups counts the placement groups in which a node that is not up may hold the last copy of a body:
+// a member lacks bodies that it could not pull, or no node that is up has the group.
+func (s *Scheduler) CountDependentGroups(nodeID uint32) (count int) {
+	for index, group := range s.state.Map.PlacementGroups {
+		isHolder := slices.Contains(group.Members, nodeID) || slices.Contains(group.PreviousMembers, nodeID)
+		if isHolder && (len(s.audits[index].shortfalls) > 0 || s.countLiveCopies(index) == 0) {
+			count++
+		}
+	}
+	return count
+}
+
 // intersectHashes takes and returns sorted, concatenated hashes.
 func intersectHashes(first, second []byte) (common []byte) {
 	for len(first) >= body.HashSize && len(second) >= body.HashSize {
