@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/buffer"
 )
 
 const (
@@ -140,7 +141,7 @@ func (o *Operation) readUnknownSize(upload *Upload, source io.Reader) (err error
 	if content.Len() > body.MaxSize {
 		return newValueTooLargeError(body.MaxSize)
 	}
-	upload.Data = bytes.Clone(upload.Data) // drops the spare capacity
+	upload.Data = buffer.Clone(upload.Data) // drops the spare capacity
 	return nil
 }
 

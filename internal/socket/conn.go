@@ -9,7 +9,8 @@ import (
 // Conn is a TCP connection with cheaper system calls than net.TCPConn.
 type Conn struct {
 	net.Conn
-	raw syscall.RawConn
+	raw           syscall.RawConn
+	input, output stream
 }
 
 func wrapConnection(connection net.Conn, err error) (net.Conn, error) {
@@ -24,7 +25,7 @@ func wrapConnection(connection net.Conn, err error) (net.Conn, error) {
 }
 
 func (c *Conn) Read(destination []byte) (int, error) {
-	return transferSome(syscall.SYS_RECVFROM, destination, c.raw.Read)
+	return c.input.transferSome(syscall.SYS_RECVFROM, destination, c.raw.Read)
 }
 
-func (c *Conn) Write(data []byte) (int, error) { return writeAll(data, c.raw.Write) }
+func (c *Conn) Write(data []byte) (int, error) { return c.output.writeAll(data, c.raw.Write) }

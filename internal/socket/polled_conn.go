@@ -31,6 +31,7 @@ type PolledConn struct {
 	descriptor   int
 	state        atomic.Int32
 	idleDeadline time.Time
+	stream       stream
 	// file is a duplicate that the Go runtime watches, from the owner's first wait until the release.
 	file   *os.File
 	secure *secureLayer // nil without TLS
@@ -49,7 +50,7 @@ func (c *PolledConn) TryRead(destination []byte) (int, error) {
 }
 
 func (c *PolledConn) tryReadSocket(destination []byte) (int, error) {
-	count, err := transferOnce(syscall.SYS_RECVFROM, c.descriptor, destination)
+	count, err := c.stream.transferOnce(syscall.SYS_RECVFROM, c.descriptor, destination)
 	if count == len(destination) {
 		c.state.Store(stateMayHaveInput)
 	}
@@ -57,7 +58,7 @@ func (c *PolledConn) tryReadSocket(destination []byte) (int, error) {
 }
 
 func (c *PolledConn) tryWriteSocket(data []byte) (int, error) {
-	count, err := transferOnce(syscall.SYS_SENDTO, c.descriptor, data)
+	count, err := c.stream.transferOnce(syscall.SYS_SENDTO, c.descriptor, data)
 	return count, ignoreWouldBlock(err)
 }
 
@@ -85,7 +86,7 @@ func (c *PolledConn) readSocket(destination []byte, deadline time.Time) (int, er
 		return 0, err
 	}
 	c.state.Store(stateMayHaveInput)
-	return transferSome(syscall.SYS_RECVFROM, destination, raw.Read)
+	return c.stream.transferSome(syscall.SYS_RECVFROM, destination, raw.Read)
 }
 
 // Write writes all of data, which is not empty, by deadline. It calls beforeWaiting, which may be nil, if it has to wait.
@@ -108,7 +109,7 @@ func (c *PolledConn) writeSocket(data []byte, deadline time.Time, beforeWaiting 
 	if err != nil {
 		return count, err
 	}
-	remainingCount, err := writeAll(data[count:], raw.Write)
+	remainingCount, err := c.stream.writeAll(data[count:], raw.Write)
 	return count + remainingCount, err
 }
 
@@ -136,7 +137,7 @@ func (c *PolledConn) closeFile() {
 // Release returns the connection to its Poller, to be closed if it sends nothing before idleDeadline.
 func (c *PolledConn) Release(idleDeadline time.Time) {
 	c.closeFile()
-	c.idleDeadline = idleDeadline
+	c.idleDeadline, c.stream = idleDeadline, stream{}
 	events := uint32(inputEvents)
 	if c.secure != nil && c.secure.mayHaveInput {
 		events |= unix.EPOLLOUT // gives an event at once, and the next release stops watching for it

@@ -1,11 +1,10 @@
 package bodycache
 
 import (
-	"bytes"
-
 	"github.com/maypok86/otter/v2"
 
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/buffer"
 )
 
 // largeBodies evicts by frequency, and keeps each body in an allocation of its own.
@@ -35,6 +34,6 @@ func (c largeBodies) setLimit(byteCount uint64) { c.entries.SetMaximum(max(1, by
 // offer admits a body while there is room, and then only if it would have been a hit had its previous miss been admitted.
 func (c largeBodies) offer(hash body.Hash, data []byte) {
 	if limit := c.entries.GetMaximum(); c.misses.recordMiss(hash, len(data), limit) || c.getUsedBytes()+uint64(len(data)) <= limit {
-		c.add(hash, bytes.Clone(data))
+		c.add(hash, buffer.Clone(data))
 	}
 }
