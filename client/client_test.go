@@ -149,6 +149,17 @@ func TestCanceledWriteHasUnknownOutcome(t *testing.T) {
 	require.ErrorIs(t, err, context.Canceled)
 }
 
+func TestCanceledReadDoesNotBlameTheGateway(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	gateway := startGateway(t, func(writer http.ResponseWriter, request *http.Request) {
+		cancel()
+		stall(writer, request)
+	})
+	_, err := newClient(t, client.Config{}, gateway).Get(ctx, "key", nil)
+	require.ErrorIs(t, err, context.Canceled)
+	require.NotErrorIs(t, err, client.ErrUnavailable)
+}
+
 func TestRefusedConnectionDidNotApply(t *testing.T) {
 	gateway := startGateway(t, acknowledge)
 	gateway.Close()

@@ -146,6 +146,9 @@ func (t *Transport) Send(ctx context.Context, request *Request) error {
 }
 
 func buildFinalError(ctx context.Context, lastError error, mayHaveApplied bool) error {
+	if cause := context.Cause(ctx); errors.Is(ctx.Err(), context.Canceled) && errors.Is(lastError, cause) {
+		lastError = cause // the caller ended the attempt, which says nothing about the gateway
+	}
 	if mayHaveApplied {
 		lastError = fmt.Errorf("%w: the request may have taken effect; last attempt: %s", ErrOutcomeUnknown, lastError.Error())
 	}
