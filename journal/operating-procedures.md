@@ -67,4 +67,4 @@ All 19 fired. A healthy cluster with traffic fired none in 15 minutes.
 |---|---|
 | RepairStalled did not fire in 23 minutes: the backlog is 0 between failed passes, which reset its timer. | It also counts failed fetches. |
 | `increase()` missed damage that a node had counted before its first scrape. | ControlStateDamaged and CorruptCopies also fire for a positive counter in a process's first hour. |
-| The cut-off node made BodiesMissing fire, although two members had every body: the root group trusts one member's report. | Not fixed. The manual says how to tell. |
+| The cut-off node made BodiesMissing fire, although two members had every body: the root group trusts one member's report. | Fixed later: [missing-bodies.md](missing-bodies.md). |

@@ -1,0 +1,30 @@
+# When a body counts as missing
+
+## Problem
+
+The root leader kept the latest report of each placement group, and a member reported every body that it could not pull. So a failed fetch looked like a loss.
+A storage node that could not reach its peers fired the critical alert ([operating-procedures.md](operating-procedures.md)), and overloaded sources showed 7,128 missing
+bodies for 6 s of a domain's repair. `TestCutOffStorageNodeMakesNoBodyMissing` got 41 missing bodies before the change, and gets 0.
+
+## Options (reasoned)
+
+| option | verdict |
+|---|---|
+| Ignore reports while another member counts as reconciled | That member may have lost its copy since, or never received it. While the group has previous members, it is not asked again until its audit, so a real loss would be hidden for up to an hour. |
+| Intersect the reports of all members | Previous members send no reports, and neither does a member that believes itself complete. |
+| A member reports only if every source that is up answered | One cut-off member would hide a real loss from all three. |
+| The root leader asks the storage nodes itself | Its work would grow with the bodies (I9). |
+| **Chosen:** a report names the sources that answered, and the leader needs evidence for each node that is up | See below. |
+
+A member or previous member is known to lack a body if it reported that itself, or answered a member's fetch without it. A body is missing if that holds for each
+one that is up. The leader evaluates this when it is asked, against the current map. So the count rises as soon as a silent holder becomes suspect, and falls as soon as it returns,
+with no further pass. If every source answered, one report suffices, as before. Otherwise the reports are intersected, which covers only the 8,192 hashes that a report names.
+
+A node that is up, answers no fetch and sends no report keeps a loss from being listed. Its placement groups stay degraded meanwhile. During an upgrade, an older storage node
+names no sources, and so gives evidence only about itself.
+
+## Removal
+
+The manual asked operators to check `certkv missing` before they removed a node that was down. That list can be empty while the question is open, and a removal is permanent.
+Now the removal is refused, unless forced, while one of the node's placement groups has any such report, or has no complete copy on a node that is up.
+A body whose third write failed just before both of its holders stopped is covered only from the remaining member's next pass on, which follows within seconds.
