@@ -38,3 +38,19 @@ so even the comparisons within a column are weak. Writes per entry is the reliab
 
 A lone sequential writer is never delayed, since its batches have one write and nothing is in flight. Two closed-loop writers on one group are
 limited to about 60 writes/s each (derived). A read that needs a time advance is not paced.
+
+## A full entry does not wait
+
+One group missed the put limit at 50,000 puts/s. Garbage collection and the shared disk were the suspects. Ablations on a quiet machine
+(2 gateways, 20 cores, three runs of 5 s each, after a warm-up) showed that most of the latency is the interval and the size of the batch that it makes:
+800 writes wait for 16 ms, and then for each other in every stage.
+
+| | put p50, ms | put p99, ms | control CPU per put, µs |
+|---|--:|--:|--:|
+| 16 ms | 29 | 43, 46, 43 | 36 to 56 |
+| 16 ms, data on a memory file system | 27 | 40, 46, 42 | 34 to 56 |
+| 4 ms | 22 | 29, 31, 30 | 39 to 42 |
+| 4 ms, data on a memory file system | 19 | 28, 29, 28 | 39 to 42 |
+
+The 56 µs are runs with a compaction. A shorter interval for all rates would give back the gain above, so an entry starts as soon as it has 256 writes:
+its fixed cost is then about a tenth of its total. Below 16,000 writes/s per group nothing changes.

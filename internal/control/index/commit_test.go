@@ -249,4 +249,15 @@ func TestOnlyConcurrentWritersArePaced(t *testing.T) {
 		h.advanceClock(2 * time.Millisecond)
 	}
 	require.InDelta(t, float64(time.Second/maxPaceInterval), len(replica.log)-entryCount, 8)
+
+	h.advanceClock(maxPaceInterval)
+	entryCount = len(replica.log)
+	for range fullWriteCount - 1 {
+		h.startCommit(firstGroup, h.newPut("k", "v"))
+	}
+	h.advanceClock(0)
+	require.Zero(t, len(replica.log)-entryCount)
+	h.startCommit(firstGroup, h.newPut("k", "v"))
+	h.advanceClock(0)
+	require.Greater(t, len(replica.log), entryCount, "a full entry must not wait for the interval")
 }

@@ -15,6 +15,8 @@ const (
 	// for each other. See journal/index-commit-pacing.md.
 	paceIntervalPerWrite = 32 * time.Millisecond
 	maxPaceInterval      = 16 * time.Millisecond
+	// An entry of fullWriteCount writes gains little from more, and does not wait.
+	fullWriteCount = 256
 
 	// A request with an epoch beyond the leader's map waits this long for the map.
 	mapTimeout      = 200 * time.Millisecond
@@ -31,6 +33,8 @@ type committer struct {
 	pacer        pace.Pacer
 	queue        []*pendingCommit
 	pendingBytes int
+	// newWriteCount counts the writes that were queued since the task last ran.
+	newWriteCount int
 	// isScheduled reports that the task will run when the pacer permits.
 	isScheduled bool
 	isStopped   bool
@@ -58,8 +62,9 @@ func (c *committer) enqueue(pending *pendingCommit) {
 	defer c.mutex.Unlock()
 	c.queue = append(c.queue, pending)
 	c.pendingBytes += pending.byteCount
-	if len(pending.writes) == 0 {
-		c.task.Schedule(0) // A read is waiting.
+	c.newWriteCount += len(pending.writes)
+	if isForRead := len(pending.writes) == 0; isForRead || c.newWriteCount >= fullWriteCount {
+		c.task.Schedule(0)
 	} else if !c.isScheduled {
 		c.task.Schedule(c.pacer.AlignedDelay(c.runtime.Now()))
 	}
@@ -89,7 +94,7 @@ func (c *committer) takeReady(mapEpoch uint64) []*pendingCommit {
 	defer c.mutex.Unlock()
 	now, queued, writeCount, proposedBytes := c.runtime.Now(), c.queue, 0, c.pendingBytes
 	ready := queued[:0]
-	c.queue, c.isScheduled = nil, false
+	c.queue, c.newWriteCount, c.isScheduled = nil, 0, false
 	for _, pending := range queued {
 		proposedBytes -= pending.byteCount
 		if pending.maxEpoch > mapEpoch && pending.mapDeadline.IsZero() {
