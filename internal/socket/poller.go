@@ -91,6 +91,18 @@ func (p *Poller) Count() int {
 	return len(p.connections)
 }
 
+// IsAnyOwned reports whether some connection is not idle.
+func (p *Poller) IsAnyOwned() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, connection := range p.connections {
+		if connection.state.Load() != stateIdle {
+			return true
+		}
+	}
+	return false
+}
+
 // Poll appends the idle connections that have input to ready, after waiting for some if mustWait is set.
 // The caller owns each
 // until it calls Release or Close. One goroutine calls Poll, which fails after Interrupt.
@@ -130,7 +142,7 @@ func (p *Poller) Poll(ready []*PolledConn, mustWait bool) ([]*PolledConn, error)
 	return ready, nil
 }
 
-// CloseIdle closes the idle connections whose idle deadline is before limit.
+// CloseIdle closes the idle connections whose idle deadline is before limit, unless they have input that Poll has yet to report.
 func (p *Poller) CloseIdle(limit time.Time) {
 	p.mutex.Lock()
 	expired := slices.DeleteFunc(slices.Collect(maps.Values(p.connections)), func(connection *PolledConn) bool {
@@ -139,7 +151,12 @@ func (p *Poller) CloseIdle(limit time.Time) {
 	})
 	p.mutex.Unlock()
 	for _, connection := range expired {
-		connection.Close()
+		if unreadCount, _ := unix.IoctlGetInt(connection.descriptor, unix.SIOCINQ); unreadCount == 0 {
+			connection.Close()
+			continue
+		}
+		connection.state.Store(stateMayHaveInput)
+		connection.Release(connection.idleDeadline)
 	}
 }
 

@@ -3,6 +3,7 @@ package socket
 import (
 	"context"
 	"errors"
+	"math"
 	"net"
 	"time"
 
@@ -10,6 +11,21 @@ import (
 )
 
 const queuePollInterval = time.Millisecond
+
+// RefuseConnections makes the kernel refuse new connections to a listener of Listen, while the handshakes in flight
+// still complete. Closing the listener would reset those, although their clients have already sent requests.
+// It binds the listener to a network interface that does not exist, which needs no privilege from Linux 5.7 on.
+func RefuseConnections(bound net.Listener) error {
+	raw, err := bound.(listener).SyscallConn()
+	if err != nil {
+		return err
+	}
+	var optionErr error
+	err = raw.Control(func(descriptor uintptr) {
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX, math.MaxInt32)
+	})
+	return errors.Join(err, optionErr)
+}
 
 // StopListening closes a listener of Listen once the caller's Accept loop has emptied its queue, or ctx ends. Closing
 // resets the connections in the queue, on which clients have already sent requests.

@@ -94,6 +94,9 @@ func (d *Dispatcher) Serve(listener net.Listener) error {
 // CountConnections returns the number of open connections.
 func (d *Dispatcher) CountConnections() int { return d.poller.Count() }
 
+// IsBusy reports whether a request is in progress.
+func (d *Dispatcher) IsBusy() bool { return d.poller.IsAnyOwned() }
+
 // ShutdownWithContext closes each connection once it is idle, after Serve has returned.
 func (d *Dispatcher) ShutdownWithContext(ctx context.Context) error {
 	defer d.poller.Interrupt()

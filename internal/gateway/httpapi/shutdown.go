@@ -19,7 +19,7 @@ import (
 const (
 	// acceptTimeout bounds the wait for an empty accept queue.
 	acceptTimeout = time.Second
-	// Idle connections are closed once no request has ended for quietPeriod, or after drainTimeout.
+	// Idle connections are closed once no request was in progress for quietPeriod, or after drainTimeout.
 	quietPeriod       = time.Second
 	drainTimeout      = 8 * time.Second
 	drainPollInterval = 20 * time.Millisecond
@@ -50,27 +50,32 @@ func (s *shutdownState) closeIfDraining(ctx *fasthttp.RequestCtx) {
 	}
 }
 
-// stopDispatcher serves for delay while load balancers notice the failing readiness check, and then closes the listener
-// and all connections. served receives the result of dispatcher.Serve.
+// stopDispatcher serves for delay while load balancers notice the failing readiness check, and then refuses new
+// connections and closes the open ones. served receives the result of dispatcher.Serve.
 func (s *shutdownState) stopDispatcher(ctx context.Context, dispatcher *dispatch.Dispatcher, listener net.Listener, served <-chan error, delay time.Duration) error {
 	s.isAnnounced.Store(true)
 	time.Sleep(delay)
 	ctx, cancel := context.WithTimeout(ctx, shutdownTimeout)
 	defer cancel()
+	_ = socket.RefuseConnections(listener) // Without it, new connections are served until the drain ends.
+	s.isDraining.Store(true)
+	s.waitUntilQuiet(ctx, dispatcher)
 	acceptCtx, cancelAccept := context.WithTimeout(ctx, acceptTimeout)
 	defer cancelAccept()
 	listenerErr := errors.Join(socket.StopListening(acceptCtx, listener), <-served)
-	s.isDraining.Store(true)
-	s.waitUntilQuiet(ctx, dispatcher)
 	return errors.Join(listenerErr, dispatcher.ShutdownWithContext(ctx))
 }
 
+// waitUntilQuiet counts a stalled request as activity, because its client then turns to its idle connections.
 func (s *shutdownState) waitUntilQuiet(ctx context.Context, dispatcher *dispatch.Dispatcher) {
+	if dispatcher.CountConnections() == 0 {
+		return
+	}
 	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
 	var lastCount int64
-	for quietSince := time.Now(); dispatcher.CountConnections() > 0 && time.Since(quietSince) < quietPeriod && pace.Sleep(ctx, drainPollInterval); {
-		if count := s.drainedCount.Load(); count != lastCount {
+	for quietSince := time.Now(); time.Since(quietSince) < quietPeriod && pace.Sleep(ctx, drainPollInterval); {
+		if count := s.drainedCount.Load(); count != lastCount || dispatcher.IsBusy() {
 			lastCount, quietSince = count, time.Now()
 		}
 	}

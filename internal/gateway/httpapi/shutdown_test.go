@@ -46,32 +46,53 @@ func sendGet(t *testing.T, connection net.Conn, path string) (status int, mustCl
 	return response.StatusCode, response.Close, string(received)
 }
 
+// startShutdown returns idle connections to a gateway that has begun to drain, and the result of its shutdown.
+func startShutdown(t *testing.T, options Options, connectionCount int, dial func(address string) (net.Conn, error)) ([]net.Conn, <-chan error) {
+	listener, err := socket.Listen("127.0.0.1:0", stallTimeout)
+	require.NoError(t, err)
+	s := &server{gateway: gatewaytest.Start(t)}
+	dispatcher, err := s.newDispatcher(options)
+	require.NoError(t, err)
+	served, stopped := make(chan error, 1), make(chan error, 1)
+	go func() { served <- dispatcher.Serve(listener) }()
+	connections := make([]net.Conn, connectionCount)
+	for index := range connections {
+		connections[index], err = dial(listener.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = connections[index].Close() })
+		sendGet(t, connections[index], "/healthz")
+	}
+	go func() { stopped <- s.shutdown.stopDispatcher(t.Context(), dispatcher, listener, served, 0) }()
+	require.Eventually(t, s.shutdown.isDraining.Load, time.Minute, time.Millisecond)
+	return connections, stopped
+}
+
+func TestShutdownKeepsIdleConnectionsWhileARequestStalls(t *testing.T) {
+	t.Parallel()
+	connections, stopped := startShutdown(t, Options{}, 2, func(address string) (net.Conn, error) { return net.Dial("tcp", address) })
+	stalled, idle := connections[0], connections[1]
+	_, err := io.WriteString(stalled, "GET /healthz HTTP/1.1\r\n")
+	require.NoError(t, err)
+	time.Sleep(2 * quietPeriod)
+
+	status, mustClose, _ := sendGet(t, idle, "/healthz")
+	require.Equal(t, http.StatusOK, status)
+	require.True(t, mustClose)
+	require.NoError(t, stalled.Close())
+	require.NoError(t, <-stopped)
+}
+
 func TestShutdownAnswersIdleConnectionsWhileRequestsArrive(t *testing.T) {
 	secureOptions, clientConfig := writeTestCertificate(t)
 	for scheme, options := range map[string]Options{"http": {}, "https": secureOptions} {
 		t.Run(scheme, func(t *testing.T) {
 			t.Parallel()
-			listener, err := socket.Listen("127.0.0.1:0", stallTimeout)
-			require.NoError(t, err)
-			s := &server{gateway: gatewaytest.Start(t)}
-			httpServer, err := s.newDispatcher(options)
-			require.NoError(t, err)
-			served, stopped := make(chan error, 1), make(chan error, 1)
-			go func() { served <- httpServer.Serve(listener) }()
-			connections := make([]net.Conn, 100)
-			for index := range connections {
+			connections, stopped := startShutdown(t, options, 100, func(address string) (net.Conn, error) {
 				if scheme == "https" {
-					connections[index], err = tls.Dial("tcp", listener.Addr().String(), clientConfig)
-				} else {
-					connections[index], err = net.Dial("tcp", listener.Addr().String())
+					return tls.Dial("tcp", address, clientConfig)
 				}
-				require.NoError(t, err)
-				defer connections[index].Close()
-				sendGet(t, connections[index], "/healthz")
-			}
-
-			go func() { stopped <- s.shutdown.stopDispatcher(t.Context(), httpServer, listener, served, 0) }()
-			require.Eventually(t, s.shutdown.isDraining.Load, time.Minute, time.Millisecond)
+				return net.Dial("tcp", address)
+			})
 			// These requests span twice the quiet period. The first connection stays unused.
 			for _, connection := range connections[1:] {
 				time.Sleep(2 * quietPeriod / time.Duration(len(connections)))
@@ -81,7 +102,7 @@ func TestShutdownAnswersIdleConnectionsWhileRequestsArrive(t *testing.T) {
 				require.True(t, mustClose)
 			}
 			require.NoError(t, <-stopped)
-			_, err = connections[0].Read(make([]byte, 1))
+			_, err := connections[0].Read(make([]byte, 1))
 			require.ErrorIs(t, err, io.EOF)
 		})
 	}
