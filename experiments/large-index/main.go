@@ -25,6 +25,8 @@ var (
 	storageNodeCount = flag.Int("storage-nodes", 12, "number of storage nodes")
 	requestRate      = flag.Int("rate", 8000, "requests per second")
 	phaseDuration    = flag.Duration("duration", 20*time.Second, "unit of the phases' lengths; 0 only creates the copy")
+	phaseNames       = flag.String("phases", "restart,compaction,idle,scan,snapshot,move", "phases to measure; they always run in this order")
+	isVerbose        = flag.Bool("verbose", false, "also print the p99 of each second, for gets and then for writes")
 	serverCores      = flag.String("server-cores", "0-15", "cores of the cluster, for taskset")
 	generatorCores   = flag.String("generator-cores", "16-19", "cores of the load generator, for taskset")
 )

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	hdrhistogram "github.com/HdrHistogram/hdrhistogram-go"
@@ -43,27 +44,44 @@ type benchReport struct {
 
 func measurePhases() {
 	runCommand("cluster", "up", "--detach")
-	measurePhase("compaction and scan", *phaseDuration, func() { waitUntil(func() bool { return readStatus().PlacementGroups.Degraded == 0 }) })
+	measurePhase("restart", *phaseDuration, func() { waitUntil(func() bool { return readStatus().PlacementGroups.Degraded == 0 }) })
 	measurePhase("compaction", 2**phaseDuration, waitForCompactions)
-	measurePhase("no background work", *phaseDuration/2, func() { time.Sleep(*phaseDuration / 2) })
+	measurePhase("idle", *phaseDuration/2, func() { time.Sleep(*phaseDuration / 2) })
 	measurePhase("scan", *phaseDuration, func() { runCommand("reconcile") })
 	status := readStatus()
 	group := status.Groups[1]
 	fmt.Printf("%d keys, %d missing bodies, %d bytes per key\n", group.KeyCount, status.MissingBodyCount, measureTableBytes(group.Leader)/int64(group.KeyCount))
 
+	if isSelected("snapshot") {
+		emptyVoter(status)
+		measurePhase("snapshot", 2**phaseDuration, func() { waitUntil(func() bool { return countLogLines(`installed a snapshot.*"group":2,`) > 0 }) })
+	}
+	// A move is logged after its purge.
+	measurePhase("move", 5**phaseDuration, func() {
+		runCommand("group", "add")
+		waitUntil(func() bool { return countLogLines("moved a range") > 0 })
+		fmt.Printf("the first move brought %d keys to the new group\n", readStatus().Groups[2].KeyCount)
+	})
+}
+
+func isSelected(phaseName string) bool {
+	return slices.Contains(strings.Split(*phaseNames, ","), phaseName)
+}
+
+// emptyVoter restarts a voter of the index group that leads no group, with an empty data directory.
+func emptyVoter(status admin.Status) {
+	group := status.Groups[1]
 	emptied := group.Voters[slices.IndexFunc(group.Voters, func(name string) bool { return name != group.Leader && name != status.Groups[0].Leader })]
 	runCommand("cluster", "stop-node", emptied)
 	check(os.RemoveAll(filepath.Join(*clusterDirectory, "data", emptied)))
 	runCommand("cluster", "start-node", emptied)
-	measurePhase("snapshot", 2**phaseDuration, func() { waitUntil(func() bool { return countLogLines(`installed a snapshot.*"group":2,`) > 0 }) })
-
-	runCommand("group", "add")
-	measurePhase("range moves", 3**phaseDuration, func() { time.Sleep(3 * *phaseDuration) })
-	fmt.Printf("the new group has %d keys after %d finished moves\n", readStatus().Groups[2].KeyCount, countLogLines("moved a range"))
 }
 
 // measurePhase prints the latencies of the requests that were scheduled while work ran, for at most limit.
 func measurePhase(name string, limit time.Duration, work func()) {
+	if !isSelected(name) {
+		return
+	}
 	start, workDuration := time.Now().Add(startDelay), make(chan time.Duration, 1)
 	time.AfterFunc(startDelay, func() {
 		work()
@@ -90,6 +108,9 @@ func summarizeSeconds(seconds []encodedHistogram) string {
 			total.Merge(histogram)
 			percentiles = append(percentiles, float64(histogram.ValueAtPercentile(99))/1000)
 		}
+	}
+	if *isVerbose {
+		fmt.Printf("p99 of each second: %.0f\n", percentiles)
 	}
 	slices.Sort(percentiles)
 	return fmt.Sprintf("p99 %.1f ms (median second %.1f, worst %.0f)", float64(total.ValueAtPercentile(99))/1000, percentiles[len(percentiles)/2], slices.Max(percentiles))

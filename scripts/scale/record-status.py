@@ -13,7 +13,7 @@ import urllib.request
 
 COLUMNS = [
     "time", "epoch", "up", "recovering", "suspect", "dead", "leaderless", "placement_groups", "degraded", "unwritable",
-    "moving", "missing", "bodies", "body_bytes", "repair_bodies_per_second", "repair_bytes_per_second",
+    "moving", "missing", "bodies", "body_bytes", "repair_bodies_per_second", "repair_bytes_per_second", "dead_replicas",
 ]
 
 
@@ -32,6 +32,7 @@ def build_row(status):
         placement["total"], placement["degraded"], placement["unwritable"], placement["moving"], status["missing_body_count"],
         sum(node["body_count"] for node in status["nodes"]), sum(node["body_bytes"] for node in status["nodes"]),
         round(repair["bodies_per_second"]), round(repair["bytes_per_second"]),
+        sum(node["replica_count"] for node in status["nodes"] if node["state"] == "dead"),
     ]
 
 
