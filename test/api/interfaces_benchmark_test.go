@@ -265,8 +265,10 @@ func BenchmarkCommand(b *testing.B) {
 				}
 			})
 		}
+		measureRuns("put/warmup", func(b *testing.B, key, path string) { runCurl(b, "/v1/keys/"+key, "--upload-file", path) })
 		measureRuns("put/curl", func(b *testing.B, key, path string) { runCurl(b, "/v1/keys/"+key, "--upload-file", path) })
 		measureRuns("put/command", func(b *testing.B, key, path string) { n.runCLI(b, "put", key, "--file", path) })
+		measureRuns("get/warmup", func(b *testing.B, key, path string) { runCurl(b, "/v1/keys/"+key, "--output", path+".copy") })
 		measureRuns("get/curl", func(b *testing.B, key, path string) { runCurl(b, "/v1/keys/"+key, "--output", path+".copy") })
 		measureRuns("get/command", func(b *testing.B, key, path string) { n.runCLI(b, "get", key, "--output", path+".copy") })
 		measureRuns("list/curl", func(b *testing.B, _, _ string) { runCurl(b, "/v1/keys?limit=1000") })

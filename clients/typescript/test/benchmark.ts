@@ -32,7 +32,7 @@ function printComparison(name: string, nativeMs: number, clientMs: number): void
   console.log(`${name}: fetch ${nativeMs} ms, client ${clientMs} ms, ratio ${(clientMs / nativeMs).toFixed(2)}`);
 }
 
-for (const [valueBytes, keyCount, isReported] of [[300, 2000, false], [300, 4000, true], [4 << 20, 16, true]] as const) {
+for (const [valueBytes, keyCount, isReported] of [[300, 2000, false], [300, 4000, true], [4 << 20, 16, false], [4 << 20, 16, true]] as const) {
   const generateValues = () => Array.from({ length: keyCount }, () => new Uint8Array(randomBytes(valueBytes)));
   const [nativeValues, clientValues] = [generateValues(), generateValues()];
   const report = isReported ? printComparison : () => {};
@@ -41,6 +41,8 @@ for (const [valueBytes, keyCount, isReported] of [[300, 2000, false], [300, 4000
     await measureMs(keyCount, async (index) => (await sendNative(`/v1/keys/k${index}`, { method: "PUT", body: nativeValues[index]! })).json()),
     await measureMs(keyCount, (index) => client.put(`k${index}`, clientValues[index]!)),
   );
+  // Both sides find the values in the gateway's cache.
+  await measureMs(keyCount, async (index) => (await sendNative(`/v1/keys/k${index}`)).arrayBuffer());
   report(
     `get ${valueBytes} B`,
     await measureMs(keyCount, async (index) => (await sendNative(`/v1/keys/k${index}`)).arrayBuffer()),
