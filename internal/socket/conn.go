@@ -1,7 +1,6 @@
 package socket
 
 import (
-	"errors"
 	"net"
 	"syscall"
 )
@@ -11,17 +10,6 @@ type Conn struct {
 	net.Conn
 	raw           syscall.RawConn
 	input, output stream
-}
-
-func wrapConnection(connection net.Conn, err error) (net.Conn, error) {
-	if err != nil {
-		return nil, err
-	}
-	raw, err := connection.(*net.TCPConn).SyscallConn()
-	if err != nil {
-		return nil, errors.Join(err, connection.Close())
-	}
-	return &Conn{Conn: connection, raw: raw}, nil
 }
 
 func (c *Conn) Read(destination []byte) (int, error) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -13,37 +14,63 @@ import (
 
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 15 * time.Second, Interval: 5 * time.Second, Count: 2}
 
-// limitStallTime makes the kernel close a socket whose peer accepts no bytes for timeout.
-func limitStallTime(timeout time.Duration) func(_, _ string, raw syscall.RawConn) error {
-	return func(_, _ string, raw syscall.RawConn) error {
-		var optionErr error
-		err := raw.Control(func(descriptor uintptr) {
-			optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
-		})
-		return errors.Join(err, optionErr)
-	}
+// socketSetup holds the options of one listener or dial.
+type socketSetup struct {
+	// The kernel closes a socket whose peer accepts no bytes for stallTimeout.
+	stallTimeout time.Duration
+	// suspendedAlgorithm is from suspendPacing. A dial of a host name may prepare two sockets at once.
+	suspendedAlgorithm atomic.Pointer[string]
 }
 
-type listener struct{ *net.TCPListener }
+// prepareSocket runs before the socket is bound or connected.
+func (s *socketSetup) prepareSocket(_, _ string, raw syscall.RawConn) error {
+	var optionErr error
+	err := raw.Control(func(descriptor uintptr) {
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(s.stallTimeout.Milliseconds()))
+		s.suspendedAlgorithm.Store(new(suspendPacing(int(descriptor))))
+	})
+	return errors.Join(err, optionErr)
+}
+
+func (s *socketSetup) wrapConnection(connection net.Conn, err error) (net.Conn, error) {
+	if err != nil {
+		return nil, err
+	}
+	raw, err := connection.(*net.TCPConn).SyscallConn()
+	if suspended := *s.suspendedAlgorithm.Load(); err == nil && suspended != "" {
+		err = raw.Control(func(descriptor uintptr) { resumePacing(int(descriptor), suspended, minPacedRoundTrip) })
+	}
+	if err != nil {
+		return nil, errors.Join(err, connection.Close())
+	}
+	return &Conn{Conn: connection, raw: raw}, nil
+}
+
+type listener struct {
+	*net.TCPListener
+	setup *socketSetup
+}
 
 // Listen returns a listener of *Conn that close when the peer is gone, or accepts no bytes for stallTimeout.
 func Listen(address string, stallTimeout time.Duration) (net.Listener, error) {
-	config := net.ListenConfig{KeepAliveConfig: keepAlive, Control: limitStallTime(stallTimeout)}
+	setup := &socketSetup{stallTimeout: stallTimeout}
+	config := net.ListenConfig{KeepAliveConfig: keepAlive, Control: setup.prepareSocket}
 	config.SetMultipathTCP(false) // multipath sockets lack TCP_USER_TIMEOUT
 	bound, err := config.Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	return listener{bound.(*net.TCPListener)}, nil
+	return listener{bound.(*net.TCPListener), setup}, nil
 }
 
-func (l listener) Accept() (net.Conn, error) { return wrapConnection(l.TCPListener.Accept()) }
+func (l listener) Accept() (net.Conn, error) { return l.setup.wrapConnection(l.TCPListener.Accept()) }
 
 // Dial returns a *Conn like those of Listen. sourceIP may be nil.
 func Dial(address string, sourceIP net.IP, dialTimeout, stallTimeout time.Duration) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: dialTimeout, KeepAliveConfig: keepAlive, Control: limitStallTime(stallTimeout)}
+	setup := &socketSetup{stallTimeout: stallTimeout}
+	dialer := net.Dialer{Timeout: dialTimeout, KeepAliveConfig: keepAlive, Control: setup.prepareSocket}
 	if sourceIP != nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: sourceIP}
 	}
-	return wrapConnection(dialer.Dial("tcp", address))
+	return setup.wrapConnection(dialer.Dial("tcp", address))
 }
