@@ -155,7 +155,7 @@ func (c *fakeCluster) registerStorage(server *rpc.Server, nodeID uint32) {
 			if data != nil {
 				size = int32(len(data))
 			}
-			response.Sizes, call.ReplyAttachments = append(response.Sizes, size), append(call.ReplyAttachments, data)
+			response.Sizes, call.Reply.Parts = append(response.Sizes, size), append(call.Reply.Parts, data)
 		}
 		return response, nil
 	})

@@ -2,6 +2,26 @@ package rpc
 
 import "io"
 
+// Attachments is the content of the attachment of a frame that is sent.
+type Attachments struct {
+	Parts [][]byte
+	// Stream, if set, follows Parts. The connection's writer reads each piece just before it encrypts it, so
+	// Stream should not block. The connection ends unless it gives exactly N bytes.
+	Stream *io.LimitedReader
+	// Release, if set, is called once Parts and Stream are no longer needed, also after a failure.
+	Release func()
+}
+
+func (a Attachments) countBytes() (byteCount int) {
+	for _, part := range a.Parts {
+		byteCount += len(part)
+	}
+	if a.Stream != nil {
+		byteCount += int(a.Stream.N)
+	}
+	return byteCount
+}
+
 // AttachmentReader reads the attachment of a frame from its connection, so that the receiver chooses the
 // buffers and can hash the bytes as they arrive. It is valid only during the call that receives it.
 // A failed read ends the connection.

@@ -1,6 +1,7 @@
 package rpc_test
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"testing"
@@ -53,7 +54,7 @@ func TestUnreadAttachmentBytesDoNotReachTheNextFrame(t *testing.T) {
 
 func TestConnectionLossInsideAnAttachmentFailsItsRead(t *testing.T) {
 	f := startServer(t, func(_ context.Context, call *rpc.Incoming, request *wire.Span) (*wire.Span, error) {
-		call.ReplyAttachments = [][]byte{make([]byte, rpc.MaxAttachmentSize)} // more than the socket buffers hold
+		call.Reply.Parts = [][]byte{make([]byte, rpc.MaxAttachmentSize)} // more than the socket buffers hold
 		return request, nil
 	})
 	client := newClient(t, f.authority, credentials.RoleGateway)
@@ -66,4 +67,27 @@ func TestConnectionLossInsideAnAttachmentFailsItsRead(t *testing.T) {
 		finished <- err
 	})
 	require.ErrorContains(t, <-finished, "bytes early")
+}
+
+func TestStreamFollowsThePartsOfAReply(t *testing.T) {
+	content, released := bytes.Repeat([]byte("0123456"), 50_000), make(chan struct{}, 1)
+	f := startServer(t, func(_ context.Context, call *rpc.Incoming, request *wire.Span) (*wire.Span, error) {
+		call.Reply = rpc.Attachments{
+			Parts:   [][]byte{content[:10], content[10:20_000]},
+			Stream:  &io.LimitedReader{R: bytes.NewReader(content[20_000:]), N: int64(len(content) - 20_000 + len(request.Start))},
+			Release: func() { released <- struct{}{} },
+		}
+		return request, nil
+	})
+	client := newClient(t, f.authority, credentials.RoleGateway)
+	for range 2 {
+		_, attachment, err := echo.Exchange(t.Context(), client, f.target, &wire.Span{}, nil)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(content, attachment), "attachment of %d bytes", len(attachment))
+		<-released
+	}
+
+	_, _, err := echo.Exchange(t.Context(), client, f.target, &wire.Span{Start: []byte("1 byte or more is missing")}, nil)
+	require.Equal(t, rpc.CodeUnknown, rpc.Classify(err).Code)
+	<-released
 }

@@ -95,7 +95,7 @@ func (c *clientConnection) readResponses(socket *secureSocket) error {
 
 func (c *clientConnection) send(methodID uint8, request Encodable) error {
 	c.wasUsed.Store(true)
-	return c.queue.push(0, methodID, request, nil, nil)
+	return c.queue.push(0, methodID, request, Attachments{})
 }
 
 // startCall calls done once, unless the caller takes the call first. A timeout of 0 is unlimited.
@@ -116,7 +116,7 @@ func (c *clientConnection) startCall(methodID uint8, request Encodable, attachme
 	}
 	c.calls[callID] = call
 	// Encoding under the mutex keeps a timeout from handing request back to the caller meanwhile.
-	err := c.queue.push(callID, methodID, request, attachments, nil)
+	err := c.queue.push(callID, methodID, request, Attachments{Parts: attachments})
 	c.mutex.Unlock()
 	if err != nil {
 		c.failCall(callID, err)

@@ -142,10 +142,8 @@ type Incoming struct {
 	Peer *credentials.Identity
 	// Attachment is a pooled buffer that is valid until the handler returns.
 	Attachment []byte
-	// ReplyAttachments are sent with a successful response.
-	ReplyAttachments [][]byte
-	// Release, if set, is called once ReplyAttachments are no longer needed, also after a failure.
-	Release func()
+	// Reply is sent with a successful response.
+	Reply Attachments
 }
 
 // Handle serves the method with one goroutine per request. ctx ends when the connection closes.
@@ -187,7 +185,7 @@ func HandleUpload[U, Q, R any, PQ Message[Q], PR Message[R]](m Method[Q, R, PQ, 
 // blocks, and encodes the response before it returns.
 func (m Method[Q, R, PQ, PR]) HandleInline(server *Server, handle func(peer *credentials.Identity, request PQ, reply func(PR, error))) {
 	server.register(m.id, handler{name: m.name, callers: m.callers, inline: func(connection *serverConnection, callID uint32, encoded []byte) {
-		reply := func(response PR, err error) { connection.sendReply(callID, response, err, nil, nil) }
+		reply := func(response PR, err error) { connection.sendReply(callID, response, err, Attachments{}) }
 		request, err := decodeMessage[Q, PQ](m.name, encoded, CodeInvalid)
 		if err != nil {
 			reply(nil, err)

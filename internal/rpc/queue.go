@@ -1,9 +1,12 @@
 package rpc
 
 import (
+	"io"
 	"runtime"
 	"slices"
 	"sync"
+
+	"github.com/corvane/certkv/internal/buffer"
 )
 
 const (
@@ -11,12 +14,15 @@ const (
 	maxCopiedAttachment = 8 << 10
 	maxQueuedBytes      = 256 << 20
 	maxRetainedBytes    = 256 << 10
+	// streamPieceSize fits into the L2 cache together with the buffers below TLS.
+	streamPieceSize = 128 << 10
 )
 
 // insertion is an attachment that belongs at offset in frameBatch.encoded.
 type insertion struct {
 	offset int
 	data   []byte
+	stream *io.LimitedReader // in place of data
 }
 
 // frameBatch is a sequence of frames that is written with as few system calls as possible.
@@ -38,6 +44,9 @@ func (b *frameBatch) writeTo(socket *secureSocket) (err error) {
 	for _, attachment := range b.insertions {
 		write(b.encoded[offset:attachment.offset])
 		write(attachment.data)
+		if err == nil && attachment.stream != nil {
+			err = writeStream(socket, attachment.stream)
+		}
 		offset = attachment.offset
 	}
 	write(b.encoded[offset:])
@@ -45,6 +54,21 @@ func (b *frameBatch) writeTo(socket *secureSocket) (err error) {
 		err = flushErr
 	}
 	return err
+}
+
+func writeStream(destination io.Writer, stream *io.LimitedReader) error {
+	piece := buffer.Get(streamPieceSize)
+	defer buffer.Put(piece)
+	for stream.N > 0 {
+		count, err := io.ReadFull(stream, piece[:min(streamPieceSize, stream.N)])
+		if err == nil {
+			_, err = destination.Write(piece[:count])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (b *frameBatch) reset() {
@@ -70,12 +94,9 @@ type sendQueue struct {
 
 func newSendQueue() *sendQueue { return &sendQueue{wakeup: make(chan struct{}, 1)} }
 
-// push queues a frame. If it succeeds, release, which may be nil, is called once attachments are unused.
-func (q *sendQueue) push(callID uint32, kind uint8, message Encodable, attachments [][]byte, release func()) error {
-	frame := header{messageSize: message.SizeVT(), callID: callID, kind: kind}
-	for _, attachment := range attachments {
-		frame.attachmentSize += len(attachment)
-	}
+// push queues a frame. attachments.Release is called only if it succeeds.
+func (q *sendQueue) push(callID uint32, kind uint8, message Encodable, attachments Attachments) error {
+	frame := header{messageSize: message.SizeVT(), attachmentSize: attachments.countBytes(), callID: callID, kind: kind}
 	if err := frame.checkSizes(); err != nil {
 		return err
 	}
@@ -90,15 +111,18 @@ func (q *sendQueue) push(callID uint32, kind uint8, message Encodable, attachmen
 	if _, err := message.MarshalToSizedBufferVT(encoded[len(encoded)-frame.messageSize:]); err != nil {
 		return Errorf(CodeInvalid, "encode message: %v", err)
 	}
-	for _, attachment := range attachments {
+	for _, attachment := range attachments.Parts {
 		if len(attachment) <= maxCopiedAttachment {
 			encoded = append(encoded, attachment...)
 		} else {
-			batch.insertions = append(batch.insertions, insertion{len(encoded), attachment})
+			batch.insertions = append(batch.insertions, insertion{offset: len(encoded), data: attachment})
 		}
 	}
-	if release != nil {
-		batch.releases = append(batch.releases, release)
+	if attachments.Stream != nil {
+		batch.insertions = append(batch.insertions, insertion{offset: len(encoded), stream: attachments.Stream})
+	}
+	if attachments.Release != nil {
+		batch.releases = append(batch.releases, attachments.Release)
 	}
 	if batch.size == 0 {
 		q.wakeup <- struct{}{} // never blocks: the writer receives before it empties pending

@@ -64,7 +64,7 @@ func newClient(t *testing.T, authority *credentials.Authority, role credentials.
 }
 
 func echoRequest(_ context.Context, call *rpc.Incoming, request *wire.Span) (*wire.Span, error) {
-	call.ReplyAttachments = [][]byte{bytes.Clone(call.Attachment)}
+	call.Reply.Parts = [][]byte{bytes.Clone(call.Attachment)}
 	return request, nil
 }
 

@@ -170,11 +170,11 @@ func (c *serverConnection) readRequests(ctx context.Context) error {
 		source.remainingBytes = frame.attachmentSize
 		switch method := &c.server.handlers[frame.kind]; {
 		case method.callers&role == 0:
-			c.sendReply(frame.callID, nil, Errorf(CodeInvalid, "method %d (%s) is not served to role %s", frame.kind, method.name, c.peer.Role), nil, nil)
+			c.sendReply(frame.callID, nil, Errorf(CodeInvalid, "method %d (%s) is not served to role %s", frame.kind, method.name, c.peer.Role), Attachments{})
 		case method.inline != nil:
 			method.inline(c, frame.callID, message)
 		case !c.handlerSlots.TryAcquire(1):
-			c.sendReply(frame.callID, nil, Errorf(CodeUnavailable, "connection has %d requests in progress", maxHandlersPerConnection), nil, nil)
+			c.sendReply(frame.callID, nil, Errorf(CodeUnavailable, "connection has %d requests in progress", maxHandlersPerConnection), Attachments{})
 		default:
 			err = c.startRequest(ctx, frame.callID, method, message, source)
 		}
@@ -204,7 +204,7 @@ func (c *serverConnection) startRequest(ctx context.Context, callID uint32, meth
 	c.server.running.Go(func() {
 		call := Incoming{Peer: &c.peer, Attachment: attachment}
 		response, err := serve(ctx, &call)
-		c.sendReply(callID, response, err, call.ReplyAttachments, call.Release)
+		c.sendReply(callID, response, err, call.Reply)
 		c.releaseAttachment(attachment)
 		c.handlerSlots.Release(1)
 	})
@@ -218,20 +218,20 @@ func (c *serverConnection) releaseAttachment(attachment []byte) {
 	}
 }
 
-func (c *serverConnection) sendReply(callID uint32, response Encodable, err error, attachments [][]byte, release func()) {
+func (c *serverConnection) sendReply(callID uint32, response Encodable, err error, attachments Attachments) {
 	if callID != 0 && err == nil {
-		pushErr := c.queue.push(callID, uint8(codeOK), response, attachments, release)
+		pushErr := c.queue.push(callID, uint8(codeOK), response, attachments)
 		if pushErr == nil {
 			return
 		}
 		err = Errorf(CodeUnknown, "send response: %v", pushErr)
 	}
-	if release != nil {
-		release()
+	if attachments.Release != nil {
+		attachments.Release()
 	}
 	if callID != 0 {
 		failure := Classify(err)
-		if c.queue.push(callID, uint8(failure.Code), (*errorMessage)(failure), nil, nil) != nil {
+		if c.queue.push(callID, uint8(failure.Code), (*errorMessage)(failure), Attachments{}) != nil {
 			c.abort()
 		}
 	}

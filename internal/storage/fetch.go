@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -10,6 +12,7 @@ import (
 	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/storage/reconcile"
+	"github.com/corvane/certkv/internal/storage/segment"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -24,18 +27,51 @@ const (
 	maxRepairWait = 500 * time.Millisecond
 )
 
+// CachedStore gives access to the copies in the page cache. *segment.Store implements it.
+type CachedStore interface {
+	OpenCached(hash body.Hash) *segment.CachedCopy
+	SuspendCached()
+}
+
 // Attachments holds the bodies of a response until Release.
 type Attachments struct {
-	Bodies [][]byte
+	// Bodies precede the first body that is sent from the page cache, and streamed holds the rest.
+	Bodies        [][]byte
+	streamed      []io.Reader
+	streamedBytes int
+	releases      []func() // of streamed
 
 	memory    *semaphore.Weighted
 	byteCount int
 }
 
-// Release recycles Bodies.
+func (a *Attachments) addBody(data []byte) {
+	if len(a.streamed) == 0 {
+		a.Bodies = append(a.Bodies, data)
+	} else {
+		a.addStream(bytes.NewReader(data), len(data), func() { buffer.Put(data) })
+	}
+}
+
+func (a *Attachments) addStream(source io.Reader, size int, release func()) {
+	a.streamed, a.streamedBytes, a.releases = append(a.streamed, source), a.streamedBytes+size, append(a.releases, release)
+}
+
+// openStream returns the bodies that follow Bodies, or nil.
+func (a *Attachments) openStream() *io.LimitedReader {
+	if len(a.streamed) == 0 {
+		return nil
+	}
+	return &io.LimitedReader{R: io.MultiReader(a.streamed...), N: int64(a.streamedBytes)}
+}
+
+// Release recycles the buffers and closes the files.
 func (a *Attachments) Release() {
 	for _, data := range a.Bodies {
 		buffer.Put(data)
+	}
+	for _, release := range a.releases {
+		release()
 	}
 	if a.memory != nil {
 		a.memory.Release(int64(a.byteCount))
@@ -62,22 +98,35 @@ func (s *Service) FetchBodies(ctx context.Context, request *wire.FetchBodiesRequ
 	if err != nil {
 		return nil, Attachments{}, err
 	}
-	attachments := Attachments{make([][]byte, 0, bodyCount), memory, byteCount}
+	attachments := Attachments{Bodies: make([][]byte, 0, bodyCount), memory: memory, byteCount: byteCount}
 	for index, size := range sizes {
-		if size < 0 {
-			continue
-		}
-		sizes[index] = wire.SizeAbsent
-		if data, err := s.config.Store.Read(body.Hash(request.Hashes[index*body.HashSize:])); s.checkRead(err) {
-			sizes[index], attachments.Bodies = int32(len(data)), append(attachments.Bodies, data)
+		if size >= 0 {
+			sizes[index] = s.attachBody(&attachments, body.Hash(request.Hashes[index*body.HashSize:]), size, request.IsRepair)
 		}
 	}
 	if !request.IsRepair && bodyCount > 0 && byteCount <= maxTimedRequestBytes {
 		s.governor.Reads.Record(s.config.Runtime.Now().Sub(startTime))
 	}
-	s.sentBodies.Add(int64(len(attachments.Bodies)))
+	s.sentBodies.Add(int64(len(attachments.Bodies) + len(attachments.streamed)))
 	s.sentBytes.Add(int64(byteCount))
 	return response, attachments, nil
+}
+
+// attachBody returns the size of the body that it added, or wire.SizeAbsent. Only a gateway gets a copy without
+// its checksum, because it verifies the hash and reports a mismatch with VerifyBody.
+func (s *Service) attachBody(attachments *Attachments, hash body.Hash, size int32, isRepair bool) int32 {
+	if s.config.CachedStore != nil && !isRepair && size >= segment.MinCachedSize {
+		if cached := s.config.CachedStore.OpenCached(hash); cached != nil {
+			attachments.addStream(cached, int(size), cached.Close)
+			return size
+		}
+	}
+	data, err := s.config.Store.Read(hash)
+	if !s.checkRead(err) {
+		return wire.SizeAbsent
+	}
+	attachments.addBody(data)
+	return int32(len(data))
 }
 
 // planResponse returns the sizes from the index, and the totals of the bodies that fit into one response.

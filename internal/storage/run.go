@@ -93,7 +93,7 @@ func openProcess(base *node.Base, options Options) (*process, error) {
 	remote := peers{base.Client, base.Maps}
 	p.service = NewService(ServiceConfig{
 		NodeID: base.Identity.NodeID, Incarnation: base.Incarnation, ReceiptKey: base.Credentials.ReceiptKey, Maps: base.Maps,
-		Store: p.store, Lister: remote, Source: remote, Runtime: systemRuntime{}, Logger: base.Logger,
+		Store: p.store, CachedStore: p.store, Lister: remote, Source: remote, Runtime: systemRuntime{}, Logger: base.Logger,
 		CPUThrottle: cpuThrottle,
 	})
 	p.finishRequest = p.requestGate.RUnlock
@@ -158,7 +158,7 @@ func (p *process) admitRequest(call *rpc.Incoming) error {
 	if !p.requestGate.TryRLock() {
 		return rpc.Errorf(rpc.CodeUnavailable, "node %s is starting or stopping", p.Identity.Name)
 	}
-	call.Release = p.finishRequest
+	call.Reply.Release = p.finishRequest
 	return nil
 }
 
@@ -174,10 +174,10 @@ func (p *process) registerHandlers(server *rpc.Server) {
 			return nil, err
 		}
 		response, attachments, err := p.service.FetchBodies(ctx, request)
-		call.ReplyAttachments, call.Release = attachments.Bodies, func() {
+		call.Reply = rpc.Attachments{Parts: attachments.Bodies, Stream: attachments.openStream(), Release: func() {
 			attachments.Release()
 			p.finishRequest()
-		}
+		}}
 		return response, err
 	})
 	wire.VerifyBody.Handle(server, func(ctx context.Context, call *rpc.Incoming, request *wire.VerifyBodyRequest) (*wire.VerifyBodyResponse, error) {

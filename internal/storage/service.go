@@ -43,13 +43,14 @@ type BodyStore interface {
 	Verify(hash body.Hash) (size int, err error)
 }
 
-// ServiceConfig holds the dependencies of a Service. All but CPUThrottle are required.
+// ServiceConfig holds the dependencies of a Service. All but CachedStore and CPUThrottle are required.
 type ServiceConfig struct {
 	NodeID      uint32
 	Incarnation uint64
 	ReceiptKey  []byte
 	Maps        *clustermap.Holder
 	Store       BodyStore
+	CachedStore CachedStore
 	Lister      reconcile.ReferenceLister
 	Source      reconcile.BodySource
 	Runtime     reconcile.Runtime
@@ -210,6 +211,9 @@ func (s *Service) VerifyBody(ctx context.Context, request *wire.VerifyBodyReques
 	hash, err := body.HashFromBytes(request.Hash)
 	if err != nil {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "%v", err)
+	}
+	if s.config.CachedStore != nil {
+		s.config.CachedStore.SuspendCached() // The damage may be in a cached page, which Verify bypasses.
 	}
 	size, _ := s.config.Store.Size(hash)
 	memory, err := s.acquireMemory(ctx, size)

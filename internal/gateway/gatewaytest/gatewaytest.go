@@ -92,6 +92,6 @@ func lookUpHeads(_ context.Context, _ *rpc.Incoming, request *wire.LookupRequest
 }
 
 func fetchValue(_ context.Context, call *rpc.Incoming, _ *wire.FetchBodiesRequest) (*wire.FetchBodiesResponse, error) {
-	call.ReplyAttachments = [][]byte{Value}
+	call.Reply.Parts = [][]byte{Value}
 	return &wire.FetchBodiesResponse{Sizes: []int32{int32(len(Value))}}, nil
 }

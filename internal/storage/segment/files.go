@@ -86,6 +86,12 @@ type sharedFile struct {
 	referenceCount atomic.Int32
 }
 
+func newSharedFile(file vfs.File) *sharedFile {
+	shared := &sharedFile{File: file}
+	shared.referenceCount.Store(1)
+	return shared
+}
+
 func (f *sharedFile) release() {
 	if f.referenceCount.Add(-1) == 0 {
 		_ = f.Close() // The file was only read.
@@ -121,8 +127,7 @@ func (c *fileCache) acquireFile(key fileKey) (*sharedFile, error) {
 			c.files[evictedID].release()
 			delete(c.files, evictedID)
 		}
-		shared = &sharedFile{File: file}
-		shared.referenceCount.Store(1)
+		shared = newSharedFile(file)
 		c.files[key] = shared
 	}
 	shared.referenceCount.Add(1)

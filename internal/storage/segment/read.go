@@ -51,13 +51,13 @@ func (s *Store) Verify(hash body.Hash) (size int, err error) {
 }
 
 // readBody returns the current copy of hash. data is a part of pooled, which goes to buffer.Put.
-// Without mayCache, a large body bypasses the page cache.
+// A large body enters the page cache only with mayCache, and at its second read, so that scans and repair do not fill it.
 func (s *Store) readBody(hash body.Hash, mayCache bool) (stored entry, data, pooled []byte, err error) {
 	for {
 		if stored, err = s.findCopy(hash); err != nil {
 			return entry{}, nil, nil, err
 		}
-		data, pooled, err = s.readCopy(stored, stored.size >= directReadBytes && (!mayCache || !s.prefersPageCache(stored)))
+		data, pooled, err = s.readCopy(stored, stored.size >= directReadBytes && (!mayCache || !s.recentReads.noteRead(hash)))
 		if err != nil && isDamage(err) && s.directIO {
 			// Only the disk's content condemns a copy, not a cached page or one failed read.
 			data, pooled, err = s.readCopy(stored, true)
@@ -72,21 +72,6 @@ func (s *Store) readBody(hash body.Hash, mayCache bool) (stored entry, data, poo
 		}
 		// The copy was moved or deleted during the read.
 	}
-}
-
-// prefersPageCache is true from a body's second read on, so that scans and repair do not fill the page cache.
-// The page cache can hold far more bodies of a segment than recentReads remembers, so it is asked too.
-func (s *Store) prefersPageCache(stored entry) bool {
-	if isRepeated := s.recentReads.noteRead(stored.hash); isRepeated || stored.isLarge() {
-		return isRepeated
-	}
-	shared, err := s.files.acquireFile(fileKey{stored.fileID, s.directIO})
-	if err != nil {
-		return false // The read reports it.
-	}
-	defer shared.release()
-	start, end := stored.getExtent()
-	return isInPageCache(shared.File, start, end)
 }
 
 func (s *Store) readCopy(stored entry, direct bool) (data, pooled []byte, err error) {
@@ -106,20 +91,24 @@ func (s *Store) readCopy(stored entry, direct bool) (data, pooled []byte, err er
 // readFileExtent calls readExtent on the file that holds stored.
 func (s *Store) readFileExtent(stored entry, start, end int64, direct bool) (extent, pooled []byte, err error) {
 	direct = direct && s.directIO
-	if stored.isLarge() {
-		file, err := s.openForRead(formatLargeName(stored), direct)
-		if err != nil {
-			return nil, nil, err
-		}
-		defer file.Close()
-		return readExtent(file, start, end, direct)
-	}
-	shared, err := s.files.acquireFile(fileKey{stored.fileID, direct})
+	shared, err := s.acquireCopyFile(stored, direct)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer shared.release()
 	return readExtent(shared.File, start, end, direct)
+}
+
+// acquireCopyFile returns the file that holds stored, which the caller releases.
+func (s *Store) acquireCopyFile(stored entry, direct bool) (*sharedFile, error) {
+	if !stored.isLarge() {
+		return s.files.acquireFile(fileKey{stored.fileID, direct})
+	}
+	file, err := s.openForRead(formatLargeName(stored), direct)
+	if err != nil {
+		return nil, err
+	}
+	return newSharedFile(file), nil
 }
 
 // dropCorruptCopy removes stored from the index, and reports whether it was still the current copy.

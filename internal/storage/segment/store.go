@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/corvane/certkv/internal/body"
@@ -39,6 +40,8 @@ type Store struct {
 	directIO      bool // the filesystem supports O_DIRECT
 	files         fileCache
 	recentReads   recentReads
+	// cachedResumeTime ends the effect of SuspendCached, in Unix nanoseconds.
+	cachedResumeTime atomic.Int64
 
 	compactionMutex sync.Mutex
 	writeBarrier    sync.RWMutex // shared by whatever changes the directory, exclusive in Close

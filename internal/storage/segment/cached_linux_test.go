@@ -1,0 +1,68 @@
+package segment
+
+import (
+	"io"
+	"os"
+	"testing"
+	"testing/iotest"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// openStoreWithCachedBody returns a store that holds value between two other bodies, and has read it twice.
+func openStoreWithCachedBody(t *testing.T, size int) (store *Store, value Body) {
+	t.Helper()
+	store = openStore(t, Options{Directory: t.TempDir(), LargeBodyBytes: 2 * MinCachedSize})
+	t.Cleanup(func() { closeStore(t, store) })
+	bodies := makeBodies(0, 3, size)
+	require.NoError(t, store.Put(bodies))
+	value = bodies[1]
+	stored, err := store.findCopy(value.Hash)
+	require.NoError(t, err)
+	file, err := store.acquireCopyFile(stored, false)
+	require.NoError(t, err)
+	defer file.release()
+	var status unix.Cachestat_t
+	if err := unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &status, 0); err != nil || status.Cache > 0 {
+		t.Skipf("the test needs cachestat and direct writes: error %v, %d cached pages", err, status.Cache)
+	}
+	for readCount := range 2 {
+		require.Nil(t, store.OpenCached(value.Hash), "after %d reads", readCount)
+		_, err = store.Read(value.Hash)
+		require.NoError(t, err)
+	}
+	return store, value
+}
+
+func TestCachedCopyIsAvailableAfterTheSecondReadAndOutlivesDeletion(t *testing.T) {
+	for name, size := range map[string]int{"segment": MinCachedSize + 1, "own file": 2*MinCachedSize + 1} {
+		t.Run(name, func(t *testing.T) {
+			store, value := openStoreWithCachedBody(t, size)
+			cached := store.OpenCached(value.Hash)
+			require.NotNil(t, cached)
+			defer cached.Close()
+			deleteBodies(t, store, []Body{value})
+			require.Nil(t, store.OpenCached(value.Hash))
+			require.NoError(t, iotest.TestReader(cached, value.Data))
+		})
+	}
+}
+
+func TestShortCachedReadSuspendsOpenCached(t *testing.T) {
+	store, value := openStoreWithCachedBody(t, 2*MinCachedSize+100)
+	stored, err := store.findCopy(value.Hash)
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(store.getPath(formatLargeName(stored)), int64(stored.size)-1)) // keeps every page
+	cached := store.OpenCached(value.Hash)
+	require.NotNil(t, cached)
+	defer cached.Close()
+	_, err = io.ReadAll(cached)
+	require.ErrorContains(t, err, "cached bytes at offset")
+	require.Nil(t, store.OpenCached(value.Hash))
+
+	store.cachedResumeTime.Add(-int64(cachedSuspension))
+	resumed := store.OpenCached(value.Hash)
+	require.NotNil(t, resumed)
+	resumed.Close()
+}
