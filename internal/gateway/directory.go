@@ -27,6 +27,8 @@ const (
 	refreshAttemptTime = time.Second
 )
 
+var errUnconfirmed = newUnavailableError("the gateway may have missed a revocation: too few control nodes have answered within %s", maxConfirmationAge)
+
 // Refreshes are serial and paced, so that a flood of invalid tokens puts a fixed load on the root group.
 var refreshPacing = pace.Pacer{PerItem: time.Millisecond, Max: 10 * time.Millisecond}
 
@@ -169,16 +171,20 @@ func (d *tenantDirectory) waitForConfirmation(now time.Time) error {
 	const pollInterval, maxFailureAge = 5 * time.Millisecond, 2*confirmationTimeout + confirmationInterval
 	for !d.isConfirmed(now) {
 		if d.failedAt.isWithin(maxFailureAge, now) || time.Since(now) > confirmationTimeout+confirmationInterval {
-			return newUnavailableError("the gateway may have missed a revocation: too few control nodes have answered within %s", maxConfirmationAge)
+			return errUnconfirmed
 		}
 		time.Sleep(pollInterval)
 	}
 	return nil
 }
 
+// checkContact returns nil while the gateway accepts tenants' tokens, so that a load balancer avoids one that refuses them all.
 func (d *tenantDirectory) checkContact(now time.Time) error {
 	if !d.majorityContactAt.isWithin(maxControlSilence, now) {
 		return newUnavailableError("the gateway has reached neither the root group nor half of the index groups within %s", maxControlSilence)
+	}
+	if !d.isConfirmed(now) {
+		return errUnconfirmed
 	}
 	return nil
 }

@@ -17,7 +17,7 @@ func TestFewIndexGroupsConfirmTheDirectoryFor60Seconds(t *testing.T) {
 		{second: 0, answeredCount: 1},
 		{second: 1, answeredCount: 3, isConfirmed: true, isReady: true},
 		{second: 5, answeredCount: 0, isConfirmed: true, isReady: true},
-		{second: 6, answeredCount: 0, isReady: true},
+		{second: 6, answeredCount: 0},
 		{second: 61, answeredCount: 1, isConfirmed: true, isReady: true},
 		{second: 66, answeredCount: 2},
 		{second: 3600, answeredCount: 3, isConfirmed: true, isReady: true},
