@@ -47,8 +47,6 @@ func (g *Gateway) fetchBody(head *wire.Head, deadline time.Time) ([]byte, error)
 	sources := g.listSources(g.Maps.Get(), head)
 	results := make(chan fetchResult, len(sources))
 	hedgeDelay := g.fetchLatencies.getHedgeDelay(size)
-	timer := time.NewTimer(hedgeDelay)
-	defer timer.Stop()
 	lastErr := errNoCopy
 	for next, pendingCount := 0, 0; (next < len(sources) || pendingCount > 0) && time.Now().Before(deadline); {
 		wait := time.Until(deadline)
@@ -56,16 +54,17 @@ func (g *Gateway) fetchBody(head *wire.Head, deadline time.Time) ([]byte, error)
 			g.startFetch(fetchTask{sources[next], hash, size, results})
 			next, pendingCount, wait = next+1, pendingCount+1, min(wait, hedgeDelay)
 		}
-		timer.Reset(wait)
-		select {
-		case result := <-results:
-			pendingCount--
-			if lastErr = g.verifyFetch(result, hash); lastErr == nil {
-				return result.data, nil
-			}
-		case <-timer.C:
+		result, isReceived := receiveBeforeHedge(results, wait, deadline, func() bool {
+			return g.Client.HasUnreadInput(g.Maps.Get().GetTarget(sources[next-1]), selectFetchLane(size))
+		})
+		if !isReceived {
 			g.metrics.hedges.Inc()
 			g.health.record(sources[next-1], false)
+			continue
+		}
+		pendingCount--
+		if lastErr = g.verifyFetch(result, hash); lastErr == nil {
+			return result.data, nil
 		}
 	}
 	return nil, Errorf(http.StatusServiceUnavailable, "body_unavailable", "none of %d storage nodes supplied body %s: %v", len(sources), hash, lastErr)

@@ -12,6 +12,8 @@ const (
 	// maxHedgeDelay bounds the effect of an average that an earlier overload left behind.
 	maxHedgeDelay       = time.Second
 	hedgeToLatencyRatio = 4
+	// maxHedgePostponements bounds the wait for a node that answers other fetches, but not this one.
+	maxHedgePostponements = 3
 )
 
 // latencyAverage is a moving average that one slow node cannot raise much. Lost updates are harmless.
@@ -32,4 +34,26 @@ type laneLatencies [rpc.LaneBulk + 1]latencyAverage
 func (l *laneLatencies) getHedgeDelay(size int) time.Duration {
 	mean := l[selectFetchLane(size)].get()
 	return min(max(minHedgeDelay, hedgeToLatencyRatio*mean), maxHedgeDelay) + estimateTransferTime(size)
+}
+
+// receiveBeforeHedge waits for a result for delay, and not beyond deadline. It waits again if isGatewayBehind: the node
+// is not at fault while its responses are unread, and a hedge would add to them. See journal/large-values.md.
+func receiveBeforeHedge(results <-chan fetchResult, delay time.Duration, deadline time.Time, isGatewayBehind func() bool) (result fetchResult, isReceived bool) {
+	timer := time.NewTimer(delay)
+	defer timer.Stop()
+	for postponementCount := 0; ; postponementCount++ {
+		select {
+		case result = <-results:
+			return result, true
+		case <-timer.C:
+		}
+		remaining := time.Until(deadline)
+		switch {
+		case len(results) > 0: // This goroutine ran late.
+			return <-results, true
+		case remaining <= 0 || postponementCount == maxHedgePostponements || !isGatewayBehind():
+			return fetchResult{}, false
+		}
+		timer.Reset(min(delay, remaining))
+	}
 }

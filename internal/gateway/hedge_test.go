@@ -3,6 +3,7 @@ package gateway
 import (
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -37,4 +38,28 @@ func TestLargeFetchIsTimed(t *testing.T) {
 	_, _, err := c.beginOperation(t).Get([]byte("key"), nil)
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return c.gateway.fetchLatencies[rpc.LaneBulk].get() > 0 }, time.Minute, time.Millisecond)
+}
+
+func TestHedgeIsPostponedWhileTheGatewayIsBehind(t *testing.T) {
+	const delay, never = time.Second, time.Hour
+	for name, testCase := range map[string]struct {
+		behindTime, resultTime, timeout, expectedWait time.Duration
+	}{
+		"silent node":           {0, never, never, delay},
+		"result in time":        {0, delay / 2, never, delay / 2},
+		"result behind backlog": {never, 5 * delay / 2, never, 5 * delay / 2},
+		"backlog ends":          {3 * delay / 2, never, never, 2 * delay},
+		"backlog never ends":    {never, never, never, (1 + maxHedgePostponements) * delay},
+		"deadline":              {never, never, 3 * delay / 2, 3 * delay / 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				start, results := time.Now(), make(chan fetchResult, 1)
+				defer time.AfterFunc(testCase.resultTime, func() { results <- fetchResult{} }).Stop()
+				_, isReceived := receiveBeforeHedge(results, delay, start.Add(testCase.timeout), func() bool { return time.Since(start) < testCase.behindTime })
+				require.Equal(t, testCase.resultTime != never, isReceived)
+				require.Equal(t, testCase.expectedWait, time.Since(start))
+			})
+		})
+	}
 }

@@ -91,3 +91,23 @@ func TestStreamFollowsThePartsOfAReply(t *testing.T) {
 	require.Equal(t, rpc.CodeUnknown, rpc.Classify(err).Code)
 	<-released
 }
+
+func TestInputIsUnreadWhileTheReaderIsBusy(t *testing.T) {
+	f := startServer(t, func(_ context.Context, call *rpc.Incoming, request *wire.Span) (*wire.Span, error) {
+		call.Reply.Parts = [][]byte{make([]byte, 4<<20)} // more than the reader buffers
+		return request, nil
+	})
+	client := newClient(t, f.authority, credentials.RoleGateway)
+	require.False(t, client.HasUnreadInput(f.target, rpc.LaneData))
+	resume, finished := make(chan struct{}), make(chan error, 1)
+	echo.StartDownload(client, f.target, &wire.Span{}, nil, time.Minute, func(_ *wire.Span, attachment *rpc.AttachmentReader, err error) {
+		if <-resume; err == nil {
+			_, err = io.Copy(io.Discard, attachment)
+		}
+		finished <- err
+	})
+	require.Eventually(t, func() bool { return client.HasUnreadInput(f.target, rpc.LaneData) }, time.Minute, time.Millisecond)
+	close(resume)
+	require.NoError(t, <-finished)
+	require.False(t, client.HasUnreadInput(f.target, rpc.LaneData))
+}

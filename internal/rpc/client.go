@@ -55,6 +55,15 @@ func (c *Client) Close() {
 	}
 }
 
+// HasUnreadInput reports whether responses from target have arrived on lane, and wait for this process to read them.
+func (c *Client) HasUnreadInput(target Target, lane Lane) bool {
+	connection := c.getConnection(target, lane)
+	connection.mutex.Lock()
+	secure := connection.socket
+	connection.mutex.Unlock()
+	return secure != nil && secure.raw.Conn.(*socket.Conn).HasUnreadInput()
+}
+
 func (c *Client) getConnection(target Target, lane Lane) *clientConnection {
 	key := connectionKey{target, lane}
 	c.mutex.RLock()

@@ -3,6 +3,8 @@ package socket
 import (
 	"net"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // Conn is a TCP connection with cheaper system calls than net.TCPConn.
@@ -14,6 +16,13 @@ type Conn struct {
 
 func (c *Conn) Read(destination []byte) (int, error) {
 	return c.input.transferSome(syscall.SYS_RECVFROM, destination, c.raw.Read)
+}
+
+// HasUnreadInput reports whether the kernel holds bytes that Read has not taken. Any goroutine may call it.
+func (c *Conn) HasUnreadInput() bool {
+	byteCount := 0
+	_ = c.raw.Control(func(descriptor uintptr) { byteCount, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ) }) // 0 after a failure
+	return byteCount > 0
 }
 
 func (c *Conn) Write(data []byte) (int, error) { return c.output.writeAll(data, c.raw.Write) }
