@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	unicodeutf8 "unicode/utf8"
 
 	"github.com/segmentio/asm/ascii"
 	"github.com/segmentio/asm/utf8"
@@ -53,6 +54,21 @@ func NeedsEscapes(text []byte) bool {
 		}
 	}
 	return false
+}
+
+// IsPlainText is IsUTF8 and not NeedsEscapes, in one pass over memory.
+func IsPlainText(text []byte) bool {
+	for len(text) > 0 {
+		end := min(chunkBytes, len(text))
+		for end < len(text) && !unicodeutf8.RuneStart(text[end]) {
+			end++
+		}
+		if NeedsEscapes(text[:end]) || !IsUTF8(text[:end]) {
+			return false
+		}
+		text = text[end:]
+	}
+	return true
 }
 
 func hasControl(text []byte) bool {
@@ -105,22 +121,24 @@ func AppendEscaped(destination, text []byte) []byte {
 			if offset > 0 {
 				expectedBytes = int64(len(text)-offset) * int64(len(destination)-startLength) / int64(offset)
 			}
-			destination = slices.Grow(destination, int(expectedBytes+expectedBytes/32)+maxBlockOutputBytes)
+			destination = growBuffer(destination, int(expectedBytes+expectedBytes/32)+maxBlockOutputBytes)
 		}
 		length, readBytes := escapeBlocks(destination[len(destination):cap(destination)], text[offset:])
 		destination, offset = destination[:len(destination)+length], offset+readBytes
 	}
-	destination = slices.Grow(destination, unitBytes*len(text[offset:])+wordBytes)
-	return destination[:len(destination)+escapeBytes(destination[len(destination):cap(destination)], text[offset:])]
+	for _, character := range text[offset:] {
+		escape := escapes[character]
+		destination = binary.LittleEndian.AppendUint64(destination, escape)[:len(destination)+int(escape>>escapeSizeShift)]
+	}
+	return destination
 }
 
-func escapeBytes(output, text []byte) (length int) {
-	for _, character := range text {
-		escape := escapes[character]
-		binary.LittleEndian.PutUint64(output[length:length+wordBytes], escape)
-		length += int(escape >> escapeSizeShift)
+// growBuffer is slices.Grow with make, which can be preempted while it clears memory. See buffer.Clone.
+func growBuffer(data []byte, spareBytes int) []byte {
+	if cap(data)-len(data) >= spareBytes {
+		return data
 	}
-	return length
+	return append(make([]byte, 0, len(data)+max(spareBytes, len(data)/8)), data...)
 }
 
 // escapeBlocks converts blocks while text has a window and output has room.
@@ -136,7 +154,7 @@ func escapeBlock(output *[maxBlockOutputBytes]byte, input *window) (length int) 
 	const maxSparseCount = 7 // from which a store per byte costs less than a copy per escape
 	marks := markSpecialBytes(input)
 	if bits.OnesCount32(marks) > maxSparseCount {
-		return escapeBytes(output[:], input[:blockBytes])
+		return escapeDenseBlock(output, input)
 	}
 	var addedBytes uint8
 	copyBlock(output[:], input[:])
@@ -148,4 +166,19 @@ func escapeBlock(output *[maxBlockOutputBytes]byte, input *window) (length int) 
 		addedBytes += uint8(escape>>escapeSizeShift) - 1
 	}
 	return blockBytes + int(addedBytes)
+}
+
+func escapeDenseBlock(output *[maxBlockOutputBytes]byte, input *window) int {
+	var length uint8
+	appendEscape := func(character byte) {
+		binary.LittleEndian.PutUint64(output[length:], escapes[character])
+		length += uint8(escapes[character] >> escapeSizeShift)
+	}
+	for index := 0; index < blockBytes; index += 4 {
+		appendEscape(input[index])
+		appendEscape(input[index+1])
+		appendEscape(input[index+2])
+		appendEscape(input[index+3])
+	}
+	return int(length)
 }

@@ -51,6 +51,14 @@ func TestEscapesAtEveryOffsetFromTheEndOfAPiece(t *testing.T) {
 	}
 }
 
+func TestPlainTextAcrossTheEndOfAChunk(t *testing.T) {
+	for _, character := range []string{"🙂", "\xf0\x9f\x99", "🙂\x80", "\n"} {
+		for shift := range len(character) + 1 {
+			checkInput(t, []byte(strings.Repeat("x", chunkBytes-shift)+character+"x"))
+		}
+	}
+}
+
 func TestRandomContentOfEveryDensity(t *testing.T) {
 	tokens := []string{`\"`, `\\`, `\n`, `\/`, `\u0001`, `\u6c20`, `\ud83d\ude42`, "é", "u", "n"}
 	for _, plainBytes := range []int{1, 4, 16, 200} {
@@ -94,6 +102,7 @@ func TestFindEndCountsBackslashesAtEveryOffset(t *testing.T) {
 func checkInput(t *testing.T, input []byte) {
 	hasControl := bytes.ContainsFunc(input, func(character rune) bool { return character < ' ' && !strings.ContainsRune("\t\n\r", character) })
 	require.Equal(t, utf8.Valid(input) && !hasControl, IsText(input))
+	require.Equal(t, utf8.Valid(input) && !NeedsEscapes(input), IsPlainText(input))
 	if !utf8.Valid(input) {
 		return
 	}

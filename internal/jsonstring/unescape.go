@@ -23,7 +23,7 @@ var unescapes = func() (table [256]byte) {
 // AppendUnescaped appends what content stands for, which is never longer. isValid is false if content is not that of a
 // JSON string, or has an unpaired surrogate. It does not check that content is UTF-8.
 func AppendUnescaped(destination, content []byte) (result []byte, isValid bool) {
-	destination = slices.Grow(destination, len(content))
+	destination = growBuffer(destination, len(content))
 	output, unescape := destination[len(destination):cap(destination)], unescapeInto
 	if len(content) >= 2*pieceBytes {
 		unescape = unescapeInParallel
@@ -111,13 +111,18 @@ func unescapeBlock(output, input *window) (writtenBytes, readBytes int) {
 func unescapeUnits(output, content []byte) (writtenBytes, readBytes int) {
 	for {
 		character := decodeUnit(content[readBytes:])
-		if utf16.IsSurrogate(character) {
+		switch {
+		case character < 0:
+			return writtenBytes, readBytes
+		case utf16.IsSurrogate(character):
 			if character = utf16.DecodeRune(character, decodeUnit(content[readBytes+unitBytes:])); character == utf8.RuneError {
 				return writtenBytes, readBytes
 			}
 			readBytes += unitBytes
-		} else if character < 0 {
-			return writtenBytes, readBytes
+		case character >= 0x800: // most CJK text, for which a call takes longer than the encoding
+			*(*[3]byte)(output[writtenBytes:]) = [3]byte{0xe0 | byte(character>>12), 0x80 | byte(character>>6)&0x3f, 0x80 | byte(character)&0x3f}
+			writtenBytes, readBytes = writtenBytes+3, readBytes+unitBytes
+			continue
 		}
 		writtenBytes, readBytes = writtenBytes+utf8.EncodeRune(output[writtenBytes:], character), readBytes+unitBytes
 	}

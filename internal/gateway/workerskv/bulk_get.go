@@ -90,10 +90,10 @@ var (
 
 func escapeText(value []byte) ([]byte, bool) {
 	switch {
+	case jsonstring.IsPlainText(value):
+		return nil, true
 	case !jsonstring.IsUTF8(value): // replacement characters would return a value that was never stored
 		return nil, false
-	case !jsonstring.NeedsEscapes(value):
-		return nil, true
 	}
 	return jsonstring.AppendEscaped(nil, value), true
 }

@@ -43,7 +43,7 @@ func (s *jsonString) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	if quoted.Kind() != '"' {
 		return fmt.Errorf("value is %.40s; expected a string", []byte(quoted))
 	}
-	*s, _ = jsonstring.AppendUnescaped(make([]byte, 0, len(quoted)), quoted[1:len(quoted)-1]) // ReadValue has validated it
+	*s, _ = jsonstring.AppendUnescaped([]byte{}, quoted[1:len(quoted)-1]) // ReadValue has validated it
 	return nil
 }
 
@@ -129,6 +129,10 @@ func (r *request) writeMany(decode writeDecoder) error {
 	}
 	result := bulkWriteResult{SuccessfulKeyCount: len(writes), UnsuccessfulKeys: []string{}}
 	writes = dropSupersededWrites(writes)
+	// The body's memory is free again, so another request can be read while this one waits for its commits.
+	if err := r.operation.ResizeReservation(countHeldBytes(writes)); err != nil {
+		return err
+	}
 	if err = r.operation.WriteMany(writes); err == nil {
 		return writeSuccess(r.RequestCtx, result, nil)
 	}
@@ -140,6 +144,13 @@ func (r *request) writeMany(decode writeDecoder) error {
 	result.SuccessfulKeyCount = len(writes) - len(result.UnsuccessfulKeys)
 	writeFailure(r.RequestCtx, err, result)
 	return nil
+}
+
+func countHeldBytes(writes []gateway.BulkWrite) (byteCount int) {
+	for _, write := range writes {
+		byteCount += writeOverheadBytes + cap(write.Key) + cap(write.Value) + len(write.Attributes.Metadata)
+	}
+	return byteCount
 }
 
 // decodeWrites validates every element, so that an invalid request changes nothing. The result does not refer to text.
