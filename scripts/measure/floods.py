@@ -19,6 +19,7 @@ def describe_fixed_values(operation, size, key_count):
 FLOODS = {
     "small": (250_000, 2048, {"key_count": 10_000}),
     "25m-get": (400, 32, describe_fixed_values("get", 25 << 20, 8)),
+    "25m-uncached-get": (400, 32, describe_fixed_values("get", 25 << 20, 64) | {"key_zipf": 0}),
     "25m-put": (60, 32, describe_fixed_values("put", 25 << 20, 8)),
     "1k-get": (250_000, 2048, describe_fixed_values("get", 1 << 10, 10_000)),
     "1k-put": (60_000, 2048, describe_fixed_values("put", 1 << 10, 10_000)),
@@ -41,7 +42,7 @@ def measure_beside_flood(cluster, workload, rate, flood_name, flood_workload):
 def format_others(measurement, reference):
     """The median over the seconds shows whether a single stall of the machine decided the p99."""
     parts = []
-    for label, class_name in (("get", "get_small"), ("put", "put_small")):
+    for label, class_name in (("get", "get_small"), ("put", "put_small"), ("large_get", "get_large"), ("large_put", "put_large")):
         latency = get_latency(measurement, class_name)
         parts.append(f"{label}_p99={latency:.1f} ({latency / get_latency(reference, class_name):.1f}x)")
     median = statistics.median(second["get_latency"]["p99_ms"] for second in measurement["series"])
@@ -68,7 +69,7 @@ def measure_floods(options):
 
 
 def measure_other_floods(options):
-    compare_floods(options, ["1k-get", "1k-put", "1m-get", "256k-put", "list"])
+    compare_floods(options, ["25m-uncached-get", "1k-get", "1k-put", "1m-get", "256k-put", "list"])
 
 
 def measure_busy_tenant(options):

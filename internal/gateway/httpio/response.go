@@ -4,11 +4,8 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
-	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"unicode/utf16"
-	"unicode/utf8"
 
 	"github.com/valyala/fasthttp"
 
@@ -66,42 +63,6 @@ func CloseAfterResponse(ctx *fasthttp.RequestCtx, operation *gateway.Operation) 
 		return
 	}
 	ctx.SetUserValue(operation, operationCloser{operation}) // fasthttp closes user values when it resets the request
-}
-
-// AppendJSONString appends text, which is valid UTF-8, as a JSON string.
-func AppendJSONString(destination, text []byte) []byte {
-	for _, character := range text {
-		if character < ' ' || character == '"' || character == '\\' {
-			encoded, _ := json.Marshal(string(text)) // strings always encode
-			return append(destination, encoded...)
-		}
-	}
-	return append(append(append(destination, '"'), text...), '"')
-}
-
-// AppendJSONOrNull appends a JSON document, or null if it is empty.
-func AppendJSONOrNull(destination, document []byte) []byte {
-	if len(document) == 0 {
-		return append(destination, "null"...)
-	}
-	return append(destination, document...)
-}
-
-// AppendASCIIJSON appends a valid JSON document in a form that fits a header: one line of ASCII.
-func AppendASCIIJSON(destination, document []byte) []byte {
-	for _, character := range string(document) {
-		switch {
-		case character < ' ':
-			destination = append(destination, ' ') // valid JSON has these only as whitespace
-		case character < utf8.RuneSelf-1:
-			destination = append(destination, byte(character))
-		default:
-			for _, unit := range utf16.AppendRune(nil, character) {
-				destination = fmt.Appendf(destination, `\u%04x`, unit)
-			}
-		}
-	}
-	return destination
 }
 
 // RefuseMethod returns the error for a method that is not in the list allowed.
