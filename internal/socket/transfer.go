@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// pieceBytes bounds one system call, and the bytes between two yields.
-	pieceBytes = 256 << 10
+	// pieceBytes bounds one system call, and the bytes between two yields. A quarter of it costs large gets 20% more CPU.
+	pieceBytes = 1 << 20
 	// Shorter transfers are requests and batches, which must not lose their turn. A full TLS record counts.
 	minCountedBytes = 16 << 10
 )

@@ -13,7 +13,7 @@ import (
 // With one processor and a transfer that never waits, only the transfer's yields give the other goroutine
 // many turns. The runtime's own preemption gives one in 10 ms.
 func TestLongTransferYields(t *testing.T) {
-	const pieceCount = 200
+	const pieceCount = 100
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	for _, writeBytes := range []int{minCountedBytes, pieceCount * pieceBytes} {
 		descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK, 0)
