@@ -148,4 +148,5 @@ The largest sample of any process: resident MiB / file descriptors / MiB on disk
 - The gateway that was never restarted stayed at 348 to 422 MiB from minute 3 on. At the end it had 47 descriptors, 95 goroutines and 23 MiB of live heap.
 - At the end, 13,075 MiB of copies took 14,542 MiB on disk, and no storage node had over 1,281 MiB. The peaks of twice that were transient, and their cause was not examined.
 - One control node grew from 231 to 873 MiB in 10 minutes, mostly in three steps. That is within the 1.3 GiB that `cli.md` gives for these settings, but the steps were not profiled.
+  Later runs [reproduced such steps](memory-growth.md#the-steps-of-a-control-node), and found their bound.
   Another had 165 MiB of live heap at the end. Restarts limited uptime to 11 minutes on control nodes and 13 on storage nodes, so this run does not exclude a slow leak there.

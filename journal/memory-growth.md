@@ -39,7 +39,36 @@ where the growth is in cached bodies. With about 1 million writes between them, 
   to 249 MiB, and it was back after 25 s. Requests may hold 256 MiB and responses 320 MiB. The 466 MiB were not reproduced; that soak had 9 gateways and disks slowed to
   10 operations per second, which would fill these budgets (reasoned).
 
+## The steps of a control node
+
+In the repeated soak, one control node grew from 231 to 873 MiB in three steps, without a profile. Two local runs looked for them. Each had 6 control nodes with `GOMAXPROCS=2`,
+4 index groups, `historycheck` and continuous range moves. Every 4 to 10 s a control node was killed, wiped or paused for up to 20 s, or half or all of them were paused for 10 s.
+Each node's memory and heap profile were sampled every 5 s. No answer was wrong.
+
+**The steps are memtables, multiplied by the collector's headroom.** The first run had default caches and 500 tasks/s, for 15 minutes with 58 faults and 984 moves. On one node:
+
+| second | 594 | 639 | 684 |
+|---|--:|--:|--:|
+| Pebble's memtables and blocks in the profile, MiB | 57 | 89 | 156 |
+| log entries kept for slow followers, MiB | 35 | 40 | 45 |
+| heap size at which the next collection starts, MiB | 418 | 619 | 884 |
+
+Pebble doubles a store's memtable at each flush, from 256 KiB to 32 MiB, and without cgo it is on the Go heap. The heap may grow to 2.5 times what a collection found live.
+At this load collections were about a minute apart, so the limit rose in steps of 200 MiB or more. Resident memory followed it from 347 to 619 MiB, and then a fault killed the node.
+That the soak's steps had the same cause is inferred from their size and number.
+
+**They end where the limits say.** The second run (`5ba5e34`) reached the limits early, with `--cache 64MiB` and 2,800 writes/s on a constant set of 100,000 keys.
+It took 25 minutes, with 91 faults and 1,618 moves. Three control nodes were paused but never restarted, and each had replicas replaced over 30 times.
+
+| minutes | 0-5 | 5-10 | 10-15 | 15-20 | 20-25 |
+|---|--:|--:|--:|--:|--:|
+| largest resident size of any node, MiB | 942 | 1,099 | 1,113 | 1,060 | 1,070 |
+| mean heap profile of those three, MiB | 202 | 286 | 271 | 265 | 251 |
+| of which Pebble | 139 | 196 | 183 | 182 | 167 |
+| largest goroutine count | 233 | 230 | 227 | 228 | 251 |
+
+The rule in [cli.md](../docs/cli.md) gives 1,130 MiB for 4 index replicas at this rate. Nothing was changed: smaller memtables or less headroom would cost CPU on every write.
+
 ## What does grow
 
-Map and directory deltas have no history, so a removed node and a purged tenant each leave a small record for good: about 26 bytes plus the name for a tenant (calculated).
-A starting node gets the directory in one message of at most 64 MiB, which limits a cluster to about a million tenants over its life.
+A removed node and a purged tenant each leave a small record, up to a limit. [permanent-records.md](permanent-records.md) says why.
