@@ -51,6 +51,22 @@ func TestEscapesAtEveryOffsetFromTheEndOfAPiece(t *testing.T) {
 	}
 }
 
+// The vector instructions take another path for each range of lengths.
+func TestNeedsEscapesChecksLongText(t *testing.T) {
+	for length := 1; length < 600; length += 7 {
+		for index := range length {
+			text := bytes.Repeat([]byte("x"), length)
+			text[index] = byte(index % ' ')
+			require.True(t, NeedsEscapes(text), "length is %d and index is %d", length, index)
+		}
+	}
+}
+
+func TestEscapesOnlyAtTheStartWasteLittleMemory(t *testing.T) {
+	escaped := AppendEscaped(nil, append(make([]byte, sampleBytes), bytes.Repeat([]byte("x"), 1<<20)...))
+	require.Less(t, cap(escaped), 2*len(escaped))
+}
+
 func TestPlainTextAcrossTheEndOfAChunk(t *testing.T) {
 	for _, character := range []string{"🙂", "\xf0\x9f\x99", "🙂\x80", "\n"} {
 		for shift := range len(character) + 1 {

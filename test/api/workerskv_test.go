@@ -148,6 +148,8 @@ func TestBulkPutKeepsLastValueOfKey(t *testing.T) {
 	requireStatus(t, 200, makeChunked(n.newRequest(t, "PUT", "/bulk", pairs)))
 	require.Equal(t, "new", string(n.call(t, 200, "GET", "/values/k", "").body))
 	n.call(t, 200, "PUT", "/bulk", "[]")
+	n.call(t, 200, "PUT", "/bulk", `[{"key":"k","value":""}]`)
+	require.JSONEq(t, `{"values":{"k":""}}`, getResult(t, n.call(t, 200, "POST", "/bulk/get", `{"keys":["k"]}`)))
 }
 
 func TestBulkGetNeverAltersValues(t *testing.T) {
