@@ -28,10 +28,7 @@ type BulkWrite struct {
 }
 
 // Validate checks the write against the limits, so that a request can be refused before any of it takes effect.
-func (w *BulkWrite) Validate(now time.Time) error {
-	if expiresAt := w.Attributes.ExpiresAt; expiresAt > 0 && expiresAt <= now.Unix() {
-		return newPastExpiryError(expiresAt)
-	}
+func (w *BulkWrite) Validate() error {
 	return cmp.Or(ValidateKey(w.Key), ValidateValueSize(len(w.Value)), w.Attributes.Validate())
 }
 
@@ -40,6 +37,9 @@ func (w *BulkWrite) Validate(now time.Time) error {
 func (o *Operation) WriteMany(writes []BulkWrite) error {
 	o.chargeRequests(len(writes) - 1)
 	o.restartDeadline()
+	if err := o.checkEarliestExpiry(writes); err != nil {
+		return err
+	}
 	if err := o.chargeBulkQuota(writes); err != nil {
 		return err
 	}
@@ -90,6 +90,36 @@ func (o *Operation) chargeBulkQuota(writes []BulkWrite) error {
 	err := o.gateway.chargeQuota(o.tenant, byteCount)
 	o.tenant.QuotaBytes = 0 // exempts the single puts
 	return err
+}
+
+// checkEarliestExpiry refuses a past expiry before any write starts. It asks the key's group, because this machine's
+// clock may be wrong.
+func (o *Operation) checkEarliestExpiry(writes []BulkWrite) error {
+	var key []byte
+	var expiresAt int64
+	for _, write := range writes {
+		if next := write.Attributes.ExpiresAt; next > 0 && (expiresAt == 0 || next < expiresAt) {
+			key, expiresAt = write.Key, next
+		}
+	}
+	if expiresAt == 0 {
+		return nil
+	}
+	leaders, groupID := o.gateway.leaders, o.gateway.Maps.Get().FindIndexGroup(wire.AppendIndexKey(nil, o.tenant.ID, key))
+	for attempt := 0; ; attempt++ {
+		err := leaders.fetchGroupTime(groupID, o.deadline)
+		if err == nil {
+			break
+		}
+		if !o.waitToRetry(attempt) {
+			return newUnavailableError("index group %d did not answer: %v", groupID, err)
+		}
+	}
+	if nowMs, _ := leaders.convertToGroupTime(groupID, time.Now()); expiresAt*1000 <= nowMs {
+		failure := Classify(newPastExpiryError(expiresAt))
+		return Errorf(failure.Status, failure.Code, "key %.100q: %s", key, failure.Message)
+	}
+	return nil
 }
 
 // BulkItem is the result of GetMany for one key. Head is nil if the key is absent.

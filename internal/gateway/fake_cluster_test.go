@@ -33,13 +33,14 @@ var (
 type fakeCluster struct {
 	gateway *Gateway
 
-	mutex    sync.Mutex
-	terms    map[uint32]uint64
-	bodies   map[uint32]map[body.Hash][]byte
-	stores   []*wire.StoreItem
-	onLookup func(nodeID uint32, request *wire.LookupRequest) (*wire.Head, error)
-	onWrite  func(write *wire.Write) (wire.WriteStatus, error)
-	onUsage  func() (valueBytes uint64, err error)
+	mutex       sync.Mutex
+	terms       map[uint32]uint64
+	bodies      map[uint32]map[body.Hash][]byte
+	stores      []*wire.StoreItem
+	clockOffset time.Duration
+	onLookup    func(nodeID uint32, request *wire.LookupRequest) (*wire.Head, error)
+	onWrite     func(write *wire.Write) (wire.WriteStatus, error)
+	onUsage     func() (valueBytes uint64, err error)
 	// brokenNodes fail every store, and silentNodes never answer a fetch.
 	brokenNodes, silentNodes map[uint32]bool
 }
@@ -113,7 +114,7 @@ func (c *fakeCluster) registerIndex(server *rpc.Server, nodeID uint32) {
 			reply(nil, rpc.NewNotLeaderError(testGroupID, controlIDs[0]))
 			return
 		}
-		response := &wire.CommitResponse{TimeMs: time.Now().UnixMilli(), MapEpoch: c.gateway.Maps.Get().Epoch}
+		response := &wire.CommitResponse{TimeMs: time.Now().Add(c.clockOffset).UnixMilli(), MapEpoch: c.gateway.Maps.Get().Epoch}
 		for _, write := range request.Writes {
 			status, err := c.onWrite(write)
 			if err != nil {

@@ -244,6 +244,25 @@ func TestBulkGetOfACollectedBodyWaitsForALeaderWhoseApplyLags(t *testing.T) {
 	require.Equal(t, "new", string(items[0].Value))
 }
 
+func TestBulkPutJudgesExpiryByTheGroupsClock(t *testing.T) {
+	for _, clockOffset := range []time.Duration{-time.Hour, time.Hour} {
+		c := startFakeCluster(t, func(c *fakeCluster) {
+			c.clockOffset = clockOffset
+			c.onWrite = func(*wire.Write) (wire.WriteStatus, error) { return wire.WriteStatus_WRITE_STATUS_COMMITTED, nil }
+		})
+		operation := c.beginOperation(t)
+		require.NoError(t, operation.ReserveMemory(0))
+		writes := []BulkWrite{{Key: []byte("a")}, {Key: []byte("b"), Attributes: Attributes{ExpiresAt: time.Now().Add(clockOffset / 2).Unix()}}}
+		require.NoError(t, writes[1].Validate())
+		if err := operation.WriteMany(writes); clockOffset < 0 {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, `key "b": expires_at`)
+		}
+		require.Equal(t, clockOffset < 0, writes[0].IsApplied)
+	}
+}
+
 func TestListPagesStayInsideTheMemoryBudget(t *testing.T) {
 	c := startFakeCluster(t, func(*fakeCluster) {})
 	holder := c.beginOperation(t)

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -169,7 +168,7 @@ func decodeArray(outline *jsonstring.Outline, decode writeDecoder) (writes []gat
 	if token, err := decoder.ReadToken(); err != nil || token.Kind() != '[' {
 		return nil, errors.New("expected a JSON array")
 	}
-	for now := time.Now(); decoder.PeekKind() != ']'; {
+	for decoder.PeekKind() != ']' {
 		if len(writes) == maxBulkWriteCount {
 			return nil, gateway.Invalidf("too_many_keys", "the request has more than %d keys, which is the limit", maxBulkWriteCount)
 		}
@@ -177,7 +176,7 @@ func decodeArray(outline *jsonstring.Outline, decode writeDecoder) (writes []gat
 		if err != nil {
 			return nil, fmt.Errorf("element %d: %w", len(writes), err)
 		}
-		if err := write.Validate(now); err != nil {
+		if err := write.Validate(); err != nil {
 			failure := gateway.Classify(err)
 			return nil, gateway.Errorf(failure.Status, failure.Code, "element %d: %s", len(writes), failure.Message)
 		}
