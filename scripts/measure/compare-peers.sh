@@ -3,13 +3,14 @@
 # Measures each ROW on a new cluster of SYSTEM with one closed-loop generator, and prints one line for it.
 # HARNESS_DIRECTORY holds start-SYSTEM.sh, stop.sh and the generator's executable, loadgen/loadgen.
 # SYSTEM is certkv (set CERTKV_BINARY), etcd, garage, minio or seaweedfs-stock.
-# The uniform rows read 5 GiB, five times the default cache of a gateway. They need Go and up to 20 GB of disk.
+# The uniform rows read UNIFORM_MIB, by default five times the cache of a gateway. They need Go and up to 20 GB of disk.
 set -euo pipefail
 harness_directory=$(realpath "$1")
 work_directory=$2
 server_cores=${SERVER_CORES:-0-7}
 generator_cores=${GENERATOR_CORES:-8-19}
 duration=${DURATION:-5s}
+uniform_mib=${UNIFORM_MIB:-5120}
 
 # build_uniform_generator: builds the harness's generator with a Zipf exponent of 0, for which it has no flag.
 build_uniform_generator() {
@@ -31,11 +32,11 @@ select_flags() {
   generator=$harness_directory/loadgen/loadgen
   [[ $2 != uniform-* ]] || build_uniform_generator
   # The unmeasured sweep brings every system's caches, the page cache included, near their steady state.
-  local uniform_flags=(-workload get -sweep-duration "${WARMUP_DURATION:-25s}")
+  local uniform_flags=(-workload get -sweep-duration "${WARMUP_DURATION:-40s}")
   local large_flags=(-value-size $((4 << 20)) -preload-concurrency 16)
   case $1:$2 in
     # Garage writes about 350 keys per second, so it gets a smaller data set.
-    garage:get-1k) flags=(-workload get -key-count 4000 -concurrency 256) ;;
+    garage:get-1k | garage:uniform-1k) flags=(-workload get -key-count 4000 -concurrency 256) ;;
     minio:put-4m) flags=(-workload put -concurrency 48 "${large_flags[@]}") ;;
     *:mix) flags=(-workload mix -key-count 50000 -concurrency 1024) ;;
     *:get-1k) flags=(-workload get -key-count 100000 -concurrency 256 -preload-concurrency 1024) ;;
@@ -47,8 +48,9 @@ select_flags() {
     *:put-25m) flags=(-workload put -value-size $((25 << 20)) -concurrency 4) ;;
     *:get-4m) flags=(-workload get -key-count 200 -concurrency 48 "${large_flags[@]}") ;;
     *:put-4m) flags=(-workload put -concurrency 16 "${large_flags[@]}") ;;
-    *:uniform-64k) flags=("${uniform_flags[@]}" -value-size 65536 -key-count 81920 -concurrency 1024) ;;
-    *:uniform-4m) flags=("${uniform_flags[@]}" -key-count 1280 -concurrency 48 "${large_flags[@]}") ;;
+    *:uniform-1k) flags=("${uniform_flags[@]}" -key-count $((uniform_mib << 10)) -concurrency 256 -preload-concurrency 2048) ;;
+    *:uniform-64k) flags=("${uniform_flags[@]}" -value-size 65536 -key-count $((uniform_mib << 4)) -concurrency 1024) ;;
+    *:uniform-4m) flags=("${uniform_flags[@]}" -key-count $((uniform_mib / 4)) -concurrency 48 "${large_flags[@]}") ;;
     *)
       echo "ROW: unknown value '$2'" >&2
       exit 2
