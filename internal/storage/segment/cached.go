@@ -56,10 +56,12 @@ func (c *CachedCopy) Read(destination []byte) (int, error) {
 	if c.offset == c.end {
 		return 0, io.EOF
 	}
-	destination = destination[:min(int64(len(destination)), c.end-c.offset)]
-	if count, err := c.file.ReadAt(destination, c.offset); count < len(destination) {
-		c.store.SuspendCached()
-		return 0, fmt.Errorf("read %d of %d cached bytes at offset %d: %w", count, len(destination), c.offset, err)
+	destination = destination[:min(int64(len(destination)), c.end-c.offset, maxUnscheduledReadBytes)]
+	if !c.file.readCached(destination, c.offset) {
+		if count, err := c.file.ReadAt(destination, c.offset); count < len(destination) {
+			c.store.SuspendCached()
+			return 0, fmt.Errorf("read %d of %d cached bytes at offset %d: %w", count, len(destination), c.offset, err)
+		}
 	}
 	c.offset += int64(len(destination))
 	return len(destination), nil

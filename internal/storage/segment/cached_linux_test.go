@@ -5,6 +5,7 @@ import (
 	"os"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -65,4 +66,27 @@ func TestShortCachedReadSuspendsOpenCached(t *testing.T) {
 	resumed := store.OpenCached(value.Hash)
 	require.NotNil(t, resumed)
 	resumed.Close()
+}
+
+func TestCachedCopyIsReadFromTheDiskAfterEviction(t *testing.T) {
+	store, value := openStoreWithCachedBody(t, 2*maxUnscheduledReadBytes+1)
+	cached := store.OpenCached(value.Hash)
+	require.NotNil(t, cached)
+	defer cached.Close()
+	dropCachedPages(cached.file.File)
+	require.NoError(t, iotest.TestReader(cached, value.Data))
+}
+
+func TestReadsDoNotUpdateTheAccessTime(t *testing.T) {
+	store, value := openStoreWithCachedBody(t, MinCachedSize)
+	stored, err := store.findCopy(value.Hash)
+	require.NoError(t, err)
+	path, accessTime := store.getPath(formatSegmentName(stored.fileID)), time.Unix(1e9, 0)
+	require.NoError(t, os.Chtimes(path, accessTime, time.Time{}))
+	data, err := store.Read(value.Hash)
+	require.NoError(t, err)
+	require.Equal(t, value.Data, data)
+	var status unix.Stat_t
+	require.NoError(t, unix.Stat(path, &status))
+	require.EqualValues(t, accessTime.Unix(), status.Atim.Sec)
 }

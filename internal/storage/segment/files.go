@@ -18,7 +18,9 @@ const (
 	// blockSize is the alignment of the offsets, lengths and buffers of direct I/O.
 	blockSize      = 4096
 	maxCachedFiles = 256
-	writeCategory  = vfs.WriteCategoryUnspecified
+	// A longer read could keep the garbage collector waiting, so the scheduler is told about it.
+	maxUnscheduledReadBytes = 256 << 10
+	writeCategory           = vfs.WriteCategoryUnspecified
 )
 
 func alignDown(offset int64) int64 { return offset &^ (blockSize - 1) }
@@ -83,13 +85,22 @@ type fileKey struct {
 // sharedFile is closed when the cache and all readers have released it.
 type sharedFile struct {
 	vfs.File
-	referenceCount atomic.Int32
+	referenceCount  atomic.Int32
+	hasNoAccessTime bool
 }
 
 func newSharedFile(file vfs.File) *sharedFile {
-	shared := &sharedFile{File: file}
+	shared := &sharedFile{File: file, hasNoAccessTime: disableAccessTime(file)}
 	shared.referenceCount.Store(1)
 	return shared
+}
+
+// readCached reports whether it filled destination with a system call that the Go scheduler is not told about, and that
+// so does not wake the monitor thread. If that call blocked, the next garbage collection would stop the node. So isInPageCache
+// must precede it, and the access time, whose update waits for the filesystem's journal, is off.
+// destination has at most maxUnscheduledReadBytes. See journal/large-values.md.
+func (f *sharedFile) readCached(destination []byte, offset int64) bool {
+	return f.hasNoAccessTime && readWithoutWaiting(f.File, destination, offset)
 }
 
 func (f *sharedFile) release() {

@@ -96,6 +96,12 @@ func (s *Store) readFileExtent(stored entry, start, end int64, direct bool) (ext
 		return nil, nil, err
 	}
 	defer shared.release()
+	if !direct && end-start <= maxUnscheduledReadBytes && isInPageCache(shared.File, start, end) {
+		if pooled = buffer.Get(int(end - start)); shared.readCached(pooled, start) {
+			return pooled, pooled, nil
+		}
+		buffer.Put(pooled)
+	}
 	return readExtent(shared.File, start, end, direct)
 }
 

@@ -10,4 +10,8 @@ func dropCachedPages(vfs.File) {}
 
 func isInPageCache(vfs.File, int64, int64) bool { return false }
 
+func disableAccessTime(vfs.File) bool { return false }
+
+func readWithoutWaiting(vfs.File, []byte, int64) bool { return false }
+
 func adviseHugePages([]byte, bool) {}
