@@ -94,7 +94,7 @@ func (g *Gateway) startStoreRound(w *pendingWrite) {
 		if task.isRenewal || len(task.upload.Data) <= maxBatchedBodySize {
 			g.stores.add(task)
 		} else {
-			g.sendStoreRequest(rpc.LaneBulk, task.nodeID, []storeTask{task})
+			g.sendStoreRequest(selectUnbatchedLane(len(task.upload.Data)), task.nodeID, []storeTask{task})
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// Larger bodies travel alone, on the bulk lane.
+	// Larger bodies travel alone, on a lane of selectUnbatchedLane.
 	maxBatchedBodySize = 256 << 10
 	// A batch of fetches is read in order, so a small body must not wait behind long disk reads.
 	maxBatchedFetchSize = 64 << 10
@@ -86,14 +86,22 @@ func (g *Gateway) verifyFetch(result fetchResult, hash body.Hash) error {
 
 func selectFetchLane(size int) rpc.Lane {
 	if size > maxBatchedFetchSize {
-		return rpc.LaneBulk
+		return selectUnbatchedLane(size)
 	}
 	return rpc.LaneData
 }
 
+// selectUnbatchedLane keeps one tenant's longest transfers from delaying the other bodies that travel alone.
+func selectUnbatchedLane(size int) rpc.Lane {
+	if size > shortTransferBytes {
+		return rpc.LaneLong
+	}
+	return rpc.LaneBulk
+}
+
 func (g *Gateway) startFetch(task fetchTask) {
-	if selectFetchLane(task.size) == rpc.LaneBulk {
-		g.sendFetchRequest(rpc.LaneBulk, task.nodeID, []fetchTask{task})
+	if lane := selectFetchLane(task.size); lane != rpc.LaneData {
+		g.sendFetchRequest(lane, task.nodeID, []fetchTask{task})
 	} else {
 		g.fetches.add(task)
 	}

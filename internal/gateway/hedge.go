@@ -28,7 +28,7 @@ func (a *latencyAverage) observe(latency time.Duration) {
 
 // laneLatencies holds the latency of the fetches on each lane. A hedge repeats the transfer, so the
 // queueing that all nodes share must not cause one.
-type laneLatencies [rpc.LaneBulk + 1]latencyAverage
+type laneLatencies [rpc.LaneLong + 1]latencyAverage
 
 // getHedgeDelay returns how long a fetch of size bytes waits for one node before it also asks the next.
 func (l *laneLatencies) getHedgeDelay(size int) time.Duration {

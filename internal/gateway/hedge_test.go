@@ -29,15 +29,17 @@ func TestHedgeDelayFollowsTheLatencyOfItsOwnLane(t *testing.T) {
 	require.Equal(t, maxHedgeDelay+estimateTransferTime(largeSize), latencies.getHedgeDelay(largeSize))
 }
 
-func TestLargeFetchIsTimed(t *testing.T) {
-	value := strings.Repeat("v", maxBatchedFetchSize+1)
-	c := startFakeCluster(t, func(c *fakeCluster) {
-		c.bodies[4][body.Sum([]byte(value))] = []byte(value)
-		c.onLookup = func(uint32, *wire.LookupRequest) (*wire.Head, error) { return newHead(1, value), nil }
-	})
-	_, _, err := c.beginOperation(t).Get([]byte("key"), nil)
-	require.NoError(t, err)
-	require.Eventually(t, func() bool { return c.gateway.fetchLatencies[rpc.LaneBulk].get() > 0 }, time.Minute, time.Millisecond)
+func TestLargeFetchIsTimedOnTheLaneOfItsSize(t *testing.T) {
+	for lane, size := range map[rpc.Lane]int{rpc.LaneBulk: shortTransferBytes, rpc.LaneLong: shortTransferBytes + 1} {
+		value := strings.Repeat("v", size)
+		c := startFakeCluster(t, func(c *fakeCluster) {
+			c.bodies[4][body.Sum([]byte(value))] = []byte(value)
+			c.onLookup = func(uint32, *wire.LookupRequest) (*wire.Head, error) { return newHead(1, value), nil }
+		})
+		_, _, err := c.beginOperation(t).Get([]byte("key"), nil)
+		require.NoError(t, err)
+		require.Eventually(t, func() bool { return c.gateway.fetchLatencies[lane].get() > 0 }, time.Minute, time.Millisecond)
+	}
 }
 
 func TestHedgeIsPostponedWhileTheGatewayIsBehind(t *testing.T) {

@@ -20,6 +20,7 @@ const (
 	LaneControl Lane = iota // Raft, lookups, commits and heartbeats
 	LaneData                // small bodies
 	LaneBulk                // large bodies, snapshots, reference lists and repair
+	LaneLong                // a tenant's bodies that occupy a connection for milliseconds
 )
 
 // Callers is the set of roles that may call a method.
