@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/storage/segment"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -25,6 +26,8 @@ func TestRepairPullsBeforeTheFenceAndIsDoneAfterIt(t *testing.T) {
 	c.setPlacement([]uint32{4, 2, 3}, []uint32{1})
 	node, orders := c.nodes[4], c.buildOrders(c.current.Epoch)
 	node.exchangeHeartbeat(orders...)
+	require.Zero(t, node.runDueBatches(), "a group with two copies waits briefly for the fence")
+	c.now = c.now.Add(3 * time.Second)
 	require.Equal(t, 1, node.runDueBatches())
 	require.Len(t, node.store.bodies, 20)
 	require.EqualValues(t, 1, node.exchangeHeartbeat(orders...).Reports[0].EpochFloor)
@@ -40,6 +43,43 @@ func TestRepairPullsBeforeTheFenceAndIsDoneAfterIt(t *testing.T) {
 	report := node.exchangeHeartbeat().Reports[0]
 	require.True(t, isDone(report))
 	require.Equal(t, c.current.EpochFloor, report.EpochFloor)
+}
+
+func TestRepairListsOnceIfTheFenceIsPunctual(t *testing.T) {
+	c := newTestCluster(t, 4)
+	c.putBodies(20, 100, 1, 2)
+	c.setPlacement([]uint32{4, 2, 3}, []uint32{1})
+	node := c.nodes[4]
+	node.exchangeHeartbeat(c.buildOrders(c.current.Epoch)...)
+	c.now = c.now.Add(2 * time.Second)
+	node.runDueBatches()
+	c.fence()
+	node.runDueBatches()
+	require.True(t, isDone(node.exchangeHeartbeat().Reports[0]))
+	require.Len(t, node.store.bodies, 20)
+	require.Equal(t, 1, c.groups[lowGroupID].callCount)
+}
+
+func TestRepairOfALastCopyDoesNotWaitForTheFence(t *testing.T) {
+	for name, loseTwoCopies := range map[string]func(*testCluster){
+		"two members were replaced": func(c *testCluster) { c.setPlacement([]uint32{4, 2, 5}, []uint32{1, 3}) },
+		"another member is not up": func(c *testCluster) {
+			c.setPlacement([]uint32{4, 2, 3}, []uint32{1})
+			c.publishMap(func(next *clustermap.Map) {
+				next.Nodes[3] = next.Nodes[3].CloneVT()
+				next.Nodes[3].State = wire.NodeState_NODE_STATE_SUSPECT
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 5)
+			c.putBodies(20, 100, 2)
+			loseTwoCopies(c)
+			c.nodes[4].exchangeHeartbeat(c.buildOrders(c.current.Epoch)...)
+			require.Equal(t, 1, c.nodes[4].runDueBatches())
+			require.Len(t, c.nodes[4].store.bodies, 20)
+		})
+	}
 }
 
 func TestPassWaitsForBusyGroupWithoutListingTheOthersAgain(t *testing.T) {

@@ -22,8 +22,9 @@ const (
 
 	minRetryDelay     = 500 * time.Millisecond
 	maxRetryDoublings = 5
-	// An audit that waits this long for its fence pulls without one, as a repair does at once.
-	auditFenceWait = 10 * time.Second
+	// An order that waits this long for its fence pulls without one, which costs the index groups another list.
+	auditFenceWait  = 10 * time.Second
+	repairFenceWait = 3 * time.Second
 	// An order that outlives its delivered report by this long runs again: a new root leader may lack the report.
 	repeatDelay = 3 * time.Second
 )
@@ -110,14 +111,27 @@ func (r *Reconciler) HasOrders() bool {
 	return len(r.orders) > 0
 }
 
-func (o *order) isDue(now time.Time, epochFloor uint64) bool {
+// getFenceWait is 0 for the repair of a placement group that may have only one copy left.
+func (o *order) getFenceWait(current *clustermap.Map) time.Duration {
+	group := current.FindPlacementGroup(o.prefix.FirstHash())
+	switch {
+	case !o.isRepair:
+		return auditFenceWait
+	case len(group.PreviousMembers) == 1 && !slices.ContainsFunc(group.Members, func(nodeID uint32) bool { return !current.IsUp(nodeID) }):
+		return repairFenceWait
+	default:
+		return 0
+	}
+}
+
+func (o *order) isDue(now time.Time, current *clustermap.Map) bool {
 	switch {
 	case o.isReporting:
 		return false
-	case epochFloor >= o.minEpochFloor:
+	case current.EpochFloor >= o.minEpochFloor:
 		return o.attemptFloor < o.minEpochFloor || !now.Before(o.retryTime)
 	default:
-		return !o.hasPulled && !now.Before(o.retryTime) && (o.isRepair || now.Sub(o.receiveTime) >= auditFenceWait)
+		return !o.hasPulled && !now.Before(o.retryTime) && now.Sub(o.receiveTime) >= o.getFenceWait(current)
 	}
 }
 
@@ -142,7 +156,7 @@ func (r *Reconciler) ClaimBatch() *Batch {
 		}
 		// An order for another prefix length waits for the next map or is replaced by the next heartbeat.
 		if candidate.prefix.Length == current.PrefixLength && r.isMember(current, candidate.prefix.FirstHash()) &&
-			candidate.isDue(now, current.EpochFloor) && r.tryClaim(candidate.prefix) {
+			candidate.isDue(now, current) && r.tryClaim(candidate.prefix) {
 			passes = append(passes, &pass{order: candidate, failureCount: candidate.failureCount})
 		}
 	}
