@@ -44,6 +44,31 @@ In operations per CPU second, without and with the change.
 
 `experiments/gateway/sendfile-from-memory-files.patch` (the first two rows) applies to c19662f, and `recycled-workers-and-requests.patch` (the others) to 1f78e07.
 
+## The peak on 20 cores
+
+`small` on 3 gateways had a get p99 of about 20 ms at 160,000/s and at 240,000/s alike. A tail that ignores the rate is not queueing. There were three causes.
+
+1. **The first touch of memory.** The runs lasted 4 s, on a new cluster whose heaps were still growing, and this guest returns free pages to its host.
+   On one cluster, consecutive 8 s runs at 160,000/s had a p99 of 15 s and 1.1 s, and 4.2 ms once the heaps had their size. The scenario now warms up first.
+2. **The generator.** At 320,000/s it needs 8 or more of its 12 cores. It took 3 s or more to clear the backlog of its own start, and its lag was then all of the measured latency.
+3. **Run queues.** After both, 320,000/s had a p99 of 13 and 14 ms on a quiet host, and 11 to 27 ms per second on a slower one. A trace of the scheduler (`perf record -e sched:sched_switch -e sched:sched_wakeup`, three times 0.3 s) shows
+   3.4 to 3.8 of the 20 cores idle, while 11 to 12 threads are runnable and wait. The wait for a core has a p99 of 2.3 to 3.2 ms, and a get passes through about eight threads.
+   The guest's kernel is started with `sched_vcpu_pack=15`, which may be why threads wait beside idle cores; that was not tested. So the limit is 50 µs of CPU per operation, at which the cores are over 80% busy.
+
+Tried against the third, by switching one warm cluster between variants in random order. Get p99 in ms, three runs of 6 s:
+
+| variant | `small`, 280,000/s, 20 cores | `mixed`, 55,000/s, 8 cores |
+|---|---|---|
+| unchanged | 53, 9.5 | 4.9, 23, 5.1 |
+| ask one more node for its term than a quorum needs | 29, 18 | 11, 4.6, 25 |
+| 32 reads and 16 responses per goroutine in place of 64 | 33, 14 | 4.9, 5.1, 23 |
+| 2 more threads for each gateway and control node | 23, 16 | 7.8, 5.5, 46 |
+| all three | 24, 17 | 4.9, 4.7, 14 |
+
+In the third run on 20 cores, the host withheld 510 CPU-seconds and no variant reached the rate. None was kept: on a quiet host they are equal, each costs up to 4 µs per operation,
+and the host's other guests change p99 by 5 times. Separate cores for the gateways did not help either, in runs that the generator's lag dominated.
+`experiments/gateway/tail-latency-switches.patch` applies to a8f5be9.
+
 ## What is left
 
 A get's cost in the gateway is half kernel time, most of it the loopback send, which includes the receiver's TCP processing and wakeup. No function of ours has over 2%.

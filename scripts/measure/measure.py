@@ -51,8 +51,10 @@ def measure_small(options):
 def measure_peak(options):
     with Cluster(options, "peak", cores=TWENTY_CORES, flags=["--gateways", 3]) as cluster:
         workload = cluster.write_workload("small", key_count=300_000 // options.key_divisor)
-        cluster.print_measurements("peak", workload, [160_000, 240_000, 320_000], "--connections", 4096,
-                                   cores=SPARE_CORES)
+        # A virtual machine's first use of a page is slow, so the heaps grow to their size before the measurement.
+        for label, rates, seconds in (("warm-up", [240_000], 15), ("peak", [160_000, 240_000, 280_000, 320_000], 5)):
+            cluster.print_measurements(label, workload, rates, "--connections", 4096, seconds=seconds, warmup_seconds=3,
+                                       cores=SPARE_CORES)
         cluster.print_measurements("hot-key", cluster.write_workload("hot-key"), [201_000] * 3, seconds=3,
                                    cores=SPARE_CORES)
 
@@ -60,7 +62,7 @@ def measure_peak(options):
 def measure_index_group(options):
     with Cluster(options, "group", cores=TWENTY_CORES, flags=["--gateways", 2, "--index-groups", 1]) as cluster:
         cluster.print_measurements("one-group", cluster.write_workload("put-only"), [30_000, 50_000, 80_000],
-                                   "--connections", 4096, cores=SPARE_CORES)
+                                   "--connections", 4096, warmup_seconds=3, cores=SPARE_CORES)
 
 
 def measure_large(options):
