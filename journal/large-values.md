@@ -1,7 +1,7 @@
 # CPU of large puts and of gets that miss the cache
 
 **Problem.** A 4 MiB put did 1.3 times SeaweedFS's operations per CPU-second, with a target of 2, and uniform gets of 64 KiB and 4 MiB did not lead their peers.
-All three improved, and **all three targets are still missed**.
+All three improved in a first series of changes, and still missed their targets. [A second series](#second-series) follows it.
 
 The hosts' speed varies by 15% between runs, which is more than most single changes gain. So a change was also judged by its `perf` samples per 100 samples of AES-GCM,
 whose work per transferred byte is constant. That unit hid the largest defect, the hedges below, because they repeat the AES too. Figures are operations per server CPU-second unless marked.
@@ -92,3 +92,55 @@ CPU of the gateway and the storage nodes, from two profiles each at 35b7dff. A u
 Twice SeaweedFS's rate allows 26 to 30 ms for a put. The first four rows take 15 ms, and the socket calls for four transfers took another 7 ms on the quiet machine.
 The control nodes add about 1 ms. Go's AES-GCM uses no vector AES instructions, and this kernel has no TLS offload and zeroes every socket page.
 For a get, AES and the hashes alone exceed the gap to either peer, and neither peer uses TLS. At 64 KiB, a miss also still costs a goroutine and an HTTP server loop of its own; that was not attempted.
+
+## Second series
+
+Two clusters ran at the same time on 4 server cores each, and swapped cores after each of 4 rounds of 2 to 2.5 s. Uniform gets read 480 MiB through a cache of 96 MiB.
+Figures are ratios of operations per CPU-second, with and without a change. Two equal clusters gave 0.94 to 0.95 for puts and 0.89 to 1.09 for 64 KiB gets, so **less than 5% is noise**.
+Puts ran on a slow disk, at 8 to 55 a second, which exaggerates every cost that grows with time. † marks a busy machine.
+
+| change | 4 MiB put | uniform 4 MiB get | uniform 64 KiB get | 1 KiB |
+|---|---|---|---|---|
+| No BBR between near nodes | 1.07, 1.06, 1.11, 1.18; 1.13, 1.22, 1.09, 1.21† | 1.11, 1.07, 1.16, 1.11 | | |
+| The same for near clients too | | a further 1.12, 1.01, 1.06, 1.05 | both: 1.03, 1.06, 1.10, 1.19 | both, put: 0.95, 0.98, 1.07, 1.04 |
+| Streaming from the page cache | | 1.12, 1.03, 1.15, 1.11; 1.24, 1.09, 1.07, 1.16† | 1.06, 1.05, 0.99, 1.06 | with both above, get: 0.94, 1.14, 1.13, 1.05 |
+| Cached reads as raw system calls† | | | 1.02, 1.11, 1.07, 1.11 | uniform get: 1.04, 1.16, 0.92, 1.17 |
+| No hedge behind unread responses†, 8 cores, one cluster after the other | | 1% of the misses were hedged before | hedges 12-19% to 0.7-1.4% of the misses; 3,294, 3,407 to 3,642, 4,009 | |
+
+- **BBR** is this machine's default. Without the `fq` queueing discipline it arms a timer for each segment, and in a virtual machine each costs an exit and an interrupt. `perf` showed that only as
+  `_raw_spin_unlock_irqrestore` under `tcp_write_xmit` and as softirqs. The first series saw a small part of the gain and left the choice to the operator. Now a connection keeps BBR if its handshake took 1 ms or more.
+  Changing the algorithm after the handshake does not stop the timers, so every socket starts without BBR. **A system whose default is Cubic gains nothing, and the peers would gain from Cubic too.**
+  Only loopback was measured. On a congested switch, Cubic keeps longer queues than BBR.
+- **Streaming.** A node read a whole body into a buffer, checksummed it and encrypted it, so a large one came from memory three times. The connection's writer now reads 128 KiB and encrypts it.
+  That needs a body that is wholly in the page cache, so that the writer does not wait for the disk. The response has begun before a checksum could be known, so there is none; the gateway verifies the hash as before.
+  The first series kept the checksum so that a node finds its own damage. It still does on every read from the disk and for repair, and for a minute after a `VerifyBody`, which a gateway sends on a mismatch.
+  `VerifyBody` alone would not do: it reads the disk, and would never find a damaged page in memory.
+- **Raw system calls.** Each `pread` or `cachestat` of an idle node woke the runtime's monitor thread, which fell from 5.5% to 0.9% of all CPU at 64 KiB and from 4.5% to 0.2% at 1 KiB.
+  The first version, which the 64 KiB figures are from, relied on `RWF_NOWAIT` alone. That still starts a read for a missing page and updates the access time, both of which can block, and a raw call that blocks stops the
+  whole node at its next garbage collection. So `cachestat` comes first, and files have `O_NOATIME`. A page that is evicted between the two can still start one read.
+- **Hedges, again.** The node in the gateway's own domain serves half of the misses, through one connection. When the gateway is saturated, that connection's backlog exceeds 4 times the mean latency. The gateway now
+  asks the kernel whether the socket has unread bytes, and if so waits for up to 3 more delays. A paused or slow node leaves the socket empty, and is hedged as before. On 4 cores only 1.4 to 2.7% were hedged, so the paired runs hid this.
+
+`experiments/large-values/socket-and-runtime-switches.patch` applies to f3614aa, and has all of these but the first.
+
+| not kept | 4 MiB put | uniform get |
+|---|---|---|
+| `SO_RCVLOWAT` of 512 KiB, without BBR† | 1.04, 1.03, 0.95, 1.02 | |
+| Socket buffers of 256 KiB | 0.94, 0.90, 0.91, 0.96 | 4 MiB: 1.00, 1.04, 0.84, 1.05 |
+| `TCP_NOTSENT_LOWAT` of 128 KiB | | 4 MiB: 1.12, 1.07, 0.95, 1.00 |
+| 128 KiB below TLS | 1.02, 1.01, 1.05, 0.98 | |
+| 1 MiB below TLS | 0.99, 1.00, 1.08, 1.06 | |
+| Readahead for large files, in the hope of large folios | | 4 MiB: 1.00, 1.03, 1.01, 0.95; the page lookups stayed at 2.3% |
+| A yield after each fetched body, so that it is sent while in the CPU's cache | | 64 KiB: 0.72, 0.74, 0.70, 0.71 |
+| A response buffer of 4 KiB, which saves a copy and adds a system call | | 64 KiB: 1.01, 1.07, 0.98, 0.99 |
+| Growing a handler's stack in one step | | 64 KiB: 0.98, 1.02, 1.00, 1.04 |
+| Fetch batches every 2 ms | | 64 KiB: 1.01, 0.95, 1.06, 1.10 |
+| No admission to a full cache, as a bound for any stricter rule | | 64 KiB: 1.03, 1.00, 1.22, 1.08; the copies are 1.5% of the profile |
+| 1 ms of timer slack | 0.95, 1.01, 0.96, 0.98 | |
+| 3 ms of timer slack | 1.17, 1.10, 1.06, 1.15 at 15 puts/s; 1.00, 1.08, 1.20, 1.22† | 64 KiB: 0.95, 1.10, 1.09, 1.06 |
+
+The longer slack is a real gain, and the first series was wrong to dismiss the monitor thread: it polls while a thread waits for the disk, and is 4 to 6% of a put at 100 puts/s. But the same thread frees a processor
+that is blocked in an fsync, and the slack also delays the pacing of commits, so small requests would pay for it. That cost was reasoned, not measured.
+
+Not built, with their bounds from the profile: fetching a body before its HTTP handler starts (about 6% of a 64 KiB miss, but admission, the memory budget and conditional requests would all need a second path),
+and `mmap` in place of `pread` (about 2%, and a disk error would become a signal).
