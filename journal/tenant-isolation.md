@@ -87,6 +87,43 @@ The share is now 10,000, and bytes beyond a value's first MiB weigh 6 and 64 in 
 (128 before), even if the store could serve more. The two aims conflict there: a tenant above those rates doubles the others' p99 whether or not it saturates the store.
 At 12,000 units no request of `large` (up to 24,000/s) or `writes` (up to 40,000/s) was delayed.
 
+## Floods of 25 MiB values
+
+**Problem.** With the share in force, 13 gets of 25 MiB a second still raised the others' get p99 2.9 to 49 times. Page faults and garbage collection had been guessed.
+`runtime/trace` of the gateway, on a busy machine, and the p99 of each second showed three causes. The generator was none: its schedule lag stayed at 0.3 to 0.4 ms on the quiet machine.
+
+1. **One copy stopped the gateway.** The cache's `bytes.Clone` of a fetched body took 80 to 154 ms, probably in first-touch page faults, and a copy cannot be preempted.
+   A collection that began meanwhile took 160 ms to mark, and a connection's reader that assisted it waited 150 ms. `buffer.Clone` copies 256 KiB at a time and yields.
+2. **Nobody polled the network.** A goroutine that the network wakes runs on the thread that polled, and the runtime starts no other poller for up to 10 ms. During the send of a
+   large value the trace has gaps of 7 to 13 ms in which one goroutine runs and none is woken, with five processors idle. `runtime.Gosched` starts a poller, so `socket/transfer.go` yields after each MiB.
+3. **Head-of-line blocking.** A fetch of 25 MiB held its node's bulk connection for 15 to 40 ms, and the others' values above 64 KiB waited. Bodies above 1 MiB now have `rpc.LaneLong`.
+   Tenants still share that lane, so another tenant's uncached value above 1 MiB waits as before.
+
+Others' p99 in ms, one run per row on a quiet machine, with 20,000 keys. The second flood of gets finds its values cached.
+
+| changes | get, alone | first flood of gets | second | flood of puts: get / put (20 alone) |
+|---|--:|--:|--:|--:|
+| none | 2.0 | 34.3 | 7.0 | 4.4 / 25 |
+| copy in pieces | 1.5 | 1.8 | 1.9 | 3.1 / 41 |
+| and a yield after each wakeup of a large send, or large call | 1.5 | 2.2 | 2.0 | 2.9 / 26 |
+| and system calls of at most 256 KiB | 1.6 | 1.5 | 1.5 | 2.5 / 25 |
+| and the lane, twice | 1.5, 1.7 | 1.6, 2.1 | 1.7, 1.6 | 2.7 / 32, 2.4 / 27 |
+
+The copy explains most of it. The second row's 1.9 against 7.0 is not explained by the copy, so the second cause varies between runs, and the yields' own gain is small and weakly shown.
+
+The lane matters only if the flood misses the cache. Beside such a flood, the p99 of the others' large gets exceeded that of their small gets by 4.3 ms without the lane and 2.1 ms with it
+(one run each; that with the lane had pieces of 256 KiB, and a small get p99 of 6.3 ms against 2.4). On a busy machine it was 12 and 21 ms without, and 3 and 4 ms with it.
+
+**Pieces of 256 KiB were too expensive**, because a yield wakes a thread. Server CPU in µs per operation, two runs each:
+
+| | 4 MiB get, saturated | 4 MiB get, 500/s | 512 KiB get, 6,000/s | 4 MiB put, 69/s |
+|---|--:|--:|--:|--:|
+| no yield | 1,996, 1,894 | 2,032, 2,022 | 496, 473 | 34,348, 30,870 |
+| 256 KiB | 2,335, 2,350 | 2,928, 2,819 | 543, 513 | 39,420, 33,986 |
+| 1 MiB (kept) | 1,936, 2,006 | 2,380, 2,241 | 532, 503 | 35,652, 36,667 |
+
+The saturated rate of 4 MiB gets fell from 2,634 and 2,718/s to 2,236 and 2,334/s with pieces of 1 MiB.
+
 ## Overload
 
 With 16,000 connections the gateway refused nothing and gets waited for seconds: a prefetched get counted as a request in progress only while its handler ran.
@@ -102,6 +139,27 @@ It now counts from before its lookup, and is refused there.
 An earlier run served 60,000/s with a get p99 of 14 ms, so the maximum within the limits is below that, and both rows are above it. They are only 74 to 77% of saturation:
 a refusal costs about as much as a cached get. A refusal also waits its turn behind the 8,192 admitted requests. A lower limit would shorten that, but the requests that wait
 for one group's election would then fill it, and get the other groups' keys refused.
+
+### Why refusals are slow
+
+During overload, 7,000 to 9,000 of the 16,000 connections had an unread request at the gateway, and under 100 an unread response at the generator. The servers' cores were 93% busy.
+So a refusal waits in the kernel, before admission, and with every connection busy the mean latency is the connection count over the rate of answers. Refusals become quick only if
+the gateway answers the whole offered rate. It cannot: with nearly every get refused by a prepared response, it gave 157,000 answers/s, where it serves 113,000.
+
+One run each on a faster quiet machine, offered 1.35 times its saturation of 113,000/s. `experiments/gateway/refusal-switches.patch` applies to cc53516.
+
+| limit of requests in progress for gets | refusal | useful, of saturation | refusal p50, ms |
+|---|---|--:|--:|
+| 8,192 | through the HTTP server | 61% | 83 |
+| 8,192 | the same, before the next poll | 71% | 121 |
+| 8,192 | prepared response from the reader | 81% | 89 |
+| 2,048 | through the HTTP server | 34% | 112 |
+| 2,048 | prepared | 36% | 102 |
+| 1,024 | prepared | 9% | 51 |
+
+The guess that a lower limit would shorten refusals was wrong: it moves the queue into the kernel. Throughput follows the number of refusals, so the gateway now avoids them.
+After a poll of at least 2,048 requests, it waits while it is more than half full and its requests keep finishing (`gateway/backlog.go`). It refuses as before if they do not finish.
+On a busy machine that raised the useful throughput in 7 of 7 alternating pairs, by 4 to 58%. The prepared response was not kept: it bypasses authentication, the fair share and the APIs' error formats.
 
 ## Faults
 
