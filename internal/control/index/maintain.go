@@ -16,9 +16,9 @@ const (
 	// These limit the removal of expired heads to about 50,000 a second,
 	maxSweepKeyCount = 512
 	sweepInterval    = 5 * time.Millisecond
-	// and these that of moved heads and of deleted tenants' heads to about 20,000.
-	maxPurgeKeyCount = 256
-	purgeInterval    = 10 * time.Millisecond
+	// and these that of moved heads and of deleted tenants' heads to 16,000, in batches that delay lookups little.
+	maxPurgeKeyCount = 64
+	purgeInterval    = 4 * time.Millisecond
 
 	// A source cancels a move whose driver has been silent for this long. Writes wait while it is
 	// frozen; before that, only its change log grows.
