@@ -107,8 +107,8 @@ func (n *controlNode) openReplicas() (err error) {
 	n.index = index.NewService(index.Options{
 		Host: n.host, Maps: n.Maps, Verifier: receipt.NewVerifier(n.Credentials.ReceiptKey, n.Credentials.PreviousReceiptKey),
 		Logger: n.Logger, Registerer: n.Registry, CacheBytes: n.options.CacheBytes / 2,
-		// With a second share for scans, both together delay lookups. See journal/background-work.md.
-		Throttle: options.Throttle,
+		// Scans have a share of their own, so that compactions cannot starve a repair.
+		Throttle: pace.NewThrottle(runtime.GOMAXPROCS(0)),
 		SendWarmHeads: func(nodeID uint32, request *wire.LookupRequest) {
 			_ = wire.WarmHeads.Send(n.Client, n.Maps.Get().GetTarget(nodeID), request) // A loss only leaves a cache colder.
 		},
