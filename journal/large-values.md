@@ -144,3 +144,20 @@ that is blocked in an fsync, and the slack also delays the pacing of commits, so
 
 Not built, with their bounds from the profile: fetching a body before its HTTP handler starts (about 6% of a 64 KiB miss, but admission, the memory budget and conditional requests would all need a second path),
 and `mmap` in place of `pread` (about 2%, and a disk error would become a signal).
+
+### Against the peers
+
+These runs alternated on 8 server cores of a busy machine, for 2 or 3 s each, and uniform gets read 640 MiB through a cache of 128 MiB. They show about parity for both large gets, and no lead.
+[docs/performance.md](../docs/performance.md) has the current figures.
+
+| | with BBR avoided and streaming | and the hedge change | and raw reads (fdd1770) | before, 34db638, one run |
+|---|---|---|---|--:|
+| 4 MiB put; SeaweedFS | 24.4, 24.0; 11.2, 11.3 | | | |
+| uniform 64 KiB; etcd | 3,518, 3,566; 3,759, 3,845 | 3,834, 3,411; 4,071, 4,259 | 4,218, 5,052; 4,378, 4,899 | 3,614 |
+| uniform 4 MiB; SeaweedFS | 113; 120 | 109, 112; 120, 115 | 120, 137; 130, 135 | 101 |
+| uniform 1 KiB, 320 MiB through 64 MiB; Garage with 4,000 keys | | 8,835; 4,175 | | |
+
+The hedge change removes the repeated fetches, but these runs do not show that as a gain.
+
+Before the raw reads, a uniform 4 MiB get was 22% AES-GCM, 6% BLAKE3, 30% socket sends, 6% socket receives, 9% page cache reads and 7% copies in user space. At 64 KiB, AES-GCM was 14%,
+the other copies and system calls about 40%, and the rest was spread over functions of under 2% each. Neither peer encrypts, or verifies a hash.
