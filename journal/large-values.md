@@ -160,4 +160,4 @@ These runs alternated on 8 server cores of a busy machine, for 2 or 3 s each, an
 The hedge change removes the repeated fetches, but these runs do not show that as a gain.
 
 Before the raw reads, a uniform 4 MiB get was 22% AES-GCM, 6% BLAKE3, 30% socket sends, 6% socket receives, 9% page cache reads and 7% copies in user space. At 64 KiB, AES-GCM was 14%,
-the other copies and system calls about 40%, and the rest was spread over functions of under 2% each. Neither peer encrypts, or verifies a hash.
+BLAKE3 4%, copies and system calls about 40%, and the rest was spread over scheduling, HTTP and lookups. Neither peer encrypts, or verifies a hash.
