@@ -87,6 +87,8 @@ The share is now 10,000, and bytes beyond a value's first MiB weigh 6 and 64 in 
 (128 before), even if the store could serve more. The two aims conflict there: a tenant above those rates doubles the others' p99 whether or not it saturates the store.
 At 12,000 units no request of `large` (up to 24,000/s) or `writes` (up to 40,000/s) was delayed.
 
+Lifting the share while the store is nearly idle was not built. The delay comes long before saturation: a flood of `small` gave 2.0x at 41,800/s, a third of what the store serves.
+
 ## Floods of 25 MiB values
 
 **Problem.** With the share in force, 13 gets of 25 MiB a second still raised the others' get p99 2.9 to 49 times. Page faults and garbage collection had been guessed.
@@ -124,6 +126,12 @@ The lane matters only if the flood misses the cache. Beside such a flood, the p9
 
 The saturated rate of 4 MiB gets fell from 2,634 and 2,718/s to 2,236 and 2,334/s with pieces of 1 MiB.
 
+With pieces of 1 MiB, no lane and 40,000 keys, one quiet run gave a get p99 of 1.5 ms alone, 2.4 beside uncached gets and 3.0 beside puts, and a put p99 of 20, 22 and 30 ms.
+The run with the lane and 256 KiB gave 6.3 ms beside either flood, against 1.8 alone. That is unexplained; one second without a flood had 7.3 ms in it too.
+
+**Puts remain near the limit.** In a trace of the old code on a busy machine, one put ran a reader for 55 ms, and then three encrypting writers together for 40 ms or more, while three
+storage nodes decrypted on the same 8 cores. The share limits how often that happens, not how many cores it takes. Pacing the bytes of one value was not built.
+
 ## Overload
 
 With 16,000 connections the gateway refused nothing and gets waited for seconds: a prefetched get counted as a request in progress only while its handler ran.
@@ -159,7 +167,8 @@ One run each on a faster quiet machine, offered 1.35 times its saturation of 113
 
 The guess that a lower limit would shorten refusals was wrong: it moves the queue into the kernel. Throughput follows the number of refusals, so the gateway now avoids them.
 After a poll of at least 2,048 requests, it waits while it is more than half full and its requests keep finishing (`gateway/backlog.go`). It refuses as before if they do not finish.
-On a busy machine that raised the useful throughput in 7 of 7 alternating pairs, by 4 to 58%. The prepared response was not kept: it bypasses authentication, the fair share and the APIs' error formats.
+On a busy machine that raised the useful throughput in 7 of 7 alternating pairs, by 4 to 58%. Refusals fell from 9,000-42,000/s to 2,500-7,300/s, and those that remain are slower: 112 to 171 ms at the median, against 89 to 142.
+The prepared response was not kept: it bypasses authentication, the fair share and the APIs' error formats.
 
 ## Faults
 
