@@ -19,7 +19,7 @@ ran two compactions, a flush, a scan of 4 MiB and a snapshot without any pause. 
 - Compactions are throttled in the writes of their tables. They run freely once 6 consecutive flushes have ended during a compaction, so the throttle cannot stall writes.
 - Scans first shared one throttle with compactions. They have their own now, because a node with ten compacting replicas would have starved a repair (reasoned).
 - A received snapshot is written as tables of the last level. Before, it passed through memtables and flushes, a second busy thread.
-- A move copies and purges 256 heads at a time, at about 20,000 a second. The change log is still copied at full speed, or a busy range could never catch up.
+- A move copies 256 heads at a time, at about 20,000 a second, and purges 64 at a time. The change log is still copied at full speed, or a busy range could never catch up.
 
 ## Measurements
 
@@ -39,12 +39,29 @@ Pebble cannot read past its cache, so the control node's heap now grows by 150% 
 That costs up to one more live heap of memory. These two changes were not measured apart.
 
 The final run, in docs/scale.md, has 35 million keys and 2 threads. Each kind of work alone met the limits. Compaction and scans together, on cold caches, had a get p99 of 34 ms:
-their two throttles can fill both threads. Whether one shared throttle would have met the limit is unknown. The run reached its time limit before the range moves.
+see below. The run reached its time limit before the range moves.
 
 The throttle's price is time. A snapshot took 146 s, and a leader retains 256 MiB of log for it, so with 2 threads a group that logs over 1.8 MB/s could not add a voter of this size (calculated).
 Before, a snapshot of 14 million keys took 26 s against 30 to 39 s, with 3 threads. From 4 threads on, a lone snapshot never pauses.
 
 Block cache pollution was the first guess. It was not measured by itself: with the tables in the page cache, a miss costs microseconds. It may matter for an index that is larger than memory.
+
+## After a restart of every node
+
+The leader's 2 threads were 65% busy. In its profile, 32% were lookups, which miss the empty head cache and search up to 17 layers; 28% were the scans that follow every restart, and 18% compactions.
+Its trace had lookup workers that were runnable and waited for a thread. These runs cover the first 14 s after the restart, with 35 million keys on a quiet machine, in alternation:
+
+| | get p99 | write p99 |
+|---|--:|--:|
+| As built: two throttles | 43 and 12.5 ms | 62 and 30 ms |
+| Scans refused | 5.3 ms | 24 ms |
+| Scans go to followers | 11.4 ms | 27 ms |
+| One throttle for scans, compactions and snapshots | 7.1 and 6.3 ms | 25 and 24 ms |
+
+So the cause is the sum of both kinds of background work, and not only on the leader. One throttle meets the limit, was committed, and was reverted after a review.
+A throttle gives each goroutine a turn, so beside several compacting replicas a scan would get a small part of the quarter, and lists time out after 4 s. That could slow or stall a repair, and these runs,
+with one replica per node, did not measure repair at all. A slower get for a minute is the smaller harm. The patch is `experiments/background-work/shared-throttle.patch`, against 99b0632.
+The next step would be one throttle in which scans go first.
 
 ## One value under many keys
 

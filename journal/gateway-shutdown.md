@@ -28,3 +28,25 @@ At 3,000 requests/s, the new gateway with the old generator still had errors: no
 | `Connection: close` while still accepting | Not built: every request would cost a connection, and a TLS handshake, for the whole delay. |
 | Drop SYNs with a socket filter before the listener closes | Built and removed. It passed as root, but under the example unit the kernel refused the filter, and the gateway exited with status 1. The gateway now only waits for an empty queue, which leaves the handshakes in flight exposed. |
 | Hand the sockets to the next process | Not built. It would also cover a single gateway, but needs a supervisor that holds them, and cannot pass TLS state. |
+
+## Resets under load
+
+**Problem.** Two rolling restarts of 50 gateways at 320,000 requests/s each reset about 5,800 requests, mostly in seconds with a high p99. Restarting 10 gateways alone reset none.
+The script was not the cause, since it waits for the exit without a timeout; and no gateway logged its connection limit. The old runs had no kernel counters, so the share of each cause below is unknown.
+
+1. **A stall counted as quiet.** While a control node fails over, nothing is answered, so the gateway closed its idle connections. That is just when clients run out of recently used connections and turn to those.
+2. **An idle connection could have a request that the dispatcher had not polled yet.** Closing it sends a reset (`TCPAbortOnClose`).
+3. **Handshakes in flight.** The connections of a stopping gateway all move to the next one, which the script stopped 3 s later. One gateway had 1,336 handshakes in flight at its SIGTERM.
+   The first guess was an overflowing accept queue, because the failed requests had waited 2 s. `ListenOverflows` stayed 0 in the reproductions, which did not show that wait either.
+
+Now a request in progress counts as activity, and a connection with unread input is served. The listener stays open until the drain ends, but is bound to a network interface that does not exist
+(`SO_BINDTOIFINDEX`): the kernel refuses new connections at once, and completes the handshakes that it has begun. Unlike the socket filter, that is documented to need no privilege; it was run only as root, and a refusal of the option is ignored.
+
+| gateways restart while all control nodes pause for 1.3 to 1.5 s at times | resets before | after |
+|---|--:|--:|
+| One machine, 4 gateways, 200,000 requests per run | 55, 82, 46 | 0, 0 |
+| The same without the pauses | 0 | not run |
+| Separate machines, 10 gateways, 2.3 million requests | 48 | 0 |
+
+The three changes were not measured apart; each has a test. A request that crosses the gateway's FIN on the wire can still fail, and only a client's retry covers that.
+A gateway with an open connection now takes at least 1 s to stop.

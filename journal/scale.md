@@ -87,6 +87,40 @@ In both rounds all three members listed before the fence and again after it.
 A skipped member is no longer reported: its return or replacement has a later epoch than the put. Only a member that may lack bodies lists before the fence. That makes 4 lists by calculation.
 Making every repair wait up to 2 s for its fence would have made 3, but it delays the copy of a group that has one left, and was dropped. The two changes were not measured apart.
 
+## The storms repeated
+
+The cluster of 21 storage nodes again, with 512 placement groups in place of 128. Each row is one run, and the last three ran on different machines. The latencies are the median second's.
+
+| storm | references listed | decision to all copies | control cores before, during | extra CPU seconds | get p99 before, during, after |
+|---|--:|--:|--:|--:|--:|
+| 29 GB | 1.4 million | 24 s | 2.10, 2.05 | none | 35, 34, 36 ms |
+| 10 million bodies | 38 million | 15 s | 3.22, 4.86 | 25 | 25, 43, 37 ms |
+| the same again | 50 million | 22 s | 2.92, 4.27 | 30 | 38, 37, 36 ms |
+| the same, and repairs wait for the fence | 32 million | 17 s | 3.07, 4.59 | 26 | 31, 51, 47 ms |
+
+So the calculated 4 lists were 3.8 to 5. Whether a member lists before the fence depends on how many batches it claims in the first second, and probably also on damage reports for the puts that were in flight to the dead node.
+A repair now waits up to 3 s for its fence if the group has one previous member and all members are up. That answers the earlier objection, since a last copy is still pulled at once.
+The count fell as calculated. The CPU time did not show it: processors differ more between runs than the gain.
+
+A leader's profile had 2.9 s of scans in 10 s of the storm, and 2.2 s more in total than before it. Garbage collection took 0.17 s and encryption 0.2 s. Within a scan, a sixth is system calls and
+the rest is spread over Pebble's iterators, so no local fix remains. The target of 10% allows this cluster 9 CPU seconds in 30 s, which is one list at a pace that just meets the deadline.
+
+| option | judgement |
+|---|---|
+| Keep a scan's result for the other two members | Not built. They would have to ask the same replica at about the same time, and a list would no longer follow its own read barrier. |
+| Members compare digests | Not built. The index would still scan to compute its digest, or every write would have to maintain one. |
+| Slow the repair to 30 s | Not built. The same work would still be 28% (calculated). |
+
+Two guesses about latency were that replies of 4 MiB block a leader's tunnel, and that scans should avoid leaders. Each cell is the median second's get p99 in 8 s of a `certkv reconcile` (30 million references), alternately on one cluster:
+
+| no scan | as built | replies of 128 KiB | nodes that lead no group first |
+|--:|--:|--:|--:|
+| 21 ms | 25 and 32 ms | 26 and 26 ms | 30 and 31 ms |
+
+Neither gained more than the drift, and both were dropped (`experiments/background-work/scan-switches.patch`, against 456bf10). Beyond 6 control nodes every node leads a group by default, so the second could not help there.
+
+One generator of the 29 GB run had a p99 of 2 s before the fault, just after `certkv status` had started on its machine. The later runs observed from a storage machine, and had no such peak.
+
 ## A healed partition started a repair
 
 A silent domain waits four times the repair delay. When a partition healed after 25 s with a delay of 8 s, the first node to return ended the domain's silence, and the nodes that were a second later were declared dead:
@@ -113,7 +147,7 @@ were degraded before the fault, probably because one slow machine kept failing t
 - A preload at 120,000 puts/s made 111 storage nodes suspect in turn. A put waits for two of three members, so nothing slows writers down for the slowest machines. All recovered 55 s after the load ended.
   At 158,000 puts/s the storage machines were saturated and up to 5 nodes were suspect at a time; all recovered within 15 s of the end.
 - One control machine disappeared about 9 s after the power loss run restarted it. The other control nodes stayed under 1.7 GB, so memory exhaustion is unlikely, but its log is gone.
-- In two rolling restarts that included the 50 gateways, 5,683 and 5,906 requests had their connection reset after about 2 s, mostly in seconds with a high p99. 10 gateways alone restarted without one. The cause is open.
+- In two rolling restarts that included the 50 gateways, 5,683 and 5,906 requests had their connection reset after about 2 s, mostly in seconds with a high p99. 10 gateways alone restarted without one. The causes are in [gateway-shutdown.md](gateway-shutdown.md#resets-under-load).
 - Graceful shutdown of a busy control node took 0.3 to 4.3 s, after it had handed over leadership within 40 ms in the one log that was read.
 - The first storm destroyed a machine with 10 nodes, because one node holds 300,000 bodies only with 60 million keys. Its control CPU rose by 11%, with ten times the placement groups of one node.
 - A large `--capacity` makes one node of a small cluster a member of nearly every placement group, which gives it 27 GB or 10 million bodies cheaply.

@@ -57,7 +57,7 @@ func measurePhases() {
 		measurePhase("snapshot", 2**phaseDuration, func() { waitUntil(func() bool { return countLogLines(`installed a snapshot.*"group":2,`) > 0 }) })
 	}
 	// A move is logged after its purge.
-	measurePhase("move", 5**phaseDuration, func() {
+	measurePhase("move", 7**phaseDuration, func() {
 		runCommand("group", "add")
 		waitUntil(func() bool { return countLogLines("moved a range") > 0 })
 		fmt.Printf("the first move brought %d keys to the new group\n", readStatus().Groups[2].KeyCount)
