@@ -58,7 +58,7 @@ The changes within a step were not timed apart.
 With an escape at random in every 12 bytes, the table-driven loops of `jsonstring` escaped at 480 to 610 MB/s and unescaped at 430 to 480, against 220 to 270 and 270 to 290
 for `jsontext` (overloaded cores).
 
-**Still missed:** an array of large text values, at 2.1 times. One goroutine must scan the whole array for the ends of its strings before the first put,
+**Missed at that point:** an array of large text values, at 2.1 times. One goroutine must scan the whole array for the ends of its strings before the first put,
 because a quote's meaning depends on everything before it. Speculative scans of chunks in parallel would be next.
 
 | tried or guessed | result |
@@ -72,3 +72,35 @@ because a quote's meaning depends on everything before it. Speculative scans of 
 The worst gap to raw HTTP was the TypeScript client's hash in JavaScript: a put of 4 MiB took 2.1 times as long as `fetch`, and a get 1.6 (one run).
 With `hash-wasm` they take 1.3 to 1.6 and 1.1 to 1.3. Cloudflare's runtime forbids compiling WebAssembly, so the old hash remains as a fallback; the client was run in workerd, but not timed there.
 `certkv list` of 1,000 keys went from 1.5-1.7 to 1.5 times curl when decoding a page fell from 4.5 to 2.0 ms.
+
+## Third design
+
+[json-strings.md](json-strings.md) has the changes: the end of a string is searched in parallel, and a large string is decoded in parallel by a faster loop.
+The search needed no speculation, because whether a quote is escaped depends only on the backslashes directly before it.
+
+Milliseconds for twelve 16 MiB values with an escape in every 12 bytes, on a quiet 32-core VM. The first two rows alternated; the last is from another VM.
+
+| | native | array | lines |
+|---|---|---|---|
+| before | 258, 284, 367 | 439, 428, 442 | 456, 351, 437 |
+| after | 245, 275, 385 | 352, 380, 446 | 294, 409, 448 |
+| after, with faster dense and `\u` loops | 246, 242, 304 | 392, 332, 344 | 398, 326, 395 |
+
+The array went from 1.5 (1.2 to 1.7) times native, not the 2.1 of the earlier measurement, to 1.4 (1.1 to 1.6). That margin is thin, and the gain for lines is within the noise.
+The check alone, on 20 overloaded cores, fell from 263 to 199 ms for the array and from 197 to 131 ms for lines (medians of 12).
+Even ASCII without escapes takes 30 to 80 ms longer than native. The first run in a new VM was usually the worst, for export by far (up to 3.7 times, before and after the change);
+the first touch of the VM's memory is suspected, and was not confirmed.
+
+| tried or considered | result |
+|---|---|
+| `MADV_POPULATE_READ` on the mapping, from several goroutines | No gain: 195 against 199 ms for the array's check, and 147 against 131 for lines. |
+| Puts during the check | Not built. An invalid record must write nothing, so each upload would have to hold back its last byte, and occupy the gateway's memory meanwhile. |
+| Passing the string's end from the splitter to the parser | Not built. It would save one of two searches, which is 5 to 8 ms by estimate. |
+
+## A baseline that flattered the clients
+
+The benchmarks of `certkv get` and of the TypeScript client let curl and `fetch` read each large value first, so only they paid for its fetch from a storage node.
+With the cache warmed for both, the command's get went from 0.8 to 1.4 times curl, and the TypeScript client's from 1.2 to 2.5 times `fetch`. Its put, now after a warm-up too, is 1.7 times.
+
+**Still missed:** those two. The client's extra time is 110 to 230 ms per 64 MiB, which is probably the scalar BLAKE3 of `hash-wasm` (not profiled). A hash with WebAssembly's vector instructions
+would be next. `certkv list` of 1,000 keys is at 1.53 times curl, and the import of an export whose emoji were rewritten as `\u` escapes at 1.7.

@@ -68,3 +68,14 @@ All 19 fired. A healthy cluster with traffic fired none in 15 minutes.
 | RepairStalled did not fire in 23 minutes: the backlog is 0 between failed passes, which reset its timer. | It also counts failed fetches. |
 | `increase()` missed damage that a node had counted before its first scrape. | ControlStateDamaged and CorruptCopies also fire for a positive counter in a process's first hour. |
 | The cut-off node made BodiesMissing fire, although two members had every body: the root group trusts one member's report. | Fixed later: [missing-bodies.md](missing-bodies.md). |
+
+## A second pass as a new user
+
+The unpacked archive ran 5 control nodes, 5 storage nodes and 2 HTTPS gateways as plain processes, while a shell loop put and read 1,293 values through both gateways, without a failure.
+The pass covered renewal with a rolling restart, growth, a drain and removal, an empty disk, a lost domain, rotation of the admin token, read-only and revoked tokens, limits,
+and interrupted imports and exports. An export at the end equalled one from the start.
+
+| found | change |
+|---|---|
+| Ctrl-C during an export reported that the gateway was unavailable. | The Go client returns the cause of the cancellation. |
+| With all control nodes stopped, `/readyz` answered 200 while every request got 503. | Readiness fails as soon as the gateway refuses tokens. |

@@ -58,6 +58,49 @@ needs none, under its hash with one byte changed. The hash of the hash would be 
 The first bulk get of a value still pays for the pass: 1.7 times the CPU with escapes, and 1.3 times the elapsed time, because values are encoded in parallel.
 If single gets have already cached the value, that first bulk get costs 2788 to 3653 without escapes, or 1.6 times.
 
+## One form in the cache, and outlines
+
+Eight kinds of random content replaced the periodic escape, which the branch predictor had learned. That exposed bulk puts too, where `jsontext` validated every large string
+before it was decoded. The changes, timed together; [json-strings.md](json-strings.md) has each loop by itself:
+
+- A bulk get caches only what it sends. Before, it took three fresh buffers per value: the fetched one, its copy in the cache, and the encoding.
+  Now a plain value keeps the fetched buffer, and one with escapes returns it to the pool. Each value is encoded as soon as it arrives.
+- A bulk put reads its body into a pooled buffer, and the general decoder sees only an outline without the large strings. Any error repeats the decoding on the original, for the message.
+- The body's half of the reservation is released before the commits. With `\u` CJK, the put went from 1.4-1.7 to 1.1-1.3 times the native elapsed time, together with a faster loop.
+
+| CPU ms per 4 MiB key, an escape in every 12 bytes, alternating on a quiet VM | before | after | native, before; after |
+|---|---|---|---|
+| bulk put | 68, 59, 59 | 49, 56, 59 | 43, 38, 37; 43, 45, 48 |
+| first bulk get | 39, 23, 21 | 18, 21, 21 | 15, 12, 13; 16, 16, 16 |
+| first bulk get of cached values | 8.5, 8.8, 10.0 | 7.9, 9.0, 8.3 | 2.0, 1.9, 1.5; 2.3, 2.0, 2.9 |
+
+The native figures differ between the two commits, which also differ in other code, so the ratios (put 1.6 to 1.2, first get 1.8 to 1.3) overstate this change's gain.
+
+Ranges of the final ratios to native, elapsed / CPU. The base64, CJK and emoji rows precede the last changes (one-pass scan, dense and `\u` loops, early release).
+
+| content | put | first get | later gets | first get of cached values |
+|---|---|---|---|---|
+| base64 | 0.95-1.09 / 1.09-1.13 | | | |
+| ASCII | 0.62-0.95 / 1.06-1.24 | 1.08-1.32 / 0.97-1.02 | 0.64-0.87 / 0.81-1.21 | 0.90-1.17 / 1.40-1.93 |
+| CJK | 0.81-1.03 / 1.11-1.18 | 1.21-1.33 / 1.11-1.25 | 0.15-0.77 / 0.88-0.99 | 0.30-1.65 / 2.21-2.70 |
+| emoji | 0.94-1.05 / 1.14-1.21 | 1.12-1.45 / 1.09-1.24 | 0.76-1.05 / 0.93-1.13 | 1.38-1.55 / 2.52-2.57 |
+| 1 in 12 | 0.83-0.96 / 1.32-1.42 | 1.23-1.36 / 1.30-1.54 | 0.90-0.98 / 1.04-1.30 | 1.73-3.20 / 4.49-5.13 |
+| 1 in 2 | 0.88-1.09 / 1.65-1.78 | 1.27-1.37 / 1.61-1.78 | 0.98-1.07 / 1.25-1.54 | 2.48-2.61 / 6.38-7.51 |
+| `\u` CJK | 1.13-1.33 / 1.55-1.57 | 1.27-1.44 / 1.20-1.29 | 0.79-0.87 / 0.90-1.13 | 1.52-1.61 / 2.70-3.58 |
+| `\u` emoji | 1.36-1.46 / 1.60-1.84 | | | |
+
+One native run of cached CJK stalled, which explains the two lowest figures of that row.
+
+**Still missed:** the last column, for values with escapes. A cached native get costs 1.7 ms of CPU, so the allowance is 0.85 ms for 4 MiB, or 5 GB/s with validation and the new buffer.
+With an escape in every 12 bytes, neither this code nor sonic's vector code exceeds 1.7 GB/s. Encoding at every put or single get would meet the ratio only by slowing the native API.
+Without escapes the CPU ratio is at the limit: a single pass for UTF-8 and escapes gave 1.15 on shared cores, but 1.45 on the VM, against 1.5 with two passes.
+Scanning on the request's goroutine instead of in parallel gained nothing (3.2 and 3.5 against 3.1 and 3.0 ms).
+
+## Expiry of a bulk put
+
+To refuse a past `expiration` before any write, the gateway compared it with its own clock. One gateway that was an hour ahead then answered 400 to valid requests.
+It now asks the index group of the earliest expiration for its time, which costs one call per request that has an `expiration`.
+
 ## Wrong guess
 
 `mime/multipart` was assumed to return a bare `io.EOF` only after the final boundary. It also does when the input ends inside a part's headers,
