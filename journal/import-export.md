@@ -88,7 +88,7 @@ Milliseconds for twelve 16 MiB values with an escape in every 12 bytes, on a qui
 
 The array went from 1.5 (1.2 to 1.7) times native, not the 2.1 of the earlier measurement, to 1.4 (1.1 to 1.6). That margin is thin, and the gain for lines is within the noise.
 The check alone, on 20 overloaded cores, fell from 263 to 199 ms for the array and from 197 to 131 ms for lines (medians of 12).
-Even ASCII without escapes takes 30 to 80 ms longer than native. The first run in a new VM was usually the worst, for export by far (up to 3.7 times, before and after the change);
+Even ASCII without escapes takes 30 to 80 ms longer than native. The first run in a new VM was usually the worst, for export by far (4.1 times before the change, and up to 3.7 after);
 the first touch of the VM's memory is suspected, and was not confirmed.
 
 | tried or considered | result |
