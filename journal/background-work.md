@@ -38,7 +38,7 @@ Without cgo, Pebble's block cache is on the Go heap. A scan allocates every bloc
 Pebble cannot read past its cache, so the control node's heap now grows by 150% between collections in place of 50%, and reply buffers are sized in advance.
 That costs up to one more live heap of memory. These two changes were not measured apart.
 
-The final run, in docs/scale.md, has 35 million keys and 2 threads. Each kind of work alone met the limits. Compaction and scans together, on cold caches, had a get p99 of 34 ms:
+A later run had 35 million keys and 2 threads. Each kind of work alone met the limits. Compaction and scans together, on cold caches, had a get p99 of 34 ms:
 see below. The run reached its time limit before the range moves.
 
 The throttle's price is time. A snapshot took 146 s, and a leader retains 256 MiB of log for it, so with 2 threads a group that logs over 1.8 MB/s could not add a voter of this size (calculated).
@@ -62,6 +62,19 @@ So the cause is the sum of both kinds of background work, and not only on the le
 A throttle gives each goroutine a turn, so beside several compacting replicas a scan would get a small part of the quarter, and lists time out after 4 s. That could slow or stall a repair, and these runs,
 with one replica per node, did not measure repair at all. A slower get for a minute is the smaller harm. The patch is `experiments/background-work/shared-throttle.patch`, against 99b0632.
 The next step would be one throttle in which scans go first.
+
+## The purge of a move
+
+The first whole move out of 35 million keys, on a busy machine, had a get p99 of about 6 ms per second while it copied and 13 ms while it purged. A purge read and deleted 256 heads without a pause, every 10 ms.
+It now takes 64 every 4 ms. Batches are serial, so the rate is 64 keys per commit latency plus 4 ms, and falls on a slow network. That also applies to the purge of a tenant.
+
+| one run each, quiet machine | move of 500,000 keys | get p99 | write p99 |
+|---|--:|--:|--:|
+| 256 heads, 1.8 million keys (built with one throttle) | 64 s | 9.3 ms | 27 ms |
+| 64 heads, 1.8 million keys | 91 s | 5.9 ms | 57 ms |
+| 64 heads, 35 million keys | 88 s | 5.0 ms | 24 ms |
+
+The evidence for the gain is weak: the first run was also slower while it copied, which did not change. The second run's slow writes began before its purge, and their cause is unknown.
 
 ## One value under many keys
 
