@@ -324,3 +324,53 @@ one-group 50000 fail(put_small) 49894/s 5117/cpu-s p99=0.0/103.4/0.0 lag=1.1 cpu
 ```
 
 The smaller headroom did have the better p99 at the peak, in this one run. It was raised for reference scans of a large index, and was not compared further.
+
+## Series 8: peers, `9eb4e52`
+
+Three alternating rounds, all on a quiet host (under 1 s of waiting per run). No errors and no wrong answers. Operations per CPU-second:
+
+| row | certkv | peer |
+|---|---|---|
+| mix | 14375, 14086, 14006 | etcd 2270, 4144, 4586 |
+| get-1k | 33672, 33478, 32338 | Garage 4845, 4086, 4486 |
+| put-1k | 9762, 9818, 9899 | etcd 5501, 4207, 4578 |
+| get-64k | 14151, 14015, 13749 | etcd 5071, 4533, 4356 |
+| put-64k | 1419, 1355, 1407 | SeaweedFS 524, 447, 511 |
+| get-4m | 472, 486, 458 | SeaweedFS 124, 121, 126; MinIO 181, 188, 178 |
+| put-4m | 30.3, 31.1, 33.1 | SeaweedFS 19.4, 19.4, 18.8; MinIO 103, 73, 80 |
+| put-4m, with Reno as the system's default | 31.3, 32.0, 34.7 | SeaweedFS 19.4, 19.9, 20.7 |
+
+certkv's mix equals its quiet runs in series 5, and etcd's is higher than in any earlier series, so the ratio fell from 3.7 to 3.4.
+Two short runs on a busy machine had put the 4 MiB put at 2.1x, and the guess was that SeaweedFS was paying for BBR. Neither held: it is 1.6x with both algorithms,
+and certkv's quiet runs in series 5 (32.2 and 31.9) were as good. The yields that protect other tenants may have taken back what leaving BBR gave; that was not separated.
+
+## Series 9: other scenarios, `9eb4e52`
+
+Three rounds. The vCPUs waited for the host 123, 24 and 63 s in the first table's runs, and under 1 s in the second's.
+
+| scenario | round 1 | round 2 | round 3 |
+|---|---|---|---|
+| peak, get p99 in ms at 160,000/s | 25.1 | 6.2 | 6.4 |
+| at 240,000/s | 61.7 | 11.7 | 14.2 |
+| at 280,000/s | 159 | 15.5 | 23.4 |
+| offered 320,000/s: achieved, and the generator's lag in ms | 275,360, 1,163 | 312,142, 156 | 294,930, 537 |
+| hot key, get p99 in ms | 6.8, 10.2, 6.1 | 6.4, 6.4, 6.8 | 192 (lag 186), 6.0, 4.8 |
+| one group, put p99 in ms at 30,000, 50,000 and 80,000/s | 30.6, 32.0, 47.6 | 30.6, 32.5, 60.2 | 30.0, 33.3, 42.2 |
+| saturation of `mixed` with 40,000 keys | 110,287 | 122,358 | 103,986 |
+| useful throughput at twice that | 111% | 96% | 90% |
+| refusals, p50 and p99 in ms | 118, 192 | 114, 185 | 144, 249 |
+
+Useful throughput above 100% includes the backlog of the warm-up, and the variation of the saturation run.
+
+| scenario | round 1 | round 2 | round 3 |
+|---|---|---|---|
+| no flood: get and put p99 in ms | 2.1, 20.6 | 1.7, 20.2 | 1.7, 20.1 |
+| small flood: factor for small gets, small puts, large gets and large puts | 1.5, 1.3, 1.5, 1.3 | 1.9, 1.4, 2.1, 1.3 | 1.7, 1.4, 1.9, 1.3 |
+| flood of 25 MiB gets | 1.8, 1.0, 1.9, 1.0 | 1.5, 1.0, 2.1, 1.1 | 1.7, 1.0, 1.9, 1.0 |
+| flood of 25 MiB puts | 1.5, 1.7, 1.9, 1.5 | 1.5, 1.4, 2.3, 1.0 | 1.7, 1.4, 2.2, 1.0 |
+| 35,000/s, get p99 in ms: no fault, slow node, paused node | 3.7, 3.6, 3.6 | 3.7, 3.5, 3.7 | 3.5, 3.5, 3.5 |
+| no fault, killed storage node | 4.0, 3.8 | 3.8, 4.0 | 3.5, 3.9 |
+| killed leaders: longest request of the led group and of the others, ms | 591, 60 | 571, 72 | 593, 74 |
+
+No request failed in the fault runs. One group's p99 at 50,000 puts/s was 75 to 86 ms in series 7, but the same pacing gave 43 to 46 ms
+[on a machine like this one](index-commit-pacing.md#a-full-entry-does-not-wait), so only the step from there to 32 ms is the change's.
