@@ -1,9 +1,12 @@
 import { CertkvError, HashMismatchError } from "./errors.js";
-import { computeHash } from "./hash.js";
+import { createHasher } from "./hash.js";
+import type { Hasher } from "./hash.js";
 import { checkRange } from "./transport.js";
 import type { Entry, GetOptions, Head } from "./types.js";
 
 export const MAX_VALUE_BYTES = 25 * 2 ** 20;
+/** BLAKE3 is fastest on input that starts and ends at multiples of this length. */
+const HASH_ALIGNMENT_BYTES = 64 * 2 ** 10;
 
 export function buildGetHeaders({ ifNotVersion, offset = 0, length }: GetOptions): Record<string, string> {
   const headers: Record<string, string> = {};
@@ -27,17 +30,17 @@ export function buildGetHeaders({ ifNotVersion, offset = 0, length }: GetOptions
 export async function readEntry<Metadata>(key: string, response: Response, options: GetOptions, reportProgress: () => void): Promise<Entry<Metadata>> {
   const { offset = 0, length = Infinity } = options;
   const head = parseHead<Metadata>(key, response.headers);
-  const value = await readBody(response, reportProgress);
-  if (response.status === 206) {
-    const [, start, size] = (response.headers.get("Content-Range")?.match(/^bytes (\d+)-\d+\/(\d+)$/) ?? []).map(Number);
-    if (size === undefined || start !== offset || value.length !== Math.min(length, size - offset)) {
-      throw new CertkvError(`got ${value.length} bytes with Content-Range ${response.headers.get("Content-Range")}; expected offset ${offset} and length ${length}`);
-    }
-    if (value.length < size) {
-      return { ...head, size, value };
-    }
+  const [, start, size] = (response.headers.get("Content-Range")?.match(/^bytes (\d+)-\d+\/(\d+)$/) ?? []).map(Number);
+  const isPartial = response.status === 206 && size !== undefined && Math.min(length, size - offset) < size;
+  const hasher = isPartial ? null : await createHasher();
+  const value = await readBody(response, hasher, reportProgress);
+  if (response.status === 206 && (size === undefined || start !== offset || value.length !== Math.min(length, size - offset))) {
+    throw new CertkvError(`got ${value.length} bytes with Content-Range ${response.headers.get("Content-Range")}; expected offset ${offset} and length ${length}`);
   }
-  const actualHash = await computeHash(value);
+  if (isPartial) {
+    return { ...head, size, value };
+  }
+  const actualHash = hasher?.digest();
   if (actualHash !== head.hash) {
     throw new HashMismatchError(`${value.length} bytes of key ${JSON.stringify(key)} have hash ${actualHash}; expected ${head.hash}`);
   }
@@ -45,27 +48,44 @@ export async function readEntry<Metadata>(key: string, response: Response, optio
   return { ...head, size: value.length, value: value.subarray(offset, offset + length) };
 }
 
-async function readBody(response: Response, reportProgress: () => void): Promise<Uint8Array> {
-  const chunks: Uint8Array[] = [];
+/** Passes the body to hasher while it arrives, so that hashing overlaps the wait for the network. */
+async function readBody(response: Response, hasher: Hasher | null, reportProgress: () => void): Promise<Uint8Array> {
+  // Content-Length is only a hint: a proxy may omit it, or state the compressed length.
+  const contentLength = Number(response.headers.get("Content-Length"));
+  let body: Uint8Array = new Uint8Array(contentLength > 0 && contentLength <= MAX_VALUE_BYTES ? contentLength : 0);
   let byteCount = 0;
+  let hashedByteCount = 0;
   const reader = response.body?.getReader();
-  for (let result = await reader?.read(); result && !result.done; result = await reader?.read()) {
+  for (let chunkIndex = 0, result; (result = await reader?.read()) && !result.done; chunkIndex++) {
+    const chunkOffset = byteCount;
     if ((byteCount += result.value.length) > MAX_VALUE_BYTES) {
       await reader?.cancel();
       throw new CertkvError(`the response exceeds the limit of ${MAX_VALUE_BYTES} bytes`);
     }
+    body = growBuffer(body, byteCount);
+    body.set(result.value, chunkOffset);
+    const alignedByteCount = byteCount - (byteCount % HASH_ALIGNMENT_BYTES);
+    if (alignedByteCount > hashedByteCount) {
+      hasher?.update(body.subarray(hashedByteCount, alignedByteCount));
+      hashedByteCount = alignedByteCount;
+    }
     // The first chunk arrives with the headers, and most values have no other.
-    if (chunks.push(result.value) > 1) {
+    if (chunkIndex > 0) {
       reportProgress();
     }
   }
-  const body = new Uint8Array(byteCount);
-  let offset = 0;
-  for (const chunk of chunks) {
-    body.set(chunk, offset);
-    offset += chunk.length;
+  hasher?.update(body.subarray(hashedByteCount, byteCount));
+  return byteCount === body.length ? body : body.slice(0, byteCount);
+}
+
+/** Returns buffer, or a larger copy if it is shorter than minimumLength. */
+function growBuffer(buffer: Uint8Array, minimumLength: number): Uint8Array {
+  if (buffer.length >= minimumLength) {
+    return buffer;
   }
-  return body;
+  const grownBuffer = new Uint8Array(Math.max(minimumLength, Math.min(2 * buffer.length, MAX_VALUE_BYTES)));
+  grownBuffer.set(buffer);
+  return grownBuffer;
 }
 
 export function parseExpiry(unixSeconds: number | string | null): Date | null {

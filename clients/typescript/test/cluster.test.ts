@@ -5,13 +5,18 @@ import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
-import { setTimeout as sleepFor } from "node:timers/promises";
+import { setImmediate as yieldToEventLoop, setTimeout as sleepFor } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
+import { loadJavaScriptFactory, loadNativeFactory, loadWasmFactory } from "../src/hash.js";
 import { Client, NotModifiedError, PreconditionFailedError } from "../src/index.js";
 import type { ListOptions } from "../src/index.js";
 
 const BINARY_PATH = fileURLToPath(new URL("../../../../bin/certkv", import.meta.url));
+/** Sizes around BLAKE3's block, its chunk, batches of chunks and the client's alignment, up to the limit of a value. */
+const BOUNDARY_SIZES = [1, 64, 128, 1024, 2048, 3072, 4096, 8192, 16_384, 65_536, 131_072, 4 * 2 ** 20]
+  .flatMap((size) => [size - 1, size, size + 1])
+  .concat(25 * 2 ** 20 - 1, 25 * 2 ** 20);
 
 let cluster: { gateways: string[]; admin_token: string };
 let ownedDirectory: string | undefined;
@@ -68,6 +73,41 @@ test("values and their attributes round-trip", async () => {
   await client.delete("k");
   assert.equal(await client.get("k"), null);
   assert.equal(await client.head("k"), null);
+});
+
+test("concurrent puts and gets verify values of every boundary size", async () => {
+  const client = await createTenantClient();
+  const checkRoundTrip = async (size: number) => {
+    const value = randomBytes(size);
+    await client.put(`k${size}`, value);
+    assert.ok(value.equals((await client.get(`k${size}`))!.value), `the value of ${size} bytes differs`);
+  };
+  await Promise.all(BOUNDARY_SIZES.map(checkRoundTrip));
+});
+
+test("interleaved hashers of every implementation agree with the gateway", async () => {
+  // Without X-Content-Hash, the result's hash is the gateway's own.
+  const client = await createTenantClient((input, init) => {
+    const headers = new Headers(init?.headers);
+    headers.delete("X-Content-Hash");
+    return fetch(input, { ...init, headers });
+  });
+  const values = BOUNDARY_SIZES.map((size) => new Uint8Array(randomBytes(size)));
+  const expectedHashes = await Promise.all(values.map(async (value) => (await client.put(`k${value.length}`, value)).hash));
+  for (const loadFactory of [loadNativeFactory, loadWasmFactory, loadJavaScriptFactory]) {
+    const createHasher = await loadFactory();
+    for (const updateLength of [4099, 65_536, Infinity]) {
+      const hashValue = async (value: Uint8Array) => {
+        const hasher = createHasher();
+        for (let offset = 0; offset <= value.length; offset += updateLength) {
+          hasher.update(value.subarray(offset, offset + updateLength));
+          await yieldToEventLoop();
+        }
+        return hasher.digest();
+      };
+      assert.deepEqual(await Promise.all(values.map(hashValue)), expectedHashes, `${loadFactory.name} with updateLength ${updateLength}`);
+    }
+  }
 });
 
 test("keys that URL parsers rewrite stay distinct, and list in byte order", async () => {

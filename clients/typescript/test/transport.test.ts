@@ -1,7 +1,9 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { randomBytes } from "node:crypto";
 import { test } from "node:test";
 
+import { computeHash } from "../src/hash.js";
 import { ApiError, Client, HashMismatchError, OutcomeUnknownError, PreconditionFailedError, UnavailableError } from "../src/index.js";
 import type { ClientOptions } from "../src/index.js";
 
@@ -28,6 +30,16 @@ function replyWithError(status: number, headers: Record<string, string> = {}): R
 
 function replyWithValue(value: string): Reply {
   return () => new Response(value, { headers: { ETag: '"7"', "X-Content-Hash": EMPTY_HASH } });
+}
+
+function replyInChunks(value: Uint8Array, chunkLength: number, init: ResponseInit): Reply {
+  const start = (controller: ReadableStreamDefaultController) => {
+    for (let offset = 0; offset < value.length; offset += chunkLength) {
+      controller.enqueue(value.subarray(offset, offset + chunkLength));
+    }
+    controller.close();
+  };
+  return () => new Response(new ReadableStream({ start }), init);
 }
 
 const replyWithPutResult: Reply = () => Response.json({ version: "7", hash: EMPTY_HASH, size: 0, expires_at: null });
@@ -103,9 +115,41 @@ test("a download that makes progress outlasts the attempt timeout", async (conte
   assert.equal(requests[0]!.signal.aborted, false);
 });
 
-test("hashing works without WebAssembly", () => {
+test("hashing works without addons, and without WebAssembly", () => {
   const script = `import { computeHash } from "${new URL("../src/hash.js", import.meta.url)}"; process.stdout.write(await computeHash(new Uint8Array()));`;
-  assert.equal(execFileSync(process.execPath, ["--jitless", "--input-type=module", "--eval", script], { encoding: "utf8", stdio: "pipe" }), EMPTY_HASH);
+  for (const flags of [["--no-addons"], ["--no-addons", "--jitless"]]) {
+    assert.equal(execFileSync(process.execPath, [...flags, "--input-type=module", "--eval", script], { encoding: "utf8", stdio: "pipe" }), EMPTY_HASH);
+  }
+});
+
+test("a body is read and verified whatever its Content-Length and chunk length", async () => {
+  const value = new Uint8Array(randomBytes(200_000));
+  const hash = await computeHash(value);
+  for (const contentLength of [null, "invalid", "-1", "1000", "200000", "300000", "1000000000000"]) {
+    const headers = { ETag: '"7"', "X-Content-Hash": hash, ...(contentLength && { "Content-Length": contentLength }) };
+    for (const chunkLength of [999, 65_535, 65_536, 65_537, 200_000]) {
+      const entry = await createMockClient([replyInChunks(value, chunkLength, { headers })], { retryTimeoutMs: 0 }).client.get("k");
+      assert.deepEqual(entry?.value, value);
+      assert.equal(entry.value.buffer.byteLength, value.length);
+    }
+  }
+});
+
+test("a corrupt byte is detected at any offset, also in a range that covers the whole value", async () => {
+  const value = new Uint8Array(randomBytes(200_000));
+  const headers = { ETag: '"7"', "X-Content-Hash": await computeHash(value), "Content-Range": "bytes 0-199999/200000" };
+  for (const status of [200, 206]) {
+    for (const corruptOffset of [0, 65_535, 65_536, 199_999]) {
+      const corruptValue = value.map((byte, offset) => (offset === corruptOffset ? byte ^ 1 : byte));
+      const { client } = createMockClient([replyInChunks(corruptValue, 50_000, { status, headers })], { retryTimeoutMs: 0 });
+      await assert.rejects(client.get("k", { length: 200_000 }), (error) => error instanceof UnavailableError && error.cause instanceof HashMismatchError);
+    }
+  }
+});
+
+test("a body over the size limit is refused", async () => {
+  const reply = replyInChunks(new Uint8Array(25 * 2 ** 20 + 1), 2 ** 20, { status: 206, headers: { ETag: '"7"', "X-Content-Hash": EMPTY_HASH, "Content-Range": "bytes 1-8/9" } });
+  await assert.rejects(createMockClient([reply], { retryTimeoutMs: 0 }).client.get("k", { offset: 1 }), /exceeds the limit of 26214400 bytes/);
 });
 
 test("only a 404 of the store means that the key is absent", async () => {
