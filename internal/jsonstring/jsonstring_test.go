@@ -3,10 +3,12 @@ package jsonstring
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
+	"unicode/utf16"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -47,6 +49,28 @@ func TestEscapesAtEveryOffsetFromTheEndOfAPiece(t *testing.T) {
 	for _, escape := range []string{`\"`, `\\\\\"`, `\u00e9\n`, `\ud83d\ude42\ud83d\ude42`, `\\u0041`, `\ud83d\ud83d`, `\x`, `"`} {
 		for shift := range len(escape) + 2 {
 			checkInput(t, []byte(strings.Repeat("x", pieceBytes-shift)+escape+strings.Repeat("y", pieceBytes+shift)))
+		}
+	}
+}
+
+func TestEverySurrogatePairIsDecoded(t *testing.T) {
+	var content, expected []byte
+	for character := rune(0x10000); character <= utf8.MaxRune; character++ {
+		high, low := utf16.EncodeRune(character)
+		content, expected = fmt.Appendf(content, `\u%04x\u%04X`, high, low), utf8.AppendRune(expected, character)
+	}
+	actual, isValid := AppendUnescaped(nil, content)
+	require.True(t, isValid)
+	require.True(t, bytes.Equal(expected, actual))
+}
+
+func TestUnitsAroundTheSurrogateRanges(t *testing.T) {
+	units := []string{`\ud7ff`, `\ud800`, `\udbff`, `\udc00`, `\udfff`, `\ue000`, `\u0000`, `\ud80x`, `\udc0x`, `\Udc00`, `xudc00`, `\udc0`, ""}
+	for _, prefix := range []string{"", `\u00e9`, `\ud83d\ude42`} {
+		for _, first := range units {
+			for _, second := range units {
+				checkInput(t, []byte(prefix+first+second))
+			}
 		}
 	}
 }

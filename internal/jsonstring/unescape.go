@@ -2,6 +2,7 @@ package jsonstring
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/bits"
 	"slices"
 	"strconv"
@@ -9,7 +10,10 @@ import (
 	"unicode/utf8"
 )
 
-const unitBytes = len(`\u0000`)
+const (
+	unitBytes = len(`\u0000`)
+	pairBytes = 2 * unitBytes
+)
 
 // unescapes has what each byte stands for after a backslash, or 0.
 var unescapes = func() (table [256]byte) {
@@ -107,25 +111,36 @@ func unescapeBlock(output, input *window) (writtenBytes, readBytes int) {
 	return readBytes - removedBytes, readBytes
 }
 
-// unescapeUnits decodes a run of \u escapes. It stops before an unpaired surrogate.
+// unescapeUnits decodes a run of \u escapes. It stops before an unpaired surrogate, and after a run of pairs.
 func unescapeUnits(output, content []byte) (writtenBytes, readBytes int) {
 	for {
-		character := decodeUnit(content[readBytes:])
-		switch {
+		switch character := decodeUnit(content[readBytes:]); {
 		case character < 0:
 			return writtenBytes, readBytes
 		case utf16.IsSurrogate(character):
-			if character = utf16.DecodeRune(character, decodeUnit(content[readBytes+unitBytes:])); character == utf8.RuneError {
-				return writtenBytes, readBytes
-			}
-			readBytes += unitBytes
+			pairCount := unescapeSurrogatePairs(output[writtenBytes:], content[readBytes:])
+			return writtenBytes + pairCount*utf8.UTFMax, readBytes + pairCount*pairBytes
 		case character >= 0x800: // most CJK text, for which a call takes longer than the encoding
 			*(*[3]byte)(output[writtenBytes:]) = [3]byte{0xe0 | byte(character>>12), 0x80 | byte(character>>6)&0x3f, 0x80 | byte(character)&0x3f}
 			writtenBytes, readBytes = writtenBytes+3, readBytes+unitBytes
-			continue
+		default:
+			writtenBytes, readBytes = writtenBytes+utf8.EncodeRune(output[writtenBytes:], character), readBytes+unitBytes
 		}
-		writtenBytes, readBytes = writtenBytes+utf8.EncodeRune(output[writtenBytes:], character), readBytes+unitBytes
 	}
+}
+
+// unescapeSurrogatePairs decodes a run of pairs, such as emoji, each to 4 bytes.
+func unescapeSurrogatePairs(output, content []byte) (pairCount int) {
+	for ; len(content) >= pairBytes; pairCount, content = pairCount+1, content[pairBytes:] {
+		// Each half of a valid pair leaves 10 bits.
+		high, low := uint32(decodeUnit(content[:unitBytes])^0xd800), uint32(decodeUnit(content[unitBytes:pairBytes])^0xdc00)
+		if (high|low)>>10 != 0 {
+			break
+		}
+		character := 0x10000 + high<<10 + low
+		binary.BigEndian.PutUint32(output[pairCount*utf8.UTFMax:], 0xf0808080|character>>18<<24|character>>12&0x3f<<16|character>>6&0x3f<<8|character&0x3f)
+	}
+	return pairCount
 }
 
 // hexDigits has the value of each hexadecimal digit, and -1 for other bytes.
