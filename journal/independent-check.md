@@ -1,7 +1,7 @@
 # Independent check on separate machines
 
 The checker wrote none of the product, and none of the tests before this check. [fault-testing.md](fault-testing.md) has its review of changed tests.
-The check was [repeated on `b2a5e5d`](#repetition-on-b2a5e5d), with more promises.
+The check was repeated [on `b2a5e5d`](#repetition-on-b2a5e5d) and [on `9eb4e52`](#repetition-on-9eb4e52), with more promises each time.
 
 ## Promises and their checks
 
@@ -150,3 +150,77 @@ The largest sample of any process: resident MiB / file descriptors / MiB on disk
 - One control node grew from 231 to 873 MiB in 10 minutes, mostly in three steps. That is within the 1.3 GiB that `cli.md` gives for these settings, but the steps were not profiled.
   Later runs [reproduced such steps](memory-growth.md#the-steps-of-a-control-node), and found their bound.
   Another had 165 MiB of live heap at the end. Restarts limited uptime to 11 minutes on control nodes and 13 on storage nodes, so this run does not exclude a slow leak there.
+
+## Repetition on `9eb4e52`
+
+A third checker, which wrote none of the product, repeated the soak for 32 minutes. **No data was lost or wrong, but gets exceeded the reply time of 10 s.**
+
+### Further promises
+
+| promise | checked by | the check failed on |
+|---|---|---|
+| `expires_at` and `expiration` are punctual, whatever one gateway's clock says | **added** `check-expiry.py` | a planted delay of 3 s |
+| A quota refuses no put early, bounds the overshoot, and leaves gets and deletes working | **added** `check-quota.py` | `34db638`, for 11 of 16 tenants |
+| Graceful restarts lose no connection, and values of up to 25 MiB get their reply in time | **added** `check-connections.py`, which never retries | not tried |
+| Revocation holds for admin tokens and the Workers KV API, and spares a tenant's other token | **added** to `check-revocation.py` | not tried |
+| Requests continue while the receipt key and all certificates are rotated | the histories, with the procedure of `operations.md` in the first 90 s | not tried |
+| `missing` names only bodies without a holder that is up | the status, every 2 s | not tried |
+
+Reading for the first of these found a defect before the soak: a bulk put compared `expiration` with its gateway's own clock, and so got 400 from one that was ahead. `91035f5` fixed it.
+
+### Method
+
+- The same machines and cluster settings. Two runs of `historycheck` for 1,920 s, with the same flags, and eleven short ones with the bound on reply time.
+  `certkv bench` added 3,000 requests/s on 200 tenants, with six bursts of 45,000 for 16 s, through the 3 gateways of the short runs. 1,908 ranges moved.
+- About 160 faults: a scripted opening and 4 random schedules (seeds 10301 to 10304), of the same kinds as before. Among them were 8 power losses of all control and storage machines,
+  7 wipes and 7 rollbacks of a domain, all disks full 5 times, and 2,012 bit flips. One domain's clock was an hour wrong for most of the run, and jumped 7 times.
+- Two trials of 420 and 200 s on `ea45425` and `0be13ef` (seeds 10000 to 10150) passed. The second ran beside about 8,000 puts/s.
+
+### Results
+
+| run | seeds | size | result |
+|---|---|--:|---|
+| 32 minutes, native and Workers KV | 10200, 10201 | 850,887 and 809,092 attempts | every promise held; these runs have no bound on reply time |
+| Eleven short runs, alternating APIs | 10210 to 10220 | 432,462 attempts | all 12 promises held |
+| Revocations | | 1,920 | none of 69,129 probes from 5 s on was accepted; the last accepted one was sent after 3.5 s |
+| Bulk puts and gets | 10230 | 11,141 and 33,539 answered | no wrong value |
+| Absolute expiry | 10231 | 3,551 puts, 102,955 reads | passed |
+| Quotas | 10232 | 438 tenants, 13,141 refusals | passed; every tenant stayed below 105% |
+| Persistent connections | 10233 | 239,222 replies, 475 values of 1 to 25 MiB | none lost or late, across 8 graceful restarts |
+| `certkv bench` | 10240 | 9.7 million requests | no wrong answer; **11 timeouts after 15 s, and 56 resets** |
+
+**A get waited for another request's deadline.** One gateway's own histogram had 257 of 3.7 million reads above 10 s, and no write or list. Gets of one body share a fetch, and
+a get that joined the fetch of a later request waited without a timeout (`loadBody`). On one machine, with all storage nodes paused and a get of one uncached value every 50 ms,
+168 of 240 gets were answered after more than 10 s, the slowest after 14.1 s. The histories missed it, in this run and the earlier ones, presumably because their hot keys are cached and their other keys are rarely read concurrently.
+
+Two observations remain unexplained:
+
+- **The resets** were not reproduced. Their example is from a gateway that was restarted gracefully at about that time. The generator's machine dropped 5% of the packets that it sent, so a retransmitted request may have
+  crossed the closing of its idle connection, which `operations.md` allows. The drops may also have contributed to the timeouts.
+- **One storage machine was lost** with its logs, 45 s after its second rollback. The host had either reclaimed it or run out of memory for it. One repetition of the same faults did not reproduce that:
+  no storage node exceeded 400 MiB, while the rollback's copies filled 5.6 of the machine's 8 GiB with page cache. An empty machine replaced it after 5 minutes.
+
+No other node crashed, and every logged error was about a full disk. The longest time without service for a tenant was 12.9 s. `missing` was above 0 in 11 of 879 samples, each with the storage nodes
+of 3 domains not up. Each of the 104,753 values left by the long runs had copies in 3 domains.
+
+### Resources
+
+The largest sample of any process: resident MiB / file descriptors / MiB on disk.
+
+| role | minutes 0 to 11 | 11 to 22 | 22 to the end |
+|---|---|---|---|
+| control | 1,003 / 146 / 83 | 1,177 / 152 / 123 | 1,160 / 151 / 139 |
+| storage | 853 / 113 / 2,311 | 855 / 103 / 2,401 | 663 / 114 / 3,680 |
+| gateway | 806 / 3,545 / 0 | 880 / 4,723 / 0 | 896 / 3,413 / 0 |
+
+- One domain's nodes ran for 25 minutes without a restart. Its control node's live heap was 129, 410, 412 and 454 MiB at minutes 4, 12, 16 and 27. Pebble's cache and memtables, which have limits, were 276 MiB
+  of that growth. A storage node's went from 120 to 157 MiB, nearly all in transfer buffers.
+- A gateway that ran for 33 minutes had 360 MiB of live heap at minute 4 and 352 at the end, with 58 descriptors and 117 goroutines. The generator held about 3,000 connections to each of 3 gateways.
+- At the end, 16,300 MiB of copies took 17,600 MiB on disk.
+
+Not covered: rate limits, the fair share, `/readyz`, `--shutdown-delay`, node removal, and the quota's bound for concurrent puts. The quota check allows 1% more for each put that failed or took over 500 ms.
+
+### Review of changed tests
+
+No existing fault test, checker, planted defect or simulation file changed between `34db638` and `9eb4e52`. `test/fault/missing_test.go` and `test/conformance/quota_test.go` are new,
+`outage_test.go` and `test/api/workerskv_test.go` only gained assertions, and the other changes in `test/api` are benchmarks. So all are at least as strict as before.
