@@ -104,3 +104,16 @@ With the cache warmed for both, the command's get went from 0.8 to 1.4 times cur
 
 **Still missed:** those two. The client's extra time is 110 to 230 ms per 64 MiB, which is probably the scalar BLAKE3 of `hash-wasm` (not profiled). A hash with WebAssembly's vector instructions
 would be next. `certkv list` of 1,000 keys is at 1.53 times curl, and the import of an export whose emoji were rewritten as `\u` escapes at 1.7.
+
+## The floor of `certkv list`
+
+Means of 100 runs in ms, three rounds on 26 shared cores:
+
+| curl, 1,000 keys | `list`, 1,000 keys | `list`, 1 key | `certkv --version` |
+|---|---|---|---|
+| 16.8, 14.2, 17.5 | 22.1, 20.7, 20.5 | 14.7, 15.2, 14.6 | 13.2, 12.0, 11.7 |
+
+That is 1.2 to 1.5 times curl, against 1.53 on the quiet VM, with the same code. Over half of the time is the start of the 40 MB executable, which initializes the packages of
+every role; the slowest takes 1 ms. The profile is flat: no function of decoding or formatting has more than 1.1% of the samples. No collection runs, and `GOGC=400`
+gained nothing. Nothing was changed. A separate client executable would lower the floor, and was not built.
+[json-strings.md](json-strings.md) has the attempts at the import of `\u` escapes.
