@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"net/http"
 	"sync"
+	"time"
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/buffer"
@@ -45,8 +47,7 @@ func (o *Operation) loadBody(head *wire.Head) ([]byte, error) {
 	loaded, isFirst := g.loads.join(hash)
 	o.loaded = loaded
 	if !isFirst {
-		<-loaded.ready
-		return loaded.data, loaded.err
+		return loaded.waitForData(o.deadline)
 	}
 	defer close(loaded.ready)
 	loaded.reservation, loaded.err = o.waitForMemory(int(head.Size))
@@ -62,6 +63,20 @@ func (o *Operation) loadBody(head *wire.Head) ([]byte, error) {
 	}
 	loaded.data = data
 	return data, nil
+}
+
+// waitForData ends at deadline, because the fetch may belong to a request with a later one.
+func (l *loadedBody) waitForData(deadline time.Time) ([]byte, error) {
+	select {
+	case <-l.ready:
+	default:
+		select {
+		case <-l.ready:
+		case <-time.After(time.Until(deadline)):
+			return nil, Errorf(http.StatusServiceUnavailable, "body_unavailable", "no storage node supplied body %s before the request's deadline", l.hash)
+		}
+	}
+	return l.data, l.err
 }
 
 func (g *Gateway) getCachedBody(head *wire.Head) (data []byte, isCached bool) {
