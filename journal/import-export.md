@@ -102,8 +102,7 @@ the first touch of the VM's memory is suspected, and was not confirmed.
 The benchmarks of `certkv get` and of the TypeScript client let curl and `fetch` read each large value first, so only they paid for its fetch from a storage node.
 With the cache warmed for both, the command's get went from 0.8 to 1.4 times curl, and the TypeScript client's from 1.2 to 2.5 times `fetch`. Its put, now after a warm-up too, is 1.7 times.
 
-**Still missed:** those two. The client's extra time is 110 to 230 ms per 64 MiB, which is probably the scalar BLAKE3 of `hash-wasm` (not profiled). A hash with WebAssembly's vector instructions
-would be next. `certkv list` of 1,000 keys is at 1.53 times curl, and the import of an export whose emoji were rewritten as `\u` escapes at 1.7.
+[typescript-hashing.md](typescript-hashing.md) continues with those two. **Still missed:** `certkv list` of 1,000 keys is at 1.53 times curl, and the import of an export whose emoji were rewritten as `\u` escapes at 1.7.
 
 ## The floor of `certkv list`
 

@@ -18,7 +18,9 @@ last such measurement. The flag remains: it refuses a put before its upload, and
 
 - A Workers KV bulk put is admitted as a whole. Otherwise a quota would stop it midway, with 504 in place of 403.
 - A group that does not answer within 500 ms counts as empty. Refusing would spread one group's outage to all of the tenant's keys.
-- While a range moves, both groups count it, so a tenant near its quota can be refused for those seconds. That was already so, and exact usage needs counters per range.
+- While a range moves, both groups count it, so a tenant near its quota can be refused for those seconds. That was already so, and **is not fixed**. Only the two tenants at the ends of the range are affected,
+  because a group is asked only for the tenants that are routed to it. Subtracting a scan of the range on each request was rejected: a tenant could then start scans of 500,000 keys at will.
+  The next step is a running sum of the changes inside the range, kept in the published state, and one scan per move and leader to find its starting value. That needs no new format.
 
 ## Result
 
