@@ -374,3 +374,108 @@ Useful throughput above 100% includes the backlog of the warm-up, and the variat
 
 No request failed in the fault runs. One group's p99 at 50,000 puts/s was 75 to 86 ms in series 7, but the same pacing gave 43 to 46 ms
 [on a machine like this one](index-commit-pacing.md#a-full-entry-does-not-wait), so only the step from there to 32 ms is the change's.
+
+## Series 10: `e017f0f` and `9eb4e52`
+
+Three alternating rounds; the cluster not under test idled on other cores. The vCPUs waited 4 and 6 s for the host. The offered rates differ from the scenarios' defaults.
+Cells are operations per CPU-second and get p99 in ms, or the achieved rate at saturation; F fails a limit.
+
+| | offered | round 1 | round 2 | round 3 |
+|---|--:|---|---|---|
+| baseline `mixed` | 10,000 | 1611, 9.7 | 1638, 6.4 | 1684, 5.7 |
+| | 20,000 | F 2967, 32.6 | F 3041, 22.1 | F 3040, 24.1 |
+| | 60,000 | F 31393/s, 4692 | F 36516/s, 5506 | F 38057/s, 5680 |
+| current `mixed` | 40,000 | 6555, 9.6 | 7223, 5.8 | F 7125, 21.9 |
+| | 50,000 | F 6988, 59.9 | 7860, 7.0 | 8342, 5.0 |
+| | 60,000 | F 8320, 36.9 | F 8539, 33.8 | 8967, 9.2 |
+| | 100,000 | F 65882/s, 8697 | F 73318/s, 9644 | F 84205/s, 10986 |
+| baseline `small` | 30,000 | F 4680, 11.7 | F 4700, 37.6 | F 4753, 11.0 |
+| | 45,000 | F 6430, 248 | F 6700, 19.2 | F 6603, 25.1 |
+| | 100,000 | F 63325/s, 9306 | F 63495/s, 9613 | F 64434/s, 9653 |
+| current `small` | 60,000 | 11730, 5.2 | 11954, 5.2 | 12021, 4.7 |
+| | 75,000 | 13254, 7.6 | 14203, 7.9 | 14965, 4.7 |
+| | 90,000 | F 14514, 10.2 | 14722, 6.8 | 15338, 6.2 |
+| | 200,000 | F 153742/s, 20720 | F 148684/s, 20312 | F 146408/s, 19659 |
+| a tenth of the keys | 60,000 | F 15831, 10.4 | 16093, 4.3 | F 16683, 10.2 |
+
+## Series 11: uniform gets over 5 GiB, `9eb4e52`
+
+The first runs at the full size, and with the peers' generator at 1 KiB. The host was quiet. The warm-up was 15 s, and 25 s at 1 KiB, in place of the script's 40 s.
+
+| row | certkv | peer |
+|---|---|---|
+| 1 KiB | 7634; 8347 at `ae4dfee` on a second machine, under the profiler | |
+| 64 KiB | 3847, 4007, 3928 | etcd refused its preload with "too many requests", 3326, 4512 |
+| 4 MiB | 128.1, 124.6, 121.4 | SeaweedFS 126.9, 126.9, 126.7 |
+
+The 4.5x that series 7 gave for 1 KiB does not hold. That run had an eighth of the keys, so the control nodes took 4 µs per get, and 120,000 gets/s in an open loop, so its batches were larger.
+Here 256 clients reach 50,000/s. In a profile of 2 s the gateway has 52% of the CPU time, the control nodes 32% and the storage nodes 16%. Of the control nodes' share,
+59% is `loadHeads`, which reads from Pebble what the head cache lacks, and 27% is the Go scheduler. The disk did about 10 reads a second.
+Nothing was tried at this size. What was tried at the smaller one is in [index-head-cache.md](index-head-cache.md), [index-cpu.md](index-cpu.md) and [large-values.md](large-values.md#second-series).
+
+## Series 12: other floods, `large` and `writes`, `ae4dfee`
+
+Three rounds on a quiet host. Cells are the factors for the others' small gets, small puts and large gets. Alone, their get p99 was 1.6, 1.7 and 2.3 ms.
+
+| flood | round 1 | round 2 | round 3 |
+|---|---|---|---|
+| uncached 25 MiB gets | 4.6, 1.5, 3.0 | 1.8, 1.2, 1.8 | 2.0, 1.3, 1.9 |
+| 1 KiB gets | 5.2, 1.1, 2.8 | 1.4, 1.0, 1.3 | 1.4, 1.0, 1.1 |
+| 1 KiB puts | 37.8, 4.4, 18.2 (lag 42 ms, median second 4.4 ms) | 1.3, 1.3, 1.2 | 22.9, 2.7, 14.3 (lag 34 ms, median second 3.6 ms) |
+| 1 MiB gets | 1.3, 1.0, 1.2 | 1.1, 1.0, 1.1 | 1.5, 1.1, 1.4 |
+| 256 KiB puts | 1.2, 1.1, 1.4 | 1.2, 1.1, 1.8 | 0.9, 1.0, 1.1 |
+| lists | 1.8, 1.1, 1.7 | 2.1, 1.1, 2.1 | 0.9, 1.1, 1.1 |
+
+| get p99 in ms | round 1 | round 2 | round 3 |
+|---|---|---|---|
+| `large` at 4,000, 8,000, 12,000, 16,000 and 24,000/s | 4.0, 3.1, 4.0, 5.3, 7.9 | 3.2, 3.3, 4.0, F 154 (lag 73), 8.3 | 3.1, 3.9, 3.9, 9.5, F 10.6 |
+| `writes` at 8,000, 12,000, 16,000, 24,000 and 40,000/s | 2.3, 4.4, 6.1, 6.7, F 17 | 3.2, 3.4, 8.1, 6.1, F 45 | 3.2, 3.5, F 34, 5.3, F 43 |
+
+The same scenarios were worse on the second machine, where the others alone had a get p99 of 2.7 to 6.4 ms. The figures of CPU by operation are from this run.
+
+```
+no-flood get_p99=2.7 (1.0x) put_p99=21.0 (1.0x) large_get_p99=3.8 (1.0x) large_put_p99=21.1 (1.0x) median_second=2.7 lag=0.5
+25m-uncached-get get_p99=10.7 (4.0x) put_p99=28.2 (1.3x) large_get_p99=10.4 (2.7x) large_put_p99=25.2 (1.2x) median_second=8.6 lag=1.1 flood=13/s
+1k-get get_p99=11.8 (4.4x) put_p99=27.3 (1.3x) large_get_p99=11.8 (3.1x) large_put_p99=32.1 (1.5x) median_second=10.8 lag=1.6 flood=59994/s
+1k-put get_p99=5.7 (2.1x) put_p99=32.6 (1.6x) large_get_p99=6.8 (1.8x) large_put_p99=31.1 (1.5x) median_second=5.3 lag=1.5 flood=4616/s
+1m-get get_p99=3.6 (1.3x) put_p99=22.1 (1.1x) large_get_p99=4.0 (1.0x) large_put_p99=22.8 (1.1x) median_second=2.9 lag=0.8 flood=1875/s
+256k-put get_p99=2.8 (1.1x) put_p99=23.8 (1.1x) large_get_p99=4.9 (1.3x) large_put_p99=23.9 (1.1x) median_second=2.7 lag=0.6 flood=234/s
+list get_p99=2.8 (1.0x) put_p99=21.9 (1.0x) large_get_p99=4.4 (1.2x) large_put_p99=22.8 (1.1x) median_second=2.9 lag=0.6 flood=240/s
+no-flood get_p99=6.4 (1.0x) put_p99=21.1 (1.0x) large_get_p99=6.1 (1.0x) large_put_p99=22.4 (1.0x) median_second=5.4 lag=0.4
+25m-uncached-get get_p99=10.1 (1.6x) put_p99=26.5 (1.3x) large_get_p99=11.0 (1.8x) large_put_p99=26.0 (1.2x) median_second=9.8 lag=0.5 flood=13/s
+1k-get get_p99=11.8 (1.8x) put_p99=26.2 (1.2x) large_get_p99=13.1 (2.1x) large_put_p99=30.8 (1.4x) median_second=11.9 lag=0.8 flood=60028/s
+1k-put get_p99=3.1 (0.5x) put_p99=28.5 (1.4x) large_get_p99=4.6 (0.8x) large_put_p99=27.1 (1.2x) median_second=3.3 lag=0.5 flood=4634/s
+1m-get get_p99=2.4 (0.4x) put_p99=20.9 (1.0x) large_get_p99=3.8 (0.6x) large_put_p99=24.1 (1.1x) median_second=2.2 lag=0.4 flood=1875/s
+256k-put get_p99=2.3 (0.4x) put_p99=22.8 (1.1x) large_get_p99=4.5 (0.7x) large_put_p99=23.2 (1.0x) median_second=2.3 lag=0.4 flood=234/s
+list get_p99=1.8 (0.3x) put_p99=21.0 (1.0x) large_get_p99=4.0 (0.7x) large_put_p99=23.4 (1.0x) median_second=1.8 lag=0.4 flood=240/s
+no-flood get_p99=5.2 (1.0x) put_p99=21.1 (1.0x) large_get_p99=6.4 (1.0x) large_put_p99=23.9 (1.0x) median_second=6.0 lag=0.4
+25m-uncached-get get_p99=9.2 (1.8x) put_p99=26.0 (1.2x) large_get_p99=9.7 (1.5x) large_put_p99=28.3 (1.2x) median_second=8.8 lag=0.5 flood=13/s
+1k-get get_p99=10.9 (2.1x) put_p99=23.9 (1.1x) large_get_p99=12.9 (2.0x) large_put_p99=24.6 (1.0x) median_second=10.9 lag=0.5 flood=60009/s
+1k-put get_p99=7.3 (1.4x) put_p99=29.1 (1.4x) large_get_p99=8.8 (1.4x) large_put_p99=27.0 (1.1x) median_second=7.1 lag=0.5 flood=4616/s
+1m-get get_p99=4.5 (0.9x) put_p99=23.3 (1.1x) large_get_p99=6.0 (0.9x) large_put_p99=25.0 (1.0x) median_second=4.2 lag=0.8 flood=1875/s
+256k-put get_p99=2.7 (0.5x) put_p99=23.9 (1.1x) large_get_p99=4.5 (0.7x) large_put_p99=23.6 (1.0x) median_second=2.5 lag=0.6 flood=235/s
+list get_p99=2.2 (0.4x) put_p99=21.0 (1.0x) large_get_p99=3.9 (0.6x) large_put_p99=22.4 (0.9x) median_second=2.2 lag=0.5 flood=240/s
+put 121us 36742/s
+get 30us 69987/s
+head 29us 72593/s
+range 34us 73961/s
+list-100 292us 12319/s
+list-1000 1340us 2640/s
+put-if-match 167us 29675/s
+put-if-absent 154us 29978/s
+put-duplicate 178us 29625/s
+put-ttl 256us 27864/s
+delete 102us 48332/s
+large 4000 fail(get_absent) 4015/s 1052/cpu-s p99=8.8/24.6/5.8 lag=0.3 cpu=493/288/169 rss=1.4/0.5/2.0 hit=99% absent=3.7%
+large 8000 fail(5) 8037/s 1791/cpu-s p99=29.8/54.5/30.0 lag=0.7 cpu=286/158/114 rss=1.7/0.6/2.1 hit=98% absent=4.1%
+large 12000 PASS 12042/s 2296/cpu-s p99=5.2/25.0/9.8 lag=0.4 cpu=218/110/107 rss=1.9/0.6/2.2 hit=98% absent=4.6%
+large 16000 fail(2) 16093/s 3388/cpu-s p99=21.6/48.9/31.0 lag=0.5 cpu=151/55/89 rss=1.9/0.6/2.3 hit=97% absent=5.6%
+large 24000 fail(4) 24001/s 4583/cpu-s p99=16.0/57.3/11.5 lag=0.5 cpu=114/37/67 rss=1.8/0.7/2.4 hit=97% absent=7.0%
+large share_delays=0
+writes 8000 PASS 8710/s 2265/cpu-s p99=8.6/32.5/9.3 lag=0.4 cpu=205/177/60 rss=0.7/1.6/0.4 hit=100% absent=5.1%
+writes 12000 fail(2) 13200/s 2940/cpu-s p99=11.2/37.1/12.2 lag=0.9 cpu=142/150/49 rss=0.7/1.8/0.4 hit=100% absent=6.4%
+writes 16000 fail(3) 17550/s 4426/cpu-s p99=46.6/76.8/37.1 lag=10.2 cpu=82/104/40 rss=0.7/2.1/0.4 hit=100% absent=7.9%
+writes 24000 fail(2) 26435/s 6158/cpu-s p99=15.7/45.1/12.6 lag=0.8 cpu=64/70/29 rss=0.8/2.3/0.4 hit=100% absent=9.6%
+writes 40000 fail(5) 44008/s 7381/cpu-s p99=266.2/325.6/261.1 lag=246.8 cpu=53/59/23 rss=1.0/2.9/0.4 hit=100% absent=12.0%
+writes share_delays=0
+```
