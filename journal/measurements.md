@@ -479,3 +479,18 @@ writes 24000 fail(2) 26435/s 6158/cpu-s p99=15.7/45.1/12.6 lag=0.8 cpu=64/70/29 
 writes 40000 fail(5) 44008/s 7381/cpu-s p99=266.2/325.6/261.1 lag=246.8 cpu=53/59/23 rss=1.0/2.9/0.4 hit=100% absent=12.0%
 writes share_delays=0
 ```
+
+## Series 13: three floods again, `ae4dfee`
+
+These were added to find the stalls of series 12, with a process on three cores that reports any sleep of 2 ms that lasts over 20 ms. The host was busy. Cells are the factor for the others' small gets.
+
+| seconds that the vCPUs waited | 224 | 73 | 35 | 1 | 10 | 35 | 44 | 24 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| the others alone, get p99 in ms | 67 | 5.2 | 2.8 | 2.5 | 1.6 | 4.1 | 4.6 | 3.3 |
+| 1 KiB puts | 0.3 | 1.3 | 1.7 | 1.2 | 5.6 | 1.3 | 1.0 | 1.2 |
+| 1 KiB gets | 1.5 | 7.2 | 4.4 | 1.1 | 6.5 | 3.2 | 2.1 | 2.7 |
+| uncached 25 MiB gets | 0.6 | | 2.6 | | 3.3 | | 1.7 | |
+
+The stall beside 1 KiB puts did not recur, so its cause stays unknown. In the first run the probe saw 17 pauses of 21 to 55 ms, on idle cores too, so the host can cause one of that size.
+The flood of 1 KiB gets met the target in the one quiet run, and missed it in 6 of the other 7. It is the flood with the highest rate, and the delay [comes long before saturation](tenant-isolation.md#choosing-the-share).
+A smaller share would protect them better, and cap every busy tenant lower.
