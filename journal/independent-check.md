@@ -1,7 +1,7 @@
 # Independent check on separate machines
 
 The checker wrote none of the product, and none of the tests before this check. [fault-testing.md](fault-testing.md) has its review of changed tests.
-The check was repeated [on `b2a5e5d`](#repetition-on-b2a5e5d) and [on `9eb4e52`](#repetition-on-9eb4e52), with more promises each time.
+The check was repeated [on `b2a5e5d`](#repetition-on-b2a5e5d), [on `9eb4e52`](#repetition-on-9eb4e52) and [on `ae4dfee`](#repetition-on-ae4dfee), with more promises each time.
 
 ## Promises and their checks
 
@@ -224,3 +224,64 @@ Not covered: rate limits, the fair share, `/readyz`, `--shutdown-delay`, node re
 
 No existing fault test, checker, planted defect or simulation file changed between `34db638` and `9eb4e52`. `test/fault/missing_test.go` and `test/conformance/quota_test.go` are new,
 `outage_test.go` and `test/api/workerskv_test.go` only gained assertions, and the other changes in `test/api` are benchmarks. So all are at least as strict as before.
+
+## Repetition on `ae4dfee`
+
+A fourth checker, which wrote none of the product, repeated the soak for 32 minutes on the fix of the shared fetch. **No data was lost or wrong, and no gateway took over 10 s for a read.
+But 17 replies reached their client after more than the checkers' 12 s, so 3 of 11 short runs failed.** The evidence points to packet loss that the new check caused.
+
+### Method
+
+- 23 machines, with the same cluster settings, load, scripts and rotation of credentials. 2,031 ranges moved.
+- About 150 faults: a scripted opening and 4 random schedules (seeds 11301 to 11304), of the same kinds as before. Among them were 20 power losses, 12 wipes and 6 rollbacks of a domain, all disks full 3 times,
+  1,681 bit flips, and 15 periods of 18 to 25 s in which no gateway reached any storage node. One domain's clock was an hour wrong from minute 3 on.
+- **Added** `check-shared-fetch.py`, which starts a get of one uncached value every 50 ms. On one machine with paused storage nodes it reports 300 violations for `9eb4e52`, and no reply after 10 s for `ae4dfee`.
+- **Added** runs of up to 24 random surrogate pairs to the values of `check-bulk.py`. No existing check was loosened.
+- Each gateway's `request_seconds` was sampled every second, and each machine's memory and TCP counters every 2 s.
+
+### Results
+
+| run | seeds | size | result |
+|---|---|--:|---|
+| 32 minutes, native and Workers KV | 11200, 11201 | 803,319 and 762,259 attempts | every promise held; these runs have no bound on reply time |
+| Eleven short runs, alternating APIs | 11210 to 11220 | 431,610 attempts | 11 promises held; **`replies-conform` failed** in 11212, 11214 and 11217, for one put each of 12.3 to 14.4 s |
+| Shared fetches of 2 MiB | 11234 | 42,961 answered | no wrong value; **13 replies after 12.1 to 15.3 s** |
+| Persistent connections | 11233 | 236,338 replies | none lost across 15 graceful restarts; **one put took 12.7 s** |
+| `request_seconds` of the 8 gateways that were never paused | | 10.5 million reads, 1.3 million writes, 177,000 lists | above 10 s: no read, no list, **3 writes** |
+| Revocations | | 1,920 | none of 69,125 probes from 5 s on was accepted; the last accepted one was sent after 3.5 s |
+| Bulk puts and gets | 11230 | 10,505 and 31,846 answered | no wrong value |
+| Absolute expiry | 11231 | 3,056 puts, 102,259 reads | passed |
+| Quotas | 11232 | 456 tenants, 13,680 refusals | passed; every tenant stayed below 105% |
+| `certkv bench` | 11240 | 9.7 million requests | no wrong answer; 486 timeouts and 270 connection errors |
+
+**Every late reply followed the end of a storage outage by at most 14 s.** The new check then had about 1,000 gets of 2 MiB waiting, and their simultaneous replies congested the checker's machine.
+
+- A plain TCP echo of 800 bytes between the same machines, added at minute 18, took 3.3 to 7.3 s at those moments. With a gateway's timeout of 9 s, that covers the delays.
+  The put of 12.56 s ended in the same second as echoes of 3.6 s from its gateway's machine.
+- The gateways' sockets then held replies through up to 4 retransmission timeouts, and the histograms show that those gateways had answered within 10 s.
+- The 3 writes in the histograms were in one such burst. The histogram includes the upload, which the promise excludes, and the one write that a history recorded had 625 KiB.
+  That its upload was slow is inferred: this burst, like the next two with late replies, preceded the echo.
+- Afterwards the check was changed to values of 8 KiB, put through another gateway. With it, 5 such outages in 140 s (seeds 11310, 11333, 11334, without `certkv bench`) passed all three checks, and delayed no echo by 1 s.
+  2 of its 8,453 gets took 10 to 12 s at the client, and none over 10 s in the histograms; those two are unexplained. **The 32 minutes were not repeated with it.**
+
+The errors of `certkv bench` were in the two measurements in which its machine dropped the most packets, 85,000 and 150,000. In the second, up to 1,773 of its sockets were in their third or a later retransmission.
+It prints one example per cause, and none was a reset. No machine was lost: during 4 rollbacks of 1.6 GiB, as at all other times, storage machines had at least 6.4 GiB available. So neither observation of the last run is explained.
+
+No node crashed, and every logged error was about a full disk. The longest time without service for a tenant was 26 s, the length of the longest storage outage. Each of the 95,295 values left by the long runs had copies in 3 domains.
+`missing` was above 0 in 12 of 887 samples. In 4 of them only 2 domains were not up, and it counted 2 to 11 bodies, presumably ones whose third copy was still due.
+
+### Resources
+
+The largest sample of any process: resident MiB / file descriptors / MiB on disk.
+
+| role | minutes 0 to 11 | 11 to 22 | 22 to the end |
+|---|---|---|---|
+| control | 693 / 151 / 83 | 1,297 / 147 / 122 | 1,078 / 164 / 133 |
+| storage | 489 / 86 / 879 | 487 / 109 / 2,887 | 451 / 102 / 2,332 |
+| gateway | 830 / 4,851 / 0 | 970 / 3,782 / 0 | 885 / 5,940 / 0 |
+
+- Three gateways ran for 32 minutes, grew by at most 133 MiB after minute 4, and ended with 58 or 59 descriptors.
+- The control node with the longest uptime, 22 minutes, grew to 955 MiB without levelling off. All stayed within the 1.3 GiB of `cli.md`, but the heap profiles were not analyzed.
+- At the end, 14,790 MiB of copies took 16,717 MiB on disk.
+
+Not covered: the same as in the last run. A histogram loses up to its last second when its gateway is killed.

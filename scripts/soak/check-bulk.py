@@ -12,7 +12,10 @@ KEYS_PER_WRITER = 8
 def make_value(generator):
     """Returns unique text of 256 bytes to 3 MiB, with characters that JSON escapes or that UTF-8 encodes in several bytes."""
     exponent = generator.uniform(19, 20.4) if generator.random() < 0.03 else generator.uniform(7, 19)
-    return generator.randbytes(int(2**exponent)).hex().replace("00", '"\n').replace("11", "\\\u00e9").replace("22", "\U0001f600")
+    text = generator.randbytes(int(2**exponent)).hex().replace("00", '"\n').replace("11", "\\\u00e9").replace("22", "\U0001f600")
+    # json.dumps writes these as a run of surrogate pairs.
+    supplementary_text = "".join(chr(generator.randint(0x10000, 0x10FFFF)) for _ in range(generator.randint(1, 24)))
+    return text.replace("33", supplementary_text + generator.choice(("", "\u4e2d", "\u00e9")))
 
 
 def run_writer(_, generator, deadline, counts):
