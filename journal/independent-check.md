@@ -285,3 +285,8 @@ The largest sample of any process: resident MiB / file descriptors / MiB on disk
 - At the end, 14,790 MiB of copies took 16,717 MiB on disk.
 
 Not covered: the same as in the last run. A histogram loses up to its last second when its gateway is killed.
+
+### Second review
+
+`check-bulk.py` only gained content. With its 8 KiB values, `check-shared-fetch.py` still finds the fault: on one machine, with the storage nodes paused for 22 s, it reports 296 violations
+for `9eb4e52`, and for `ae4dfee` no reply after 10 s among 1,120. It no longer covers the values above 32 KiB, which wait for bandwidth and memory first.
