@@ -7,12 +7,10 @@ The gateways may be restarted gracefully, but not killed, paused or cut off from
 import http.client
 import time
 
-from gateway_client import ENDPOINTS, create_connection, create_tenant, get_namespace_path, report_violation, run_workers
+from gateway_client import ENDPOINTS, MAX_REPLY_SECONDS, create_connection, create_tenant, get_namespace_path, report_violation, run_workers
 
 WORKER_COUNT = 12
 LARGE_VALUE_WORKER_COUNT = 2
-# The limit of 10 s, and 2 s for transfer and scheduling.
-MAX_REPLY_SECONDS = 12
 
 
 def exchange_request(connection, token, method, path, value, counts):

@@ -8,14 +8,12 @@ import concurrent.futures
 import http.client
 import time
 
-from gateway_client import ENDPOINTS, NO_REPLY, create_connection, create_tenant, get_namespace_path, report_violation, run_workers
+from gateway_client import ENDPOINTS, MAX_REPLY_SECONDS, NO_REPLY, create_connection, create_tenant, get_namespace_path, report_violation, run_workers
 
 # Up to GETS_PER_ROUND replies are sent at once when an outage ends. Large values would congest the network, and delay other replies.
 VALUE_BYTES = 8 << 10
 GET_INTERVAL_SECONDS = 0.05
 GETS_PER_ROUND = 280
-# The limit of 10 s, and 2 s for transfer and scheduling.
-MAX_REPLY_SECONDS = 12
 
 
 def measure_request(endpoint, token, method, path, value=None):

@@ -16,6 +16,8 @@ ENDPOINTS = os.environ["CERTKV_ENDPOINTS"].split(",")
 ADMIN_TOKEN = os.environ["CERTKV_ADMIN_TOKEN"]
 TLS_CONTEXT = ssl.create_default_context()
 TIMEOUT_SECONDS = 20
+# The limit of 10 s, and 2 s for transfer and scheduling.
+MAX_REPLY_SECONDS = 12
 NO_REPLY = 0
 RETRYABLE_STATUSES = (NO_REPLY, 503, 504)
 UNKNOWN_OUTCOME_STATUSES = (NO_REPLY, 504)
