@@ -377,7 +377,7 @@ No request failed in the fault runs. One group's p99 at 50,000 puts/s was 75 to 
 
 ## Series 10: `e017f0f` and `9eb4e52`
 
-Three alternating rounds; the cluster not under test idled on other cores. The vCPUs waited 4 and 6 s for the host. The offered rates differ from the scenarios' defaults.
+Three alternating rounds; the cluster not under test idled on other cores. The vCPUs waited 4 and 6 s for the host.
 Cells are operations per CPU-second and get p99 in ms, or the achieved rate at saturation; F fails a limit.
 
 | | offered | round 1 | round 2 | round 3 |

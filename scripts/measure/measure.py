@@ -38,13 +38,13 @@ def compare_clusters(options, workload_name, variants):
 def measure_mixed(options):
     compare_clusters(options, "mixed", [
         ("baseline", options.baseline_binary, 200_000, [10_000, 20_000, 60_000]),
-        ("current", options.binary, 200_000, [30_000, 40_000, 50_000, 100_000])])
+        ("current", options.binary, 200_000, [40_000, 50_000, 60_000, 100_000])])
 
 
 def measure_small(options):
     compare_clusters(options, "small", [
-        ("baseline", options.baseline_binary, 3_000_000, [15_000, 30_000, 100_000]),
-        ("current", options.binary, 3_000_000, [60_000, 90_000, 110_000, 200_000]),
+        ("baseline", options.baseline_binary, 3_000_000, [30_000, 45_000, 100_000]),
+        ("current", options.binary, 3_000_000, [60_000, 75_000, 90_000, 200_000]),
         ("tenth", options.binary, 300_000, [60_000])])
 
 
