@@ -289,4 +289,5 @@ Not covered: the same as in the last run. A histogram loses up to its last secon
 ### Second review
 
 `check-bulk.py` only gained content. With its 8 KiB values, `check-shared-fetch.py` still finds the fault: on one machine, with the storage nodes paused for 22 s, it reports 296 violations
-for `9eb4e52`, and for `ae4dfee` no reply after 10 s among 1,120. It no longer covers the values above 32 KiB, which wait for bandwidth and memory first.
+for `9eb4e52`, and for `ae4dfee` no reply after 10 s among 1,120. But it was weaker than with 2 MiB, because only values above 32 KiB wait for bandwidth and memory first.
+It now uses 40 KiB. In the same test that gives 298 violations for `9eb4e52`, and no reply after 10 s for `ae4dfee`. That size has not run on separate machines.

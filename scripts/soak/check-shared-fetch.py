@@ -10,8 +10,9 @@ import time
 
 from gateway_client import ENDPOINTS, MAX_REPLY_SECONDS, NO_REPLY, create_connection, create_tenant, get_namespace_path, report_violation, run_workers
 
-# Up to GETS_PER_ROUND replies are sent at once when an outage ends. Large values would congest the network, and delay other replies.
-VALUE_BYTES = 8 << 10
+# Above 32 KiB, a get also waits for bandwidth and memory. Much larger values would congest the network and delay
+# other replies, because up to GETS_PER_ROUND are sent at once when an outage ends.
+VALUE_BYTES = 40 << 10
 GET_INTERVAL_SECONDS = 0.05
 GETS_PER_ROUND = 280
 
