@@ -1,7 +1,6 @@
 package index
 
 import (
-	"sync"
 	"time"
 
 	"github.com/corvane/certkv/internal/consensus"
@@ -29,15 +28,14 @@ type committer struct {
 	runtime consensus.Runtime
 	task    consensus.Task
 
-	mutex        sync.Mutex
+	closableQueue[*pendingCommit] // its mutex also guards the fields below
+
 	pacer        pace.Pacer
-	queue        []*pendingCommit
 	pendingBytes int
 	// newWriteCount counts the writes that were queued since the task last ran.
 	newWriteCount int
 	// isScheduled reports that the task will run when the pacer permits.
 	isScheduled bool
-	isStopped   bool
 }
 
 func newCommitter(g *group) *committer {
@@ -53,8 +51,8 @@ func (c *committer) advanceTime(timeMs int64, done func(error)) {
 
 func (c *committer) enqueue(pending *pendingCommit) {
 	c.mutex.Lock()
-	if c.isStopped || c.pendingBytes > maxPendingBytes {
-		err := rpc.Errorf(rpc.CodeUnavailable, "group %d accepts no commit: stopped=%t, pending_bytes=%d", c.group.id, c.isStopped, c.pendingBytes)
+	if c.isClosed || c.pendingBytes > maxPendingBytes {
+		err := rpc.Errorf(rpc.CodeUnavailable, "group %d accepts no commit: stopped=%t, pending_bytes=%d", c.group.id, c.isClosed, c.pendingBytes)
 		c.mutex.Unlock()
 		pending.done(nil, err)
 		return
@@ -117,13 +115,7 @@ func (c *committer) takeReady(mapEpoch uint64) []*pendingCommit {
 }
 
 func (c *committer) stop() {
-	c.mutex.Lock()
-	discarded := c.queue
-	c.queue, c.isStopped = nil, true
-	c.mutex.Unlock()
-	for _, pending := range discarded {
-		c.enqueue(pending) // fails it
-	}
+	c.closeQueue(c.enqueue)
 	c.task.Stop()
 }
 

@@ -1,8 +1,6 @@
 package index
 
 import (
-	"sync"
-
 	"github.com/corvane/certkv/internal/consensus"
 	"github.com/corvane/certkv/internal/rpc"
 )
@@ -27,10 +25,9 @@ type workerPool struct {
 	isThrottled bool
 	workers     []consensus.Task
 
-	mutex       sync.Mutex
-	queue       []job
+	closableQueue[job] // its mutex also guards idleWorkers
+
 	idleWorkers []consensus.Task
-	isClosed    bool
 }
 
 func newWorkerPool(runtime consensus.Runtime, name string, workerCount int, isThrottled bool) *workerPool {
@@ -93,13 +90,7 @@ func (p *workerPool) takeJob(worker consensus.Task) (next job, ok bool) {
 }
 
 func (p *workerPool) close() {
-	p.mutex.Lock()
-	discarded := p.queue
-	p.queue, p.isClosed = nil, true
-	p.mutex.Unlock()
-	for _, queued := range discarded {
-		p.submit(queued) // fails it
-	}
+	p.closeQueue(p.submit)
 	for _, worker := range p.workers {
 		worker.Stop()
 	}
