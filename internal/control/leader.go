@@ -7,7 +7,7 @@ import (
 	"time"
 
 	adminapi "github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/control/broadcast"
+	"github.com/corvane/certkv/internal/broadcast"
 	"github.com/corvane/certkv/internal/control/rangemove"
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/control/scheduler"

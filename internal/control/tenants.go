@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/corvane/certkv/internal/control/broadcast"
+	"github.com/corvane/certkv/internal/broadcast"
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/wire"

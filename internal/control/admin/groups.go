@@ -6,9 +6,9 @@ import (
 	"net/http"
 
 	api "github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/control/keyspan"
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/control/scheduler"
+	"github.com/corvane/certkv/internal/keyspan"
 	"github.com/corvane/certkv/internal/wire"
 )
 

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	api "github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/broadcast"
 	"github.com/corvane/certkv/internal/clustermap"
-	"github.com/corvane/certkv/internal/control/broadcast"
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/wire"
 )

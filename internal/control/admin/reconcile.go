@@ -9,7 +9,7 @@ import (
 
 	api "github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/control/broadcast"
+	"github.com/corvane/certkv/internal/broadcast"
 	"github.com/corvane/certkv/internal/wire"
 )
 

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	api "github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/control/broadcast"
+	"github.com/corvane/certkv/internal/broadcast"
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/wire"
 )

@@ -3,7 +3,7 @@ package index
 import (
 	"bytes"
 
-	"github.com/corvane/certkv/internal/control/keyspan"
+	"github.com/corvane/certkv/internal/keyspan"
 	"github.com/corvane/certkv/internal/wire"
 )
 

@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/corvane/certkv/internal/consensus"
-	"github.com/corvane/certkv/internal/control/keyspan"
+	"github.com/corvane/certkv/internal/keyspan"
 	"github.com/corvane/certkv/internal/wire"
 )
 

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/consensus"
-	"github.com/corvane/certkv/internal/control/keyspan"
+	"github.com/corvane/certkv/internal/keyspan"
 	"github.com/corvane/certkv/internal/wire"
 )
 

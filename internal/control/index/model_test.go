@@ -11,7 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/corvane/certkv/internal/consensus"
-	"github.com/corvane/certkv/internal/control/keyspan"
+	"github.com/corvane/certkv/internal/keyspan"
 	"github.com/corvane/certkv/internal/wire"
 )
 

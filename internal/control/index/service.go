@@ -12,8 +12,8 @@ import (
 
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/consensus"
-	"github.com/corvane/certkv/internal/control/keyspan"
 	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/keyspan"
 	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/receipt"
 	"github.com/corvane/certkv/internal/rpc"

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/corvane/certkv/internal/control/keyspan"
+	"github.com/corvane/certkv/internal/keyspan"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/corvane/certkv/internal/control/keyspan"
+	"github.com/corvane/certkv/internal/keyspan"
 	"github.com/corvane/certkv/internal/wire"
 )
 

@@ -15,7 +15,7 @@ import (
 
 	"github.com/corvane/certkv/internal/control/index"
 	"github.com/corvane/certkv/internal/control/index/indextest"
-	"github.com/corvane/certkv/internal/control/keyspan"
+	"github.com/corvane/certkv/internal/keyspan"
 	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/wire"
 )
