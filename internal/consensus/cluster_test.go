@@ -15,12 +15,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/consensus"
 	"github.com/corvane/certkv/internal/consensus/consensustest"
 )
 
 const (
-	testGroup     = consensus.RootGroup
+	testGroup     = uint32(clustermap.RootGroupID)
 	testDirectory = "/data"
 	testClusterID = "test-cluster"
 	testTimeout   = 30 * time.Second

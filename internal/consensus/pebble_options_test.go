@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/clustermap"
 )
 
 func TestFlushOnAFullDiskIsRetriedAtTheRetryInterval(t *testing.T) {
@@ -27,7 +29,7 @@ func TestFlushOnAFullDiskIsRetriedAtTheRetryInterval(t *testing.T) {
 	host, err := openHost(Options{Directory: "data", ClusterID: "test", NodeID: 1, FS: filesystem, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	defer func() { require.NoError(t, host.Close(t.Context())) }()
-	store, err := host.createStore(RootGroup)
+	store, err := host.createStore(clustermap.RootGroupID)
 	require.NoError(t, err)
 	defer store.Release()
 

@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane/certkv/internal/consensus"
 	"github.com/corvane/certkv/internal/consensus/consensustest"
 )
 
@@ -238,7 +237,7 @@ func TestRandomFaults(t *testing.T) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			s := newFaultSimulation(t, seed)
 			s.run()
-			entryCount += s.histories[consensus.RootGroup].getCount()
+			entryCount += s.histories[testGroup].getCount()
 		})
 	}
 	t.Logf("the first group committed %d entries in total", entryCount)

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/consensus/protocol"
 )
 
@@ -20,7 +21,7 @@ func TestLoadedTablesAreInTheLastLevelAndSurviveAPowerLoss(t *testing.T) {
 	host, err := openHost(options)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, host.Close(t.Context())) }()
-	store, err := host.createStore(RootGroup)
+	store, err := host.createStore(clustermap.RootGroupID)
 	require.NoError(t, err)
 	defer store.Release()
 
@@ -37,7 +38,7 @@ func TestLoadedTablesAreInTheLastLevelAndSurviveAPowerLoss(t *testing.T) {
 	require.EqualValues(t, 2, store.DB.Metrics().Levels[6].TablesCount)
 
 	host.options.FS = filesystem.CrashClone(vfs.CrashCloneCfg{})
-	recovered, err := host.openStore(RootGroup, store.id, false)
+	recovered, err := host.openStore(clustermap.RootGroupID, store.id, false)
 	require.NoError(t, err)
 	defer recovered.Release()
 	for number := range uint32(recordCount) {

@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/clustermap"
 )
 
 // openFailingHost fails operations of kind on a MANIFEST with ENOSPC, and counts failureCount down to 0.
@@ -34,7 +36,7 @@ func openFailingHost(t *testing.T, kind errorfs.OpKind, logHandler slog.Handler)
 func TestManifestWriteWaitsForSpace(t *testing.T) {
 	t.Parallel()
 	host, failureCount := openFailingHost(t, errorfs.OpFileWrite, slog.DiscardHandler)
-	store, err := host.createStore(RootGroup)
+	store, err := host.createStore(clustermap.RootGroupID)
 	require.NoError(t, err)
 	require.NoError(t, store.DB.Set([]byte("key"), []byte("value"), pebble.NoSync))
 	failureCount.Store(2)
@@ -43,7 +45,7 @@ func TestManifestWriteWaitsForSpace(t *testing.T) {
 	require.Zero(t, failureCount.Load())
 	store.Release()
 
-	store, err = host.openStore(RootGroup, store.id, false)
+	store, err = host.openStore(clustermap.RootGroupID, store.id, false)
 	require.NoError(t, err)
 	defer store.Release()
 	value, closer, err := store.DB.Get([]byte("key"))
@@ -56,7 +58,7 @@ func TestStoreCreationOnAFullDiskFailsAndLeavesNoFiles(t *testing.T) {
 	t.Parallel()
 	host, failureCount := openFailingHost(t, errorfs.OpFileWrite, slog.DiscardHandler)
 	failureCount.Store(1)
-	_, err := host.createStore(RootGroup)
+	_, err := host.createStore(clustermap.RootGroupID)
 	require.ErrorIs(t, err, syscall.ENOSPC)
 	names, err := host.options.FS.List(host.directory.join(stateDirectoryName))
 	require.NoError(t, err)
@@ -68,7 +70,7 @@ func TestFailedManifestSyncExitsWithoutPanic(t *testing.T) {
 	const childVariable = "CERTKV_TEST_MANIFEST_SYNC"
 	if os.Getenv(childVariable) != "" {
 		host, failureCount := openFailingHost(t, errorfs.OpFileSync, slog.NewTextHandler(os.Stderr, nil))
-		store, err := host.createStore(RootGroup)
+		store, err := host.createStore(clustermap.RootGroupID)
 		require.NoError(t, err)
 		require.NoError(t, store.DB.Set([]byte("key"), []byte("value"), pebble.NoSync))
 		failureCount.Store(1)

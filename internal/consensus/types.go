@@ -8,9 +8,6 @@ import (
 	"github.com/corvane/certkv/internal/consensus/protocol"
 )
 
-// RootGroup is the id of the group that owns the cluster map.
-const RootGroup uint32 = 1
-
 // ReservedKeyPrefix starts the keys that the host keeps in a replica's database. A state machine
 // must neither write nor delete such keys.
 const ReservedKeyPrefix byte = 0x00

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/consensus"
 	"github.com/corvane/certkv/internal/consensus/rpctransport"
 	"github.com/corvane/certkv/internal/credentials"
@@ -75,7 +76,7 @@ func startGroup(t testing.TB, voterCount, emptyCount int) (members []member) {
 			Transport: rpctransport.New(client, func(nodeID uint32) (string, bool) { return addresses[nodeID], true }),
 		}
 		if i < voterCount-emptyCount {
-			require.NoError(t, consensus.Initialize(options, map[uint32]consensus.Genesis{consensus.RootGroup: genesis}))
+			require.NoError(t, consensus.Initialize(options, map[uint32]consensus.Genesis{clustermap.RootGroupID: genesis}))
 		}
 		host, err := consensus.Open(options)
 		require.NoError(t, err)
@@ -84,7 +85,7 @@ func startGroup(t testing.TB, voterCount, emptyCount int) (members []member) {
 		servers[i].Serve()
 		machine := &entryMachine{}
 		replica, err := host.StartReplica(consensus.ReplicaOptions{
-			GroupID: consensus.RootGroup, ReplicaID: genesis.Voters[i], Machine: machine, Peers: []uint32{nodes[0].Identity.NodeID},
+			GroupID: clustermap.RootGroupID, ReplicaID: genesis.Voters[i], Machine: machine, Peers: []uint32{nodes[0].Identity.NodeID},
 		})
 		require.NoError(t, err)
 		members = append(members, member{replica, machine})
