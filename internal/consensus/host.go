@@ -42,16 +42,16 @@ type Host struct {
 	lifecycleMutex sync.Mutex // serializes StartReplica, RemoveReplica and Close; precedes all other locks
 	isClosed       bool
 
-	mutex        sync.Mutex
-	dormant      map[uint32]*logRecord // the groups in the log that have no running replica
-	superseded   []*Store              // stores whose replacement is not durable yet
-	nextTick     time.Time
-	queued       logBatch
-	logSequence  uint64
-	isTruncating bool
-	outbox       outbox
-	touched      []*Replica // replicas whose protocol state may have changed since mutex was locked
-	callbacks    []func()
+	mutex         sync.Mutex
+	dormant       map[uint32]*logRecord // the groups in the log that have no running replica
+	superseded    []*Store              // stores whose replacement is not durable yet
+	nextTick      time.Time
+	queued        logBatch
+	logSequence   uint64
+	isTruncating  bool
+	outbox        outbox
+	dirtyReplicas []*Replica // replicas whose protocol state may have changed since mutex was locked
+	callbacks     []func()
 }
 
 // Open locks the directory, creating it if necessary, and recovers the log. It starts no replica.
@@ -194,11 +194,11 @@ func (h *Host) scheduleTick() {
 
 // unlock releases the effects that were collected under mutex, and mutex itself.
 func (h *Host) unlock() {
-	for _, r := range h.touched {
-		r.settle()
+	for _, r := range h.dirtyReplicas {
+		r.processChanges()
 	}
-	clear(h.touched)
-	h.touched = h.touched[:0]
+	clear(h.dirtyReplicas)
+	h.dirtyReplicas = h.dirtyReplicas[:0]
 	h.flushOutbox()
 	callbacks := h.callbacks
 	h.callbacks = nil
@@ -271,7 +271,7 @@ func (h *Host) handOverLeadership(ctx context.Context) {
 		h.mutex.Lock()
 		for _, r := range h.listRunning() {
 			r.node.BeginShutdown()
-			if r.touch().HandOverLeadership() {
+			if r.markDirty().HandOverLeadership() {
 				leaders = append(leaders, r)
 			}
 		}

@@ -26,7 +26,7 @@ type Replica struct {
 	node           *protocol.Node
 	store          *Store // the store that the newest log record names; holds one reference
 	nodeGeneration int    // counts the replacements of node
-	isTouched      bool
+	isDirty        bool
 	isStopped      bool
 	applyQueue     applyQueue
 	readPacer      pace.Pacer
@@ -53,7 +53,7 @@ func (r *Replica) Status() *Status { return r.status.Load() }
 // lock locks the host and returns the protocol state. The caller ends with Host.unlock.
 func (r *Replica) lock() *protocol.Node {
 	r.host.mutex.Lock()
-	return r.touch()
+	return r.markDirty()
 }
 
 // Propose appends data, which must not be empty, to the log. done receives the result of

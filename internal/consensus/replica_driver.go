@@ -50,14 +50,14 @@ func (r *Replica) startNode(recovered protocol.Recovered) {
 		panic(err) // The library fails only on an invalid configuration, which is constant.
 	}
 	r.node = node
-	r.touch()
+	r.markDirty()
 }
 
-// touch returns the protocol state and has Host.unlock settle it. The caller holds Host.mutex.
-func (r *Replica) touch() *protocol.Node {
-	if !r.isTouched {
-		r.isTouched = true
-		r.host.touched = append(r.host.touched, r)
+// markDirty returns the protocol state and has Host.unlock call processChanges. The caller holds Host.mutex.
+func (r *Replica) markDirty() *protocol.Node {
+	if !r.isDirty {
+		r.isDirty = true
+		r.host.dirtyReplicas = append(r.host.dirtyReplicas, r)
 	}
 	return r.node
 }
@@ -69,12 +69,12 @@ func (r *Replica) receive(e *protocol.Envelope) {
 	case e.ChunkReply != nil:
 		r.receiveChunkReply(e.ChunkReply)
 	default:
-		r.touch().Receive(e)
+		r.markDirty().Receive(e)
 	}
 }
 
 func (r *Replica) tick() {
-	r.touch().Tick()
+	r.markDirty().Tick()
 	r.tickSnapshots()
 	if len(r.applyQueue.items) > 0 || r.machineStore.isDamaged.Load() {
 		r.applyTask.Schedule(r.getApplyDelay())
@@ -92,9 +92,9 @@ func (r *Replica) getApplyDelay() time.Duration {
 	return r.host.options.TickInterval * time.Duration(fraction>>24) / 256
 }
 
-// settle starts the work that the protocol's new state calls for, and publishes that state.
-func (r *Replica) settle() {
-	r.isTouched = false
+// processChanges starts the work that the protocol's new state calls for, and publishes that state.
+func (r *Replica) processChanges() {
+	r.isDirty = false
 	r.paceReads()
 	r.armHedge()
 	if queue := &r.applyQueue; len(queue.items) > 0 && (queue.isUrgent || r.node.NeedsPromptApply()) {
@@ -217,7 +217,7 @@ func (o *replicaOutput) Persist(write protocol.Write) {
 	generation := r.nodeGeneration
 	complete := func() {
 		if r.nodeGeneration == generation {
-			r.touch().CompleteWrite()
+			r.markDirty().CompleteWrite()
 		}
 	}
 	if !write.IsSnapshot {

@@ -13,10 +13,10 @@ const (
 	minDrainedPerCheck = 32
 )
 
-// WaitForRoom precedes a poll of the connections, whose previous one found pollCount requests. On a saturated
+// WaitForCapacity precedes a poll of the connections, whose previous one found pollCount requests. On a saturated
 // gateway it waits until the next ones can be admitted: refusing a get there costs nearly as much CPU time as
 // serving it, and answers no sooner. See journal/tenant-isolation.md.
-func (g *Gateway) WaitForRoom(pollCount int) {
+func (g *Gateway) WaitForCapacity(pollCount int) {
 	if pollCount >= minBackloggedPollCount {
 		g.admission.waitWhileDraining(time.Sleep)
 	}

@@ -27,7 +27,7 @@ func (p *process) registerMetrics() {
 		{"bodies", "Stored copies.", func() int64 { return p.stats.Load().BodyCount }},
 		{"body_bytes", "Size of the stored copies.", func() int64 { return p.stats.Load().BodyBytes }},
 		{"disk_bytes", "Size of the node's files.", func() int64 { return p.stats.Load().DiskBytes }},
-		{"free_bytes", "Room for new bodies.", func() int64 { return p.stats.Load().FreeBytes }},
+		{"free_bytes", "Free space for new bodies.", func() int64 { return p.stats.Load().FreeBytes }},
 		{"reclaimable_bytes", "Space that compaction is due to free.", func() int64 { return p.stats.Load().ReclaimableBytes }},
 		{"group_commits_total", "Group commits, each with one fsync.", func() int64 { return p.stats.Load().CommitCount }},
 		{"corrupt_copies_total", "Stored copies that were dropped as corrupt.", func() int64 { return p.stats.Load().CorruptCount }},

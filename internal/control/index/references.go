@@ -128,7 +128,7 @@ func serveScan[R any](s *Service, groupID uint32, reply func(*R, error), read fu
 		return
 	}
 	// A refusal before the barrier costs the group's leader nothing.
-	if err := s.scanWorkers.checkRoom(); err != nil {
+	if err := s.scanWorkers.checkCapacity(); err != nil {
 		reply(nil, err)
 		return
 	}

@@ -39,14 +39,14 @@ func newWorkerPool(runtime consensus.Runtime, name string, workerCount int, isTh
 	return pool
 }
 
-// checkRoom returns the error with which a job would fail if it were submitted now.
-func (p *workerPool) checkRoom() error {
+// checkCapacity returns the error with which a job would fail if it were submitted now.
+func (p *workerPool) checkCapacity() error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.checkRoomLocked()
+	return p.checkCapacityLocked()
 }
 
-func (p *workerPool) checkRoomLocked() error {
+func (p *workerPool) checkCapacityLocked() error {
 	switch length := len(p.queue); {
 	case p.isClosed || length >= maxQueuedJobs:
 		return rpc.Errorf(rpc.CodeUnavailable, "%s queue accepts no request: closed=%t, length=%d", p.name, p.isClosed, length)
@@ -58,7 +58,7 @@ func (p *workerPool) checkRoomLocked() error {
 
 func (p *workerPool) submit(submitted job) {
 	p.mutex.Lock()
-	if err := p.checkRoomLocked(); err != nil {
+	if err := p.checkCapacityLocked(); err != nil {
 		p.mutex.Unlock()
 		submitted.fail(err)
 		return

@@ -9,7 +9,7 @@ import (
 	"github.com/corvane/certkv/internal/rpc"
 )
 
-func TestThrottledPoolRefusesJobsAsBusyUntilItsQueueHasRoom(t *testing.T) {
+func TestThrottledPoolRefusesJobsAsBusyUntilItsQueueHasCapacity(t *testing.T) {
 	pool := newWorkerPool(consensus.SystemRuntime{}, "scan", 1, true)
 	defer pool.close()
 	started, released := make(chan struct{}), make(chan struct{})
@@ -20,12 +20,12 @@ func TestThrottledPoolRefusesJobsAsBusyUntilItsQueueHasRoom(t *testing.T) {
 	for range cap(outcomes) {
 		pool.submit(job{run: func() { outcomes <- nil }, fail: func(err error) { outcomes <- err }})
 	}
-	refusal := pool.checkRoom()
+	refusal := pool.checkCapacity()
 	close(released)
 	require.Equal(t, rpc.CodeBusy, rpc.Classify(refusal).Code)
 	require.Equal(t, refusal, <-outcomes)
 	for range maxQueuedJobsPerThrottledWorker {
 		require.NoError(t, <-outcomes)
 	}
-	require.NoError(t, pool.checkRoom())
+	require.NoError(t, pool.checkCapacity())
 }

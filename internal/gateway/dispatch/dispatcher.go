@@ -114,7 +114,7 @@ func (d *Dispatcher) pollConnections() {
 	var ready []*socket.PolledConn
 	for {
 		time.Sleep(pacer.AlignedDelay(time.Now()))
-		d.gateway.WaitForRoom(len(ready))
+		d.gateway.WaitForCapacity(len(ready))
 		var err error
 		if ready, err = d.poller.Poll(ready[:0], true); err != nil {
 			break

@@ -51,7 +51,7 @@ func TestHandlerRefusesARequestThatWouldWaitTooLong(t *testing.T) {
 	require.ErrorContains(t, err, "over its share")
 }
 
-func TestGetsBeyondTheLimitAreRefusedUntilThereIsRoom(t *testing.T) {
+func TestGetsBeyondTheLimitAreRefusedUntilThereIsCapacity(t *testing.T) {
 	s := newTestServer(t)
 	s.start()
 	var held []*gateway.Prefetch

@@ -27,8 +27,8 @@ func (s *Store) getFilesystemSpace() (freeBytes, totalBytes int64) {
 	return int64(usage.AvailBytes) - 2*s.options.SegmentBytes, int64(usage.TotalBytes)
 }
 
-// getRoomBelowCapacity returns the room for new bodies under Options.CapacityBytes.
-func (s *Store) getRoomBelowCapacity() int64 {
+// getRemainingCapacity returns the free bytes for new bodies under Options.CapacityBytes.
+func (s *Store) getRemainingCapacity() int64 {
 	if s.options.CapacityBytes == 0 {
 		return math.MaxInt64
 	}
@@ -45,7 +45,7 @@ func (s *Store) reserveSpace(byteCount int64) error {
 	budget := &s.space
 	budget.mutex.Lock()
 	defer budget.mutex.Unlock()
-	freeBytes := s.getRoomBelowCapacity() - budget.inflightBytes
+	freeBytes := s.getRemainingCapacity() - budget.inflightBytes
 	if byteCount > budget.uncheckedBytes {
 		filesystemBytes, _ := s.getFilesystemSpace()
 		budget.uncheckedBytes = min(filesystemBytes-budget.inflightBytes, byteCount+spaceCheckBytes)
@@ -73,7 +73,7 @@ func (s *Store) Stats() Stats {
 
 func (s *Store) getStatsAndPlan() (Stats, []candidate) {
 	freeBytes, capacityBytes := s.getFilesystemSpace()
-	freeBytes = max(0, min(freeBytes, s.getRoomBelowCapacity()))
+	freeBytes = max(0, min(freeBytes, s.getRemainingCapacity()))
 	if s.options.CapacityBytes != 0 {
 		capacityBytes = s.options.CapacityBytes
 	}
