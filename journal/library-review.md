@@ -59,3 +59,27 @@ Two throwaway checks found nothing either:
 A value above 32 KiB waits for bandwidth and memory before it is read, for up to 9 s in all, and that still extends its deadline. If the whole value fits into the
 socket buffers, its client can wait longer than 10 s after sending it. Counting that wait would leave a large upload no time to commit. This was reasoned, not reproduced.
 It was [fixed later](tenant-isolation.md#waits-and-the-response-time).
+
+## Second reading
+
+About 1,900 product lines changed between commits 0495a59 and 813d440, with no change of a library's version. They were read against fasthttp, Pebble's `vfs`
+and the documented behavior of the Linux system calls. None of them calls Raft. The reading found no fault.
+
+| area | why it holds |
+|---|---|
+| `preadv2` with `RWF_NOWAIT` | It may return a short count, `EAGAIN` or `EOPNOTSUPP`, and on Linux 5.9 and 5.10 a false 0. Anything but the full length falls back to `ReadAt`. |
+| `cachestat` | It also counts a page whose read is still in progress, which `RWF_NOWAIT` then refuses. Any error means "not cached". |
+| `F_SETFL` | It replaces all changeable flags, so `O_NOATIME` and `O_DIRECT` are added to the result of `F_GETFL`. Without permission for `O_NOATIME`, the unscheduled read is not used. |
+| Bodies streamed from the page cache | The stream holds a reference to its file, and the store never truncates or reuses one, so deletion and compaction cannot change the bytes. A stale or damaged page fails the gateway's hash check. Repair never uses this path. |
+| Streamed attachments | The frame's header has the length, and a short stream ends the connection, so no later frame is misread. `Release` runs once: after the write, when the queue closes, or when the push fails. |
+| Socket transfers in pieces | The kernel reports a connection's error once. If it follows a partial count, the next read gives EOF and the next write `EPIPE`, and every reader knows the length that it expects. |
+| `SIOCINQ` before closing an idle connection | The caller owns the connection by then, so the descriptor cannot have been reused. |
+| `SO_BINDTOIFINDEX` on the listener | If the kernel refuses it, connections are served until the drain ends. |
+| Spare log files | A rename is durable only after the directory's `fsync`, so a spare is not written before that. A spare whose publication failed stays listed, and `OpenReadWrite` creates it again if the rename had happened. |
+| Bulk responses | `copyBodyStream` calls `WriteTo` after the handler has returned. The segments refer to cached or unpooled values: a fetched buffer is recycled only when an encoded copy replaces it. |
+| Bulk requests | The body's pooled buffer is recycled after decoding. Keys, values and metadata are copies. |
+| Leaving a shared fetch at a deadline | The fetching request holds a reference until it closes, so the buffer outlives the fetch. A waiter reads the result only after `ready` is closed, and the last user only under the mutex that the fetcher released. |
+| Surrogate pairs | An invalid unit is negative and fails the same range check as an unpaired one. 12 input bytes give 4, so the output never overtakes the input. |
+
+After a failed directory `fsync`, `TruncateBefore` renames the next file before it syncs again. A file system that reordered two renames in one directory could then
+leave a gap after a power loss. The log would be set aside as damaged and the replica rebuilt from its peers, which costs time and no data.
