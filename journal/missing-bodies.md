@@ -26,5 +26,15 @@ names no sources, and so gives evidence only about itself.
 ## Removal
 
 The manual asked operators to check `certkv missing` before they removed a node that was down. That list can be empty while the question is open, and a removal is permanent.
-Now the removal is refused, unless forced, while one of the node's placement groups has any such report, or has no complete copy on a node that is up.
-A body whose third write failed just before both of its holders stopped is covered only from the remaining member's next pass on, which follows within seconds.
+
+| check | verdict |
+|---|---|
+| Refuse while a group has a report of missing bodies, or no complete copy on a node that is up (the first design) | It passes on the absence of a report. A new leader has none, and a member repeats a failed pass only every 16 s. `TestLastCopyIsNotRemovedAfterRootLeaderChange` removed the last copy with it. |
+| The same, but not in a leader's first 30 s | A paused or overloaded member outlasts any delay. |
+| Require a member that the replicated state lists as reconciled | That state does not know of a third write that failed while a member was down, or of a loss that was reported to the previous leader. |
+| Require a whole `reconcile` first | Correct, but it lists every placement group and waits for every node, for the removal of one. |
+| **Chosen:** order a pass of only the node's groups, and require one other member that is up to report each as done | See below. |
+
+The pass must have a floor above the epoch at which the leader was elected, at or above the last state change of each node of the group, and above the member's last known loss.
+So it lists every put that the stopped node took part in. The floor follows from the state and not from the time of the request, so a repeated request finds the finished
+passes: at 10 million bodies per node they outlast one request. In the fault test, a removal right after an election succeeded within 2 s.

@@ -133,7 +133,8 @@ func (c *Client) WaitUntilDrained(ctx context.Context, name string) error {
 }
 
 // RemoveNode removes a node permanently. Its credentials stop working.
-// Unless isForced, it returns client.ErrConflict for a node that is up and has not been drained, or that may hold the last copy of a value.
+// Unless isForced, it returns client.ErrConflict for a node that is up and has not been drained, or that may hold the last copy of a value,
+// and client.ErrUnavailable while other nodes have yet to confirm their copies.
 func (c *Client) RemoveNode(ctx context.Context, node string, isForced bool) error {
 	return c.remove(ctx, "/nodes/"+url.PathEscape(node)+"?force="+strconv.FormatBool(isForced))
 }

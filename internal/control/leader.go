@@ -165,10 +165,10 @@ func (l *leader) ListMissing(maxBytes int) (count uint64, hashes []byte) {
 	return l.scheduler.ListMissing(maxBytes)
 }
 
-func (l *leader) CountDependentGroups(nodeID uint32) int {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.scheduler.CountDependentGroups(nodeID)
+func (l *leader) CheckRemoval(nodeID uint32) scheduler.RemovalCheck {
+	return callScheduler(l, func(s *scheduler.Scheduler, state *root.State, now time.Time) scheduler.RemovalCheck {
+		return s.CheckRemoval(state, nodeID, now)
+	})
 }
 
 func (l *leader) Reconcile(ctx context.Context) (uint64, error) {

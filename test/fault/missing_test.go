@@ -13,6 +13,16 @@ import (
 	"github.com/corvane/certkv/test/testcluster"
 )
 
+func (s *scenario) waitForMissingBodies() {
+	s.t.Helper()
+	s.WaitForStatus("bodies are missing without their holders", func(status *admin.Status) error {
+		if status.MissingBodyCount == 0 {
+			return fmt.Errorf("missing_body_count is 0, and placement_groups is %+v", status.PlacementGroups)
+		}
+		return nil
+	})
+}
+
 // A node with an empty disk reaches the control nodes and no other storage node, so it can pull nothing.
 func TestCutOffStorageNodeMakesNoBodyMissing(t *testing.T) {
 	testcluster.RequireFullSuite(t)
@@ -40,12 +50,7 @@ func TestCutOffStorageNodeMakesNoBodyMissing(t *testing.T) {
 		require.Zero(t, status.MissingBodyCount)
 
 		s.KillNodes(names[1:]...)
-		s.WaitForStatus("bodies are missing without their holders", func(status *admin.Status) error {
-			if status.MissingBodyCount == 0 {
-				return fmt.Errorf("missing_body_count is 0, and placement_groups is %+v", status.PlacementGroups)
-			}
-			return nil
-		})
+		s.waitForMissingBodies()
 		s.HealNetwork()
 		s.StartNodes(names[1:]...)
 		s.requireFullRepair()

@@ -4,12 +4,19 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
-	"slices"
+	"time"
 
 	api "github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/control/scheduler"
+	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	// confirmationTimeout ends a removal's wait before the gateway's deadline. The passes continue for the next attempt.
+	confirmationTimeout      = 6 * time.Second
+	confirmationPollInterval = 100 * time.Millisecond
 )
 
 func (c *call) findNode(name string) (*wire.Node, error) {
@@ -80,25 +87,42 @@ func (c *call) proposeRemoval(node *wire.Node) error {
 		return &httpError{http.StatusServiceUnavailable, "unavailable", fmt.Sprintf("gateway %s cannot remove itself; send the request to another gateway", node.Name)}
 	}
 	if c.URL.Query().Get("force") != "true" {
-		if err := c.checkRemoval(node); err != nil {
+		if err := c.waitUntilRemovable(node); err != nil {
 			return err
 		}
 	}
 	return c.propose(&root.Command{Kind: &root.Command_RemoveNode{RemoveNode: &root.RemoveNode{NodeId: node.Id}}})
 }
 
-// checkRemoval refuses a node that is up and holds data, or that may hold the last copy of a body.
-func (c *call) checkRemoval(node *wire.Node) error {
-	nodes := c.leader.BuildStatus().Nodes
-	index := slices.IndexFunc(nodes, func(listed api.Node) bool {
-		return listed.Name == node.Name && listed.PlacementGroupCount+listed.ReplicaCount > 0
-	})
-	if index >= 0 && c.state.Map.IsUp(node.Id) {
-		return root.Refuse(root.ReasonConflict, "node %s is up and holds %d placement groups and %d replicas; drain or stop it first, or set force=true",
-			node.Name, nodes[index].PlacementGroupCount, nodes[index].ReplicaCount)
+// waitUntilRemovable refuses a node that is up and holds data, or that may hold the last copy of a body.
+func (c *call) waitUntilRemovable(node *wire.Node) error {
+	for deadline := time.Now().Add(confirmationTimeout); ; {
+		if err := c.checkStoppedOrDrained(node); err != nil {
+			return err
+		}
+		switch check := c.leader.CheckRemoval(node.Id); {
+		case check.DependentCount > 0:
+			return root.Refuse(root.ReasonConflict, "node %s may hold the last copy of bodies in %d placement groups; start it, wait for their repair, or set force=true",
+				node.Name, check.DependentCount)
+		case check.PendingCount == 0:
+			return nil
+		case time.Now().After(deadline) || !pace.Sleep(c.Context(), confirmationPollInterval):
+			return &httpError{http.StatusServiceUnavailable, "unavailable", fmt.Sprintf(
+				"node %s was not removed: in %d of its placement groups, no other member has confirmed yet that it holds every body; the check continues, so repeat the request",
+				node.Name, check.PendingCount)}
+		}
 	}
-	if count := c.leader.CountDependentGroups(node.Id); count > 0 {
-		return root.Refuse(root.ReasonConflict, "node %s may hold the last copy of bodies in %d placement groups; start it, wait for their repair, or set force=true", node.Name, count)
+}
+
+func (c *call) checkStoppedOrDrained(node *wire.Node) error {
+	if !c.leader.GetState().Map.IsUp(node.Id) {
+		return nil
+	}
+	for _, listed := range c.leader.BuildStatus().Nodes {
+		if listed.Name == node.Name && listed.PlacementGroupCount+listed.ReplicaCount > 0 {
+			return root.Refuse(root.ReasonConflict, "node %s is up and holds %d placement groups and %d replicas; drain or stop it first, or set force=true",
+				node.Name, listed.PlacementGroupCount, listed.ReplicaCount)
+		}
 	}
 	return nil
 }

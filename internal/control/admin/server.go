@@ -14,6 +14,7 @@ import (
 	api "github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/control/root"
+	"github.com/corvane/certkv/internal/control/scheduler"
 	"github.com/corvane/certkv/internal/routing"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
@@ -35,10 +36,10 @@ type Leader interface {
 	// GetMembership returns the leader's node and the root group's current voters.
 	GetMembership() (nodeID uint32, voters []uint64)
 	Propose(ctx context.Context, command *root.Command) error
-	// BuildStatus, ListMissing and CountDependentGroups are those of the scheduler.
+	// BuildStatus, ListMissing and CheckRemoval are those of the scheduler.
 	BuildStatus() *api.Status
 	ListMissing(maxBytes int) (count uint64, hashes []byte)
-	CountDependentGroups(nodeID uint32) int
+	CheckRemoval(nodeID uint32) scheduler.RemovalCheck
 	// Reconcile fences a new epoch, and returns it when every placement group has been reconciled.
 	Reconcile(ctx context.Context) (floor uint64, err error)
 	// MoveRange returns when groupID owns span.

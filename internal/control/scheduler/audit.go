@@ -73,11 +73,15 @@ func (s *Scheduler) scheduleAudits(elapsed time.Duration, now time.Time) {
 	}
 }
 
-func (s *Scheduler) observeDamage(prefixes []uint32, isLostCopy bool) {
+func (s *Scheduler) observeDamage(reporter *observedNode, prefixes []uint32) {
+	isLostCopy := reporter.isStorage()
 	for _, prefix := range prefixes {
 		for index, end := s.state.ResolvePrefix(prefix); index < end; index++ {
 			audit := &s.audits[index]
 			audit.hasLostCopy, audit.hasFailedWrite, s.needsScan = audit.hasLostCopy || isLostCopy, audit.hasFailedWrite || !isLostCopy, true
+			if isLostCopy {
+				s.recordLoss(index, reporter.Id)
+			}
 		}
 	}
 }

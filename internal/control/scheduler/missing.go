@@ -21,6 +21,11 @@ type shortfall struct {
 	hashes  []byte // sorted and concatenated; perhaps fewer than count
 }
 
+// findShortfall returns the position of the newest shortfall whose bodies the node lacks, or -1.
+func (a *audit) findShortfall(nodeID uint32) int {
+	return slices.IndexFunc(a.shortfalls, func(candidate shortfall) bool { return slices.Contains(candidate.nodeIDs, nodeID) })
+}
+
 // recordShortfall keeps the newest shortfalls first, and drops those that report supersedes.
 func (s *Scheduler) recordShortfall(audit *audit, reporterID uint32, report *wire.ReconcileReport) {
 	newest := shortfall{nodeIDs: append([]uint32{reporterID}, report.AnsweredNodeIds...), count: report.MissingCount}
@@ -65,7 +70,7 @@ func (s *Scheduler) findMissing(index int) (count uint32, hashes []byte) {
 	group := s.state.Map.PlacementGroups[index]
 	count, hashes = shortfalls[0].count, shortfalls[0].hashes
 	for _, nodeID := range slices.Concat(group.Members, group.PreviousMembers) {
-		position := slices.IndexFunc(shortfalls, func(candidate shortfall) bool { return slices.Contains(candidate.nodeIDs, nodeID) })
+		position := s.audits[index].findShortfall(nodeID)
 		switch {
 		case position == 0 || !s.state.Map.IsUp(nodeID):
 		case position < 0:
@@ -76,18 +81,6 @@ func (s *Scheduler) findMissing(index int) (count uint32, hashes []byte) {
 		}
 	}
 	return count, hashes
-}
-
-// CountDependentGroups counts the placement groups in which a node that is not up may hold the last copy of a body:
-// a member lacks bodies that it could not pull, or no node that is up has the group.
-func (s *Scheduler) CountDependentGroups(nodeID uint32) (count int) {
-	for index, group := range s.state.Map.PlacementGroups {
-		isHolder := slices.Contains(group.Members, nodeID) || slices.Contains(group.PreviousMembers, nodeID)
-		if isHolder && (len(s.audits[index].shortfalls) > 0 || s.countLiveCopies(index) == 0) {
-			count++
-		}
-	}
-	return count
 }
 
 // intersectHashes takes and returns sorted, concatenated hashes.

@@ -101,19 +101,3 @@ func TestBodyIsNotMissingWhileAPreviousMemberMayHoldIt(t *testing.T) {
 	s.reportShortfall(group.Members[0], "a", group.Members[1], group.Members[2], previous.record.Id)
 	s.requireMissing("a")
 }
-
-func TestGroupDependsOnALostNodeUntilAnotherHasItsBodies(t *testing.T) {
-	s, members := newStalledSimulation(t)
-	s.getNode(members[0]).isSilent = true
-	s.runUntil(5*time.Second, func() bool { return !s.state.Map.IsUp(members[0]) })
-	require.Zero(t, s.scheduler.CountDependentGroups(members[0]))
-	s.reportShortfall(members[1], "a")
-	require.Equal(t, 1, s.scheduler.CountDependentGroups(members[0]))
-	s.reportShortfall(members[1], "")
-	require.Zero(t, s.scheduler.CountDependentGroups(members[0]))
-
-	// No new member has reported yet.
-	s.getNode(members[1]).isSilent, s.getNode(members[2]).isSilent = true, true
-	s.runFor(5 * time.Second)
-	require.Positive(t, s.scheduler.CountDependentGroups(members[0]))
-}

@@ -119,7 +119,7 @@ func (s *Scheduler) HandleHeartbeat(state *root.State, nodeID uint32, request *w
 	node.storage, node.gateway, node.control = request.Storage, request.Gateway, request.Control
 	s.needsScan = s.needsScan || wasFull != node.isFull()
 	node.measureRepairRate(now)
-	s.observeDamage(request.DamagedPrefixes, node.isStorage())
+	s.observeDamage(node, request.DamagedPrefixes)
 	if !node.isStorage() {
 		return &wire.HeartbeatResponse{}
 	}

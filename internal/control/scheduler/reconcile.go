@@ -15,6 +15,8 @@ const maxOrders = 4096
 type passResult struct {
 	complete uint64 // perhaps with missing bodies
 	done     uint64
+	// requested is the floor that a removal waits for, and lossEpoch follows the node's last known loss of a copy.
+	requested, lossEpoch uint64
 }
 
 func (s *Scheduler) observeReport(node *observedNode, report *wire.ReconcileReport) {
@@ -38,7 +40,19 @@ func (s *Scheduler) observeReport(node *observedNode, report *wire.ReconcileRepo
 			s.audits[index].hasLostCopy = true
 		}
 		node.completedFloors[index] = result
+		if report.MissingCount > 0 {
+			s.recordLoss(index, append([]uint32{node.Id}, report.AnsweredNodeIds...)...)
+		}
 	}
+}
+
+func (s *Scheduler) getMemberNode(member membership) *observedNode {
+	return s.nodesByID[s.state.Map.PlacementGroups[member.index].Members[member.slot]]
+}
+
+// getDoneFloor returns the highest floor with which a member had every body.
+func (s *Scheduler) getDoneFloor(member membership) uint64 {
+	return max(s.getMemberNode(member).completedFloors[member.index].done, s.state.Progress[member.index].ReconciledFloors[member.slot])
 }
 
 func (s *Scheduler) listOrders(node *observedNode) []*wire.ReconcileOrder {
@@ -48,8 +62,8 @@ func (s *Scheduler) listOrders(node *observedNode) []*wire.ReconcileOrder {
 	}
 	var ranked []rankedOrder
 	for _, member := range node.memberships {
-		required := s.state.GetRequiredFloor(member.index, member.slot)
-		done := max(node.completedFloors[member.index].done, s.state.Progress[member.index].ReconciledFloors[member.slot])
+		required := max(s.state.GetRequiredFloor(member.index, member.slot), node.completedFloors[member.index].requested)
+		done := s.getDoneFloor(member)
 		floor := max(required, node.auditFloor, s.passFloor)
 		if done >= floor {
 			continue
@@ -60,7 +74,7 @@ func (s *Scheduler) listOrders(node *observedNode) []*wire.ReconcileOrder {
 		if order.IsRepair {
 			rank = s.countLiveCopies(member.index)
 		} else if done < required {
-			rank-- // ahead of the audits, because the group stays degraded until this member reports
+			rank-- // ahead of the audits, because the group stays degraded, or a removal waits, until this member reports
 		}
 		ranked = append(ranked, rankedOrder{order, rank})
 	}

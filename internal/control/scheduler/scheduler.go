@@ -48,6 +48,8 @@ type Scheduler struct {
 	fences         []pendingFence
 	lastFenceEpoch uint64
 	lastFenceAt    time.Time
+	// requestedFenceEpoch is the highest floor that a removal waits for.
+	requestedFenceEpoch uint64
 
 	// audits is indexed like the placement groups.
 	audits       []audit
@@ -97,7 +99,7 @@ func (s *Scheduler) Plan(state *root.State, now time.Time) []*root.Command {
 	if s.needsScan && mayScan || sinceScan >= idleScanInterval {
 		commands = append(commands, s.scan(now)...)
 	}
-	if now.Sub(s.lastFenceAt) >= min(epochInterval, max(getReconcileInterval(state.Map), 2*fenceDelay)) {
+	if s.lastFenceEpoch < s.requestedFenceEpoch || now.Sub(s.lastFenceAt) >= min(epochInterval, max(getReconcileInterval(state.Map), 2*fenceDelay)) {
 		commands = append(commands, &root.Command{Kind: &root.Command_AdvanceEpoch{AdvanceEpoch: &wire.Empty{}}})
 	}
 	return commands

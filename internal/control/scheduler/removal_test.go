@@ -1,0 +1,80 @@
+package scheduler
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (s *simulation) checkRemoval(nodeID uint32) RemovalCheck {
+	return s.scheduler.CheckRemoval(s.state, nodeID, s.now)
+}
+
+func (s *simulation) runUntilRemovable(nodeID uint32) {
+	s.t.Helper()
+	s.runUntil(5*time.Second, func() bool { return s.checkRemoval(nodeID) == RemovalCheck{} })
+}
+
+func (s *simulation) stopNode(nodeID uint32) {
+	s.getNode(nodeID).isSilent = true
+	s.runUntil(5*time.Second, func() bool { return !s.state.Map.IsUp(nodeID) })
+}
+
+func (s *simulation) setStalled(isStalled bool) {
+	for _, node := range s.listStorage() {
+		node.isStalled = isStalled
+	}
+}
+
+// newRemovableSimulation returns the members of placement group 0. The first is down and may be removed.
+func newRemovableSimulation(t *testing.T) (s *simulation, members []uint32) {
+	s = newSimulation(t, smallShape)
+	members = s.state.Map.PlacementGroups[0].Members
+	s.stopNode(members[0])
+	require.Equal(t, RemovalCheck{PendingCount: len(s.listGroups(s.getNode(members[0])))}, s.checkRemoval(members[0]))
+	s.runUntilRemovable(members[0])
+	return s, members
+}
+
+func TestNewLeaderPermitsNoRemovalBeforeMembersReport(t *testing.T) {
+	s, members := newRemovableSimulation(t)
+	s.setStalled(true)
+	s.electLeader()
+	for range 10 {
+		require.Equal(t, RemovalCheck{PendingCount: len(s.listGroups(s.getNode(members[0])))}, s.checkRemoval(members[0]))
+		s.runFor(time.Second)
+	}
+	s.setStalled(false)
+	s.runUntilRemovable(members[0])
+}
+
+func TestShortfallVoidsTheConfirmationOfEachNodeThatLacksTheBody(t *testing.T) {
+	s, members := newRemovableSimulation(t)
+	s.reportShortfall(members[1], "a")
+	require.Zero(t, s.checkRemoval(members[0]), "the third member has confirmed its copies")
+	s.reportShortfall(members[1], "a", members[2])
+	require.Equal(t, RemovalCheck{DependentCount: 1}, s.checkRemoval(members[0]))
+	s.runUntilRemovable(members[0])
+}
+
+func TestLostCopyVoidsAConfirmation(t *testing.T) {
+	s, members := newRemovableSimulation(t)
+	for _, nodeID := range members[1:] {
+		node := s.getNode(nodeID)
+		node.damagedPrefix = []uint32{s.state.Map.PlacementGroups[0].Prefix}
+		s.sendHeartbeat(node)
+	}
+	s.reportShortfall(members[1], "") // a pass that started before the loss
+	require.Equal(t, RemovalCheck{PendingCount: 1}, s.checkRemoval(members[0]))
+	s.runUntilRemovable(members[0])
+}
+
+func TestMemberThatIsNotUpConfirmsNothing(t *testing.T) {
+	s, members := newRemovableSimulation(t)
+	s.setStalled(true)
+	s.stopNode(members[1])
+	s.stopNode(members[2])
+	s.runFor(5 * time.Second)
+	require.NotZero(t, s.checkRemoval(members[0]))
+}
