@@ -4,7 +4,8 @@
 import time
 
 from gateway_client import (
-    ENDPOINTS, PUT_FORMS, RETRYABLE_STATUSES, UNKNOWN_OUTCOME_STATUSES, call_admin, create_tenant, put_text, report_violation, run_workers, send_request,
+    ENDPOINTS, PUT_FORMS, RETRYABLE_STATUSES, UNKNOWN_OUTCOME_STATUSES, call_admin, create_limited_tenant, put_text, report_violation, run_workers,
+    send_until_answered,
 )
 
 WORKER_COUNT = 4
@@ -19,22 +20,12 @@ RECOVERY_TIMEOUT_SECONDS = 180
 class QuotaCheck:
     def __init__(self, generator, counts):
         self.generator, self.counts = generator, counts
-        self.name, _ = create_tenant("quota")
-        call_admin("PATCH", f"/tenants/{self.name}", {"quota_bytes": QUOTA_BYTES})
-        # A gateway that accepts this token has the quota too.
-        self.token = call_admin("POST", f"/tenants/{self.name}/tokens", {})[1]["token"]
+        self.name, self.token = create_limited_tenant("quota", {"quota_bytes": QUOTA_BYTES})
         self.stored_sizes, self.unknown_sizes, self.refused_keys = {}, {}, []
 
     def expect(self, condition, message):
         if not condition:
             report_violation(self.counts, f"{self.name}: {message}")
-
-    def send_until_answered(self, method, path):
-        while True:
-            status, reply = send_request(self.generator.choice(ENDPOINTS), self.token, method, path)
-            if status not in RETRYABLE_STATUSES:
-                return status, reply
-            time.sleep(0.2)
 
     def put_key(self, key, size):
         status = put_text(self.generator.choice(ENDPOINTS), self.name, self.token, self.generator.choice(PUT_FORMS), key, "q" * (size - len('""')))
@@ -70,17 +61,17 @@ class QuotaCheck:
         return sum(self.stored_sizes.values()) + sum(self.unknown_sizes.values())
 
     def check_contents(self):
-        usage = self.send_until_answered("GET", "/v1/usage")[1]["value_bytes"]
+        usage = send_until_answered(self.token, "GET", "/v1/usage")[1]["value_bytes"]
         stored_bytes = sum(self.stored_sizes.values())
         self.expect(stored_bytes <= usage <= self.get_possible_bytes(), f"usage is {usage}, expected {stored_bytes} to {self.get_possible_bytes()}")
-        listed_keys = {entry["key"] for entry in self.send_until_answered("GET", "/v1/keys")[1]["keys"]}
+        listed_keys = {entry["key"] for entry in send_until_answered(self.token, "GET", "/v1/keys")[1]["keys"]}
         self.expect(listed_keys >= self.stored_sizes.keys(), f"acknowledged keys {self.stored_sizes.keys() - listed_keys} are absent")
         self.expect(listed_keys.isdisjoint(self.refused_keys), f"refused keys {listed_keys.intersection(self.refused_keys)} are present")
 
     def check_recovery(self):
         for key in sorted(self.stored_sizes, key=self.stored_sizes.get)[-40:]:
             for method, expected in (("GET", 200), ("DELETE", 204)):
-                status, _ = self.send_until_answered(method, "/v1/keys/" + key)
+                status, _ = send_until_answered(self.token, method, "/v1/keys/" + key)
                 self.expect(status == expected, f"{method} of {key} got {status}, expected {expected}")
         deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
         while (status := self.put_key("after-deletes", 100)) != 200 and time.monotonic() < deadline:

@@ -45,13 +45,21 @@ def send_request(endpoint, token, method, path, body=None):
         connection.close()
 
 
-def call_admin(method, path, body=None):
-    """Repeats an admin request at random gateways until its outcome is definite."""
+def send_until_answered(token, method, path, body=None, retried_statuses=RETRYABLE_STATUSES):
+    """Repeats a request at random gateways until its status is not in retried_statuses."""
     while True:
-        status, reply = send_request(random.choice(ENDPOINTS), ADMIN_TOKEN, method, "/v1/admin" + path, body)
-        if status not in RETRYABLE_STATUSES:
+        status, reply = send_request(random.choice(ENDPOINTS), token, method, path, body)
+        if status not in retried_statuses:
             return status, reply
         time.sleep(0.2)
+
+
+def call_admin(method, path, body=None, retried_statuses=RETRYABLE_STATUSES):
+    return send_until_answered(ADMIN_TOKEN, method, "/v1/admin" + path, body, retried_statuses)
+
+
+def list_index_group_ids():
+    return [group["id"] for group in call_admin("GET", "/status")[1]["groups"] if group["kind"] == "index"]
 
 
 def create_tenant(name_prefix):
@@ -63,6 +71,13 @@ def create_tenant(name_prefix):
             return name, reply["token"]
         if status != 409:
             raise RuntimeError(f"create tenant {name}: status {status}: {reply}")
+
+
+def create_limited_tenant(name_prefix, limits):
+    """Returns a new tenant's name, and a token that is newer than its limits, so that a gateway that accepts it has them."""
+    name, _ = create_tenant(name_prefix)
+    call_admin("PATCH", f"/tenants/{name}", limits)
+    return name, call_admin("POST", f"/tenants/{name}/tokens", {})[1]["token"]
 
 
 def get_namespace_path(tenant_name):

@@ -4,14 +4,14 @@
 import random
 import time
 
-from gateway_client import call_admin
+from gateway_client import call_admin, list_index_group_ids
 
 MOVES_PER_LISTING = 20
 
 
 def main():
     while True:
-        group_ids = [group["id"] for group in call_admin("GET", "/status")[1]["groups"] if group["kind"] == "index"]
+        group_ids = list_index_group_ids()
         names = [tenant["name"] for tenant in call_admin("GET", "/tenants")[1]["tenants"] if tenant["name"].startswith("history-")]
         for name in random.sample(names, min(len(names), MOVES_PER_LISTING)):
             status, tenant = call_admin("GET", "/tenants/" + name)
