@@ -1,0 +1,64 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// BulkItem is the result of GetMany for one key. Head is nil if the key is absent.
+type BulkItem struct {
+	Head  *wire.Head
+	Value []byte // must not be modified
+	// IsEncoded is false if the encoding refused the value.
+	IsEncoded bool
+}
+
+// GetMany reads each key linearizably, but not all at one instant. It reserves memory for the values and
+// for a response of the same size.
+func (o *Operation) GetMany(keys [][]byte, maxBytes int, encoding Encoding) ([]BulkItem, error) {
+	o.chargeRequests(len(keys) - 1)
+	if err := o.waitForShare(sizedWork, Cost(len(keys))*ReadCost); err != nil {
+		return nil, err
+	}
+	for round := 1; ; round++ {
+		// The heads come first, because the memory for all values must be reserved in one step.
+		items, byteCount, err := o.readHeads(keys, round > 1)
+		if err != nil {
+			return nil, err
+		}
+		if byteCount > maxBytes {
+			return nil, Errorf(http.StatusRequestEntityTooLarge, "response_too_large", "the values are %d bytes in total; the limit is %d", byteCount, maxBytes)
+		}
+		if err := o.waitForShare(sizedWork, getBulkDownloadCost(items)); err != nil {
+			return nil, err
+		}
+		if err := o.ReserveMemory(2 * byteCount); err != nil {
+			return nil, err
+		}
+		// After a failure, a body may have moved, or its key was overwritten and the body collected.
+		err = o.loadItems(items, encoding)
+		if err == nil || !o.waitToRefetch(round) {
+			return items, err
+		}
+	}
+}
+
+func (o *Operation) readHeads(keys [][]byte, needsBarrier bool) (items []BulkItem, byteCount int, err error) {
+	items = make([]BulkItem, len(keys))
+	err = o.runConcurrently(len(keys), func(worker *Operation, index int) error {
+		if _, err := worker.findHead(keys[index], needsBarrier); errors.Is(err, ErrNotFound) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		items[index].Head = &wire.Head{}
+		return decodeHead(items[index].Head, bytes.Clone(worker.lookup.encodedHead))
+	})
+	for _, item := range items {
+		byteCount += int(item.Head.GetSize())
+	}
+	return items, byteCount, err
+}

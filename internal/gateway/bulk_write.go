@@ -1,0 +1,116 @@
+package gateway
+
+import (
+	"cmp"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// BulkWrite is one put or delete of WriteMany.
+type BulkWrite struct {
+	Key        []byte
+	IsDelete   bool
+	Value      []byte // must not be modified afterwards
+	Attributes Attributes
+	// IsApplied is set once the write is acknowledged.
+	IsApplied bool
+}
+
+// Validate checks the write against the limits, so that a request can be refused before any of it takes effect.
+func (w *BulkWrite) Validate() error {
+	return cmp.Or(ValidateKey(w.Key), ValidateValueSize(len(w.Value)), w.Attributes.Validate())
+}
+
+// WriteMany applies valid writes of distinct keys, concurrently and not atomically. The values count against
+// what ReserveMemory reserved. It stops at the first failure, which is a 504 if any write may have taken effect.
+func (o *Operation) WriteMany(writes []BulkWrite) error {
+	o.chargeRequests(len(writes) - 1)
+	o.restartDeadline()
+	if err := o.checkEarliestExpiry(writes); err != nil {
+		return err
+	}
+	if err := o.chargeBulkQuota(writes); err != nil {
+		return err
+	}
+	waitForItem, err := o.reserveBatch(getBulkWriteCost(writes), len(writes))
+	if err != nil {
+		return err
+	}
+	var reservationMutex sync.Mutex
+	var appliedCount atomic.Int64
+	var mayHaveApplied atomic.Bool
+	err = o.runConcurrently(len(writes), func(worker *Operation, index int) (err error) {
+		waitForItem(index)
+		write := &writes[index]
+		if write.IsDelete {
+			err = worker.Delete(write.Key, WriteOptions{})
+		} else {
+			// The slowest storage node may use the value after the response, so it takes its memory along.
+			upload := NewUpload(write.Value)
+			reservationMutex.Lock()
+			upload.reservation = o.upload.reservation.split(int64(len(write.Value)))
+			reservationMutex.Unlock()
+			_, err = worker.Put(write.Key, upload, write.Attributes, WriteOptions{})
+			upload.release()
+		}
+		write.IsApplied = err == nil
+		if write.IsApplied {
+			appliedCount.Add(1)
+		} else if Classify(err).Status == http.StatusGatewayTimeout {
+			mayHaveApplied.Store(true)
+		}
+		return err
+	})
+	if err != nil && (appliedCount.Load() > 0 || mayHaveApplied.Load()) {
+		return Errorf(http.StatusGatewayTimeout, "bulk_incomplete", "%d of %d writes took effect, and the others may or may not have: %v", appliedCount.Load(), len(writes), err)
+	}
+	return err
+}
+
+// chargeBulkQuota admits the puts among writes as one, so that a quota refuses all of a request or none of it.
+func (o *Operation) chargeBulkQuota(writes []BulkWrite) error {
+	byteCount, hasPut := 0, false
+	for _, write := range writes {
+		byteCount, hasPut = byteCount+len(write.Value), hasPut || !write.IsDelete
+	}
+	if !hasPut {
+		return nil
+	}
+	err := o.gateway.chargeQuota(o.tenant, byteCount)
+	o.tenant.QuotaBytes = 0 // exempts the single puts
+	return err
+}
+
+// checkEarliestExpiry refuses a past expiry before any write starts. It asks the key's group, because this machine's
+// clock may be wrong.
+func (o *Operation) checkEarliestExpiry(writes []BulkWrite) error {
+	var key []byte
+	var expiresAt int64
+	for _, write := range writes {
+		if next := write.Attributes.ExpiresAt; next > 0 && (expiresAt == 0 || next < expiresAt) {
+			key, expiresAt = write.Key, next
+		}
+	}
+	if expiresAt == 0 {
+		return nil
+	}
+	leaders, groupID := o.gateway.leaders, o.gateway.Maps.Get().FindIndexGroup(wire.AppendIndexKey(nil, o.tenant.ID, key))
+	for attempt := 0; ; attempt++ {
+		err := leaders.fetchGroupTime(groupID, o.deadline)
+		if err == nil {
+			break
+		}
+		if !o.waitToRetry(attempt) {
+			return newUnavailableError("index group %d did not answer: %v", groupID, err)
+		}
+	}
+	if nowMs, _ := leaders.convertToGroupTime(groupID, time.Now()); expiresAt*1000 <= nowMs {
+		failure := Classify(newPastExpiryError(expiresAt))
+		return Errorf(failure.Status, failure.Code, "key %.100q: %s", key, failure.Message)
+	}
+	return nil
+}
