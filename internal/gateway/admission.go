@@ -116,6 +116,12 @@ func (g *Gateway) ReleasePrefetch(prefetch *Prefetch) {
 	}
 }
 
+// IsNearRateLimit reports whether the tenant has used half of its burst, so that its next requests may get 429.
+func (g *Gateway) IsNearRateLimit(tenant clustermap.Account, now time.Time) bool {
+	limit := tenant.RequestsPerSecond
+	return limit > 0 && g.admission.getTenant(tenant.ID).getLimiter(limit).TokensAt(now) < float64(limit)/2
+}
+
 // getLimiter returns a limiter that allows bursts of one second's requests.
 func (s *tenantAdmission) getLimiter(requestsPerSecond uint32) *rate.Limiter {
 	limiter := s.limiter.Load()

@@ -52,7 +52,7 @@ func (g *Gateway) finishItem(item *BulkItem, encoding Encoding, deadline time.Ti
 	hash, isLarge := body.Hash(item.Head.Hash), bodycache.IsDerivationCached(int(item.Head.Size))
 	var fetched, encoded []byte
 	if item.Value == nil {
-		if fetched, err = g.fetchBody(item.Head, deadline); err != nil {
+		if fetched, err = g.fetchBody(g.newFetch(item.Head), deadline, func() {}); err != nil {
 			return err
 		}
 		item.Value = fetched

@@ -26,11 +26,21 @@ func estimateTransferTime(size int) time.Duration { return time.Duration(size>>1
 
 var errNoCopy = errors.New("the node has no intact copy")
 
-type fetchTask struct {
-	nodeID  uint32
+// bodyFetch is the state of the requests for one body.
+type bodyFetch struct {
 	hash    body.Hash
 	size    int
-	results chan<- fetchResult // has room for every task's result
+	sources []uint32
+	results chan fetchResult // has room for every source's result
+	// The first startedCount sources were asked, and pendingCount of their results have not been received.
+	startedCount, pendingCount int
+}
+
+type fetchTask struct {
+	*bodyFetch
+	nodeID uint32
+	// prefetch is set for an early fetch, and finishes with the task or at the hedge delay.
+	prefetch *Prefetch
 }
 
 type fetchResult struct {
@@ -40,34 +50,51 @@ type fetchResult struct {
 	err        error
 }
 
-// fetchBody asks one node after another, without waiting longer than the hedge delay for any. It returns the
-// verified body in a slice from buffer.Get.
-func (g *Gateway) fetchBody(head *wire.Head, deadline time.Time) ([]byte, error) {
-	hash, size := body.Hash(head.Hash), int(head.Size)
+func (g *Gateway) newFetch(head *wire.Head) *bodyFetch {
 	sources := g.listSources(g.Maps.Get(), head)
-	results := make(chan fetchResult, len(sources))
-	hedgeDelay := g.fetchLatencies.getHedgeDelay(size)
+	return &bodyFetch{hash: body.Hash(head.Hash), size: int(head.Size), sources: sources, results: make(chan fetchResult, len(sources))}
+}
+
+func (f *bodyFetch) hasUnaskedSource() bool { return f.startedCount < len(f.sources) }
+
+// takeTask returns the request to the next source, which the caller must start.
+func (f *bodyFetch) takeTask() fetchTask {
+	f.startedCount++
+	f.pendingCount++
+	return fetchTask{bodyFetch: f, nodeID: f.sources[f.startedCount-1]}
+}
+
+// fetchBody asks one node after another, without waiting longer than the hedge delay for any. It returns the
+// verified body in a slice from buffer.Get. An early fetch has already had its first hedge delay.
+func (g *Gateway) fetchBody(fetch *bodyFetch, deadline time.Time, beforeWaiting func()) ([]byte, error) {
+	hedgeDelay := g.fetchLatencies.getHedgeDelay(fetch.size)
 	lastErr := errNoCopy
-	for next, pendingCount := 0, 0; (next < len(sources) || pendingCount > 0) && time.Now().Before(deadline); {
+	for isEarly := fetch.startedCount > 0; (fetch.hasUnaskedSource() || fetch.pendingCount > 0) && time.Now().Before(deadline); isEarly = false {
 		wait := time.Until(deadline)
-		if next < len(sources) {
-			g.startFetch(fetchTask{sources[next], hash, size, results})
-			next, pendingCount, wait = next+1, pendingCount+1, min(wait, hedgeDelay)
+		if isEarly {
+			wait = 0
+		} else if fetch.hasUnaskedSource() {
+			g.startFetch(fetch.takeTask())
+			wait = min(wait, hedgeDelay)
 		}
-		result, isReceived := receiveBeforeHedge(results, wait, deadline, func() bool {
-			return g.Client.HasUnreadInput(g.Maps.Get().GetTarget(sources[next-1]), selectFetchLane(size))
+		if len(fetch.results) == 0 {
+			beforeWaiting()
+		}
+		lastSource := fetch.sources[fetch.startedCount-1]
+		result, isReceived := receiveBeforeHedge(fetch.results, wait, hedgeDelay, deadline, func() bool {
+			return g.Client.HasUnreadInput(g.Maps.Get().GetTarget(lastSource), selectFetchLane(fetch.size))
 		})
 		if !isReceived {
 			g.metrics.hedges.Inc()
-			g.health.record(sources[next-1], false)
+			g.health.record(lastSource, false)
 			continue
 		}
-		pendingCount--
-		if lastErr = g.verifyFetch(result, hash); lastErr == nil {
+		fetch.pendingCount--
+		if lastErr = g.verifyFetch(result, fetch.hash); lastErr == nil {
 			return result.data, nil
 		}
 	}
-	return nil, Errorf(http.StatusServiceUnavailable, "body_unavailable", "none of %d storage nodes supplied body %s: %v", len(sources), hash, lastErr)
+	return nil, Errorf(http.StatusServiceUnavailable, "body_unavailable", "none of %d storage nodes supplied body %s: %v", len(fetch.sources), fetch.hash, lastErr)
 }
 
 func (g *Gateway) verifyFetch(result fetchResult, hash body.Hash) error {
@@ -117,7 +144,7 @@ func (g *Gateway) sendFetchRequest(lane rpc.Lane, nodeID uint32, tasks []fetchTa
 	for _, task := range tasks {
 		request.Hashes = append(request.Hashes, task.hash[:]...)
 	}
-	start := time.Now()
+	start, finishPrefetches := time.Now(), g.schedulePrefetchFinish(tasks)
 	wire.FetchBodies.On(lane).StartDownload(g.Client, g.Maps.Get().GetTarget(nodeID), request, nil, transferTimeout, func(response *wire.FetchBodiesResponse, attachment *rpc.AttachmentReader, err error) {
 		g.health.record(nodeID, err == nil)
 		sizes := response.GetSizes()
@@ -129,6 +156,7 @@ func (g *Gateway) sendFetchRequest(lane rpc.Lane, nodeID uint32, tasks []fetchTa
 			}
 			task.results <- result
 		}
+		finishPrefetches()
 		if err == nil {
 			g.fetchLatencies[lane].observe(time.Since(start))
 		}

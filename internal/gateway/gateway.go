@@ -43,6 +43,7 @@ type Gateway struct {
 	stores    *batcher[storeTask]
 	fetches   *batcher[fetchTask]
 	loads     loadedBodies
+	recent    recentFetches
 	cache     *bodycache.Cache
 	damage    damageSet
 	metrics   *metrics

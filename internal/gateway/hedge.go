@@ -36,10 +36,13 @@ func (l *laneLatencies) getHedgeDelay(size int) time.Duration {
 	return min(max(minHedgeDelay, hedgeToLatencyRatio*mean), maxHedgeDelay) + estimateTransferTime(size)
 }
 
-// receiveBeforeHedge waits for a result for delay, and not beyond deadline. It waits again if isGatewayBehind: the node
-// is not at fault while its responses are unread, and a hedge would add to them. See journal/large-values.md.
-func receiveBeforeHedge(results <-chan fetchResult, delay time.Duration, deadline time.Time, isGatewayBehind func() bool) (result fetchResult, isReceived bool) {
-	timer := time.NewTimer(delay)
+// receiveBeforeHedge waits for a result for firstDelay. It waits again for delay, and not beyond deadline, if isGatewayBehind:
+// the node is not at fault while its responses are unread, and a hedge would add to them. See journal/large-values.md.
+func receiveBeforeHedge(results <-chan fetchResult, firstDelay, delay time.Duration, deadline time.Time, isGatewayBehind func() bool) (result fetchResult, isReceived bool) {
+	if len(results) > 0 {
+		return <-results, true
+	}
+	timer := time.NewTimer(firstDelay)
 	defer timer.Stop()
 	for postponementCount := 0; ; postponementCount++ {
 		select {

@@ -58,7 +58,7 @@ func TestHedgeIsPostponedWhileTheGatewayIsBehind(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				start, results := time.Now(), make(chan fetchResult, 1)
 				defer time.AfterFunc(testCase.resultTime, func() { results <- fetchResult{} }).Stop()
-				_, isReceived := receiveBeforeHedge(results, delay, start.Add(testCase.timeout), func() bool { return time.Since(start) < testCase.behindTime })
+				_, isReceived := receiveBeforeHedge(results, delay, delay, start.Add(testCase.timeout), func() bool { return time.Since(start) < testCase.behindTime })
 				require.Equal(t, testCase.resultTime != never, isReceived)
 				require.Equal(t, testCase.expectedWait, time.Since(start))
 			})

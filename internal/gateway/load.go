@@ -39,7 +39,10 @@ func (o *Operation) loadBody(head *wire.Head) ([]byte, error) {
 	if isCached && len(data) <= maxUnreservedBytes {
 		return data, nil
 	}
-	o.announceWait()
+	fetch := o.takeEarlyFetch(hash)
+	if fetch == nil {
+		o.announceWait()
+	}
 	if err := o.waitForBandwidth(int(head.Size), downloadWeight); err != nil {
 		return nil, err
 	}
@@ -47,12 +50,16 @@ func (o *Operation) loadBody(head *wire.Head) ([]byte, error) {
 	loaded, isFirst := g.loads.join(hash)
 	o.loaded = loaded
 	if !isFirst {
+		o.announceWait()
 		return loaded.waitForData(o.deadline)
 	}
 	defer close(loaded.ready)
 	loaded.reservation, loaded.err = o.waitForMemory(int(head.Size))
 	if loaded.err == nil && !isCached {
-		if data, loaded.err = g.fetchBody(head, o.deadline); loaded.err == nil {
+		if fetch == nil {
+			fetch = g.newFetch(head)
+		}
+		if data, loaded.err = g.fetchBody(fetch, o.deadline, o.announceWait); loaded.err == nil {
 			g.cache.Offer(hash, data)
 		}
 		loaded.pooled = data

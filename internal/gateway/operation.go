@@ -30,6 +30,7 @@ type Operation struct {
 	upload *Upload
 
 	prefetch      *Prefetch
+	earlyFetch    *bodyFetch
 	beforeWaiting func()
 }
 
@@ -62,7 +63,7 @@ func (o *Operation) Close() {
 	o.releaseBody()
 	o.releaseUpload()
 	o.gateway.admission.finishRequest(o.counted)
-	o.lookup.encodedHead, o.prefetch, o.beforeWaiting = nil, nil, nil
+	o.lookup.encodedHead, o.prefetch, o.earlyFetch, o.beforeWaiting = nil, nil, nil, nil
 	o.head.Reset()
 	operationPool.Put(o)
 }

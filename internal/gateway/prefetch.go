@@ -19,7 +19,10 @@ type Prefetch struct {
 	Put *EarlyPut
 	// Refusal is the request's answer, if AdmitPrefetches refused it.
 	Refusal error
+	// NeedsValue permits StartEarlyFetches to fetch the body too.
+	NeedsValue bool
 
+	fetch      *bodyFetch
 	err        error
 	onFinished func([]*Prefetch)
 }
@@ -56,7 +59,7 @@ func (o *Operation) takePrefetchedHead() bool {
 	if prefetch == nil || prefetch.err != nil || !bytes.Equal(prefetch.indexKey, o.lookup.indexKey) {
 		return false
 	}
-	o.lookup.encodedHead = prefetch.encodedHead
+	o.lookup.encodedHead, o.earlyFetch = prefetch.encodedHead, prefetch.fetch
 	return true
 }
 

@@ -1,8 +1,8 @@
 // Package dispatch feeds HTTP and HTTPS connections to a fasthttp server in batches.
 //
 // With a goroutine per connection, a get costs two thread wakeups and touches its connection's cold
-// buffers twice. Here one goroutine polls on the same schedule as lookups are sent, prefetches the heads
-// of the gets that it finds, and then has one goroutine answer many of them with the same warm buffers.
+// buffers twice. Here one goroutine polls on the same schedule as lookups are sent, prefetches the heads and
+// small bodies of the gets that it finds, and then has one goroutine answer many of them with the same warm buffers.
 // The server's handler is the same either way. See journal/http-dispatch.md.
 package dispatch
 
@@ -32,8 +32,8 @@ const (
 )
 
 // KeyFinder returns the key of a GET or HEAD whose handler starts by reading that key, and
-// begins with httpio.BeginOperation. Otherwise it returns nil.
-type KeyFinder func(header *fasthttp.RequestHeader) (key []byte)
+// begins with httpio.BeginOperation. Otherwise it returns nil. needsValue reports that the handler is certain to read the value too.
+type KeyFinder func(header *fasthttp.RequestHeader) (key []byte, needsValue bool)
 
 // Dispatcher takes the place of fasthttp.Server.Serve.
 type Dispatcher struct {
@@ -133,6 +133,7 @@ func (d *Dispatcher) startRequests(requests []*request) {
 	prefetches := make([]*gateway.Prefetch, 0, len(requests))
 	for _, next := range requests {
 		if next.isPrefetched {
+			next.NeedsValue = next.NeedsValue && next.isCharged // the handler may refuse one that is not
 			prefetches = append(prefetches, &next.Prefetch)
 		}
 	}
@@ -172,6 +173,6 @@ func (d *Dispatcher) readRequests(ready []*socket.PolledConn, now time.Time) []*
 
 func (d *Dispatcher) servePrefetched(prefetches []*gateway.Prefetch) {
 	for chunk := range slices.Chunk(prefetches, chunkLength) {
-		go d.serveRequests(chunk)
+		go func() { d.serveRequests(d.gateway.StartEarlyFetches(chunk)) }()
 	}
 }

@@ -53,7 +53,9 @@ type testServer struct {
 	sessions map[net.Conn]int
 }
 
-func findPathKey(header *fasthttp.RequestHeader) []byte { return header.RequestURI()[1:] }
+func findPathKey(header *fasthttp.RequestHeader) (key []byte, needsValue bool) {
+	return header.RequestURI()[1:], false
+}
 
 // runWithEachScheme runs test with a server of plain HTTP, and with one of HTTPS.
 func runWithEachScheme(t *testing.T, test func(*testing.T, *testServer)) {
@@ -106,7 +108,7 @@ func (s *testServer) writeIndexKey(ctx *fasthttp.RequestCtx) error {
 		return err
 	}
 	defer httpio.CloseAfterResponse(ctx, operation)
-	key := findPathKey(&ctx.Request.Header)
+	key, _ := findPathKey(&ctx.Request.Header)
 	head, err := operation.GetHead(key)
 	if err != nil {
 		return err

@@ -55,13 +55,15 @@ func (r *requestReader) readRequest(connection *socket.PolledConn, now time.Time
 	if err != nil {
 		return next // the server waits for the rest, or reports the error
 	}
-	next.tenantID = d.gateway.FindGrant(httpio.GetBearerToken(&r.header), now).Tenant.ID
-	next.cost = httpio.GetRequestCost(&r.header)
+	tenant := d.gateway.FindGrant(httpio.GetBearerToken(&r.header), now).Tenant
+	next.tenantID, next.cost = tenant.ID, httpio.GetRequestCost(&r.header)
 	length := r.header.ContentLength()
 	// Only input that is one whole read can be answered without waiting for the client.
 	isWhole := len(rest) == 0 && length <= 0 && length != httpio.ChunkedLength
 	if isWhole && next.tenantID != 0 && (r.header.IsGet() || r.header.IsHead()) {
-		next.isPrefetched = d.gateway.PreparePrefetch(&next.Prefetch, next.tenantID, d.findKey(&r.header), now)
+		key, needsValue := d.findKey(&r.header)
+		next.isPrefetched = d.gateway.PreparePrefetch(&next.Prefetch, next.tenantID, key, now)
+		next.NeedsValue = needsValue && !d.gateway.IsNearRateLimit(tenant, now)
 	}
 	next.isWholePut = r.header.IsPut() && len(rest) == length && next.tenantID != 0 && r.header.IsHTTP11() && !r.header.ConnectionClose()
 	return next

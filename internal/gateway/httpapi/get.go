@@ -88,19 +88,22 @@ func selectRange(ctx *fasthttp.RequestCtx, rangeHeader, value []byte) ([]byte, e
 }
 
 // findReadKey implements dispatch.KeyFinder.
-func findReadKey(header *fasthttp.RequestHeader) (key []byte) {
+func findReadKey(header *fasthttp.RequestHeader) (key []byte, needsValue bool) {
+	needsValue = header.IsGet() && len(header.Peek("If-None-Match")) == 0 && len(header.Peek("If-Match")) == 0
 	path, rawQuery, _ := bytes.Cut(header.RequestURI(), []byte("?"))
 	encoded, isKeyPath := bytes.CutPrefix(path, []byte(keyPathPrefix))
 	switch {
 	case isKeyPath:
 	case string(path) == keyQueryPath:
 		query, _ := url.ParseQuery(string(rawQuery))
-		return []byte(query.Get("key"))
+		return []byte(query.Get("key")), needsValue
 	case bytes.HasPrefix(path, []byte(workerskv.PathPrefix)):
-		encoded = workerskv.FindReadKey(path)
+		var isValue bool
+		encoded, isValue = workerskv.FindReadKey(path)
+		needsValue = needsValue && isValue
 	default:
-		return nil
+		return nil, false
 	}
 	key, _ = httpio.DecodeKey(header, encoded) // the handler reports an error
-	return key
+	return key, needsValue
 }

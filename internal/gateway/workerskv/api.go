@@ -101,10 +101,10 @@ func (r *request) getKind() gateway.RequestKind {
 	return gateway.KindWrite
 }
 
-// FindReadKey returns the encoded key that a GET of path reads, or nil.
-func FindReadKey(path []byte) []byte {
+// FindReadKey returns the encoded key that a GET of path reads, or nil, and whether it reads the key's value.
+func FindReadKey(path []byte) (encodedKey []byte, isValue bool) {
 	parsed, _ := parseRoute(path)
-	return parsed.encodedKey
+	return parsed.encodedKey, parsed.resource == resourceValue
 }
 
 // getToken also takes the headers of Cloudflare's older key authentication.
