@@ -20,8 +20,13 @@ func (c *Conn) Read(destination []byte) (int, error) {
 
 // HasUnreadInput reports whether the kernel holds bytes that Read has not taken. Any goroutine may call it.
 func (c *Conn) HasUnreadInput() bool {
-	byteCount := 0
-	_ = c.raw.Control(func(descriptor uintptr) { byteCount, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ) }) // 0 after a failure
+	hasInput := false
+	_ = c.raw.Control(func(descriptor uintptr) { hasInput = hasUnreadInput(int(descriptor)) })
+	return hasInput
+}
+
+func hasUnreadInput(descriptor int) bool {
+	byteCount, _ := unix.IoctlGetInt(descriptor, unix.SIOCINQ) // 0 after a failure
 	return byteCount > 0
 }
 

@@ -151,7 +151,7 @@ func (p *Poller) CloseIdle(limit time.Time) {
 	})
 	p.mutex.Unlock()
 	for _, connection := range expired {
-		if unreadCount, _ := unix.IoctlGetInt(connection.descriptor, unix.SIOCINQ); unreadCount == 0 {
+		if !hasUnreadInput(connection.descriptor) {
 			connection.Close()
 			continue
 		}
