@@ -42,5 +42,4 @@ At first nothing failed without the cursor check, because a stale chunk also rew
 ## Limits
 
 - Between the release and the route change, about two commits long, gateways cannot reach the span. If the root group loses its quorum exactly then, or the target its own, the span waits for it.
-- Usage counts stored heads, so both groups count the span until the purge ends.
 - One move runs at a time, and its chunks pass through the root leader.

@@ -80,7 +80,7 @@ func (o *Operation) chargeBulkQuota(writes []BulkWrite) error {
 	if !hasPut {
 		return nil
 	}
-	err := o.gateway.chargeQuota(o.tenant, byteCount)
+	err := o.gateway.chargeQuota(o.tenant, byteCount, o.deadline)
 	o.tenant.QuotaBytes = 0 // exempts the single puts
 	return err
 }

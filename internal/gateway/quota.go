@@ -13,8 +13,8 @@ import (
 const (
 	// A gateway measures a tenant's usage this many times while it accepts one quota's worth of bytes.
 	measurementsPerQuota = 100
-	// An index group that does not report within this time counts as empty, so that puts to the others continue.
-	quotaMeasurementTimeout = 500 * time.Millisecond
+	// A measurement outlasts the failover of an index group.
+	quotaMeasurementTimeout = 3 * time.Second
 )
 
 // quotaMeter bounds the bytes that one gateway accepts from a tenant between two measurements of its usage.
@@ -22,6 +22,8 @@ const (
 type quotaMeter struct {
 	unmeasuredBytes atomic.Uint64
 	measurements    singleflight.Group
+	// wasIncomplete describes the last measurement, and belongs to the next one.
+	wasIncomplete bool
 }
 
 // CheckQuota refuses a put of a tenant that the root group has found over its quota.
@@ -45,22 +47,33 @@ func (g *Gateway) tryChargeQuota(tenant clustermap.Account, byteCount int) bool 
 	return g.admission.getTenant(tenant.ID).quota.unmeasuredBytes.Add(uint64(max(byteCount, 1))) <= tenant.QuotaBytes/measurementsPerQuota
 }
 
-// chargeQuota admits a put of byteCount bytes, or refuses it with 403. Concurrent puts share a measurement.
-func (g *Gateway) chargeQuota(tenant clustermap.Account, byteCount int) error {
+// chargeQuota admits a put of byteCount bytes, or refuses it with 403 or 503. Concurrent puts share a measurement.
+func (g *Gateway) chargeQuota(tenant clustermap.Account, byteCount int, deadline time.Time) error {
 	if tenant.IsOverQuota || g.tryChargeQuota(tenant, byteCount) {
 		return CheckQuota(tenant)
 	}
 	meter := &g.admission.getTenant(tenant.ID).quota
-	_, err, _ := meter.measurements.Do("", func() (any, error) {
-		// After an error, valueBytes is the sum of the groups that answered.
-		if _, valueBytes, _ := g.measureUsage(tenant.ID, time.Now().Add(quotaMeasurementTimeout)); valueBytes >= tenant.QuotaBytes {
-			return nil, newQuotaError(tenant)
+	select {
+	case result := <-meter.measurements.DoChan("", func() (any, error) { return nil, g.renewAllowance(tenant, meter) }):
+		if result.Err == nil {
+			meter.unmeasuredBytes.Add(uint64(byteCount))
 		}
-		meter.unmeasuredBytes.Store(0)
-		return nil, nil
-	})
-	if err == nil {
-		meter.unmeasuredBytes.Add(uint64(byteCount))
+		return result.Err
+	case <-time.After(time.Until(deadline)):
+		return newUnreportedUsageError(tenant)
 	}
-	return err
+}
+
+func (g *Gateway) renewAllowance(tenant clustermap.Account, meter *quotaMeter) error {
+	usage := g.measureUsage(tenant.ID, quotaMeasurementTimeout)
+	if usage.ValueBytes >= tenant.QuotaBytes {
+		return newQuotaError(tenant)
+	}
+	// One incomplete measurement is tolerated, so that a short outage of one group stops no put to the others.
+	if !usage.IsComplete && meter.wasIncomplete {
+		return newUnreportedUsageError(tenant)
+	}
+	meter.wasIncomplete = !usage.IsComplete
+	meter.unmeasuredBytes.Store(0)
+	return nil
 }

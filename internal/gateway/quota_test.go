@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -52,17 +54,25 @@ func TestUsageIsMeasuredOncePerHundredthOfTheQuota(t *testing.T) {
 		}
 	})
 	for range 1001 {
-		require.NoError(t, c.gateway.chargeQuota(clustermap.Account{ID: 1, QuotaBytes: testQuotaBytes}, 1))
-		require.NoError(t, c.gateway.chargeQuota(clustermap.Account{ID: 2}, testQuotaBytes))
+		require.NoError(t, c.gateway.chargeQuota(clustermap.Account{ID: 1, QuotaBytes: testQuotaBytes}, 1, time.Now().Add(time.Minute)))
+		require.NoError(t, c.gateway.chargeQuota(clustermap.Account{ID: 2}, testQuotaBytes, time.Now().Add(time.Minute)))
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	require.InDelta(t, 10, measurementCount, 1)
 }
 
-func TestPutIsAdmittedIfUsageCannotBeMeasured(t *testing.T) {
-	c := startFakeCluster(t, func(c *fakeCluster) {
-		c.onUsage = func() (uint64, error) { return 0, rpc.Errorf(rpc.CodeUnavailable, "no leader") }
-	})
-	require.NoError(t, c.gateway.chargeQuota(clustermap.Account{ID: 1, QuotaBytes: testQuotaBytes}, testQuotaBytes))
+func TestUnmeasurableUsageRenewsTheAllowanceOnce(t *testing.T) {
+	usageErr := rpc.Errorf(rpc.CodeUnavailable, "no leader")
+	c := startFakeCluster(t, func(c *fakeCluster) { c.onUsage = func() (uint64, error) { return 0, usageErr } })
+	chargeQuota := func(timeout time.Duration) error {
+		return c.gateway.chargeQuota(clustermap.Account{ID: 1, QuotaBytes: testQuotaBytes}, testQuotaBytes/50, time.Now().Add(timeout))
+	}
+	require.NoError(t, chargeQuota(time.Minute))
+	require.Equal(t, http.StatusServiceUnavailable, Classify(chargeQuota(time.Millisecond)).Status)
+	require.Equal(t, http.StatusServiceUnavailable, Classify(chargeQuota(time.Minute)).Status)
+	c.mutex.Lock()
+	usageErr = nil
+	c.mutex.Unlock()
+	require.NoError(t, chargeQuota(time.Minute))
 }

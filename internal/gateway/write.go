@@ -46,7 +46,7 @@ func (o *Operation) Put(key []byte, upload *Upload, attributes Attributes, optio
 	if err != nil {
 		return nil, err
 	}
-	if err := o.gateway.chargeQuota(o.tenant, len(upload.Data)); err != nil {
+	if err := o.gateway.chargeQuota(o.tenant, len(upload.Data), o.deadline); err != nil {
 		if len(options.IdempotencyKey) == 0 {
 			return nil, err
 		}

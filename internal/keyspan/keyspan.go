@@ -32,6 +32,11 @@ func Overlaps(a, b *wire.Span) bool {
 	return IsBeforeEnd(a.Start, b.End) && IsBeforeEnd(b.Start, a.End)
 }
 
+// Intersect returns the keys that two overlapping spans share.
+func Intersect(a, b *wire.Span) *wire.Span {
+	return &wire.Span{Start: slices.MaxFunc([][]byte{a.Start, b.Start}, bytes.Compare), End: MinEnd(a.End, b.End)}
+}
+
 // ForTenant returns the span of a tenant's keys.
 func ForTenant(tenantID uint64) *wire.Span {
 	span := &wire.Span{Start: wire.AppendIndexKey(nil, tenantID, nil)}
@@ -74,6 +79,19 @@ func (s Set) Covers(span *wire.Span) bool {
 // Overlaps reports whether any key of span is in the set.
 func (s Set) Overlaps(span *wire.Span) bool {
 	return slices.ContainsFunc(s, func(member *wire.Span) bool { return Overlaps(member, span) })
+}
+
+// Clip returns the keys of the set that are in span.
+func (s Set) Clip(span *wire.Span) (clipped Set) {
+	for _, member := range s[max(s.searchAfter(span.Start)-1, 0):] {
+		if !IsBeforeEnd(member.Start, span.End) {
+			break
+		}
+		if Overlaps(member, span) {
+			clipped = append(clipped, Intersect(member, span))
+		}
+	}
+	return clipped
 }
 
 // Remove returns the set without the keys of span.

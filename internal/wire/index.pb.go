@@ -1410,8 +1410,10 @@ func (x *GetUsageRequest) GetTenantIds() []uint64 {
 type GetUsageResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One per tenant, over the keys that this group owns.
-	KeyCounts     []uint64 `protobuf:"varint,1,rep,packed,name=key_counts,json=keyCounts,proto3" json:"key_counts,omitempty"`
-	ValueBytes    []uint64 `protobuf:"varint,2,rep,packed,name=value_bytes,json=valueBytes,proto3" json:"value_bytes,omitempty"`
+	KeyCounts  []uint64 `protobuf:"varint,1,rep,packed,name=key_counts,json=keyCounts,proto3" json:"key_counts,omitempty"`
+	ValueBytes []uint64 `protobuf:"varint,2,rep,packed,name=value_bytes,json=valueBytes,proto3" json:"value_bytes,omitempty"`
+	// What the group owns from the lowest to the highest tenant. It shows whether several responses add up.
+	OwnedSpans    []*Span `protobuf:"bytes,3,rep,name=owned_spans,json=ownedSpans,proto3" json:"owned_spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1456,6 +1458,13 @@ func (x *GetUsageResponse) GetKeyCounts() []uint64 {
 func (x *GetUsageResponse) GetValueBytes() []uint64 {
 	if x != nil {
 		return x.ValueBytes
+	}
+	return nil
+}
+
+func (x *GetUsageResponse) GetOwnedSpans() []*Span {
+	if x != nil {
+		return x.OwnedSpans
 	}
 	return nil
 }
@@ -1687,12 +1696,14 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\x0fGetUsageRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
-	"tenant_ids\x18\x02 \x03(\x06R\ttenantIds\"R\n" +
+	"tenant_ids\x18\x02 \x03(\x06R\ttenantIds\"\x81\x01\n" +
 	"\x10GetUsageResponse\x12\x1d\n" +
 	"\n" +
 	"key_counts\x18\x01 \x03(\x04R\tkeyCounts\x12\x1f\n" +
 	"\vvalue_bytes\x18\x02 \x03(\x04R\n" +
-	"valueBytes\"1\n" +
+	"valueBytes\x12-\n" +
+	"\vowned_spans\x18\x03 \x03(\v2\f.certkv.SpanR\n" +
+	"ownedSpans\"1\n" +
 	"\x14GetGroupStatsRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\"\xc3\x01\n" +
 	"\x15GetGroupStatsResponse\x12\x1b\n" +
@@ -1762,11 +1773,12 @@ var file_internal_wire_index_proto_depIdxs = []int32{
 	0,  // 4: certkv.WriteResult.status:type_name -> certkv.WriteStatus
 	9,  // 5: certkv.CommitResponse.results:type_name -> certkv.WriteResult
 	13, // 6: certkv.ListReferencesResponse.owned_spans:type_name -> certkv.Span
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	13, // 7: certkv.GetUsageResponse.owned_spans:type_name -> certkv.Span
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_index_proto_init() }

@@ -44,6 +44,7 @@ func TestConformance(t *testing.T) {
 			"tenant-isolation":       checkTenantIsolation,
 			"tenant-limits":          checkTenantLimits,
 			"quota-overshoot":        checkQuotaOvershoot,
+			"usage-during-moves":     checkUsageDuringRangeMoves,
 			"admin-api":              checkAdminAPI,
 		} {
 			t.Run(name, func(t *testing.T) {

@@ -3,8 +3,11 @@ package conformance
 import (
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/client/admin"
 )
 
 // A writer with one put in progress exceeds its quota by at most 1% and that put, however fast it is.
@@ -33,4 +36,22 @@ func checkQuotaOvershoot(c client) {
 	c.putKey("empty", "").requireError(http.StatusForbidden)
 	c.deleteKey("first").requireStatus(http.StatusNoContent)
 	c.waitForStatus(http.StatusOK, func() response { return c.putKey("first", "value") })
+}
+
+func checkUsageDuringRangeMoves(c client) {
+	keys := makeKeys(300)
+	c.putKeys(keys...)
+	expected := c.sendRequest(http.MethodGet, "/v1/usage", "").requireStatus(http.StatusOK).body
+	groups := slices.DeleteFunc(c.getStatus().Groups, func(group admin.Group) bool { return group.Kind != admin.GroupIndex })
+	moved := make(chan error, 1)
+	for index := range 6 {
+		move := admin.MoveRangeRequest{Tenant: c.tenant, Start: keys[20+40*index], GroupID: groups[index%len(groups)].ID}
+		go func() {
+			moved <- c.cluster.Admin.Call(c.t.Context(), http.MethodPost, "/v1/admin/ranges/move", move, nil)
+		}()
+		for len(moved) == 0 {
+			require.Equal(c.t, expected, c.sendRequest(http.MethodGet, "/v1/usage", "").requireStatus(http.StatusOK).body)
+		}
+		require.NoError(c.t, <-moved)
+	}
 }

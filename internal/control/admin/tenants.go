@@ -82,8 +82,8 @@ func listTenants(c *call) (int, any, error) {
 
 // measureUsage returns nil if an index group did not answer.
 func (c *call) measureUsage(tenantID uint64) *api.Usage {
-	if usage, ok := broadcast.MeasureUsage(c.Context(), c.router, []uint64{tenantID}, usageTimeout)[tenantID]; ok {
-		return new(api.Usage(usage))
+	if usage := broadcast.MeasureUsage(c.Context(), c.router, []uint64{tenantID}, usageTimeout)[tenantID]; usage.IsComplete {
+		return &api.Usage{KeyCount: usage.KeyCount, ValueBytes: usage.ValueBytes}
 	}
 	return nil
 }

@@ -188,7 +188,7 @@ func (m *machine) replaceHead(key []byte, previous identity, head []byte) {
 		m.writes.add(pebble.InternalKeyKindDelete, m.keyBuffer, nil)
 	}
 	m.updateSecondaryIndexes(key, previous, next)
-	m.tenants.addUsage(getTenantID(key), previous, next)
+	m.recordUsageChange(key, previous, next)
 }
 
 // updateSecondaryIndexes never sets a key that exists. That permits SingleDelete, which cancels out

@@ -28,21 +28,6 @@ func (s *Service) commitCommand(groupID uint32, entry *wire.IndexEntry, reply fu
 	g.propose(entry, func(_ any, err error) { reply(&wire.Empty{}, err) })
 }
 
-// GetUsage serves wire.GetUsage. During a range move, both groups count the keys that they store.
-func (s *Service) GetUsage(request *wire.GetUsageRequest, reply func(*wire.GetUsageResponse, error)) {
-	g, _, err := s.getLedGroup(request.GroupId)
-	if err != nil {
-		reply(nil, err)
-		return
-	}
-	response := &wire.GetUsageResponse{}
-	for _, tenantID := range request.TenantIds {
-		used := g.machine.tenants.getUsage(tenantID)
-		response.KeyCounts, response.ValueBytes = append(response.KeyCounts, used.keyCount), append(response.ValueBytes, used.valueBytes)
-	}
-	reply(response, nil)
-}
-
 // GetGroupStats serves wire.GetGroupStats.
 func (s *Service) GetGroupStats(request *wire.GetGroupStatsRequest, reply func(*wire.GetGroupStatsResponse, error)) {
 	g, status, err := s.getLedGroup(request.GroupId)

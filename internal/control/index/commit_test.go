@@ -206,13 +206,15 @@ func TestDeletedTenantIsPurgedAndRefusesPutsInFlight(t *testing.T) {
 	neighbor.Key = wire.AppendIndexKey(nil, testTenant+1, []byte("k"))
 	h.requireStatus(committed, firstGroup, neighbor)
 	request := &wire.GetUsageRequest{GroupId: firstGroup, TenantIds: []uint64{testTenant, testTenant + 1}}
-	require.Equal(t, &wire.GetUsageResponse{KeyCounts: []uint64{uint64(len(names)), 1}, ValueBytes: []uint64{uint64(9 * len(names)), 5}}, call(h, h.service.GetUsage, request))
+	before := call(h, h.service.GetUsage, request)
+	require.Equal(t, []uint64{uint64(len(names)), 1}, before.KeyCounts)
+	require.Equal(t, []uint64{uint64(9 * len(names)), 5}, before.ValueBytes)
 
 	call(h, h.service.PurgeTenant, &wire.PurgeTenantRequest{GroupId: firstGroup, TenantId: testTenant})
 	h.restart(firstGroup)
 	h.advanceClock(2 * time.Second)
 	h.requireStatus(tenantDeleted, firstGroup, inFlight)
-	require.Equal(t, &wire.GetUsageResponse{KeyCounts: []uint64{0, 1}, ValueBytes: []uint64{0, 5}}, call(h, h.service.GetUsage, request))
+	require.Equal(t, &wire.GetUsageResponse{KeyCounts: []uint64{0, 1}, ValueBytes: []uint64{0, 5}, OwnedSpans: before.OwnedSpans}, call(h, h.service.GetUsage, request))
 	require.Equal(t, encodeReferences("other"), h.listReferences(firstGroup).References[0])
 }
 

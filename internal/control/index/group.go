@@ -2,6 +2,7 @@ package index
 
 import (
 	"errors"
+	"sync/atomic"
 
 	"github.com/corvane/certkv/internal/consensus"
 	"github.com/corvane/certkv/internal/rpc"
@@ -27,6 +28,8 @@ type group struct {
 	maintainer *maintainer
 	load       loadSampler
 	sample     keySample
+	// unownedOrigins has one entry for each of state.boundaries.
+	unownedOrigins [2]atomic.Pointer[unownedOrigin]
 }
 
 func newGroup(service *Service, id uint32) *group {

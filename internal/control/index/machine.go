@@ -38,6 +38,7 @@ type state struct {
 	ownership    *wire.Ownership // immutable
 	resultCount  int
 	keyCount     uint64
+	boundaries   [2]boundaryUsage
 }
 
 func (s *state) getOwnedSpans() keyspan.Set { return s.ownership.Spans }
@@ -188,6 +189,7 @@ func (m *machine) Commit(commitBatch func() error) error {
 func (m *machine) publish(updateCache func()) {
 	m.next.resultCount = m.results.countResults()
 	m.next.keyCount = m.tenants.getTotalUsage().keyCount
+	m.updateBoundaries()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	updateCache()

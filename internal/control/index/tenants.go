@@ -17,9 +17,6 @@ const (
 	minJournalRowCount  = 1 << 14
 )
 
-// usage counts stored heads, including those that are expired or being moved.
-type usage struct{ keyCount, valueBytes uint64 }
-
 type tenantRow struct {
 	usage
 	isDeleted bool
@@ -52,8 +49,7 @@ func (t *tenantTable) isDeleted(tenantID uint64) bool { return t.rows[tenantID].
 func (t *tenantTable) replaceRow(tenantID uint64, previous, row tenantRow) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.total.keyCount += row.keyCount - previous.keyCount
-	t.total.valueBytes += row.valueBytes - previous.valueBytes
+	t.total = t.total.add(row.subtract(previous.usage))
 	if row == (tenantRow{}) {
 		delete(t.rows, tenantID)
 	} else {
@@ -74,17 +70,8 @@ func (t *tenantTable) updateRow(tenantID uint64, update func(tenantRow) tenantRo
 	}
 }
 
-func (t *tenantTable) addUsage(tenantID uint64, previous, next identity) {
-	t.updateRow(tenantID, func(row tenantRow) tenantRow {
-		row.valueBytes += uint64(next.size) - uint64(previous.size)
-		if previous.exists() {
-			row.keyCount--
-		}
-		if next.exists() {
-			row.keyCount++
-		}
-		return row
-	})
+func (t *tenantTable) addUsage(tenantID uint64, change usage) {
+	t.updateRow(tenantID, func(row tenantRow) tenantRow { return tenantRow{row.add(change), row.isDeleted} })
 }
 
 func (t *tenantTable) markDeleted(tenantIDs []uint64) {

@@ -6,7 +6,6 @@
 package rangemove
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -193,8 +192,7 @@ func checkRouteTable(routes []*wire.Route, record *wire.MoveRecord) error {
 func findNextMove(routes []*wire.Route, span *wire.Span, groupID uint32) *wire.MoveRecord {
 	for index, route := range routes {
 		if routed := keyspan.GetRouteSpan(routes, index); route.GroupId != groupID && keyspan.Overlaps(routed, span) {
-			start := slices.MaxFunc([][]byte{routed.Start, span.Start}, bytes.Compare)
-			return &wire.MoveRecord{Span: &wire.Span{Start: start, End: keyspan.MinEnd(routed.End, span.End)}, SourceGroupId: route.GroupId, TargetGroupId: groupID}
+			return &wire.MoveRecord{Span: keyspan.Intersect(routed, span), SourceGroupId: route.GroupId, TargetGroupId: groupID}
 		}
 	}
 	return nil
