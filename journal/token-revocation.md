@@ -30,3 +30,5 @@ have broken the 10 s bound on replies. A request now waits only if no attempt ha
   weakens that majority. This needs the partition and the restart before the peer has followed it, which normally takes one round trip.
 - A request that was admitted before the 5 s had passed runs to its end.
 - `TestRevocationReachesGatewayWithMinority` fails on the earlier code.
+
+The 60 s were at first 64: a survey in the last second still confirmed the directory for 4 s. Only readiness ended at 60 s, through a second check. Surveys now stop confirming after 56 s, and that check is gone.

@@ -155,7 +155,8 @@ func (d *tenantDirectory) recordSurvey(start time.Time, answeredCount, groupCoun
 	if isComplete {
 		d.majorityContactAt.advance(start)
 	}
-	if d.majorityContactAt.isWithin(maxControlSilence, start) {
+	// The last confirmation must also expire within maxControlSilence.
+	if d.majorityContactAt.isWithin(maxControlSilence-maxConfirmationAge, start) {
 		d.confirmedAt.advance(start)
 	}
 	return isComplete
@@ -180,9 +181,6 @@ func (d *tenantDirectory) waitForConfirmation(now time.Time) error {
 
 // checkContact returns nil while the gateway accepts tenants' tokens, so that a load balancer avoids one that refuses them all.
 func (d *tenantDirectory) checkContact(now time.Time) error {
-	if !d.majorityContactAt.isWithin(maxControlSilence, now) {
-		return newUnavailableError("the gateway has reached neither the root group nor half of the index groups within %s", maxControlSilence)
-	}
 	if !d.isConfirmed(now) {
 		return errUnconfirmed
 	}

@@ -12,19 +12,20 @@ func TestFewIndexGroupsConfirmTheDirectoryFor60Seconds(t *testing.T) {
 	d, start := &tenantDirectory{}, time.Now()
 	for _, step := range []struct {
 		second, answeredCount int
-		isConfirmed, isReady  bool
+		isConfirmed           bool
 	}{
 		{second: 0, answeredCount: 1},
-		{second: 1, answeredCount: 3, isConfirmed: true, isReady: true},
-		{second: 5, answeredCount: 0, isConfirmed: true, isReady: true},
+		{second: 1, answeredCount: 3, isConfirmed: true},
+		{second: 5, answeredCount: 0, isConfirmed: true},
 		{second: 6, answeredCount: 0},
-		{second: 61, answeredCount: 1, isConfirmed: true, isReady: true},
-		{second: 66, answeredCount: 2},
-		{second: 3600, answeredCount: 3, isConfirmed: true, isReady: true},
+		{second: 57, answeredCount: 1, isConfirmed: true},
+		{second: 61, answeredCount: 1, isConfirmed: true},
+		{second: 62, answeredCount: 2},
+		{second: 3600, answeredCount: 3, isConfirmed: true},
 	} {
 		now := start.Add(time.Duration(step.second) * time.Second)
 		d.recordSurvey(now, step.answeredCount, groupCount)
 		require.Equal(t, step.isConfirmed, d.isConfirmed(now), "second=%d", step.second)
-		require.Equal(t, step.isReady, d.checkContact(now) == nil, "second=%d", step.second)
+		require.Equal(t, step.isConfirmed, d.checkContact(now) == nil, "second=%d", step.second)
 	}
 }
