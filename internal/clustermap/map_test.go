@@ -98,7 +98,7 @@ func TestGrantsSurviveCompactionOfSupersededRecords(t *testing.T) {
 		if version == 1 {
 			changed = &wire.Tenant{Id: 1, Name: "shop", ModifiedVersion: version, Tokens: newTokens("writer")}
 		}
-		require.NoError(t, tenants.Apply(&wire.TenantDelta{Version: version, Tenants: []*wire.Tenant{changed}, AdminTokens: newTokens("admin")}))
+		require.NoError(t, tenants.Apply(&wire.TenantDelta{BaseVersion: version - 1, Version: version, Tenants: []*wire.Tenant{changed}, AdminTokens: newTokens("admin")}))
 		_, isValid := tenants.FindGrant(HashToken([]byte("admin")))
 		require.True(t, isValid, "version %d", version)
 	}
@@ -112,7 +112,7 @@ func TestGrantsSurviveCompactionOfSupersededRecords(t *testing.T) {
 		require.Equal(t, expected, grant)
 	}
 	require.Len(t, tenants.BuildDelta(0).Tenants, 2)
-	require.LessOrEqual(t, len(tenants.table.history), 4)
+	require.LessOrEqual(t, len(tenants.table.history), 5)
 	recordBytes := (&wire.TenantDelta{Tenants: tenants.BuildDelta(0).Tenants}).SizeVT()
 	require.Equal(t, DirectorySize{TenantCount: 2, ByteCount: recordBytes + 2}, tenants.GetSize(), "each length takes 1 byte and counts as 2")
 }

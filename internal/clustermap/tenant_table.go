@@ -16,8 +16,10 @@ type tenantTable struct {
 	byID   map[uint64]textSpan
 	byName map[[sha256.Size]byte]uint64 // the ids of active tenants
 	grants map[TokenHash]storedGrant
-	// history lists records by version, superseded ones included, so that a delta needs no full scan.
+	// history lists records by version, superseded ones and removals included, so that a delta needs no full scan.
 	history []tenantVersion
+	// history has every removal after minBaseVersion. lastRemovalVersion is at least the version of any removal.
+	minBaseVersion, lastRemovalVersion uint64
 	// recordBytes is the size of the current records.
 	recordBytes int
 }
@@ -26,7 +28,7 @@ type textSpan struct{ start, end int }
 
 type tenantVersion struct {
 	tenantID, version uint64
-	record            textSpan
+	record            textSpan // empty for a removal
 }
 
 type storedGrant struct {
@@ -36,8 +38,11 @@ type storedGrant struct {
 	isOverQuota, isReadOnly bool
 }
 
-func newTenantTable() *tenantTable {
-	return &tenantTable{byID: map[uint64]textSpan{}, byName: map[[sha256.Size]byte]uint64{}, grants: map[TokenHash]storedGrant{}}
+func newTenantTable(minBaseVersion uint64) *tenantTable {
+	return &tenantTable{
+		byID: map[uint64]textSpan{}, byName: map[[sha256.Size]byte]uint64{}, grants: map[TokenHash]storedGrant{},
+		minBaseVersion: minBaseVersion, lastRemovalVersion: minBaseVersion,
+	}
 }
 
 func hashName(name string) [sha256.Size]byte { return sha256.Sum256([]byte(name)) }
@@ -77,10 +82,16 @@ func (t *tenantTable) replaceTenant(tenant *wire.Tenant) {
 		t.byName[hashName(tenant.Name)], tokens = tenant.Id, tenant.Tokens
 	}
 	t.replaceGrants(previous.GetTokens(), tokens, GetAccount(tenant))
-	encoded, _ := tenant.MarshalVT() // cannot fail
-	record := t.appendText(string(encoded))
-	t.recordBytes += len(encoded) - len(t.getText(t.byID[tenant.Id]))
-	t.byID[tenant.Id], t.history = record, append(t.history, tenantVersion{tenant.Id, tenant.ModifiedVersion, record})
+	t.recordBytes -= len(t.getText(t.byID[tenant.Id]))
+	if tenant.State == wire.TenantState_TENANT_STATE_PURGED {
+		delete(t.byID, tenant.Id)
+		t.lastRemovalVersion = max(t.lastRemovalVersion, tenant.ModifiedVersion)
+	} else {
+		encoded, _ := tenant.MarshalVT() // cannot fail
+		t.byID[tenant.Id] = t.appendText(string(encoded))
+		t.recordBytes += len(encoded)
+	}
+	t.history = append(t.history, tenantVersion{tenant.Id, tenant.ModifiedVersion, t.byID[tenant.Id]})
 }
 
 func (t *tenantTable) replaceGrants(previous, current []*wire.Token, account Account) {
@@ -95,19 +106,23 @@ func (t *tenantTable) replaceGrants(previous, current []*wire.Token, account Acc
 	}
 }
 
+// selectChanged includes removals unless baseVersion is 0.
 func (t *tenantTable) selectChanged(baseVersion uint64) (changed []*wire.Tenant) {
 	first := sort.Search(len(t.history), func(index int) bool { return t.history[index].version > baseVersion })
 	for _, entry := range t.history[first:] {
-		if t.byID[entry.tenantID] == entry.record {
+		switch isRemoval := entry.record == (textSpan{}); {
+		case isRemoval && baseVersion > 0:
+			changed = append(changed, &wire.Tenant{Id: entry.tenantID, State: wire.TenantState_TENANT_STATE_PURGED, ModifiedVersion: entry.version})
+		case !isRemoval && t.byID[entry.tenantID] == entry.record:
 			changed = append(changed, t.findTenant(entry.tenantID))
 		}
 	}
 	return changed
 }
 
-// compact returns a table without superseded records and without admin tokens.
+// compact returns a table without superseded records, removals and admin tokens.
 func (t *tenantTable) compact() *tenantTable {
-	compacted := newTenantTable()
+	compacted := newTenantTable(t.lastRemovalVersion)
 	for _, tenant := range t.selectChanged(0) {
 		compacted.replaceTenant(tenant)
 	}

@@ -20,7 +20,7 @@ type Tenants struct {
 
 // NewTenants returns an empty directory with version 0.
 func NewTenants() *Tenants {
-	return &Tenants{replaced: make(chan struct{}), table: newTenantTable()}
+	return &Tenants{replaced: make(chan struct{}), table: newTenantTable(0)}
 }
 
 // Watch returns the version, and a channel that is closed when it changes.
@@ -44,7 +44,7 @@ func (t *Tenants) FindByName(name string) *wire.Tenant {
 	return t.table.findTenant(t.table.byName[hashName(name)])
 }
 
-// FindByID returns the tenant with that id in any state, or nil.
+// FindByID returns the tenant with that id, or nil if there is none or it was purged.
 func (t *Tenants) FindByID(id uint64) *wire.Tenant {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
@@ -58,7 +58,7 @@ func (t *Tenants) CountActive() int {
 	return len(t.table.byName)
 }
 
-// DirectorySize describes the records of all tenants, including deleted and purged ones.
+// DirectorySize describes the records of all tenants, including deleted ones.
 type DirectorySize struct {
 	TenantCount int
 	// ByteCount is at least their size in a whole delta.
@@ -73,7 +73,8 @@ func (t *Tenants) GetSize() DirectorySize {
 	return DirectorySize{len(t.table.byID), t.table.recordBytes + maxFramingBytes*len(t.table.byID)}
 }
 
-// Apply merges delta, whose tenants are sorted by ModifiedVersion. An older delta changes nothing.
+// Apply merges delta, whose tenants are sorted by ModifiedVersion. A delta with BaseVersion 0 replaces
+// the directory, and an older delta changes nothing.
 func (t *Tenants) Apply(delta *wire.TenantDelta) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -83,16 +84,19 @@ func (t *Tenants) Apply(delta *wire.TenantDelta) error {
 	if delta.BaseVersion > t.version {
 		return fmt.Errorf("tenant delta has base_version %d, but the directory has version %d", delta.BaseVersion, t.version)
 	}
+	previous := t.table
+	if delta.BaseVersion == 0 {
+		t.table = newTenantTable(delta.Version)
+	} else if len(previous.history) > 2*len(previous.byID) {
+		// Compacting before the merge keeps this delta's removals for the followers that are up to date.
+		t.table = previous.compact()
+	}
 	for _, tenant := range delta.Tenants {
-		if tenant.ModifiedVersion > t.version {
+		if delta.BaseVersion == 0 || tenant.ModifiedVersion > t.version {
 			t.table.replaceTenant(tenant)
 		}
 	}
-	isCompacted := len(t.table.history) > 2*len(t.table.byID)
-	if isCompacted {
-		t.table = t.table.compact()
-	}
-	if isCompacted || !slices.EqualFunc(t.adminTokens, delta.AdminTokens, hasEqualHash) {
+	if t.table != previous || !slices.EqualFunc(t.adminTokens, delta.AdminTokens, hasEqualHash) {
 		t.table.replaceGrants(t.adminTokens, delta.AdminTokens, Account{})
 	}
 	t.version, t.adminTokens = delta.Version, delta.AdminTokens
@@ -103,10 +107,14 @@ func (t *Tenants) Apply(delta *wire.TenantDelta) error {
 
 func hasEqualHash(a, b *wire.Token) bool { return bytes.Equal(a.Hash, b.Hash) }
 
-// BuildDelta returns the tenants that changed after baseVersion; with 0, all of them.
+// BuildDelta returns the tenants that changed after baseVersion. It returns the whole directory, with
+// BaseVersion 0, if baseVersion is 0 or the history may lack a removal after it.
 func (t *Tenants) BuildDelta(baseVersion uint64) *wire.TenantDelta {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
+	if baseVersion < t.table.minBaseVersion {
+		baseVersion = 0
+	}
 	delta := &wire.TenantDelta{BaseVersion: baseVersion, Version: t.version, Tenants: t.table.selectChanged(baseVersion)}
 	for _, token := range t.adminTokens {
 		delta.AdminTokens = append(delta.AdminTokens, token.CloneVT())

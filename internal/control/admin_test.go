@@ -104,7 +104,7 @@ func TestDeletedTenantIsRestoredOrPurged(t *testing.T) {
 
 	c.requireStatus(http.StatusOK, http.MethodDelete, "/tenants/shop", "")
 	c.requireStatus(http.StatusOK, http.MethodPatch, "/settings", `{"tenant_retention": "100ms"}`)
-	c.waitUntil(func() bool { return c.readTenants().FindByID(tenantID).State == wire.TenantState_TENANT_STATE_PURGED })
+	c.waitUntil(func() bool { return c.readTenants().FindByID(tenantID) == nil })
 	c.requireStatus(http.StatusNotFound, http.MethodPost, "/tenants/shop/restore", "")
 	key := wire.AppendIndexKey(nil, tenantID, []byte("key"))
 	write := &wire.Write{Key: key, RequestId: make([]byte, 16), DeadlineMs: time.Now().Add(testTimeout).UnixMilli()}

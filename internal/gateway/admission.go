@@ -63,7 +63,7 @@ func (a *admission) getTenant(tenantID uint64) *tenantAdmission {
 // forgetDeletedTenants drops the state of the tenants that are not active. Their requests in progress keep theirs.
 func (a *admission) forgetDeletedTenants(tenants *clustermap.Tenants) {
 	for tenantID := range a.tenants.Range {
-		if tenants.FindByID(tenantID.(uint64)).GetState() != wire.TenantState_TENANT_STATE_ACTIVE {
+		if tenant := tenants.FindByID(tenantID.(uint64)); tenant == nil || tenant.State != wire.TenantState_TENANT_STATE_ACTIVE {
 			a.tenants.Delete(tenantID)
 		}
 	}

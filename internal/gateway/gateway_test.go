@@ -207,10 +207,11 @@ func TestAdmissionForgetsDeletedTenants(t *testing.T) {
 	require.NoError(t, tenants.Apply(&wire.TenantDelta{Version: 1, Tenants: []*wire.Tenant{
 		{Id: 1, ModifiedVersion: 1}, {Id: 2, ModifiedVersion: 1, State: wire.TenantState_TENANT_STATE_DELETED},
 	}}))
-	active, deleted := limits.getTenant(1), limits.getTenant(2)
+	active, deleted, purged := limits.getTenant(1), limits.getTenant(2), limits.getTenant(3)
 	limits.forgetDeletedTenants(tenants)
 	require.Same(t, active, limits.getTenant(1))
 	require.NotSame(t, deleted, limits.getTenant(2))
+	require.NotSame(t, purged, limits.getTenant(3))
 }
 
 func TestOneTenantCannotTakeAllMemory(t *testing.T) {

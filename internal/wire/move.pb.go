@@ -177,13 +177,14 @@ func (x *MoveProgress) GetCursor() []byte {
 
 // What the target takes over from the source at activation.
 type Handover struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	TimeMs           int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	LastVersion      uint64                 `protobuf:"varint,2,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
-	EpochFloor       uint64                 `protobuf:"varint,3,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
-	DeletedTenantIds []uint64               `protobuf:"fixed64,4,rep,packed,name=deleted_tenant_ids,json=deletedTenantIds,proto3" json:"deleted_tenant_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs      int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	LastVersion uint64                 `protobuf:"varint,2,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	EpochFloor  uint64                 `protobuf:"varint,3,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
+	// The serial numbers of purged tenants: the lengths of alternating runs, from 0, that are outside and inside the set.
+	TombstoneRuns []uint64 `protobuf:"varint,5,rep,packed,name=tombstone_runs,json=tombstoneRuns,proto3" json:"tombstone_runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Handover) Reset() {
@@ -237,9 +238,9 @@ func (x *Handover) GetEpochFloor() uint64 {
 	return 0
 }
 
-func (x *Handover) GetDeletedTenantIds() []uint64 {
+func (x *Handover) GetTombstoneRuns() []uint64 {
 	if x != nil {
-		return x.DeletedTenantIds
+		return x.TombstoneRuns
 	}
 	return nil
 }
@@ -759,13 +760,13 @@ const file_internal_wire_move_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12 \n" +
 	"\x04span\x18\x02 \x01(\v2\f.certkv.SpanR\x04span\x12'\n" +
 	"\x05phase\x18\x03 \x01(\x0e2\x11.certkv.MovePhaseR\x05phase\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\fR\x06cursor\"\x95\x01\n" +
+	"\x06cursor\x18\x04 \x01(\fR\x06cursor\"\x94\x01\n" +
 	"\bHandover\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12!\n" +
 	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\x12\x1f\n" +
 	"\vepoch_floor\x18\x03 \x01(\x04R\n" +
-	"epochFloor\x12,\n" +
-	"\x12deleted_tenant_ids\x18\x04 \x03(\x06R\x10deletedTenantIds\"\xc5\x01\n" +
+	"epochFloor\x12%\n" +
+	"\x0etombstone_runs\x18\x05 \x03(\x04R\rtombstoneRunsJ\x04\b\x04\x10\x05\"\xc5\x01\n" +
 	"\tMoveChunk\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +

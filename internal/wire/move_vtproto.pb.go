@@ -53,10 +53,10 @@ func (m *Handover) CloneVT() *Handover {
 	r.TimeMs = m.TimeMs
 	r.LastVersion = m.LastVersion
 	r.EpochFloor = m.EpochFloor
-	if rhs := m.DeletedTenantIds; rhs != nil {
+	if rhs := m.TombstoneRuns; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
-		r.DeletedTenantIds = tmpContainer
+		r.TombstoneRuns = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -286,11 +286,11 @@ func (this *Handover) EqualVT(that *Handover) bool {
 	if this.EpochFloor != that.EpochFloor {
 		return false
 	}
-	if len(this.DeletedTenantIds) != len(that.DeletedTenantIds) {
+	if len(this.TombstoneRuns) != len(that.TombstoneRuns) {
 		return false
 	}
-	for i, vx := range this.DeletedTenantIds {
-		vy := that.DeletedTenantIds[i]
+	for i, vx := range this.TombstoneRuns {
+		vy := that.TombstoneRuns[i]
 		if vx != vy {
 			return false
 		}
@@ -609,14 +609,25 @@ func (m *Handover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.DeletedTenantIds) > 0 {
-		for iNdEx := len(m.DeletedTenantIds) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DeletedTenantIds[iNdEx]))
+	if len(m.TombstoneRuns) > 0 {
+		var pksize2 int
+		for _, num := range m.TombstoneRuns {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DeletedTenantIds)*8))
+		i -= pksize2
+		j1 := i
+		for _, num := range m.TombstoneRuns {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
-		dAtA[i] = 0x22
+		dAtA[i] = 0x2a
 	}
 	if m.EpochFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EpochFloor))
@@ -1129,8 +1140,12 @@ func (m *Handover) SizeVT() (n int) {
 	if m.EpochFloor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EpochFloor))
 	}
-	if len(m.DeletedTenantIds) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.DeletedTenantIds)*8)) + len(m.DeletedTenantIds)*8
+	if len(m.TombstoneRuns) > 0 {
+		l = 0
+		for _, e := range m.TombstoneRuns {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1574,15 +1589,24 @@ func (m *Handover) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-		case 4:
-			if wireType == 1 {
+		case 5:
+			if wireType == 0 {
 				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
 				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.DeletedTenantIds = append(m.DeletedTenantIds, v)
+				m.TombstoneRuns = append(m.TombstoneRuns, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -1610,21 +1634,36 @@ func (m *Handover) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					return io.ErrUnexpectedEOF
 				}
 				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.DeletedTenantIds) == 0 {
-					m.DeletedTenantIds = make([]uint64, 0, elementCount)
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.TombstoneRuns) == 0 {
+					m.TombstoneRuns = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
 					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.DeletedTenantIds = append(m.DeletedTenantIds, v)
+					m.TombstoneRuns = append(m.TombstoneRuns, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field DeletedTenantIds", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TombstoneRuns", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -3082,15 +3121,24 @@ func (m *Handover) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-		case 4:
-			if wireType == 1 {
+		case 5:
+			if wireType == 0 {
 				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
 				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.DeletedTenantIds = append(m.DeletedTenantIds, v)
+				m.TombstoneRuns = append(m.TombstoneRuns, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -3118,21 +3166,36 @@ func (m *Handover) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					return io.ErrUnexpectedEOF
 				}
 				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.DeletedTenantIds) == 0 {
-					m.DeletedTenantIds = make([]uint64, 0, elementCount)
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.TombstoneRuns) == 0 {
+					m.TombstoneRuns = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
 					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.DeletedTenantIds = append(m.DeletedTenantIds, v)
+					m.TombstoneRuns = append(m.TombstoneRuns, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field DeletedTenantIds", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TombstoneRuns", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -27,7 +27,8 @@ const (
 	TenantState_TENANT_STATE_ACTIVE TenantState = 0
 	// Its tokens are refused, and its data is kept until the retention period ends.
 	TenantState_TENANT_STATE_DELETED TenantState = 1
-	TenantState_TENANT_STATE_PURGED  TenantState = 2
+	// Removes the record. It occurs only in commands and in deltas.
+	TenantState_TENANT_STATE_PURGED TenantState = 2
 	// The retention period has ended, and some index group may still lack the tombstone.
 	TenantState_TENANT_STATE_PURGING TenantState = 3
 )
@@ -146,7 +147,7 @@ func (x *Token) GetCreatedAt() int64 {
 
 type Tenant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Random and never reused. Its 8 big-endian bytes start each of the tenant's index keys.
+	// Never reused; see MakeTenantID. Its 8 big-endian bytes start each of the tenant's index keys.
 	Id     uint64      `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Name   string      `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	State  TenantState `protobuf:"varint,3,opt,name=state,proto3,enum=certkv.TenantState" json:"state,omitempty"`
@@ -157,7 +158,9 @@ type Tenant struct {
 	// Set while the tenant's stored bytes are at or above quota_bytes.
 	IsOverQuota bool `protobuf:"varint,7,opt,name=is_over_quota,json=isOverQuota,proto3" json:"is_over_quota,omitempty"`
 	// The root group's clock at the deletion.
-	DeletedAtMs     int64  `protobuf:"varint,8,opt,name=deleted_at_ms,json=deletedAtMs,proto3" json:"deleted_at_ms,omitempty"`
+	DeletedAtMs int64 `protobuf:"varint,8,opt,name=deleted_at_ms,json=deletedAtMs,proto3" json:"deleted_at_ms,omitempty"`
+	// Random. The first token and the high bits of the id are derived from it.
+	Nonce           uint64 `protobuf:"fixed64,9,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	ModifiedVersion uint64 `protobuf:"varint,15,opt,name=modified_version,json=modifiedVersion,proto3" json:"modified_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -249,6 +252,13 @@ func (x *Tenant) GetDeletedAtMs() int64 {
 	return 0
 }
 
+func (x *Tenant) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
 func (x *Tenant) GetModifiedVersion() uint64 {
 	if x != nil {
 		return x.ModifiedVersion
@@ -256,7 +266,7 @@ func (x *Tenant) GetModifiedVersion() uint64 {
 	return 0
 }
 
-// The tenants that changed after base_version. Tenant records are never deleted.
+// The tenants that changed after base_version. With base_version 0, it replaces the receiver's directory.
 type TenantDelta struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	BaseVersion uint64                 `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
@@ -452,7 +462,7 @@ const file_internal_wire_tenant_proto_rawDesc = "" +
 	"\fis_read_only\x18\x03 \x01(\bR\n" +
 	"isReadOnly\x12\x1d\n" +
 	"\n" +
-	"created_at\x18\x04 \x01(\x03R\tcreatedAt\"\xc2\x02\n" +
+	"created_at\x18\x04 \x01(\x03R\tcreatedAt\"\xd8\x02\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
@@ -462,7 +472,8 @@ const file_internal_wire_tenant_proto_rawDesc = "" +
 	"\vquota_bytes\x18\x06 \x01(\x04R\n" +
 	"quotaBytes\x12\"\n" +
 	"\ris_over_quota\x18\a \x01(\bR\visOverQuota\x12\"\n" +
-	"\rdeleted_at_ms\x18\b \x01(\x03R\vdeletedAtMs\x12)\n" +
+	"\rdeleted_at_ms\x18\b \x01(\x03R\vdeletedAtMs\x12\x14\n" +
+	"\x05nonce\x18\t \x01(\x06R\x05nonce\x12)\n" +
 	"\x10modified_version\x18\x0f \x01(\x04R\x0fmodifiedVersion\"\xa6\x01\n" +
 	"\vTenantDelta\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x18\n" +

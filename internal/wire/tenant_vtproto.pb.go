@@ -57,6 +57,7 @@ func (m *Tenant) CloneVT() *Tenant {
 	r.QuotaBytes = m.QuotaBytes
 	r.IsOverQuota = m.IsOverQuota
 	r.DeletedAtMs = m.DeletedAtMs
+	r.Nonce = m.Nonce
 	r.ModifiedVersion = m.ModifiedVersion
 	if rhs := m.Tokens; rhs != nil {
 		tmpContainer := make([]*Token, len(rhs))
@@ -215,6 +216,9 @@ func (this *Tenant) EqualVT(that *Tenant) bool {
 		return false
 	}
 	if this.DeletedAtMs != that.DeletedAtMs {
+		return false
+	}
+	if this.Nonce != that.Nonce {
 		return false
 	}
 	if this.ModifiedVersion != that.ModifiedVersion {
@@ -429,6 +433,12 @@ func (m *Tenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ModifiedVersion))
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.Nonce != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Nonce))
+		i--
+		dAtA[i] = 0x49
 	}
 	if m.DeletedAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletedAtMs))
@@ -718,6 +728,9 @@ func (m *Tenant) SizeVT() (n int) {
 	}
 	if m.DeletedAtMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeletedAtMs))
+	}
+	if m.Nonce != 0 {
+		n += 9
 	}
 	if m.ModifiedVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ModifiedVersion))
@@ -1163,6 +1176,16 @@ func (m *Tenant) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
+			}
+			m.Nonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ModifiedVersion", wireType)
@@ -1979,6 +2002,16 @@ func (m *Tenant) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
+			}
+			m.Nonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ModifiedVersion", wireType)

@@ -5,11 +5,8 @@ import (
 	"github.com/corvane/certkv/internal/control/root"
 )
 
-// A purged tenant keeps its record and its tombstones, so these limits cover the cluster's whole life. The state machine
-// does not check them, because it must apply the logs of every release alike. See journal/permanent-records.md.
+// The state machine does not check these limits, because it must apply the logs of every release alike.
 const (
-	// A range move puts 8 bytes per tombstone into one log entry, which consensus.MaxEntryBytes bounds.
-	maxTenantCount = 1_000_000
 	// A starting node gets the directory in one message, which rpc.MaxMessageSize bounds. The rest of that
 	// is for the changes that are never refused, such as limits and deletions.
 	maxDirectoryBytesForTenant = 40 << 20
@@ -18,9 +15,9 @@ const (
 )
 
 func checkCapacityForTenant(size clustermap.DirectorySize) error {
-	if size.TenantCount >= maxTenantCount || size.ByteCount >= maxDirectoryBytesForTenant {
-		return root.Refuse(root.ReasonConflict, "the tenant directory has %d tenants in %d bytes, including purged ones; the limits are %d tenants and %d bytes",
-			size.TenantCount, size.ByteCount, maxTenantCount, maxDirectoryBytesForTenant)
+	if size.ByteCount >= maxDirectoryBytesForTenant {
+		return root.Refuse(root.ReasonConflict, "the tenant directory has %d tenants in %d bytes, including deleted ones that are not yet purged; the limit is %d bytes",
+			size.TenantCount, size.ByteCount, maxDirectoryBytesForTenant)
 	}
 	return nil
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -36,10 +35,10 @@ func (l *localLeader) callEndpoint(serve endpoint, seed, tenantName, body string
 	return err
 }
 
-// growDirectory adds a purged tenant whose name brings the directory to byteCount.
+// growDirectory adds a tenant whose name brings the directory to byteCount.
 func (l *localLeader) growDirectory(t *testing.T, byteCount int) {
 	name := strings.Repeat("a", byteCount-l.state.Tenants.GetSize().ByteCount)
-	tenant := &wire.Tenant{Id: uint64(byteCount), Name: name, State: wire.TenantState_TENANT_STATE_PURGED}
+	tenant := &wire.Tenant{Id: uint64(byteCount), Name: name}
 	require.NoError(t, l.Propose(t.Context(), &root.Command{Kind: &root.Command_CreateTenant{CreateTenant: tenant}}))
 }
 
@@ -48,7 +47,7 @@ func TestFullDirectoryRefusesTenantsAndThenTokens(t *testing.T) {
 	require.NoError(t, leader.callEndpoint(createTenant, "first", "", `{"name": "shop"}`))
 
 	leader.growDirectory(t, maxDirectoryBytesForTenant)
-	require.ErrorContains(t, leader.callEndpoint(createTenant, "second", "", `{"name": "blog"}`), "including purged ones")
+	require.ErrorContains(t, leader.callEndpoint(createTenant, "second", "", `{"name": "blog"}`), "the limit is 41943040 bytes")
 	require.Nil(t, leader.state.Tenants.FindByName("blog"))
 	require.NoError(t, leader.callEndpoint(createTenant, "first", "", `{"name": "shop"}`), "a repeated attempt gets its result")
 	require.NoError(t, leader.callEndpoint(createToken, "third", "shop", ""))
@@ -57,9 +56,4 @@ func TestFullDirectoryRefusesTenantsAndThenTokens(t *testing.T) {
 	require.ErrorContains(t, leader.callEndpoint(createToken, "fourth", "shop", ""), "revoke tokens first")
 	require.Len(t, leader.state.Tenants.FindByName("shop").Tokens, 2)
 	require.NoError(t, leader.callEndpoint(createToken, "fifth", "", ""), "admin tokens are exempt")
-}
-
-func TestTenantCountIsLimited(t *testing.T) {
-	require.NoError(t, checkCapacityForTenant(clustermap.DirectorySize{TenantCount: maxTenantCount - 1}))
-	require.ErrorContains(t, checkCapacityForTenant(clustermap.DirectorySize{TenantCount: maxTenantCount}), "1000000 tenants")
 }

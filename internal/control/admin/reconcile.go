@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"encoding/hex"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -33,7 +34,7 @@ func listMissing(c *call) (int, any, error) {
 	for _, response := range responses {
 		for index, indexKey := range response.GetKeys() {
 			tenantID, key := wire.SplitIndexKey(indexKey)
-			tenant := c.state.Tenants.FindByID(tenantID).GetName()
+			tenant := cmp.Or(c.state.Tenants.FindByID(tenantID).GetName(), fmt.Sprintf("%016x", tenantID)) // A purged tenant has no name.
 			list.Keys = append(list.Keys, api.MissingKey{Tenant: tenant, Key: string(key), Hash: hex.EncodeToString(response.Hashes[index])})
 		}
 	}

@@ -1,8 +1,10 @@
 package admin
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"regexp"
 	"slices"
@@ -59,14 +61,30 @@ func createTenant(c *call) (int, any, error) {
 		return 0, nil, root.Refuse(root.ReasonInvalid,
 			"name is %.140q; expected 1 to 128 ASCII letters, digits, '.', '_' or '-', starting with a letter or digit", request.Name)
 	}
-	text, token := c.generateToken(false)
-	tenant := &wire.Tenant{Id: c.deriveID("tenant id"), Name: request.Name, Tokens: []*wire.Token{token}}
-	// An earlier attempt may have created the tenant.
-	if err := checkCapacityForTenant(c.state.Tenants.GetSize()); err != nil && c.state.Tenants.FindByID(tenant.Id) == nil {
-		return 0, nil, err
+	if c.isCreatorOf(c.state.Tenants.FindDeleted(request.Name)) {
+		return 0, nil, root.Refuse(root.ReasonConflict, "tenant %q was created by an earlier attempt of this request, and then deleted", request.Name)
 	}
-	err := c.propose(&root.Command{Kind: &root.Command_CreateTenant{CreateTenant: tenant}})
+	nonce := rand.Uint64()
+	err := c.proposeTenant(request.Name, nonce)
+	if existing := c.state.Tenants.FindByName(request.Name); c.isCreatorOf(existing) {
+		nonce, err = existing.Nonce, nil
+	}
+	text, token := c.generateToken(nonce, false)
 	return http.StatusCreated, api.CreateTenantResponse{Name: request.Name, Token: text, TokenID: token.Id}, err
+}
+
+func (c *call) proposeTenant(name string, nonce uint64) error {
+	if err := checkCapacityForTenant(c.state.Tenants.GetSize()); err != nil {
+		return err
+	}
+	_, token := c.generateToken(nonce, false)
+	return c.propose(&root.Command{Kind: &root.Command_CreateTenant{CreateTenant: &wire.Tenant{Name: name, Nonce: nonce, Tokens: []*wire.Token{token}}}})
+}
+
+// isCreatorOf reports whether an attempt of this request created tenant, which may be nil.
+func (c *call) isCreatorOf(tenant *wire.Tenant) bool {
+	_, first := c.generateToken(tenant.GetNonce(), false)
+	return slices.ContainsFunc(tenant.GetTokens(), func(token *wire.Token) bool { return bytes.Equal(token.Hash, first.Hash) })
 }
 
 func listTenants(c *call) (int, any, error) {
@@ -102,7 +120,11 @@ func (c *call) changeTenant(tenantID uint64, command *root.Command) (int, any, e
 	if err := c.propose(command); err != nil {
 		return 0, nil, err
 	}
-	return http.StatusOK, c.describeTenant(c.state.Tenants.FindByID(tenantID)), nil
+	tenant := c.state.Tenants.FindByID(tenantID)
+	if tenant == nil { // It was purged after the command.
+		tenant = &wire.Tenant{Id: tenantID, Name: c.PathValue("name"), State: wire.TenantState_TENANT_STATE_PURGED}
+	}
+	return http.StatusOK, c.describeTenant(tenant), nil
 }
 
 func updateTenant(c *call) (int, any, error) {

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"encoding/hex"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -29,8 +30,10 @@ func describeTokens(tokens []*wire.Token) []api.Token {
 	return described
 }
 
-func (c *call) generateToken(isReadOnly bool) (text string, token *wire.Token) {
-	text = "ckv_" + hex.EncodeToString(c.deriveBytes("token")[:tokenSecretSize])
+// generateToken returns the same token in every attempt of the request. salt differs between tenants, so
+// that a delayed attempt cannot give a purged tenant's token to a new tenant with the same name.
+func (c *call) generateToken(salt uint64, isReadOnly bool) (text string, token *wire.Token) {
+	text = "ckv_" + hex.EncodeToString(c.deriveBytes(fmt.Sprint("token ", salt))[:tokenSecretSize])
 	hash := clustermap.HashToken([]byte(text))
 	return text, &wire.Token{Id: hex.EncodeToString(c.deriveBytes("token id")[:tokenIDSize]), Hash: hash[:], IsReadOnly: isReadOnly, CreatedAt: time.Now().Unix()}
 }
@@ -56,7 +59,7 @@ func createToken(c *call) (int, any, error) {
 	if err := checkCapacityForToken(c.state.Tenants.GetSize()); err != nil && tenantID != 0 {
 		return 0, nil, err
 	}
-	text, token := c.generateToken(request.ReadOnly)
+	text, token := c.generateToken(tenantID, request.ReadOnly)
 	described := describeToken(token)
 	described.Token = text
 	return http.StatusCreated, described, c.propose(&root.Command{Kind: &root.Command_AddToken{AddToken: &root.AddToken{TenantId: tenantID, Token: token}}})

@@ -73,7 +73,7 @@ func (m *machine) applyMoveStep(entry *wire.IndexEntry) (*wire.StepMoveResponse,
 	if phase := response.Progress.GetPhase(); phase == phaseReleased || phase == phasePurged {
 		response.Handover = &wire.Handover{
 			TimeMs: m.next.timeMs, LastVersion: m.next.lastVersion, EpochFloor: m.next.epochFloor,
-			DeletedTenantIds: m.tenants.listDeleted(response.Progress.Span),
+			TombstoneRuns: m.tenants.tombstones.encodeRuns(),
 		}
 	}
 	return response, nil
@@ -109,7 +109,7 @@ func (m *machine) enterPhase(entry *wire.IndexEntry, move *wire.MoveProgress) er
 		m.next.timeMs = max(m.next.timeMs, step.Handover.TimeMs)
 		m.next.lastVersion = max(m.next.lastVersion, step.Handover.LastVersion)
 		m.next.epochFloor = max(m.next.epochFloor, step.Handover.EpochFloor)
-		m.tenants.markDeleted(step.Handover.DeletedTenantIds)
+		m.tenants.mergeTombstones(step.Handover.TombstoneRuns)
 	default:
 	}
 	return m.saveOwnership(spans, move)

@@ -259,4 +259,5 @@ func checkFollower(t *rapid.T, leader *testReplica) {
 	prefixes := []byte{ownershipPrefix, journalPrefix, headPrefix, referencePrefix, expiryPrefix, resultPrefix, changePrefix}
 	require.Equal(t, dumpRecords(t, leader.store, prefixes...), dumpRecords(t, store, prefixes...))
 	require.True(t, maps.Equal(leader.machine.tenants.rows, follower.tenants.rows))
+	require.Equal(t, leader.machine.tenants.tombstones.encodeRuns(), follower.tenants.tombstones.encodeRuns())
 }

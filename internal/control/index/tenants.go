@@ -5,9 +5,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-
-	"github.com/corvane/certkv/internal/keyspan"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 const (
@@ -15,6 +12,13 @@ const (
 	// A checkpoint replaces the journal when that has this many times the rows of the table.
 	journalGrowthFactor = 4
 	minJournalRowCount  = 1 << 14
+)
+
+// A journal row is three integers and one of these kinds.
+const (
+	rowKindUsage      = 0 // tenant id, key count, value bytes
+	rowKindDeleted    = 1 // the same, and the tenant has a tombstone
+	rowKindTombstones = 2 // start and end of an interval of serial numbers, and 0
 )
 
 type tenantRow struct {
@@ -28,9 +32,10 @@ type tenantRow struct {
 type tenantTable struct {
 	changedRows     []byte // by the current entry
 	journalRowCount int
+	tombstones      tombstoneSet
 
 	mutex sync.Mutex
-	rows  map[uint64]tenantRow
+	rows  map[uint64]tenantRow // of the tenants that have heads
 	total usage
 	// purging has the deleted tenants that still have heads.
 	purging map[uint64]struct{}
@@ -40,17 +45,20 @@ func (t *tenantTable) reset() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.rows, t.purging, t.total = map[uint64]tenantRow{}, map[uint64]struct{}{}, usage{}
-	t.changedRows, t.journalRowCount = nil, 0
+	t.changedRows, t.journalRowCount, t.tombstones = nil, 0, tombstoneSet{}
 }
 
-func (t *tenantTable) isDeleted(tenantID uint64) bool { return t.rows[tenantID].isDeleted }
+func (t *tenantTable) isDeleted(tenantID uint64) bool { return t.tombstones.containsTenant(tenantID) }
 
 // replaceRow requires previous to be the current row.
 func (t *tenantTable) replaceRow(tenantID uint64, previous, row tenantRow) {
+	if row.isDeleted {
+		t.tombstones.addTenant(tenantID)
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.total = t.total.add(row.subtract(previous.usage))
-	if row == (tenantRow{}) {
+	if row.keyCount == 0 {
 		delete(t.rows, tenantID)
 	} else {
 		t.rows[tenantID] = row
@@ -80,25 +88,34 @@ func (t *tenantTable) markDeleted(tenantIDs []uint64) {
 	}
 }
 
-// listDeleted returns the deleted tenants whose keys overlap span.
-func (t *tenantTable) listDeleted(span *wire.Span) (tenantIDs []uint64) {
-	for tenantID, row := range t.rows {
-		if row.isDeleted && keyspan.Overlaps(span, keyspan.ForTenant(tenantID)) {
+// mergeTombstones adds the tombstones of another group, and starts the purge of their imported heads.
+func (t *tenantTable) mergeTombstones(runs []uint64) {
+	for start, end := range decodeRuns(runs) {
+		if t.tombstones.addInterval(start, end) {
+			t.changedRows = appendRow(t.changedRows, start, end, 0, rowKindTombstones)
+		}
+	}
+	var tenantIDs []uint64
+	for tenantID := range t.rows {
+		if t.isDeleted(tenantID) {
 			tenantIDs = append(tenantIDs, tenantID)
 		}
 	}
 	slices.Sort(tenantIDs)
-	return tenantIDs
+	t.markDeleted(tenantIDs)
+}
+
+func appendRow(destination []byte, first, second, third uint64, kind byte) []byte {
+	destination = binary.LittleEndian.AppendUint64(destination, first)
+	destination = binary.LittleEndian.AppendUint64(destination, second)
+	return append(binary.LittleEndian.AppendUint64(destination, third), kind)
 }
 
 func appendTenantRow(destination []byte, tenantID uint64, row tenantRow) []byte {
-	destination = binary.LittleEndian.AppendUint64(destination, tenantID)
-	destination = binary.LittleEndian.AppendUint64(destination, row.keyCount)
-	destination = binary.LittleEndian.AppendUint64(destination, row.valueBytes)
 	if row.isDeleted {
-		return append(destination, 1)
+		return appendRow(destination, tenantID, row.keyCount, row.valueBytes, rowKindDeleted)
 	}
-	return append(destination, 0)
+	return appendRow(destination, tenantID, row.keyCount, row.valueBytes, rowKindUsage)
 }
 
 // appendJournalRows appends the rows that the current entry changed, or all rows for a checkpoint.
@@ -106,22 +123,29 @@ func (t *tenantTable) appendJournalRows(destination []byte) (record []byte, isCh
 	changed := t.changedRows
 	t.changedRows = t.changedRows[:0]
 	t.journalRowCount += 1 + len(changed)/tenantRowSize
-	if t.journalRowCount < max(minJournalRowCount, journalGrowthFactor*len(t.rows)) {
+	rowCount := len(t.rows) + t.tombstones.countIntervals()
+	if t.journalRowCount < max(minJournalRowCount, journalGrowthFactor*rowCount) {
 		return append(destination, changed...), false
+	}
+	for interval := range slices.Chunk(t.tombstones.boundaries, 2) {
+		destination = appendRow(destination, interval[0], interval[1], 0, rowKindTombstones)
 	}
 	for _, tenantID := range slices.Sorted(maps.Keys(t.rows)) {
 		destination = appendTenantRow(destination, tenantID, t.rows[tenantID])
 	}
-	t.journalRowCount = 1 + len(t.rows)
+	t.journalRowCount = 1 + rowCount
 	return destination, true
 }
 
 func (t *tenantTable) loadRows(packed []byte) {
 	t.journalRowCount += 1 + len(packed)/tenantRowSize
 	for encoded := range slices.Chunk(packed, tenantRowSize) {
-		tenantID := binary.LittleEndian.Uint64(encoded)
-		row := tenantRow{usage{binary.LittleEndian.Uint64(encoded[8:]), binary.LittleEndian.Uint64(encoded[16:])}, encoded[24] != 0}
-		t.replaceRow(tenantID, t.rows[tenantID], row)
+		first, second, third := binary.LittleEndian.Uint64(encoded), binary.LittleEndian.Uint64(encoded[8:]), binary.LittleEndian.Uint64(encoded[16:])
+		if kind := encoded[24]; kind == rowKindTombstones {
+			t.tombstones.addInterval(first, second)
+		} else {
+			t.replaceRow(first, t.rows[first], tenantRow{usage{second, third}, kind == rowKindDeleted})
+		}
 	}
 }
 

@@ -84,10 +84,12 @@ func (m *Machine) publish() {
 	m.onChange(m.applied)
 }
 
+func makeKey(kind byte, id uint64) []byte { return binary.BigEndian.AppendUint64([]byte{kind}, id) }
+
 func (t *transaction) writeChanges(batch *pebble.Batch) (err error) {
 	write := func(kind byte, id uint64, record interface{ MarshalVT() ([]byte, error) }) {
 		value, marshalErr := record.MarshalVT()
-		err = errors.Join(err, marshalErr, batch.Set(binary.BigEndian.AppendUint64([]byte{kind}, id), value, nil))
+		err = errors.Join(err, marshalErr, batch.Set(makeKey(kind, id), value, nil))
 	}
 	write(kindHeader, 0, t.Header)
 	if t.Map != t.previous.Map {
@@ -114,7 +116,11 @@ func (t *transaction) writeChanges(batch *pebble.Batch) (err error) {
 		write(kindMoves, 0, t.Moves)
 	}
 	for _, tenant := range t.changedTenants {
-		write(kindTenant, tenant.Id, tenant)
+		if tenant.State == wire.TenantState_TENANT_STATE_PURGED {
+			err = errors.Join(err, batch.Delete(makeKey(kindTenant, tenant.Id), nil))
+		} else {
+			write(kindTenant, tenant.Id, tenant)
+		}
 	}
 	return err
 }
@@ -141,7 +147,7 @@ func readState(database *pebble.DB) (*State, error) {
 	state, header, delta := reader.state, reader.state.Header, &reader.delta
 	delta.Epoch, delta.EpochFloor, delta.PrefixLength, delta.Settings = header.Epoch, header.EpochFloor, header.PrefixLength, header.Settings
 	slices.SortFunc(reader.tenants, compareTenants)
-	state.Tenants.merge(header, reader.tenants)
+	state.Tenants.merge(header, 0, reader.tenants)
 	state.Map, err = state.Map.Apply(delta)
 	return state, err
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/corvane/certkv/internal/wire"
 )
 
-// lossIncrement exceeds the epochs and tenant versions that lost voters can have issued without the survivors.
+// lossIncrement exceeds the epochs, tenant versions and tenant serial numbers that lost voters can have issued without the survivors.
 const lossIncrement = 1 << 22
 
 func (t *transaction) getNode(nodeID uint32) (*wire.Node, error) {
@@ -125,6 +125,7 @@ func (t *transaction) recordLoss(nodeIDs []uint32) error {
 	// The order of the history depends on when a replica last restored its state.
 	slices.SortFunc(tenants, compareTenants)
 	t.Header.TenantVersion += lossIncrement
-	t.publishTenants(tenants...)
+	t.Header.LastTenantSerial += lossIncrement
+	t.publishTenantDelta(0, tenants)
 	return nil
 }

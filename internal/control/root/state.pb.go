@@ -40,9 +40,11 @@ type Header struct {
 	// The first placement waits for this many storage nodes; with 0, for a pause in registrations.
 	FirstStorageNodeCount uint32 `protobuf:"varint,11,opt,name=first_storage_node_count,json=firstStorageNodeCount,proto3" json:"first_storage_node_count,omitempty"`
 	// The latest commands that would take effect twice if they were repeated.
-	RequestIds    []uint64 `protobuf:"fixed64,12,rep,packed,name=request_ids,json=requestIds,proto3" json:"request_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestIds []uint64 `protobuf:"fixed64,12,rep,packed,name=request_ids,json=requestIds,proto3" json:"request_ids,omitempty"`
+	// The serial number in the id of the newest tenant.
+	LastTenantSerial uint64 `protobuf:"varint,13,opt,name=last_tenant_serial,json=lastTenantSerial,proto3" json:"last_tenant_serial,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -157,6 +159,13 @@ func (x *Header) GetRequestIds() []uint64 {
 		return x.RequestIds
 	}
 	return nil
+}
+
+func (x *Header) GetLastTenantSerial() uint64 {
+	if x != nil {
+		return x.LastTenantSerial
+	}
+	return 0
 }
 
 // The reconciliation state of a placement group. It is replicated, but is not part of the map.
@@ -697,6 +706,7 @@ type Command_SaveMoveState struct {
 }
 
 type Command_CreateTenant struct {
+	// With id 0, the state machine assigns the id.
 	CreateTenant *wire.Tenant `protobuf:"bytes,21,opt,name=create_tenant,json=createTenant,proto3,oneof"`
 }
 
@@ -1851,7 +1861,7 @@ var File_internal_control_root_state_proto protoreflect.FileDescriptor
 
 const file_internal_control_root_state_proto_rawDesc = "" +
 	"\n" +
-	"!internal/control/root/state.proto\x12\vcertkv.root\x1a\x17internal/wire/map.proto\x1a\x1ainternal/wire/tenant.proto\"\xe7\x03\n" +
+	"!internal/control/root/state.proto\x12\vcertkv.root\x1a\x17internal/wire/map.proto\x1a\x1ainternal/wire/tenant.proto\"\x95\x04\n" +
 	"\x06Header\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -1868,7 +1878,8 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	" \x01(\rR\x18firstPlacementGroupCount\x127\n" +
 	"\x18first_storage_node_count\x18\v \x01(\rR\x15firstStorageNodeCount\x12\x1f\n" +
 	"\vrequest_ids\x18\f \x03(\x06R\n" +
-	"requestIds\"\\\n" +
+	"requestIds\x12,\n" +
+	"\x12last_tenant_serial\x18\r \x01(\x04R\x10lastTenantSerial\"\\\n" +
 	"\bProgress\x12+\n" +
 	"\x11reconciled_floors\x18\x01 \x03(\x04R\x10reconciledFloors\x12#\n" +
 	"\rdamaged_epoch\x18\x02 \x01(\x04R\fdamagedEpoch\"=\n" +

@@ -33,24 +33,15 @@ func (m *Header) CloneVT() *Header {
 	r.FenceEpoch = m.FenceEpoch
 	r.ClockMs = m.ClockMs
 	r.PrefixLength = m.PrefixLength
+	r.Settings = m.Settings.CloneVT()
 	r.TenantVersion = m.TenantVersion
 	r.FirstPlacementGroupCount = m.FirstPlacementGroupCount
 	r.FirstStorageNodeCount = m.FirstStorageNodeCount
-	if rhs := m.Settings; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Settings }); ok {
-			r.Settings = vtpb.CloneVT()
-		} else {
-			r.Settings = proto.Clone(rhs).(*wirepb.Settings)
-		}
-	}
+	r.LastTenantSerial = m.LastTenantSerial
 	if rhs := m.AdminTokens; rhs != nil {
 		tmpContainer := make([]*wirepb.Token, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *wirepb.Token }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*wirepb.Token)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.AdminTokens = tmpContainer
 	}
@@ -172,13 +163,7 @@ func (m *Command_RegisterNode) CloneVT() isCommand_Kind {
 		return (*Command_RegisterNode)(nil)
 	}
 	r := new(Command_RegisterNode)
-	if rhs := m.RegisterNode; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Node }); ok {
-			r.RegisterNode = vtpb.CloneVT()
-		} else {
-			r.RegisterNode = proto.Clone(rhs).(*wirepb.Node)
-		}
-	}
+	r.RegisterNode = m.RegisterNode.CloneVT()
 	return r
 }
 
@@ -223,13 +208,7 @@ func (m *Command_AdvanceEpoch) CloneVT() isCommand_Kind {
 		return (*Command_AdvanceEpoch)(nil)
 	}
 	r := new(Command_AdvanceEpoch)
-	if rhs := m.AdvanceEpoch; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Empty }); ok {
-			r.AdvanceEpoch = vtpb.CloneVT()
-		} else {
-			r.AdvanceEpoch = proto.Clone(rhs).(*wirepb.Empty)
-		}
-	}
+	r.AdvanceEpoch = m.AdvanceEpoch.CloneVT()
 	return r
 }
 
@@ -292,13 +271,7 @@ func (m *Command_DoublePlacementGroups) CloneVT() isCommand_Kind {
 		return (*Command_DoublePlacementGroups)(nil)
 	}
 	r := new(Command_DoublePlacementGroups)
-	if rhs := m.DoublePlacementGroups; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Empty }); ok {
-			r.DoublePlacementGroups = vtpb.CloneVT()
-		} else {
-			r.DoublePlacementGroups = proto.Clone(rhs).(*wirepb.Empty)
-		}
-	}
+	r.DoublePlacementGroups = m.DoublePlacementGroups.CloneVT()
 	return r
 }
 
@@ -352,13 +325,7 @@ func (m *Command_CreateTenant) CloneVT() isCommand_Kind {
 		return (*Command_CreateTenant)(nil)
 	}
 	r := new(Command_CreateTenant)
-	if rhs := m.CreateTenant; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Tenant }); ok {
-			r.CreateTenant = vtpb.CloneVT()
-		} else {
-			r.CreateTenant = proto.Clone(rhs).(*wirepb.Tenant)
-		}
-	}
+	r.CreateTenant = m.CreateTenant.CloneVT()
 	return r
 }
 
@@ -403,22 +370,10 @@ func (m *Initialize) CloneVT() *Initialize {
 		return (*Initialize)(nil)
 	}
 	r := new(Initialize)
+	r.Map = m.Map.CloneVT()
+	r.AdminToken = m.AdminToken.CloneVT()
 	r.PlacementGroupCount = m.PlacementGroupCount
 	r.StorageNodeCount = m.StorageNodeCount
-	if rhs := m.Map; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.MapDelta }); ok {
-			r.Map = vtpb.CloneVT()
-		} else {
-			r.Map = proto.Clone(rhs).(*wirepb.MapDelta)
-		}
-	}
-	if rhs := m.AdminToken; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Token }); ok {
-			r.AdminToken = vtpb.CloneVT()
-		} else {
-			r.AdminToken = proto.Clone(rhs).(*wirepb.Token)
-		}
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -742,11 +697,7 @@ func (m *SaveMoveState) CloneVT() *SaveMoveState {
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*wirepb.Route, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *wirepb.Route }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*wirepb.Route)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.Routes = tmpContainer
 	}
@@ -819,13 +770,7 @@ func (m *AddToken) CloneVT() *AddToken {
 	}
 	r := new(AddToken)
 	r.TenantId = m.TenantId
-	if rhs := m.Token; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Token }); ok {
-			r.Token = vtpb.CloneVT()
-		} else {
-			r.Token = proto.Clone(rhs).(*wirepb.Token)
-		}
-	}
+	r.Token = m.Token.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -879,11 +824,7 @@ func (this *Header) EqualVT(that *Header) bool {
 	if this.PrefixLength != that.PrefixLength {
 		return false
 	}
-	if equal, ok := interface{}(this.Settings).(interface{ EqualVT(*wirepb.Settings) bool }); ok {
-		if !equal.EqualVT(that.Settings) {
-			return false
-		}
-	} else if !proto.Equal(this.Settings, that.Settings) {
+	if !this.Settings.EqualVT(that.Settings) {
 		return false
 	}
 	if this.TenantVersion != that.TenantVersion {
@@ -901,11 +842,7 @@ func (this *Header) EqualVT(that *Header) bool {
 			if q == nil {
 				q = &wirepb.Token{}
 			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Token) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -924,6 +861,9 @@ func (this *Header) EqualVT(that *Header) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.LastTenantSerial != that.LastTenantSerial {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1093,11 +1033,7 @@ func (this *Command_RegisterNode) EqualVT(thatIface isCommand_Kind) bool {
 		if q == nil {
 			q = &wirepb.Node{}
 		}
-		if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Node) bool }); ok {
-			if !equal.EqualVT(q) {
-				return false
-			}
-		} else if !proto.Equal(p, q) {
+		if !p.EqualVT(q) {
 			return false
 		}
 	}
@@ -1222,11 +1158,7 @@ func (this *Command_AdvanceEpoch) EqualVT(thatIface isCommand_Kind) bool {
 		if q == nil {
 			q = &wirepb.Empty{}
 		}
-		if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Empty) bool }); ok {
-			if !equal.EqualVT(q) {
-				return false
-			}
-		} else if !proto.Equal(p, q) {
+		if !p.EqualVT(q) {
 			return false
 		}
 	}
@@ -1401,11 +1333,7 @@ func (this *Command_DoublePlacementGroups) EqualVT(thatIface isCommand_Kind) boo
 		if q == nil {
 			q = &wirepb.Empty{}
 		}
-		if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Empty) bool }); ok {
-			if !equal.EqualVT(q) {
-				return false
-			}
-		} else if !proto.Equal(p, q) {
+		if !p.EqualVT(q) {
 			return false
 		}
 	}
@@ -1555,11 +1483,7 @@ func (this *Command_CreateTenant) EqualVT(thatIface isCommand_Kind) bool {
 		if q == nil {
 			q = &wirepb.Tenant{}
 		}
-		if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Tenant) bool }); ok {
-			if !equal.EqualVT(q) {
-				return false
-			}
-		} else if !proto.Equal(p, q) {
+		if !p.EqualVT(q) {
 			return false
 		}
 	}
@@ -1672,18 +1596,10 @@ func (this *Initialize) EqualVT(that *Initialize) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if equal, ok := interface{}(this.Map).(interface{ EqualVT(*wirepb.MapDelta) bool }); ok {
-		if !equal.EqualVT(that.Map) {
-			return false
-		}
-	} else if !proto.Equal(this.Map, that.Map) {
+	if !this.Map.EqualVT(that.Map) {
 		return false
 	}
-	if equal, ok := interface{}(this.AdminToken).(interface{ EqualVT(*wirepb.Token) bool }); ok {
-		if !equal.EqualVT(that.AdminToken) {
-			return false
-		}
-	} else if !proto.Equal(this.AdminToken, that.AdminToken) {
+	if !this.AdminToken.EqualVT(that.AdminToken) {
 		return false
 	}
 	if this.PlacementGroupCount != that.PlacementGroupCount {
@@ -2089,11 +2005,7 @@ func (this *SaveMoveState) EqualVT(that *SaveMoveState) bool {
 			if q == nil {
 				q = &wirepb.Route{}
 			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Route) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -2176,11 +2088,7 @@ func (this *AddToken) EqualVT(that *AddToken) bool {
 	if this.TenantId != that.TenantId {
 		return false
 	}
-	if equal, ok := interface{}(this.Token).(interface{ EqualVT(*wirepb.Token) bool }); ok {
-		if !equal.EqualVT(that.Token) {
-			return false
-		}
-	} else if !proto.Equal(this.Token, that.Token) {
+	if !this.Token.EqualVT(that.Token) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2245,6 +2153,11 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastTenantSerial != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastTenantSerial))
+		i--
+		dAtA[i] = 0x68
+	}
 	if len(m.RequestIds) > 0 {
 		for iNdEx := len(m.RequestIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -2266,24 +2179,12 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.AdminTokens) > 0 {
 		for iNdEx := len(m.AdminTokens) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.AdminTokens[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.AdminTokens[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.AdminTokens[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x4a
 		}
@@ -2294,24 +2195,12 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x40
 	}
 	if m.Settings != nil {
-		if vtmsg, ok := interface{}(m.Settings).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Settings)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Settings.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x3a
 	}
@@ -2580,24 +2469,12 @@ func (m *Command_RegisterNode) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_RegisterNode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.RegisterNode != nil {
-		if vtmsg, ok := interface{}(m.RegisterNode).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.RegisterNode)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.RegisterNode.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1a
 	} else {
@@ -2707,24 +2584,12 @@ func (m *Command_AdvanceEpoch) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_AdvanceEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.AdvanceEpoch != nil {
-		if vtmsg, ok := interface{}(m.AdvanceEpoch).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.AdvanceEpoch)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.AdvanceEpoch.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x42
 	} else {
@@ -2880,24 +2745,12 @@ func (m *Command_DoublePlacementGroups) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_DoublePlacementGroups) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.DoublePlacementGroups != nil {
-		if vtmsg, ok := interface{}(m.DoublePlacementGroups).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.DoublePlacementGroups)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.DoublePlacementGroups.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x7a
 	} else {
@@ -3050,24 +2903,12 @@ func (m *Command_CreateTenant) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_CreateTenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.CreateTenant != nil {
-		if vtmsg, ok := interface{}(m.CreateTenant).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.CreateTenant)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.CreateTenant.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -3230,46 +3071,22 @@ func (m *Initialize) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x18
 	}
 	if m.AdminToken != nil {
-		if vtmsg, ok := interface{}(m.AdminToken).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.AdminToken)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.AdminToken.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x12
 	}
 	if m.Map != nil {
-		if vtmsg, ok := interface{}(m.Map).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Map)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Map.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -4036,24 +3853,12 @@ func (m *SaveMoveState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Routes) > 0 {
 		for iNdEx := len(m.Routes) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Routes[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Routes[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.Routes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x1a
 		}
@@ -4222,24 +4027,12 @@ func (m *AddToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if m.Token != nil {
-		if vtmsg, ok := interface{}(m.Token).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Token)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Token.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -4323,13 +4116,7 @@ func (m *Header) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PrefixLength))
 	}
 	if m.Settings != nil {
-		if size, ok := interface{}(m.Settings).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Settings)
-		}
+		l = m.Settings.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.TenantVersion != 0 {
@@ -4337,13 +4124,7 @@ func (m *Header) SizeVT() (n int) {
 	}
 	if len(m.AdminTokens) > 0 {
 		for _, e := range m.AdminTokens {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -4355,6 +4136,9 @@ func (m *Header) SizeVT() (n int) {
 	}
 	if len(m.RequestIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.RequestIds)*8)) + len(m.RequestIds)*8
+	}
+	if m.LastTenantSerial != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastTenantSerial))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4453,13 +4237,7 @@ func (m *Command_RegisterNode) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.RegisterNode != nil {
-		if size, ok := interface{}(m.RegisterNode).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.RegisterNode)
-		}
+		l = m.RegisterNode.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 2
@@ -4529,13 +4307,7 @@ func (m *Command_AdvanceEpoch) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.AdvanceEpoch != nil {
-		if size, ok := interface{}(m.AdvanceEpoch).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.AdvanceEpoch)
-		}
+		l = m.AdvanceEpoch.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 2
@@ -4633,13 +4405,7 @@ func (m *Command_DoublePlacementGroups) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.DoublePlacementGroups != nil {
-		if size, ok := interface{}(m.DoublePlacementGroups).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.DoublePlacementGroups)
-		}
+		l = m.DoublePlacementGroups.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 2
@@ -4723,13 +4489,7 @@ func (m *Command_CreateTenant) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.CreateTenant != nil {
-		if size, ok := interface{}(m.CreateTenant).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.CreateTenant)
-		}
+		l = m.CreateTenant.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -4799,23 +4559,11 @@ func (m *Initialize) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Map != nil {
-		if size, ok := interface{}(m.Map).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Map)
-		}
+		l = m.Map.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.AdminToken != nil {
-		if size, ok := interface{}(m.AdminToken).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.AdminToken)
-		}
+		l = m.AdminToken.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.PlacementGroupCount != 0 {
@@ -5101,13 +4849,7 @@ func (m *SaveMoveState) SizeVT() (n int) {
 	}
 	if len(m.Routes) > 0 {
 		for _, e := range m.Routes {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -5170,13 +4912,7 @@ func (m *AddToken) SizeVT() (n int) {
 		n += 9
 	}
 	if m.Token != nil {
-		if size, ok := interface{}(m.Token).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Token)
-		}
+		l = m.Token.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -5383,16 +5119,8 @@ func (m *Header) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Settings == nil {
 				m.Settings = &wirepb.Settings{}
 			}
-			if unmarshal, ok := interface{}(m.Settings).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Settings); err != nil {
-					return err
-				}
+			if err := m.Settings.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 8:
@@ -5444,16 +5172,8 @@ func (m *Header) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.AdminTokens = append(m.AdminTokens, &wirepb.Token{})
-			if unmarshal, ok := interface{}(m.AdminTokens[len(m.AdminTokens)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.AdminTokens[len(m.AdminTokens)-1]); err != nil {
-					return err
-				}
+			if err := m.AdminTokens[len(m.AdminTokens)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 10:
@@ -5545,6 +5265,25 @@ func (m *Header) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RequestIds", wireType)
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastTenantSerial", wireType)
+			}
+			m.LastTenantSerial = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastTenantSerial |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -6064,29 +5803,13 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_RegisterNode); ok {
-				if unmarshal, ok := interface{}(oneof.RegisterNode).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.RegisterNode); err != nil {
-						return err
-					}
+				if err := oneof.RegisterNode.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Node{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_RegisterNode{RegisterNode: v}
 			}
@@ -6285,29 +6008,13 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_AdvanceEpoch); ok {
-				if unmarshal, ok := interface{}(oneof.AdvanceEpoch).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.AdvanceEpoch); err != nil {
-						return err
-					}
+				if err := oneof.AdvanceEpoch.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Empty{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_AdvanceEpoch{AdvanceEpoch: v}
 			}
@@ -6588,29 +6295,13 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_DoublePlacementGroups); ok {
-				if unmarshal, ok := interface{}(oneof.DoublePlacementGroups).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.DoublePlacementGroups); err != nil {
-						return err
-					}
+				if err := oneof.DoublePlacementGroups.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Empty{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_DoublePlacementGroups{DoublePlacementGroups: v}
 			}
@@ -6850,29 +6541,13 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_CreateTenant); ok {
-				if unmarshal, ok := interface{}(oneof.CreateTenant).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.CreateTenant); err != nil {
-						return err
-					}
+				if err := oneof.CreateTenant.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Tenant{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_CreateTenant{CreateTenant: v}
 			}
@@ -7132,16 +6807,8 @@ func (m *Initialize) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Map == nil {
 				m.Map = &wirepb.MapDelta{}
 			}
-			if unmarshal, ok := interface{}(m.Map).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Map); err != nil {
-					return err
-				}
+			if err := m.Map.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:
@@ -7176,16 +6843,8 @@ func (m *Initialize) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.AdminToken == nil {
 				m.AdminToken = &wirepb.Token{}
 			}
-			if unmarshal, ok := interface{}(m.AdminToken).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.AdminToken); err != nil {
-					return err
-				}
+			if err := m.AdminToken.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 3:
@@ -9187,16 +8846,8 @@ func (m *SaveMoveState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Routes = append(m.Routes, &wirepb.Route{})
-			if unmarshal, ok := interface{}(m.Routes[len(m.Routes)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Routes[len(m.Routes)-1]); err != nil {
-					return err
-				}
+			if err := m.Routes[len(m.Routes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -9593,16 +9244,8 @@ func (m *AddToken) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Token == nil {
 				m.Token = &wirepb.Token{}
 			}
-			if unmarshal, ok := interface{}(m.Token).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Token); err != nil {
-					return err
-				}
+			if err := m.Token.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -9911,16 +9554,8 @@ func (m *Header) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if m.Settings == nil {
 				m.Settings = &wirepb.Settings{}
 			}
-			if unmarshal, ok := interface{}(m.Settings).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Settings); err != nil {
-					return err
-				}
+			if err := m.Settings.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 8:
@@ -9972,16 +9607,8 @@ func (m *Header) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.AdminTokens = append(m.AdminTokens, &wirepb.Token{})
-			if unmarshal, ok := interface{}(m.AdminTokens[len(m.AdminTokens)-1]).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.AdminTokens[len(m.AdminTokens)-1]); err != nil {
-					return err
-				}
+			if err := m.AdminTokens[len(m.AdminTokens)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 10:
@@ -10073,6 +9700,25 @@ func (m *Header) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RequestIds", wireType)
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastTenantSerial", wireType)
+			}
+			m.LastTenantSerial = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastTenantSerial |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -10589,29 +10235,13 @@ func (m *Command) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_RegisterNode); ok {
-				if unmarshal, ok := interface{}(oneof.RegisterNode).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.RegisterNode); err != nil {
-						return err
-					}
+				if err := oneof.RegisterNode.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Node{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_RegisterNode{RegisterNode: v}
 			}
@@ -10810,29 +10440,13 @@ func (m *Command) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_AdvanceEpoch); ok {
-				if unmarshal, ok := interface{}(oneof.AdvanceEpoch).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.AdvanceEpoch); err != nil {
-						return err
-					}
+				if err := oneof.AdvanceEpoch.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Empty{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_AdvanceEpoch{AdvanceEpoch: v}
 			}
@@ -11113,29 +10727,13 @@ func (m *Command) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_DoublePlacementGroups); ok {
-				if unmarshal, ok := interface{}(oneof.DoublePlacementGroups).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.DoublePlacementGroups); err != nil {
-						return err
-					}
+				if err := oneof.DoublePlacementGroups.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Empty{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_DoublePlacementGroups{DoublePlacementGroups: v}
 			}
@@ -11375,29 +10973,13 @@ func (m *Command) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_CreateTenant); ok {
-				if unmarshal, ok := interface{}(oneof.CreateTenant).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.CreateTenant); err != nil {
-						return err
-					}
+				if err := oneof.CreateTenant.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Tenant{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_CreateTenant{CreateTenant: v}
 			}
@@ -11657,16 +11239,8 @@ func (m *Initialize) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if m.Map == nil {
 				m.Map = &wirepb.MapDelta{}
 			}
-			if unmarshal, ok := interface{}(m.Map).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Map); err != nil {
-					return err
-				}
+			if err := m.Map.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:
@@ -11701,16 +11275,8 @@ func (m *Initialize) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if m.AdminToken == nil {
 				m.AdminToken = &wirepb.Token{}
 			}
-			if unmarshal, ok := interface{}(m.AdminToken).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.AdminToken); err != nil {
-					return err
-				}
+			if err := m.AdminToken.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 3:
@@ -13709,16 +13275,8 @@ func (m *SaveMoveState) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Routes = append(m.Routes, &wirepb.Route{})
-			if unmarshal, ok := interface{}(m.Routes[len(m.Routes)-1]).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Routes[len(m.Routes)-1]); err != nil {
-					return err
-				}
+			if err := m.Routes[len(m.Routes)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -14115,16 +13673,8 @@ func (m *AddToken) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if m.Token == nil {
 				m.Token = &wirepb.Token{}
 			}
-			if unmarshal, ok := interface{}(m.Token).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Token); err != nil {
-					return err
-				}
+			if err := m.Token.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:

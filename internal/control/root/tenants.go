@@ -26,9 +26,9 @@ func newTenants() *Tenants {
 	return &Tenants{Tenants: clustermap.NewTenants(), monitored: map[uint64]*wire.Tenant{}}
 }
 
-func (t *Tenants) merge(header *Header, changed []*wire.Tenant) {
-	if err := t.Apply(&wire.TenantDelta{Version: header.TenantVersion, Tenants: changed, AdminTokens: header.AdminTokens}); err != nil {
-		panic(fmt.Sprintf("a delta with base_version 0 was refused: %v", err))
+func (t *Tenants) merge(header *Header, baseVersion uint64, changed []*wire.Tenant) {
+	if err := t.Apply(&wire.TenantDelta{BaseVersion: baseVersion, Version: header.TenantVersion, Tenants: changed, AdminTokens: header.AdminTokens}); err != nil {
+		panic(fmt.Sprintf("the root group's own tenant delta was refused: %v", err))
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -69,25 +69,35 @@ func compareTenants(a, b *wire.Tenant) int {
 
 // publishTenants starts a version of the directory with the changed records and the header's admin tokens.
 func (t *transaction) publishTenants(changed ...*wire.Tenant) {
+	t.publishTenantDelta(t.Header.TenantVersion, changed)
+}
+
+// publishTenantDelta with baseVersion 0 takes all records, and makes every follower replace its directory.
+func (t *transaction) publishTenantDelta(baseVersion uint64, changed []*wire.Tenant) {
 	t.Header.TenantVersion++
 	for _, tenant := range changed {
 		tenant.ModifiedVersion = t.Header.TenantVersion
 	}
-	t.Tenants.merge(t.Header, changed)
+	t.Tenants.merge(t.Header, baseVersion, changed)
 	t.changedTenants = append(t.changedTenants, changed...)
 }
 
 func (t *transaction) createTenant(tenant *wire.Tenant) error {
-	existing := t.Tenants.FindByName(tenant.Name)
-	switch {
-	case existing != nil && existing.Id == tenant.Id:
-		return nil
-	case existing != nil:
-		return Refuse(ReasonConflict, "tenant %q already exists", tenant.Name)
-	case tenant.Id == 0 || t.Tenants.FindByID(tenant.Id) != nil:
-		return Refuse(ReasonConflict, "tenant id %016x is already in use", tenant.Id)
+	tenant, serial := tenant.CloneVT(), t.Header.LastTenantSerial
+	if tenant.Id == 0 { // Only the earliest logs of format version 1 name the id.
+		serial++
+		tenant.Id = wire.MakeTenantID(tenant.Nonce, serial)
 	}
-	t.publishTenants(tenant.CloneVT())
+	switch {
+	case t.Tenants.FindByName(tenant.Name) != nil:
+		return Refuse(ReasonConflict, "tenant %q already exists", tenant.Name)
+	case t.Tenants.FindByID(tenant.Id) != nil:
+		return Refuse(ReasonConflict, "tenant id %016x is already in use", tenant.Id)
+	case serial > wire.MaxTenantSerial:
+		return Refuse(ReasonConflict, "the tenant's serial number is %d; the limit is %d", serial, uint64(wire.MaxTenantSerial))
+	}
+	t.Header.LastTenantSerial = serial
+	t.publishTenants(tenant)
 	return nil
 }
 

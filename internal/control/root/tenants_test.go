@@ -3,6 +3,7 @@ package root
 import (
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/clustermap"
@@ -30,10 +31,9 @@ func (f *fixture) isGranted(token string) bool {
 
 func TestTenantNamesAreUniqueWithinAnEntry(t *testing.T) {
 	f := newFixture(t)
-	results := f.applyEntry(&Command{Kind: newCreation(1, "shop")}, &Command{Kind: newCreation(2, "shop")}, &Command{Kind: newCreation(1, "shop")})
+	results := f.applyEntry(&Command{Kind: newCreation(1, "shop")}, &Command{Kind: newCreation(2, "shop")})
 	require.NoError(t, results[0])
 	require.ErrorContains(t, results[1], "already exists")
-	require.NoError(t, results[2], "a repeated creation succeeds")
 	f.requireRefused(ReasonConflict, newCreation(1, "other"))
 }
 
@@ -58,9 +58,80 @@ func TestDeletedTenantIsRetainedThenPurged(t *testing.T) {
 	f.requireRefused(ReasonConflict, newStateChange(1, wire.TenantState_TENANT_STATE_ACTIVE))
 	f.requireRefused(ReasonConflict, &Command_SetTenantState{&SetTenantState{TenantId: 1, State: wire.TenantState_TENANT_STATE_PURGED}})
 	f.setTenantState(1, wire.TenantState_TENANT_STATE_PURGED)
-	f.requireRefused(ReasonConflict, newCreation(1, "again"))
+	require.Nil(t, f.tenants.FindByID(1))
+	f.requireRefused(ReasonNotFound, newStateChange(1, wire.TenantState_TENANT_STATE_ACTIVE))
 	require.Empty(t, f.getState().Tenants.ListMonitored())
 	require.EqualValues(t, 2, f.tenants.FindByName("shop").Id)
+}
+
+func (f *fixture) createWithAssignedID(name string) (tenantID uint64) {
+	creation := newCreation(0, name)
+	creation.CreateTenant.Nonce = 0xabcdef0123456789
+	f.apply(creation)
+	return f.getState().Tenants.FindByName(name).Id
+}
+
+func (f *fixture) purgeTenant(tenantID uint64) {
+	f.setTenantState(tenantID, wire.TenantState_TENANT_STATE_DELETED)
+	f.clockMs += testRetentionMs
+	f.setTenantState(tenantID, wire.TenantState_TENANT_STATE_PURGING)
+	f.setTenantState(tenantID, wire.TenantState_TENANT_STATE_PURGED)
+}
+
+func TestChurnLeavesNoTenantRecordsAndReusesNoID(t *testing.T) {
+	f := newFixture(t)
+	f.createWithAssignedID("kept")
+	for serial := uint64(2); serial <= 200; serial++ {
+		tenantID := f.createWithAssignedID("temporary")
+		require.Equal(t, 0xabcdef0000000000+serial, tenantID)
+		f.requireRefused(ReasonConflict, newCreation(0, "temporary"))
+		f.purgeTenant(tenantID)
+		require.NoError(t, f.machine.Restore(f.store))
+	}
+	require.Equal(t, 1, f.tenants.GetSize().TenantCount)
+	iterator, err := f.store.DB.NewIter(&pebble.IterOptions{LowerBound: []byte{kindTenant}})
+	require.NoError(t, err)
+	require.True(t, iterator.First())
+	require.False(t, iterator.Next(), "the database has a second tenant record")
+	require.NoError(t, iterator.Close())
+}
+
+func TestFollowerThatMissedAPurgeLearnsItFromARestoredReplica(t *testing.T) {
+	f := newFixture(t)
+	tenantID := f.createWithAssignedID("shop")
+	paused := f.tenants
+	f.tenants = clustermap.NewTenants()
+	f.purgeTenant(tenantID)
+	require.NoError(t, f.machine.Restore(f.store))
+	f.tenants = paused
+	require.True(t, f.isGranted("shop"))
+	f.requireReproducible()
+	require.False(t, f.isGranted("shop"))
+	require.True(t, f.isGranted("admin"))
+}
+
+func TestLossReplacesFollowersDirectoriesAndSkipsSerialNumbers(t *testing.T) {
+	survivor, lost := newFixture(t), newFixture(t)
+	tenantID := survivor.createWithAssignedID("shop")
+	lost.createWithAssignedID("shop")
+	var lastLostID uint64
+	for _, name := range []string{"a", "b", "c", "d"} {
+		lastLostID = lost.createWithAssignedID(name)
+	}
+	survivor.purgeTenant(tenantID) // under versions that the lost entries had too
+
+	survivor.tenants = lost.tenants
+	survivor.apply(&Command_RecordLoss{&RecordLoss{NodeIds: []uint32{1, 2}}})
+	require.False(t, survivor.isGranted("shop"))
+	require.False(t, survivor.isGranted("a"))
+	require.Greater(t, survivor.createWithAssignedID("blog"), lastLostID)
+}
+
+func TestSerialNumberDoesNotOverflow(t *testing.T) {
+	f := newFixture(t)
+	f.getState().Header.LastTenantSerial = wire.MaxTenantSerial - 1
+	f.createWithAssignedID("last")
+	f.requireRefused(ReasonConflict, newCreation(0, "excess"))
 }
 
 func TestQuotaFlagFollowsUsageAndQuota(t *testing.T) {
