@@ -71,4 +71,4 @@ The rule in [cli.md](../docs/cli.md) gives 1,130 MiB for 4 index replicas at thi
 
 ## What does grow
 
-A removed node and a purged tenant each leave a small record, up to a limit. [permanent-records.md](permanent-records.md) says why.
+A removed node leaves a small record, up to a limit. A purged tenant did too, and no longer does: see [permanent-records.md](permanent-records.md).

@@ -32,6 +32,13 @@ type manifest struct {
 	Settings   admin.Settings         `json:"settings"`
 	Ranges     []admin.Range          `json:"ranges"`
 	Tenants    []*tenantRecord        `json:"tenants"`
+	// Purged is in the order of creation.
+	Purged []purgedTenant `json:"purged"`
+}
+
+type purgedTenant struct {
+	ID    uint64 `json:"id"`
+	Token string `json:"token"`
 }
 
 type tenantRecord struct {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,10 +14,11 @@ import (
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/storage/segment"
+	"github.com/corvane/certkv/internal/wire"
 )
 
-// fixturePaths has one archive per frozen format version. None may ever be changed or dropped.
-var fixturePaths = []string{"testdata/version-1.tar.gz"}
+// fixturePaths has the archives of every frozen format version. None may ever be changed or dropped.
+var fixturePaths = []string{"testdata/version-1.tar.gz", "testdata/version-1-purged.tar.gz"}
 
 func TestClusterOfEachFormatVersionOpensWhole(t *testing.T) {
 	for _, path := range fixturePaths {
@@ -30,6 +32,7 @@ func TestClusterOfEachFormatVersionOpensWhole(t *testing.T) {
 				checkKeys(t, c, tenant)
 				checkWrites(t, c, tenant)
 			}
+			checkPurgedTenants(t, c)
 			stop()
 			damaged, err := filepath.Glob(filepath.Join(c.directory, "*", "replicas", "damaged"))
 			require.NoError(t, err)
@@ -91,6 +94,31 @@ func checkTokens(t *testing.T, c *cluster, tenant *tenantRecord) {
 	_, err := c.connectTenant(tenant.RevokedToken).GetUsage(t.Context())
 	require.ErrorIs(t, err, client.ErrUnauthorized)
 	require.ErrorIs(t, c.connectTenant(tenant.ReadOnlyToken).Delete(t.Context(), "key", nil), client.ErrForbidden)
+}
+
+func createEmptyTenant(t *testing.T, c *cluster, name string) (tenantID uint64, token string) {
+	operator := c.connectAdmin()
+	created, err := operator.CreateTenant(t.Context(), name)
+	require.NoError(t, err)
+	described, err := operator.GetTenant(t.Context(), name)
+	require.NoError(t, err)
+	tenantID, err = strconv.ParseUint(described.ID, 16, 64)
+	require.NoError(t, err)
+	return tenantID, created.Token
+}
+
+func checkPurgedTenants(t *testing.T, c *cluster) {
+	list, err := c.connectAdmin().ListTenants(t.Context())
+	require.NoError(t, err)
+	require.Len(t, list.Tenants, len(c.Tenants))
+	newID, newToken := createEmptyTenant(t, c, "new")
+	_, err = c.connectTenant(newToken).Put(t.Context(), "key", []byte("value"), nil)
+	require.NoError(t, err)
+	for _, purged := range c.Purged {
+		require.Greater(t, wire.GetTenantSerial(newID), wire.GetTenantSerial(purged.ID))
+		_, err := c.connectTenant(purged.Token).GetUsage(t.Context())
+		require.ErrorIs(t, err, client.ErrUnauthorized)
+	}
 }
 
 func checkKeys(t *testing.T, c *cluster, tenant *tenantRecord) {

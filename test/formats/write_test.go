@@ -43,7 +43,9 @@ func TestWriteFixture(t *testing.T) {
 	require.NoFileExists(t, *outputPath)
 	c := createCluster(t)
 	stop := c.start()
+	purgeNewTenant(t, c)
 	createTenants(t, c)
+	purgeNewTenant(t, c)
 	for _, tenant := range c.Tenants {
 		writeKeys(t, c, tenant, 0)
 	}
@@ -51,6 +53,7 @@ func TestWriteFixture(t *testing.T) {
 	stop()
 
 	c.start()
+	purgeNewTenant(t, c)
 	for _, tenant := range c.Tenants {
 		writeKeys(t, c, tenant, 1)
 		if tenant.IsDeleted {
@@ -88,14 +91,34 @@ func createCluster(t *testing.T) *cluster {
 	return c
 }
 
-func createTenants(t *testing.T, c *cluster) {
-	operator := c.connectAdmin()
-	// The root group's clock counts only running time, so the deleted tenant is never purged.
-	settings, err := operator.UpdateSettings(t.Context(), admin.UpdateSettingsRequest{
-		TenantRetention: new(admin.Duration(1000 * time.Hour)), RepairBytesPerSecond: new(uint64(40 << 20)),
+func setRetention(t *testing.T, c *cluster, retention time.Duration) {
+	settings, err := c.connectAdmin().UpdateSettings(t.Context(), admin.UpdateSettingsRequest{
+		TenantRetention: new(admin.Duration(retention)), RepairBytesPerSecond: new(uint64(40 << 20)),
 	})
 	require.NoError(t, err)
 	c.Settings = *settings
+}
+
+func purgeNewTenant(t *testing.T, c *cluster) {
+	operator := c.connectAdmin()
+	tenantID, token := createEmptyTenant(t, c, "purged")
+	c.Purged = append(c.Purged, purgedTenant{tenantID, token})
+	_, err := c.connectTenant(token).Put(t.Context(), "key", []byte("purged value"), nil)
+	require.NoError(t, err)
+	setRetention(t, c, time.Millisecond)
+	_, err = operator.DeleteTenant(t.Context(), "purged")
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		_, err := operator.GetTenant(t.Context(), "purged")
+		var failure *client.Error
+		return errors.As(err, &failure) && failure.Code == "tenant_not_found"
+	}, testTimeout, 100*time.Millisecond)
+	// The root group's clock counts only running time, so a tenant that is deleted later is never purged.
+	setRetention(t, c, 1000*time.Hour)
+}
+
+func createTenants(t *testing.T, c *cluster) {
+	operator := c.connectAdmin()
 	for index, name := range []string{"shop", "blog", "deleted"} {
 		created, createErr := operator.CreateTenant(t.Context(), name)
 		readOnly, readOnlyErr := operator.CreateTenantToken(t.Context(), name, admin.CreateTokenRequest{ReadOnly: true})

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"encoding/hex"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -107,6 +108,27 @@ func TestMoveAcrossPurgedTenantsMergesTombstones(t *testing.T) {
 	}
 	h.requireStatus(committed, secondGroup, h.newTenantPut(5))
 	rapid.Check(t, func(t *rapid.T) { checkFollower(t, h.replicas[secondGroup]) })
+}
+
+// These bytes are part of format version 1, and must never change.
+func TestTombstonesOfFormatVersion1AreRead(t *testing.T) {
+	rows, err := hex.DecodeString("" +
+		"0200000000000000" + "0500000000000000" + "0000000000000000" + "02" + // serial numbers 2 to 4
+		"0700000000efcdab" + "0000000000000000" + "0000000000000000" + "01" + // 7, without heads
+		"0900000000563412" + "0300000000000000" + "2c01000000000000" + "01" + // 9, with 3 heads
+		"0600000000563412" + "0100000000000000" + "0a00000000000000" + "00") // 6 has 1 head and no tombstone
+	require.NoError(t, err)
+	var handover wire.Handover
+	require.NoError(t, handover.UnmarshalVT([]byte{0x2a, 0x05, 0x01, 0x01, 0x08, 0xac, 0x02})) // 1, and 10 to 309
+
+	var tenants tenantTable
+	tenants.reset()
+	tenants.loadRows(rows)
+	require.Equal(t, []uint64{2, 5, 7, 8, 9, 10}, tenants.tombstones.boundaries)
+	require.Equal(t, map[uint64]struct{}{0x1234560000000009: {}}, tenants.purging)
+	require.Equal(t, usage{4, 310}, tenants.getTotalUsage())
+	tenants.mergeTombstones(handover.TombstoneRuns)
+	require.Equal(t, []uint64{1, 5, 7, 8, 9, 310}, tenants.tombstones.boundaries)
 }
 
 func TestTombstonesOfAFullDirectoryFitIntoALogEntry(t *testing.T) {
