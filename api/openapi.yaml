@@ -832,12 +832,13 @@ components:
         writes_per_second: {type: number}
     PlacementGroups:
       type: object
-      required: [total, degraded, unwritable, moving]
+      required: [total, degraded, unwritable, moving, unconfirmed]
       properties:
         total: {type: integer, format: int64}
         degraded: {type: integer, format: int64}
         unwritable: {type: integer, format: int64}
         moving: {type: integer, format: int64}
+        unconfirmed: {type: integer, format: int64, description: Groups in which a loss can be neither confirmed nor excluded.}
     Repair:
       type: object
       required: [backlog_bodies, backlog_bytes, bodies_per_second, bytes_per_second]
@@ -935,10 +936,13 @@ components:
         domain: {type: string}
     MissingList:
       type: object
-      required: [missing_body_count, keys, is_truncated]
+      required: [missing_body_count, keys, unconfirmed_group_count, unresponsive_nodes, unconfirmed_keys, is_truncated]
       properties:
         missing_body_count: {type: integer, format: int64}
         keys: {type: array, items: {$ref: "#/components/schemas/MissingKey"}}
+        unconfirmed_group_count: {type: integer, format: int64, description: Placement groups for which keys may be incomplete.}
+        unresponsive_nodes: {type: array, items: {type: string}, description: Nodes that are up and whose answer those groups lack.}
+        unconfirmed_keys: {type: array, items: {$ref: "#/components/schemas/MissingKey"}, description: Missing unless an unresponsive node holds their bodies.}
         is_truncated: {type: boolean}
     MissingKey:
       type: object

@@ -20,8 +20,20 @@ A member or previous member is known to lack a body if it reported that itself, 
 one that is up. The leader evaluates this when it is asked, against the current map. So the count rises as soon as a silent holder becomes suspect, and falls as soon as it returns,
 with no further pass. If every source answered, one report suffices, as before. Otherwise the reports are intersected, which covers only the 8,192 hashes that a report names.
 
-A node that is up, answers no fetch and sends no report keeps a loss from being listed. Its placement groups stay degraded meanwhile. During an upgrade, an older storage node
-names no sources, and so gives evidence only about itself.
+During an upgrade, an older storage node names no sources, and so gives evidence only about itself.
+
+## Unresponsive holders
+
+A node that was up, answered no fetch and sent no report kept a real loss out of the list, and the only sign was a degraded count.
+
+| option | verdict |
+|---|---|
+| Count its bodies as missing after a timeout | A member that is cut off for longer brings the false reports back. |
+| Declare a node suspect when members cannot fetch from it | One cut-off member would take its healthy peers out of service. |
+| Have it run a pass, and trust the report | A pass reads only the index in memory, so a node whose reads hang reports every body. |
+| **Chosen:** a third result, *unconfirmed*, with the nodes and the keys, a metric and an alert after 5 minutes | It states what is known. A cut-off member also causes it, and the manual says how to tell the two apart. |
+
+A group on which no member that is up has reported since its start is unconfirmed too, without keys: no report can name them.
 
 ## Removal
 

@@ -31,6 +31,7 @@ func (s *Status) ListProblems() (problems []string) {
 	addProblem(s.PlacementGroups.Unwritable > 0, "%d placement groups are unwritable", s.PlacementGroups.Unwritable)
 	addProblem(s.PlacementGroups.Moving > 0, "%d placement groups are moving", s.PlacementGroups.Moving)
 	addProblem(s.MissingBodyCount > 0, "%d bodies are missing", s.MissingBodyCount)
+	addProblem(s.PlacementGroups.Unconfirmed > 0, "%d placement groups have no confirmed copy of some bodies", s.PlacementGroups.Unconfirmed)
 	for _, group := range s.Groups {
 		addProblem(group.Leader == "", "group %d has no leader", group.ID)
 	}

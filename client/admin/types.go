@@ -105,6 +105,8 @@ type PlacementGroups struct {
 	Unwritable int `json:"unwritable"`
 	// Moving counts the groups that still have previous members.
 	Moving int `json:"moving"`
+	// Unconfirmed counts the groups in which a loss can be neither confirmed nor excluded. See MissingList.
+	Unconfirmed int `json:"unconfirmed"`
 }
 
 // Repair sums the repair work of all storage nodes.
@@ -221,7 +223,14 @@ type Copy struct {
 type MissingList struct {
 	MissingBodyCount uint64       `json:"missing_body_count"`
 	Keys             []MissingKey `json:"keys"`
-	// IsTruncated is set if Keys does not name every affected key.
+	// UnconfirmedGroupCount counts the placement groups for which Keys may be incomplete: a node that is up
+	// does not answer fetches, or no member that is up has reported on the group since its start.
+	UnconfirmedGroupCount int `json:"unconfirmed_group_count"`
+	// UnresponsiveNodes are the nodes that are up and whose answer those groups lack.
+	UnresponsiveNodes []string `json:"unresponsive_nodes"`
+	// UnconfirmedKeys are missing unless one of UnresponsiveNodes holds their bodies.
+	UnconfirmedKeys []MissingKey `json:"unconfirmed_keys"`
+	// IsTruncated is set if Keys or UnconfirmedKeys does not name every affected key.
 	IsTruncated bool `json:"is_truncated"`
 }
 

@@ -9,6 +9,13 @@ groups:
         annotations:
           summary: "{{ $value }} referenced bodies are on no reachable node."
           action: "Bring back the storage nodes that are down, with their disks. certkv missing lists the keys."
+      - alert: CertkvBodiesUnconfirmed
+        expr: max(certkv_cluster_unconfirmed_placement_groups) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} placement groups have no confirmed copy of some bodies, which may be missing."
+          action: "certkv missing names the nodes that do not answer. Check their disks and their network to the other storage nodes."
       - alert: CertkvPlacementGroupsUnwritable
         expr: max(certkv_cluster_unwritable_placement_groups) > 0
         for: 1m

@@ -159,10 +159,10 @@ func (l *leader) BuildStatus() *adminapi.Status {
 	return callScheduler(l, (*scheduler.Scheduler).BuildStatus)
 }
 
-func (l *leader) ListMissing(maxBytes int) (count uint64, hashes []byte) {
+func (l *leader) ListLosses(maxBytes int) scheduler.Losses {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.scheduler.ListMissing(maxBytes)
+	return l.scheduler.ListLosses(maxBytes)
 }
 
 func (l *leader) CheckRemoval(nodeID uint32) scheduler.RemovalCheck {

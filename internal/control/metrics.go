@@ -33,6 +33,7 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	export("cluster_placement_groups", "Placement groups.", float64(status.PlacementGroups.Total), nil)
 	export("cluster_degraded_placement_groups", "Placement groups with a member that is not up or not reconciled.", float64(status.PlacementGroups.Degraded), nil)
 	export("cluster_unwritable_placement_groups", "Placement groups with fewer than 2 writable members.", float64(status.PlacementGroups.Unwritable), nil)
+	export("cluster_unconfirmed_placement_groups", "Placement groups in which a loss can be neither confirmed nor excluded.", float64(status.PlacementGroups.Unconfirmed), nil)
 	export("cluster_missing_bodies", "Referenced bodies that no reachable node holds.", float64(status.MissingBodyCount), nil)
 	export("cluster_repair_backlog_bytes", "Bytes that running passes have yet to copy.", float64(status.Repair.BacklogBytes), nil)
 	export("cluster_is_collection_paused", "1 while garbage collection is paused.", convertBool(leader.GetState().Map.Settings.GetIsCollectionPaused()), nil)

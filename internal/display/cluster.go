@@ -50,6 +50,9 @@ func addSummary(table *Table, status *admin.Status) {
 	table.AddRow("nodes", strings.Join(states, ", "))
 	AddPlacementGroups(table, &status.PlacementGroups)
 	table.AddRow("missing bodies", status.MissingBodyCount)
+	if count := status.PlacementGroups.Unconfirmed; count > 0 {
+		table.AddRow("warning", fmt.Sprintf("%d placement groups have no confirmed copy of some bodies; see `certkv missing`", count))
+	}
 	table.AddRow("repair", fmt.Sprintf("%d bodies (%s) to copy, at %s/s", repair.BacklogBodies, humanize.IBytes(repair.BacklogBytes), humanize.IBytes(uint64(repair.BytesPerSecond))))
 	if status.Settings.IsCollectionPaused {
 		table.AddRow("collection", "paused")
@@ -143,17 +146,26 @@ func AddLocation(table *Table, location *admin.Location) {
 	}
 }
 
-// AddMissing shows the keys whose body is missing.
+// AddMissing shows the keys whose body is missing, and those whose body may be.
 func AddMissing(table *Table, list *admin.MissingList) {
 	table.AddRow("missing bodies", list.MissingBodyCount)
+	if list.UnconfirmedGroupCount > 0 {
+		table.AddRow("warning", fmt.Sprintf("%d placement groups have no confirmed copy of some bodies, so more may be missing", list.UnconfirmedGroupCount))
+		table.AddRow("unresponsive nodes", cmp.Or(strings.Join(list.UnresponsiveNodes, " "), "none"))
+	}
 	if list.IsTruncated {
 		table.AddRow("warning", "more keys are affected than are listed")
 	}
-	if len(list.Keys) > 0 {
+	addMissingKeys(table, "KEY", list.Keys)
+	addMissingKeys(table, "UNCONFIRMED KEY", list.UnconfirmedKeys)
+}
+
+func addMissingKeys(table *Table, heading string, keys []admin.MissingKey) {
+	if len(keys) > 0 {
 		table.AddRow()
-		table.AddRow("TENANT", "HASH", "KEY")
+		table.AddRow("TENANT", "HASH", heading)
 	}
-	for _, key := range list.Keys {
+	for _, key := range keys {
 		table.AddRow(key.Tenant, key.Hash, key.Key)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -55,4 +56,34 @@ func TestCutOffStorageNodeMakesNoBodyMissing(t *testing.T) {
 		s.StartNodes(names[1:]...)
 		s.requireFullRepair()
 	}, setRepairDelay(time.Hour))
+}
+
+// The holder reaches the control nodes, so it stays up, but no other storage node and no gateway.
+func TestUnresponsiveHolderLeavesKeysUnconfirmed(t *testing.T) {
+	testcluster.RequireFullSuite(t)
+	runScenario(t, func(s *scenario) {
+		s.RequirePartitions()
+		s.startLoad()
+		names := s.ListNodes(testcluster.Storage)
+		s.storeLastCopy(names[1], names[2], func() {
+			s.Partition(testcluster.Symmetric, names[:1], slices.Concat(names[1:], s.ListNodes(testcluster.Gateway)))
+		})
+		s.WaitUntil("the key is unconfirmed", func(ctx context.Context) error {
+			var list admin.MissingList
+			if err := s.Admin.Call(ctx, http.MethodGet, "/v1/admin/missing", nil, &list); err != nil {
+				return err
+			}
+			isLastCopy := func(key admin.MissingKey) bool { return key.Key == lastCopyKey }
+			require.False(t, slices.ContainsFunc(list.Keys, isLastCopy), "the key is reported missing while its holder is up")
+			if !slices.ContainsFunc(list.UnconfirmedKeys, isLastCopy) || !slices.Equal(list.UnresponsiveNodes, names[:1]) {
+				return fmt.Errorf("%d keys are unconfirmed, and unresponsive_nodes is %v", len(list.UnconfirmedKeys), list.UnresponsiveNodes)
+			}
+			return nil
+		})
+		require.Positive(t, s.GetStatus().PlacementGroups.Unconfirmed)
+		s.HealNetwork()
+		s.StartNodes(names[1])
+		s.requireFullRepair()
+		require.Zero(t, s.GetStatus().PlacementGroups.Unconfirmed)
+	}, useThreeStorageNodes, setRepairDelay(time.Hour))
 }

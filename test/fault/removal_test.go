@@ -16,6 +16,22 @@ import (
 
 func useThreeStorageNodes(options *testcluster.Options) { options.StorageNodeCount = 3 }
 
+const lastCopyKey = "last-copy"
+
+// storeLastCopy puts a value that only the third of three storage nodes, the holder, keeps, and calls isolateHolder
+// before the others can pull it. wiped is left stopped, and lacking running.
+func (s *scenario) storeLastCopy(wiped, lacking string, isolateHolder func()) {
+	s.t.Helper()
+	s.PauseNodes(lacking)
+	s.WaitUntilSuspected(lacking)
+	require.Equal(s.t, history.OutcomeOK, s.putOnTwoDomains(lastCopyKey, s.makeValue(200)).Outcome)
+	s.KillNodes(wiped)
+	s.WipeDirectory(wiped)
+	isolateHolder()
+	s.WaitUntilSuspected(wiped)
+	s.ResumeNodes(lacking)
+}
+
 // restartRootLeader returns once another term has a leader, which has none of the earlier reports.
 func (s *scenario) restartRootLeader() {
 	s.t.Helper()
@@ -45,13 +61,10 @@ func TestLastCopyIsNotRemovedAfterRootLeaderChange(t *testing.T) {
 		s.startLoad()
 		names := s.ListNodes(testcluster.Storage)
 		holder, wiped, lacking := names[0], names[1], names[2]
-		s.PauseNodes(lacking)
-		s.WaitUntilSuspected(lacking)
-		require.Equal(t, history.OutcomeOK, s.putOnTwoDomains("last-copy", s.makeValue(200)).Outcome)
-		s.KillNodes(holder, wiped)
-		s.WipeDirectory(wiped)
-		s.WaitUntilSuspected(holder, wiped)
-		s.ResumeNodes(lacking)
+		s.storeLastCopy(wiped, lacking, func() {
+			s.KillNodes(holder)
+			s.WaitUntilSuspected(holder)
+		})
 		s.waitForMissingBodies()
 		s.waitForRemovalResponse(holder, http.StatusConflict)
 

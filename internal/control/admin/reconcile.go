@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	api "github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/broadcast"
+	"github.com/corvane/certkv/internal/control/scheduler"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -21,11 +23,26 @@ const (
 )
 
 func listMissing(c *call) (int, any, error) {
-	count, concatenated := c.leader.ListMissing(maxMissingHashes * body.HashSize)
-	hashes := slices.Collect(slices.Chunk(concatenated, body.HashSize))
-	list := api.MissingList{MissingBodyCount: count, Keys: []api.MissingKey{}, IsTruncated: uint64(len(hashes)) < count}
+	losses := c.leader.ListLosses(maxMissingHashes * body.HashSize)
+	list := api.MissingList{
+		MissingBodyCount: losses.Missing.Count, UnconfirmedGroupCount: losses.UnconfirmedGroupCount,
+		UnresponsiveNodes: c.listNodeNames(losses.UnresponsiveNodeIDs),
+	}
+	var areUnconfirmedKeysTruncated bool
+	var searches sync.WaitGroup
+	searches.Go(func() { list.Keys, list.IsTruncated = c.findKeys(losses.Missing) })
+	searches.Go(func() { list.UnconfirmedKeys, areUnconfirmedKeysTruncated = c.findKeys(losses.Unconfirmed) })
+	searches.Wait()
+	list.IsTruncated = list.IsTruncated || areUnconfirmedKeysTruncated
+	return http.StatusOK, list, nil
+}
+
+// findKeys returns the sorted keys that reference bodies, and whether there may be more.
+func (c *call) findKeys(bodies scheduler.Bodies) (keys []api.MissingKey, isTruncated bool) {
+	hashes := slices.Collect(slices.Chunk(bodies.Hashes, body.HashSize))
+	keys, isTruncated = []api.MissingKey{}, uint64(len(hashes)) < bodies.Count
 	if len(hashes) == 0 {
-		return http.StatusOK, list, nil
+		return keys, isTruncated
 	}
 	groupIDs := c.state.Map.ListIndexGroups()
 	responses, err := broadcast.Call(c.Context(), c.router, groupIDs, wire.FindKeys, findKeysTimeout, func(groupID uint32) *wire.FindKeysRequest {
@@ -35,15 +52,13 @@ func listMissing(c *call) (int, any, error) {
 		for index, indexKey := range response.GetKeys() {
 			tenantID, key := wire.SplitIndexKey(indexKey)
 			tenant := cmp.Or(c.state.Tenants.FindByID(tenantID).GetName(), fmt.Sprintf("%016x", tenantID)) // A purged tenant has no name.
-			list.Keys = append(list.Keys, api.MissingKey{Tenant: tenant, Key: string(key), Hash: hex.EncodeToString(response.Hashes[index])})
+			keys = append(keys, api.MissingKey{Tenant: tenant, Key: string(key), Hash: hex.EncodeToString(response.Hashes[index])})
 		}
 	}
-	slices.SortFunc(list.Keys, func(a, b api.MissingKey) int {
+	slices.SortFunc(keys, func(a, b api.MissingKey) int {
 		return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Key, b.Key))
 	})
-	list.IsTruncated = list.IsTruncated || err != nil || len(list.Keys) >= maxMissingKeys
-	list.Keys = list.Keys[:min(len(list.Keys), maxMissingKeys)]
-	return http.StatusOK, list, nil
+	return keys[:min(len(keys), maxMissingKeys)], isTruncated || err != nil || len(keys) >= maxMissingKeys
 }
 
 func reconcileAll(c *call) (int, any, error) {

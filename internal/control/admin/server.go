@@ -36,9 +36,9 @@ type Leader interface {
 	// GetMembership returns the leader's node and the root group's current voters.
 	GetMembership() (nodeID uint32, voters []uint64)
 	Propose(ctx context.Context, command *root.Command) error
-	// BuildStatus, ListMissing and CheckRemoval are those of the scheduler.
+	// BuildStatus, ListLosses and CheckRemoval are those of the scheduler.
 	BuildStatus() *api.Status
-	ListMissing(maxBytes int) (count uint64, hashes []byte)
+	ListLosses(maxBytes int) scheduler.Losses
 	CheckRemoval(nodeID uint32) scheduler.RemovalCheck
 	// Reconcile fences a new epoch, and returns it when every placement group has been reconciled.
 	Reconcile(ctx context.Context) (floor uint64, err error)

@@ -49,38 +49,68 @@ func (s *Scheduler) recordShortfall(audit *audit, reporterID uint32, report *wir
 	audit.shortfalls = slices.Insert(retained, 0, newest)
 }
 
-// ListMissing returns the number of bodies that no node that is up holds, and the concatenated hashes
-// of those that the reports named, up to maxBytes.
-func (s *Scheduler) ListMissing(maxBytes int) (count uint64, hashes []byte) {
-	for index := range s.audits {
-		groupCount, groupHashes := s.findMissing(index)
-		count += uint64(groupCount)
-		hashes = append(hashes, groupHashes[:min(len(groupHashes), maxBytes-len(hashes))]...)
-	}
-	return count, hashes
+// Bodies is a number of bodies, and the concatenated hashes of those that reports have named.
+type Bodies struct {
+	Count  uint64
+	Hashes []byte
 }
 
-// findMissing returns the bodies of a placement group that each of its members and previous members lacks or,
-// because it is not up, cannot supply.
-func (s *Scheduler) findMissing(index int) (count uint32, hashes []byte) {
-	shortfalls := s.audits[index].shortfalls
-	if len(shortfalls) == 0 {
-		return 0, nil
-	}
-	group := s.state.Map.PlacementGroups[index]
-	count, hashes = shortfalls[0].count, shortfalls[0].hashes
-	for _, nodeID := range slices.Concat(group.Members, group.PreviousMembers) {
-		position := s.audits[index].findShortfall(nodeID)
+func (b *Bodies) add(other Bodies, maxBytes int) {
+	b.Count += other.Count
+	b.Hashes = append(b.Hashes, other.Hashes[:min(len(other.Hashes), maxBytes-len(b.Hashes))]...)
+}
+
+// Losses describes the bodies that are, or may be, on no node that is up.
+type Losses struct {
+	Missing Bodies
+	// Unconfirmed bodies are missing unless an unresponsive node holds them.
+	Unconfirmed Bodies
+	// UnconfirmedGroupCount counts the placement groups with such bodies, and those that no member that is up has reported on.
+	UnconfirmedGroupCount int
+	// UnresponsiveNodeIDs are the nodes of those groups that are up, and have neither answered a fetch nor reported.
+	UnresponsiveNodeIDs []uint32
+}
+
+// ListLosses returns up to maxBytes of hashes for each kind of body.
+func (s *Scheduler) ListLosses(maxBytes int) (losses Losses) {
+	for index := range s.audits {
+		if len(s.audits[index].shortfalls) == 0 && s.countCompleteMembers(index) > 0 {
+			continue
+		}
+		lacking, unresponsiveIDs := s.intersectShortfalls(index)
 		switch {
-		case position == 0 || !s.state.Map.IsUp(nodeID):
-		case position < 0:
-			return 0, nil // The node may hold them all.
+		case lacking.Count == 0 && len(s.audits[index].shortfalls) > 0:
+		case lacking.Count > 0 && len(unresponsiveIDs) == 0:
+			losses.Missing.add(lacking, maxBytes)
 		default:
-			hashes = intersectHashes(hashes, shortfalls[position].hashes)
-			count = uint32(len(hashes) / body.HashSize)
+			losses.Unconfirmed.add(lacking, maxBytes)
+			losses.UnconfirmedGroupCount++
+			losses.UnresponsiveNodeIDs = append(losses.UnresponsiveNodeIDs, unresponsiveIDs...)
 		}
 	}
-	return count, hashes
+	slices.Sort(losses.UnresponsiveNodeIDs)
+	losses.UnresponsiveNodeIDs = slices.Compact(losses.UnresponsiveNodeIDs)
+	return losses
+}
+
+// intersectShortfalls returns the bodies of a placement group that each of its members and previous members lacks,
+// except those that are not up and the unresponsive ones, which no shortfall names.
+func (s *Scheduler) intersectShortfalls(index int) (lacking Bodies, unresponsiveIDs []uint32) {
+	audit, group := &s.audits[index], s.state.Map.PlacementGroups[index]
+	if len(audit.shortfalls) > 0 {
+		lacking = Bodies{uint64(audit.shortfalls[0].count), audit.shortfalls[0].hashes}
+	}
+	for _, nodeID := range slices.Concat(group.Members, group.PreviousMembers) {
+		switch position := audit.findShortfall(nodeID); {
+		case position == 0 || !s.state.Map.IsUp(nodeID):
+		case position < 0:
+			unresponsiveIDs = append(unresponsiveIDs, nodeID)
+		default:
+			lacking.Hashes = intersectHashes(lacking.Hashes, audit.shortfalls[position].hashes)
+			lacking.Count = uint64(len(lacking.Hashes) / body.HashSize)
+		}
+	}
+	return lacking, unresponsiveIDs
 }
 
 // intersectHashes takes and returns sorted, concatenated hashes.

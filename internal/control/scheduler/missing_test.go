@@ -32,8 +32,7 @@ func (s *simulation) reportShortfall(reporterID uint32, bodyNames string, answer
 func (s *simulation) requireMissing(expectedNames string) {
 	s.t.Helper()
 	require.EqualValues(s.t, len(expectedNames), s.getStatus().MissingBodyCount)
-	_, hashes := s.scheduler.ListMissing(1 << 10)
-	require.Equal(s.t, buildHashes(expectedNames), hashes)
+	require.Equal(s.t, buildHashes(expectedNames), s.scheduler.ListLosses(1<<10).Missing.Hashes)
 }
 
 // newStalledSimulation returns the members of placement group 0 in a cluster whose nodes send no reports of their own.
@@ -100,4 +99,33 @@ func TestBodyIsNotMissingWhileAPreviousMemberMayHoldIt(t *testing.T) {
 	s.requireMissing("")
 	s.reportShortfall(group.Members[0], "a", group.Members[1], group.Members[2], previous.record.Id)
 	s.requireMissing("a")
+}
+
+func TestBodiesAreUnconfirmedWhileAHolderThatIsUpDoesNotAnswer(t *testing.T) {
+	s, members := newStalledSimulation(t)
+	require.Zero(t, s.scheduler.ListLosses(1<<10))
+	s.reportShortfall(members[0], "abc")
+	s.reportShortfall(members[1], "bcd")
+	expected := Losses{Unconfirmed: Bodies{2, buildHashes("bc")}, UnconfirmedGroupCount: 1, UnresponsiveNodeIDs: members[2:]}
+	require.Equal(t, expected, s.scheduler.ListLosses(1<<10))
+	require.Equal(t, 1, s.getStatus().PlacementGroups.Unconfirmed)
+
+	s.reportShortfall(members[1], "d")
+	require.Zero(t, s.scheduler.ListLosses(1<<10), "each body is on one of the two members that answer")
+	s.reportShortfall(members[1], "d", members[0], members[2])
+	require.Equal(t, Losses{Missing: Bodies{1, buildHashes("d")}}, s.scheduler.ListLosses(1<<10))
+}
+
+func TestGroupsAreUnconfirmedUntilARestartedMemberReports(t *testing.T) {
+	s, _ := newStalledSimulation(t)
+	for _, node := range s.listStorage() {
+		s.restart(node)
+	}
+	s.runFor(time.Minute)
+	losses := s.scheduler.ListLosses(0)
+	require.Equal(t, len(s.state.Progress), losses.UnconfirmedGroupCount)
+	require.Len(t, losses.UnresponsiveNodeIDs, len(s.listStorage()))
+	s.setStalled(false)
+	s.settle()
+	require.Zero(t, s.scheduler.ListLosses(0))
 }

@@ -16,7 +16,8 @@ func (s *Scheduler) BuildStatus(state *root.State, now time.Time) *admin.Status 
 	s.observeState(state, now)
 	current := s.state.Map
 	status := &admin.Status{Epoch: current.Epoch, EpochFloor: current.EpochFloor, Nodes: []admin.Node{}}
-	status.MissingBodyCount, _ = s.ListMissing(0)
+	losses := s.ListLosses(0)
+	status.MissingBodyCount, status.PlacementGroups.Unconfirmed = losses.Missing.Count, losses.UnconfirmedGroupCount
 	previousCounts := s.countPlacementGroups(&status.PlacementGroups)
 	replicaCounts := map[uint32]int{}
 	for _, group := range current.Groups {

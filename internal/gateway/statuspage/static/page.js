@@ -146,6 +146,7 @@ function assessHealth(status) {
     [status.missing_body_count > 0, "critical", "Bodies are missing"],
     [status.groups.some((group) => !group.leader), "critical", "A group has no leader"],
     [placement.unwritable > 0, "critical", "Some placement groups accept no writes"],
+    [placement.unconfirmed > 0, "warning", "Some bodies have no confirmed copy; see certkv missing"],
     [placement.total === 0, "warning", "Waiting for storage nodes"],
     [placement.degraded > 0 || status.nodes.some((node) => getNodeState(node) !== "up"), "warning", "Degraded"],
     [true, "good", "Healthy"],
