@@ -50,6 +50,20 @@ func TestChurnKeepsTheDirectoryBounded(t *testing.T) {
 	}
 }
 
+func TestRestartedSourceReplacesAnOlderDirectoryAfterCompaction(t *testing.T) {
+	source, paused, restarted := NewTenants(), NewTenants(), NewTenants()
+	publishState(t, source, 1, stateActive)
+	require.NoError(t, paused.Apply(source.BuildDelta(0)))
+	publishState(t, source, 1, statePurged)
+	require.NoError(t, restarted.Apply(source.BuildDelta(0)))
+	for range 10 {
+		publishState(t, restarted, 2, stateActive)
+	}
+	require.NoError(t, paused.Apply(restarted.BuildDelta(paused.version)))
+	_, isGranted := paused.FindGrant(hashTenantToken(1))
+	require.False(t, isGranted)
+}
+
 // Any node can be another's source, and a delta can arrive late, twice or never.
 func TestFollowersHaveTheDirectoryOfTheirVersion(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {

@@ -86,7 +86,7 @@ func TestMoveAcrossPurgedTenantsMergesTombstones(t *testing.T) {
 	for tenantID := uint64(1); tenantID <= 6; tenantID++ {
 		h.requireStatus(committed, firstGroup, h.newTenantPut(tenantID))
 	}
-	for _, tenantID := range []uint64{1, 2, 4, 6} {
+	for _, tenantID := range []uint64{1, 2, 4, 6, 7} { // The last has no heads.
 		h.purgeTenant(firstGroup, tenantID)
 	}
 	h.purgeTenant(secondGroup, 3)
@@ -102,8 +102,8 @@ func TestMoveAcrossPurgedTenantsMergesTombstones(t *testing.T) {
 	h.advanceClock(10 * maintenanceInterval)
 	require.EqualValues(t, 1, h.getKeyCount(secondGroup))
 	h.restart(secondGroup)
-	require.Equal(t, []uint64{1, 5, 6, 7}, h.replicas[secondGroup].machine.tenants.tombstones.boundaries)
-	for _, tenantID := range []uint64{1, 2, 3, 4, 6} {
+	require.Equal(t, []uint64{1, 5, 6, 8}, h.replicas[secondGroup].machine.tenants.tombstones.boundaries)
+	for _, tenantID := range []uint64{1, 2, 3, 4, 6, 7} {
 		h.requireStatus(tenantDeleted, secondGroup, h.newTenantPut(tenantID))
 	}
 	h.requireStatus(committed, secondGroup, h.newTenantPut(5))
