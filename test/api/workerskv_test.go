@@ -102,6 +102,7 @@ func TestRoutesMatchExactly(t *testing.T) {
 		n.call(t, 200, "PUT", "/values/"+key, key)
 	}
 	require.JSONEq(t, `[{"name":"a%2Fb"},{"name":"a+b"},{"name":"a/../b"},{"name":"a//b"}]`, getResult(t, n.call(t, 200, "GET", "/keys", "")))
+	n.call(t, 400, "DELETE", "/values/a+b?c", "")
 	n.Name = "absent"
 	n.call(t, 400, "GET", "/values/key", "")
 	n.call(t, 404, "GET", "", "")

@@ -44,6 +44,7 @@ func TestConformance(t *testing.T) {
 			"tenant-isolation":       checkTenantIsolation,
 			"tenant-limits":          checkTenantLimits,
 			"quota-overshoot":        checkQuotaOvershoot,
+			"unknown-parameters":     checkUnknownParameters,
 			"usage-during-moves":     checkUsageDuringRangeMoves,
 			"admin-api":              checkAdminAPI,
 		} {

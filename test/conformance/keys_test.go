@@ -46,6 +46,17 @@ func checkKeyDecoding(c client) {
 	require.Empty(c.t, c.scanKeys(""))
 }
 
+func checkUnknownParameters(c client) {
+	c.putKey("a", "kept").requireHead()
+	for _, target := range []string{"/v1/keys/a?b", "/v1/keys/a?tll=60", "/v1/keys/a?ttl=1&ttl=60", "/v1/keys/a?key=b", "/v1/key?key=a&b", "/v1/key?key=a&key=b"} {
+		for _, method := range []string{http.MethodPut, http.MethodGet, http.MethodDelete} {
+			c.sendRequest(method, target, "").requireError(http.StatusBadRequest, "unknown or repeated")
+		}
+	}
+	c.sendRequest(http.MethodGet, "/v1/keys?prefx=b", "").requireError(http.StatusBadRequest, "prefx")
+	c.getKey("a").requireValue("kept")
+}
+
 func checkKeyLimits(c client) {
 	keys := []string{strings.Repeat("k", 1024), strings.Repeat("\u00e9", 512)}
 	for _, key := range keys {

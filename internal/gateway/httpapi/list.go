@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"encoding/hex"
 	"net/url"
 	"strconv"
@@ -17,7 +18,7 @@ func serveList(ctx *fasthttp.RequestCtx, operation *gateway.Operation, query url
 		return httpio.RefuseMethod(ctx, "GET")
 	}
 	listQuery, err := httpio.ParseListQuery(query)
-	if err != nil {
+	if err := cmp.Or(httpio.CheckParameters(query, "prefix", "start_after", "limit", "cursor"), err); err != nil {
 		return err
 	}
 	entry, separator := make([]byte, 0, 512), ""

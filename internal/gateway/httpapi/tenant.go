@@ -81,7 +81,10 @@ func (s *server) runOperation(ctx *fasthttp.RequestCtx, path []byte) error {
 // parseKey takes keyQueryPath or a path with keyPathPrefix.
 func parseKey(header *fasthttp.RequestHeader, path []byte, query url.Values) ([]byte, error) {
 	if string(path) == keyQueryPath {
-		return []byte(query.Get("key")), nil
+		return []byte(query.Get("key")), httpio.CheckParameters(query, "key", "ttl", "expires_at")
+	}
+	if err := httpio.CheckParameters(query, "ttl", "expires_at"); err != nil {
+		return nil, err
 	}
 	return httpio.DecodeKey(header, path[len(keyPathPrefix):])
 }

@@ -6,7 +6,9 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -54,6 +56,17 @@ func ParseQuery(ctx *fasthttp.RequestCtx) (query url.Values, err error) {
 		}
 	}
 	return query, err
+}
+
+// CheckParameters refuses a parameter that is repeated or not in names. Ignoring it could drop a misspelled
+// expiry, or use another key if it is the rest of a key with an unescaped ? or &.
+func CheckParameters(query url.Values, names ...string) error {
+	for name, values := range query {
+		if len(values) > 1 || !slices.Contains(names, name) {
+			return gateway.Invalidf("query_invalid", "parameter %.100q is unknown or repeated; expected any of %s, and a key's ? or & as %%3F or %%26", name, strings.Join(names, ", "))
+		}
+	}
+	return nil
 }
 
 // ParsePositive returns an integer parameter, or fallback if it is absent.

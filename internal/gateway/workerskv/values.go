@@ -11,8 +11,9 @@ import (
 )
 
 func (r *request) decodeKey() ([]byte, error) {
-	key, err := httpio.DecodeKey(&r.Request.Header, r.route.encodedKey)
-	if err != nil {
+	key, keyErr := httpio.DecodeKey(&r.Request.Header, r.route.encodedKey)
+	query, queryErr := httpio.ParseQuery(r.RequestCtx)
+	if err := cmp.Or(keyErr, queryErr, httpio.CheckParameters(query, "expiration", "expiration_ttl")); err != nil {
 		return nil, err
 	}
 	return key, gateway.ValidateKey(key)

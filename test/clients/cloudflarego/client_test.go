@@ -57,6 +57,16 @@ func createNamespace(t *testing.T) (namespaces *kv.NamespaceService, id string) 
 
 var account = cloudflare.F("any-account")
 
+func TestUnescapedQuestionMarkReachesNoOtherKey(t *testing.T) {
+	namespaces, id := createNamespace(t)
+	_, err := namespaces.Values.Update(t.Context(), id, "a?b", kv.NamespaceValueUpdateParams{
+		AccountID: account, Value: cloudflare.F[kv.NamespaceValueUpdateParamsValueUnion](shared.UnionString("value")),
+	})
+	require.ErrorContains(t, err, "unknown or repeated")
+	_, err = namespaces.Values.Delete(t.Context(), id, "a?b", kv.NamespaceValueDeleteParams{AccountID: account})
+	require.ErrorContains(t, err, "unknown or repeated")
+}
+
 func TestValueRoundTrip(t *testing.T) {
 	namespaces, id := createNamespace(t)
 	key := url.PathEscape("a//b c+d%?#é") // the SDK does not escape keys
