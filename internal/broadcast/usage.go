@@ -34,8 +34,12 @@ func MeasureUsage(ctx context.Context, router *routing.Router, tenantIDs []uint6
 	for pending := slices.Clone(tenantIDs); ; {
 		reports := collectReports(ctx, router, pending, timeout)
 		pending = slices.DeleteFunc(pending, func(tenantID uint64) bool {
-			usages[tenantID] = sumReports(keyspan.ForTenant(tenantID), reports[tenantID])
-			return usages[tenantID].IsComplete
+			sum := sumReports(keyspan.ForTenant(tenantID), reports[tenantID])
+			// A round that the timeout cuts short must not replace a better lower bound.
+			if sum.IsComplete || sum.ValueBytes >= usages[tenantID].ValueBytes {
+				usages[tenantID] = sum
+			}
+			return sum.IsComplete
 		})
 		// A range that changed groups meanwhile is reported twice or not at all, until the new routes arrive.
 		if len(pending) == 0 || !pace.Sleep(ctx, routing.RetryDelay) {

@@ -93,6 +93,7 @@ func TestDeposedLeaderDoesNotAnswerAheadOfItsSuccessor(t *testing.T) {
 	byTerm := startCall(s.fixture, s.services[oldLeader].Lookup, confirmed)
 	byBarrier := startCall(s.fixture, s.services[oldLeader].Lookup, &wire.LookupRequest{GroupId: firstGroup, Keys: keys})
 	list := startCall(s.fixture, s.services[oldLeader].ListKeys, &wire.ListKeysRequest{GroupId: firstGroup, Limit: 1})
+	measured := startCall(s.fixture, s.services[oldLeader].GetUsage, &wire.GetUsageRequest{GroupId: firstGroup, TenantIds: []uint64{testTenant}})
 	s.RunFor(50 * time.Millisecond)
 
 	s.moveLeadership(newLeader)
@@ -103,13 +104,14 @@ func TestDeposedLeaderDoesNotAnswerAheadOfItsSuccessor(t *testing.T) {
 	s.waitUntilDone(&byTerm.isDone)
 	s.waitUntilDone(&byBarrier.isDone)
 	s.waitUntilDone(&list.isDone)
+	s.waitUntilDone(&measured.isDone)
 	require.Greater(t, s.getReplica(oldLeader).Status().AppliedIndex, s.getReplica(newLeader).Status().AppliedIndex)
 
 	later := startCall(s.fixture, s.services[newLeader].Lookup, confirmed)
 	s.waitUntilDone(&later.isDone)
 	require.NoError(t, later.err)
 	require.Empty(t, later.response.Heads[0])
-	for name, err := range map[string]error{"lookup by term": byTerm.err, "lookup by barrier": byBarrier.err, "list": list.err} {
+	for name, err := range map[string]error{"lookup by term": byTerm.err, "lookup by barrier": byBarrier.err, "list": list.err, "usage": measured.err} {
 		require.Error(t, err, "%s answered with a key that the later lookup did not find", name)
 		require.EqualValues(t, newLeader, rpc.Classify(err).LeaderNodeID, name)
 	}

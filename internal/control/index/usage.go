@@ -113,11 +113,13 @@ func (g *group) measureUsage(read *snapshot, tenantIDs []uint64, canScan bool) (
 		response.KeyCounts, response.ValueBytes = append(response.KeyCounts, owned.keyCount), append(response.ValueBytes, owned.valueBytes)
 	}
 	// The tenant table is newer than read. It agrees with read's spans unless an import or a purge has begun since.
+	// A leader publishes the start of either before its first change, but a follower can apply both in one batch.
 	before, after := read.ownership.Move, g.machine.getState()
 	if after.generation != read.generation || after.store == nil || !isSamePhase(before, after.ownership.Move) {
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "group %d changed its ownership while it measured usage", g.id)
 	}
-	return response, nil
+	_, err := g.checkLeadership()
+	return response, err
 }
 
 func isSamePhase(a, b *wire.MoveProgress) bool {
