@@ -70,7 +70,8 @@ func parseNodeSpecs(arguments []string, role credentials.Role, format string) (n
 
 func newCredentialsCommand() *cobra.Command {
 	var files deployment.Directory
-	command := newParentCommand("credentials", "Issue and renew node credentials", newIssueCommand(&files), newRenewCommand(&files), newRotateReceiptKeyCommand(&files))
+	command := newParentCommand("credentials", "Issue and renew node credentials",
+		newIssueCommand(&files), newRenewCommand(&files), newRotateReceiptKeyCommand(&files), newRotateAuthorityCommand(&files))
 	command.PersistentFlags().StringVar((*string)(&files), "dir", "", "directory that certkv init created")
 	cobra.CheckErr(command.MarkPersistentFlagRequired("dir"))
 	return command
@@ -128,6 +129,23 @@ func newRotateReceiptKeyCommand(files *deployment.Directory) *cobra.Command {
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Renewed %d credentials in %s. Install them, and restart all control nodes before any storage node.\n"+
 				"Then renew and restart the control nodes once more, which retires the previous key.\n", renewedCount, files.GetCredentialsDirectory())
+			return nil
+		},
+	}
+}
+
+func newRotateAuthorityCommand(files *deployment.Directory) *cobra.Command {
+	return &cobra.Command{
+		Use: "rotate-authority prepare|switch|finish", Short: "Replace the certificate authority, in three steps", Args: expectArguments(1, 1),
+		Long: "Replace the certificate authority. Each step renews every node; install the files and restart all nodes before the next step.\n" +
+			"After prepare, nodes also trust a new authority. After switch, it signs their certificates. After finish, they trust no other.",
+		RunE: func(command *cobra.Command, arguments []string) error {
+			renewedCount, err := files.RotateAuthority(credentials.RotationStep(arguments[0]))
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Renewed %d credentials in %s. Step %s is complete once every node has restarted with its file.\n",
+				renewedCount, files.GetCredentialsDirectory(), arguments[0])
 			return nil
 		},
 	}

@@ -136,7 +136,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
-          action: "Run certkv credentials renew for the node, copy the file to it and restart it."
+          action: "Run certkv credentials renew for the node, copy the file to it and restart it. If the date stays the same, the authority expires: run certkv credentials rotate-authority."
 
   - name: certkv-requests
     rules:

@@ -228,12 +228,9 @@ func TestRegistrationWithARenewedCertificateRevokesTheOldOne(t *testing.T) {
 	c := startCluster(t, 3)
 	old := c.startStorage(0)
 	config := old.Config
-	c.waitUntil(func() bool { // Certificates have whole seconds.
-		var err error
-		config.Credentials, err = c.authority.Renew(old.Identity.Name)
-		require.NoError(t, err)
-		return config.Credentials.Identity.CertificateStart > old.Identity.CertificateStart
-	})
+	var err error
+	config.Credentials, err = c.authority.Renew(old.Identity.Name)
+	require.NoError(t, err)
 	isAccepted := func(base *node.Base, nodeID uint32) bool {
 		_, err := wire.WatchMap.Call(c.newContext(), base.Client, old.Maps.Get().GetTarget(nodeID), &wire.WatchMapRequest{})
 		return err == nil

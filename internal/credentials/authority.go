@@ -24,16 +24,40 @@ const (
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
+// SigningKey is a self-signed certificate and its key.
+type SigningKey struct {
+	Certificate []byte             `json:"certificate"`
+	PrivateKey  ed25519.PrivateKey `json:"private_key"`
+}
+
+func newSigningKey(clusterID ClusterID, lifetime time.Duration) (*SigningKey, error) {
+	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	template := &x509.Certificate{
+		Subject:   pkix.Name{Organization: []string{clusterID.String()}, CommonName: "certkv authority"},
+		NotBefore: time.Now().Add(-clockAllowance), NotAfter: time.Now().Add(lifetime),
+		KeyUsage: x509.KeyUsageCertSign, IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true,
+	}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
+	return &SigningKey{certificate, privateKey}, err
+}
+
 // Authority is a cluster's certificate authority. It assigns node ids, so only one copy of it may issue
 // credentials, and it must be saved before the credentials that it issued are used.
 type Authority struct {
 	versionedFile
-	Certificate      []byte             `json:"certificate"`
-	PrivateKey       ed25519.PrivateKey `json:"private_key"`
-	ReceiptMasterKey []byte             `json:"receipt_master_key"`
+	SigningKey
+	// Next or PreviousCertificate is set during a rotation.
+	Next                *SigningKey `json:"next,omitempty"`
+	PreviousCertificate []byte      `json:"previous_certificate,omitempty"`
+	ReceiptMasterKey    []byte      `json:"receipt_master_key"`
 	// ControlAddresses are copied into credentials, to tell a starting node where to get the map.
 	ControlAddresses []string   `json:"control_addresses"`
 	Nodes            []Identity `json:"nodes"`
+	// CertificateStarts has the CertificateStart of the newest certificate of each node, by name.
+	CertificateStarts map[string]int64 `json:"certificate_starts,omitempty"`
 
 	parsed    *x509.Certificate
 	clusterID ClusterID
@@ -43,21 +67,14 @@ type Authority struct {
 
 // NewAuthority creates the authority of a new cluster.
 func NewAuthority(controlAddresses []string) (*Authority, error) {
-	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	authority := &Authority{versionedFile: versionedFile{formatVersion}, ControlAddresses: controlAddresses}
+	authority.RotateReceiptKey()
+	rand.Read(authority.clusterID[:])
+	key, err := newSigningKey(authority.clusterID, authorityLifetime)
 	if err != nil {
 		return nil, err
 	}
-	authority := &Authority{versionedFile: versionedFile{formatVersion}, PrivateKey: privateKey, ControlAddresses: controlAddresses}
-	authority.RotateReceiptKey()
-	rand.Read(authority.clusterID[:])
-	template := &x509.Certificate{
-		Subject:   pkix.Name{Organization: []string{authority.clusterID.String()}, CommonName: "certkv authority"},
-		NotBefore: time.Now().Add(-clockAllowance), NotAfter: time.Now().Add(authorityLifetime),
-		KeyUsage: x509.KeyUsageCertSign, IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true,
-	}
-	if authority.Certificate, err = x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey); err != nil {
-		return nil, err
-	}
+	authority.SigningKey = *key
 	return authority, authority.parseCertificate()
 }
 
@@ -115,6 +132,20 @@ func (a *Authority) findNode(name string) int {
 	return slices.IndexFunc(a.Nodes, func(node Identity) bool { return node.Name == name })
 }
 
+// advanceCertificateStart returns a start after that of the node's last certificate, so that the new one revokes it even
+// if the clock has gone back. It ignores a start in the future, with which the new certificate would not be valid.
+func (a *Authority) advanceCertificateStart(name string, now time.Time) time.Time {
+	start := now.Add(-clockAllowance).Unix()
+	if last := a.CertificateStarts[name]; last < now.Unix() {
+		start = max(start, last+1)
+	}
+	if a.CertificateStarts == nil {
+		a.CertificateStarts = map[string]int64{}
+	}
+	a.CertificateStarts[name] = start
+	return time.Unix(start, 0)
+}
+
 // Renew creates a new key and certificate for a node that was issued before. Its identity is unchanged.
 func (a *Authority) Renew(name string) (*Node, error) {
 	index := a.findNode(name)
@@ -129,15 +160,15 @@ func (a *Authority) Renew(name string) (*Node, error) {
 	}
 	certificate, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
 		Subject: identity.toSubject(), DNSNames: []string{serverName},
-		NotBefore: time.Now().Add(-clockAllowance), NotAfter: time.Now().Add(nodeLifetime),
+		NotBefore: a.advanceCertificateStart(name, time.Now()), NotAfter: time.Now().Add(nodeLifetime),
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}, a.parsed, publicKey, a.PrivateKey)
 	if err != nil {
 		return nil, err
 	}
 	node := &Node{
-		versionedFile: a.versionedFile, AuthorityCertificate: a.Certificate, Certificate: certificate,
-		PrivateKey: privateKey, ControlAddresses: a.ControlAddresses,
+		versionedFile: a.versionedFile, AuthorityCertificate: a.Certificate, OtherAuthorityCertificate: a.getOtherCertificate(),
+		Certificate: certificate, PrivateKey: privateKey, ControlAddresses: a.ControlAddresses,
 	}
 	switch identity.Role {
 	case RoleControl:

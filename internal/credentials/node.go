@@ -5,24 +5,28 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"slices"
 	"time"
 )
 
 // Node holds one node's credentials.
 type Node struct {
 	versionedFile
-	AuthorityCertificate []byte             `json:"authority_certificate"`
-	Certificate          []byte             `json:"certificate"`
-	PrivateKey           ed25519.PrivateKey `json:"private_key"`
+	AuthorityCertificate []byte `json:"authority_certificate"`
+	// OtherAuthorityCertificate is trusted too, during a rotation of the authority.
+	OtherAuthorityCertificate []byte             `json:"other_authority_certificate,omitempty"`
+	Certificate               []byte             `json:"certificate"`
+	PrivateKey                ed25519.PrivateKey `json:"private_key"`
 	// ReceiptKey is the master key on a control node, the node's own key on a storage node, and empty on a gateway.
 	ReceiptKey []byte `json:"receipt_key,omitempty"`
 	// PreviousReceiptKey is the master key that a control node also accepts during a rotation.
 	PreviousReceiptKey []byte   `json:"previous_receipt_key,omitempty"`
 	ControlAddresses   []string `json:"control_addresses"`
 
-	Identity  Identity  `json:"-"`
-	ExpiresAt time.Time `json:"-"`
-	roots     *x509.CertPool
+	Identity Identity `json:"-"`
+	// ExpiresAt is when the certificate or the authority that signed it expires, whichever is earlier.
+	ExpiresAt   time.Time `json:"-"`
+	authorities []*x509.Certificate
 }
 
 // LoadNode reads a file that Node.Save wrote.
@@ -46,9 +50,15 @@ func (n *Node) parseCertificates() error {
 	if err != nil {
 		return fmt.Errorf("parse certificate: %w", err)
 	}
-	n.roots = x509.NewCertPool()
-	n.roots.AddCert(authority)
-	n.ExpiresAt = certificate.NotAfter
+	n.authorities = []*x509.Certificate{authority}
+	if n.OtherAuthorityCertificate != nil {
+		other, err := x509.ParseCertificate(n.OtherAuthorityCertificate)
+		if err != nil {
+			return fmt.Errorf("parse other_authority_certificate: %w", err)
+		}
+		n.authorities = append(n.authorities, other)
+	}
+	n.ExpiresAt = slices.MinFunc([]time.Time{certificate.NotAfter, authority.NotAfter}, time.Time.Compare)
 	n.Identity, err = ParseIdentity(certificate)
 	return err
 }
@@ -58,11 +68,15 @@ func (n *Node) Save(path string) error { return writeSecretFile(path, n) }
 
 // NewTLSConfig returns a configuration, for either side of a connection, that accepts only this cluster's nodes.
 func (n *Node) NewTLSConfig() *tls.Config {
+	roots := x509.NewCertPool()
+	for _, authority := range n.authorities {
+		roots.AddCert(authority)
+	}
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{{Certificate: [][]byte{n.Certificate}, PrivateKey: n.PrivateKey}},
-		RootCAs:      n.roots,
-		ClientCAs:    n.roots,
+		RootCAs:      roots,
+		ClientCAs:    roots,
 		ClientAuth:   tls.RequireAndVerifyClientCert,
 		ServerName:   serverName,
 	}

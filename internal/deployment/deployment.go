@@ -138,17 +138,27 @@ func (d Directory) Issue(nodes []NodeSpec) error {
 
 // Renew replaces the keys and certificates of the named nodes, or of all if names is empty, and returns their count.
 func (d Directory) Renew(names []string) (renewedCount int, err error) {
-	return d.renewNodes(names, func(*credentials.Authority) {})
+	return d.renewNodes(names, func(*credentials.Authority) error { return nil })
 }
 
 // RotateReceiptKey renews all nodes with a new master key of receipts, and returns their count.
 func (d Directory) RotateReceiptKey() (renewedCount int, err error) {
-	return d.renewNodes(nil, (*credentials.Authority).RotateReceiptKey)
+	return d.renewNodes(nil, func(authority *credentials.Authority) error {
+		authority.RotateReceiptKey()
+		return nil
+	})
 }
 
-func (d Directory) renewNodes(names []string, prepare func(*credentials.Authority)) (renewedCount int, err error) {
+// RotateAuthority performs one step of the authority's replacement, renews all nodes, and returns their count.
+func (d Directory) RotateAuthority(step credentials.RotationStep) (renewedCount int, err error) {
+	return d.renewNodes(nil, func(authority *credentials.Authority) error { return authority.Rotate(step) })
+}
+
+func (d Directory) renewNodes(names []string, prepare func(*credentials.Authority) error) (renewedCount int, err error) {
 	err = d.updateAuthority(func(authority *credentials.Authority) (renewed []*credentials.Node, err error) {
-		prepare(authority)
+		if err := prepare(authority); err != nil {
+			return nil, err
+		}
 		if len(names) == 0 {
 			for _, identity := range authority.Nodes {
 				names = append(names, identity.Name)

@@ -23,7 +23,7 @@ func newRegistry(base *Base) *prometheus.Registry {
 			func() float64 { return float64(base.Maps.Get().Epoch) }),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "certkv_map_received_timestamp_seconds", Help: "When this node received its cluster map."},
 			func() float64 { return float64(base.Maps.GetReceiveTime().UnixMilli()) / 1000 }),
-		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "certkv_certificate_expiry_timestamp_seconds", Help: "When this node's certificate expires."},
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "certkv_certificate_expiry_timestamp_seconds", Help: "When this node's certificate or its authority expires."},
 			func() float64 { return float64(base.Credentials.ExpiresAt.Unix()) }),
 	)
 	return registry

@@ -126,6 +126,9 @@ func (c *Cluster) describeNodes() []localcluster.Node {
 	return description.Nodes
 }
 
+// GetDirectory returns the directory with the cluster's authority and credentials.
+func (c *Cluster) GetDirectory() string { return c.launcher.Directory }
+
 // GetNode returns the named node's current description.
 func (c *Cluster) GetNode(name string) localcluster.Node {
 	nodes := c.describeNodes()
