@@ -55,6 +55,8 @@ skips 2^22 serial numbers, and in a group that was added later, the earlier purg
 That set travels as varint run lengths. A test checks that 1.4 million intervals, as many as the smallest records that fit into the directory, take under 6 MiB of a log entry's 8.
 So the limit on the number of tenants is gone. The limits in bytes stay, and count only tenants that are not purged.
 
+Ids from before this change, as in the first fixture, are 64 random bits. Two ids share a serial number, and so a tombstone, with probability 2^-40 if one of them is such an id. No such cluster was released.
+
 ### What else had depended on the record
 
 - The id and the first token were derived from the admin request, and the record refused a delayed attempt of that request. Without it, the attempt would have made the purged token valid again.
@@ -70,6 +72,10 @@ Counts asserted by the churn tests; no speed was measured.
 |---|---|---|
 | 20,000 tenants, 100 live | 20,000 records | 100 records and under 300 history entries, also on a follower that missed all of it |
 | 32,768 tenants, 20 live, purged in random order | 32,748 tombstones | at most 21 intervals throughout |
+
+On 13 local processes, `scripts/soak/check-tenant-deletion.py` ran once for 90 s without faults: 819 purges and 104 range moves, and all 11,004 probes with a deleted or purged tenant's token got 401.
+
+Of 8 deliberate defects, the first tests missed 2: a horizon that compaction reset after a restart, and a handed-over tombstone that was not saved unless its tenant had heads. Each now has a test.
 
 ### Removed nodes keep their record
 
