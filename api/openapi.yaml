@@ -980,6 +980,12 @@ components:
       properties:
         nodes: {type: array, items: {type: string}}
         confirm: {type: boolean}
+        signature:
+          type: string
+          format: byte
+          description: >-
+            Required with confirm while the root group has no leader. Ed25519ctx by private_key of authority.json, with the context
+            "certkv declare-lost", over the admin token and the nodes, joined by line feeds.
     DeclareLostResponse:
       type: object
       required: [groups, warning, is_applied]

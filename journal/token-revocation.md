@@ -24,6 +24,17 @@ the root group or half of the index groups once in 60 s. Requiring all groups wo
 A first draft made a request wait for the next confirmation. The dispatcher runs handlers in sequence after a lookup that may have taken 9 s, so that would
 have broken the 10 s bound on replies. A request now waits only if no attempt has just failed, which is the case after a pause of the gateway.
 
+## Declaring voters lost
+
+`declare-lost` must work without a quorum, so one control node judged its token. On a minority side, a revoked token could declare the majority lost and split the cluster.
+No rule about tokens can prevent that: the minority's state is the same whether the others are destroyed or are revoking.
+
+| option | verdict |
+|---|---|
+| Accept the token if a majority of one index group confirms the directory | Safe, but the loss of 3 of 5 control nodes leaves no such majority. |
+| An offline command on each survivor's directory | A second implementation of the procedure, with every survivor stopped. |
+| **Chosen:** without a root leader, the authority signs the token and the node names | The operator needs that file in the next step anyway, to issue the successors. The command finds it where the manual puts it. |
+
 ## Limits
 
 - Control nodes hold the directory in memory. One that counted for an acknowledgement, restarts, and copies an older directory from a peer on its side of a partition

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -8,9 +9,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/deployment"
 	"github.com/corvane/certkv/internal/display"
 	"github.com/corvane/certkv/internal/fileutil"
 )
+
+const defaultSecretsDirectory = "secrets"
 
 func newGroupCommand() *cobra.Command {
 	return newParentCommand("group", "Manage the Raft groups of the control layer",
@@ -31,8 +36,13 @@ func newGroupCommand() *cobra.Command {
 
 func newDeclareLostCommand() *cobra.Command {
 	var isConfirmed bool
+	var directory string
 	summary := "Continue groups without control nodes that will never return; may lose acknowledged writes"
 	command := newAdminCommand("declare-lost NODE...", summary, expectArguments(1, math.MaxInt), func(call *adminCall) error {
+		signature, err := signLossDeclaration(call, directory)
+		if err != nil {
+			return err
+		}
 		if !isConfirmed {
 			if err := show(call, display.AddDeclaredLost)(call.client.DeclareLost(call.ctx, admin.DeclareLostRequest{Nodes: call.arguments})); err != nil {
 				return err
@@ -41,14 +51,29 @@ func newDeclareLostCommand() *cobra.Command {
 				return errors.New("nothing was changed; answer yes at a terminal, or pass --yes")
 			}
 		}
-		response, err := call.client.DeclareLost(call.ctx, admin.DeclareLostRequest{Nodes: call.arguments, Confirm: true})
+		response, err := call.client.DeclareLost(call.ctx, admin.DeclareLostRequest{Nodes: call.arguments, Confirm: true, Signature: signature})
 		if err != nil {
 			return err
 		}
 		return show(call, display.AddDeclaredLost)(response, call.target.RecordRemoval(call.arguments...))
 	})
 	command.Flags().BoolVar(&isConfirmed, "yes", false, "do not ask for confirmation")
+	command.Flags().StringVar(&directory, "dir", "",
+		"directory that certkv init created; needed while the root group has no leader (default: the local cluster's, or "+defaultSecretsDirectory+")")
 	return command
+}
+
+// signLossDeclaration returns no signature if the default directory has no readable authority, because the cluster may need none.
+func signLossDeclaration(call *adminCall, directory string) ([]byte, error) {
+	files := deployment.Directory(cmp.Or(directory, call.target.GetLocalDirectory(), defaultSecretsDirectory))
+	authority, err := credentials.LoadAuthority(files.GetAuthorityPath())
+	switch {
+	case err == nil:
+		return authority.SignLossDeclaration(call.config.Token, call.arguments)
+	case directory != "":
+		return nil, fmt.Errorf("--dir: %w", err)
+	}
+	return nil, nil
 }
 
 func askForConfirmation(call *adminCall) bool {

@@ -26,7 +26,7 @@ const (
 	runMainVariable = "CERTKV_TEST_RUN_MAIN"
 	testTimeout     = 2 * time.Minute
 	// Each test that starts nodes has its own ports.
-	keysTestPort, adminTestPort, lifecycleTestPort, deploymentTestPort = 21200, 21300, 21500, 21700
+	keysTestPort, adminTestPort, lifecycleTestPort, deploymentTestPort, declareLostTestPort = 21200, 21300, 21500, 21700, 21800
 )
 
 func TestMain(m *testing.M) {

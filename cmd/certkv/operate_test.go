@@ -35,6 +35,23 @@ func TestAdministrationOnRealCluster(t *testing.T) {
 	require.Contains(t, rotated.run("status"), "control-0")
 }
 
+func TestDeclareLostSignsWithTheAuthority(t *testing.T) {
+	sh := newShell(t)
+	description := describeCluster(t, sh.startCluster(declareLostTestPort))
+	sh.run("put", "key", "value")
+	sh.run("cluster", "stop-node", "control-0", "control-1")
+	arguments := []string{"group", "declare-lost", "--yes", "control-0", "control-1"}
+	remote := sh.withVariable(discovery.AdminTokenVariable, description.AdminToken).withVariable(discovery.EndpointsVariable, description.Gateways[0])
+	remote.requireFailure(1, "--dir: open", append(arguments, "--dir", t.TempDir())...)
+	waitUntil(t, "the token alone is refused", func() bool {
+		_, errorOutput, exitStatus := remote.execute("", arguments...)
+		require.NotZero(t, exitStatus)
+		return strings.Contains(errorOutput, "authority.json")
+	})
+	require.True(t, runJSON[admin.DeclareLostResponse](sh, arguments...).IsApplied)
+	sh.run("put", "key", "later")
+}
+
 func waitForRefusal(sh shell, arguments ...string) {
 	waitUntil(sh.t, "the token is refused", func() bool {
 		_, errorOutput, _ := sh.execute("", arguments...)

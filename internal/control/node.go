@@ -73,7 +73,10 @@ func Run(ctx context.Context, config node.Config, options Options) error {
 	}
 	defer base.Close()
 	options.CacheBytes = cmp.Or(options.CacheBytes, defaultCacheBytes)
-	n := &controlNode{Base: base, options: options, tenants: clustermap.NewTenants(), rootChanged: node.NewSignal(), admin: admin.NewServer(base.Router, base.Logger)}
+	n := &controlNode{
+		Base: base, options: options, tenants: clustermap.NewTenants(), rootChanged: node.NewSignal(),
+		admin: admin.NewServer(base.Router, base.Credentials, base.Logger),
+	}
 	server, err := base.Listen()
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
@@ -211,9 +212,25 @@ func TestClusterContinuesAfterAMajorityIsDeclaredLost(t *testing.T) {
 	response := callAdmin[api.DeclareLostResponse](c, http.StatusOK, http.MethodPost, "/groups/declare-lost", preview)
 	require.False(t, response.IsApplied)
 	require.Equal(t, api.AffectedGroup{ID: 1, Kind: api.GroupRoot, Lost: []string{"control-0", "control-1"}, Survivors: []string{"control-2"}, MayLoseWrites: true}, response.Groups[0])
+
+	buildRequest := func(authority *credentials.Authority, token string, signedNodes ...string) string {
+		signature, err := authority.SignLossDeclaration(token, signedNodes)
+		require.NoError(t, err)
+		encoded, err := json.Marshal(api.DeclareLostRequest{Nodes: []string{"control-0", "control-1"}, Confirm: true, Signature: signature})
+		require.NoError(t, err)
+		return string(encoded)
+	}
+	for _, refused := range []string{
+		confirmed,
+		buildRequest(newStoppedCluster(t, 3).authority, c.token, "control-0", "control-1"),
+		buildRequest(c.authority, "another-token", "control-0", "control-1"),
+		buildRequest(c.authority, c.token, "control-0"),
+	} {
+		c.requireStatus(http.StatusForbidden, http.MethodPost, "/groups/declare-lost", refused)
+	}
 	require.True(t, callAdmin[api.Status](c, http.StatusOK, http.MethodGet, "/status", "").IsStale)
 
-	c.requireStatus(http.StatusOK, http.MethodPost, "/groups/declare-lost", confirmed)
+	c.requireStatus(http.StatusOK, http.MethodPost, "/groups/declare-lost", buildRequest(c.authority, c.token, "control-0", "control-1"))
 	require.True(t, c.waitUntilHealthy().Settings.IsCollectionPaused)
 	require.True(t, c.isGranted(tenant.Token))
 	c.start(c.addMember(0, reserveAddress(t)), c.addMember(1, reserveAddress(t)))

@@ -47,6 +47,14 @@ func (t *Target) RecordRemoval(names ...string) error {
 	return t.localCluster.MarkRemoved(names...)
 }
 
+// GetLocalDirectory returns the directory of the local cluster that Resolve selected, or "".
+func (t *Target) GetLocalDirectory() string {
+	if t.localCluster == nil {
+		return ""
+	}
+	return t.localCluster.Directory
+}
+
 // GetTokenVariable returns the name of the environment variable with the token.
 func (t *Target) GetTokenVariable() string {
 	if t.IsAdmin {

@@ -9,17 +9,20 @@ import (
 	"net/http"
 
 	"github.com/corvane/certkv/internal/control/root"
+	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/routing"
 )
 
 // call is one authenticated request.
 type call struct {
 	*http.Request
-	router *routing.Router
+	router      *routing.Router
+	credentials *credentials.Node
 	// state is the one at the start of the request, or after its last command.
 	state *root.State
 	// leader is nil if the root group has none.
 	leader Leader
+	token  string
 	seed   []byte
 	body   []byte
 	// gatewayID is the node that forwarded the request.

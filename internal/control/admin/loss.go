@@ -41,6 +41,11 @@ func declareLost(c *call) (int, any, error) {
 	if err != nil || !request.Confirm {
 		return http.StatusOK, response, err
 	}
+	// Without a leader, this node may be on the minority side of a partition, and the token may have been revoked on the other.
+	if c.leader == nil && !c.credentials.VerifyLossDeclaration(c.token, request.Nodes, request.Signature) {
+		return 0, nil, &httpError{http.StatusForbidden, "signature_required", "the root group has no leader to confirm the token, and signature is absent or not from " +
+			"this cluster's authority; run `certkv group declare-lost` with --dir set to the directory that holds authority.json"}
+	}
 	if err := c.applyLoss(nodeIDs, response.Groups); err != nil {
 		return 0, nil, &httpError{http.StatusGatewayTimeout, "outcome_unknown", fmt.Sprintf("the declaration is incomplete; start every survivor and repeat it: %v", err)}
 	}

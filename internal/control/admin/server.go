@@ -15,6 +15,7 @@ import (
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/control/scheduler"
+	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/routing"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
@@ -48,9 +49,10 @@ type Leader interface {
 
 // Server routes admin requests. It is safe for concurrent use.
 type Server struct {
-	router *routing.Router
-	logger *slog.Logger
-	mux    *http.ServeMux
+	router      *routing.Router
+	credentials *credentials.Node
+	logger      *slog.Logger
+	mux         *http.ServeMux
 }
 
 // endpoint returns the status and the JSON value of a successful response. A nil value has no body.
@@ -59,8 +61,8 @@ type endpoint func(*call) (status int, value any, err error)
 type methods map[string]endpoint
 
 // NewServer returns a server that reaches other control nodes through router.
-func NewServer(router *routing.Router, logger *slog.Logger) *Server {
-	server := &Server{router, logger, http.NewServeMux()}
+func NewServer(router *routing.Router, nodeCredentials *credentials.Node, logger *slog.Logger) *Server {
+	server := &Server{router, nodeCredentials, logger, http.NewServeMux()}
 	for path, endpoints := range map[string]methods{
 		statusPath:                    {http.MethodGet: getStatus},
 		"/missing":                    {http.MethodGet: listMissing},
@@ -113,7 +115,9 @@ func (s *Server) Serve(ctx context.Context, gatewayID uint32, request *wire.Admi
 	if !grant.IsAdmin() {
 		return encodeFailure(&httpError{http.StatusForbidden, "forbidden", "the token is a tenant token; the admin API needs an admin token"})
 	}
-	response, err := s.dispatch(ctx, request, &call{router: s.router, state: state, leader: leader, seed: request.Seed, body: request.Body, gatewayID: gatewayID})
+	response, err := s.dispatch(ctx, request, &call{
+		router: s.router, credentials: s.credentials, state: state, leader: leader, token: request.Token, seed: request.Seed, body: request.Body, gatewayID: gatewayID,
+	})
 	if err != nil {
 		response, err = encodeFailure(err)
 	}
