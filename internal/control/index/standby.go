@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -76,6 +77,7 @@ func (s *Service) WarmHeads(request *wire.LookupRequest, reply func(*wire.Empty,
 	}
 	if err == nil {
 		g.maintainer.recordStandbyActivity()
+		slices.SortFunc(request.Keys, bytes.Compare) // Neighboring keys share their tables and index blocks.
 		for keys := range slices.Chunk(request.Keys, standbyJobKeyCount) {
 			s.standbyWorkers.submit(job{fail: func(error) {}, run: func() { g.warmHeads(keys) }})
 		}
