@@ -185,13 +185,29 @@ func HandleUpload[U, Q, R any, PQ Message[Q], PR Message[R]](m Method[Q, R, PQ, 
 // block. It calls reply once, from any goroutine, unless the method is only used with Send. reply never
 // blocks, and encodes the response before it returns.
 func (m Method[Q, R, PQ, PR]) HandleInline(server *Server, handle func(peer *credentials.Identity, request PQ, reply func(PR, error))) {
-	server.register(m.id, handler{name: m.name, callers: m.callers, inline: func(connection *serverConnection, callID uint32, encoded []byte) {
+	server.register(m.id, handler{name: m.name, callers: m.callers, inline: func(connection *serverConnection, callID uint32, encoded []byte) bool {
 		reply := func(response PR, err error) { connection.sendReply(callID, response, err, Attachments{}) }
+		if request, err := decodeMessage[Q, PQ](m.name, encoded, CodeInvalid); err != nil {
+			reply(nil, err)
+		} else {
+			handle(&connection.peer, request, reply)
+		}
+		return true
+	}})
+}
+
+// AddFastPath follows Handle, for a method without request attachments. tryHandle gets each request first, on the
+// connection's reader, so it must not block. If it returns a nil response, the request goes to the method's handler.
+func (m Method[Q, R, PQ, PR]) AddFastPath(server *Server, tryHandle func(request PQ) (PR, Attachments)) {
+	server.handlers[m.id].inline = func(connection *serverConnection, callID uint32, encoded []byte) bool {
 		request, err := decodeMessage[Q, PQ](m.name, encoded, CodeInvalid)
 		if err != nil {
-			reply(nil, err)
-			return
+			return false
 		}
-		handle(&connection.peer, request, reply)
-	}})
+		response, attachments := tryHandle(request)
+		if response != nil {
+			connection.sendReply(callID, response, nil, attachments)
+		}
+		return response != nil
+	}
 }

@@ -14,6 +14,8 @@ const (
 	maxCopiedAttachment = 8 << 10
 	maxQueuedBytes      = 256 << 20
 	maxRetainedBytes    = 256 << 10
+	// A longer write could keep a reader from its requests for too long.
+	maxReaderWriteBytes = 256 << 10
 	// streamPieceSize fits into the L2 cache together with the buffers below TLS.
 	streamPieceSize = 128 << 10
 )
@@ -87,9 +89,14 @@ func (b *frameBatch) reset() {
 type sendQueue struct {
 	wakeup chan struct{}
 
+	writeMutex sync.Mutex
+	writing    frameBatch
+
 	mutex    sync.Mutex
 	pending  frameBatch
 	isClosed bool
+	// isHeld is true between hold and flushHeld. Only their goroutine writes it.
+	isHeld bool
 }
 
 func newSendQueue() *sendQueue { return &sendQueue{wakeup: make(chan struct{}, 1)} }
@@ -124,28 +131,66 @@ func (q *sendQueue) push(callID uint32, kind uint8, message Encodable, attachmen
 	if attachments.Release != nil {
 		batch.releases = append(batch.releases, attachments.Release)
 	}
-	if batch.size == 0 {
-		q.wakeup <- struct{}{} // never blocks: the writer receives before it empties pending
+	if batch.size == 0 && !q.isHeld {
+		q.wakeWriter()
 	}
 	batch.encoded = encoded
 	batch.size += headerSize + frame.messageSize + frame.attachmentSize
 	return nil
 }
 
+// wakeWriter requires mutex, and an open queue.
+func (q *sendQueue) wakeWriter() {
+	select {
+	case q.wakeup <- struct{}{}:
+	default:
+	}
+}
+
 // writeFrames runs until the queue is closed or a write fails.
 func (q *sendQueue) writeFrames(socket *secureSocket) error {
-	var batch frameBatch
 	for range q.wakeup {
 		runtime.Gosched() // lets runnable goroutines add their frames to this write
+		q.writeMutex.Lock()
 		q.mutex.Lock()
-		batch, q.pending = q.pending, batch
-		q.mutex.Unlock()
-		err := batch.writeTo(socket)
-		batch.reset()
-		if err != nil {
+		if err := q.writeAndUnlock(socket); err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+// writeAndUnlock writes the pending frames. It requires and releases both mutexes.
+func (q *sendQueue) writeAndUnlock(socket *secureSocket) error {
+	defer q.writeMutex.Unlock()
+	q.writing, q.pending = q.pending, q.writing
+	q.mutex.Unlock()
+	defer q.writing.reset()
+	return q.writing.writeTo(socket)
+}
+
+// hold keeps new frames from waking the writer, because a wakeup costs more than a short request. The caller
+// is the connection's reader, which must call flushHeld before it waits. See journal/uncached-gets.md.
+func (q *sendQueue) hold() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.isHeld = true
+}
+
+// flushHeld ends hold. It writes the pending frames, unless they are large or the writer is busy.
+func (q *sendQueue) flushHeld(socket *secureSocket) error {
+	if !q.isHeld {
+		return nil
+	}
+	q.mutex.Lock()
+	q.isHeld = false
+	if size := q.pending.size; size > 0 {
+		if size <= maxReaderWriteBytes && q.writeMutex.TryLock() {
+			return q.writeAndUnlock(socket)
+		}
+		q.wakeWriter()
+	}
+	q.mutex.Unlock()
 	return nil
 }
 

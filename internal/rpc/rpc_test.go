@@ -21,10 +21,11 @@ import (
 var echo = rpc.NewMethod[wire.Span, wire.Span](200, "Echo", rpc.LaneData, rpc.FromGateway)
 
 type fixture struct {
-	authority *credentials.Authority
-	server    *rpc.Server
-	target    rpc.Target
-	isRevoked atomic.Bool
+	authority    *credentials.Authority
+	server       *rpc.Server
+	target       rpc.Target
+	isRevoked    atomic.Bool
+	releaseCount atomic.Int64
 }
 
 func startServer(t *testing.T, handle func(context.Context, *rpc.Incoming, *wire.Span) (*wire.Span, error)) *fixture {
@@ -41,6 +42,7 @@ func startServer(t *testing.T, handle func(context.Context, *rpc.Incoming, *wire
 	require.NoError(t, err)
 	echo.Handle(f.server, handle)
 	registerUpload(f.server)
+	registerRepeat(f.server, &f.releaseCount)
 	f.server.Serve()
 	t.Cleanup(f.server.Close)
 	f.target = rpc.Target{Address: f.server.Address(), NodeID: node.Identity.NodeID}

@@ -32,11 +32,11 @@ const (
 // serveFunc answers a request that has arrived completely. It may block.
 type serveFunc func(ctx context.Context, call *Incoming) (Encodable, error)
 
-// handler has either inline or receive. Both run on the connection's reader.
+// handler has inline, or receive for the requests that inline does not serve. Both run on the connection's reader.
 type handler struct {
 	name    string
 	callers Callers
-	inline  func(connection *serverConnection, callID uint32, encoded []byte)
+	inline  func(connection *serverConnection, callID uint32, encoded []byte) (isServed bool)
 	receive func(encoded []byte, source io.Reader, attachment []byte) serveFunc
 }
 
@@ -162,6 +162,7 @@ type serverConnection struct {
 func (c *serverConnection) readRequests(ctx context.Context) error {
 	reader, source := frameReader{source: c.Conn}, &AttachmentReader{socket: c.secureSocket}
 	role := callersByRole[c.peer.Role]
+	c.raw.beforeReceive = c.flushReplies
 	for {
 		frame, message, err := reader.readFrame()
 		if err != nil {
@@ -171,8 +172,7 @@ func (c *serverConnection) readRequests(ctx context.Context) error {
 		switch method := &c.server.handlers[frame.kind]; {
 		case method.callers&role == 0:
 			c.sendReply(frame.callID, nil, Errorf(CodeInvalid, "method %d (%s) is not served to role %s", frame.kind, method.name, c.peer.Role), Attachments{})
-		case method.inline != nil:
-			method.inline(c, frame.callID, message)
+		case c.serveInline(method, frame.callID, message):
 		case !c.handlerSlots.TryAcquire(1):
 			c.sendReply(frame.callID, nil, Errorf(CodeUnavailable, "connection has %d requests in progress", maxHandlersPerConnection), Attachments{})
 		default:
@@ -184,8 +184,24 @@ func (c *serverConnection) readRequests(ctx context.Context) error {
 	}
 }
 
+// serveInline reports false if the request needs a goroutine. The reader itself writes the replies that it makes.
+func (c *serverConnection) serveInline(method *handler, callID uint32, message []byte) bool {
+	if method.inline == nil {
+		return false
+	}
+	if callID != 0 {
+		c.queue.hold()
+	}
+	return method.inline(c, callID, message)
+}
+
+func (c *serverConnection) flushReplies() error { return c.queue.flushHeld(c.secureSocket) }
+
 // startRequest receives the attachment, and serves the request on a goroutine that releases the handler slot.
 func (c *serverConnection) startRequest(ctx context.Context, callID uint32, method *handler, message []byte, source *AttachmentReader) error {
+	if err := c.flushReplies(); err != nil {
+		return err
+	}
 	var attachment []byte
 	if size := source.Len(); size > 0 {
 		if err := c.server.attachmentMemory.Acquire(ctx, int64(size)); err != nil {

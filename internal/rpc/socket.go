@@ -84,6 +84,8 @@ type bufferedSocket struct {
 
 	reader      *bufio.Reader
 	isStreaming bool // the last read filled its buffer, so more is probably waiting
+	// beforeReceive, if set, precedes each read from the kernel.
+	beforeReceive func() error
 }
 
 // startBatch buffers writes until finishBatch.
@@ -114,6 +116,11 @@ func (s *bufferedSocket) Write(data []byte) (int, error) {
 
 func (s *bufferedSocket) Read(destination []byte) (int, error) {
 	if s.reader == nil {
+		if s.beforeReceive != nil {
+			if err := s.beforeReceive(); err != nil {
+				return 0, err
+			}
+		}
 		if !s.isStreaming {
 			count, err := s.Conn.Read(destination)
 			s.isStreaming = count == len(destination)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -19,6 +20,9 @@ import (
 const (
 	maxResponseBytes      = 32 << 20
 	maxSmallResponseBytes = 1 << 20
+	// These bound the time for which FetchCachedBodies occupies a connection's reader, to under a millisecond.
+	maxCachedBodyCount     = 128
+	maxCachedResponseBytes = 128 << 10
 	// These bound the bodies that have been read and not yet written to a socket.
 	smallResponseMemory = 64 << 20
 	largeResponseMemory = 256 << 20
@@ -30,6 +34,7 @@ const (
 // CachedStore gives access to the copies in the page cache. *segment.Store implements it.
 type CachedStore interface {
 	OpenCached(hash body.Hash) *segment.CachedCopy
+	ReadCached(hash body.Hash) []byte
 	SuspendCached()
 }
 
@@ -85,6 +90,11 @@ func (s *Service) FetchBodies(ctx context.Context, request *wire.FetchBodiesRequ
 	}
 	startTime := s.config.Runtime.Now()
 	sizes, bodyCount, byteCount := s.planResponse(request.Hashes)
+	for _, size := range sizes {
+		if size == wire.SizeAbsent {
+			s.absentCount.Add(1)
+		}
+	}
 	response := &wire.FetchBodiesResponse{Sizes: sizes}
 	if request.IsRepair && bodyCount > 0 && !s.sourceLimiter.TryWait(ctx, byteCount+bodyCount*reconcile.BodyOverheadBytes, maxRepairWait) {
 		for index, size := range sizes {
@@ -104,12 +114,42 @@ func (s *Service) FetchBodies(ctx context.Context, request *wire.FetchBodiesRequ
 			sizes[index] = s.attachBody(&attachments, body.Hash(request.Hashes[index*body.HashSize:]), size, request.IsRepair)
 		}
 	}
-	if !request.IsRepair && bodyCount > 0 && byteCount <= maxTimedRequestBytes {
+	s.recordFetch(&attachments, request.IsRepair, startTime)
+	return response, attachments, nil
+}
+
+// FetchCachedBodies is FetchBodies for a gateway's request whose bodies are all small and in the page cache.
+// It returns a nil response for any other request, and never waits for the disk or for memory.
+func (s *Service) FetchCachedBodies(request *wire.FetchBodiesRequest) (*wire.FetchBodiesResponse, Attachments) {
+	if s.config.CachedStore == nil || request.IsRepair || len(request.Hashes)%body.HashSize != 0 || len(request.Hashes) > maxCachedBodyCount*body.HashSize {
+		return nil, Attachments{}
+	}
+	startTime := s.config.Runtime.Now()
+	sizes, bodyCount, byteCount := s.planResponse(request.Hashes)
+	isAbsentOrLarge := func(size int32) bool { return size < 0 || size >= segment.MinCachedSize }
+	if slices.ContainsFunc(sizes, isAbsentOrLarge) || byteCount > maxCachedResponseBytes || !s.smallResponseMemory.TryAcquire(int64(byteCount)) {
+		return nil, Attachments{}
+	}
+	attachments := Attachments{Bodies: make([][]byte, 0, bodyCount), memory: s.smallResponseMemory, byteCount: byteCount}
+	for hash := range slices.Chunk(request.Hashes, body.HashSize) {
+		data := s.config.CachedStore.ReadCached(body.Hash(hash))
+		if data == nil {
+			attachments.Release()
+			return nil, Attachments{}
+		}
+		attachments.addBody(data)
+	}
+	s.recordFetch(&attachments, false, startTime)
+	return &wire.FetchBodiesResponse{Sizes: sizes}, attachments
+}
+
+func (s *Service) recordFetch(attachments *Attachments, isRepair bool, startTime time.Time) {
+	bodyCount := len(attachments.Bodies) + len(attachments.streamed)
+	if !isRepair && bodyCount > 0 && attachments.byteCount <= maxTimedRequestBytes {
 		s.governor.Reads.Record(s.config.Runtime.Now().Sub(startTime))
 	}
-	s.sentBodies.Add(int64(len(attachments.Bodies) + len(attachments.streamed)))
-	s.sentBytes.Add(int64(byteCount))
-	return response, attachments, nil
+	s.sentBodies.Add(int64(bodyCount))
+	s.sentBytes.Add(int64(attachments.byteCount))
 }
 
 // attachBody returns the size of the body that it added, or wire.SizeAbsent. Only a gateway gets a copy without
@@ -136,7 +176,6 @@ func (s *Service) planResponse(hashes []byte) (sizes []int32, bodyCount, byteCou
 		switch size, isFound := s.config.Store.Size(body.Hash(hashes[index*body.HashSize:])); {
 		case !isFound:
 			sizes[index] = wire.SizeAbsent
-			s.absentCount.Add(1)
 		case byteCount+size > maxResponseBytes:
 			sizes[index] = wire.SizeDeferred
 		default:

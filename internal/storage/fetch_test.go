@@ -63,3 +63,23 @@ func TestChecksumOfACachedCopyIsVerified(t *testing.T) {
 		})
 	}
 }
+
+// The first round opens the segment, and the second can be answered from the page cache.
+func TestBatchOfSmallBodiesKeepsItsOrder(t *testing.T) {
+	t.Parallel()
+	f := startFakeControl(t)
+	started := f.startServingNodes(2)[0]
+	request, expectedSizes := &wire.FetchBodiesRequest{}, []int32{100, 0, segment.MinCachedSize - 1, 1 << 10}
+	var expected []byte
+	for index, size := range expectedSizes {
+		value := newBody(index, int(size))
+		started.storeBody(value)
+		request.Hashes, expected = append(request.Hashes, value.Hash[:]...), append(expected, value.Data...)
+	}
+	for round := range 2 {
+		response, attachment, err := wire.FetchBodies.Exchange(t.Context(), f.gateway, started.getTarget(), request, nil)
+		require.NoError(t, err)
+		require.Equal(t, expectedSizes, response.Sizes)
+		require.True(t, bytes.Equal(expected, attachment), "attachment of %d bytes in round %d", len(attachment), round)
+	}
+}

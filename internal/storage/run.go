@@ -162,6 +162,14 @@ func (p *process) admitRequest(call *rpc.Incoming) error {
 	return nil
 }
 
+// makeReply finishes the request once attachments are written.
+func (p *process) makeReply(attachments Attachments) rpc.Attachments {
+	return rpc.Attachments{Parts: attachments.Bodies, Stream: attachments.openStream(), Release: func() {
+		attachments.Release()
+		p.finishRequest()
+	}}
+}
+
 func (p *process) registerHandlers(server *rpc.Server) {
 	rpc.HandleUpload(wire.StoreBodies, server, ReadUploads, func(ctx context.Context, call *rpc.Incoming, uploads []Upload) (*wire.StoreBodiesResponse, error) {
 		if err := p.admitRequest(call); err != nil {
@@ -174,11 +182,19 @@ func (p *process) registerHandlers(server *rpc.Server) {
 			return nil, err
 		}
 		response, attachments, err := p.service.FetchBodies(ctx, request)
-		call.Reply = rpc.Attachments{Parts: attachments.Bodies, Stream: attachments.openStream(), Release: func() {
-			attachments.Release()
-			p.finishRequest()
-		}}
+		call.Reply = p.makeReply(attachments)
 		return response, err
+	})
+	wire.FetchBodies.AddFastPath(server, func(request *wire.FetchBodiesRequest) (*wire.FetchBodiesResponse, rpc.Attachments) {
+		if !p.requestGate.TryRLock() {
+			return nil, rpc.Attachments{}
+		}
+		response, attachments := p.service.FetchCachedBodies(request)
+		if response == nil {
+			p.finishRequest()
+			return nil, rpc.Attachments{}
+		}
+		return response, p.makeReply(attachments)
 	})
 	wire.VerifyBody.Handle(server, func(ctx context.Context, call *rpc.Incoming, request *wire.VerifyBodyRequest) (*wire.VerifyBodyResponse, error) {
 		if err := p.admitRequest(call); err != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/buffer"
 )
 
 const (
@@ -44,6 +45,30 @@ func (s *Store) OpenCached(hash body.Hash) *CachedCopy {
 		start += recordHeaderSize
 	}
 	return &CachedCopy{s, file, start, start + int64(stored.size)}
+}
+
+// ReadCached is Read without waiting for the disk. It returns nil if it would have to, and for a copy that is
+// large, absent or damaged.
+func (s *Store) ReadCached(hash body.Hash) []byte {
+	stored, err := s.findCopy(hash)
+	if err != nil || stored.isLarge() {
+		return nil
+	}
+	file := s.files.tryAcquireFile(fileKey{fileID: stored.fileID})
+	if file == nil {
+		return nil
+	}
+	defer file.release()
+	extent := file.readCachedExtent(stored.getExtent())
+	if extent == nil {
+		return nil
+	}
+	data, isValid := s.identity.decodeCopy(stored, extent)
+	if !isValid {
+		buffer.Put(extent)
+		return nil
+	}
+	return moveToStart(extent, data)
 }
 
 // SuspendCached makes callers use Read for a while, which drops a damaged copy and bypasses a damaged page.

@@ -90,3 +90,26 @@ func TestReadsDoNotUpdateTheAccessTime(t *testing.T) {
 	require.NoError(t, unix.Stat(path, &status))
 	require.EqualValues(t, accessTime.Unix(), status.Atim.Sec)
 }
+
+func TestReadCachedReturnsOnlyAnIntactCopyFromThePageCache(t *testing.T) {
+	store, value := openStoreWithCachedBody(t, MinCachedSize+1)
+	require.Equal(t, value.Data, store.ReadCached(value.Hash))
+	require.Nil(t, store.ReadCached(makeBodies(3, 1, 1)[0].Hash), "absent body")
+	stored, err := store.findCopy(value.Hash)
+	require.NoError(t, err)
+
+	store.files.evictSegment(stored.fileID)
+	require.Nil(t, store.ReadCached(value.Hash), "closed file")
+	cached := store.OpenCached(value.Hash)
+	require.NotNil(t, cached)
+	defer cached.Close()
+	dropCachedPages(cached.file.File)
+	require.Nil(t, store.ReadCached(value.Hash), "evicted pages")
+
+	path := store.getPath(formatSegmentName(stored.fileID))
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	content[cached.offset] ^= 1
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	require.Nil(t, store.ReadCached(value.Hash), "damaged copy")
+}

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"sync"
-	"sync/atomic"
 	"syscall"
 	"unsafe"
 
@@ -16,11 +14,8 @@ import (
 
 const (
 	// blockSize is the alignment of the offsets, lengths and buffers of direct I/O.
-	blockSize      = 4096
-	maxCachedFiles = 256
-	// A longer read could keep the garbage collector waiting, so the scheduler is told about it.
-	maxUnscheduledReadBytes = 256 << 10
-	writeCategory           = vfs.WriteCategoryUnspecified
+	blockSize     = 4096
+	writeCategory = vfs.WriteCategoryUnspecified
 )
 
 func alignDown(offset int64) int64 { return offset &^ (blockSize - 1) }
@@ -75,94 +70,4 @@ func (s *Store) openForRead(name string, direct bool) (vfs.File, error) {
 		enableDirectIO(file)
 	}
 	return file, err
-}
-
-type fileKey struct {
-	fileID uint32
-	direct bool
-}
-
-// sharedFile is closed when the cache and all readers have released it.
-type sharedFile struct {
-	vfs.File
-	referenceCount  atomic.Int32
-	hasNoAccessTime bool
-}
-
-func newSharedFile(file vfs.File) *sharedFile {
-	shared := &sharedFile{File: file, hasNoAccessTime: disableAccessTime(file)}
-	shared.referenceCount.Store(1)
-	return shared
-}
-
-// readCached reports whether it filled destination with a system call that the Go scheduler is not told about, and that
-// so does not wake the monitor thread. If that call blocked, the next garbage collection would stop the node. So isInPageCache
-// must precede it, and the access time, whose update waits for the filesystem's journal, is off.
-// destination has at most maxUnscheduledReadBytes. See journal/large-values.md.
-func (f *sharedFile) readCached(destination []byte, offset int64) bool {
-	return f.hasNoAccessTime && readWithoutWaiting(f.File, destination, offset)
-}
-
-func (f *sharedFile) release() {
-	if f.referenceCount.Add(-1) == 0 {
-		_ = f.Close() // The file was only read.
-	}
-}
-
-// fileCache keeps at most maxCachedFiles segments open for reading. It evicts an arbitrary one,
-// because opening a file costs little beside the disk read that follows.
-type fileCache struct {
-	openFile func(name string, direct bool) (vfs.File, error)
-
-	mutex sync.Mutex
-	files map[fileKey]*sharedFile // nil after closeFiles
-}
-
-func (c *fileCache) acquireFile(key fileKey) (*sharedFile, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.files == nil {
-		return nil, ErrClosed
-	}
-	shared := c.files[key]
-	if shared == nil {
-		// Opening under the mutex ensures that no descriptor of a removed segment stays cached.
-		file, err := c.openFile(formatSegmentName(key.fileID), key.direct)
-		if err != nil {
-			return nil, err
-		}
-		for evictedID := range c.files {
-			if len(c.files) < maxCachedFiles {
-				break
-			}
-			c.files[evictedID].release()
-			delete(c.files, evictedID)
-		}
-		shared = newSharedFile(file)
-		c.files[key] = shared
-	}
-	shared.referenceCount.Add(1)
-	return shared, nil
-}
-
-// evictSegment follows the removal of the segment's file.
-func (c *fileCache) evictSegment(fileID uint32) {
-	for _, key := range []fileKey{{fileID, false}, {fileID, true}} {
-		c.mutex.Lock()
-		shared := c.files[key]
-		delete(c.files, key)
-		c.mutex.Unlock()
-		if shared != nil {
-			shared.release() // The last close frees the blocks, which is slow.
-		}
-	}
-}
-
-func (c *fileCache) closeFiles() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, shared := range c.files {
-		shared.release()
-	}
-	c.files = nil
 }

@@ -29,11 +29,15 @@ func (s *Store) Read(hash body.Hash) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The result must start where the pooled slice starts, so that buffer.Put accepts it.
+	return moveToStart(pooled, data), nil
+}
+
+// moveToStart returns data, a part of pooled, in a slice that buffer.Put accepts.
+func moveToStart(pooled, data []byte) []byte {
 	if cap(data) != cap(pooled) {
 		copy(pooled, data)
 	}
-	return pooled[:len(data)], nil
+	return pooled[:len(data)]
 }
 
 // Verify re-hashes a copy and returns its size. Its errors are those of Read.
@@ -96,11 +100,10 @@ func (s *Store) readFileExtent(stored entry, start, end int64, direct bool) (ext
 		return nil, nil, err
 	}
 	defer shared.release()
-	if !direct && end-start <= maxUnscheduledReadBytes && isInPageCache(shared.File, start, end) {
-		if pooled = buffer.Get(int(end - start)); shared.readCached(pooled, start) {
+	if !direct {
+		if pooled = shared.readCachedExtent(start, end); pooled != nil {
 			return pooled, pooled, nil
 		}
-		buffer.Put(pooled)
 	}
 	return readExtent(shared.File, start, end, direct)
 }
