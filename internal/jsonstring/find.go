@@ -6,15 +6,28 @@ import (
 )
 
 // FindEnd returns the index of the quote that ends the string whose content starts text, or -1.
-func FindEnd(text []byte) int {
-	end := findQuote(text[:min(pieceBytes, len(text))], 0)
+func FindEnd(text []byte) int { return findInParallel(text, findQuote) }
+
+// FindLineFeed returns the index of the first line feed in text, or -1.
+func FindLineFeed(text []byte) int {
+	return findInParallel(text, func(text []byte, offset int) int {
+		if index := bytes.IndexByte(text[offset:], '\n'); index >= 0 {
+			return offset + index
+		}
+		return -1
+	})
+}
+
+// findInParallel returns find(text, 0). find returns the index of the first match from offset on, or -1.
+func findInParallel(text []byte, find func(text []byte, offset int) int) int {
+	end := find(text[:min(pieceBytes, len(text))], 0)
 	if end >= 0 || len(text) <= pieceBytes {
 		return end
 	}
 	var mutex sync.Mutex
 	runInParallel((len(text)-1)/pieceBytes, func(index int) bool {
 		start := (index + 1) * pieceBytes
-		found := findQuote(text[:min(start+pieceBytes, len(text))], start)
+		found := find(text[:min(start+pieceBytes, len(text))], start)
 		mutex.Lock()
 		defer mutex.Unlock()
 		if found >= 0 && (end < 0 || found < end) {

@@ -53,6 +53,34 @@ func TestEscapesAtEveryOffsetFromTheEndOfAPiece(t *testing.T) {
 	}
 }
 
+func TestEscapesAtEveryOffsetFromTheEndOfABatch(t *testing.T) {
+	for _, escape := range []string{`\\\"`, `\ud83d\ude42\ud83d\ude42`, `\\u0041`, `\ud83d\ud83d`} {
+		for shift := 0; shift <= len(escape); shift += 3 {
+			// Each boundary is one byte more than a piece behind the previous one.
+			content := strings.Repeat("x", batchPieceCount*(pieceBytes+1)-1-shift) + escape + `y\n`
+			checkUnescaping(t, []byte(content))
+		}
+	}
+}
+
+func TestDecodingTouchesOneBatchBeyondTheResult(t *testing.T) {
+	const batchBytes, unitCount = batchPieceCount * (pieceBytes + unitBytes), 2 << 20
+	output := make([]byte, unitCount*unitBytes)
+	value, isValid := AppendUnescaped(output[:0], bytes.Repeat([]byte(`\u0041`), unitCount))
+	require.True(t, isValid)
+	require.True(t, bytes.Equal(bytes.Repeat([]byte("A"), unitCount), value))
+	require.LessOrEqual(t, len(bytes.TrimRight(output, "\x00")), unitCount+batchBytes)
+}
+
+func TestFindLineFeedReturnsTheFirstOfSeveralPieces(t *testing.T) {
+	for _, length := range []int{0, pieceBytes - 1, pieceBytes, 5*pieceBytes + 1} {
+		line := strings.Repeat("x", length)
+		require.Equal(t, -1, FindLineFeed([]byte(line)))
+		require.Equal(t, length, FindLineFeed([]byte(line+"\n")))
+		require.Equal(t, length, FindLineFeed([]byte(line+strings.Repeat("\n", 4*pieceBytes))))
+	}
+}
+
 func TestEverySurrogatePairIsDecoded(t *testing.T) {
 	var content, expected []byte
 	for character := rune(0x10000); character <= utf8.MaxRune; character++ {
@@ -151,7 +179,10 @@ func checkInput(t *testing.T, input []byte) {
 	require.Equal(t, string(quoted), string(AppendEscaped([]byte(`"`), input))+`"`)
 	require.Equal(t, len(quoted)-2, FindEnd(append(quoted[1:], `,"next":"member"`...)))
 	require.Equal(t, -1, FindEnd(quoted[1:len(quoted)-1]))
+	checkUnescaping(t, input)
+}
 
+func checkUnescaping(t *testing.T, input []byte) {
 	expected, err := jsontext.AppendUnquote([]byte("prefix"), `"`+string(input)+`"`)
 	actual, isValid := AppendUnescaped([]byte("prefix"), input)
 	require.Equal(t, err == nil, isValid, "error is %v", err)

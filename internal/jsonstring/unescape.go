@@ -13,6 +13,9 @@ import (
 const (
 	unitBytes = len(`\u0000`)
 	pairBytes = 2 * unitBytes
+	// Decoding touches the output up to one batch beyond the result. Content can be 6 times as long as the result, and
+	// the first touch of a page can cost more than its decoding.
+	batchPieceCount = 32
 )
 
 // unescapes has what each byte stands for after a backslash, or 0.
@@ -38,30 +41,36 @@ func AppendUnescaped(destination, content []byte) (result []byte, isValid bool) 
 
 // unescapeInParallel is unescapeInto for several pieces.
 func unescapeInParallel(output, content []byte) (length int) {
-	// No piece grows, so each is decoded at its own offset, and the gaps are closed afterwards.
-	offsets := splitContent(content)
-	lengths := make([]int, len(offsets)-1)
-	runInParallel(len(lengths), func(index int) bool {
-		lengths[index] = unescapeInto(output[offsets[index]:offsets[index+1]], content[offsets[index]:offsets[index+1]])
-		return lengths[index] >= 0
-	})
-	if slices.Contains(lengths, -1) {
-		return -1
-	}
-	for index, pieceLength := range lengths {
-		length += copy(output[length:], output[offsets[index]:][:pieceLength])
+	for len(content) > 0 {
+		// No piece grows, so each is decoded at its own offset in the batch, and the gaps are closed afterwards.
+		offsets, batch := splitBatch(content), output[length:]
+		lengths := make([]int, len(offsets)-1)
+		runInParallel(len(lengths), func(index int) bool {
+			lengths[index] = unescapeInto(batch[offsets[index]:offsets[index+1]], content[offsets[index]:offsets[index+1]])
+			return lengths[index] >= 0
+		})
+		if slices.Contains(lengths, -1) {
+			return -1
+		}
+		for index, pieceLength := range lengths {
+			length += copy(output[length:], batch[offsets[index]:][:pieceLength])
+		}
+		content = content[offsets[len(lengths)]:]
 	}
 	return length
 }
 
-// splitContent returns ascending offsets from 0 to len(content), none of which is inside an escape or a surrogate pair.
-func splitContent(content []byte) []int {
+// splitBatch returns the boundaries of the first batchPieceCount pieces of content, from 0 on. None is inside an escape
+// or a surrogate pair.
+func splitBatch(content []byte) []int {
 	offsets := []int{0}
 	for offset := pieceBytes; offset+unitBytes < len(content); offset++ {
 		startsEscape := content[offset] == '\\' && content[offset-1] != '\\'
 		isLowSurrogate := decodeUnit(content[offset:])>>10 == 0xdc00>>10
 		if (startsEscape && !isLowSurrogate) || bytes.IndexByte(content[offset-unitBytes:offset], '\\') < 0 {
-			offsets, offset = append(offsets, offset), offset+pieceBytes
+			if offsets, offset = append(offsets, offset), offset+pieceBytes; len(offsets) > batchPieceCount {
+				return offsets
+			}
 		}
 	}
 	return append(offsets, len(content))

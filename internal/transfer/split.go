@@ -23,7 +23,7 @@ const (
 type span struct{ start, end int }
 
 // splitRecords yields the elements of a JSON array, or the lines of JSON Lines that are not blank. It does not scan
-// the elements that parsed has by their offsets.
+// the records that parsed has by their offsets.
 func splitRecords(content mappedFile, parsed map[int]*pair) iter.Seq2[span, error] {
 	return func(yield func(span, error) bool) {
 		err := guardMapping(func() error {
@@ -34,7 +34,7 @@ func splitRecords(content mappedFile, parsed map[int]*pair) iter.Seq2[span, erro
 			case content[start] == '[':
 				return splitArray(content, start+1, parsed, yield)
 			}
-			splitLines(content, start, yield)
+			splitLines(content, start, parsed, yield)
 			return nil
 		})
 		if err != nil {
@@ -47,14 +47,31 @@ func skipCharacters(content []byte, offset int, characters string) int {
 	return len(content) - len(bytes.TrimLeft(content[offset:], characters))
 }
 
-func splitLines(content []byte, start int, yield func(span, error) bool) {
+func splitLines(content []byte, start int, parsed map[int]*pair, yield func(span, error) bool) {
 	for start < len(content) {
-		line, _, _ := bytes.Cut(content[start:], []byte("\n"))
-		if !yield(span{start, start + len(bytes.TrimRight(line, linePadding))}, nil) {
+		end := findRecordEnd(content, start, parsed, findLineEnd)
+		if !yield(span{start, end}, nil) {
 			return
 		}
-		start = skipCharacters(content, start+len(line), linePadding)
+		start = skipCharacters(content, end, linePadding)
 	}
+}
+
+// findRecordEnd calls findEnd unless parsed has the record.
+func findRecordEnd(content []byte, start int, parsed map[int]*pair, findEnd func(content []byte, start int) int) int {
+	if known, ok := parsed[start]; ok {
+		return known.position.end
+	}
+	return findEnd(content, start)
+}
+
+// findLineEnd excludes the padding at the end of the line.
+func findLineEnd(content []byte, start int) int {
+	line := content[start:]
+	if length := jsonstring.FindLineFeed(line); length >= 0 {
+		line = line[:length]
+	}
+	return start + len(bytes.TrimRight(line, linePadding))
 }
 
 // splitArray starts behind the opening bracket.
@@ -75,12 +92,7 @@ func splitArray(content []byte, offset int, parsed map[int]*pair, yield func(spa
 		case !isFirst:
 			offset = skipCharacters(content, offset+1, jsonWhitespace)
 		}
-		var end int
-		if known, ok := parsed[offset]; ok {
-			end = known.position.end
-		} else {
-			end = findValueEnd(content, offset)
-		}
+		end := findRecordEnd(content, offset, parsed, findValueEnd)
 		if end > offset && !yield(span{offset, end}, nil) {
 			return nil
 		}
