@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 	"unicode"
 	"unicode/utf8"
@@ -129,7 +130,9 @@ func (o *PutOptions) buildHeader() (http.Header, error) {
 	return header, nil
 }
 
-var escapePattern = regexp.MustCompile(`\\u[dD][89abAB][[:xdigit:]]{2}\\u[dD][c-fC-F][[:xdigit:]]{2}|\\u[[:xdigit:]]{4}|\\.`)
+var getEscapePattern = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`\\u[dD][89abAB][[:xdigit:]]{2}\\u[dD][c-fC-F][[:xdigit:]]{2}|\\u[[:xdigit:]]{4}|\\.`)
+})
 
 // EncodeMetadata returns metadata as Put sends it, or ErrInvalid if it is not JSON or is too long.
 // The gateway returns non-ASCII characters as \u escapes, which can take metadata past the limit;
@@ -142,7 +145,7 @@ func EncodeMetadata(metadata json.RawMessage) (string, error) {
 	// DEL is the one character that a JSON string permits and an HTTP header does not.
 	encoded := strings.ReplaceAll(compact.String(), "\x7f", `\u007f`)
 	if len(encoded) > MaxMetadataBytes {
-		encoded = escapePattern.ReplaceAllStringFunc(encoded, unescapeCharacter)
+		encoded = getEscapePattern().ReplaceAllStringFunc(encoded, unescapeCharacter)
 	}
 	if len(encoded) > MaxMetadataBytes {
 		return "", fmt.Errorf("%w: metadata is %d bytes; the limit is %d", ErrInvalid, len(encoded), MaxMetadataBytes)

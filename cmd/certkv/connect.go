@@ -12,6 +12,7 @@ import (
 	"github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/discovery"
 	"github.com/corvane/certkv/internal/display"
+	"github.com/corvane/certkv/internal/tuning"
 )
 
 // invocation is one run of a command that calls the API through a client of type Client.
@@ -50,6 +51,7 @@ func newAPICommand[Client interface{ Close() }](
 	isJSON := flags.Bool("json", false, "write the result as JSON")
 	command.MarkFlagsMutuallyExclusive("endpoints", "cluster-dir")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		tuning.SetHeadroom(50, 64<<20) // Most commands then end before the first collection, which starts a thread per core.
 		call := &invocation[Client]{command: command, ctx: command.Context(), arguments: arguments, target: target, isJSON: *isJSON}
 		if call.config, err = target.Resolve(); err != nil {
 			return err

@@ -170,9 +170,6 @@ func addTransferFlags(command *cobra.Command, options *transfer.Options, prefixU
 	command.Flags().StringVar(&options.Prefix, "prefix", "", prefixUsage)
 	command.Flags().IntVar(&options.Concurrency, "concurrency", transfer.DefaultConcurrency, "number of requests in flight")
 	// Page faults of new buffers were most of the CPU time of large transfers.
-	command.PreRun = func(*cobra.Command, []string) {
-		tuning.UseHugePages(1 << 30)
-		tuning.SetHeadroom(50, 64<<20)
-	}
+	command.PreRun = func(*cobra.Command, []string) { tuning.UseHugePages(1 << 30) }
 	command.Flags().BoolVar(&options.IsRestart, "restart", false, "start from the beginning after an interruption")
 }

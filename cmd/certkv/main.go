@@ -21,7 +21,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// After the first signal, a second one ends the process at once.
 	context.AfterFunc(ctx, stop)
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+	if err := newRootCommand(os.Args[1:]).ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "certkv:", display.Escape(strings.Replace(err.Error(), context.Canceled.Error(), "interrupted", 1)))
 		os.Exit(getExitStatus(err))
 	}
@@ -50,13 +50,17 @@ func getVersion() string {
 	return version
 }
 
-func newRootCommand() *cobra.Command {
+// newRootCommand omits the other groups if arguments select a command for keys, because scripts run those in loops.
+func newRootCommand(arguments []string) *cobra.Command {
 	root := &cobra.Command{
 		Use: "certkv", Short: "A replicated key-value store with certified writes", Version: getVersion(),
 		SilenceUsage: true, SilenceErrors: true,
 	}
 	addGroup(root, "Keys", newPutCommand(), newGetCommand(), newHeadCommand(), newDeleteCommand(), newListCommand(),
 		newUsageCommand(), newImportCommand(), newExportCommand())
+	if selected, _, _ := root.Find(arguments); selected != root {
+		return root
+	}
 	addGroup(root, "Administration", newStatusCommand(), newTenantsCommand(), newAdminTokenCommand(), newLocateCommand(), newReconcileCommand(),
 		newMissingCommand(), newNodeCommand(), newMaintenanceCommand(), newSettingsCommand(), newPlacementGroupsCommand(), newGroupCommand(), newRangeCommand())
 	addGroup(root, "Development", newClusterCommand(), newBenchCommand())

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/corvane/certkv/internal/receipt"
@@ -22,7 +23,7 @@ const (
 	serverName = "certkv"
 )
 
-var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+var getNamePattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`) })
 
 // SigningKey is a self-signed certificate and its key.
 type SigningKey struct {
@@ -113,10 +114,10 @@ const maxNodeCount = 1 << 16
 // Issue creates the credentials of a new node, with the next node id.
 func (a *Authority) Issue(name string, role Role, domain string) (*Node, error) {
 	switch {
-	case !namePattern.MatchString(name):
-		return nil, fmt.Errorf("name %q does not match %s", name, namePattern)
-	case !namePattern.MatchString(domain):
-		return nil, fmt.Errorf("domain %q does not match %s", domain, namePattern)
+	case !getNamePattern().MatchString(name):
+		return nil, fmt.Errorf("name %q does not match %s", name, getNamePattern())
+	case !getNamePattern().MatchString(domain):
+		return nil, fmt.Errorf("domain %q does not match %s", domain, getNamePattern())
 	case role != RoleControl && role != RoleStorage && role != RoleGateway:
 		return nil, fmt.Errorf("role is %q; expected control, storage or gateway", role)
 	case len(a.Nodes) >= maxNodeCount:

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	api "github.com/corvane/certkv/client/admin"
@@ -19,7 +20,7 @@ import (
 
 const usageTimeout = 2 * time.Second
 
-var tenantNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
+var getTenantNamePattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`) })
 
 func (c *call) findActiveTenant(name string) (*wire.Tenant, error) {
 	if tenant := c.state.Tenants.FindByName(name); tenant != nil {
@@ -57,7 +58,7 @@ func createTenant(c *call) (int, any, error) {
 	if err := c.decodeBody(&request); err != nil {
 		return 0, nil, err
 	}
-	if !tenantNamePattern.MatchString(request.Name) {
+	if !getTenantNamePattern().MatchString(request.Name) {
 		return 0, nil, root.Refuse(root.ReasonInvalid,
 			"name is %.140q; expected 1 to 128 ASCII letters, digits, '.', '_' or '-', starting with a letter or digit", request.Name)
 	}
