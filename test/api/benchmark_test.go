@@ -12,8 +12,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/corvane/certkv/internal/buffer"
 )
 
 // measureClusterCPU returns the time that the threads of all nodes have run.
@@ -32,22 +35,45 @@ func measureClusterCPU(b *testing.B) (total time.Duration) {
 	return total
 }
 
-func discardResponse(request *http.Request) error {
+// consumeResponse sends request, and passes a successful response to consume.
+func consumeResponse(request *http.Request, consume func(*http.Response) error) error {
 	received, err := httpClient.Do(request)
 	if err != nil {
 		return err
 	}
-	if _, err = io.Copy(io.Discard, received.Body); received.StatusCode >= http.StatusMultipleChoices {
+	if received.StatusCode >= http.StatusMultipleChoices {
 		err = fmt.Errorf("%s %s has status %d", request.Method, request.URL, received.StatusCode)
+	} else {
+		err = consume(received)
 	}
 	return cmp.Or(err, received.Body.Close())
 }
+
+func discardBody(received *http.Response) error {
+	_, err := io.Copy(io.Discard, received.Body)
+	return err
+}
+
+// quoteBody encodes the body as a JSON string, as a bulk get returns it. It recycles both buffers.
+func quoteBody(received *http.Response) error {
+	value, quoted := buffer.Get(int(received.ContentLength)), buffer.Get(2*int(received.ContentLength))
+	defer buffer.Put(value)
+	defer buffer.Put(quoted)
+	_, err := io.ReadFull(received.Body, value)
+	if err == nil {
+		_, err = jsontext.AppendQuote(quoted[:0], value)
+	}
+	return err
+}
+
+// largeValuesInFlight is the number of values in 8 concurrent bulk requests.
+const largeValuesInFlight = 32
 
 // BenchmarkWorkersKV compares each route with the native requests that do the same work. Use -benchtime=1x.
 // A run for one content at a time keeps the gateway's cache from filling.
 func BenchmarkWorkersKV(b *testing.B) {
 	for _, kind := range contents {
-		for _, r := range []routeComparison{{dataset{kind, "small", 200, 20_000}, 100, 64}, {dataset{kind, "large", 4 << 20, 32}, 4, 8}} {
+		for _, r := range []routeComparison{{dataset{kind, "small", 200, 20_000}, 100, 64, discardBody}, {dataset{kind, "large", 4 << 20, largeValuesInFlight}, 4, 8, discardBody}} {
 			b.Run(r.size+"/"+r.name, r.compareRoutes)
 		}
 	}
@@ -56,6 +82,7 @@ func BenchmarkWorkersKV(b *testing.B) {
 type routeComparison struct {
 	dataset
 	batchSize, concurrency int
+	consume                func(*http.Response) error
 }
 
 // route builds one request for every step keys.
@@ -90,7 +117,7 @@ func (r routeComparison) sendRequests(b *testing.B, sent route) (cpu, elapsed ti
 	waitUntilClusterIsIdle(b)
 	startCPU, start := measureClusterCPU(b), time.Now()
 	for _, request := range requests {
-		calls.Go(func() error { return discardResponse(request) })
+		calls.Go(func() error { return consumeResponse(request, r.consume) })
 	}
 	require.NoError(b, calls.Wait())
 	elapsed = time.Since(start)
@@ -131,6 +158,13 @@ func (r routeComparison) compareRoutes(b *testing.B) {
 	}
 	r.measure(b, "put/native", nativePut)
 	measureGets("native", nativeGet)
+	if r.alphabet != nil {
+		// This reference also produces the JSON strings, for as many large values at once as the bulk gets do. Its CPU time
+		// excludes the encoding, which runs in this process.
+		quoting := r
+		quoting.concurrency, quoting.consume = max(r.concurrency, largeValuesInFlight), quoteBody
+		quoting.measure(b, "get/native-quoted", nativeGet, nativeGet, nativeGet)
+	}
 	r.measure(b, "put/single", route{1, func(index int) *http.Request { return n.newRequest(b, "PUT", "/values/"+formatKey(index), newValue()) }})
 	measureGets("single", route{1, func(index int) *http.Request { return n.newRequest(b, "GET", "/values/"+formatKey(index), "") }})
 	r.measure(b, "put/bulk", route{r.batchSize, func(index int) *http.Request {

@@ -13,7 +13,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -23,6 +22,7 @@ import (
 
 	"github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/localcluster"
+	"github.com/corvane/certkv/test/testcluster"
 )
 
 const (
@@ -50,8 +50,8 @@ func runWithCluster(m *testing.M) error {
 	}
 	defer func() { _ = os.RemoveAll(directory) }()
 	cluster = &localcluster.Cluster{Directory: filepath.Join(directory, "cluster"), Executable: filepath.Join(directory, "certkv")}
-	if output, err := exec.Command("go", "build", "-o", cluster.Executable, "../../cmd/certkv").CombinedOutput(); err != nil {
-		return fmt.Errorf("build certkv: %w: %s", err, output)
+	if err := testcluster.BuildBinary("../..", cluster.Executable); err != nil {
+		return err
 	}
 	options := localcluster.DefaultOptions()
 	if options.Port, err = findFreePort(); err != nil {

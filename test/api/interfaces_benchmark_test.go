@@ -106,18 +106,9 @@ func (n namespace) sendNative(method, target string, content []byte, consume fun
 	}
 	request.Header.Set("Authorization", "Bearer "+n.Token)
 	if consume == nil {
-		return discardResponse(request)
+		consume = discardBody
 	}
-	received, err := httpClient.Do(request)
-	if err != nil {
-		return err
-	}
-	if received.StatusCode != http.StatusOK {
-		err = fmt.Errorf("%s %s has status %d", method, target, received.StatusCode)
-	} else {
-		err = consume(received)
-	}
-	return cmp.Or(err, received.Body.Close())
+	return consumeResponse(request, consume)
 }
 
 func (n namespace) listNative(b *testing.B, visit func(client.Entry)) {
