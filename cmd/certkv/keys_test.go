@@ -108,3 +108,11 @@ func checkExportRoundTrip(t *testing.T, sh shell, tenant *client.Client) {
 	_, actual, _ := strings.Cut(other.run("export", "-"), "\n")
 	require.Equal(t, expected, actual)
 }
+
+func TestOnlyCommandsForKeysOmitTheOtherGroups(t *testing.T) {
+	allCount := len(newRootCommand(nil).Commands())
+	require.Less(t, len(newRootCommand([]string{"list", "status"}).Commands()), allCount)
+	for _, commandLine := range []string{"--help", "help list", "lst", "group list", "__complete list", "--cluster-dir list status"} {
+		require.Len(t, newRootCommand(strings.Fields(commandLine)).Commands(), allCount, "the arguments are %s", commandLine)
+	}
+}
