@@ -25,11 +25,11 @@ func parsePair(encoded []byte, keyPrefix string) (*pair, error) {
 	if len(encoded) > maxRecordBytes {
 		return nil, fmt.Errorf("the record exceeds %d bytes, or a quote or brace is missing", maxRecordBytes)
 	}
-	if !jsonstring.IsUTF8(encoded) {
-		return nil, errors.New("the text is not UTF-8; save the file as UTF-8")
-	}
 	if result := parseLargePair(encoded, keyPrefix); result != nil {
 		return result, nil
+	}
+	if !jsonstring.IsUTF8(encoded) {
+		return nil, errors.New("the text is not UTF-8; save the file as UTF-8")
 	}
 	parsed, err := decodeRecord(encoded)
 	switch {
@@ -50,7 +50,7 @@ func parsePair(encoded []byte, keyPrefix string) (*pair, error) {
 // parseLargePair is a shortcut for a large, valid record. It returns nil for any other, which the caller then explains.
 func parseLargePair(encoded []byte, keyPrefix string) *pair {
 	outline := jsonstring.NewOutline(encoded)
-	if outline.CountContents() != 1 {
+	if outline.CountContents() != 1 || !jsonstring.IsUTF8(outline.Text) {
 		return nil
 	}
 	parsed, err := decodeRecord(outline.Text)
@@ -62,8 +62,9 @@ func parseLargePair(encoded []byte, keyPrefix string) *pair {
 		return nil
 	}
 	if !parsed.IsBase64 || jsonstring.NeedsEscapes(content) { // base64 without escapes is decoded in place
+		// An escape stands for a whole character, so the value, which can be much shorter, is UTF-8 only if its text is.
 		var isValid bool
-		if content, isValid = jsonstring.AppendUnescaped(buffer.Get(len(content))[:0], content); !isValid {
+		if content, isValid = jsonstring.AppendUnescaped(buffer.Get(len(content))[:0], content); !isValid || !jsonstring.IsUTF8(content) {
 			return nil
 		}
 	}

@@ -86,6 +86,10 @@ func spoolInput(ctx context.Context, input io.Reader, name, keyPrefix string) (s
 	return newFileSource(content, name, keyPrefix), err
 }
 
+// checkWindowFactor multiplies maxBytesInFlight for the check, so that large records occupy all cores. Its results wait
+// for no put, so it holds about one record per core.
+const checkWindowFactor = 3
+
 type fileSource struct {
 	content         mappedFile
 	name, keyPrefix string
@@ -141,7 +145,11 @@ func (s *fileSource) prepareParse(record span) job[*pair] {
 		delete(s.retained, record.start)
 		return job[*pair]{checked.sizeBytes, func() (*pair, error) { return checked, nil }}
 	}
-	return job[*pair]{int64(record.end - record.start), func() (parsed *pair, err error) {
+	sizeBytes := int64(record.end - record.start)
+	if !s.isChecked {
+		sizeBytes /= checkWindowFactor
+	}
+	return job[*pair]{sizeBytes, func() (parsed *pair, err error) {
 		err = guardMapping(func() (err error) {
 			text := s.content[record.start:record.end]
 			if parsed, err = parsePair(text, s.keyPrefix); err != nil {

@@ -174,19 +174,27 @@ func TestLargeRecordsRoundTrip(t *testing.T) {
 	require.Equal(t, client.PutOptions{Metadata: []byte(`{"a":1,"value":"inner"}`), ExpiresAt: 2000000000}, parsed.options)
 }
 
-func TestArrayOfLargeAndSmallValuesIsImportedWhole(t *testing.T) {
+func TestLargeAndSmallValuesAreImportedWhole(t *testing.T) {
 	expected := map[string]string{}
 	var records []Record
 	for index := range 8 {
 		key, value := fmt.Sprint("k", index), strings.Repeat(fmt.Sprint(index, `"},\`), 1<<(2*index+1))
 		expected[key], records = value, append(records, Record{Key: &key, Value: &value})
 	}
-	text, err := json.MarshalIndent(records, "", "  ")
+	array, err := json.MarshalIndent(records, "", "  ")
 	require.NoError(t, err)
-	gateway, tenant := startGateway(t)
-	_, err = importText(t, tenant, t.TempDir(), string(text))
-	require.NoError(t, err)
-	require.Equal(t, expected, gateway.getValues())
+	var lines []byte
+	for _, record := range records {
+		line, err := json.Marshal(record)
+		require.NoError(t, err)
+		lines = fmt.Appendf(lines, "\ufeff%s \r\n\r\n", line)
+	}
+	for _, text := range [][]byte{array, lines} {
+		gateway, tenant := startGateway(t)
+		_, err = importText(t, tenant, t.TempDir(), string(text))
+		require.NoError(t, err)
+		require.Equal(t, expected, gateway.getValues())
+	}
 }
 
 func TestLargeRecordsParseAsSmallOnesDo(t *testing.T) {
@@ -215,6 +223,20 @@ func TestLargeRecordsParseAsSmallOnesDo(t *testing.T) {
 		require.Equal(t, err == nil, parseErr == nil, "format is %q, errors are %v and %v", format, err, parseErr)
 		if err == nil {
 			require.Equal(t, expected, parsed.value, "format is %q", format)
+		}
+	}
+}
+
+func TestLargeRecordsMustBeUTF8(t *testing.T) {
+	filler := strings.Repeat("QUJD", jsonstring.MinLargeBytes)
+	formats := []string{
+		`{"key":"k","value":"%[1]s%[2]sAAA%[1]s"}`, `{"key":"k","value":"%[1]s%[2]s\u0080%[1]s"}`, `{"key":"k","value":"%[1]s\u00c3%[2]s"}`, `{"key":"k%[2]s","value":"%[1]s"}`,
+		`{"key":"k","value":"%[1]s%[2]sAAA%[1]s","base64":true}`, `{"key":"k","value":"%[1]s\/AA%[2]s","base64":true}`, `{"key":"k","value":"%[1]s","metadata":"%[2]s"}`,
+	}
+	for _, format := range formats {
+		for character := utf8.RuneSelf; character <= 0xff; character++ {
+			_, err := parsePair(fmt.Appendf(nil, format, filler, []byte{byte(character)}), "")
+			require.ErrorContains(t, err, "the text is not UTF-8", "format is %q and character is %#x", format, character)
 		}
 	}
 }
