@@ -24,6 +24,19 @@ the root group or half of the index groups once in 60 s. Requiring all groups wo
 A first draft made a request wait for the next confirmation. The dispatcher runs handlers in sequence after a lookup that may have taken 9 s, so that would
 have broken the 10 s bound on replies. A request now waits only if no attempt has just failed, which is the case after a pause of the gateway.
 
+## Restarted control nodes
+
+Control nodes hold the directory in memory. One that had counted for an acknowledgement could restart on the minority side, copy the older directory there, and complete
+a group's majority. This was first accepted as too narrow to matter, but `TestRestartedControlNodeConfirmsNoOlderDirectory` had a revoked token admitted at its first run.
+
+| option | verdict |
+|---|---|
+| Fsync the version before answering | A write for each change of a tenant on every control node, and an old disk has an old version. |
+| Count a restarted node only after a read from the root group | A rolling restart without that group would stop all requests. |
+| **Chosen:** that read, or a majority of one index group among the nodes that already count | Such a majority intersects the acknowledged one in another node. It is asked only 6 s after the start, when a revocation in progress has ended. |
+
+If a majority of every index group restarts at once while the root group has no quorum, requests now wait for the root group.
+
 ## Declaring voters lost
 
 `declare-lost` must work without a quorum, so one control node judged its token. On a minority side, a revoked token could declare the majority lost and split the cluster.
@@ -37,8 +50,6 @@ No rule about tokens can prevent that: the minority's state is the same whether 
 
 ## Limits
 
-- Control nodes hold the directory in memory. One that counted for an acknowledgement, restarts, and copies an older directory from a peer on its side of a partition
-  weakens that majority. This needs the partition and the restart before the peer has followed it, which normally takes one round trip.
 - A request that was admitted before the 5 s had passed runs to its end.
 - `TestRevocationReachesGatewayWithMinority` fails on the earlier code.
 

@@ -46,10 +46,11 @@ type controlNode struct {
 	replicas *replicaSet
 
 	// tenants, like Base.Maps, has the newest state from the local root replica or from any peer.
-	tenants         *clustermap.Tenants
-	deltas          deltaCache
-	lastHeartbeatAt atomic.Pointer[time.Time]
-	fallback        fallbackGate
+	tenants             *clustermap.Tenants
+	areTenantsConfirmed atomic.Bool
+	deltas              deltaCache
+	lastHeartbeatAt     atomic.Pointer[time.Time]
+	fallback            fallbackGate
 
 	root        atomic.Pointer[rootReplica] // nil if the node runs none
 	rootChanged node.Signal
@@ -131,7 +132,7 @@ func (n *controlNode) serve(ctx context.Context, server *rpc.Server) error {
 
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
-	for _, task := range []func(context.Context){n.replicas.run, n.leadWhenElected, n.keepMapSaved, n.sendHeartbeats, n.followTenants} {
+	for _, task := range []func(context.Context){n.replicas.run, n.leadWhenElected, n.keepMapSaved, n.sendHeartbeats, n.followTenants, n.confirmTenants} {
 		tasks.Go(func() { task(ctx) })
 	}
 	select {

@@ -241,6 +241,36 @@ func TestClusterContinuesAfterAMajorityIsDeclaredLost(t *testing.T) {
 	})
 }
 
+// With 3 of 5 voters of the root group stopped, the other nodes of an index group confirm the restarted node.
+func TestRestartedNodeConfirmsItsDirectoryWithoutTheRootGroup(t *testing.T) {
+	c := startCluster(t, 9)
+	groups := c.waitUntilHealthy().Groups
+	isConfirmed := func(index int) bool {
+		response, err := wire.WatchTenants.Call(c.newContext(), c.gateway.Client, c.gateway.Maps.Get().GetTarget(uint32(index+1)), &wire.WatchTenantsRequest{})
+		return err == nil && !response.IsUnconfirmed
+	}
+	for index := range c.members {
+		c.waitUntil(func() bool { return isConfirmed(index) })
+	}
+	// The nodes outside the first index group are stopped first.
+	rootVoters := slices.Clone(groups[0].Voters)
+	slices.SortStableFunc(rootVoters, func(a, b string) int {
+		return slices.Index(groups[1].Voters, a) - slices.Index(groups[1].Voters, b)
+	})
+	restarted := -1
+	for index, member := range c.members {
+		if slices.Contains(rootVoters[:3], member.getName()) {
+			c.stop(member)
+		} else if !slices.Contains(groups[1].Voters, member.getName()) {
+			restarted = index
+		}
+	}
+	c.stop(c.members[restarted])
+	c.start(c.members[restarted])
+	require.False(t, isConfirmed(restarted))
+	c.waitUntil(func() bool { return isConfirmed(restarted) })
+}
+
 func TestRegistrationWithARenewedCertificateRevokesTheOldOne(t *testing.T) {
 	c := startCluster(t, 3)
 	old := c.startStorage(0)

@@ -137,7 +137,9 @@ func (d *tenantDirectory) confirmVersion(ctx context.Context, start time.Time) {
 	current := d.router.Maps.Get()
 	groupCount := len(current.ListIndexGroups())
 	version, _ := d.tenants.Watch()
-	accept := func(response *wire.WatchTenantsResponse) bool { return d.applyResponse(response) == nil }
+	accept := func(response *wire.WatchTenantsResponse) bool {
+		return d.applyResponse(response) == nil && !response.IsUnconfirmed
+	}
 	for pendingGroupIDs := range d.router.SurveyTenants(ctx, current, &wire.WatchTenantsRequest{KnownVersion: version}, accept) {
 		if d.recordSurvey(start, groupCount-len(pendingGroupIDs), groupCount) {
 			return

@@ -403,8 +403,10 @@ type WatchTenantsResponse struct {
 	// Absent if there is nothing newer.
 	Delta          *TenantDelta `protobuf:"bytes,1,opt,name=delta,proto3" json:"delta,omitempty"`
 	HasRootContact bool         `protobuf:"varint,2,opt,name=has_root_contact,json=hasRootContact,proto3" json:"has_root_contact,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The node has restarted, and may lack a revocation that it had before.
+	IsUnconfirmed bool `protobuf:"varint,3,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchTenantsResponse) Reset() {
@@ -451,6 +453,13 @@ func (x *WatchTenantsResponse) GetHasRootContact() bool {
 	return false
 }
 
+func (x *WatchTenantsResponse) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
+}
+
 var File_internal_wire_tenant_proto protoreflect.FileDescriptor
 
 const file_internal_wire_tenant_proto_rawDesc = "" +
@@ -483,10 +492,11 @@ const file_internal_wire_tenant_proto_rawDesc = "" +
 	"\x13WatchTenantsRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x12'\n" +
-	"\x0fis_linearizable\x18\x03 \x01(\bR\x0eisLinearizable\"k\n" +
+	"\x0fis_linearizable\x18\x03 \x01(\bR\x0eisLinearizable\"\x92\x01\n" +
 	"\x14WatchTenantsResponse\x12)\n" +
 	"\x05delta\x18\x01 \x01(\v2\x13.certkv.TenantDeltaR\x05delta\x12(\n" +
-	"\x10has_root_contact\x18\x02 \x01(\bR\x0ehasRootContact*s\n" +
+	"\x10has_root_contact\x18\x02 \x01(\bR\x0ehasRootContact\x12%\n" +
+	"\x0eis_unconfirmed\x18\x03 \x01(\bR\risUnconfirmed*s\n" +
 	"\vTenantState\x12\x17\n" +
 	"\x13TENANT_STATE_ACTIVE\x10\x00\x12\x18\n" +
 	"\x14TENANT_STATE_DELETED\x10\x01\x12\x17\n" +

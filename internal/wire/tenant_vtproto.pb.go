@@ -135,6 +135,7 @@ func (m *WatchTenantsResponse) CloneVT() *WatchTenantsResponse {
 	r := new(WatchTenantsResponse)
 	r.Delta = m.Delta.CloneVT()
 	r.HasRootContact = m.HasRootContact
+	r.IsUnconfirmed = m.IsUnconfirmed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -325,6 +326,9 @@ func (this *WatchTenantsResponse) EqualVT(that *WatchTenantsResponse) bool {
 		return false
 	}
 	if this.HasRootContact != that.HasRootContact {
+		return false
+	}
+	if this.IsUnconfirmed != that.IsUnconfirmed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -648,6 +652,16 @@ func (m *WatchTenantsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsUnconfirmed {
+		i--
+		if m.IsUnconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.HasRootContact {
 		i--
 		if m.HasRootContact {
@@ -797,6 +811,9 @@ func (m *WatchTenantsResponse) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.HasRootContact {
+		n += 2
+	}
+	if m.IsUnconfirmed {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1602,6 +1619,26 @@ func (m *WatchTenantsResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.HasRootContact = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnconfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2428,6 +2465,26 @@ func (m *WatchTenantsResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) er
 				}
 			}
 			m.HasRootContact = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnconfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -100,3 +100,31 @@ func TestRevocationIsUnconfirmedWhileAGroupIsCutOff(t *testing.T) {
 		s.waitForRecovery()
 	}, separateGroups)
 }
+
+// A control node that counted for a revocation restarts on the minority side, where it completes a group's majority
+// and can copy only the earlier directory.
+func TestRestartedControlNodeConfirmsNoOlderDirectory(t *testing.T) {
+	testcluster.RequireFullSuite(t)
+	runScenario(t, func(s *scenario) {
+		s.RequirePartitions()
+		s.startLoad()
+		r := s.prepareRevocation()
+		voters := s.FindBusiestGroup(admin.GroupIndex).Voters
+		minority, restarted := []string{r.cutOffGateway, voters[0], voters[1]}, voters[2]
+		s.CutOff(testcluster.Symmetric, minority...)
+		r.waitForResponse(http.StatusOK, http.MethodGet, s.Admin.Endpoints[0]+"/v1/admin/tokens", s.Admin.Token)
+		r.waitForResponse(http.StatusNoContent, http.MethodDelete, r.tokenURL, s.Admin.Token)
+		s.KillNodes(restarted)
+		minority = append(minority, restarted)
+		s.ReplacePartitions(testcluster.Symmetric, minority, testcluster.Subtract(s.ListNodes(), minority...))
+		s.StartNodes(restarted)
+		time.Sleep(revocationDelay)
+		for end := time.Now().Add(4 * revocationDelay); time.Now().Before(end); time.Sleep(time.Second) {
+			_, content := s.sendUnrecorded(http.MethodGet, r.cutOffURL+"/v1/keys/absent", r.token.Token, nil)
+			require.Contains(t, string(content), "may have missed a revocation")
+		}
+		s.HealNetwork()
+		r.waitForResponse(http.StatusUnauthorized, http.MethodGet, r.cutOffURL+"/v1/keys/absent", r.token.Token)
+		s.waitForRecovery()
+	})
+}

@@ -11,8 +11,9 @@ import (
 	"github.com/corvane/certkv/internal/wire"
 )
 
-// revocationTimeout lets a control node notice that the node which it follows is silent, and turn to another.
-const revocationTimeout = 6 * time.Second
+// RevocationTimeout bounds the wait for a revocation to spread. It lets a control node notice that the node
+// which it follows is silent, and turn to another.
+const RevocationTimeout = 6 * time.Second
 
 // confirmRevocation returns proposalErr once a majority of every index group has the current tenant directory.
 // From then on no gateway can confirm an older one. A token that is not found may be that of a repeated
@@ -21,10 +22,10 @@ func (c *call) confirmRevocation(proposalErr error) error {
 	if refusal, ok := errors.AsType[*root.RefusalError](proposalErr); proposalErr != nil && (!ok || refusal.Reason != root.ReasonNotFound) {
 		return proposalErr
 	}
-	ctx, cancel := context.WithTimeout(c.Context(), revocationTimeout)
+	ctx, cancel := context.WithTimeout(c.Context(), RevocationTimeout)
 	defer cancel()
 	version, _ := c.state.Tenants.Watch()
-	request := &wire.WatchTenantsRequest{KnownVersion: version - 1, WaitMs: uint32(revocationTimeout.Milliseconds())}
+	request := &wire.WatchTenantsRequest{KnownVersion: version - 1, WaitMs: uint32(RevocationTimeout.Milliseconds())}
 	hasVersion := func(response *wire.WatchTenantsResponse) bool { return response.Delta.GetVersion() >= version }
 	var unconfirmed []uint32
 	for pendingGroupIDs := range c.router.SurveyTenants(ctx, c.state.Map, request, hasVersion) {
@@ -35,5 +36,5 @@ func (c *call) confirmRevocation(proposalErr error) error {
 	}
 	return &httpError{http.StatusGatewayTimeout, "revocation_unconfirmed", fmt.Sprintf(
 		"the change is committed, but no majority of index groups %v has received it within %s; a gateway that is partitioned with them may still accept the token",
-		unconfirmed, revocationTimeout)}
+		unconfirmed, RevocationTimeout)}
 }

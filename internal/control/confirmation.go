@@ -1,0 +1,62 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/control/admin"
+	"github.com/corvane/certkv/internal/pace"
+	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	confirmationTimeout    = time.Second
+	confirmationRetryDelay = 100 * time.Millisecond
+)
+
+// confirmTenants sets areTenantsConfirmed once the tenant directory has every revocation for which an earlier process of
+// this node may have counted. Until then gateways do not count the node. See journal/token-revocation.md.
+func (n *controlNode) confirmTenants(ctx context.Context) {
+	// Before this time such a revocation may still be on its way to the other nodes.
+	surveyTime := time.Now().Add(admin.RevocationTimeout)
+	for pace.Sleep(ctx, confirmationRetryDelay) {
+		version, _ := n.tenants.Watch()
+		if version == 0 {
+			continue // followTenants fetches the whole directory.
+		}
+		if n.readTenantsFromRoot(ctx, version) || time.Now().After(surveyTime) && n.readTenantsFromIndexGroup(ctx, version) {
+			n.areTenantsConfirmed.Store(true)
+			return
+		}
+	}
+}
+
+func (n *controlNode) applyTenants(response *wire.WatchTenantsResponse) bool {
+	return response.Delta == nil || n.tenants.Apply(response.Delta) == nil
+}
+
+func (n *controlNode) readTenantsFromRoot(ctx context.Context, version uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	request := &wire.WatchTenantsRequest{KnownVersion: version, IsLinearizable: true}
+	response, err := routing.CallLeader(ctx, n.Router, clustermap.RootGroupID, wire.WatchTenants, request, confirmationTimeout)
+	return err == nil && n.applyTenants(response)
+}
+
+// readTenantsFromIndexGroup reports whether a majority of some index group has answered with a confirmed directory.
+func (n *controlNode) readTenantsFromIndexGroup(ctx context.Context, version uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	current := n.Maps.Get()
+	accept := func(response *wire.WatchTenantsResponse) bool {
+		return n.applyTenants(response) && !response.IsUnconfirmed
+	}
+	for pendingGroupIDs := range n.Router.SurveyTenants(ctx, current, &wire.WatchTenantsRequest{KnownVersion: version}, accept) {
+		if len(pendingGroupIDs) < len(current.ListIndexGroups()) {
+			return true
+		}
+	}
+	return false
+}
