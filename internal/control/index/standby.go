@@ -77,7 +77,6 @@ func (s *Service) WarmHeads(request *wire.LookupRequest, reply func(*wire.Empty,
 	}
 	if err == nil {
 		g.maintainer.recordStandbyActivity()
-		slices.SortFunc(request.Keys, bytes.Compare) // Neighboring keys share their tables and index blocks.
 		for keys := range slices.Chunk(request.Keys, standbyJobKeyCount) {
 			s.standbyWorkers.submit(job{fail: func(error) {}, run: func() { g.warmHeads(keys) }})
 		}
@@ -86,6 +85,7 @@ func (s *Service) WarmHeads(request *wire.LookupRequest, reply func(*wire.Empty,
 }
 
 func (g *group) warmHeads(keys [][]byte) {
+	slices.SortFunc(keys, bytes.Compare) // Neighboring keys share their tables.
 	work := g.service.options.Throttle.StartWork()
 	for slice := range slices.Chunk(keys, standbySliceKeyCount) {
 		if _, _, err := g.machine.readHeads(slice, true); err != nil {
