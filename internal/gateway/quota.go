@@ -26,9 +26,9 @@ type quotaMeter struct {
 	wasIncomplete bool
 }
 
-// CheckQuota refuses a put of a tenant that the root group has found over its quota.
-func CheckQuota(tenant clustermap.Account) error {
-	if tenant.IsOverQuota {
+// CheckQuota refuses a put of a tenant that the root group has found over its quota, unless it may repeat an earlier put.
+func CheckQuota(tenant clustermap.Account, options WriteOptions) error {
+	if tenant.IsOverQuota && len(options.IdempotencyKey) == 0 {
 		return newQuotaError(tenant)
 	}
 	return nil
@@ -50,7 +50,7 @@ func (g *Gateway) tryChargeQuota(tenant clustermap.Account, byteCount int) bool 
 // chargeQuota admits a put of byteCount bytes, or refuses it with 403 or 503. Concurrent puts share a measurement.
 func (g *Gateway) chargeQuota(tenant clustermap.Account, byteCount int, deadline time.Time) error {
 	if tenant.IsOverQuota || g.tryChargeQuota(tenant, byteCount) {
-		return CheckQuota(tenant)
+		return CheckQuota(tenant, WriteOptions{})
 	}
 	meter := &g.admission.getTenant(tenant.ID).quota
 	select {

@@ -108,6 +108,15 @@ func TestRoutesMatchExactly(t *testing.T) {
 	n.call(t, 404, "GET", "", "")
 }
 
+func TestWriteOfOneKeyHonorsNativeHeaders(t *testing.T) {
+	n := createNamespace(t)
+	n.call(t, 200, "PUT", "/values/key", "first", "If-None-Match", "*")
+	n.call(t, 412, "PUT", "/values/key", "second", "If-None-Match", "*")
+	n.call(t, 412, "DELETE", "/values/key", "", "If-Match", `"0"`)
+	n.call(t, 400, "PUT", "/values/key", "st", "Content-Range", "bytes 3-4/5")
+	require.Equal(t, "first", string(n.call(t, 200, "GET", "/values/key", "").body))
+}
+
 func TestTokenPermissions(t *testing.T) {
 	n, other := createNamespace(t), createNamespace(t)
 	other.Token = n.Token

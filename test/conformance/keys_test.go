@@ -54,6 +54,8 @@ func checkUnknownParameters(c client) {
 		}
 	}
 	c.sendRequest(http.MethodGet, "/v1/keys?prefx=b", "").requireError(http.StatusBadRequest, "prefx")
+	c.sendAdmin(http.MethodPost, "tenants/"+c.tenant+"/tokens?read_only=true", "").requireError(http.StatusBadRequest, "read_only")
+	c.sendRequest(http.MethodPut, "/v1/keys/a", "pt", "Content-Range: bytes 2-3/4").requireError(http.StatusBadRequest, "Content-Range")
 	c.getKey("a").requireValue("kept")
 }
 

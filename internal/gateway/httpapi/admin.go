@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -36,6 +37,10 @@ func (s *server) serveAdmin(ctx *fasthttp.RequestCtx, path []byte) error {
 		return s.serveLocate(ctx)
 	case scrapeTargetsPath:
 		return s.serveScrapeTargets(ctx)
+	}
+	query, err := httpio.ParseQuery(ctx)
+	if err := cmp.Or(err, httpio.CheckParameters(query, "force")); err != nil {
+		return err
 	}
 	content, err := httpio.ReadBody(ctx, maxAdminBodyBytes)
 	if err != nil {

@@ -20,17 +20,17 @@ import (
 
 func serveGet(ctx *fasthttp.RequestCtx, operation *gateway.Operation, key []byte) error {
 	headers := &ctx.Request.Header
-	ifMatch, ifNoneMatch, err := parseTagHeaders(headers)
+	ifMatch, ifNoneMatch, err := httpio.ParseTagHeaders(headers)
 	if err != nil {
 		return err
 	}
 	head, value, err := operation.Get(key, func(head *wire.Head) bool {
-		return ctx.IsGet() && !ifNoneMatch.contains(head.Version) && (!ifMatch.isPresent || ifMatch.contains(head.Version))
+		return ctx.IsGet() && !ifNoneMatch.Contains(head.Version) && (!ifMatch.IsPresent || ifMatch.Contains(head.Version))
 	})
 	if err != nil {
 		return err
 	}
-	if ifMatch.isPresent && !ifMatch.contains(head.Version) {
+	if ifMatch.IsPresent && !ifMatch.Contains(head.Version) {
 		return gateway.Errorf(http.StatusPreconditionFailed, "precondition_failed", "If-Match is %.100s, but the version is %d", headers.Peek("If-Match"), head.Version)
 	}
 	if rangeHeader := headers.Peek("Range"); value != nil && len(rangeHeader) > 0 && matchesIfRange(headers, head.Version) {
@@ -40,7 +40,7 @@ func serveGet(ctx *fasthttp.RequestCtx, operation *gateway.Operation, key []byte
 	}
 	setHeadHeaders(&ctx.Response.Header, head)
 	switch {
-	case ifNoneMatch.contains(head.Version):
+	case ifNoneMatch.Contains(head.Version):
 		ctx.SetStatusCode(http.StatusNotModified)
 	case ctx.IsHead():
 		ctx.Response.Header.SetContentLength(int(head.Size))

@@ -39,12 +39,8 @@ func servePut(ctx *fasthttp.RequestCtx, operation *gateway.Operation, grant clus
 
 func parsePut(headers *fasthttp.RequestHeader, grant clustermap.Grant, key []byte, query url.Values) (gateway.Attributes, gateway.WriteOptions, error) {
 	attributes, attributesErr := parseAttributes(headers, query)
-	options, optionsErr := parseWriteOptions(headers)
-	err := cmp.Or(gateway.CheckWritable(grant), gateway.ValidateKey(key), attributesErr, optionsErr)
-	if err == nil && len(options.IdempotencyKey) == 0 {
-		err = gateway.CheckQuota(grant.Tenant)
-	}
-	return attributes, options, err
+	options, optionsErr := httpio.ParseWriteOptions(headers)
+	return attributes, options, cmp.Or(gateway.CheckWritable(grant), gateway.ValidateKey(key), attributesErr, optionsErr, gateway.CheckQuota(grant.Tenant, options))
 }
 
 func checkUpload(headers *fasthttp.RequestHeader, upload *gateway.Upload) error {
@@ -60,7 +56,7 @@ func writePutResult(ctx *fasthttp.RequestCtx, upload *gateway.Upload, result *wi
 }
 
 func serveDelete(ctx *fasthttp.RequestCtx, operation *gateway.Operation, grant clustermap.Grant, key []byte) error {
-	options, err := parseWriteOptions(&ctx.Request.Header)
+	options, err := httpio.ParseWriteOptions(&ctx.Request.Header)
 	if err := cmp.Or(gateway.CheckWritable(grant), err); err != nil {
 		return err
 	}

@@ -63,7 +63,7 @@ func ParseQuery(ctx *fasthttp.RequestCtx) (query url.Values, err error) {
 func CheckParameters(query url.Values, names ...string) error {
 	for name, values := range query {
 		if len(values) > 1 || !slices.Contains(names, name) {
-			return gateway.Invalidf("query_invalid", "parameter %.100q is unknown or repeated; expected any of %s, and a key's ? or & as %%3F or %%26", name, strings.Join(names, ", "))
+			return gateway.Invalidf("query_invalid", "query parameter %.100q is unknown or repeated; expected any of: %s. In a key, write ? as %%3F and & as %%26", name, strings.Join(names, ", "))
 		}
 	}
 	return nil

@@ -100,7 +100,7 @@ func decodeDelete(decoder *jsontext.Decoder, _ *jsonstring.Outline) (gateway.Bul
 }
 
 func (r *request) putMany() error {
-	if err := cmp.Or(gateway.CheckWritable(r.grant), gateway.CheckQuota(r.tenant)); err != nil {
+	if err := cmp.Or(gateway.CheckWritable(r.grant), gateway.CheckQuota(r.tenant, gateway.WriteOptions{})); err != nil {
 		return err
 	}
 	return r.writeMany(decodePut)

@@ -54,8 +54,9 @@ func (r *request) getMetadata() error {
 func (r *request) putValue() error {
 	key, keyErr := r.decodeKey()
 	attributes, expiryErr := r.parseExpiry()
+	options, optionsErr := httpio.ParseWriteOptions(&r.Request.Header)
 	// Whatever can be refused without the value is refused before it takes memory.
-	err := cmp.Or(gateway.CheckWritable(r.grant), keyErr, expiryErr, gateway.CheckQuota(r.tenant))
+	err := cmp.Or(gateway.CheckWritable(r.grant), keyErr, expiryErr, optionsErr, gateway.CheckQuota(r.tenant, options))
 	if err != nil {
 		return err
 	}
@@ -68,7 +69,7 @@ func (r *request) putValue() error {
 	if err != nil {
 		return err
 	}
-	if _, err := r.operation.Put(key, upload, attributes, gateway.WriteOptions{}); err != nil {
+	if _, err := r.operation.Put(key, upload, attributes, options); err != nil {
 		return err
 	}
 	writeEmptySuccess(r.RequestCtx)
@@ -92,11 +93,12 @@ func newAttributes(ttlSeconds, expiresAt int64) gateway.Attributes {
 }
 
 func (r *request) deleteValue() error {
-	key, err := r.decodeKey()
-	if err := cmp.Or(gateway.CheckWritable(r.grant), err); err != nil {
+	key, keyErr := r.decodeKey()
+	options, optionsErr := httpio.ParseWriteOptions(&r.Request.Header)
+	if err := cmp.Or(gateway.CheckWritable(r.grant), keyErr, optionsErr); err != nil {
 		return err
 	}
-	if err := r.operation.Delete(key, gateway.WriteOptions{}); err != nil {
+	if err := r.operation.Delete(key, options); err != nil {
 		return err
 	}
 	writeEmptySuccess(r.RequestCtx)

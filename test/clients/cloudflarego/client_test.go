@@ -67,6 +67,34 @@ func TestUnescapedQuestionMarkReachesNoOtherKey(t *testing.T) {
 	require.ErrorContains(t, err, "unknown or repeated")
 }
 
+func TestRetryWithIdempotencyKeyKeepsALaterWrite(t *testing.T) {
+	namespaces, id := createNamespace(t)
+	putValue := func(value string, options ...option.RequestOption) {
+		_, err := namespaces.Values.Update(t.Context(), id, "key", kv.NamespaceValueUpdateParams{
+			AccountID: account, Value: cloudflare.F[kv.NamespaceValueUpdateParamsValueUnion](shared.UnionString(value)),
+		}, options...)
+		require.NoError(t, err)
+	}
+	attemptCount := 0
+	loseFirstResponse := func(request *http.Request, next option.MiddlewareNext) (*http.Response, error) {
+		response, err := next(request)
+		if attemptCount++; attemptCount > 1 || err != nil {
+			return response, err
+		}
+		require.NoError(t, response.Body.Close())
+		putValue("later")
+		return nil, io.ErrUnexpectedEOF
+	}
+	putValue("earlier", option.WithMaxRetries(1), option.WithHeader("Idempotency-Key", rand.Text()), option.WithMiddleware(loseFirstResponse))
+	require.Equal(t, 2, attemptCount)
+	response, err := namespaces.Values.Get(t.Context(), id, "key", kv.NamespaceValueGetParams{AccountID: account})
+	require.NoError(t, err)
+	defer response.Body.Close()
+	stored, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Equal(t, "later", string(stored))
+}
+
 func TestValueRoundTrip(t *testing.T) {
 	namespaces, id := createNamespace(t)
 	key := url.PathEscape("a//b c+d%?#é") // the SDK does not escape keys

@@ -1,4 +1,4 @@
-package httpapi
+package httpio
 
 import (
 	"bytes"
@@ -13,18 +13,20 @@ import (
 
 const maxEntityTags = 64
 
-// tagList is the value of If-Match or If-None-Match.
-type tagList struct {
-	isPresent  bool
+// TagList is the value of If-Match or If-None-Match.
+type TagList struct {
+	IsPresent  bool
 	isWildcard bool
 	versions   []uint64
 }
 
-func (l tagList) contains(version uint64) bool {
+// Contains reports whether the list matches version.
+func (l TagList) Contains(version uint64) bool {
 	return l.isWildcard || slices.Contains(l.versions, version)
 }
 
-func parseTagHeaders(headers *fasthttp.RequestHeader) (ifMatch, ifNoneMatch tagList, err error) {
+// ParseTagHeaders returns a request's conditions.
+func ParseTagHeaders(headers *fasthttp.RequestHeader) (ifMatch, ifNoneMatch TagList, err error) {
 	if ifMatch, err = parseTagList(headers, "If-Match"); err == nil {
 		ifNoneMatch, err = parseTagList(headers, "If-None-Match")
 	}
@@ -33,9 +35,9 @@ func parseTagHeaders(headers *fasthttp.RequestHeader) (ifMatch, ifNoneMatch tagL
 
 // parseTagList also accepts a version without quotes, as the put response gives it. A tag that is no
 // version matches nothing, and so does a weak tag in If-Match.
-func parseTagList(headers *fasthttp.RequestHeader, name string) (list tagList, err error) {
+func parseTagList(headers *fasthttp.RequestHeader, name string) (list TagList, err error) {
 	for _, line := range headers.PeekAll(name) {
-		list.isPresent = true
+		list.IsPresent = true
 		for tag := range bytes.SplitSeq(line, []byte(",")) {
 			tag = bytes.TrimSpace(tag)
 			if string(tag) == "*" {
@@ -60,11 +62,16 @@ func parseTagList(headers *fasthttp.RequestHeader, name string) (list tagList, e
 	return list, nil
 }
 
-func parseWriteOptions(headers *fasthttp.RequestHeader) (gateway.WriteOptions, error) {
+// ParseWriteOptions reads the headers of a put or a delete of one key.
+func ParseWriteOptions(headers *fasthttp.RequestHeader) (gateway.WriteOptions, error) {
+	// A resumed upload, as from curl -C, would replace the value with its last part.
+	if partial := headers.Peek(fasthttp.HeaderContentRange); len(partial) > 0 {
+		return gateway.WriteOptions{}, gateway.Invalidf("range_invalid", "Content-Range is %.100q, but a write replaces the whole value", partial)
+	}
 	options := gateway.WriteOptions{IdempotencyKey: headers.Peek("Idempotency-Key")}
-	ifMatch, ifNoneMatch, err := parseTagHeaders(headers)
-	if ifMatch.isPresent || ifNoneMatch.isPresent {
-		options.Condition = &wire.Condition{MustExist: ifMatch.isPresent, MustNotExist: ifNoneMatch.isWildcard, ExcludeVersions: ifNoneMatch.versions}
+	ifMatch, ifNoneMatch, err := ParseTagHeaders(headers)
+	if ifMatch.IsPresent || ifNoneMatch.IsPresent {
+		options.Condition = &wire.Condition{MustExist: ifMatch.IsPresent, MustNotExist: ifNoneMatch.isWildcard, ExcludeVersions: ifNoneMatch.versions}
 		if !ifMatch.isWildcard {
 			options.Condition.MatchVersions = ifMatch.versions
 		}

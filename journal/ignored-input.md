@@ -1,0 +1,27 @@
+# Input that was ignored
+
+## Problem
+
+The manual warned that cloudflare-go sends the key `a?b` as `a` with a query. Trying that, and some thirty other mistakes, with curl showed requests that succeeded and did something else than was asked.
+
+| request | effect before | now |
+|---|---|---|
+| `PUT`, `GET` or `DELETE` of `a?b`, or `/v1/key?key=a&b` | used the key `a` | 400 |
+| `?tll=60` | stored a value without an expiry | 400 |
+| A list with `?prefx=b` | listed every key | 400 |
+| `POST /tokens?read_only=true` | created a read-write token | 400 |
+| A put with `Content-Range`, as `curl -C` sends | replaced the value with the fragment | 400, as RFC 9110 requires |
+| `If-Match` or `If-None-Match` on a Workers KV put or delete | wrote unconditionally | evaluated |
+| `Idempotency-Key` on the same | applied a retry again | honored |
+
+The last two could have been refused. Sharing the native parser took less code, and gives users of the SDKs a way to make their retries safe.
+
+## Still ignored
+
+| input | reason |
+|---|---|
+| A `?` with nothing after it | Clients append one for an empty set of parameters, so it cannot be told from the end of a key. |
+| Unknown fields of a bulk put, and unknown parameters of the other Workers KV routes | Wrangler warns about such fields and sends them, so files that work with Cloudflare would fail. `certkv import` refuses them. |
+| `Content-MD5`, other algorithms of `Content-Digest`, and `If-Unmodified-Since` | HTTP lets a server ignore them; a key has no modification time. |
+
+The cost: a cache-busting parameter such as `?_=123` now gets 400.
