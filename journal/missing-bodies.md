@@ -34,6 +34,7 @@ A node that was up, answered no fetch and sent no report kept a real loss out of
 | **Chosen:** a third result, *unconfirmed*, with the nodes and the keys, a metric and an alert after 5 minutes | It states what is known. A cut-off member also causes it, and the manual says how to tell the two apart. |
 
 A group on which no member that is up has reported since its start is unconfirmed too, without keys: no report can name them.
+While a node of the group is down, the report must also follow the member's last missed write. Without that, a new leader showed a known loss as neither missing nor unconfirmed until the next report.
 
 ## Removal
 

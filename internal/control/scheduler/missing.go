@@ -74,7 +74,7 @@ type Losses struct {
 // ListLosses returns up to maxBytes of hashes for each kind of body.
 func (s *Scheduler) ListLosses(maxBytes int) (losses Losses) {
 	for index := range s.audits {
-		if len(s.audits[index].shortfalls) == 0 && s.countCompleteMembers(index) > 0 {
+		if len(s.audits[index].shortfalls) == 0 && s.hasCompleteMember(index) {
 			continue
 		}
 		lacking, unresponsiveIDs := s.intersectShortfalls(index)
@@ -91,6 +91,24 @@ func (s *Scheduler) ListLosses(maxBytes int) (losses Losses) {
 	slices.Sort(losses.UnresponsiveNodeIDs)
 	losses.UnresponsiveNodeIDs = slices.Compact(losses.UnresponsiveNodeIDs)
 	return losses
+}
+
+// hasCompleteMember reports whether a member that is up has held every body of a placement group since its start.
+// While a node of the group is not up, it must also have reconciled since it last missed writes, which that node may hold.
+func (s *Scheduler) hasCompleteMember(index int) bool {
+	current, group := s.state.Map, s.state.Map.PlacementGroups[index]
+	isDown := func(nodeID uint32) bool { return !current.IsUp(nodeID) }
+	hasDownNode := slices.ContainsFunc(group.Members, isDown) || slices.ContainsFunc(group.PreviousMembers, isDown)
+	for slot, nodeID := range group.Members {
+		required := current.Nodes[nodeID].RegisteredEpoch
+		if hasDownNode {
+			required = s.state.GetLastLossEpoch(index, slot)
+		}
+		if !isDown(nodeID) && s.state.Progress[index].ReconciledFloors[slot] >= required {
+			return true
+		}
+	}
+	return false
 }
 
 // intersectShortfalls returns the bodies of a placement group that each of its members and previous members lacks,

@@ -129,3 +129,22 @@ func TestGroupsAreUnconfirmedUntilARestartedMemberReports(t *testing.T) {
 	s.settle()
 	require.Zero(t, s.scheduler.ListLosses(0))
 }
+
+func TestNewLeaderShowsAMissingBodyAsUnconfirmedUntilItIsReported(t *testing.T) {
+	s, members := newStalledSimulation(t)
+	s.stopNode(members[0])
+	s.getNode(members[0]).isSilent = false
+	s.runUntil(5*time.Second, func() bool { return s.state.Map.IsUp(members[0]) })
+	require.Zero(t, s.getStatus().PlacementGroups.Unconfirmed)
+	for _, node := range s.listStorage() {
+		node.isSilent = node.record.Id != members[0]
+	}
+	s.runFor(5 * time.Second)
+	s.reportShortfall(members[0], "a")
+	s.requireMissing("a")
+
+	s.electLeader()
+	losses := s.scheduler.ListLosses(0)
+	require.Equal(t, len(s.state.Progress), losses.UnconfirmedGroupCount)
+	require.Equal(t, members[:1], losses.UnresponsiveNodeIDs)
+}

@@ -86,21 +86,15 @@ func (s *Scheduler) listOrders(node *observedNode) []*wire.ReconcileOrder {
 	return orders
 }
 
-// countCompleteMembers counts the members that are up, and have held every body of a placement group since their start.
-func (s *Scheduler) countCompleteMembers(index int) (count int) {
-	current := s.state.Map
-	for slot, nodeID := range current.PlacementGroups[index].Members {
+// countLiveCopies counts the nodes that are up and probably hold most of a placement group.
+func (s *Scheduler) countLiveCopies(index int) (count int) {
+	current, group := s.state.Map, s.state.Map.PlacementGroups[index]
+	for slot, nodeID := range group.Members {
 		if current.IsUp(nodeID) && s.state.Progress[index].ReconciledFloors[slot] >= current.Nodes[nodeID].RegisteredEpoch {
 			count++
 		}
 	}
-	return count
-}
-
-// countLiveCopies counts the nodes that are up and probably hold most of a placement group.
-func (s *Scheduler) countLiveCopies(index int) int {
-	current, count := s.state.Map, s.countCompleteMembers(index)
-	for _, nodeID := range current.PlacementGroups[index].PreviousMembers {
+	for _, nodeID := range group.PreviousMembers {
 		if current.IsUp(nodeID) {
 			count++
 		}
