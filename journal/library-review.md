@@ -83,3 +83,18 @@ and the documented behavior of the Linux system calls. None of them calls Raft. 
 
 After a failed directory `fsync`, `TruncateBefore` renames the next file before it syncs again. A file system that reordered two renames in one directory could then
 leave a gap after a power loss. The log would be set aside as damaged and the replica rebuilt from its peers, which costs time and no data.
+
+## Requests served on a connection's reader
+
+The commits that fetch small bodies before their handlers run, and that write replies from an RPC connection's reader, were read in the same way, without finding a fault.
+
+| area | why it holds |
+|---|---|
+| Writing inside `tls.Conn.Read` | The reader holds only the input half's mutex, and crypto/tls takes the two in the same order for its own alerts. |
+| A reader that blocks in a write | A client's reader never waits for its writer, so the write ends or reaches `TCP_USER_TIMEOUT`. |
+| Held replies | Every read from the kernel, and every wait for attachment memory, first writes them or wakes the writer. |
+| Early fetches | `Timer.Stop` gives the second completion to exactly one of the response and the hedge timer. The result channel has a slot for every source. |
+| `slices.DeleteFunc` over prefetches | It calls its function once per element, which matters because a started fetch may finish on another goroutine at once. |
+
+A cluster built with the race detector served 44,648 mixed requests through a cache of 1 MiB, while storage and control nodes were paused in turn for 1.5 s.
+There were 172 hedges, and no race, error or wrong answer.
