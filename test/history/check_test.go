@@ -20,7 +20,7 @@ func (b *builder) add(request Request, replies ...Reply) *Operation {
 	request.Tenant = "tenant"
 	operation := &Operation{Request: request}
 	for _, reply := range replies {
-		operation.Attempts = append(operation.Attempts, Attempt{"gateway", b.now + time.Millisecond, b.now + 2*time.Millisecond, reply})
+		operation.Attempts = append(operation.Attempts, Attempt{"gateway", b.now + time.Millisecond, b.now + 2*time.Millisecond, Timing{}, reply})
 		b.now += 2 * time.Millisecond
 	}
 	b.Operations = append(b.Operations, operation)

@@ -153,7 +153,8 @@ func (a *analysis) checkReplies(verdict *Verdict) {
 		for _, attempt := range operation.Attempts {
 			verdict.expect(!attempt.IsMalformed, "status %d, %s: %s", attempt.Status, attempt.Error, operation)
 			if duration := attempt.Return - attempt.Call; a.options.MaxReplyTime != 0 && operation.Kind != KindLocate {
-				verdict.expect(duration <= a.options.MaxReplyTime, "an attempt took %s, expected at most %s: %s", duration, a.options.MaxReplyTime, operation)
+				verdict.expect(duration <= a.options.MaxReplyTime, "an attempt took %s (connected after %s, sent after %s), expected at most %s: %s",
+					duration, attempt.ConnectedAfter, attempt.SentAfter, a.options.MaxReplyTime, operation)
 			}
 		}
 	}

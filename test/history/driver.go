@@ -56,11 +56,20 @@ type exchange struct {
 	err    error
 	// connectionCount is 0 if nothing was sent, and above 1 if net/http retried by itself.
 	connectionCount int32
+	timing          Timing
 }
 
 func sendHTTP(ctx context.Context, client *http.Client, endpoint, token string, encoded HTTPRequest) exchange {
 	var connectionCount atomic.Int32
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connectionCount.Add(1) }})
+	var connectedAfter, sentAfter atomic.Int64
+	start := time.Now()
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn: func(httptrace.GotConnInfo) {
+			connectionCount.Add(1)
+			connectedAfter.Store(int64(time.Since(start)))
+		},
+		WroteRequest: func(httptrace.WroteRequestInfo) { sentAfter.Store(int64(time.Since(start))) },
+	})
 	request, err := http.NewRequestWithContext(ctx, encoded.Method, endpoint+encoded.Target, bytes.NewReader(encoded.Body))
 	if err != nil {
 		return exchange{err: err}
@@ -70,12 +79,13 @@ func sendHTTP(ctx context.Context, client *http.Client, endpoint, token string, 
 	}
 	request.Header.Set("Authorization", "Bearer "+token)
 	response, err := client.Do(request)
+	timing := Timing{time.Duration(connectedAfter.Load()), time.Duration(sentAfter.Load())}
 	if err != nil {
-		return exchange{err: err, connectionCount: connectionCount.Load()}
+		return exchange{err: err, connectionCount: connectionCount.Load(), timing: timing}
 	}
 	defer func() { _ = response.Body.Close() }()
 	responseBody, err := io.ReadAll(response.Body)
-	return exchange{response.StatusCode, response.Header, responseBody, err, connectionCount.Load()}
+	return exchange{response.StatusCode, response.Header, responseBody, err, connectionCount.Load(), timing}
 }
 
 // classifyExchange applies the API's table of statuses. decode handles a 2xx response.

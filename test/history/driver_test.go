@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -31,6 +33,18 @@ func TestClassifyExchange(t *testing.T) {
 		require.Equal(t, testCase.expected, reply.Outcome, testCase.name)
 		require.Equal(t, testCase.isMalformed, reply.IsMalformed, testCase.name)
 	}
+}
+
+func TestTimingExcludesWaitForReply(t *testing.T) {
+	const replyDelay = 100 * time.Millisecond
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { time.Sleep(replyDelay) }))
+	defer server.Close()
+	start := time.Now()
+	result := sendHTTP(t.Context(), NewHTTPClient(), server.URL, "token", HTTPRequest{Method: http.MethodGet, Target: "/"})
+	require.NoError(t, result.err)
+	require.Positive(t, result.timing.ConnectedAfter)
+	require.GreaterOrEqual(t, result.timing.SentAfter, result.timing.ConnectedAfter)
+	require.GreaterOrEqual(t, time.Since(start)-result.timing.SentAfter, replyDelay)
 }
 
 func TestNativeDriverRejectsAttributesOfAnotherPut(t *testing.T) {

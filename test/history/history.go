@@ -135,10 +135,16 @@ type Reply struct {
 	IsMalformed bool `json:",omitzero"`
 }
 
+// Timing attributes a slow attempt to its connection's setup, its upload or its reply. Durations count from the attempt's call.
+type Timing struct {
+	ConnectedAfter, SentAfter time.Duration `json:",omitzero"`
+}
+
 // Attempt is one transmission of a request. Times count from the start of the history.
 type Attempt struct {
 	Endpoint     string
 	Call, Return time.Duration
+	Timing
 	Reply
 }
 

@@ -115,7 +115,7 @@ func (r *Recorder) sendAttempt(endpoint string, operation *Operation, value []by
 	encoded, token, decode := r.encodeRequest(request, value)
 	attempt := Attempt{Endpoint: endpoint, Call: r.GetTime()}
 	result := sendHTTP(ctx, r.admin.HTTPClient, endpoint, token, encoded)
-	attempt.Return = r.GetTime()
+	attempt.Return, attempt.Timing = r.GetTime(), result.timing
 	attempt.Reply = classifyExchange(request, result, func(reply *Reply) error { return decode(result.header, result.body, reply) })
 	operation.Attempts = append(operation.Attempts, attempt)
 	return attempt.Reply
