@@ -10,7 +10,7 @@ import (
 	"github.com/corvane/certkv/internal/wire"
 )
 
-// StartEarlyFetches asks the first source for each small body that a finished prefetch needs and the cache lacks,
+// StartEarlyFetches asks the first source for each batched body that a finished prefetch needs and the cache lacks,
 // so that no goroutine has to wait for it. Those prefetches finish a second time, and their handlers continue the
 // fetches. It returns the others, in place. See journal/uncached-gets.md.
 func (g *Gateway) StartEarlyFetches(prefetches []*Prefetch) (ready []*Prefetch) {
@@ -20,21 +20,35 @@ func (g *Gateway) StartEarlyFetches(prefetches []*Prefetch) (ready []*Prefetch) 
 			return false
 		}
 		head = wire.Head{Witnesses: head.Witnesses[:0]}
-		// A larger body must first wait for bandwidth and memory.
-		if decodeHead(&head, prefetch.encodedHead) != nil || head.Size > maxUnreservedBytes {
-			return false
-		}
-		if hash := body.Hash(head.Hash); g.cache.MayContain(hash, int(head.Size)) || g.recent.recordFetch(hash) {
-			return false
-		}
-		if prefetch.fetch = g.newFetch(&head); !prefetch.fetch.hasUnaskedSource() {
-			return false
-		}
-		task := prefetch.fetch.takeTask()
-		task.prefetch = prefetch
-		g.startFetch(task)
-		return true
+		return decodeHead(&head, prefetch.encodedHead) == nil && g.startEarlyFetch(prefetch, &head)
 	})
+}
+
+// startEarlyFetch reports false if it leaves the whole fetch to the handler.
+func (g *Gateway) startEarlyFetch(prefetch *Prefetch, head *wire.Head) bool {
+	hash, size := body.Hash(head.Hash), int(head.Size)
+	if size > maxBatchedFetchSize || g.cache.MayContain(hash, size) || g.recent.recordFetch(hash) {
+		return false
+	}
+	fetch := g.newFetch(head)
+	if !fetch.hasUnaskedSource() {
+		return false
+	}
+	var err error
+	if fetch.reservation, err = g.admission.reserveMemory(prefetch.tenantID, size, time.Time{}); err != nil {
+		return false
+	}
+	task := fetch.takeTask()
+	prefetch.fetch, task.prefetch = fetch, prefetch
+	g.startFetch(task)
+	return true
+}
+
+// ReleaseMemory follows the request's handler, and releases the memory of an early fetch that it did not use.
+func (p *Prefetch) ReleaseMemory() {
+	if p.fetch != nil {
+		p.fetch.reservation.takeAll().release()
+	}
 }
 
 // recentFetches has 32 bits of the hashes of the last early fetches. Further gets of such a body are left to their
@@ -48,17 +62,17 @@ func (r *recentFetches) recordFetch(hash body.Hash) (isRepeated bool) {
 
 // schedulePrefetchFinish finishes the prefetches of tasks once: at the hedge delay, or when finishNow is called.
 func (g *Gateway) schedulePrefetchFinish(tasks []fetchTask) (finishNow func()) {
-	prefetches := make([]*Prefetch, 0, len(tasks))
+	prefetches, maxSize := make([]*Prefetch, 0, len(tasks)), 0
 	for _, task := range tasks {
 		if task.prefetch != nil {
-			prefetches = append(prefetches, task.prefetch)
+			prefetches, maxSize = append(prefetches, task.prefetch), max(maxSize, task.size)
 		}
 	}
 	if len(prefetches) == 0 {
 		return func() {}
 	}
 	finish := func() { prefetches[0].onFinished(prefetches) }
-	timer := time.AfterFunc(g.fetchLatencies.getHedgeDelay(0), finish)
+	timer := time.AfterFunc(g.fetchLatencies.getHedgeDelay(maxSize), finish)
 	return func() {
 		if timer.Stop() {
 			finish()

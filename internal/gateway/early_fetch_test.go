@@ -96,11 +96,11 @@ func TestEarlyFetchIsSkipped(t *testing.T) {
 		needsValue bool
 		prepare    func(c *fakeCluster, value []byte)
 	}{
-		"value not needed":          {1, false, func(*fakeCluster, []byte) {}},
-		"value needs a reservation": {maxUnreservedBytes + 1, true, func(*fakeCluster, []byte) {}},
-		"small value cached":        {1, true, func(c *fakeCluster, value []byte) { c.gateway.cache.Add(body.Sum(value), value) }},
-		"larger value cached":       {maxUnreservedBytes, true, func(c *fakeCluster, value []byte) { c.gateway.cache.Add(body.Sum(value), value) }},
-		"value is being fetched":    {1, true, func(c *fakeCluster, _ []byte) { c.prefetchKey(t, true) }},
+		"value not needed":       {1, false, func(*fakeCluster, []byte) {}},
+		"value is not batched":   {maxBatchedFetchSize + 1, true, func(*fakeCluster, []byte) {}},
+		"small value cached":     {1, true, func(c *fakeCluster, value []byte) { c.gateway.cache.Add(body.Sum(value), value) }},
+		"larger value cached":    {maxUnreservedBytes, true, func(c *fakeCluster, value []byte) { c.gateway.cache.Add(body.Sum(value), value) }},
+		"value is being fetched": {1, true, func(c *fakeCluster, _ []byte) { c.prefetchKey(t, true) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			expected := strings.Repeat("v", testCase.size)
@@ -128,4 +128,38 @@ func TestTenantIsNearItsRateLimitAfterHalfOfItsBurst(t *testing.T) {
 	require.True(t, c.gateway.IsNearRateLimit(tenant, now))
 	require.False(t, c.gateway.IsNearRateLimit(tenant, now.Add(time.Second)))
 	require.False(t, c.gateway.IsNearRateLimit(clustermap.Account{ID: 2}, now))
+}
+
+func TestEarlyFetchStaysWithinTheMemoryBudget(t *testing.T) {
+	const size = maxBatchedFetchSize
+	for name, finishRequest := range map[string]func(*testing.T, *fakeCluster, *Prefetch){
+		"used": func(t *testing.T, c *fakeCluster, prefetch *Prefetch) {
+			operation, err := c.gateway.Begin(clustermap.Account{ID: 1}, time.Now())
+			require.NoError(t, err)
+			defer operation.Close()
+			operation.UsePrefetch(prefetch)
+			_, value, err := operation.Get([]byte("key"), nil)
+			require.NoError(t, err)
+			require.Len(t, value, size)
+		},
+		"not used": func(*testing.T, *fakeCluster, *Prefetch) {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startClusterWithValue(t, strings.Repeat("v", size), func(*fakeCluster) {})
+			tenantMemory := c.gateway.admission.getTenant(1).memory
+			require.True(t, tenantMemory.TryAcquire(c.gateway.admission.budgetBytes/2-size+1))
+			_, isFetched := c.prefetchKey(t, true)
+			require.False(t, isFetched, "one byte too few")
+
+			tenantMemory.Release(1)
+			c.gateway.recent = recentFetches{}
+			prefetch, isFetched := c.prefetchKey(t, true)
+			require.True(t, isFetched)
+			require.False(t, tenantMemory.TryAcquire(1))
+			finishRequest(t, c, prefetch)
+			prefetch.ReleaseMemory()
+			require.True(t, tenantMemory.TryAcquire(size))
+			require.False(t, tenantMemory.TryAcquire(1))
+		})
+	}
 }

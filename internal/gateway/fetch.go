@@ -34,6 +34,8 @@ type bodyFetch struct {
 	results chan fetchResult // has room for every source's result
 	// The first startedCount sources were asked, and pendingCount of their results have not been received.
 	startedCount, pendingCount int
+	// reservation is set for an early fetch, until its handler takes it.
+	reservation reservation
 }
 
 type fetchTask struct {

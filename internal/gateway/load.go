@@ -50,18 +50,20 @@ func (o *Operation) loadBody(head *wire.Head) ([]byte, error) {
 	loaded, isFirst := g.loads.join(hash)
 	o.loaded = loaded
 	if !isFirst {
+		if fetch != nil {
+			fetch.reservation.takeAll().release() // The first get may be waiting for it.
+		}
 		o.announceWait()
 		return loaded.waitForData(o.deadline)
 	}
 	defer close(loaded.ready)
-	loaded.reservation, loaded.err = o.waitForMemory(int(head.Size))
+	if fetch != nil {
+		loaded.reservation = fetch.reservation.takeAll()
+	} else {
+		loaded.reservation, loaded.err = o.waitForMemory(int(head.Size))
+	}
 	if loaded.err == nil && !isCached {
-		if fetch == nil {
-			fetch = g.newFetch(head)
-		}
-		if data, loaded.err = g.fetchBody(fetch, o.deadline, o.announceWait); loaded.err == nil {
-			g.cache.Offer(hash, data)
-		}
+		data, loaded.err = o.fetchAndOffer(head, fetch)
 		loaded.pooled = data
 	}
 	if loaded.err != nil {
@@ -70,6 +72,19 @@ func (o *Operation) loadBody(head *wire.Head) ([]byte, error) {
 	}
 	loaded.data = data
 	return data, nil
+}
+
+// fetchAndOffer continues fetch, or starts one if that is nil, and offers the body to the cache.
+func (o *Operation) fetchAndOffer(head *wire.Head, fetch *bodyFetch) ([]byte, error) {
+	g := o.gateway
+	if fetch == nil {
+		fetch = g.newFetch(head)
+	}
+	data, err := g.fetchBody(fetch, o.deadline, o.announceWait)
+	if err == nil {
+		g.cache.Offer(fetch.hash, data)
+	}
+	return data, err
 }
 
 // waitForData ends at deadline, because the fetch may belong to a request with a later one.

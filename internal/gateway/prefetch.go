@@ -22,6 +22,7 @@ type Prefetch struct {
 	// NeedsValue permits StartEarlyFetches to fetch the body too.
 	NeedsValue bool
 
+	tenantID   uint64
 	fetch      *bodyFetch
 	err        error
 	onFinished func([]*Prefetch)
@@ -33,6 +34,7 @@ func (g *Gateway) PreparePrefetch(prefetch *Prefetch, tenantID uint64, key []byt
 		return false
 	}
 	indexKey := wire.AppendIndexKey(make([]byte, 0, wire.TenantIDSize+len(key)), tenantID, key)
+	prefetch.tenantID = tenantID
 	prefetch.lookup = lookup{groupID: g.Maps.Get().FindIndexGroup(indexKey), indexKey: indexKey, deadline: now.Add(answerTimeout), prefetch: prefetch}
 	return true
 }

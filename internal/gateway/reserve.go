@@ -45,6 +45,8 @@ func (r *reservation) split(size int64) reservation {
 	return reservation{r.pools, size}
 }
 
+func (r *reservation) takeAll() reservation { return r.split(r.size) }
+
 // reservation is a part of the memory budget. The zero value holds nothing.
 type reservation struct {
 	pools []*semaphore.Weighted

@@ -2,7 +2,7 @@
 //
 // With a goroutine per connection, a get costs two thread wakeups and touches its connection's cold
 // buffers twice. Here one goroutine polls on the same schedule as lookups are sent, prefetches the heads and
-// small bodies of the gets that it finds, and then has one goroutine answer many of them with the same warm buffers.
+// bodies of the gets that it finds, and then has one goroutine answer many of them with the same warm buffers.
 // The server's handler is the same either way. See journal/http-dispatch.md.
 package dispatch
 

@@ -22,6 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/valyala/fasthttp"
 
+	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/gatewaytest"
 	"github.com/corvane/certkv/internal/gateway/httpio"
@@ -54,7 +55,8 @@ type testServer struct {
 }
 
 func findPathKey(header *fasthttp.RequestHeader) (key []byte, needsValue bool) {
-	return header.RequestURI()[1:], false
+	key = header.RequestURI()[1:]
+	return key, string(key) == gatewaytest.ValueKey
 }
 
 // runWithEachScheme runs test with a server of plain HTTP, and with one of HTTPS.
@@ -414,5 +416,24 @@ func TestEndingSessionsDoNotCountAgainstTheConnectionLimit(t *testing.T) {
 		client.requireResponse("key")
 		client.requireClosed()
 		require.NoError(t, client.Close())
+	}
+}
+
+// The test's handler reads only the head.
+func TestUnusedEarlyFetchReleasesItsMemory(t *testing.T) {
+	s := newTestServer(t)
+	s.start()
+	client := s.connect()
+	client.send(client.formatGet(gatewaytest.ValueKey))
+	response, err := http.ReadResponse(client.reader, nil)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusOK, response.StatusCode)
+
+	for tenantIndex := range gatewaytest.Tenants {
+		operation, err := s.gateway.Begin(clustermap.Account{ID: uint64(tenantIndex + 1)}, time.Now())
+		require.NoError(t, err)
+		require.NoError(t, operation.ReserveMemory(operation.GetMaxReservation()))
+		operation.Close()
 	}
 }

@@ -18,6 +18,7 @@ type session struct {
 	// detachQueue is s.startQueue, bound once.
 	detachQueue func()
 
+	current           *request
 	connection        *socket.PolledConn // nil after the last request
 	input             []byte
 	prefetch          *gateway.Prefetch
@@ -40,10 +41,14 @@ func (d *Dispatcher) serveRequests(queue []*gateway.Prefetch) {
 }
 
 func (s *session) advance() bool {
+	if s.current != nil {
+		s.current.ReleaseMemory()
+	}
 	if len(s.queue) == 0 {
 		return false
 	}
 	next := s.queue[0].Request.(*request)
+	s.current = next
 	s.queue, s.connection, s.input, s.prefetch, s.mustDrain = s.queue[1:], next.connection, next.input, nil, false
 	s.isCharged = next.isCharged
 	if next.isPrefetched {

@@ -28,8 +28,8 @@ var Tenants = [...]string{"first", "second"}
 // ValueKey is the only key with a body, which is Value.
 const ValueKey = "with-value"
 
-// Value is large enough for the gateway to reserve memory for it.
-var Value = bytes.Repeat([]byte("0123456789"), 10_000)
+// Value is large enough for the gateway to reserve memory for it, and small enough for an early fetch.
+var Value = bytes.Repeat([]byte("0123456789"), 6_000)
 
 // Start returns a gateway that knows Tenants. Every key exists, and its head has its index key as metadata.
 func Start(t *testing.T) *gateway.Gateway {
