@@ -1,14 +1,14 @@
 package gateway
 
 import (
-	"encoding/binary"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/wire"
 )
+
+const recentFetchCount = 1 << 10
 
 // StartEarlyFetches asks the first source for each batched body that a finished prefetch needs and the cache lacks,
 // so that no goroutine has to wait for it. Those prefetches finish a second time, and their handlers continue the
@@ -27,7 +27,8 @@ func (g *Gateway) StartEarlyFetches(prefetches []*Prefetch) (ready []*Prefetch) 
 // startEarlyFetch reports false if it leaves the whole fetch to the handler.
 func (g *Gateway) startEarlyFetch(prefetch *Prefetch, head *wire.Head) bool {
 	hash, size := body.Hash(head.Hash), int(head.Size)
-	if size > maxBatchedFetchSize || g.cache.MayContain(hash, size) || g.recent.recordFetch(hash) {
+	// Further gets of a recently fetched body are left to their handlers, which share one fetch.
+	if size > maxBatchedFetchSize || g.cache.MayContain(hash, size) || g.recentFetches.Add(hash) {
 		return false
 	}
 	fetch := g.newFetch(head)
@@ -49,15 +50,6 @@ func (p *Prefetch) ReleaseMemory() {
 	if p.fetch != nil {
 		p.fetch.reservation.takeAll().release()
 	}
-}
-
-// recentFetches has 32 bits of the hashes of the last early fetches. Further gets of such a body are left to their
-// handlers, which share one fetch.
-type recentFetches [1 << 10]atomic.Uint32
-
-func (r *recentFetches) recordFetch(hash body.Hash) (isRepeated bool) {
-	tag := binary.LittleEndian.Uint32(hash[8:])
-	return r[binary.LittleEndian.Uint32(hash[12:])%uint32(len(r))].Swap(tag) == tag
 }
 
 // schedulePrefetchFinish finishes the prefetches of tasks once: at the hedge delay, or when finishNow is called.

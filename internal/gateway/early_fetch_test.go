@@ -152,7 +152,7 @@ func TestEarlyFetchStaysWithinTheMemoryBudget(t *testing.T) {
 			require.False(t, isFetched, "one byte too few")
 
 			tenantMemory.Release(1)
-			c.gateway.recent = recentFetches{}
+			clear(c.gateway.recentFetches)
 			prefetch, isFetched := c.prefetchKey(t, true)
 			require.True(t, isFetched)
 			require.False(t, tenantMemory.TryAcquire(1))

@@ -43,13 +43,13 @@ type Gateway struct {
 	stores    *batcher[storeTask]
 	fetches   *batcher[fetchTask]
 	loads     loadedBodies
-	recent    recentFetches
 	cache     *bodycache.Cache
 	damage    damageSet
 	metrics   *metrics
 	// settledEpoch is an epoch that the other nodes have had time to learn.
 	settledEpoch   atomic.Uint64
 	fetchLatencies laneLatencies
+	recentFetches  body.RecentSet
 }
 
 // Start returns a gateway whose background work runs until base is closed.
@@ -63,6 +63,7 @@ func Start(base *node.Base, options Options) (*Gateway, error) {
 		return nil, err
 	}
 	g := &Gateway{Base: base, admission: admission, cache: cache, health: newNodeHealth(), metrics: newMetrics(base.Registry)}
+	g.recentFetches = make(body.RecentSet, recentFetchCount)
 	g.loads.loaded = map[body.Hash]*loadedBody{}
 	g.directory = startTenantDirectory(base)
 	g.leaders = startLeaderTracker(base)

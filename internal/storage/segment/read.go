@@ -1,10 +1,8 @@
 package segment
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"sync/atomic"
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/buffer"
@@ -12,15 +10,6 @@ import (
 
 // directReadBytes is the size from which filling the page cache costs more than one read saves.
 const directReadBytes = 32 << 10
-
-// recentReads remembers part of the hashes of the last few thousand large bodies that were read.
-type recentReads [1 << 14]atomic.Uint32
-
-// noteRead reports whether hash was read recently. The first bytes of a node's hashes are not uniform.
-func (r *recentReads) noteRead(hash body.Hash) (isRepeated bool) {
-	tag := binary.LittleEndian.Uint32(hash[8:])
-	return r[binary.LittleEndian.Uint32(hash[12:])%uint32(len(r))].Swap(tag) == tag
-}
 
 // Read returns a body whose checksum matched, in a slice from buffer.Get. The error wraps ErrNotFound,
 // or body.ErrCorrupt if the copy was damaged and has been dropped from the index.
@@ -61,7 +50,7 @@ func (s *Store) readBody(hash body.Hash, mayCache bool) (stored entry, data, poo
 		if stored, err = s.findCopy(hash); err != nil {
 			return entry{}, nil, nil, err
 		}
-		data, pooled, err = s.readCopy(stored, stored.size >= directReadBytes && (!mayCache || !s.recentReads.noteRead(hash)))
+		data, pooled, err = s.readCopy(stored, stored.size >= directReadBytes && (!mayCache || !body.RecentSet(s.recentReads[:]).Add(hash)))
 		if err != nil && isDamage(err) && s.directIO {
 			// Only the disk's content condemns a copy, not a cached page or one failed read.
 			data, pooled, err = s.readCopy(stored, true)

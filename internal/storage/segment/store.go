@@ -39,7 +39,7 @@ type Store struct {
 	directoryLock io.Closer
 	directIO      bool // the filesystem supports O_DIRECT
 	files         fileCache
-	recentReads   recentReads
+	recentReads   [1 << 14]atomic.Uint32 // a body.RecentSet of the large bodies that were read
 	// cachedResumeTime ends the effect of SuspendCached, in Unix nanoseconds.
 	cachedResumeTime atomic.Int64
 
