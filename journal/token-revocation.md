@@ -37,6 +37,26 @@ a group's majority. This was first accepted as too narrow to matter, but `TestRe
 
 If a majority of every index group restarts at once while the root group has no quorum, requests now wait for the root group.
 
+## Changing voters
+
+The majorities were those of each side's own map, over all replicas of a group, and those of two maps need not intersect. A soak found it: a partition outlasted the repair delay,
+the root side assigned successors to the voters that were cut off, and the successors completed a majority. 25 probes were served 5 to 9 s after an acknowledgement.
+
+| the gateway's map, against that of the acknowledgement | rule |
+|---|---|
+| has the same last stable voters | Both sides count only those, however often the target changes. |
+| has later ones | The group's record has the directory's version at the time it settled, and the gateway must have reached it. |
+| has earlier ones | A node counts only while its replica has caught up and has exactly those voters in Raft. A majority of them has left that configuration before a change settles. |
+
+| option | verdict |
+|---|---|
+| A node with a newer map does not count | Raft can finish a change while most of the old voters have the old map. |
+| Also let the gateway count the target voters | The target can change again while they are cut off, so an acknowledgement would need a majority of every earlier target. |
+| Carry the version in the index groups' logs | It needs no reasoning about voters, but changes the log's format. |
+
+The cost: a group that finishes a change while the root group has no quorum confirms nothing until that returns. If more than half of the groups do so, tenant requests stop after 60 s, and if all do, after 4 s.
+At most 4 groups start a change at a time. The third rule relies on a follower processing a committed configuration within about a second of storing its commit index.
+
 ## Declaring voters lost
 
 `declare-lost` must work without a quorum, so one control node judged its token. On a minority side, a revoked token could declare the majority lost and split the cluster.

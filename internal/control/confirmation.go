@@ -26,15 +26,18 @@ func (n *controlNode) confirmTenants(ctx context.Context) {
 		if version == 0 {
 			continue // followTenants fetches the whole directory.
 		}
-		if n.readTenantsFromRoot(ctx, version) || time.Now().After(surveyTime) && n.readTenantsFromIndexGroup(ctx, version) {
+		if n.readTenantsFromRoot(ctx, version) || time.Now().After(surveyTime) && n.readTenantsFromIndexGroup(ctx) {
 			n.areTenantsConfirmed.Store(true)
 			return
 		}
 	}
 }
 
-func (n *controlNode) applyTenants(response *wire.WatchTenantsResponse) bool {
-	return response.Delta == nil || n.tenants.Apply(response.Delta) == nil
+func (n *controlNode) applyTenants(response *wire.WatchTenantsResponse) error {
+	if response.Delta == nil {
+		return nil
+	}
+	return n.tenants.Apply(response.Delta)
 }
 
 func (n *controlNode) readTenantsFromRoot(ctx context.Context, version uint64) bool {
@@ -42,21 +45,32 @@ func (n *controlNode) readTenantsFromRoot(ctx context.Context, version uint64) b
 	defer cancel()
 	request := &wire.WatchTenantsRequest{KnownVersion: version, IsLinearizable: true}
 	response, err := routing.CallLeader(ctx, n.Router, clustermap.RootGroupID, wire.WatchTenants, request, confirmationTimeout)
-	return err == nil && n.applyTenants(response)
+	return err == nil && n.applyTenants(response) == nil
 }
 
 // readTenantsFromIndexGroup reports whether a majority of some index group has answered with a confirmed directory.
-func (n *controlNode) readTenantsFromIndexGroup(ctx context.Context, version uint64) bool {
+func (n *controlNode) readTenantsFromIndexGroup(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
-	current := n.Maps.Get()
-	accept := func(response *wire.WatchTenantsResponse) bool {
-		return n.applyTenants(response) && !response.IsUnconfirmed
-	}
-	for pendingGroupIDs := range n.Router.SurveyTenants(ctx, current, &wire.WatchTenantsRequest{KnownVersion: version}, accept) {
-		if len(pendingGroupIDs) < len(current.ListIndexGroups()) {
+	for confirmedCount := range n.Router.ConfirmTenants(ctx, n.tenants, n.applyTenants) {
+		if confirmedCount > 0 {
 			return true
 		}
 	}
 	return false
+}
+
+// listConfirmedGroups returns the groups in whose majorities this node may count.
+func (n *controlNode) listConfirmedGroups() (groups []*wire.GroupVoters) {
+	if !n.areTenantsConfirmed.Load() {
+		return nil
+	}
+	for _, groupID := range n.Maps.Get().ListIndexGroups() {
+		if replica := n.host.Replica(groupID); replica != nil {
+			if status := replica.Status(); status.IsCaughtUp && len(status.Membership.Outgoing) == 0 {
+				groups = append(groups, &wire.GroupVoters{GroupId: groupID, Voters: status.Membership.Voters})
+			}
+		}
+	}
+	return groups
 }

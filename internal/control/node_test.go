@@ -233,6 +233,10 @@ func TestClusterContinuesAfterAMajorityIsDeclaredLost(t *testing.T) {
 	c.requireStatus(http.StatusOK, http.MethodPost, "/groups/declare-lost", buildRequest(c.authority, c.token, "control-0", "control-1"))
 	require.True(t, c.waitUntilHealthy().Settings.IsCollectionPaused)
 	require.True(t, c.isGranted(tenant.Token))
+	c.waitUntil(func() bool { // A revocation is acknowledged once every group has settled without the lost voters.
+		response, err := c.send(c.newRequest(http.MethodDelete, "/tenants/shop/tokens/"+tenant.TokenID, ""))
+		return err == nil && (response.Status == http.StatusNoContent || response.Status == http.StatusNotFound)
+	})
 	c.start(c.addMember(0, reserveAddress(t)), c.addMember(1, reserveAddress(t)))
 	c.waitForStatus(func(status api.Status) bool {
 		return !slices.ContainsFunc(status.Groups, func(group api.Group) bool {
@@ -247,7 +251,7 @@ func TestRestartedNodeConfirmsItsDirectoryWithoutTheRootGroup(t *testing.T) {
 	groups := c.waitUntilHealthy().Groups
 	isConfirmed := func(index int) bool {
 		response, err := wire.WatchTenants.Call(c.newContext(), c.gateway.Client, c.gateway.Maps.Get().GetTarget(uint32(index+1)), &wire.WatchTenantsRequest{})
-		return err == nil && !response.IsUnconfirmed
+		return err == nil && len(response.Groups) > 0
 	}
 	for index := range c.members {
 		c.waitUntil(func() bool { return isConfirmed(index) })

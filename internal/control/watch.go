@@ -133,7 +133,7 @@ func (n *controlNode) watchTenants(ctx context.Context, call *rpc.Incoming, requ
 	} else {
 		n.waitForChange(ctx, call.Peer, request.KnownVersion, request.WaitMs, tenants.Watch)
 	}
-	response := &wire.WatchTenantsResponse{HasRootContact: n.hasRootContact(call.Peer), IsUnconfirmed: !n.areTenantsConfirmed.Load()}
+	response := &wire.WatchTenantsResponse{HasRootContact: n.hasRootContact(call.Peer), Groups: n.listConfirmedGroups()}
 	switch version, _ := tenants.Watch(); {
 	case version == 0:
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "node %s has no tenant directory yet", n.Identity.Name)

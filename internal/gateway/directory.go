@@ -134,14 +134,8 @@ func (d *tenantDirectory) confirmVersion(ctx context.Context, start time.Time) {
 		}
 	})
 	defer rootRead.Stop()
-	current := d.router.Maps.Get()
-	groupCount := len(current.ListIndexGroups())
-	version, _ := d.tenants.Watch()
-	accept := func(response *wire.WatchTenantsResponse) bool {
-		return d.applyResponse(response) == nil && !response.IsUnconfirmed
-	}
-	for pendingGroupIDs := range d.router.SurveyTenants(ctx, current, &wire.WatchTenantsRequest{KnownVersion: version}, accept) {
-		if d.recordSurvey(start, groupCount-len(pendingGroupIDs), groupCount) {
+	for confirmedCount, groupCount := range d.router.ConfirmTenants(ctx, d.tenants, d.applyResponse) {
+		if d.recordSurvey(start, confirmedCount, groupCount) {
 			return
 		}
 	}

@@ -4,36 +4,88 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/wire"
 )
 
-// SurveyTenants repeats request to every node with a replica of an index group of current, until accept
-// returns true for that node's response or ctx ends. At the start and after each such response, it yields
-// the groups in which no majority has given one. accept is called concurrently.
+// WaitForTenants returns once a majority of the stable voters of every index group of current has version of the tenant
+// directory, or when ctx ends. It returns the groups that lack that majority. current must be from after the revocation.
+func (r *Router) WaitForTenants(ctx context.Context, current *clustermap.Map, version uint64, maxWait time.Duration) (pendingGroupIDs []uint32) {
+	request := &wire.WatchTenantsRequest{KnownVersion: version - 1, WaitMs: uint32(maxWait.Milliseconds())}
+	hasVersion := func(response *wire.WatchTenantsResponse) bool { return response.Delta.GetVersion() >= version }
+	for pending := range r.surveyTenants(ctx, current, request, hasVersion, func(*wire.Group, *wire.WatchTenantsResponse) bool { return true }) {
+		pendingGroupIDs = pending
+	}
+	return pendingGroupIDs
+}
+
+// ConfirmTenants passes the responses of the index groups' voters to apply, which adds them to tenants and is called
+// concurrently. At the start and after each response it yields the number of groups that confirm tenants. With one,
+// tenants has every revocation for which WaitForTenants succeeded before the call, whichever map that used:
 //
-// Two majorities of a group intersect. So a gateway that has surveyed one group has every version of the
-// tenant directory that an earlier survey found in all groups. See journal/token-revocation.md.
-func (r *Router) SurveyTenants(ctx context.Context, current *clustermap.Map, request *wire.WatchTenantsRequest,
-	accept func(*wire.WatchTenantsResponse) bool,
+//   - With the same stable voters, the two majorities intersect.
+//   - Earlier voters cover only versions up to the group's TenantVersion, which tenants must have reached.
+//   - Later voters exist only after a majority of these has left their Raft configuration, and so no longer counts.
+//
+// See journal/token-revocation.md.
+func (r *Router) ConfirmTenants(ctx context.Context, tenants *clustermap.Tenants, apply func(*wire.WatchTenantsResponse) error) iter.Seq2[int, int] {
+	return func(yield func(confirmedCount, groupCount int) bool) {
+		current := r.Maps.Get()
+		knownVersion, _ := tenants.Watch()
+		accept := func(response *wire.WatchTenantsResponse) bool {
+			return apply(response) == nil && len(response.Groups) > 0
+		}
+		isCounted := func(group *wire.Group, response *wire.WatchTenantsResponse) bool {
+			version, _ := tenants.Watch()
+			return version >= group.TenantVersion && slices.ContainsFunc(response.Groups, func(reported *wire.GroupVoters) bool {
+				return reported.GroupId == group.Id && slices.Equal(reported.Voters, getStableVoters(group))
+			})
+		}
+		groupCount := len(current.ListIndexGroups())
+		for pendingGroupIDs := range r.surveyTenants(ctx, current, &wire.WatchTenantsRequest{KnownVersion: knownVersion}, accept, isCounted) {
+			if !yield(groupCount-len(pendingGroupIDs), groupCount) {
+				return
+			}
+		}
+	}
+}
+
+// getStableVoters returns the voters that the group had when it was created or last settled.
+func getStableVoters(group *wire.Group) []uint64 {
+	if len(group.StableVoters) > 0 {
+		return group.StableVoters
+	}
+	return group.Voters
+}
+
+// surveyTenants repeats request to every stable voter of an index group of current, until accept returns true for that
+// node's response or ctx ends. At the start and after each such response, it yields the groups in which isCounted holds for
+// no majority. accept is called concurrently.
+func (r *Router) surveyTenants(ctx context.Context, current *clustermap.Map, request *wire.WatchTenantsRequest,
+	accept func(*wire.WatchTenantsResponse) bool, isCounted func(*wire.Group, *wire.WatchTenantsResponse) bool,
 ) iter.Seq[[]uint32] {
+	type answer struct {
+		nodeID   uint32
+		response *wire.WatchTenantsResponse
+	}
 	return func(yield func(pendingGroupIDs []uint32) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		pendingGroupIDs, hasAccepted := current.ListIndexGroups(), map[uint32]bool{}
+		pendingGroupIDs, responses := current.ListIndexGroups(), map[uint32]*wire.WatchTenantsResponse{}
 		for _, groupID := range pendingGroupIDs {
-			for _, replicaID := range current.Groups[groupID].ReplicaIds {
-				hasAccepted[clustermap.GetReplicaNodeID(replicaID)] = false
+			for _, replicaID := range getStableVoters(current.Groups[groupID]) {
+				responses[clustermap.GetReplicaNodeID(replicaID)] = nil
 			}
 		}
-		accepted := make(chan uint32, len(hasAccepted))
-		for nodeID := range hasAccepted {
+		answers := make(chan answer, len(responses))
+		for nodeID := range responses {
 			go func() {
 				for isActive := true; isActive; isActive = pace.Sleep(ctx, pollRetryDelay) {
 					if response, err := wire.WatchTenants.Call(ctx, r.Client, current.GetTarget(nodeID), request); err == nil && accept(response) {
-						accepted <- nodeID
+						answers <- answer{nodeID, response}
 						return
 					}
 				}
@@ -41,22 +93,22 @@ func (r *Router) SurveyTenants(ctx context.Context, current *clustermap.Map, req
 		}
 		for yield(pendingGroupIDs) && len(pendingGroupIDs) > 0 {
 			select {
-			case nodeID := <-accepted:
-				hasAccepted[nodeID] = true
+			case received := <-answers:
+				responses[received.nodeID] = received.response
 			case <-ctx.Done():
 				return
 			}
-			pendingGroupIDs = slices.DeleteFunc(pendingGroupIDs, func(groupID uint32) bool { return hasMajority(current.Groups[groupID], hasAccepted) })
+			pendingGroupIDs = slices.DeleteFunc(pendingGroupIDs, func(groupID uint32) bool { return hasMajority(current.Groups[groupID], responses, isCounted) })
 		}
 	}
 }
 
-func hasMajority(group *wire.Group, isCounted map[uint32]bool) bool {
-	count := 0
-	for _, replicaID := range group.ReplicaIds {
-		if isCounted[clustermap.GetReplicaNodeID(replicaID)] {
+func hasMajority(group *wire.Group, responses map[uint32]*wire.WatchTenantsResponse, isCounted func(*wire.Group, *wire.WatchTenantsResponse) bool) bool {
+	voters, count := getStableVoters(group), 0
+	for _, replicaID := range voters {
+		if response := responses[clustermap.GetReplicaNodeID(replicaID)]; response != nil && isCounted(group, response) {
 			count++
 		}
 	}
-	return count > len(group.ReplicaIds)/2
+	return count > len(voters)/2
 }

@@ -471,9 +471,13 @@ type Group struct {
 	ChangedEpoch uint64 `protobuf:"varint,5,opt,name=changed_epoch,json=changedEpoch,proto3" json:"changed_epoch,omitempty"`
 	// The node to which an index group's leader transfers leadership.
 	PreferredLeader uint32 `protobuf:"varint,6,opt,name=preferred_leader,json=preferredLeader,proto3" json:"preferred_leader,omitempty"`
-	ModifiedEpoch   uint64 `protobuf:"varint,15,opt,name=modified_epoch,json=modifiedEpoch,proto3" json:"modified_epoch,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// While the phase is changing, the voters of the last stable phase.
+	StableVoters []uint64 `protobuf:"varint,7,rep,packed,name=stable_voters,json=stableVoters,proto3" json:"stable_voters,omitempty"`
+	// The version of the tenant directory when the group was created or last settled.
+	TenantVersion uint64 `protobuf:"varint,8,opt,name=tenant_version,json=tenantVersion,proto3" json:"tenant_version,omitempty"`
+	ModifiedEpoch uint64 `protobuf:"varint,15,opt,name=modified_epoch,json=modifiedEpoch,proto3" json:"modified_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -544,6 +548,20 @@ func (x *Group) GetChangedEpoch() uint64 {
 func (x *Group) GetPreferredLeader() uint32 {
 	if x != nil {
 		return x.PreferredLeader
+	}
+	return 0
+}
+
+func (x *Group) GetStableVoters() []uint64 {
+	if x != nil {
+		return x.StableVoters
+	}
+	return nil
+}
+
+func (x *Group) GetTenantVersion() uint64 {
+	if x != nil {
+		return x.TenantVersion
 	}
 	return 0
 }
@@ -1054,7 +1072,7 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"\amembers\x18\x02 \x03(\rR\amembers\x12)\n" +
 	"\x10previous_members\x18\x03 \x03(\rR\x0fpreviousMembers\x12#\n" +
 	"\rchanged_epoch\x18\x04 \x01(\x04R\fchangedEpoch\x12%\n" +
-	"\x0emodified_epoch\x18\x0f \x01(\x04R\rmodifiedEpoch\"\xf1\x01\n" +
+	"\x0emodified_epoch\x18\x0f \x01(\x04R\rmodifiedEpoch\"\xbd\x02\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1f\n" +
 	"\vreplica_ids\x18\x02 \x03(\x04R\n" +
@@ -1062,7 +1080,9 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"\x06voters\x18\x03 \x03(\x04R\x06voters\x12(\n" +
 	"\x05phase\x18\x04 \x01(\x0e2\x12.certkv.GroupPhaseR\x05phase\x12#\n" +
 	"\rchanged_epoch\x18\x05 \x01(\x04R\fchangedEpoch\x12)\n" +
-	"\x10preferred_leader\x18\x06 \x01(\rR\x0fpreferredLeader\x12%\n" +
+	"\x10preferred_leader\x18\x06 \x01(\rR\x0fpreferredLeader\x12#\n" +
+	"\rstable_voters\x18\a \x03(\x04R\fstableVoters\x12%\n" +
+	"\x0etenant_version\x18\b \x01(\x04R\rtenantVersion\x12%\n" +
 	"\x0emodified_epoch\x18\x0f \x01(\x04R\rmodifiedEpoch\"8\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x19\n" +

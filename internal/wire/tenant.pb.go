@@ -398,20 +398,74 @@ func (x *WatchTenantsRequest) GetIsLinearizable() bool {
 	return false
 }
 
+// The Raft configuration of a replica that has caught up and is not in joint consensus.
+type GroupVoters struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupId       uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Voters        []uint64               `protobuf:"varint,2,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupVoters) Reset() {
+	*x = GroupVoters{}
+	mi := &file_internal_wire_tenant_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupVoters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupVoters) ProtoMessage() {}
+
+func (x *GroupVoters) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_tenant_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupVoters.ProtoReflect.Descriptor instead.
+func (*GroupVoters) Descriptor() ([]byte, []int) {
+	return file_internal_wire_tenant_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GroupVoters) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *GroupVoters) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
 type WatchTenantsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if there is nothing newer.
 	Delta          *TenantDelta `protobuf:"bytes,1,opt,name=delta,proto3" json:"delta,omitempty"`
 	HasRootContact bool         `protobuf:"varint,2,opt,name=has_root_contact,json=hasRootContact,proto3" json:"has_root_contact,omitempty"`
-	// The node has restarted, and may lack a revocation that it had before.
-	IsUnconfirmed bool `protobuf:"varint,3,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	// The groups for which the node confirms its directory. A restarted node lists none while it may lack a
+	// revocation that it had before.
+	Groups        []*GroupVoters `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchTenantsResponse) Reset() {
 	*x = WatchTenantsResponse{}
-	mi := &file_internal_wire_tenant_proto_msgTypes[4]
+	mi := &file_internal_wire_tenant_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +477,7 @@ func (x *WatchTenantsResponse) String() string {
 func (*WatchTenantsResponse) ProtoMessage() {}
 
 func (x *WatchTenantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_tenant_proto_msgTypes[4]
+	mi := &file_internal_wire_tenant_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +490,7 @@ func (x *WatchTenantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTenantsResponse.ProtoReflect.Descriptor instead.
 func (*WatchTenantsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_tenant_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_tenant_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WatchTenantsResponse) GetDelta() *TenantDelta {
@@ -453,11 +507,11 @@ func (x *WatchTenantsResponse) GetHasRootContact() bool {
 	return false
 }
 
-func (x *WatchTenantsResponse) GetIsUnconfirmed() bool {
+func (x *WatchTenantsResponse) GetGroups() []*GroupVoters {
 	if x != nil {
-		return x.IsUnconfirmed
+		return x.Groups
 	}
-	return false
+	return nil
 }
 
 var File_internal_wire_tenant_proto protoreflect.FileDescriptor
@@ -492,11 +546,14 @@ const file_internal_wire_tenant_proto_rawDesc = "" +
 	"\x13WatchTenantsRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x12'\n" +
-	"\x0fis_linearizable\x18\x03 \x01(\bR\x0eisLinearizable\"\x92\x01\n" +
+	"\x0fis_linearizable\x18\x03 \x01(\bR\x0eisLinearizable\"@\n" +
+	"\vGroupVoters\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x16\n" +
+	"\x06voters\x18\x02 \x03(\x04R\x06voters\"\x98\x01\n" +
 	"\x14WatchTenantsResponse\x12)\n" +
 	"\x05delta\x18\x01 \x01(\v2\x13.certkv.TenantDeltaR\x05delta\x12(\n" +
-	"\x10has_root_contact\x18\x02 \x01(\bR\x0ehasRootContact\x12%\n" +
-	"\x0eis_unconfirmed\x18\x03 \x01(\bR\risUnconfirmed*s\n" +
+	"\x10has_root_contact\x18\x02 \x01(\bR\x0ehasRootContact\x12+\n" +
+	"\x06groups\x18\x03 \x03(\v2\x13.certkv.GroupVotersR\x06groups*s\n" +
 	"\vTenantState\x12\x17\n" +
 	"\x13TENANT_STATE_ACTIVE\x10\x00\x12\x18\n" +
 	"\x14TENANT_STATE_DELETED\x10\x01\x12\x17\n" +
@@ -516,14 +573,15 @@ func file_internal_wire_tenant_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_tenant_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_tenant_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_wire_tenant_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_wire_tenant_proto_goTypes = []any{
 	(TenantState)(0),             // 0: certkv.TenantState
 	(*Token)(nil),                // 1: certkv.Token
 	(*Tenant)(nil),               // 2: certkv.Tenant
 	(*TenantDelta)(nil),          // 3: certkv.TenantDelta
 	(*WatchTenantsRequest)(nil),  // 4: certkv.WatchTenantsRequest
-	(*WatchTenantsResponse)(nil), // 5: certkv.WatchTenantsResponse
+	(*GroupVoters)(nil),          // 5: certkv.GroupVoters
+	(*WatchTenantsResponse)(nil), // 6: certkv.WatchTenantsResponse
 }
 var file_internal_wire_tenant_proto_depIdxs = []int32{
 	0, // 0: certkv.Tenant.state:type_name -> certkv.TenantState
@@ -531,11 +589,12 @@ var file_internal_wire_tenant_proto_depIdxs = []int32{
 	2, // 2: certkv.TenantDelta.tenants:type_name -> certkv.Tenant
 	1, // 3: certkv.TenantDelta.admin_tokens:type_name -> certkv.Token
 	3, // 4: certkv.WatchTenantsResponse.delta:type_name -> certkv.TenantDelta
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 5: certkv.WatchTenantsResponse.groups:type_name -> certkv.GroupVoters
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_tenant_proto_init() }
@@ -549,7 +608,7 @@ func file_internal_wire_tenant_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_tenant_proto_rawDesc), len(file_internal_wire_tenant_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

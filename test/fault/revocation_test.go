@@ -128,3 +128,28 @@ func TestRestartedControlNodeConfirmsNoOlderDirectory(t *testing.T) {
 		s.waitForRecovery()
 	})
 }
+
+// The root side assigns successors to the voters that are cut off, while these still lead their group and confirm the gateway's directory.
+func TestRevocationIsUnconfirmedWhileCutOffVotersAreBeingReplaced(t *testing.T) {
+	testcluster.RequireFullSuite(t)
+	runScenario(t, func(s *scenario) {
+		s.RequirePartitions()
+		s.startLoad()
+		r := s.prepareRevocation()
+		status, group := s.GetStatus(), s.FindBusiestGroup(admin.GroupIndex)
+		names := s.chooseMajority(status, group, func(available []admin.Group) bool { return len(available) == len(status.Groups)-1 })
+		s.CutOff(testcluster.Symmetric, append(names, r.cutOffGateway)...)
+		s.Admin.Endpoints = s.Admin.Endpoints[:2]
+		for _, name := range names {
+			s.waitUntilNoVoter(name)
+		}
+		code, content := s.sendUnrecorded(http.MethodDelete, r.tokenURL, s.Admin.Token, nil)
+		require.Equal(t, http.StatusGatewayTimeout, code, "%s", content)
+
+		s.HealNetwork()
+		r.waitForResponse(http.StatusNotFound, http.MethodDelete, r.tokenURL, s.Admin.Token)
+		time.Sleep(revocationDelay)
+		require.Equal(t, http.StatusUnauthorized, r.useToken())
+		s.waitForRecovery()
+	}, separateGroups, setRepairDelay(2*time.Second))
+}

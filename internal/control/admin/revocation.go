@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/control/root"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // RevocationTimeout bounds the wait for a revocation to spread. It lets a control node notice that the node
@@ -25,12 +24,7 @@ func (c *call) confirmRevocation(proposalErr error) error {
 	ctx, cancel := context.WithTimeout(c.Context(), RevocationTimeout)
 	defer cancel()
 	version, _ := c.state.Tenants.Watch()
-	request := &wire.WatchTenantsRequest{KnownVersion: version - 1, WaitMs: uint32(RevocationTimeout.Milliseconds())}
-	hasVersion := func(response *wire.WatchTenantsResponse) bool { return response.Delta.GetVersion() >= version }
-	var unconfirmed []uint32
-	for pendingGroupIDs := range c.router.SurveyTenants(ctx, c.state.Map, request, hasVersion) {
-		unconfirmed = pendingGroupIDs
-	}
+	unconfirmed := c.router.WaitForTenants(ctx, c.state.Map, version, RevocationTimeout)
 	if len(unconfirmed) == 0 {
 		return proposalErr
 	}

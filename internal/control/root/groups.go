@@ -35,7 +35,7 @@ func (t *transaction) addGroup(nodeIDs []uint32) error {
 		return err
 	}
 	group := t.assignVoters(uint32(len(t.Map.Groups)+1), nodeIDs, wire.GroupPhase_GROUP_PHASE_CREATING)
-	group.PreferredLeader = nodeIDs[0]
+	group.PreferredLeader, group.TenantVersion = nodeIDs[0], t.Header.TenantVersion
 	return nil
 }
 
@@ -63,6 +63,9 @@ func (t *transaction) setVoters(command *SetVoters) error {
 // assignVoters keeps the leaving replicas in ReplicaIds: the group needs them until it has settled.
 func (t *transaction) assignVoters(groupID uint32, nodeIDs []uint32, phase wire.GroupPhase) *wire.Group {
 	group := t.editGroup(groupID)
+	if group.Phase == wire.GroupPhase_GROUP_PHASE_STABLE {
+		group.StableVoters = group.Voters
+	}
 	group.Voters, group.Phase, group.ChangedEpoch = nil, phase, t.Map.Epoch
 	for _, nodeID := range nodeIDs {
 		replicaID := FindReplica(group.ReplicaIds, nodeID)
@@ -86,6 +89,7 @@ func (t *transaction) settleGroup(command *SettleGroup) error {
 	}
 	group := t.editGroup(command.GroupId)
 	group.ReplicaIds, group.Phase = slices.Clone(group.Voters), wire.GroupPhase_GROUP_PHASE_STABLE
+	group.StableVoters, group.TenantVersion = nil, t.Header.TenantVersion
 	return nil
 }
 

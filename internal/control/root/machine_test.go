@@ -180,6 +180,20 @@ func TestReplicaIDsAreNeverReused(t *testing.T) {
 	require.Equal(t, f.getState().Map.Epoch, GetReplicaEpoch(FindReplica(getGroup().Voters, 1)))
 }
 
+func TestGroupKeepsItsStableVotersUntilItSettles(t *testing.T) {
+	f := newFixture(t)
+	getGroup := func() *wire.Group { return f.getState().Map.Groups[2] }
+	stable := getGroup().Voters
+	for _, nodeIDs := range [][]uint32{{2, 3, 4}, {3, 4}} {
+		f.apply(&Command_SetVoters{&SetVoters{GroupId: 2, NodeIds: nodeIDs, ChangedEpoch: getGroup().ChangedEpoch}})
+		require.Equal(t, stable, getGroup().StableVoters)
+	}
+	f.apply(&Command_SettleGroup{&SettleGroup{GroupId: 2, ChangedEpoch: getGroup().ChangedEpoch}})
+	require.Empty(t, getGroup().StableVoters)
+	require.Positive(t, getGroup().TenantVersion)
+	require.Equal(t, f.getState().Header.TenantVersion, getGroup().TenantVersion)
+}
+
 func TestRemovalMustLeaveAQuorum(t *testing.T) {
 	f := newFixture(t)
 	f.apply(&Command_RemoveNode{&RemoveNode{NodeId: 1}})
