@@ -55,7 +55,7 @@ the root side assigned successors to the voters that were cut off, and the succe
 | Carry the version in the index groups' logs | It needs no reasoning about voters, but changes the log's format. |
 
 The cost: a group that finishes a change while the root group has no quorum confirms nothing until that returns. If more than half of the groups do so, tenant requests stop after 60 s, and if all do, after 4 s.
-At most 4 groups start a change at a time. The third rule relies on a follower processing a committed configuration within about a second of storing its commit index.
+At most 4 groups start a change at a time.
 
 ## Declaring voters lost
 
@@ -70,6 +70,8 @@ No rule about tokens can prevent that: the minority's state is the same whether 
 
 ## Limits
 
+- A replica reports the configuration that it has applied. One whose disk stalls between storing and applying a change of voters still counts for the earlier ones. Together with
+  a partition that cuts off the rest of such a majority and a gateway with the earlier map, that could confirm an older directory. This was reasoned, not reproduced.
 - A request that was admitted before the 5 s had passed runs to its end.
 - `TestRevocationReachesGatewayWithMinority` fails on the earlier code.
 

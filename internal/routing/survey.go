@@ -12,12 +12,18 @@ import (
 )
 
 // WaitForTenants returns once a majority of the stable voters of every index group of current has version of the tenant
-// directory, or when ctx ends. It returns the groups that lack that majority. current must be from after the revocation.
+// directory, or when ctx ends. Responses after maxWait do not count. It returns the groups that lack that majority.
+// current must be from after the revocation.
 func (r *Router) WaitForTenants(ctx context.Context, current *clustermap.Map, version uint64, maxWait time.Duration) (pendingGroupIDs []uint32) {
 	request := &wire.WatchTenantsRequest{KnownVersion: version - 1, WaitMs: uint32(maxWait.Milliseconds())}
 	hasVersion := func(response *wire.WatchTenantsResponse) bool { return response.Delta.GetVersion() >= version }
+	pendingGroupIDs, start := current.ListIndexGroups(), time.Now()
 	for pending := range r.surveyTenants(ctx, current, request, hasVersion, func(*wire.Group, *wire.WatchTenantsResponse) bool { return true }) {
-		pendingGroupIDs = pending
+		// After a pause of this process, a queued response may be from a node that has restarted since.
+		if time.Since(start) > maxWait {
+			break
+		}
+		pendingGroupIDs = slices.Clone(pending)
 	}
 	return pendingGroupIDs
 }

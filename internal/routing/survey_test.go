@@ -65,7 +65,7 @@ func TestSurveysCountOnlyTheStableVoters(t *testing.T) {
 				t.Cleanup(cancel)
 				return ctx
 			}
-			pendingGroupIDs := router.WaitForTenants(newContext(test.isAcknowledged), router.Maps.Get(), surveyedVersion, 0)
+			pendingGroupIDs := router.WaitForTenants(newContext(test.isAcknowledged), router.Maps.Get(), surveyedVersion, testTimeout)
 			require.Equal(t, test.isAcknowledged, len(pendingGroupIDs) == 0)
 			isConfirmed := false
 			apply := func(response *wire.WatchTenantsResponse) error { return tenants.Apply(response.Delta) }
@@ -75,4 +75,10 @@ func TestSurveysCountOnlyTheStableVoters(t *testing.T) {
 			require.Equal(t, test.isConfirmed, isConfirmed)
 		})
 	}
+}
+
+func TestResponsesAfterMaxWaitAcknowledgeNothing(t *testing.T) {
+	voters := []uint64{1, 2, 3}
+	router := startSurveyedGroup(t, &wire.Group{Voters: voters}, map[uint32][]uint64{1: voters, 2: voters, 3: voters})
+	require.Equal(t, []uint32{surveyedGroupID}, router.WaitForTenants(newTestContext(t), router.Maps.Get(), surveyedVersion, time.Nanosecond))
 }
