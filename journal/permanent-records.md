@@ -82,7 +82,10 @@ Of 8 deliberate defects, the first tests missed 2: a horizon that compaction res
 Their ids come from the offline authority, and the root group learns of an id only when it registers, so an id that is not listed may be valid. Intervals of removed ids would work, but a removed
 node stays a member of placement groups and Raft groups until it is replaced, and every reader of those expects its record. That is not equally simple, so the limit of 65,536 stays.
 
-### Routes stay too
+### Routes
 
 A 32-minute soak with 1,985 moves ended with 2,048 ranges after every tenant was deleted. Routes grow with moves, not with tenants, up to 4 MiB. Under default settings a move starts only at a difference of
-a million keys, at high load or for a new group. The planner could merge a range that lies inside a purged tenant into its neighbor; that was not built.
+a million keys, at high load or for a new group.
+
+When it has nothing else to do, the planner now moves a range that lies inside a purged tenant to the group of the range before it, which removes its route. That is an ordinary move, so it needs no argument of its own for safety.
+Merging every range without a tenant would remove more, but in a young cluster it would also merge the initial ranges, and new tenants would all start in one group.

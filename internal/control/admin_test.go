@@ -102,9 +102,16 @@ func TestDeletedTenantIsRestoredOrPurged(t *testing.T) {
 	require.EqualValues(t, 1000, callAdmin[api.Tenant](c, http.StatusOK, http.MethodPost, "/tenants/shop/restore", "").QuotaBytes)
 	require.True(t, c.isGranted(tenant.Token))
 
+	initial := c.gateway.Maps.Get()
+	for index, groupID := range initial.ListIndexGroups() {
+		move := fmt.Sprintf(`{"tenant": "shop", "start": "%da", "end": "%db", "group_id": %d}`, index, index, groupID)
+		c.requireStatus(http.StatusNoContent, http.MethodPost, "/ranges/move", move)
+	}
+	c.waitUntil(func() bool { return len(c.gateway.Maps.Get().Routes) > len(initial.Routes) })
 	c.requireStatus(http.StatusOK, http.MethodDelete, "/tenants/shop", "")
 	c.requireStatus(http.StatusOK, http.MethodPatch, "/settings", `{"tenant_retention": "100ms"}`)
 	c.waitUntil(func() bool { return c.readTenants().FindByID(tenantID) == nil })
+	c.waitUntil(func() bool { return len(c.gateway.Maps.Get().Routes) == len(initial.Routes) })
 	c.requireStatus(http.StatusNotFound, http.MethodPost, "/tenants/shop/restore", "")
 	key := wire.AppendIndexKey(nil, tenantID, []byte("key"))
 	write := &wire.Write{Key: key, RequestId: make([]byte, 16), DeadlineMs: time.Now().Add(testTimeout).UnixMilli()}

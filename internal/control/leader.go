@@ -58,6 +58,7 @@ func (n *controlNode) leadTerm(ctx context.Context, replica *rootReplica, term u
 	l.mover = rangemove.New(rangemove.Options{
 		Store: l, Groups: rangemove.NewRemoteGroups(n.Router), Maps: n.Maps, Logger: n.Logger,
 		ListGroups: func() []uint32 { return n.Maps.Get().ListIndexGroups() },
+		HasTenant:  func(tenantID uint64) bool { return l.GetState().Tenants.FindByID(tenantID) != nil },
 	})
 	var tasks sync.WaitGroup
 	for _, task := range []func(context.Context){l.proposer.run, l.executePlans, l.executeFences, l.enforceQuotas, l.purgeTenants, l.mover.Run} {

@@ -65,7 +65,9 @@ type Options struct {
 	Maps   *clustermap.Holder
 	// ListGroups returns the index groups that may store keys.
 	ListGroups func() []uint32
-	Policy     Policy
+	// HasTenant reports whether a tenant exists and is not purged. Only Run calls it.
+	HasTenant func(tenantID uint64) bool
+	Policy    Policy
 	// Clock times the steps of a move. The default is the system's.
 	Clock  Clock
 	Logger *slog.Logger

@@ -33,6 +33,7 @@ type environment struct {
 	ctx context.Context
 	// afterCall, if set, runs after each call of the Mover has taken effect. Its error replaces the reply.
 	afterCall func(request any) error
+	isPurged  atomic.Bool
 
 	mutex    sync.Mutex
 	revision uint64
@@ -48,7 +49,8 @@ func startEnvironment(t *testing.T) *environment {
 
 func (e *environment) newMover(policy Policy) *Mover {
 	listGroups := func() []uint32 { return []uint32{firstGroup, secondGroup} }
-	return New(Options{Store: e, Groups: e, Maps: e.Maps, ListGroups: listGroups, Policy: policy, Logger: slog.New(slog.DiscardHandler)})
+	hasTenant := func(id uint64) bool { return id == tenantID && !e.isPurged.Load() }
+	return New(Options{Store: e, Groups: e, Maps: e.Maps, ListGroups: listGroups, HasTenant: hasTenant, Policy: policy, Logger: slog.New(slog.DiscardHandler)})
 }
 
 func (e *environment) startMover(t *testing.T, policy Policy) *Mover {
@@ -258,6 +260,27 @@ func TestNewGroupGetsHalfOfOneTenant(t *testing.T) {
 		require.True(t, pace.Sleep(e.ctx, 10*time.Millisecond))
 	}
 	require.Len(t, e.Maps.Get().Routes, 2, "adjacent spans coalesce")
+}
+
+func TestRoutesInsideAPurgedTenantAreMerged(t *testing.T) {
+	e := startEnvironment(t)
+	mover := e.newMover(Policy{})
+	withoutTenants := &wire.Span{Start: keyspan.ForTenant(tenantID + 5).Start}
+	for _, span := range []*wire.Span{{Start: makeKey(1), End: makeKey(2)}, {Start: makeKey(3), End: keyspan.ForTenant(tenantID).End}, withoutTenants} {
+		require.NoError(t, mover.MoveSpan(e.ctx, span, secondGroup))
+	}
+	countRoutesAfterPlanning := func() int {
+		for delay := time.Duration(0); delay == 0; {
+			var err error
+			delay, err = mover.rebalance(e.ctx)
+			require.NoError(t, err)
+		}
+		return len(e.Maps.Get().Routes)
+	}
+	require.Equal(t, 6, countRoutesAfterPlanning())
+	e.isPurged.Store(true)
+	require.Equal(t, 2, countRoutesAfterPlanning())
+	require.Equal(t, withoutTenants.Start, e.Maps.Get().Routes[1].Start)
 }
 
 func TestInvalidMoveIsRefused(t *testing.T) {

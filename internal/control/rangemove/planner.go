@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/control/index"
+	"github.com/corvane/certkv/internal/keyspan"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -78,8 +79,8 @@ func (p Policy) planMoves(groups []groupStats) (plans []plan) {
 
 // rebalance makes one planned move at most, and returns the delay until the next plan.
 func (m *Mover) rebalance(ctx context.Context) (time.Duration, error) {
-	policy := m.options.Policy
-	for _, planned := range policy.planMoves(m.collectStats(ctx)) {
+	policy, groups := m.options.Policy, m.collectStats(ctx)
+	for _, planned := range policy.planMoves(groups) {
 		suggestCtx, cancel := context.WithTimeout(ctx, suggestionTimeout)
 		suggestion, err := m.options.Groups.SuggestSpan(suggestCtx, planned.request)
 		cancel()
@@ -92,7 +93,28 @@ func (m *Mover) rebalance(ctx context.Context) (time.Duration, error) {
 			return 0, m.MoveSpan(ctx, suggestion.Span, planned.targetGroupID)
 		}
 	}
+	if span, groupID := planMerge(m.options.Maps.Get().Routes, groups, m.options.HasTenant); span != nil {
+		return 0, m.MoveSpan(ctx, span, groupID)
+	}
 	return policy.Interval, nil
+}
+
+// planMerge returns a range inside a purged tenant, or nil, and the group of the range before it. Moving it there removes its route.
+func planMerge(routes []*wire.Route, groups []groupStats, hasTenant func(uint64) bool) (*wire.Span, uint32) {
+	hasAnswered := func(route *wire.Route) bool {
+		return slices.ContainsFunc(groups, func(group groupStats) bool { return group.id == route.GroupId })
+	}
+	for position, route := range routes {
+		if len(route.Start) < wire.TenantIDSize { // as in the first route
+			continue
+		}
+		span := keyspan.GetRouteSpan(routes, position)
+		tenantID, _ := wire.SplitIndexKey(route.Start)
+		if !hasTenant(tenantID) && (keyspan.Set{keyspan.ForTenant(tenantID)}).Covers(span) && hasAnswered(route) && hasAnswered(routes[position-1]) {
+			return span, routes[position-1].GroupId
+		}
+	}
+	return nil, 0
 }
 
 // collectStats leaves out the groups that do not answer.
