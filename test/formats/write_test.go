@@ -172,12 +172,17 @@ func writeKeys(t *testing.T, c *cluster, tenant *tenantRecord, round int) {
 	tenant.AbsentKeys = append(tenant.AbsentKeys, expiredKey)
 }
 
-// changeTopology divides the first tenant between both index groups.
+// changeTopology divides the first tenant between three index groups. The last is new, so its tombstones come from a move.
 func changeTopology(t *testing.T, c *cluster) {
 	operator := c.connectAdmin()
 	require.NoError(t, operator.MoveRange(t.Context(), admin.MoveRangeRequest{Tenant: c.Tenants[0].Name, End: "small/", GroupID: 2}))
 	require.NoError(t, operator.MoveRange(t.Context(), admin.MoveRangeRequest{Tenant: c.Tenants[0].Name, Start: "small/", GroupID: 3}))
-	_, err := operator.DoublePlacementGroups(t.Context())
+	added, err := operator.AddIndexGroup(t.Context())
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		return operator.MoveRange(t.Context(), admin.MoveRangeRequest{Tenant: c.Tenants[0].Name, Start: "small/1/", GroupID: added.ID}) == nil
+	}, testTimeout, 100*time.Millisecond)
+	_, err = operator.DoublePlacementGroups(t.Context())
 	require.NoError(t, err)
 	ranges, err := operator.ListRanges(t.Context())
 	require.NoError(t, err)

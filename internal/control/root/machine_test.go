@@ -226,6 +226,18 @@ func TestRepeatedRequestTakesEffectOnce(t *testing.T) {
 	require.Len(t, f.getState().Progress, 4)
 }
 
+// These bytes are part of format version 1, and must never change.
+func TestChangingGroupOfFormatVersion1IsRead(t *testing.T) {
+	f := newFixture(t)
+	record := []byte{0x08, 2, 0x12, 4, 1, 2, 3, 4, 0x1a, 3, 1, 2, 4, 0x20, 2, 0x3a, 3, 1, 2, 3, 0x40, 9, 0x78, 1}
+	require.NoError(t, f.store.DB.Set([]byte{3, 0, 0, 0, 0, 0, 0, 0, 2}, record, pebble.NoSync))
+	require.NoError(t, f.machine.Restore(f.store))
+	require.EqualExportedValues(t, &wire.Group{
+		Id: 2, ReplicaIds: []uint64{1, 2, 3, 4}, Voters: []uint64{1, 2, 4}, Phase: wire.GroupPhase_GROUP_PHASE_CHANGING,
+		StableVoters: []uint64{1, 2, 3}, TenantVersion: 9, ModifiedEpoch: 1,
+	}, f.getState().Map.Groups[2])
+}
+
 func TestNewerFormatIsRefused(t *testing.T) {
 	f := newFixture(t)
 	header, err := (&Header{FormatVersion: formatVersion + 1}).MarshalVT()
