@@ -142,7 +142,7 @@ Puts ran on a slow disk, at 8 to 55 a second, which exaggerates every cost that 
 The longer slack is a real gain, and the first series was wrong to dismiss the monitor thread: it polls while a thread waits for the disk, and is 4 to 6% of a put at 100 puts/s. But the same thread frees a processor
 that is blocked in an fsync, and the slack also delays the pacing of commits, so small requests would pay for it. That cost was reasoned, not measured.
 
-Not built, with their bounds from the profile: fetching a body before its HTTP handler starts (about 6% of a 64 KiB miss, but admission, the memory budget and conditional requests would all need a second path),
+Not built then, with their bounds from the profile: fetching a body before its HTTP handler starts ([built later](uncached-gets.md); about 6% of a 64 KiB miss, but admission, the memory budget and conditional requests would all need a second path),
 and `mmap` in place of `pread` (about 2%, and a disk error would become a signal).
 
 ### Against the peers
