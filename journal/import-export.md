@@ -116,3 +116,43 @@ That is 1.2 to 1.5 times curl, against 1.53 on the quiet VM, with the same code.
 every role; the slowest takes 1 ms. The profile is flat: no function of decoding or formatting has more than 1.1% of the samples. No collection runs, and `GOGC=400`
 gained nothing. Nothing was changed. A separate client executable would lower the floor, and was not built.
 [json-strings.md](json-strings.md) has the attempts at the import of `\u` escapes.
+
+## The start of a command
+
+The earlier profile was flat because the cost is page faults: `--version` has 1,370 and takes 13.2 ms, and an empty Go program has 330 and takes 2.7.
+In a profile of `list`, package initialization has 28% of the samples. Medians of 100 runs of `list` in random order on 8 shared cores; quartiles are about 1.3 ms to either side.
+
+| change | ms, without and with it | verdict |
+|---|---|---|
+| Compile three regular expressions on first use | 19.1, 18.3 | Kept. |
+| No collection below 64 MiB | 18.6, 18.5 | Kept. With 8 cores the heap stays below 4 MiB, hence the earlier "no collection runs". With 32, `gctrace` shows one of 2.6 ms. |
+| Build only the commands for keys when one of them runs | 18.5, 17.8 | Kept. |
+| No heap profile samples | 18.5, 18.2 | Within the noise. |
+| Huge pages for the heap, or `MADV_POPULATE_WRITE`, from `main` | 18.5, 19.2 or 18.4 | Lost. |
+| No signal handler; one core | 18.5, 18.9; 19.0 | Lost. |
+
+Alternating on a quiet 32-core VM, `list` went from 1.38, 1.55 and 1.54 times curl to 1.20, 1.23 and 1.26, or from 17.6-19.5 ms to 15.0-16.1.
+The rest is the initialization of the servers' libraries, such as Prometheus (1 ms), which only a separate executable would avoid.
+
+## The unattributed time of `\u` emoji
+
+Timestamps inside the command, and a profile, showed these costs for 600 MB of JSON Lines:
+
+| cause | evidence | change | its gain |
+|---|---|---|---|
+| Each piece was decoded at its offset in the text, so 192 MiB of values touched 600 MB of new huge pages. | Clearing pages had 51% of one profile. System time was 0.2 s, or 1.8 to 3.0 s, probably when the host had to supply the pages. | Decode in batches of 4 MiB, each behind the last result. | System time of 0.14 to 0.19 s in 3 runs of 3 |
+| The second pass searched every line again. | The last put started 32 to 74 ms after the check. | Reuse the checked positions. | 6 to 10 ms on 8 cores, and 1 to 3 on 32 |
+| One goroutine searched for line feeds. | | Search as for quotes, in parallel. | Not timed apart |
+| The window of 256 MiB held 5 records. | The check took as long on 32 cores as on 8. | The check's window is 3 times as large. | The check, from 158 and 187 ms to 119 and 134; 141 to 175 in a third run on a busy host |
+| UTF-8 was checked on the text. | 2% of the profile | Check the value, which is a third as long. | Not timed apart |
+
+Not preparing huge pages saves 5 ms of the start, which is within the noise of an import, and was not kept.
+Alternating on a quiet 32-core VM, the import took 391, 381 and 404 ms before, and 314, 354 and 359 after. The batches slowed a bulk put; see [workers-kv-translation.md](workers-kv-translation.md).
+
+| ms | native | lines | array |
+|---|---|---|---|
+| that VM; its disk probably stalled in the second run | 201, 1083, 224 | 314, 354, 359 | 363, 312, 331 |
+| another VM, whose host was busy in the first two runs | 317, 343, 293 | 1005, 460, 370 | 571, 406, 423 |
+
+The median ratio is 1.45, but the two undisturbed runs with the fastest native import give 1.6, so **the target is not met reliably**. What remains is four passes over a text
+3 times the size of the values (line feeds, quotes, decoding and the checkpoint's checksum), all before the first put. Overlapping or dropping the checksum would save about 6 ms, by estimate.

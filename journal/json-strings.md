@@ -44,7 +44,7 @@ The losing loops were a few lines each, and were not kept as patches.
 ## The cases above 1.5 times
 
 Three cases still missed the target: the first bulk get of cached values with escapes, the import of emoji as `\u` escapes, and `certkv list`
-(see [import-export.md](import-export.md)). **All three remain above it.** Old and new alternated on 6 or 26 cores of a shared VM, so the figures are noisy.
+(see [import-export.md](import-export.md)). **These attempts left all three above it.** Old and new alternated on 6 or 26 cores of a shared VM, so the figures are noisy.
 The designs that lost are in `experiments/json-strings`.
 
 ### First bulk get
@@ -94,3 +94,19 @@ It saves CPU, but **the whole import is not measurably faster** on 26 cores:
 
 So the second search stays. The check, which must end before the first put, takes 133 ms, against 57 ms for ASCII and an allowance of about 180 ms.
 The other 140 ms above native were not attributed; the benchmark's records also have hashes to verify, and the process unmaps 1.1 GiB when it ends.
+[import-export.md](import-export.md) later attributed them, and adopted the change without a second search.
+
+## Escaping while sending
+
+The first bulk get escapes all values and then sends them, so overlapping the two might approach the longer one. A prototype checked UTF-8, escaped each value on its own
+goroutine in pieces of 256 KiB, and sent each piece when it was ready, with chunked encoding. It cached nothing and did no memory accounting, so it bounds the gain.
+Elapsed µs per 4 MiB key on a 32-core VM: the median and range of 6 samples from 3 alternating runs, and the ratio to the native median of the same clusters.
+
+| | 1 escape in 12 | ratio | 1 in 2 | ratio |
+|---|---|---|---|---|
+| escape, then send (kept) | 1317 (1055-1968) | 1.55 | 1852 (1750-2545) | 2.5 |
+| pieces in new memory, which a cache could keep | 1262 (1087-1905) | 1.63 | 2163 (1603-3813) | 2.7 |
+| pieces in pooled buffers | 1282 (919-1701) | 1.58 | 1759 (1188-2446) | 2.0 |
+
+Lost. With 32 values in progress, the cores are probably busy either way. Pooled pieces may help the densest text, but every later get would escape again, where it is now at 1.0.
+A single request was not measured.

@@ -86,3 +86,15 @@ Small puts were not compared again; their ratio rose, but the client's own time 
 
 The hash of 64 MiB takes 155 ms in WebAssembly and 280 ms in JavaScript, on the thread that also runs `fetch`. Added to its 90 ms for gets and 280 ms for puts,
 that gives 2.7 and 4.1 for gets, and 1.6 and 2.0 for puts, which is about what was measured. Only a faster portable hash can lower these. Puts were not measured on the link.
+
+## A second search, and a reference that hashes
+
+The registry still answers 404 for `@awasm/noble`, and the other packages have no new version. Medians of 21 calls for 4 MiB, in MB/s: `blake3-jit` 680, or 450 without WebAssembly;
+`hash-wasm` 520; `@noble/hashes` 360. None is near 1,500, and `blake3-jit` is slow incrementally, so the client is unchanged.
+
+Plain `fetch` verifies nothing, so the benchmark gained a second reference: `fetch` and one call of the fastest package, which is the addon or `blake3-jit`.
+Against it the client's medians for 4 MiB are 1.0 to 1.2; against plain `fetch` they are 1.9 to 2.5 without the addon. docs/cli.md has both.
+
+The benchmark now takes the median of several rounds, where it took one, and ran on another machine. **That, and no change of the client, lowered the gets' 3.0 and 4.2, and raised the puts' 1.0, 1.6 and 2.0 to 1.4, 1.9 and 2.4.**
+Alternating the sides in each round flattered the client, probably because each side collected the garbage of the last. Gets in JavaScript were at 2.2 times `fetch` that way,
+at 2.8 with a collection between rounds, and at 3.0 with each side's rounds in a row (one run each). The benchmark runs them in a row.

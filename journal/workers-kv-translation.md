@@ -106,3 +106,27 @@ It now asks the index group of the earliest expiration for its time, which costs
 `mime/multipart` was assumed to return a bare `io.EOF` only after the final boundary. It also does when the input ends inside a part's headers,
 so a form cut off after its value was stored without its metadata. The gateway now appends a blank line to the input, which turns that case into
 a truncated part, and a test cuts a form at every length.
+
+## A reference that also encodes
+
+A native get returns no JSON, so the benchmark gained a second reference: native gets, then `jsontext.AppendQuote`, for 32 values at once in recycled buffers.
+It does not join the strings, and its encoding runs in the benchmark's process, so only its elapsed time compares.
+[json-strings.md](json-strings.md) has the attempt to escape while sending, which lost.
+
+Median and range of 3 runs of 27e2325, elapsed / CPU. The host was busy: the VM's cores waited 325, 33 and 1 s in runs of 141, 104 and 93 s.
+The gets of a `\u` row repeat those of its plain row, so their difference is the noise.
+
+| content | put | first get | later gets | first get of cached values | that, against gets and encoding |
+|---|---|---|---|---|---|
+| CJK | 1.02 (0.92-1.27) / 1.24 (1.21-1.72) | 1.38 (1.08-1.51) / 1.15 (1.12-2.36) | 0.92 (0.70-1.05) / 1.06 (0.97-1.23) | 1.57 (1.55-2.02) / 3.28 (3.17-3.68) | 0.66 (0.39-0.94) |
+| emoji | 0.79 (0.78-0.84) / 1.10 (0.99-1.25) | 1.17 (1.02-1.20) / 1.16 (1.05-1.99) | 0.68 (0.59-0.74) / 0.91 (0.72-1.12) | 1.59 (1.26-1.97) / 4.03 (2.92-4.40) | 0.84 (0.64-0.99) |
+| 1 in 12 | 0.87 (0.71-0.92) / 1.28 (1.24-1.33) | 1.08 (0.88-1.42) / 1.38 (1.35-1.47) | 0.82 (0.79-0.98) / 0.91 (0.84-1.14) | 2.35 (2.09-2.37) / 4.11 (3.55-4.37) | 0.94 (0.86-1.07) |
+| 1 in 2 | 1.08 (0.97-1.52) / 1.92 (1.63-2.48) | 1.54 (1.23-2.19) / 1.95 (1.63-3.27) | 1.05 (1.03-1.48) / 1.25 (1.11-1.57) | 3.07 (2.53-3.09) / 7.31 (7.04-8.42) | 0.50 (0.50-0.68) |
+| `\u` CJK | 1.23 (1.18-1.23) / 1.51 (1.35-1.53) | 1.25 (1.05-1.49) / 1.21 (1.17-1.22) | 0.82 (0.63-0.83) / 0.96 (0.96-1.27) | 1.27 (1.27-1.59) / 3.34 (3.02-3.50) | 0.69 (0.61-0.77) |
+| `\u` emoji | 1.60 (1.57-1.65) / 1.58 (1.56-1.63) | 1.39 (1.05-1.66) / 1.26 (1.25-1.56) | 0.86 (0.83-1.00) / 0.93 (0.91-1.02) | 1.47 (1.33-1.93) / 2.99 (2.74-3.20) | 0.76 (0.66-0.87) |
+
+The first get for 1 in 2 was at 2.19, 1.54 and 1.23, in the order of the host's load; its encoding has not changed.
+
+**A regression:** the put of `\u` emoji rose from 1.4 to 1.6. Part of that is the decoding in batches, which was added for import. Alternating on 8 shared cores,
+a key took 11.7 to 13.7 ms without batches and 13.7 to 14.5 with them (1.16 to 1.40 times native, against 1.38 to 1.45). Why batches cost time here was not found.
+The gateway reuses its heap, so it probably gains nothing from touching less memory; one batch per value for bulk puts is the next thing to try.
