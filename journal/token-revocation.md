@@ -57,6 +57,9 @@ the root side assigned successors to the voters that were cut off, and the succe
 The cost: a group that finishes a change while the root group has no quorum confirms nothing until that returns. If more than half of the groups do so, tenant requests stop after 60 s, and if all do, after 4 s.
 At most 4 groups start a change at a time.
 
+A replica at first reported the configuration that it had processed. One whose state machine stalls behind a backlog of 4 MiB acknowledges a change of voters and still reports the earlier ones,
+as a test in `consensus` shows. With a partition, it could have completed a majority that confirms an older directory; that part was reasoned, not reproduced. A replica now counts only while its log holds no later configuration.
+
 ## Declaring voters lost
 
 `declare-lost` must work without a quorum, so one control node judged its token. On a minority side, a revoked token could declare the majority lost and split the cluster.
@@ -70,8 +73,6 @@ No rule about tokens can prevent that: the minority's state is the same whether 
 
 ## Limits
 
-- A replica reports the configuration that it has applied. One whose disk stalls between storing and applying a change of voters still counts for the earlier ones. Together with
-  a partition that cuts off the rest of such a majority and a gateway with the earlier map, that could confirm an older directory. This was reasoned, not reproduced.
 - A request that was admitted before the 5 s had passed runs to its end.
 - `TestRevocationReachesGatewayWithMinority` fails on the earlier code.
 

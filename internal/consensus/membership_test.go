@@ -1,6 +1,7 @@
 package consensus_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -54,6 +55,35 @@ func TestConvergedVotersSurvivePowerLossWithoutOutgoingVoters(t *testing.T) {
 		c.start(nodeID)
 	}
 	c.requireConvergence(testGroup, 1, 2, 4)
+}
+
+func TestVoterWithStalledApplyReportsAPendingChange(t *testing.T) {
+	t.Parallel()
+	c, simulator := newSimulatedCluster(t, 3, nil)
+	c.requireConvergence(testGroup, 1, 2, 3)
+	leader := c.waitForLeader(testGroup)
+	stalled := c.listOthers(leader)[0]
+	delay := 20 * time.Second
+	simulator.TaskDelay = func(nodeID uint32, name string) time.Duration {
+		if nodeID == stalled && name == "apply" {
+			return delay
+		}
+		return 0
+	}
+	c.entryBytes = 200_000 // A backlog of over 4 MiB keeps later entries from being processed.
+	c.commit(testGroup, 30)
+	require.False(t, c.getReplica(stalled).Status().HasPendingChange)
+
+	c.start(4)
+	nodeIDs := slices.Sorted(slices.Values([]uint32{leader, stalled, 4}))
+	c.convergeVoters(makeVoters(nodeIDs...))
+	status := c.getReplica(stalled).Status()
+	require.Equal(t, makeVoters(1, 2, 3), status.Membership.Voters)
+	require.True(t, status.HasPendingChange)
+
+	delay = 0
+	c.requireConvergence(testGroup, nodeIDs...)
+	require.False(t, c.getReplica(stalled).Status().HasPendingChange)
 }
 
 func TestLearnerIsPromotedOnlyAfterItHasCaughtUp(t *testing.T) {

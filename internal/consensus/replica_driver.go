@@ -104,7 +104,7 @@ func (r *Replica) processChanges() {
 	hasNewRole := status.LeaderNode != previous.LeaderNode || status.IsCaughtUp != previous.IsCaughtUp ||
 		status.IsRemoved != previous.IsRemoved || status.Membership.Index != previous.Membership.Index
 	hasChanged := hasNewRole || status.Term != previous.Term || status.IsServingLeader != previous.IsServingLeader
-	if hasChanged || status.AppliedIndex != previous.AppliedIndex {
+	if hasChanged || status.AppliedIndex != previous.AppliedIndex || status.HasPendingChange != previous.HasPendingChange {
 		r.status.Store(new(status))
 	}
 	if hasNewRole {

@@ -91,6 +91,9 @@ type Status struct {
 	IsRemoved    bool
 	AppliedIndex uint64
 	Membership   Membership // the newest committed configuration that the replica has processed
+	// HasPendingChange reports that the log may hold a later configuration, which the group can
+	// commit with this replica's acknowledgement.
+	HasPendingChange bool
 }
 
 // PeerProgress is the leader's view of one member of its group: ReplicaID, MatchIndex and IsResponsive.

@@ -67,7 +67,7 @@ func (n *controlNode) listConfirmedGroups() (groups []*wire.GroupVoters) {
 	}
 	for _, groupID := range n.Maps.Get().ListIndexGroups() {
 		if replica := n.host.Replica(groupID); replica != nil {
-			if status := replica.Status(); status.IsCaughtUp && len(status.Membership.Outgoing) == 0 {
+			if status := replica.Status(); status.IsCaughtUp && !status.HasPendingChange && len(status.Membership.Outgoing) == 0 {
 				groups = append(groups, &wire.GroupVoters{GroupId: groupID, Voters: status.Membership.Voters})
 			}
 		}

@@ -60,6 +60,8 @@ type Node struct {
 	emittedIndex         uint64 // the last entry handed to Output.Apply, or covered by a snapshot
 	applied              Position
 	membership           Membership // as of emittedIndex
+	// storedChangeIndex is at least the index of the last configuration change in the log.
+	storedChangeIndex uint64
 
 	rejoin      rejoinState
 	responder   pollResponder
@@ -95,6 +97,7 @@ func NewNode(config Config, recovered Recovered) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start replica_id=%#x: %w", config.ID, err)
 	}
+	n.recordStoredChanges(n.log.Entries)
 	n.reads.nonce = config.Random.Uint64()
 	n.beginRejoin()
 	n.advance()
@@ -106,6 +109,7 @@ func (n *Node) Status() Status {
 	return Status{
 		Term: n.getTerm(), LeaderNode: GetReplicaNodeID(n.leader), IsCaughtUp: n.rejoin.isCaughtUp && !n.isStopped,
 		IsServingLeader: n.isServingLeader(), IsRemoved: n.isRemoved(), AppliedIndex: n.applied.Index, Membership: n.membership,
+		HasPendingChange: n.storedChangeIndex > n.emittedIndex,
 	}
 }
 

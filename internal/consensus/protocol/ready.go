@@ -88,6 +88,7 @@ func (n *Node) startWrite(m *pb.Message) {
 	if !n.log.Append(write.Entries) {
 		panic(fmt.Sprintf("append at index=%d does not connect to the log (%v, %v]", write.Entries[0].GetIndex(), n.log.Base, n.log.Last()))
 	}
+	n.recordStoredChanges(write.Entries)
 	for _, entry := range write.Entries {
 		n.bytesSinceCompaction += getEntrySize(entry)
 	}
@@ -104,6 +105,16 @@ func (n *Node) startWrite(m *pb.Message) {
 	}
 	for _, response := range m.GetResponses() {
 		n.sendWhenDurable(Envelope{To: response.GetTo(), Raft: response})
+	}
+}
+
+// recordStoredChanges follows an append of entries, which may have truncated the log.
+func (n *Node) recordStoredChanges(entries []*pb.Entry) {
+	n.storedChangeIndex = min(n.storedChangeIndex, n.log.Last().Index)
+	for _, entry := range entries {
+		if entry.GetType() != pb.EntryNormal {
+			n.storedChangeIndex = entry.GetIndex()
+		}
 	}
 }
 

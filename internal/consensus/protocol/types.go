@@ -67,13 +67,14 @@ type Output interface {
 
 // Status is the externally visible state of a Node. Package consensus documents the fields.
 type Status struct {
-	Term            uint64
-	LeaderNode      uint32
-	IsCaughtUp      bool
-	IsServingLeader bool
-	IsRemoved       bool
-	AppliedIndex    uint64
-	Membership      Membership
+	Term             uint64
+	LeaderNode       uint32
+	IsCaughtUp       bool
+	IsServingLeader  bool
+	IsRemoved        bool
+	AppliedIndex     uint64
+	Membership       Membership
+	HasPendingChange bool
 }
 
 // PeerProgress is the leader's view of one member of its group, itself included.
