@@ -42,6 +42,17 @@ The 1 KiB runs read 400,000 keys through a cache of 80 MiB. All their heads were
 
 ## Result
 
+`scripts/measure/compare-peers.sh`, row `uniform-1k`: 5.2 million keys in a new cluster for each run, 25 s of warm-up and 5 s measured, on a quiet machine with 8 server cores. No error and no wrong answer.
+
+| three alternating rounds | operations per CPU-second | operations/s | p99, ms |
+|---|---|---|---|
+| 813d440 | 7,104, 6,908, 6,039 | 48,113, 45,296, 41,059 | 12, 12, 14 |
+| 27e2325 | 11,800, 8,112, 9,316 | 62,677, 45,589, 58,779 | 12, 14, 9 |
+| Garage, 4,000 keys | 4,901, 4,305, 4,049 | 34,864, 30,821, 28,605 | 50, 51, 52 |
+
+The median rose by 35%, to 2.2 times Garage's. The rounds gave 2.4, 1.9 and 2.3, so one missed the target. 27e2325 also has unrelated changes and a new compiler profile.
+The cause of the wide range was not isolated; the range moves described below are a candidate. The cost of ten times the keys, and uniform 4 MiB gets, were not measured again.
+
 The other rows lost nothing. Four alternating rounds of 4 s on a quiet machine with 8 server cores, in operations per CPU-second:
 
 | | 813d440 | 81e1f4d |
