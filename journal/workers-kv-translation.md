@@ -129,4 +129,13 @@ The first get for 1 in 2 was at 2.19, 1.54 and 1.23, in the order of the host's 
 
 **A regression:** the put of `\u` emoji rose from 1.4 to 1.6. Part of that is the decoding in batches, which was added for import. Alternating on 8 shared cores,
 a key took 11.7 to 13.7 ms without batches and 13.7 to 14.5 with them (1.16 to 1.40 times native, against 1.38 to 1.45). Why batches cost time here was not found.
-The gateway reuses its heap, so it probably gains nothing from touching less memory; one batch per value for bulk puts is the next thing to try.
+
+That regression did not reproduce on an idle 32-core machine. Puts alone, alternating, as the ratio of elapsed time to native puts:
+
+| variant | 4 bursts in a row | the gateway's first burst |
+|---|---|---|
+| batches, as committed | 1.44, 1.24, 1.18, 1.18, 1.16, 1.20 | 1.64, 1.74, 2.19, 2.51, 1.87, 1.89 |
+| one batch per value | 1.33, 1.42, 1.41, 1.40, 1.16, 1.26 | 2.03, 1.88, 1.93, 2.40, 1.89, 1.92 |
+| a pooled buffer, then a copy of the exact size (`experiments/json-strings/exact-value-buffer.patch`, against bb2ef10) | 1.12, 1.34, 1.13, 1.20, 1.34 | 1.93, 2.11, 1.76, 2.01, 2.05, 1.86 |
+
+Neither variant was kept. The ratio depends on whether the burst is the first, probably because a new gateway first touches the pages for 384 MiB of requests; the native puts send a third of that.
