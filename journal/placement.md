@@ -55,3 +55,18 @@ one run), the root leader's whole process used 0.30 cores when idle, 0.29 while 
 held few bodies, and 0.38 during a pass over all groups, which took 9.8 s. In a second idle run (0.20
 cores), a quarter went to writing responses and a fifth to building heartbeat orders, probably cache
 misses that the benchmark's warm caches hide. Remembering which nodes have no orders would save that fifth.
+
+## Previous members filled every disk
+
+A soak of 27e2325 ended with all 13 storage nodes full, at live data of half their capacity, and stayed so until nodes were added. No body was lost, but some had one copy for minutes.
+Four outages of several domains within 3 minutes had changed each placement group about 6 times. Every change chose a new node, and no previous member could delete anything before all three members were done.
+Stored bytes rose from 14 to 41 of 43 GB. Full members were then replaced by nearly full nodes, 4,300 times in 30 s, until no member could finish and so no copy could go.
+
+| change | effect |
+|---|---|
+| A repair takes a previous member that is up, if one fits | In the scheduler's test, 8 alternating outages of half the domains without any finished pass leave 7.4 holders per group. Before, each outage added over 2, to 21.6. |
+| While a group has previous members, a full member is not replaced by a node that is over 80% full | As all nodes fill in turn, a group has at most 2 previous members. The first group over that had 6 before. |
+| Once two members are done, only the earliest previous member that is up stays | A full third member no longer holds back the others' space. Those two hold every body in two domains, and the previous member most of a third copy. Not measured by itself. |
+
+Not built: previous members that collect their garbage, or that delete each body which two members hold. Either would free more, but needs orders and reports for nodes that are no members.
+So a group in which two members are full, and every other holder too, still waits for new capacity.

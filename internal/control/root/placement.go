@@ -111,10 +111,31 @@ func (t *transaction) countReport(index int, nodeID uint32, floor uint64) {
 		return
 	}
 	t.editProgress(index).ReconciledFloors[slot] = floor
-	// A member that is not up reports again when it returns, or is replaced.
-	if len(group.PreviousMembers) > 0 && !t.IsDegraded(index) {
-		t.editPlacementGroup(index).PreviousMembers = nil
+	if needed := t.selectNeededPreviousMembers(index); len(needed) < len(group.PreviousMembers) {
+		t.editPlacementGroup(index).PreviousMembers = needed
 	}
+}
+
+// selectNeededPreviousMembers keeps all until members in two domains hold every body, and then one for the third copy.
+// Keeping all until the third member is done could fill the disks that it needs. See journal/placement.md.
+func (t *transaction) selectNeededPreviousMembers(index int) []uint32 {
+	// A member that is not up reports again when it returns, or is replaced.
+	if !t.IsDegraded(index) {
+		return nil
+	}
+	group, doneCount := t.Map.PlacementGroups[index], 0
+	for slot, nodeID := range group.Members {
+		if t.Map.IsUp(nodeID) && t.IsReconciled(index, slot) {
+			doneCount++
+		}
+	}
+	// The earliest is the most complete, because the later ones may have left before they were done.
+	for _, nodeID := range slices.Backward(group.PreviousMembers) {
+		if doneCount >= clustermap.MinDomainCount && t.Map.IsUp(nodeID) {
+			return []uint32{nodeID}
+		}
+	}
+	return group.PreviousMembers
 }
 
 func (t *transaction) markDamaged(prefixes []uint32) {

@@ -28,7 +28,7 @@ func (f *fixture) setNodeState(nodeID uint32, state wire.NodeState) {
 	f.apply(&Command_SetNodeState{&SetNodeState{NodeId: nodeID, Incarnation: 1, State: state}})
 }
 
-func TestPreviousMembersAccumulateUntilEveryMemberReports(t *testing.T) {
+func TestPreviousMembersAccumulateUntilTwoMembersReport(t *testing.T) {
 	f := newFixture(t)
 	prefix := f.getPlacementGroup(0).Prefix
 	f.setMembers(0, 11, 12, 14)
@@ -40,11 +40,27 @@ func TestPreviousMembersAccumulateUntilEveryMemberReports(t *testing.T) {
 	floor := f.fence()
 	f.reportDone(prefix, earlyFloor, 11, 12, 15)
 	f.reportDone(prefix, floor+100, 11, 12, 15)
-	f.reportDone(prefix, floor, 13, 14, 15, 11)
+	f.reportDone(prefix, floor, 13, 14, 15)
 	require.Len(t, f.getPlacementGroup(0).PreviousMembers, 2)
+	f.reportDone(prefix, floor, 11)
+	require.Equal(t, []uint32{13}, f.getPlacementGroup(0).PreviousMembers)
 	f.reportDone(prefix, floor, 12)
 	require.Empty(t, f.getPlacementGroup(0).PreviousMembers)
 	require.False(t, f.getState().IsDegraded(0))
+}
+
+func TestOnlyNodesThatAreUpReplacePreviousMembers(t *testing.T) {
+	for downNodeID, expected := range map[uint32][]uint32{11: {14, 13}, 13: {14}} {
+		f := newFixture(t)
+		prefix := f.getPlacementGroup(0).Prefix
+		f.setMembers(0, 11, 12, 14)
+		f.setMembers(0, 11, 12, 15)
+		floor := f.fence()
+		f.reportDone(prefix, floor, 11)
+		f.setNodeState(downNodeID, wire.NodeState_NODE_STATE_SUSPECT)
+		f.reportDone(prefix, floor, 12)
+		require.Equal(t, expected, f.getPlacementGroup(0).PreviousMembers)
+	}
 }
 
 func TestReportFromBeforeARestartDoesNotCount(t *testing.T) {

@@ -109,19 +109,22 @@ func (a *allocator) rankDomain(domain *domainAllocation) {
 // selectDestination returns the best node to take slot, in a domain that no other member uses, or nil.
 // The slot may be one past the end of members.
 func (a *allocator) selectDestination(members []uint32, slot int) (best *allocation) {
-	var used [clustermap.CopyCount]*domainAllocation
-	for index, nodeID := range members {
-		if index != slot {
-			used[index] = a.nodes[nodeID].domain
-		}
-	}
 	for _, domain := range a.domains {
-		candidate := domain.best
-		if candidate != nil && !slices.Contains(used[:], domain) && !slices.Contains(members, candidate.Id) && candidate.precedes(best) {
+		if candidate := domain.best; candidate != nil && candidate.precedes(best) && a.canTakeSlot(candidate, members, slot) {
 			best = candidate
 		}
 	}
 	return best
+}
+
+// canTakeSlot reports whether node is no member, and in a domain that no other member uses.
+func (a *allocator) canTakeSlot(node *allocation, members []uint32, slot int) bool {
+	for index, nodeID := range members {
+		if nodeID == node.Id || index != slot && a.nodes[nodeID].domain == node.domain {
+			return false
+		}
+	}
+	return true
 }
 
 func (a *allocator) addGroup(destination *allocation) {

@@ -137,13 +137,14 @@ func (p *placementPlan) countWritable(members []uint32) (count int) {
 // repairGroup replaces the members that are lost or cannot complete their copy. It then replaces as few
 // of the other unavailable members as puts need, those in maintenance last: they may all return soon.
 func (p *placementPlan) repairGroup(index int) []uint32 {
-	members := p.state.Map.PlacementGroups[index].Members
+	group := p.state.Map.PlacementGroups[index]
+	members := group.Members
 	replaceWhere := func(mustLeave func(member *allocation, slot int) bool) {
 		for slot := range members {
 			if !mustLeave(p.nodes[members[slot]], slot) {
 				continue
 			}
-			if destination := p.selectDestination(members, slot); destination != nil {
+			if destination := p.selectRepairDestination(members, slot, group.PreviousMembers); destination != nil {
 				members = p.replaceMember(members, slot, destination)
 			}
 		}
@@ -157,6 +158,21 @@ func (p *placementPlan) repairGroup(index int) []uint32 {
 	replaceWhere(func(member *allocation, _ int) bool { return !member.IsInMaintenance && blocksPuts(member) })
 	replaceWhere(func(member *allocation, _ int) bool { return blocksPuts(member) })
 	return members
+}
+
+// selectRepairDestination avoids further copies of a group whose previous members still hold theirs, because those can fill every disk.
+func (p *placementPlan) selectRepairDestination(members []uint32, slot int, previousMembers []uint32) *allocation {
+	for _, nodeID := range slices.Backward(previousMembers) {
+		if node := p.nodes[nodeID]; node.target > 0 && node.isUp() && node.wasHeard && !node.IsInMaintenance && p.canTakeSlot(node, members, slot) {
+			return node
+		}
+	}
+	destination := p.selectDestination(members, slot)
+	// A member that is up leaves because it is full, which its successor would soon be too.
+	if destination != nil && destination.isFilling() && p.nodes[members[slot]].isUp() && len(previousMembers) > 0 {
+		return nil
+	}
+	return destination
 }
 
 func canMove(moveCount int, groupCount float64) bool {

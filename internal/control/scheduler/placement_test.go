@@ -204,6 +204,45 @@ func TestFullDiskIsRelievedAndNotFilledAgain(t *testing.T) {
 	require.Len(t, s.listGroups(full), relievedCount)
 }
 
+func (s *simulation) countHolders() (count int) {
+	for _, group := range s.state.Map.PlacementGroups {
+		count += len(group.Members) + len(group.PreviousMembers)
+	}
+	return count
+}
+
+func TestRepeatedOutagesDuringARepairAddNoFurtherHolders(t *testing.T) {
+	s := newSimulation(t, defaultShape)
+	var holderCounts []int
+	for outage := range 8 {
+		for _, node := range s.listStorage() {
+			isInFirstHalf := node.record.Domain < getDomainName(3)
+			node.isStalled, node.isSilent = true, isInFirstHalf == (outage%2 == 0)
+		}
+		s.runFor(5 * testRepairDelay)
+		holderCounts = append(holderCounts, s.countHolders())
+	}
+	require.Equal(t, slices.Repeat(holderCounts[1:2], 7), holderCounts[1:])
+	for _, node := range s.listStorage() {
+		node.isStalled, node.isSilent = false, false
+	}
+	s.settle()
+}
+
+func TestFullMembersDoNotFillEveryOtherNode(t *testing.T) {
+	s := newSimulation(t, defaultShape)
+	for _, node := range s.listStorage() {
+		node.isStalled, node.stats = true, &wire.StorageStats{DiskBytes: testCapacity * 9 / 10, FreeBytes: testCapacity / 10}
+	}
+	for _, node := range s.listStorage() {
+		node.stats = &wire.StorageStats{DiskBytes: testCapacity}
+		s.runFor(2 * time.Second)
+	}
+	for _, group := range s.state.Map.PlacementGroups {
+		require.LessOrEqual(t, len(group.PreviousMembers), 2)
+	}
+}
+
 func TestThreeDomainsKeepADeadMemberUntilAReplacementJoins(t *testing.T) {
 	s := newSimulation(t, clusterShape{3, 3, 3, 256})
 	s.listStorage()[0].isSilent = true
