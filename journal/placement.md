@@ -65,8 +65,12 @@ Stored bytes rose from 14 to 41 of 43 GB. Full members were then replaced by nea
 | change | effect |
 |---|---|
 | A repair takes a previous member that is up, if one fits | In the scheduler's test, 8 alternating outages of half the domains without any finished pass leave 7.4 holders per group. Before, each outage added over 2, to 21.6. |
-| While a group has previous members, a full member is not replaced by a node that is over 80% full | As all nodes fill in turn, a group has at most 2 previous members. The first group over that had 6 before. |
+| A full member is not replaced by a node that is over 80% full, if that is a previous member or the group has two | As all nodes fill in turn, a group has at most 3 previous members. The first group over the limit had 6 before. |
 | Once two members are done, only the earliest previous member that is up stays | A full third member no longer holds back the others' space. Those two hold every body in two domains, and the previous member most of a third copy. Not measured by itself. |
 
+The first version had two faults, found in review. It refused a filling successor as soon as a group had one previous member, so a repair stopped in a cluster that was 81% full.
+And it accepted filling previous members, so two nodes that were full in turn could exchange a group for ever.
+The early release has a price: if one of the two members then finds a copy corrupt and cannot restore it, the other may hold the only one. The old rule had a third member behind it.
+
 Not built: previous members that collect their garbage, or that delete each body which two members hold. Either would free more, but needs orders and reports for nodes that are no members.
-So a group in which two members are full, and every other holder too, still waits for new capacity.
+So a group still waits for new capacity if two of its members are full and no successor qualifies. So do two groups whose full third members are each the previous member of the other.

@@ -12,6 +12,9 @@ import (
 // MaxPlacementGroups bounds the size of the map and of the entry that makes the first placement.
 const MaxPlacementGroups = 1 << 16
 
+// returnedFloor is below every required floor. Unlike 0, it says that the member once held every body.
+const returnedFloor = 1
+
 // hasDistinctDomains reports whether nodeIDs are nodes of role, each in a domain of its own.
 func (t *transaction) hasDistinctDomains(nodeIDs []uint32, role wire.Role) bool {
 	for index, nodeID := range nodeIDs {
@@ -80,12 +83,20 @@ func (t *transaction) setMembers(assignments []*Assignment) {
 
 func (t *transaction) replaceMembers(index int, members []uint32) {
 	group, progress := t.editPlacementGroup(index), t.editProgress(index)
-	floors := make([]uint64, len(members))
+	floors, leavers := make([]uint64, len(members)), t.ListReconciledLeavers(index)
 	for slot, nodeID := range members {
 		if previousSlot := slices.Index(group.Members, nodeID); previousSlot >= 0 {
 			floors[slot] = progress.ReconciledFloors[previousSlot]
+		} else if slices.Contains(leavers, nodeID) {
+			floors[slot] = returnedFloor
 		}
 	}
+	for slot, nodeID := range group.Members {
+		if progress.ReconciledFloors[slot] > 0 && !slices.Contains(members, nodeID) {
+			leavers = append(leavers, nodeID)
+		}
+	}
+	progress.ReconciledLeavers = leavers
 	group.PreviousMembers = slices.DeleteFunc(slices.Concat(group.Members, group.PreviousMembers), func(nodeID uint32) bool {
 		return slices.Contains(members, nodeID) || t.Map.Nodes[nodeID].State == wire.NodeState_NODE_STATE_REMOVED
 	})
@@ -129,8 +140,7 @@ func (t *transaction) selectNeededPreviousMembers(index int) []uint32 {
 			doneCount++
 		}
 	}
-	// The earliest is the most complete, because the later ones may have left before they were done.
-	for _, nodeID := range slices.Backward(group.PreviousMembers) {
+	for _, nodeID := range slices.Backward(slices.Concat(group.PreviousMembers, t.ListReconciledLeavers(index))) {
 		if doneCount >= clustermap.MinDomainCount && t.Map.IsUp(nodeID) {
 			return []uint32{nodeID}
 		}

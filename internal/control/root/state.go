@@ -6,6 +6,8 @@
 package root
 
 import (
+	"slices"
+
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/wire"
@@ -43,6 +45,13 @@ func (s *State) GetLastLossEpoch(index, slot int) uint64 {
 // IsReconciled reports whether a member is known to hold every body of the placement group.
 func (s *State) IsReconciled(index, slot int) bool {
 	return s.Progress[index].ReconciledFloors[slot] >= s.GetRequiredFloor(index, slot)
+}
+
+// ListReconciledLeavers returns the previous members that once held every body of the placement group, the latest last.
+func (s *State) ListReconciledLeavers(index int) []uint32 {
+	return slices.DeleteFunc(slices.Clone(s.Progress[index].ReconciledLeavers), func(nodeID uint32) bool {
+		return !slices.Contains(s.Map.PlacementGroups[index].PreviousMembers, nodeID)
+	})
 }
 
 // IsDegraded reports whether some member of the placement group is not up or not reconciled.

@@ -171,12 +171,14 @@ func (x *Header) GetLastTenantSerial() uint64 {
 // The reconciliation state of a placement group. It is replicated, but is not part of the map.
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// For each member, the floor of its last counted report; 0 if it has none since it became a member.
+	// For each member, the floor of its last counted report; 0 if it has none since it became a member, and 1 for a reconciled leaver that has returned.
 	ReconciledFloors []uint64 `protobuf:"varint,1,rep,packed,name=reconciled_floors,json=reconciledFloors,proto3" json:"reconciled_floors,omitempty"`
 	// The first epoch after the last report of a possibly missing copy.
-	DamagedEpoch  uint64 `protobuf:"varint,2,opt,name=damaged_epoch,json=damagedEpoch,proto3" json:"damaged_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DamagedEpoch uint64 `protobuf:"varint,2,opt,name=damaged_epoch,json=damagedEpoch,proto3" json:"damaged_epoch,omitempty"`
+	// The nodes that had been reconciled when they left. It holds only for those that are still previous members.
+	ReconciledLeavers []uint32 `protobuf:"varint,3,rep,packed,name=reconciled_leavers,json=reconciledLeavers,proto3" json:"reconciled_leavers,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -221,6 +223,13 @@ func (x *Progress) GetDamagedEpoch() uint64 {
 		return x.DamagedEpoch
 	}
 	return 0
+}
+
+func (x *Progress) GetReconciledLeavers() []uint32 {
+	if x != nil {
+		return x.ReconciledLeavers
+	}
+	return nil
 }
 
 // The opaque state of the component that moves ranges.
@@ -1879,10 +1888,11 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\x18first_storage_node_count\x18\v \x01(\rR\x15firstStorageNodeCount\x12\x1f\n" +
 	"\vrequest_ids\x18\f \x03(\x06R\n" +
 	"requestIds\x12,\n" +
-	"\x12last_tenant_serial\x18\r \x01(\x04R\x10lastTenantSerial\"\\\n" +
+	"\x12last_tenant_serial\x18\r \x01(\x04R\x10lastTenantSerial\"\x8b\x01\n" +
 	"\bProgress\x12+\n" +
 	"\x11reconciled_floors\x18\x01 \x03(\x04R\x10reconciledFloors\x12#\n" +
-	"\rdamaged_epoch\x18\x02 \x01(\x04R\fdamagedEpoch\"=\n" +
+	"\rdamaged_epoch\x18\x02 \x01(\x04R\fdamagedEpoch\x12-\n" +
+	"\x12reconciled_leavers\x18\x03 \x03(\rR\x11reconciledLeavers\"=\n" +
 	"\tMoveState\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\"T\n" +

@@ -20,6 +20,8 @@ const (
 	// A node takes part in voluntary moves of at most a quarter of its groups at a time, or minMoveLimit.
 	moveLimitDivisor = 4
 	minMoveLimit     = 8
+	// With this many previous members, a full member is no longer replaced by a node that is filling.
+	maxPreviousCountForRelief = 2
 )
 
 func (s *Scheduler) newAllocator(groupCount int) *allocator {
@@ -152,9 +154,18 @@ func (p *placementPlan) repairGroup(index int) []uint32 {
 	blocksPuts := func(member *allocation) bool {
 		return !member.isWritable() && p.countWritable(members) < clustermap.MinDomainCount
 	}
-	replaceWhere(func(member *allocation, slot int) bool {
-		return member.isLost() || member.isFull() && p.state.Progress[index].ReconciledFloors[slot] == 0
-	})
+	cannotComplete := func(member *allocation, slot int) bool {
+		return member.Id == group.Members[slot] && (member.isLost() || member.isFull() && p.state.Progress[index].ReconciledFloors[slot] == 0)
+	}
+	// A node that once held every body needs little space, so it is taken even if it is full. The group can then settle, which frees the other copies.
+	for slot, nodeID := range members {
+		if cannotComplete(p.nodes[nodeID], slot) {
+			if leaver := p.selectPreviousMember(members, slot, p.state.ListReconciledLeavers(index), func(*allocation) bool { return true }); leaver != nil {
+				members = p.replaceMember(members, slot, leaver)
+			}
+		}
+	}
+	replaceWhere(cannotComplete)
 	replaceWhere(func(member *allocation, _ int) bool { return !member.IsInMaintenance && blocksPuts(member) })
 	replaceWhere(func(member *allocation, _ int) bool { return blocksPuts(member) })
 	return members
@@ -162,17 +173,30 @@ func (p *placementPlan) repairGroup(index int) []uint32 {
 
 // selectRepairDestination avoids further copies of a group whose previous members still hold theirs, because those can fill every disk.
 func (p *placementPlan) selectRepairDestination(members []uint32, slot int, previousMembers []uint32) *allocation {
-	for _, nodeID := range slices.Backward(previousMembers) {
-		if node := p.nodes[nodeID]; node.target > 0 && node.isUp() && node.wasHeard && !node.IsInMaintenance && p.canTakeSlot(node, members, slot) {
+	// A member that is up leaves because it is full. Its successor must not become full too, so it takes few groups at a time.
+	isRelief := p.nodes[members[slot]].isUp()
+	hasSpace := func(node *allocation) bool {
+		acceptsFilling := len(previousMembers) < maxPreviousCountForRelief && !slices.Contains(previousMembers, node.Id)
+		return !node.isFull() && (!isRelief || canMove(node.incoming, node.target) && (acceptsFilling || !node.isFilling()))
+	}
+	if previous := p.selectPreviousMember(members, slot, previousMembers, hasSpace); previous != nil {
+		return previous
+	}
+	if destination := p.selectDestination(members, slot); destination != nil && hasSpace(destination) {
+		return destination
+	}
+	return nil
+}
+
+// selectPreviousMember returns the last of nodeIDs that can return to slot, or nil.
+func (p *placementPlan) selectPreviousMember(members []uint32, slot int, nodeIDs []uint32, hasSpace func(*allocation) bool) *allocation {
+	for _, nodeID := range slices.Backward(nodeIDs) {
+		node := p.nodes[nodeID]
+		if node.isUp() && node.wasHeard && !node.IsDraining && !node.IsInMaintenance && hasSpace(node) && p.canTakeSlot(node, members, slot) {
 			return node
 		}
 	}
-	destination := p.selectDestination(members, slot)
-	// A member that is up leaves because it is full, which its successor would soon be too.
-	if destination != nil && destination.isFilling() && p.nodes[members[slot]].isUp() && len(previousMembers) > 0 {
-		return nil
-	}
-	return destination
+	return nil
 }
 
 func canMove(moveCount int, groupCount float64) bool {

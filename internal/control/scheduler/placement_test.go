@@ -239,8 +239,31 @@ func TestFullMembersDoNotFillEveryOtherNode(t *testing.T) {
 		s.runFor(2 * time.Second)
 	}
 	for _, group := range s.state.Map.PlacementGroups {
-		require.LessOrEqual(t, len(group.PreviousMembers), 2)
+		require.LessOrEqual(t, len(group.PreviousMembers), maxPreviousCountForRelief+1)
 	}
+}
+
+func TestRepairContinuesOnFillingNodesWhenItsDestinationIsFull(t *testing.T) {
+	s := newSimulation(t, defaultShape)
+	for _, node := range s.listStorage() {
+		node.isStalled, node.stats = true, &wire.StorageStats{DiskBytes: testCapacity * 85 / 100, FreeBytes: testCapacity * 15 / 100}
+	}
+	dead := s.listStorage()[0]
+	index := s.listGroups(dead)[0]
+	getMembers := func() []uint32 { return s.state.Map.PlacementGroups[index].Members }
+	slot := slices.Index(getMembers(), dead.record.Id)
+	dead.isSilent = true
+	s.runUntil(time.Hour, func() bool { return getMembers()[slot] != dead.record.Id })
+	first := s.getNode(getMembers()[slot])
+	fillingStats := first.stats
+	first.stats = &wire.StorageStats{DiskBytes: testCapacity}
+	s.runUntil(time.Minute, func() bool { return getMembers()[slot] != first.record.Id })
+
+	// Two nodes that are full in turn must not keep exchanging the group, which would void the other members' reports.
+	second := s.getNode(getMembers()[slot])
+	first.stats, second.stats = fillingStats, first.stats
+	s.runFor(time.Minute)
+	require.Equal(t, second.record.Id, getMembers()[slot])
 }
 
 func TestThreeDomainsKeepADeadMemberUntilAReplacementJoins(t *testing.T) {
