@@ -1,7 +1,8 @@
 # Independent check on separate machines
 
 The checker wrote none of the product, and none of the tests before this check. [fault-testing.md](fault-testing.md) has its review of changed tests.
-The check was repeated [on `b2a5e5d`](#repetition-on-b2a5e5d), [on `9eb4e52`](#repetition-on-9eb4e52) and [on `ae4dfee`](#repetition-on-ae4dfee), with more promises each time.
+The check was repeated [on `b2a5e5d`](#repetition-on-b2a5e5d), [on `9eb4e52`](#repetition-on-9eb4e52), [on `ae4dfee`](#repetition-on-ae4dfee),
+[on `813d440`](#repetition-on-813d440) and [on `27e2325`](#repetition-on-27e2325), with more promises each time.
 
 ## Promises and their checks
 
@@ -291,3 +292,74 @@ Not covered: the same as in the last run. A histogram loses up to its last secon
 `check-bulk.py` only gained content. With its 8 KiB values, `check-shared-fetch.py` still finds the fault: on one machine, with the storage nodes paused for 22 s, it reports 296 violations
 for `9eb4e52`, and for `ae4dfee` no reply after 10 s among 1,120. But it was weaker than with 2 MiB, because only values above 32 KiB wait for bandwidth and memory first.
 It now uses 40 KiB. In the same test that gives 298 violations for `9eb4e52`, and no reply after 10 s for `ae4dfee`. That size has not run on separate machines.
+
+## Repetition on `813d440`
+
+A fifth checker, which wrote none of the product, repeated the soak for 32 minutes. **No data was lost or wrong. But an acknowledged revocation did not hold, and one put took 12.5 s.**
+
+### Further promises
+
+| promise | checked by | the check failed on |
+|---|---|---|
+| The usage is exact, and no put below the quota gets 403, while ranges move | **added** `check-usage.py` | `813d440` on one machine, 631 times in 32 s; so it ran only in the later soaks |
+| A gateway admits the rate limit and no more, 429 has no effect, and other tenants get none | **added** `check-rate-limit.py` | not tried |
+| A deleted tenant's token and keys never return, also under a reused name, and a restored tenant is whole | **added** `check-tenant-deletion.py` | not tried |
+| A drain completes, and a removed node neither rejoins nor serves, also after a pause or a restart from its old disk | **added** `check-node-removal.py`; the histories check the data | not tried |
+| A purge leaves nothing | deleting every tenant after the soak, and reading the status | not tried |
+
+No existing check was loosened. Still not covered under faults: the fair share, `/readyz`, `--shutdown-delay`, removal without a drain, `declare-lost`, and the quota's bound for concurrent puts.
+
+### Method
+
+- 26 machines, with the same cluster settings and load. `certkv bench` got a machine of its own, as did the new checks and the nodes that `check-node-removal.py` adds. Those three joined at minute 6.
+- A scripted opening and 4 random schedules (seeds 12301 to 12304), of the same kinds as before. **Added** partitions of 40 to 45 s, which outlast the delay before voters are replaced.
+  One domain's nodes were not restarted after minute 2. 1,985 ranges of the histories moved.
+- Each client machine exchanged bytes with a plain TCP echo server on each gateway's machine: 800 every 0.2 s on one connection, and 40 KiB every 0.5 s on a new one.
+  Histograms, retransmissions, dropped packets and idle CPU time were sampled every 1 or 2 s.
+
+### Results
+
+| run | seeds | size | result |
+|---|---|--:|---|
+| 32 minutes, native and Workers KV | 12200, 12201 | 842,419 and 801,606 attempts | passed, without a bound on reply time |
+| Eleven short runs | 12210 to 12220 | 429,386 attempts | **`replies-conform` failed** in 12217 for one put; all else held |
+| Revocations | | 1,920 | **25 probes were accepted 5 to 9 s after the acknowledgement** |
+| Shared fetches of 40 KiB | 12234 | 30,604 answered | none after 10 s |
+| Bulk requests, expiry, quotas, persistent connections | 12230 to 12233 | | passed |
+| Rate limits | 12235 | 48,220 refusals | passed |
+| Tenant deletion | 12236 | 6,451 deletions, 1,013 restorations | passed |
+| Node removal | 12238 | 12 storage nodes, 18 control nodes, 18 gateways | passed |
+| `certkv bench` | 12240 | 9.7 million requests | no wrong answer, no timeout and no connection error |
+| Deleting every tenant | | 17,320 MiB on disk | after 72 s no key, no body and 3 MiB; **2,048 routes stayed**, which `fa00c1a` addresses |
+
+**A revocation was acknowledged by a majority that did not exist.** A partition of 40 s cut off 3 of one group's 5 voters, with 3 gateways. Revocations got 504, as they should.
+Then the root group ordered replacements, which that group could not execute. The acknowledgement counted the ordered replicas and the gateways counted those of their old map,
+so the two majorities did not intersect. The earlier soaks' partitions were shorter. `2fc0b91` fixed it; [token-revocation.md](token-revocation.md) has the design.
+
+**The late put was not delayed by the network.** It had 1.7 MB, and went to the only HTTPS gateway of the short runs, just after five control nodes were killed. No echo took over 0.5 s then.
+That gateway's 2 cores had no idle time for 4 s, while the generator replaced its blocked connections with new ones. About 30 small requests in those seconds took 10.0 to 11.4 s,
+although the gateway's histogram gained only 3 samples above 10 s. So most of the excess passed before it read their headers: in the TLS handshake, which the promise excludes,
+or unread in the socket, which it does not. The history could not tell which. It now records when each attempt connected and finished sending; the limit and its starting point are unchanged.
+
+Two observations of the earlier runs did not recur. With values of 40 KiB, no echo took over 1.9 s after a storage outage, which supports congestion as the cause of the 17 late replies.
+The generator had no timeout and no reset, although its machine still dropped 27,000 packets. The 56 resets remain unexplained.
+
+### The memory of a control node
+
+The heap profile of the control node that was not restarted, in MiB:
+
+| minute | 3 | 6 | 9 | 12 | 15 | 18 | 21 | 24 | 27 | 30 | 33 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| live heap | 110 | 149 | 211 | 285 | 399 | 361 | 64 | 89 | 237 | 257 | 315 |
+| Pebble's memtables | 50 | 78 | 115 | 157 | 254 | 239 | 31 | 33 | 141 | 152 | 181 |
+| Pebble's block cache | 9 | 11 | 19 | 27 | 27 | 19 | 8 | 10 | 21 | 32 | 40 |
+| log entries kept for followers | 26 | 36 | 42 | 36 | 46 | 51 | 7 | 8 | 18 | 22 | 36 |
+
+**It is bounded.** Memtables double until they reach 32 MiB, and a replica usually has two, which takes about 15 minutes at this load. The fall at minute 21 followed the partition, in which the node's replicas were replaced.
+Its largest resident size was 1,027 MiB, 2.6 times the largest live heap. The profiles of the node that reached 955 MiB on `ae4dfee` agree: Pebble had 248, 268 and 280 MiB at minutes 16, 20 and 24, of 335, 375 and 386.
+
+### A short run on `81e1f4d`
+
+12 minutes with scripted faults (seeds 12500 to 12540, 733,717 attempts) passed every check. It added `check-usage.py` with 672 moves, the replacement of the certificate authority, and the removal of two original nodes.
+Five outages of the control nodes shortly after a restart of the HTTPS gateway did not reproduce the late put: the slowest attempt took 9.93 s.
+One write in a histogram was above 10 s, and the client had sent it for 1.16 s and then waited 9.42 s.
