@@ -67,6 +67,8 @@ def check_token(subject):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("duration_seconds", type=int)
+    # After a long outage, thousands of threads wait for the interpreter lock. At the default 5 ms, their wakeups starve the probes.
+    sys.setswitchinterval(0.25)
     checks = []
     with concurrent.futures.ThreadPoolExecutor(256) as check_pool:
         for index in range(parser.parse_args().duration_seconds):
