@@ -2,7 +2,7 @@
 
 The checker wrote none of the product, and none of the tests before this check. [fault-testing.md](fault-testing.md) has its review of changed tests.
 The check was repeated [on `b2a5e5d`](#repetition-on-b2a5e5d), [on `9eb4e52`](#repetition-on-9eb4e52), [on `ae4dfee`](#repetition-on-ae4dfee),
-[on `813d440`](#repetition-on-813d440) and [on `27e2325`](#repetition-on-27e2325), with more promises each time.
+[on `813d440`](#repetition-on-813d440), [on `27e2325`](#repetition-on-27e2325) and [on `ba1d302`](#repetition-on-ba1d302), with more promises each time.
 
 ## Promises and their checks
 
@@ -363,3 +363,24 @@ Its largest resident size was 1,027 MiB, 2.6 times the largest live heap. The pr
 12 minutes with scripted faults (seeds 12500 to 12540, 733,717 attempts) passed every check. It added `check-usage.py` with 672 moves, the replacement of the certificate authority, and the removal of two original nodes.
 Five outages of the control nodes shortly after a restart of the HTTPS gateway did not reproduce the late put: the slowest attempt took 9.93 s.
 One write in a histogram was above 10 s, and the client had sent it for 1.16 s and then waited 9.42 s.
+
+## Repetition on `27e2325`
+
+38.5 minutes, with the same method (fault seeds 13301 to 13304, other seeds 13200 to 13240), the replacement of the authority, and the removal of two original nodes. It followed an unfinished run of 5 minutes, which had printed no violation.
+**No data was lost or wrong, but the cluster deadlocked with full disks and refused all puts.**
+
+In minutes 31 to 34, two partitions of 35 s and two power losses of the storage machines changed each placement group's members about six times. A previous member kept its copy until all three current members were done,
+so the stored bytes grew from 14 to 41 GiB, of 43. Members that were now full were replaced by others that were nearly full, 4,300 times in 30 s, until nearly every node held part of every group.
+No member could finish, so no previous member was released. That lasted from the last fault until 3 storage nodes were added, over 5 minutes later; most groups then settled within 40 s.
+The soak's repair delay of 5 s makes such changes more frequent than the default does. [placement.md](placement.md) has the fix.
+
+| check | result |
+|---|---|
+| Long runs, 895,500 and 865,156 attempts | **`copies-in-two-domains` failed**: bodies stayed in 2 domains, or in 1 after a rollback. The final reads stopped there. The other 11 promises held. |
+| Node removal | **One drain took over 600 s.** The script then killed its two storage nodes, in two domains, and 100 bodies were missing until they were restarted. A reconciliation then found none missing. |
+| 13 short runs, 507,518 attempts | passed, one of them only after the nodes were added. 30 attempts took over 10 s, 7 of them from the end of the request, and those at most 10.29 s. |
+| Revocations | No violation was printed, but **the check did not finish**. From minute 29 its 2,048 threads starved each other for the interpreter lock, so its probes were late. It now sets a longer switch interval. |
+| The other scripts, and `certkv bench` | passed; no wrong answer. 23 of 31,174 shared fetches took 10 to 12 s at that overloaded client, and none over 10 s in a histogram. |
+
+`TestSurplusCopiesAreFreedOnFullDisks` reproduces the deadlock on one machine. It also failed on the first fix, `131decb`, which exchanged full members 150 to 200 times per second without end,
+and on two attempts of the checker: never exchanging a full member for a full one, and doing so only after an incomplete pass. A soak of `131decb` (seeds 14200 to 14302) was stopped after 13 minutes without a violation, long before its disks could fill.
