@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"io"
@@ -64,6 +65,27 @@ func quoteBody(received *http.Response) error {
 		_, err = jsontext.AppendQuote(quoted[:0], value)
 	}
 	return err
+}
+
+// unquotingBody decodes a JSON string when its request is sent, as a bulk put does. It recycles its buffer.
+type unquotingBody struct {
+	quoted, value []byte
+	reader        bytes.Reader
+}
+
+func (u *unquotingBody) Read(destination []byte) (count int, err error) {
+	if u.value == nil {
+		if u.value, err = jsontext.AppendUnquote(buffer.Get(len(u.quoted))[:0], u.quoted); err != nil {
+			return 0, err
+		}
+		u.reader.Reset(u.value)
+	}
+	return u.reader.Read(destination)
+}
+
+func (u *unquotingBody) Close() error {
+	buffer.Put(u.value)
+	return nil
 }
 
 // largeValuesInFlight is the number of values in 8 concurrent bulk requests.
@@ -159,11 +181,21 @@ func (r routeComparison) compareRoutes(b *testing.B) {
 	r.measure(b, "put/native", nativePut)
 	measureGets("native", nativeGet)
 	if r.alphabet != nil {
-		// This reference also produces the JSON strings, for as many large values at once as the bulk gets do. Its CPU time
-		// excludes the encoding, which runs in this process.
+		// These references also convert the JSON strings, for as many large values at once as the bulk requests do. Their CPU time
+		// excludes the conversion, which runs in this process.
 		quoting := r
 		quoting.concurrency, quoting.consume = max(r.concurrency, largeValuesInFlight), quoteBody
 		quoting.measure(b, "get/native-quoted", nativeGet, nativeGet, nativeGet)
+		unquoting := quoting
+		unquoting.consume = discardBody
+		unquotedPut := route{1, func(index int) *http.Request {
+			request := newRequest(b, n.Token, "PUT", "/v1/keys/"+formatKey(index), "")
+			_, quoted, _ := bytes.Cut(r.encodeRecord("", r.generateValue(r.valueBytes), ""), []byte(`"value":`))
+			request.Body, request.GetBody, request.ContentLength = &unquotingBody{quoted: quoted[:len(quoted)-1]}, nil, int64(r.valueBytes)
+			return request
+		}}
+		unquoting.measure(b, "put/native-unquoted", unquotedPut, unquotedPut)
+		quoting.measure(b, "get/native-quoted-first", nativeGet)
 	}
 	r.measure(b, "put/single", route{1, func(index int) *http.Request { return n.newRequest(b, "PUT", "/values/"+formatKey(index), newValue()) }})
 	measureGets("single", route{1, func(index int) *http.Request { return n.newRequest(b, "GET", "/values/"+formatKey(index), "") }})
