@@ -494,3 +494,39 @@ These were added to find the stalls of series 12, with a process on three cores 
 The stall beside 1 KiB puts did not recur, so its cause stays unknown. In the first run the probe saw 17 pauses of 21 to 55 ms, on idle cores too, so the host can cause one of that size.
 The flood of 1 KiB gets met the target in the one quiet run, and missed it in 6 of the other 7. It is the flood with the highest rate, and the delay [comes long before saturation](tenant-isolation.md#choosing-the-share).
 A smaller share would protect them better, and cap every busy tenant lower.
+
+## Series 14: peers and `e017f0f`, against `bb2ef10`
+
+Three alternating rounds. The vCPUs waited for the host 19, 24 and 3 s in the peers' runs. In certkv's they waited 67 s (with `mixed`), 538 s (with `small`) and 4 s. No errors and no wrong answers.
+
+| row | certkv | peer |
+|---|---|---|
+| mix | 12920, 12791, 15013 | etcd 2105, 3929, 4857 |
+| get-1k | 31473, 29562, 28572 | Garage 4231, 4063, 4354 |
+| put-1k | 9816, 9620, 9669 | etcd 5048, 3815, 4066 |
+| get-64k | 15624, 12957, 14413 | etcd 4645, 4852, 4569 |
+| put-64k | 1648, 1359, 1434 | SeaweedFS 489, 431, 473 |
+| get-4m | 483, 499, 492 | SeaweedFS 126, 106, 125 |
+| put-4m | 27.6, 29.4, 30.7 | SeaweedFS 17.9, 20.3, 19.1 |
+
+Cells are as in series 10.
+
+| | offered | round 1 | round 2 | round 3 |
+|---|--:|---|---|---|
+| baseline `mixed` | 10,000 | F 1628, 15.5 | 1739, 9.0 | F 1665, 33.8 |
+| | 20,000 | F 3207, 26.1 | F 3196, 30.0 | F 3136, 35.3 |
+| | 60,000 | F 34373/s, 5358 | F 35816/s, 5557 | F 41722/s, 6501 |
+| current `mixed` | 40,000 | 7593, 7.5 | 7704, 5.6 | 7814, 5.2 |
+| | 50,000 | F 7697, 21.1 | F 7581, 19.5 | F 8721, 11.9 |
+| | 60,000 | F 9224, 45.8 | F 9447, 12.3 | F 9393, 14.1 |
+| | 100,000 | F 83162/s, 11526 | F 80015/s, 11025 | F 68788/s, 9353 |
+| baseline `small` | 30,000 | F 4728, 23.8 | F 4848, 13.4 | F 4725, 14.1 |
+| | 45,000 | F 7044, 307 | F 6751, 52.2 | F 6401, 127 |
+| | 100,000 | F 58178/s, 8964 | F 54239/s, 8231 | F 60672/s, 8752 |
+| current `small` | 60,000 | 13780, 5.4 | 14233, 4.6 | 12186, 5.1 |
+| | 75,000 | 15292, 6.3 | 13871, 6.8 | 13725, 6.4 |
+| | 90,000 | 15953, 9.2 | F 14940, 12.4 | 16345, 5.8 |
+| | 200,000 | F 159233/s, 22642 | F 170408/s, 23643 | F 163498/s, 22343 |
+| a tenth of the keys | 60,000 | 13964, 5.3 | 16191, 4.6 | 16482, 4.2 |
+
+`mixed` at 50,000/s passed twice in series 10, and never here. The baseline's p99 was worse here too, so the host is the likely cause, but the two versions were not compared at that rate.

@@ -68,9 +68,21 @@ Stored bytes rose from 14 to 41 of 43 GB. Full members were then replaced by nea
 | A full member is not replaced by a node that is over 80% full, if that is a previous member or the group has two | As all nodes fill in turn, a group has at most 3 previous members. The first group over the limit had 6 before. |
 | Once two members are done, only the earliest previous member that is up stays | A full third member no longer holds back the others' space. Those two hold every body in two domains, and the previous member most of a third copy. Not measured by itself. |
 
-The first version had two faults, found in review. It refused a filling successor as soon as a group had one previous member, so a repair stopped in a cluster that was 81% full.
-And it accepted filling previous members, so two nodes that were full in turn could exchange a group for ever.
-The early release has a price: if one of the two members then finds a copy corrupt and cannot restore it, the other may hold the only one. The old rule had a third member behind it.
+Those three (131decb) were not enough, which only a test on real processes showed: `TestSurplusCopiesAreFreedOnFullDisks` pauses pairs of 6 nodes, 55% full, while no group can settle.
+All disks filled, and the members were then nodes with partial copies, while the complete ones sat among the previous members.
 
-Not built: previous members that collect their garbage, or that delete each body which two members hold. Either would free more, but needs orders and reports for nodes that are no members.
-So a group still waits for new capacity if two of its members are full and no successor qualifies. So do two groups whose full third members are each the previous member of the other.
+| further attempt | result of that test |
+|---|---|
+| Replace a full member only by a node that is not full | 184 of 256 groups stayed degraded |
+| Rotate through the previous members after each incomplete pass | 236 stayed degraded |
+| Record which previous members had been reconciled, and return to them even if they are full | Passed with 3 seeds, in 97 to 130 s. In the slowest, each node that gained space was given all 256 groups at once, and filled again. |
+| **Chosen:** the same, and a node relieves full members of few groups at a time | Passed with 6 seeds, in 83 to 128 s, all at once on one machine. The faults take about 66 s, and the recovery may take 90 s. |
+
+A review also found that 131decb refused a filling successor as soon as a group had one previous member, which stopped repairs in a cluster that was 81% full.
+
+Limits, all reasoned:
+
+- The early release has a price. If one of the two members then finds a copy corrupt and cannot restore it, the other may hold the only one. The previous member that stays may have restarted with an empty disk.
+- A returned member that has no space for the writes that it missed is not replaced. Its group has two complete copies until the node's other groups have moved away.
+- A node whose incoming groups cannot finish relieves no further full members, so their puts can fail although it has space.
+- Previous members do not collect their garbage. That would need orders and reports for nodes that are no members. If the complete holders have no space for the missed writes, the cluster still needs new capacity.

@@ -227,6 +227,13 @@ func TestRepeatedRequestTakesEffectOnce(t *testing.T) {
 }
 
 // These bytes are part of format version 1, and must never change.
+func TestProgressOfFormatVersion1IsRead(t *testing.T) {
+	progress := &Progress{}
+	require.NoError(t, progress.UnmarshalVT([]byte{0x0a, 3, 7, 1, 0, 0x10, 5, 0x1a, 2, 13, 14}))
+	require.EqualExportedValues(t, &Progress{ReconciledFloors: []uint64{7, returnedFloor, 0}, DamagedEpoch: 5, ReconciledLeavers: []uint32{13, 14}}, progress)
+}
+
+// These bytes are part of format version 1, and must never change.
 func TestChangingGroupOfFormatVersion1IsRead(t *testing.T) {
 	f := newFixture(t)
 	record := []byte{0x08, 2, 0x12, 4, 1, 2, 3, 4, 0x1a, 3, 1, 2, 4, 0x20, 2, 0x3a, 3, 1, 2, 3, 0x40, 9, 0x78, 1}

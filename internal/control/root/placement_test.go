@@ -63,6 +63,25 @@ func TestOnlyNodesThatAreUpReplacePreviousMembers(t *testing.T) {
 	}
 }
 
+func TestOnlyAReconciledLeaverReturnsWithAFloor(t *testing.T) {
+	f := newFixture(t)
+	f.setMembers(0, 11, 12, 14)
+	f.setMembers(0, 11, 12, 15)
+	require.Equal(t, []uint32{13}, f.getState().ListReconciledLeavers(0))
+	f.setMembers(0, 11, 12, 14)
+	require.Zero(t, f.getState().Progress[0].ReconciledFloors[2])
+	f.setMembers(0, 11, 12, 13)
+	require.EqualValues(t, returnedFloor, f.getState().Progress[0].ReconciledFloors[2])
+	require.False(t, f.getState().IsReconciled(0, 2))
+
+	// Once it has been released, it deletes its copies.
+	f.setMembers(0, 11, 12, 14)
+	f.reportDone(f.getPlacementGroup(0).Prefix, f.fence(), 11, 12, 14)
+	f.setMembers(0, 11, 12, 13)
+	require.Zero(t, f.getState().Progress[0].ReconciledFloors[2])
+	require.Equal(t, []uint32{14}, f.getState().ListReconciledLeavers(0))
+}
+
 func TestReportFromBeforeARestartDoesNotCount(t *testing.T) {
 	f := newFixture(t)
 	prefix := f.getPlacementGroup(0).Prefix
