@@ -529,4 +529,22 @@ Cells are as in series 10.
 | | 200,000 | F 159233/s, 22642 | F 170408/s, 23643 | F 163498/s, 22343 |
 | a tenth of the keys | 60,000 | 13964, 5.3 | 16191, 4.6 | 16482, 4.2 |
 
-`mixed` at 50,000/s passed twice in series 10, and never here. The baseline's p99 was worse here too, so the host is the likely cause, but the two versions were not compared at that rate.
+`mixed` at 50,000/s passed twice in series 10, and never here. The baseline's p99 was worse here too, so the host is the likely cause. On a third host, 813d440 and 1b1313c alternated, and both failed every run.
+Their get p99 in ms was 14.7, 12.9, 30.5 and 12.5, 16.6, 12.8 at 40,000/s, and 19.6, 14.1, 19.6 and 16.9, 30.5, 16.0 at 50,000/s.
+
+## Series 15: storage faults and floods, `bb2ef10`
+
+The early fetch changed the hedge and the path of a miss, so these ran again, on a quiet host. No request failed.
+
+| scenario | round 1 | round 2 | round 3 |
+|---|---|---|---|
+| get-1k per CPU-second: 813d440, `bb2ef10` | 29863, 29671 | 34909, 34316 | 32892, 33862 |
+| mix, likewise | 11152, 12503 | 14577, 13949 | 13609, 13854 |
+| 35,000/s, get p99 in ms: no fault, slow node, paused node | 3.8, 4.0, 3.5 | 3.8, 4.0, 3.7 | 3.6, 3.5, 3.5 |
+| no fault, killed storage node | 3.5, 4.0 | 3.8, 4.4 | 3.6, 3.9 |
+| no flood: get and put p99 in ms | 1.6, 20.1 | 1.5, 19.7 | 1.5, 20.1 |
+| small flood: factor for small gets, small puts, large gets and large puts | 1.8, 1.4, 1.7, 1.2 | 2.0, 1.4, 1.6, 1.3 | 2.0, 1.4, 1.7, 1.3 |
+| flood of 25 MiB gets | 2.0, 1.1, 2.2, 1.0 | 1.9, 1.0, 1.8, 1.1 | 1.7, 1.0, 1.8, 1.0 |
+| flood of 25 MiB puts | 1.8, 1.5, 2.4, 1.3 | 1.9, 1.6, 2.3, 1.6 | 2.0, 1.6, 2.3, 1.4 |
+
+The factors for small gets rose partly because the p99 without a flood fell, from 1.7 to 1.5 ms.

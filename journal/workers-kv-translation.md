@@ -139,3 +139,17 @@ That regression did not reproduce on an idle 32-core machine. Puts alone, altern
 | a pooled buffer, then a copy of the exact size (`experiments/json-strings/exact-value-buffer.patch`, against bb2ef10) | 1.12, 1.34, 1.13, 1.20, 1.34 | 1.93, 2.11, 1.76, 2.01, 2.05, 1.86 |
 
 Neither variant was kept. The ratio depends on whether the burst is the first, probably because a new gateway first touches the pages for 384 MiB of requests; the native puts send a third of that.
+
+## References that convert JSON, for puts and first gets
+
+Two more references: `jsontext.AppendUnquote` and then a native put, and an uncached native get and then `AppendQuote`. Three runs of 1b1313c on a quiet VM, as ratios of elapsed time.
+
+| content | put, to plain native | to decoding and native | first get, to plain native | to native and encoding | first get of cached values, to plain native | to native and encoding |
+|---|---|---|---|---|---|---|
+| 1 in 12 | 0.85, 1.04, 0.76 | 0.84, 1.09, 0.94 | 1.32, 1.54, 0.89 | 0.95, 1.18, 0.93 | 1.97, 1.48, 2.03 | 0.83, 0.78, 0.74 |
+| 1 in 2 | 0.94, 1.08, 1.05 | 0.75, 1.10, 1.06 | 1.19, 1.39, 1.41 | 0.71, 0.76, 0.72 | 2.26, 2.68, 2.86 | 0.50, 0.55, 0.62 |
+| `\u` CJK | 1.36, 1.16, 1.08 | 1.47, 1.19, 1.18 | 0.83, 1.23, 1.24 | 1.16, 1.02, 1.18 | 1.22, 1.31, 1.70 | 0.52, 0.62, 0.92 |
+| `\u` emoji | 1.22, 1.60, 1.38 | 1.97, 1.69, 1.53 | 1.06, 1.33, 1.12 | 0.95, 1.14, 0.91 | 1.81, 1.49, 1.48 | 0.70, 0.92, 0.62 |
+
+The guess that the decoding reference would be slower than plain native puts was wrong: it has 32 puts in progress and they have 8. So the put of `\u` emoji misses 1.5 against both.
+Three runs of bb2ef10 on a busy host gave 1.61, 1.75 and 1.54 for that put, and 1.81, 1.31 and 2.02 for the first get after it. Decoding each value while the rest of the request arrives is the next thing to try.
