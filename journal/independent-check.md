@@ -384,3 +384,43 @@ The soak's repair delay of 5 s makes such changes more frequent than the default
 
 `TestSurplusCopiesAreFreedOnFullDisks` reproduces the deadlock on one machine. It also failed on the first fix, `131decb`, which exchanged full members 150 to 200 times per second without end,
 and on two attempts of the checker: never exchanging a full member for a full one, and doing so only after an incomplete pass. A soak of `131decb` (seeds 14200 to 14302) was stopped after 13 minutes without a violation, long before its disks could fill.
+
+## Repetition on `ba1d302`
+
+34 minutes, 31 of them with random faults. **Every check passed, but 9 recorded replies and 2 shared fetches took longer than the promised 10 s, within the checks' 12 s.**
+The method was the same, without the rotation of credentials. Three schedules had new seeds (15301 to 15303), and the last repeated the faults that had deadlocked `27e2325` (13304).
+It began with 11 GiB stored, where that run had 14. The most that was stored at any time was 23 GiB, and the cluster was healthy within 45 s of the last fault.
+
+| run | seeds | size | result |
+|---|---|--:|---|
+| 34 minutes, native and Workers KV | 15200, 15201 | 773,568 and 736,603 attempts | passed; all 90,248 values had copies in 3 domains |
+| Twelve short runs | 15210 to 15221 | 437,389 attempts | passed; 35 attempts took over 10 s, 8 of them from the end of the request, and those at most 11.04 s |
+| Revocations | | 2,040 | none of 75,543 probes from 5 s on was accepted; the last accepted one was sent after 3.5 s |
+| Bulk requests, expiry, quotas, shared fetches | 15230 to 15232, 15234 | | passed; 2 of 41,719 shared fetches took 10 to 12 s |
+| Persistent connections | 15233 | 195,442 replies | none lost; **one get took 11.94 s** |
+| Rate limits | 15235 | 46,583 refusals | passed |
+| Tenant deletion | 15236 | 5,879 deletions, 930 restorations | passed |
+| Usage | 15237 | 1,296 moves, 15,399 readings | passed; 8,163 readings had only one possible value |
+| Node removal | 15238 | 18 storage nodes, 22 control nodes, 22 gateways, and 2 original nodes | passed |
+| `certkv bench` | 15240 | 10.3 million requests | no wrong answer; 2 connection errors, unexplained, and 711,478 requests not sent for lack of a free connection |
+| Deleting every tenant | | 14,043 MiB on disk, 1,003 routes | after about 2 minutes no key, no body, 41 MiB and 4 routes |
+
+**The get of 11.94 s was probably the product's.** All control nodes were paused, its gateway was mostly idle, and no echo was slow. From reading, and not reproduced: after a prefetch has used its 9 s, the handler authenticates again.
+For a token that was revoked meanwhile that waits up to 3 s, while other connections' requests are queued behind it. Retransmission is the other candidate, because the gateway retransmitted 1,044 segments in those seconds.
+
+**`request_seconds` omits the lookup of a prefetched get** (from reading), because it starts with the handler. So the histograms of this and all earlier runs prove less about late reads than is claimed above.
+
+No node crashed, and every logged error was about a full disk. The longest time without service for a tenant was 41 s; partitions lasted up to 45 s.
+`missing` was above 0 in 48 of 788 samples. In 4 of them only 2 domains were not up, and it counted one body.
+
+The largest sample of any process: resident MiB / file descriptors / MiB on disk.
+
+| role | minutes 0 to 12 | 12 to 24 | 24 to the end |
+|---|---|---|---|
+| control | 892 / 149 / 91 | 1,235 / 151 / 125 | 1,964 / 164 / 129 |
+| storage | 454 / 85 / 1,030 | 633 / 92 / 1,264 | 626 / 98 / 2,268 |
+| gateway | 812 / 6,499 / 0 | 778 / 4,138 / 0 | 863 / 6,420 / 0 |
+
+- After a control node's removal, each of the other five held all 4 index replicas. The one that was never restarted had at most 509 MiB of live heap in its profiles, 315 of them memtables, and ended at 697 MiB resident.
+  Its peak of 1,964 MiB lasted about 20 s and was not profiled. Another stayed near 1,600 MiB. The rule in `cli.md` allows 2,180 MiB and more.
+- The gateway that was never restarted stayed at 626 to 698 MiB from minute 6 on, and ended with 53 descriptors. That domain's storage nodes showed no trend.
