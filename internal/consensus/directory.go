@@ -21,7 +21,7 @@ import (
 //	state/<group>-<store>/  one Pebble database per replica, and snapshots in transit
 //	damaged/                the last log, and the last store of each group, that was set aside
 const (
-	formatVersion        = 1
+	formatVersion        = 2
 	markerName           = "consensus.json"
 	lockName             = "consensus.lock"
 	logDirectoryName     = "log"
@@ -86,9 +86,9 @@ func (d *directory) makeDirectory(path string) error {
 	return wal.SyncDirectory(d.fs, parent)
 }
 
-// checkMarker refuses a directory of another version, cluster or node. A missing or corrupt marker
-// is not an error, because the log files carry the same identity.
-func (d *directory) checkMarker() (isIntact bool, err error) {
+// checkMarker refuses a directory of a newer version, or of another cluster or node. A missing or corrupt marker
+// is not an error, because the log files carry the same identity. Unless isCurrent, the caller writes the marker.
+func (d *directory) checkMarker() (isCurrent bool, err error) {
 	file, err := d.fs.Open(d.join(markerName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
@@ -100,24 +100,29 @@ func (d *directory) checkMarker() (isIntact bool, err error) {
 		return false, err
 	}
 	var found marker
-	isIntact = json.Unmarshal(data, &found) == nil && found.Checksum == found.computeChecksum()
+	isIntact := json.Unmarshal(data, &found) == nil && found.Checksum == found.computeChecksum()
 	switch {
 	case !isIntact:
-	case found.FormatVersion != formatVersion:
-		err = fmt.Errorf("directory=%s has format_version=%d, but this program supports %d", d.path, found.FormatVersion, formatVersion)
-	case found != d.identity:
+	case found.FormatVersion > formatVersion:
+		err = fmt.Errorf("directory=%s has format_version=%d, but this program supports up to %d", d.path, found.FormatVersion, formatVersion)
+	case found.ClusterID != d.identity.ClusterID || found.NodeID != d.identity.NodeID:
 		err = fmt.Errorf("directory=%s belongs to cluster_id=%s node_id=%d, expected cluster_id=%s node_id=%d",
 			d.path, found.ClusterID, found.NodeID, d.identity.ClusterID, d.identity.NodeID)
 	}
-	return isIntact, err
+	return isIntact && found == d.identity, err
 }
 
+// writeMarker replaces the marker by a rename, because an older release would accept and overwrite a torn one.
 func (d *directory) writeMarker() error {
-	file, err := d.fs.Create(d.join(markerName), vfs.WriteCategoryUnspecified)
+	temporaryPath := d.join(markerName + ".tmp")
+	file, err := d.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	return errors.Join(json.NewEncoder(file).Encode(d.identity), file.Sync(), file.Close(), wal.SyncDirectory(d.fs, d.path))
+	if err := errors.Join(json.NewEncoder(file).Encode(d.identity), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return errors.Join(d.fs.Rename(temporaryPath, d.join(markerName)), wal.SyncDirectory(d.fs, d.path))
 }
 
 // setAside moves path to the damaged directory for inspection, replacing an earlier entry called name.

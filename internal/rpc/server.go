@@ -69,6 +69,7 @@ func Listen(address string, node *credentials.Node, authorize Authorize, logger 
 		listener: listener, tlsConfig: newTLSConfig(node), authorize: authorize, logger: logger,
 		attachmentMemory: semaphore.NewWeighted(maxAttachmentMemory), connections: map[*serverConnection]struct{}{},
 	}
+	server.tlsConfig.GetConfigForClient = newMismatchLogger(logger)
 	// A refusal during the handshake sends a TLS alert, so the peer can tell it from a network failure.
 	server.tlsConfig.VerifyConnection = func(state tls.ConnectionState) error {
 		peer, err := credentials.ParseIdentity(state.PeerCertificates[0])

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// protocolName is negotiated through ALPN, so another version is refused during the handshake.
-	protocolName     = "certkv/1"
 	handshakeTimeout = 5 * time.Second
 	// Without this limit, retransmission backoff keeps a connection silent long after a partition heals.
 	stallTimeout     = 3 * time.Second
@@ -54,7 +52,7 @@ func (s *secureSocket) authenticate(authorize Authorize) (err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
 	defer cancel()
 	if err := s.HandshakeContext(ctx); err != nil {
-		return err
+		return explainHandshakeError(s.RemoteAddr(), err)
 	}
 	state := s.ConnectionState()
 	if state.NegotiatedProtocol != protocolName {

@@ -17,7 +17,7 @@ import (
 	"github.com/corvane/certkv/internal/credentials"
 )
 
-const newerVersion = 2
+const newerVersion = 3
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -74,7 +74,7 @@ func TestNewerDataDirectoryIsRefusedAndUnchanged(t *testing.T) {
 			defer cancel()
 			err = c.runNode(ctx, test.nodeName)
 			require.ErrorContains(t, err, directory)
-			require.Regexp(t, `format.version( is |=| )2\b`, err.Error())
+			require.Regexp(t, `format.version( is |=| )3\b`, err.Error())
 			require.Equal(t, expectedHashes, hashFiles(t, directory))
 		})
 	}
@@ -89,10 +89,10 @@ func TestNewerCredentialsAreRefused(t *testing.T) {
 		config.Credentials.FormatVersion = newerVersion
 		require.NoError(t, config.Credentials.Save(path))
 		_, err := credentials.LoadNode(path)
-		require.ErrorContains(t, err, path+" has format version 2")
+		require.ErrorContains(t, err, path+" has format version 3")
 	}
 	_, err := credentials.LoadAuthority(c.writeAuthority(t, newerVersion, nil))
-	require.ErrorContains(t, err, "has format version 2")
+	require.ErrorContains(t, err, "has format version 3")
 }
 
 func hashFiles(t *testing.T, directory string) map[string]body.Hash {

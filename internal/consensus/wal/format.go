@@ -16,7 +16,7 @@ import (
 // bytes chosen by a client can pass for a frame.
 const (
 	magic            = "CKVW"
-	formatVersion    = 1
+	formatVersion    = 2
 	fileHeaderBytes  = 56
 	frameHeaderBytes = 16
 	frameAlignment   = 8
@@ -54,8 +54,8 @@ func decodeFileHeader(data []byte) (fileHeader, error) {
 		crc32.Checksum(data[:fileHeaderBytes-4], crcTable) != byteOrder.Uint32(data[fileHeaderBytes-4:]) {
 		return fileHeader{}, fmt.Errorf("invalid file header: %w", ErrDamaged)
 	}
-	if version := byteOrder.Uint32(data[4:]); version != formatVersion {
-		return fileHeader{}, fmt.Errorf("format_version=%d is not supported, expected %d", version, formatVersion)
+	if version := byteOrder.Uint32(data[4:]); version > formatVersion {
+		return fileHeader{}, fmt.Errorf("format_version=%d is not supported, expected at most %d", version, formatVersion)
 	}
 	return fileHeader{
 		owner: [16]byte(data[8:24]), sequence: byteOrder.Uint64(data[24:]),

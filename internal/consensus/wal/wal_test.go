@@ -160,7 +160,7 @@ func TestForeignOrNewerFileIsRefusedAndNotDamaged(t *testing.T) {
 		return data
 	})
 	_, _, err = openLog(options)
-	require.ErrorContains(t, err, "format_version=2")
+	require.ErrorContains(t, err, "format_version=3")
 	require.NotErrorIs(t, err, ErrDamaged)
 }
 

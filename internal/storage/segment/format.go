@@ -17,7 +17,7 @@ import (
 
 // docs/formats.md describes the layouts that this file encodes.
 const (
-	formatVersion = 1
+	formatVersion = 2
 	formatMagic   = "certkvbd"
 
 	identitySize      = 40
@@ -95,8 +95,8 @@ func (i identity) verify(encoded []byte) error {
 		binary.LittleEndian.Uint32(encoded[36:]) != crc32.Checksum(encoded[:36], castagnoli) {
 		return errDamaged
 	}
-	if version := binary.LittleEndian.Uint32(encoded[8:]); version != formatVersion {
-		return fmt.Errorf("%w: format version is %d, this program supports %d", ErrWrongDirectory, version, formatVersion)
+	if version := binary.LittleEndian.Uint32(encoded[8:]); version > formatVersion {
+		return fmt.Errorf("%w: format version is %d, this program supports up to %d", ErrWrongDirectory, version, formatVersion)
 	}
 	actual := identity{[16]byte(encoded[12:28]), binary.LittleEndian.Uint32(encoded[28:]), binary.LittleEndian.Uint32(encoded[32:])}
 	if actual.clusterID != i.clusterID || actual.nodeID != i.nodeID {

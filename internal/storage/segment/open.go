@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -119,7 +120,6 @@ func (s *Store) loadDirectory() error {
 	return nil
 }
 
-// createMarker writes the identity twice, so that one damaged byte does not stop the node.
 func (s *Store) createMarker(names []string) error {
 	for _, name := range names {
 		if strings.HasSuffix(name, segmentSuffix) || strings.HasSuffix(name, largeSuffix) {
@@ -129,8 +129,15 @@ func (s *Store) createMarker(names []string) error {
 	if err := s.syncAncestors(); err != nil {
 		return err
 	}
+	return s.writeMarker()
+}
+
+// encodeMarker returns the identity twice, so that one damaged byte does not stop the node.
+func (s *Store) encodeMarker() []byte { return s.identity.appendTo(s.identity.appendTo(nil)) }
+
+func (s *Store) writeMarker() error {
 	return s.createFileAtomically(markerName, func(file vfs.File) error {
-		_, err := file.WriteAt(s.identity.appendTo(s.identity.appendTo(nil)), 0)
+		_, err := file.WriteAt(s.encodeMarker(), 0)
 		return err
 	})
 }
@@ -154,6 +161,7 @@ func (s *Store) syncAncestors() error {
 	return nil
 }
 
+// verifyMarker also replaces a marker of an older format version, so that older releases refuse the directory.
 func (s *Store) verifyMarker() error {
 	file, err := s.openForRead(markerName, false)
 	if err != nil {
@@ -164,10 +172,13 @@ func (s *Store) verifyMarker() error {
 	if err != nil {
 		return err
 	}
-	if err := s.identity.verify(content); !errors.Is(err, errDamaged) {
+	if errors.Is(s.identity.verify(content), errDamaged) {
+		content = content[identitySize:]
+	}
+	if err := s.identity.verify(content); err != nil || bytes.HasPrefix(s.encodeMarker(), content[:identitySize]) {
 		return err
 	}
-	return s.identity.verify(content[identitySize:])
+	return s.writeMarker()
 }
 
 // probeDirectIO tries a read, because a filesystem may accept O_DIRECT and need a larger alignment.

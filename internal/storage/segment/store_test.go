@@ -64,8 +64,8 @@ func TestOpenRefusesWrongDirectory(t *testing.T) {
 	}{
 		{"expected node 8", func(o *Options) { o.NodeID = 8 }},
 		{"of cluster 09", func(o *Options) { o.ClusterID[0] = 9 }},
-		{"format version is 2", func(o *Options) { overwriteBytes(t, o.FS, testDirectory+"/"+markerName, 0, newerIdentity) }},
-		{"format version is 2", func(o *Options) { overwriteBytes(t, o.FS, segmentPath, 0, newerIdentity) }},
+		{"format version is 3", func(o *Options) { overwriteBytes(t, o.FS, testDirectory+"/"+markerName, 0, newerIdentity) }},
+		{"format version is 3", func(o *Options) { overwriteBytes(t, o.FS, segmentPath, 0, newerIdentity) }},
 		{"written by node 3", func(o *Options) { overwriteBytes(t, o.FS, segmentPath, 0, identity{nodeID: 3}.appendTo(nil)) }},
 		{"without file", func(o *Options) { requireNoError(t, o.FS.Remove(testDirectory+"/"+markerName)) }},
 	} {
