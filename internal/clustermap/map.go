@@ -38,6 +38,7 @@ type Map struct {
 	Routes          []*wire.Route
 	RoutesEpoch     uint64
 	Settings        *wire.Settings
+	History         *wire.History
 }
 
 // Apply returns the map that results from delta, sharing what is unchanged. It returns m if delta is not newer.
@@ -48,10 +49,15 @@ func (m *Map) Apply(delta *wire.MapDelta) (*Map, error) {
 	if delta.BaseEpoch > m.Epoch {
 		return nil, fmt.Errorf("map delta has base_epoch %d, but the map has epoch %d", delta.BaseEpoch, m.Epoch)
 	}
-	next := *m
+	base, err := m.selectBase(delta)
+	if err != nil {
+		return nil, err
+	}
+	next := *base
 	next.Epoch, next.EpochFloor = delta.Epoch, delta.EpochFloor
-	next.Nodes = mergeRecords(m.Nodes, delta.Nodes)
-	next.Groups = mergeRecords(m.Groups, delta.Groups)
+	next.Nodes = mergeRecords(base.Nodes, delta.Nodes)
+	next.Groups = mergeRecords(base.Groups, delta.Groups)
+	next.History = mergeHistory(base.History, delta.History)
 	if len(delta.Routes) > 0 {
 		next.Routes, next.RoutesEpoch = delta.Routes, delta.RoutesEpoch
 	}
@@ -100,9 +106,14 @@ func (m *Map) mergePlacementGroups(delta *wire.MapDelta) error {
 	return nil
 }
 
-// BuildDelta returns the records that changed after baseEpoch, in a deterministic order.
+// BuildDelta returns the records that changed after baseEpoch, in a deterministic order. It returns the whole map if
+// baseEpoch precedes the history, because the receiver's map may then have records that this one never had.
 func (m *Map) BuildDelta(baseEpoch uint64) *wire.MapDelta {
+	if m.PrecedesHistory(baseEpoch) {
+		baseEpoch = 0
+	}
 	delta := &wire.MapDelta{BaseEpoch: baseEpoch, Epoch: m.Epoch, EpochFloor: m.EpochFloor, PrefixLength: uint32(m.PrefixLength), Settings: m.Settings}
+	delta.History = selectHistory(m.History, baseEpoch)
 	delta.Nodes, delta.Groups = selectChanged(m.Nodes, baseEpoch), selectChanged(m.Groups, baseEpoch)
 	for _, group := range m.PlacementGroups {
 		if baseEpoch == 0 || group.ModifiedEpoch > baseEpoch {

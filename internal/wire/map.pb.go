@@ -475,9 +475,11 @@ type Group struct {
 	StableVoters []uint64 `protobuf:"varint,7,rep,packed,name=stable_voters,json=stableVoters,proto3" json:"stable_voters,omitempty"`
 	// The version of the tenant directory when the group was created or last settled.
 	TenantVersion uint64 `protobuf:"varint,8,opt,name=tenant_version,json=tenantVersion,proto3" json:"tenant_version,omitempty"`
-	ModifiedEpoch uint64 `protobuf:"varint,15,opt,name=modified_epoch,json=modifiedEpoch,proto3" json:"modified_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// An index group has committed every published floor from this epoch on. 0 in a map without a history.
+	HistoryStartEpoch uint64 `protobuf:"varint,14,opt,name=history_start_epoch,json=historyStartEpoch,proto3" json:"history_start_epoch,omitempty"`
+	ModifiedEpoch     uint64 `protobuf:"varint,15,opt,name=modified_epoch,json=modifiedEpoch,proto3" json:"modified_epoch,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -562,6 +564,13 @@ func (x *Group) GetStableVoters() []uint64 {
 func (x *Group) GetTenantVersion() uint64 {
 	if x != nil {
 		return x.TenantVersion
+	}
+	return 0
+}
+
+func (x *Group) GetHistoryStartEpoch() uint64 {
+	if x != nil {
+		return x.HistoryStartEpoch
 	}
 	return 0
 }
@@ -703,6 +712,228 @@ func (x *Settings) GetTenantRetentionMs() uint64 {
 	return 0
 }
 
+// The epochs that one term of the root group issued, up to the start of the next branch.
+type Branch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Chosen at random by the leader, so a root group that has gone back in time cannot repeat it.
+	Id            uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	StartEpoch    uint64 `protobuf:"varint,2,opt,name=start_epoch,json=startEpoch,proto3" json:"start_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Branch) Reset() {
+	*x = Branch{}
+	mi := &file_internal_wire_map_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Branch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Branch) ProtoMessage() {}
+
+func (x *Branch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_map_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Branch.ProtoReflect.Descriptor instead.
+func (*Branch) Descriptor() ([]byte, []int) {
+	return file_internal_wire_map_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Branch) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Branch) GetStartEpoch() uint64 {
+	if x != nil {
+		return x.StartEpoch
+	}
+	return 0
+}
+
+type HistoryPoint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BranchId      uint64                 `protobuf:"fixed64,1,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryPoint) Reset() {
+	*x = HistoryPoint{}
+	mi := &file_internal_wire_map_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryPoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryPoint) ProtoMessage() {}
+
+func (x *HistoryPoint) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_map_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryPoint.ProtoReflect.Descriptor instead.
+func (*HistoryPoint) Descriptor() ([]byte, []int) {
+	return file_internal_wire_map_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *HistoryPoint) GetBranchId() uint64 {
+	if x != nil {
+		return x.BranchId
+	}
+	return 0
+}
+
+func (x *HistoryPoint) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+// The highest epoch that a node has reported and the history lacks.
+type HistoryMismatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeName      string                 `protobuf:"bytes,1,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryMismatch) Reset() {
+	*x = HistoryMismatch{}
+	mi := &file_internal_wire_map_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryMismatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryMismatch) ProtoMessage() {}
+
+func (x *HistoryMismatch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_map_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryMismatch.ProtoReflect.Descriptor instead.
+func (*HistoryMismatch) Descriptor() ([]byte, []int) {
+	return file_internal_wire_map_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *HistoryMismatch) GetNodeName() string {
+	if x != nil {
+		return x.NodeName
+	}
+	return ""
+}
+
+func (x *HistoryMismatch) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+type History struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first. A delta omits those that ended before its base_epoch.
+	Branches []*Branch `protobuf:"bytes,1,rep,name=branches,proto3" json:"branches,omitempty"`
+	// Most storage nodes that are up have reported, to the newest branch's leader, a point that the history contains.
+	IsConfirmed bool `protobuf:"varint,2,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	// It stays until an operator starts a new history.
+	Mismatch      *HistoryMismatch `protobuf:"bytes,3,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_internal_wire_map_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_map_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_internal_wire_map_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *History) GetBranches() []*Branch {
+	if x != nil {
+		return x.Branches
+	}
+	return nil
+}
+
+func (x *History) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return false
+}
+
+func (x *History) GetMismatch() *HistoryMismatch {
+	if x != nil {
+		return x.Mismatch
+	}
+	return nil
+}
+
 // The records that changed after base_epoch. With base_epoch 0 it is the whole map.
 type MapDelta struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -718,13 +949,14 @@ type MapDelta struct {
 	Routes        []*Route  `protobuf:"bytes,8,rep,name=routes,proto3" json:"routes,omitempty"`
 	RoutesEpoch   uint64    `protobuf:"varint,9,opt,name=routes_epoch,json=routesEpoch,proto3" json:"routes_epoch,omitempty"`
 	Settings      *Settings `protobuf:"bytes,10,opt,name=settings,proto3" json:"settings,omitempty"`
+	History       *History  `protobuf:"bytes,14,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MapDelta) Reset() {
 	*x = MapDelta{}
-	mi := &file_internal_wire_map_proto_msgTypes[6]
+	mi := &file_internal_wire_map_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +968,7 @@ func (x *MapDelta) String() string {
 func (*MapDelta) ProtoMessage() {}
 
 func (x *MapDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_map_proto_msgTypes[6]
+	mi := &file_internal_wire_map_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +981,7 @@ func (x *MapDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapDelta.ProtoReflect.Descriptor instead.
 func (*MapDelta) Descriptor() ([]byte, []int) {
-	return file_internal_wire_map_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_map_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MapDelta) GetBaseEpoch() uint64 {
@@ -822,6 +1054,13 @@ func (x *MapDelta) GetSettings() *Settings {
 	return nil
 }
 
+func (x *MapDelta) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
 // Any control node answers, as soon as it has a newer map or after wait_ms.
 type WatchMapRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -835,7 +1074,7 @@ type WatchMapRequest struct {
 
 func (x *WatchMapRequest) Reset() {
 	*x = WatchMapRequest{}
-	mi := &file_internal_wire_map_proto_msgTypes[7]
+	mi := &file_internal_wire_map_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +1086,7 @@ func (x *WatchMapRequest) String() string {
 func (*WatchMapRequest) ProtoMessage() {}
 
 func (x *WatchMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_map_proto_msgTypes[7]
+	mi := &file_internal_wire_map_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +1099,7 @@ func (x *WatchMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMapRequest.ProtoReflect.Descriptor instead.
 func (*WatchMapRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_map_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_map_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WatchMapRequest) GetKnownEpoch() uint64 {
@@ -896,7 +1135,7 @@ type WatchMapResponse struct {
 
 func (x *WatchMapResponse) Reset() {
 	*x = WatchMapResponse{}
-	mi := &file_internal_wire_map_proto_msgTypes[8]
+	mi := &file_internal_wire_map_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +1147,7 @@ func (x *WatchMapResponse) String() string {
 func (*WatchMapResponse) ProtoMessage() {}
 
 func (x *WatchMapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_map_proto_msgTypes[8]
+	mi := &file_internal_wire_map_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1160,7 @@ func (x *WatchMapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMapResponse.ProtoReflect.Descriptor instead.
 func (*WatchMapResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_map_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_map_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WatchMapResponse) GetDelta() []byte {
@@ -948,7 +1187,7 @@ type DiagnosticsRequest struct {
 
 func (x *DiagnosticsRequest) Reset() {
 	*x = DiagnosticsRequest{}
-	mi := &file_internal_wire_map_proto_msgTypes[9]
+	mi := &file_internal_wire_map_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1199,7 @@ func (x *DiagnosticsRequest) String() string {
 func (*DiagnosticsRequest) ProtoMessage() {}
 
 func (x *DiagnosticsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_map_proto_msgTypes[9]
+	mi := &file_internal_wire_map_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1212,7 @@ func (x *DiagnosticsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnosticsRequest.ProtoReflect.Descriptor instead.
 func (*DiagnosticsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_map_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_map_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DiagnosticsRequest) GetTarget() string {
@@ -994,7 +1233,7 @@ type DiagnosticsResponse struct {
 
 func (x *DiagnosticsResponse) Reset() {
 	*x = DiagnosticsResponse{}
-	mi := &file_internal_wire_map_proto_msgTypes[10]
+	mi := &file_internal_wire_map_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1245,7 @@ func (x *DiagnosticsResponse) String() string {
 func (*DiagnosticsResponse) ProtoMessage() {}
 
 func (x *DiagnosticsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_map_proto_msgTypes[10]
+	mi := &file_internal_wire_map_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1258,7 @@ func (x *DiagnosticsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnosticsResponse.ProtoReflect.Descriptor instead.
 func (*DiagnosticsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_map_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_map_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DiagnosticsResponse) GetStatus() uint32 {
@@ -1072,7 +1311,7 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"\amembers\x18\x02 \x03(\rR\amembers\x12)\n" +
 	"\x10previous_members\x18\x03 \x03(\rR\x0fpreviousMembers\x12#\n" +
 	"\rchanged_epoch\x18\x04 \x01(\x04R\fchangedEpoch\x12%\n" +
-	"\x0emodified_epoch\x18\x0f \x01(\x04R\rmodifiedEpoch\"\xbd\x02\n" +
+	"\x0emodified_epoch\x18\x0f \x01(\x04R\rmodifiedEpoch\"\xed\x02\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1f\n" +
 	"\vreplica_ids\x18\x02 \x03(\x04R\n" +
@@ -1082,7 +1321,8 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"\rchanged_epoch\x18\x05 \x01(\x04R\fchangedEpoch\x12)\n" +
 	"\x10preferred_leader\x18\x06 \x01(\rR\x0fpreferredLeader\x12#\n" +
 	"\rstable_voters\x18\a \x03(\x04R\fstableVoters\x12%\n" +
-	"\x0etenant_version\x18\b \x01(\x04R\rtenantVersion\x12%\n" +
+	"\x0etenant_version\x18\b \x01(\x04R\rtenantVersion\x12.\n" +
+	"\x13history_start_epoch\x18\x0e \x01(\x04R\x11historyStartEpoch\x12%\n" +
 	"\x0emodified_epoch\x18\x0f \x01(\x04R\rmodifiedEpoch\"8\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x19\n" +
@@ -1092,7 +1332,21 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"\x15reconcile_interval_ms\x18\x02 \x01(\x04R\x13reconcileIntervalMs\x125\n" +
 	"\x17repair_bytes_per_second\x18\x03 \x01(\x04R\x14repairBytesPerSecond\x120\n" +
 	"\x14is_collection_paused\x18\x04 \x01(\bR\x12isCollectionPaused\x12.\n" +
-	"\x13tenant_retention_ms\x18\x05 \x01(\x04R\x11tenantRetentionMs\"\x8b\x03\n" +
+	"\x13tenant_retention_ms\x18\x05 \x01(\x04R\x11tenantRetentionMs\"9\n" +
+	"\x06Branch\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
+	"\vstart_epoch\x18\x02 \x01(\x04R\n" +
+	"startEpoch\"A\n" +
+	"\fHistoryPoint\x12\x1b\n" +
+	"\tbranch_id\x18\x01 \x01(\x06R\bbranchId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"D\n" +
+	"\x0fHistoryMismatch\x12\x1b\n" +
+	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x8d\x01\n" +
+	"\aHistory\x12*\n" +
+	"\bbranches\x18\x01 \x03(\v2\x0e.certkv.BranchR\bbranches\x12!\n" +
+	"\fis_confirmed\x18\x02 \x01(\bR\visConfirmed\x123\n" +
+	"\bmismatch\x18\x03 \x01(\v2\x17.certkv.HistoryMismatchR\bmismatch\"\xb6\x03\n" +
 	"\bMapDelta\x12\x1d\n" +
 	"\n" +
 	"base_epoch\x18\x01 \x01(\x04R\tbaseEpoch\x12\x14\n" +
@@ -1106,7 +1360,8 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"\x06routes\x18\b \x03(\v2\r.certkv.RouteR\x06routes\x12!\n" +
 	"\froutes_epoch\x18\t \x01(\x04R\vroutesEpoch\x12,\n" +
 	"\bsettings\x18\n" +
-	" \x01(\v2\x10.certkv.SettingsR\bsettings\"t\n" +
+	" \x01(\v2\x10.certkv.SettingsR\bsettings\x12)\n" +
+	"\ahistory\x18\x0e \x01(\v2\x0f.certkv.HistoryR\ahistory\"t\n" +
 	"\x0fWatchMapRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\x12\x17\n" +
@@ -1150,7 +1405,7 @@ func file_internal_wire_map_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_map_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_wire_map_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_wire_map_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_wire_map_proto_goTypes = []any{
 	(Role)(0),                   // 0: certkv.Role
 	(NodeState)(0),              // 1: certkv.NodeState
@@ -1161,26 +1416,33 @@ var file_internal_wire_map_proto_goTypes = []any{
 	(*Group)(nil),               // 6: certkv.Group
 	(*Route)(nil),               // 7: certkv.Route
 	(*Settings)(nil),            // 8: certkv.Settings
-	(*MapDelta)(nil),            // 9: certkv.MapDelta
-	(*WatchMapRequest)(nil),     // 10: certkv.WatchMapRequest
-	(*WatchMapResponse)(nil),    // 11: certkv.WatchMapResponse
-	(*DiagnosticsRequest)(nil),  // 12: certkv.DiagnosticsRequest
-	(*DiagnosticsResponse)(nil), // 13: certkv.DiagnosticsResponse
+	(*Branch)(nil),              // 9: certkv.Branch
+	(*HistoryPoint)(nil),        // 10: certkv.HistoryPoint
+	(*HistoryMismatch)(nil),     // 11: certkv.HistoryMismatch
+	(*History)(nil),             // 12: certkv.History
+	(*MapDelta)(nil),            // 13: certkv.MapDelta
+	(*WatchMapRequest)(nil),     // 14: certkv.WatchMapRequest
+	(*WatchMapResponse)(nil),    // 15: certkv.WatchMapResponse
+	(*DiagnosticsRequest)(nil),  // 16: certkv.DiagnosticsRequest
+	(*DiagnosticsResponse)(nil), // 17: certkv.DiagnosticsResponse
 }
 var file_internal_wire_map_proto_depIdxs = []int32{
-	0, // 0: certkv.Node.role:type_name -> certkv.Role
-	1, // 1: certkv.Node.state:type_name -> certkv.NodeState
-	2, // 2: certkv.Group.phase:type_name -> certkv.GroupPhase
-	4, // 3: certkv.MapDelta.nodes:type_name -> certkv.Node
-	5, // 4: certkv.MapDelta.placement_groups:type_name -> certkv.PlacementGroup
-	6, // 5: certkv.MapDelta.groups:type_name -> certkv.Group
-	7, // 6: certkv.MapDelta.routes:type_name -> certkv.Route
-	8, // 7: certkv.MapDelta.settings:type_name -> certkv.Settings
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0,  // 0: certkv.Node.role:type_name -> certkv.Role
+	1,  // 1: certkv.Node.state:type_name -> certkv.NodeState
+	2,  // 2: certkv.Group.phase:type_name -> certkv.GroupPhase
+	9,  // 3: certkv.History.branches:type_name -> certkv.Branch
+	11, // 4: certkv.History.mismatch:type_name -> certkv.HistoryMismatch
+	4,  // 5: certkv.MapDelta.nodes:type_name -> certkv.Node
+	5,  // 6: certkv.MapDelta.placement_groups:type_name -> certkv.PlacementGroup
+	6,  // 7: certkv.MapDelta.groups:type_name -> certkv.Group
+	7,  // 8: certkv.MapDelta.routes:type_name -> certkv.Route
+	8,  // 9: certkv.MapDelta.settings:type_name -> certkv.Settings
+	12, // 10: certkv.MapDelta.history:type_name -> certkv.History
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_map_proto_init() }
@@ -1194,7 +1456,7 @@ func file_internal_wire_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_map_proto_rawDesc), len(file_internal_wire_map_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   11,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
