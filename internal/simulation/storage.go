@@ -11,6 +11,7 @@ import (
 	"github.com/corvane/certkv/internal/routing"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/storage"
+	"github.com/corvane/certkv/internal/storage/reconcile"
 	"github.com/corvane/certkv/internal/storage/segment"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -129,11 +130,13 @@ func (s *storageProcess) runMaintenance() {
 	}
 }
 
-func (s *storageProcess) ListReferences(_ context.Context, request *wire.ListReferencesRequest, timeout time.Duration) (response *wire.ListReferencesResponse, err error) {
+func (s *storageProcess) ListReferences(_ context.Context, nodeIDs []uint32, request *wire.ListReferencesRequest, timeout time.Duration,
+) (response reconcile.ReplicaResponse, err error) {
 	const attemptCount = 3
-	for range attemptCount {
-		nodeID := pickElement(s.world, s.listReplicaNodes(request.GroupId))
-		if response, err = listReferencesMethod.call(s.process, nodeID, request, timeout/attemptCount); err == nil {
+	for attempt := range attemptCount {
+		response.NodeID = nodeIDs[attempt%len(nodeIDs)]
+		response.ListReferencesResponse, err = listReferencesMethod.call(s.process, response.NodeID, request, timeout/attemptCount)
+		if err == nil {
 			s.waitForDisk() // A slow reply lets puts overtake the list.
 			break
 		}

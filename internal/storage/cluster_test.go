@@ -17,6 +17,7 @@ import (
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/storage/reconcile"
 	"github.com/corvane/certkv/internal/storage/segment"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -24,9 +25,14 @@ import (
 const (
 	lowGroupID  = 2 // owns the keys before "m"
 	highGroupID = 3
+
+	listsPerPass = 2
 )
 
-var errUnreachable = errors.New("unreachable")
+var (
+	errUnreachable = errors.New("unreachable")
+	replicaIDs     = []uint64{101, 102, 103}
+)
 
 // testCluster runs the production Service and Reconciler of several nodes on one goroutine, against a
 // scripted root group and two scripted index groups. Nodes 1 to 3 are the initial members.
@@ -54,6 +60,9 @@ type testGroup struct {
 	callCount     int
 	maxPrefixes   int // per response; 0 is unlimited
 	editResponse  func(*wire.ListReferencesResponse)
+
+	damagedNodeID      uint32 // its replica lists no reference
+	unreachableNodeIDs []uint32
 }
 
 type testNode struct {
@@ -75,7 +84,7 @@ func newTestCluster(t testing.TB, nodeCount uint32) *testCluster {
 	}}
 	c.current = &clustermap.Map{
 		Epoch: 1, EpochFloor: 1, Nodes: map[uint32]*wire.Node{},
-		Groups:          map[uint32]*wire.Group{lowGroupID: {Id: lowGroupID}, highGroupID: {Id: highGroupID}},
+		Groups:          map[uint32]*wire.Group{lowGroupID: {Id: lowGroupID, ReplicaIds: replicaIDs}, highGroupID: {Id: highGroupID, ReplicaIds: replicaIDs}},
 		PlacementGroups: []*wire.PlacementGroup{{Prefix: body.Prefix{}.Encode(), Members: []uint32{1, 2, 3}, ChangedEpoch: 1}},
 	}
 	for id := uint32(1); id <= nodeCount; id++ {
@@ -116,15 +125,16 @@ func (c *testCluster) RunAll(count, _ int, task func(int)) {
 	}
 }
 
-func (c *testCluster) ListReferences(_ context.Context, request *wire.ListReferencesRequest, timeout time.Duration) (*wire.ListReferencesResponse, error) {
+func (c *testCluster) ListReferences(_ context.Context, nodeIDs []uint32, request *wire.ListReferencesRequest, timeout time.Duration) (reconcile.ReplicaResponse, error) {
 	group := c.groups[request.GroupId]
-	if group.callCount++; group.isUnreachable {
+	nodeIDs = slices.DeleteFunc(slices.Clone(nodeIDs), func(nodeID uint32) bool { return slices.Contains(group.unreachableNodeIDs, nodeID) })
+	if group.callCount++; group.isUnreachable || len(nodeIDs) == 0 {
 		c.now = c.now.Add(timeout)
-		return nil, errUnreachable
+		return reconcile.ReplicaResponse{}, errUnreachable
 	}
 	if group.busyCount > 0 {
 		group.busyCount--
-		return nil, rpc.Errorf(rpc.CodeBusy, "queue is full")
+		return reconcile.ReplicaResponse{}, rpc.Errorf(rpc.CodeBusy, "queue is full")
 	}
 	heads := slices.SortedFunc(maps.Values(group.heads), func(a, b testHead) int { return bytes.Compare(a.hash[:], b.hash[:]) })
 	response := &wire.ListReferencesResponse{EpochFloor: group.epochFloor, OwnedSpans: group.spans}
@@ -132,7 +142,7 @@ func (c *testCluster) ListReferences(_ context.Context, request *wire.ListRefere
 		prefix, _ := body.DecodePrefix(encoded)
 		var references []byte
 		for _, head := range slices.Compact(slices.Clone(heads)) {
-			if prefix.Contains(head.hash) {
+			if prefix.Contains(head.hash) && nodeIDs[0] != group.damagedNodeID {
 				references = binary.BigEndian.AppendUint32(append(references, head.hash[:]...), head.size)
 			}
 		}
@@ -146,7 +156,7 @@ func (c *testCluster) ListReferences(_ context.Context, request *wire.ListRefere
 	if c.afterSnapshot != nil {
 		c.afterSnapshot(request.GroupId)
 	}
-	return response, nil
+	return reconcile.ReplicaResponse{ListReferencesResponse: response, NodeID: nodeIDs[0]}, nil
 }
 
 func (c *testCluster) FetchBodies(ctx context.Context, nodeID uint32, request *wire.FetchBodiesRequest, timeout time.Duration) (*wire.FetchBodiesResponse, []byte, error) {
@@ -164,11 +174,13 @@ func (c *testCluster) FetchBodies(ctx context.Context, nodeID uint32, request *w
 	return response, attachment, err
 }
 
-// runAfterNextList runs action once, when both groups have taken their snapshots for a pass.
-func (c *testCluster) runAfterNextList(action func()) {
+// runAfterNextList runs action once, when both groups have taken both of their snapshots for a pass.
+func (c *testCluster) runAfterNextList(action func()) { c.runAfterLists(listsPerPass, action) }
+
+func (c *testCluster) runAfterLists(listCount int, action func()) {
 	snapshotCount := 0
 	c.afterSnapshot = func(uint32) {
-		if snapshotCount++; snapshotCount == len(c.groups) {
+		if snapshotCount++; snapshotCount == listCount*len(c.groups) {
 			c.afterSnapshot = nil
 			action()
 		}

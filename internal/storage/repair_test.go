@@ -57,7 +57,7 @@ func TestRepairListsOnceIfTheFenceIsPunctual(t *testing.T) {
 	node.runDueBatches()
 	require.True(t, isDone(node.exchangeHeartbeat().Reports[0]))
 	require.Len(t, node.store.bodies, 20)
-	require.Equal(t, 1, c.groups[lowGroupID].callCount)
+	require.Equal(t, listsPerPass, c.groups[lowGroupID].callCount)
 }
 
 func TestRepairOfALastCopyDoesNotWaitForTheFence(t *testing.T) {
@@ -90,7 +90,7 @@ func TestPassWaitsForBusyGroupWithoutListingTheOthersAgain(t *testing.T) {
 	require.Len(t, reports, 1)
 	require.True(t, isDone(reports[0]))
 	require.Len(t, c.nodes[1].store.bodies, 20)
-	require.Equal(t, []int{1, 31}, []int{c.groups[lowGroupID].callCount, c.groups[highGroupID].callCount})
+	require.Equal(t, []int{listsPerPass, listsPerPass + 30}, []int{c.groups[lowGroupID].callCount, c.groups[highGroupID].callCount})
 }
 
 func TestRepairUsesBatchesAndEverySource(t *testing.T) {
@@ -108,7 +108,7 @@ func TestRepairUsesBatchesAndEverySource(t *testing.T) {
 	}
 	require.Equal(t, c.nodes[2].store.bodies, c.nodes[1].store.bodies)
 	require.Equal(t, []int{8, 8}, []int{c.nodes[2].fetchCount, c.nodes[3].fetchCount})
-	require.Equal(t, 2, c.groups[lowGroupID].callCount)
+	require.Equal(t, 2*listsPerPass, c.groups[lowGroupID].callCount)
 	require.Zero(t, c.nodes[1].Reconciler.Counters.BacklogBodies.Load())
 	require.EqualValues(t, 2000*200, c.nodes[1].Reconciler.Counters.RepairedBytes.Load())
 }
@@ -196,7 +196,7 @@ func TestBodyCollectedDuringThePassIsNotMissing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c, value := newTestCluster(t, 3), newBody(1, 10)
 			c.putKey("a", value, 2)
-			c.runAfterNextList(func() {
+			c.runAfterLists(1, func() {
 				c.deleteKey("a")
 				clear(c.nodes[2].store.bodies)
 				c.groups[lowGroupID].isUnreachable = !isFreshListComplete

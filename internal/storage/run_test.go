@@ -29,7 +29,7 @@ const (
 	pollInterval = 10 * time.Millisecond
 )
 
-// fakeControl is a control node with one placement group and one index group, for real storage nodes.
+// fakeControl is two control nodes with one placement group and one index group, for real storage nodes.
 type fakeControl struct {
 	t         *testing.T
 	authority *credentials.Authority
@@ -51,18 +51,23 @@ func startFakeControl(t *testing.T) *fakeControl {
 	authority, err := credentials.NewAuthority(nil)
 	require.NoError(t, err)
 	f := &fakeControl{t: t, authority: authority, maps: clustermap.NewHolder(), lastStatsByNodeID: map[uint32]*wire.StorageStats{}, nextStorageNodeName: 'a'}
-	server, err := rpc.Listen("127.0.0.1:0", f.issueCredentials("control", credentials.RoleControl), nil, slog.New(slog.DiscardHandler))
-	require.NoError(t, err)
-	authority.ControlAddresses = []string{server.Address()}
+	var controlNodes []*wire.Node
+	for _, name := range []string{"control-1", "control-2"} {
+		issued := f.issueCredentials(name, credentials.RoleControl)
+		server, err := rpc.Listen("127.0.0.1:0", issued, nil, slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+		f.registerHandlers(server)
+		server.Serve()
+		t.Cleanup(server.Close)
+		authority.ControlAddresses = append(authority.ControlAddresses, server.Address())
+		controlNodes = append(controlNodes, &wire.Node{Id: issued.Identity.NodeID, Role: wire.Role_ROLE_CONTROL, Address: server.Address()})
+	}
 	f.gateway = rpc.NewClient(f.issueCredentials("gateway", credentials.RoleGateway), nil, nil)
 	f.publishDelta(&wire.MapDelta{
-		Nodes:           []*wire.Node{{Id: 1, Role: wire.Role_ROLE_CONTROL, Address: server.Address()}},
-		Groups:          []*wire.Group{{Id: 2, ReplicaIds: []uint64{99, 1}}}, // node 99 does not exist
-		PlacementGroups: []*wire.PlacementGroup{{Prefix: body.Prefix{}.Encode(), Members: []uint32{3, 4, 5}}},
+		Nodes:           controlNodes,
+		Groups:          []*wire.Group{{Id: 2, ReplicaIds: []uint64{99, 1, 2}}}, // node 99 does not exist
+		PlacementGroups: []*wire.PlacementGroup{{Prefix: body.Prefix{}.Encode(), Members: []uint32{4, 5, 6}}},
 	})
-	f.registerHandlers(server)
-	server.Serve()
-	t.Cleanup(server.Close)
 	t.Cleanup(f.gateway.Close)
 	return f
 }

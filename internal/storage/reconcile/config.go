@@ -29,11 +29,17 @@ type Store interface {
 	Delete(hashes []body.Hash) (deletedCount int, err error)
 }
 
+// ReplicaResponse is the response of the replica on the node NodeID.
+type ReplicaResponse struct {
+	*wire.ListReferencesResponse
+	NodeID uint32
+}
+
 // ReferenceLister reads the reverse index.
 type ReferenceLister interface {
-	// ListReferences returns the answer of any replica of the group, from a snapshot that includes every
-	// write committed before the call. It returns within timeout.
-	ListReferences(ctx context.Context, request *wire.ListReferencesRequest, timeout time.Duration) (*wire.ListReferencesResponse, error)
+	// ListReferences returns the answer of one of nodeIDs, which it tries in order, from a snapshot that
+	// includes every write committed before the call. nodeIDs is not empty. It returns within timeout.
+	ListReferences(ctx context.Context, nodeIDs []uint32, request *wire.ListReferencesRequest, timeout time.Duration) (ReplicaResponse, error)
 }
 
 // BodySource reads other nodes' copies.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -42,12 +43,15 @@ type referenceList struct {
 // groupAnswer is what one snapshot says about one prefix.
 type groupAnswer struct {
 	encodedReferences []byte
-	snapshot          *wire.ListReferencesResponse
+	snapshot          ReplicaResponse
 }
 
-// listReferences returns one list per pass. A group that does not answer leaves the lists incomplete.
-func (r *Reconciler) listReferences(ctx context.Context, passes []*pass, epochFloor uint64) []referenceList {
+// listReferences returns one list per pass, and the replicas that answered, none of which is in excluded.
+// A group that does not answer leaves the lists incomplete.
+func (r *Reconciler) listReferences(ctx context.Context, passes []*pass, epochFloor uint64, excluded replicaSet) ([]referenceList, replicaSet) {
 	lists := make([]referenceList, len(passes))
+	rotation := uint32(rand.NewPCG(uint64(r.config.NodeID), r.listCount.Add(1)).Uint64())
+	selector := &replicaSelector{rotation: rotation, excluded: excluded, answered: replicaSet{}}
 	doublingCount := maxListDoublings
 	for _, current := range passes {
 		doublingCount = min(doublingCount, current.failureCount)
@@ -62,39 +66,65 @@ func (r *Reconciler) listReferences(ctx context.Context, passes []*pass, epochFl
 			}
 		}
 		if len(prefixes) == 0 || relistCount > 0 && !r.config.Runtime.Sleep(ctx, relistDelay) {
-			return lists
+			return lists, selector.answered
 		}
-		if haveAllAnswered := r.extendLists(ctx, prefixes, incomplete, epochFloor, timeout); !haveAllAnswered || relistCount == maxRelistCount {
-			return lists
+		haveAllAnswered := r.extendLists(ctx, selector, prefixes, incomplete, epochFloor, timeout)
+		if !haveAllAnswered || relistCount == maxRelistCount {
+			return lists, selector.answered
 		}
 	}
 }
 
+// confirmLists merges a second list, from replicas outside answered, into each complete one of lists, and returns
+// the references that each has gained. A list stays complete only if the second one is complete by itself.
+// One damaged replica contributes to at most one of the two, so the union lacks no reference.
+func (r *Reconciler) confirmLists(ctx context.Context, passes []*pass, lists []referenceList, epochFloor uint64, answered replicaSet) [][]reference {
+	var indexes []int
+	var completePasses []*pass
+	for index, list := range lists {
+		if list.isComplete {
+			indexes, completePasses = append(indexes, index), append(completePasses, passes[index])
+		}
+	}
+	secondLists, _ := r.listReferences(ctx, completePasses, epochFloor, answered)
+	gained := make([][]reference, len(lists))
+	for position, index := range indexes {
+		list, second := &lists[index], secondLists[position]
+		list.references, gained[index] = mergeReferences(list.references, second.references)
+		list.isComplete = second.isComplete
+	}
+	return gained
+}
+
 // extendLists adds one answer of every index group to each list.
-func (r *Reconciler) extendLists(ctx context.Context, prefixes []body.Prefix, lists []*referenceList, epochFloor uint64, timeout time.Duration) (haveAllAnswered bool) {
-	groupIDs := r.config.GetMap().ListIndexGroups()
+func (r *Reconciler) extendLists(ctx context.Context, selector *replicaSelector, prefixes []body.Prefix, lists []*referenceList,
+	epochFloor uint64, timeout time.Duration,
+) (haveAllAnswered bool) {
+	current := r.config.GetMap()
+	groupIDs := current.ListIndexGroups()
 	answers := make([][]groupAnswer, len(groupIDs))
 	r.config.Runtime.RunAll(len(groupIDs), maxConcurrentLists, func(index int) {
 		// Nodes start at different groups, so that a repair storm does not arrive at one group after another.
 		index = (index + int(r.config.NodeID)) % len(groupIDs)
-		answers[index] = r.queryGroup(ctx, groupIDs[index], prefixes, timeout)
+		answers[index] = r.queryGroup(ctx, groupIDs[index], selector.listCandidates(current, groupIDs[index]), prefixes, timeout)
 	})
 	work := r.config.CPUThrottle.StartWork()
 	defer work.Pause()
 	haveAllAnswered = true
 	for index, list := range lists {
-		for _, groupAnswers := range answers {
+		for groupIndex, groupAnswers := range answers {
 			if index >= len(groupAnswers) {
 				haveAllAnswered = false
 				continue
 			}
 			answer := groupAnswers[index]
+			selector.recordAnswer(groupIDs[groupIndex], answer.snapshot.NodeID)
 			list.references = slices.Grow(list.references, len(answer.encodedReferences)/encodedReferenceSize)
 			for encoded := range slices.Chunk(answer.encodedReferences, encodedReferenceSize) {
 				list.references = append(list.references, reference{body.Hash(encoded), binary.BigEndian.Uint32(encoded[body.HashSize:])})
 			}
 			if answer.snapshot.EpochFloor >= epochFloor {
-				list.fencedSnapshots = append(list.fencedSnapshots, answer.snapshot)
+				list.fencedSnapshots = append(list.fencedSnapshots, answer.snapshot.ListReferencesResponse)
 			}
 		}
 		slices.SortFunc(list.references, func(a, b reference) int {
@@ -141,15 +171,15 @@ func coversKeySpace(snapshots []*wire.ListReferencesResponse) bool {
 }
 
 // queryGroup returns answers for the first prefixes: for all of them, unless the group failed.
-func (r *Reconciler) queryGroup(ctx context.Context, groupID uint32, prefixes []body.Prefix, timeout time.Duration) (answers []groupAnswer) {
-	for len(prefixes) > 0 && r.groups.tryStartCall(groupID, r.config.Runtime.Now(), timeout) {
+func (r *Reconciler) queryGroup(ctx context.Context, groupID uint32, nodeIDs []uint32, prefixes []body.Prefix, timeout time.Duration) (answers []groupAnswer) {
+	for len(prefixes) > 0 && len(nodeIDs) > 0 && r.groups.tryStartCall(groupID, r.config.Runtime.Now(), timeout) {
 		request := &wire.ListReferencesRequest{GroupId: groupID}
 		for _, prefix := range prefixes {
 			request.Prefixes = append(request.Prefixes, prefix.Encode())
 		}
-		response, err := r.listWhenAdmitted(ctx, request, timeout)
+		response, err := r.listWhenAdmitted(ctx, nodeIDs, request, timeout)
 		if err == nil {
-			err = validateReferences(response, prefixes)
+			err = validateReferences(response.ListReferencesResponse, prefixes)
 		}
 		r.groups.finishCall(groupID, r.config.Runtime.Now(), err == nil)
 		if err != nil {
@@ -161,17 +191,19 @@ func (r *Reconciler) queryGroup(ctx context.Context, groupID uint32, prefixes []
 			answers = append(answers, groupAnswer{encoded, response})
 		}
 		prefixes = prefixes[len(response.References):]
+		position := slices.Index(nodeIDs, response.NodeID)
+		nodeIDs[0], nodeIDs[position] = nodeIDs[position], nodeIDs[0]
 	}
 	return answers
 }
 
 // listWhenAdmitted repeats request while the group is busy. To fail instead would discard the answers of all other groups,
 // and the repeated pass would keep them busy.
-func (r *Reconciler) listWhenAdmitted(ctx context.Context, request *wire.ListReferencesRequest, timeout time.Duration) (*wire.ListReferencesResponse, error) {
+func (r *Reconciler) listWhenAdmitted(ctx context.Context, nodeIDs []uint32, request *wire.ListReferencesRequest, timeout time.Duration) (ReplicaResponse, error) {
 	// The delays differ by node, so that nodes that were refused together do not return together.
 	baseDelay := minBusyDelay + minBusyDelay*time.Duration(r.config.NodeID%16)/16
 	for attempt := 0; ; attempt++ {
-		response, err := r.config.Lister.ListReferences(ctx, request, timeout)
+		response, err := r.config.Lister.ListReferences(ctx, nodeIDs, request, timeout)
 		if err == nil || rpc.Classify(err).Code != rpc.CodeBusy || !r.config.Runtime.Sleep(ctx, baseDelay<<min(attempt, maxBusyDoublings)) {
 			return response, err
 		}

@@ -19,7 +19,7 @@ type pass struct {
 	order *order // its prefix is constant; the rest is guarded by Reconciler.mutex
 	// failureCount is that of the order when the pass started.
 	failureCount int
-	// isComplete: the list was complete, and each listed body is fsynced here, in missing, or no longer referenced.
+	// isComplete: two lists were complete, and each listed body is fsynced here, in missing, or no longer referenced.
 	isComplete bool
 	missing    []reference
 	// answeredSources were asked for all of missing, and supplied none of it.
@@ -37,12 +37,25 @@ func (p *pass) buildReport(epochFloor uint64) *wire.ReconcileReport {
 // runPasses lists, pulls and deletes for each pass, and returns the weight of the batch. epochFloor was
 // read before any list, and stays fixed.
 func (r *Reconciler) runPasses(ctx context.Context, passes []*pass, epochFloor uint64) (weight int64) {
-	lists := r.listReferences(ctx, passes, epochFloor)
+	lists, answered := r.listReferences(ctx, passes, epochFloor, nil)
 	for index, current := range passes {
-		current.isComplete, current.missing = lists[index].isComplete, r.selectAbsent(lists[index].references)
+		current.missing = r.selectAbsent(lists[index].references)
 		weight += int64(len(lists[index].references))*referenceWeight + sumSizes(current.missing)
 	}
+	// The first list suffices for pulls, so repair does not wait for the second.
 	_, err := r.pullMissing(ctx, passes, healthySources)
+	var extended []*pass
+	for index, gained := range r.confirmLists(ctx, passes, lists, epochFloor, answered) {
+		current := passes[index]
+		current.isComplete = lists[index].isComplete
+		if absent := r.selectAbsent(gained); len(absent) > 0 {
+			current.missing, _ = mergeReferences(current.missing, absent)
+			extended = append(extended, current)
+		}
+	}
+	if err == nil {
+		_, err = r.pullMissing(ctx, extended, healthySources)
+	}
 	// Deletion goes on after a failed pull, because it makes room on a full disk.
 	for index, current := range passes {
 		if lists[index].isComplete && ctx.Err() == nil {
@@ -108,14 +121,16 @@ func (r *Reconciler) pullFromAllSources(ctx context.Context, passes []*pass) err
 	return err
 }
 
-// forgetUnreferenced keeps only the missing bodies that a fresh list names. If that list is incomplete,
+// forgetUnreferenced keeps only the missing bodies that one of two fresh lists names. If either is incomplete,
 // the others may still be referenced, and the pass cannot be done.
 func (r *Reconciler) forgetUnreferenced(ctx context.Context, passes []*pass, epochFloor uint64) {
 	passes = selectUnfinished(passes)
 	if len(passes) == 0 {
 		return
 	}
-	for index, list := range r.listReferences(ctx, passes, epochFloor) {
+	lists, answered := r.listReferences(ctx, passes, epochFloor, nil)
+	r.confirmLists(ctx, passes, lists, epochFloor, answered)
+	for index, list := range lists {
 		current := passes[index]
 		current.isComplete = current.isComplete && list.isComplete
 		current.missing = slices.DeleteFunc(current.missing, func(candidate reference) bool {

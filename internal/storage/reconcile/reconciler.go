@@ -62,6 +62,8 @@ type Reconciler struct {
 	config  Config
 	groups  groupHealth
 	sources sourceHealth
+	// listCount is the number of listReferences calls.
+	listCount atomic.Uint64
 
 	mutex       sync.Mutex
 	orders      []*order // most urgent first

@@ -1,0 +1,75 @@
+package storage
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// runWithEachReplicaDamaged makes the damaged replica the source of the first list, of the second, and of neither.
+func runWithEachReplicaDamaged(t *testing.T, test func(*testCluster)) {
+	for _, replicaID := range replicaIDs {
+		c := newTestCluster(t, 3)
+		c.groups[lowGroupID].damagedNodeID = uint32(replicaID)
+		test(c)
+	}
+}
+
+func TestDamagedReplicaDeletesNoReferencedBody(t *testing.T) {
+	runWithEachReplicaDamaged(t, func(c *testCluster) {
+		live, garbage := newBody(1, 100), newBody(2, 100)
+		c.putKey("a", live, 1, 2)
+		c.storeCopies(garbage, c.current.Epoch, 1)
+		c.fence()
+		require.True(t, c.nodes[1].reconcileOne().IsComplete)
+		require.True(t, c.nodes[1].store.Has(live.Hash))
+		require.False(t, c.nodes[1].store.Has(garbage.Hash))
+	})
+}
+
+func TestDamagedReplicaHidesNoBodyFromRepair(t *testing.T) {
+	runWithEachReplicaDamaged(t, func(c *testCluster) {
+		live := newBody(1, 100)
+		c.putKey("a", live, 1, 2)
+		c.fence()
+		require.True(t, c.nodes[3].reconcileOne().IsComplete)
+		require.True(t, c.nodes[3].store.Has(live.Hash))
+	})
+}
+
+func TestDamagedReplicaHidesNoMissingBodyFromReport(t *testing.T) {
+	runWithEachReplicaDamaged(t, func(c *testCluster) {
+		c.putKey("a", newBody(1, 100), 1, 2)
+		c.fence()
+		c.nodes[1].isPaused, c.nodes[2].isPaused = true, true
+		require.EqualValues(t, 1, c.nodes[3].reconcileOne().MissingCount)
+	})
+}
+
+func TestSingleReplicaPermitsRepairButNoDeletion(t *testing.T) {
+	c := newTestCluster(t, 3)
+	live, garbage := newBody(1, 100), newBody(2, 100)
+	c.putKey("a", live, 1, 2)
+	c.storeCopies(garbage, c.current.Epoch, 3)
+	c.fence()
+	c.groups[lowGroupID].unreachableNodeIDs = []uint32{101, 102}
+	require.False(t, c.nodes[3].reconcileOne().IsComplete)
+	require.True(t, c.nodes[3].store.Has(live.Hash))
+	require.True(t, c.nodes[3].store.Has(garbage.Hash))
+}
+
+func TestCollectionProceedsWhileSnapshotsDiffer(t *testing.T) {
+	c := newTestCluster(t, 3)
+	garbage := newBody(2, 100)
+	c.storeCopies(garbage, c.current.Epoch, 1)
+	c.fence()
+	seed := 2
+	c.afterSnapshot = func(uint32) {
+		seed++
+		c.putKey("a", newBody(seed, 100), 2, 3)
+	}
+	report := c.nodes[1].reconcileOne()
+	require.True(t, report.IsComplete)
+	require.Zero(t, report.MissingCount)
+	require.False(t, c.nodes[1].store.Has(garbage.Hash))
+}
