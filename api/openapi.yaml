@@ -799,6 +799,7 @@ components:
         settings: {$ref: "#/components/schemas/Settings"}
         tenant_count: {type: integer, format: int64}
         is_stale: {type: boolean, description: "The root group has no leader, and this is one node's last known state."}
+        problems: {type: array, items: {type: string}, description: "Cluster-wide conditions that need an operator, each with its remedy."}
     Node:
       type: object
       required: [name, role, domain, address, state, body_count, body_bytes, disk_bytes, free_bytes, capacity_bytes, is_disk_failed, is_draining, is_in_maintenance, placement_group_count, replica_count]
@@ -818,6 +819,7 @@ components:
         is_in_maintenance: {type: boolean}
         placement_group_count: {type: integer, format: int64}
         replica_count: {type: integer, format: int64}
+        problems: {type: array, items: {type: string}, description: "Faults that the node has found, each with its remedy."}
     Group:
       type: object
       required: [id, kind, leader, voters, key_count, value_bytes, reads_per_second, writes_per_second]

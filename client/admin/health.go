@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,8 +19,20 @@ const (
 	maxListedProblems  = 10
 )
 
+// ListReportedProblems returns the Problems of the cluster and of each node.
+func (s *Status) ListReportedProblems() []string {
+	problems := slices.Clone(s.Problems)
+	for _, node := range s.Nodes {
+		for _, problem := range node.Problems {
+			problems = append(problems, fmt.Sprintf("node %s: %s", node.Name, problem))
+		}
+	}
+	return problems
+}
+
 // ListProblems returns the reasons why the cluster lacks its full redundancy, or nothing if it is healthy.
-func (s *Status) ListProblems() (problems []string) {
+func (s *Status) ListProblems() []string {
+	problems := s.ListReportedProblems()
 	addProblem := func(isPresent bool, format string, arguments ...any) {
 		if isPresent {
 			problems = append(problems, fmt.Sprintf(format, arguments...))
@@ -37,6 +50,7 @@ func (s *Status) ListProblems() (problems []string) {
 	}
 	for _, node := range s.Nodes {
 		addProblem(node.State != NodeUp, "node %s is %s", node.Name, node.State)
+		addProblem(node.IsDiskFailed, "the disk of node %s has failed", node.Name)
 	}
 	return problems
 }

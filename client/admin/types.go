@@ -62,6 +62,8 @@ type Status struct {
 	// IsStale is set if the root group has no leader. The status is then one control node's last known
 	// state, and lacks the figures that nodes report by heartbeat.
 	IsStale bool `json:"is_stale"`
+	// Problems describes cluster-wide conditions that need an operator, each with its remedy.
+	Problems []string `json:"problems,omitempty"`
 }
 
 // Node is a process of any role. Removed nodes are not listed.
@@ -83,6 +85,8 @@ type Node struct {
 	// member, and ReplicaCount its Raft replicas. A drain is complete when both are 0.
 	PlacementGroupCount int `json:"placement_group_count"`
 	ReplicaCount        int `json:"replica_count"`
+	// Problems describes the faults that the node has found, each with its remedy.
+	Problems []string `json:"problems,omitempty"`
 }
 
 // Group is a Raft group. It also answers POST /groups, which adds an index group (201).

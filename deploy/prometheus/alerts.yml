@@ -9,6 +9,13 @@ groups:
         annotations:
           summary: "{{ $value }} referenced bodies are on no reachable node."
           action: "Bring back the storage nodes that are down, with their disks. certkv missing lists the keys."
+      - alert: CertkvProblemsReported
+        expr: max(certkv_cluster_problems) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The cluster reports {{ $value }} problems."
+          action: "certkv status names the cause and the remedy of each."
       - alert: CertkvBodiesUnconfirmed
         expr: max(certkv_cluster_unconfirmed_placement_groups) > 0
         for: 5m

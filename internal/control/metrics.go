@@ -29,6 +29,7 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	status := leader.BuildStatus()
 	leaderlessCount := callScheduler(leader, func(s *scheduler.Scheduler, _ *root.State, _ time.Time) int { return s.CountLeaderlessGroups() })
 	export("cluster_epoch_floor", "The published epoch floor. It stops rising while an index group is unavailable.", float64(status.EpochFloor), nil)
+	export("cluster_problems", "Problems that the cluster and its nodes report in the status.", float64(len(status.ListReportedProblems())), nil)
 	export("cluster_leaderless_groups", "Raft groups that no live node reports leading.", float64(leaderlessCount), nil)
 	export("cluster_placement_groups", "Placement groups.", float64(status.PlacementGroups.Total), nil)
 	export("cluster_degraded_placement_groups", "Placement groups with a member that is not up or not reconciled.", float64(status.PlacementGroups.Degraded), nil)

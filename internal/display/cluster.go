@@ -38,6 +38,9 @@ func addSummary(table *Table, status *admin.Status) {
 	if status.IsStale {
 		table.AddRow("warning", "the root group has no leader; this is one control node's last known state")
 	}
+	for _, problem := range status.ListReportedProblems() {
+		table.AddRow("problem", problem)
+	}
 	stateCounts := map[string]int{}
 	for _, node := range status.Nodes {
 		stateCounts[node.State]++

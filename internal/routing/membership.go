@@ -31,6 +31,7 @@ func (r *Router) Register(ctx context.Context, request *wire.RegisterRequest) (*
 func (r *Router) SendHeartbeat(ctx context.Context, request *wire.HeartbeatRequest) (*wire.HeartbeatResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, HeartbeatInterval)
 	defer cancel()
+	request.Problems = r.Problems.ListMessages()
 	response, err := CallLeader(ctx, r, clustermap.RootGroupID, wire.Heartbeat, request, heartbeatAttemptTimeout)
 	r.fetchOverdueMap(ctx, response.GetMapEpoch())
 	return response, err

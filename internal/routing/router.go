@@ -12,6 +12,7 @@ import (
 
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/pace"
+	"github.com/corvane/certkv/internal/problem"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -23,7 +24,9 @@ const RetryDelay = 20 * time.Millisecond
 type Router struct {
 	Client *rpc.Client
 	Maps   *clustermap.Holder
-	seeds  []string
+	// Problems is sent with every heartbeat, and shown in the cluster's status.
+	Problems *problem.Set
+	seeds    []string
 
 	mutex   sync.RWMutex
 	leaders map[uint32]rpc.Target
@@ -31,7 +34,7 @@ type Router struct {
 
 // NewRouter returns a Router that uses seeds, the addresses of some control nodes, until it has a map.
 func NewRouter(client *rpc.Client, maps *clustermap.Holder, seeds []string) *Router {
-	return &Router{Client: client, Maps: maps, seeds: seeds, leaders: map[uint32]rpc.Target{}}
+	return &Router{Client: client, Maps: maps, Problems: &problem.Set{}, seeds: seeds, leaders: map[uint32]rpc.Target{}}
 }
 
 // GetLeader returns the best guess at the leader of groupID.

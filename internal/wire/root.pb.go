@@ -521,8 +521,10 @@ type HeartbeatRequest struct {
 	// failed, or a storage node dropped a corrupt copy. They are reconciled after the next fence.
 	DamagedPrefixes []uint32      `protobuf:"varint,5,rep,packed,name=damaged_prefixes,json=damagedPrefixes,proto3" json:"damaged_prefixes,omitempty"`
 	Control         *ControlStats `protobuf:"bytes,6,opt,name=control,proto3" json:"control,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The messages of the node's problem.Set.
+	Problems      []string `protobuf:"bytes,7,rep,name=problems,proto3" json:"problems,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -593,6 +595,13 @@ func (x *HeartbeatRequest) GetDamagedPrefixes() []uint32 {
 func (x *HeartbeatRequest) GetControl() *ControlStats {
 	if x != nil {
 		return x.Control
+	}
+	return nil
+}
+
+func (x *HeartbeatRequest) GetProblems() []string {
+	if x != nil {
+		return x.Problems
 	}
 	return nil
 }
@@ -955,14 +964,15 @@ const file_internal_wire_root_proto_rawDesc = "" +
 	"\fControlStats\x12/\n" +
 	"\n" +
 	"led_groups\x18\x01 \x03(\v2\x10.certkv.LedGroupR\tledGroups\x12#\n" +
-	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\xa2\x02\n" +
+	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\xbe\x02\n" +
 	"\x10HeartbeatRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12.\n" +
 	"\astorage\x18\x02 \x01(\v2\x14.certkv.StorageStatsR\astorage\x12.\n" +
 	"\agateway\x18\x03 \x01(\v2\x14.certkv.GatewayStatsR\agateway\x121\n" +
 	"\areports\x18\x04 \x03(\v2\x17.certkv.ReconcileReportR\areports\x12)\n" +
 	"\x10damaged_prefixes\x18\x05 \x03(\rR\x0fdamagedPrefixes\x12.\n" +
-	"\acontrol\x18\x06 \x01(\v2\x14.certkv.ControlStatsR\acontrol\"m\n" +
+	"\acontrol\x18\x06 \x01(\v2\x14.certkv.ControlStatsR\acontrol\x12\x1a\n" +
+	"\bproblems\x18\a \x03(\tR\bproblems\"m\n" +
 	"\x0eReconcileOrder\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\rR\x06prefix\x12&\n" +
 	"\x0fmin_epoch_floor\x18\x02 \x01(\x04R\rminEpochFloor\x12\x1b\n" +

@@ -23,6 +23,7 @@ type observedNode struct {
 	storage     *wire.StorageStats
 	gateway     *wire.GatewayStats
 	control     *wire.ControlStats
+	problems    []string
 
 	statsAt                                         time.Time
 	rateBase                                        *wire.StorageStats
@@ -84,7 +85,7 @@ func (s *Scheduler) observeRecord(node *observedNode, record *wire.Node, now tim
 			}
 		}
 		node.lastHeardAt, node.wasHeard = now, true
-		node.storage, node.rateBase, node.control = nil, nil, nil
+		node.storage, node.rateBase, node.control, node.problems = nil, nil, nil, nil
 		clear(node.completedFloors)
 	}
 	if node.isUp() && (hasRestarted && previous.Incarnation != 0 || previous.State != record.State) {
@@ -117,6 +118,7 @@ func (s *Scheduler) HandleHeartbeat(state *root.State, nodeID uint32, request *w
 	s.needsScan = s.needsScan || !node.wasHeard || !node.control.EqualVT(request.Control)
 	node.lastHeardAt, node.wasHeard = now, true
 	node.storage, node.gateway, node.control = request.Storage, request.Gateway, request.Control
+	node.problems = request.Problems
 	s.needsScan = s.needsScan || wasFull != node.isFull()
 	node.measureRepairRate(now)
 	s.observeDamage(node, request.DamagedPrefixes)

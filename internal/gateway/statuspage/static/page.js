@@ -141,7 +141,9 @@ function renderFigures(status) {
 /** Returns the severity and text of the most serious condition. */
 function assessHealth(status) {
   const placement = status.placement_groups;
+  const problems = [...status.problems ?? [], ...status.nodes.flatMap((node) => (node.problems ?? []).map((text) => `${node.name}: ${text}`))];
   const conditions = [
+    [problems.length > 0, "critical", problems[0]],
     [status.is_stale, "critical", "The root group has no leader; this is the last known state"],
     [status.missing_body_count > 0, "critical", "Bodies are missing"],
     [status.groups.some((group) => !group.leader), "critical", "A group has no leader"],
