@@ -70,7 +70,8 @@ func (g *Gateway) routeWrite(w *pendingWrite) (ok bool) {
 	if w.mayHaveApplied {
 		return true
 	}
-	w.write.DeadlineMs, ok = g.leaders.convertToGroupTime(w.groupID, w.deadline)
+	w.write.DeadlineGroupId = w.groupID
+	w.write.DeadlineMs, ok = g.leaders.convertToElapsedTime(w.groupID, w.deadline)
 	return ok
 }
 
@@ -154,7 +155,7 @@ func (g *Gateway) sendCommits(commits []*pendingWrite) {
 			if err == nil && len(response.Results) != len(items) {
 				err = rpc.Errorf(rpc.CodeUnknown, "group %d returned %d results for %d writes", groupID, len(response.Results), len(items))
 			}
-			g.leaders.recordGroupTime(groupID, response.GetTimeMs())
+			g.leaders.recordGroupTime(groupID, response)
 			for index, item := range items {
 				item.err = err
 				if err == nil {

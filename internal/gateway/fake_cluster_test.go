@@ -114,7 +114,7 @@ func (c *fakeCluster) registerIndex(server *rpc.Server, nodeID uint32) {
 			reply(nil, rpc.NewNotLeaderError(testGroupID, controlIDs[0]))
 			return
 		}
-		response := &wire.CommitResponse{TimeMs: time.Now().Add(c.clockOffset).UnixMilli(), MapEpoch: c.gateway.Maps.Get().Epoch}
+		response := &wire.CommitResponse{TimeMs: time.Now().Add(c.clockOffset).UnixMilli(), ElapsedMs: time.Now().UnixMilli(), MapEpoch: c.gateway.Maps.Get().Epoch}
 		for _, write := range request.Writes {
 			status, err := c.onWrite(write)
 			if err != nil {

@@ -43,9 +43,10 @@ type leaderCall struct {
 	abandon    func(error)
 }
 
-// groupClock is a group's median time, as last reported.
+// groupClock is a group's median time and elapsed time, as last reported.
 type groupClock struct {
 	timeMs     int64
+	elapsedMs  int64
 	receivedAt time.Time
 }
 
@@ -141,22 +142,30 @@ func (t *leaderTracker) probeReplica(groupID uint32, silent rpc.Target) {
 	})
 }
 
-func (t *leaderTracker) recordGroupTime(groupID uint32, timeMs int64) {
-	if timeMs > 0 {
+func (t *leaderTracker) recordGroupTime(groupID uint32, response *wire.CommitResponse) {
+	if response.GetElapsedMs() > 0 {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		t.clocks[groupID] = groupClock{timeMs, time.Now()}
+		t.clocks[groupID] = groupClock{response.TimeMs, response.ElapsedMs, time.Now()}
 	}
 }
 
 // fetchGroupTime returns nil once convertToGroupTime knows the group's clock.
 func (t *leaderTracker) fetchGroupTime(groupID uint32, deadline time.Time) error {
 	response, err := callLeader(t, groupID, wire.Commit, &wire.CommitRequest{GroupId: groupID}, deadline)
-	if err == nil && response.TimeMs <= 0 {
-		err = rpc.Errorf(rpc.CodeUnavailable, "group %d reported time_ms=%d", groupID, response.TimeMs)
+	if err == nil && response.ElapsedMs <= 0 {
+		err = rpc.Errorf(rpc.CodeUnavailable, "group %d reported elapsed_ms=%d", groupID, response.ElapsedMs)
 	}
-	t.recordGroupTime(groupID, response.GetTimeMs())
+	t.recordGroupTime(groupID, response)
 	return err
+}
+
+// convertToElapsedTime is convertToGroupTime for the group's elapsed time.
+func (t *leaderTracker) convertToElapsedTime(groupID uint32, instant time.Time) (elapsedMs int64, ok bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	clock, ok := t.clocks[groupID]
+	return clock.elapsedMs + instant.Sub(clock.receivedAt).Milliseconds(), ok
 }
 
 // convertToGroupTime returns instant by the group's clock, using only this process's monotonic clock.

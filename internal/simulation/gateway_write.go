@@ -23,7 +23,7 @@ const (
 // gatewayProcess follows the protocol of package gateway, without batching and without a body cache.
 type gatewayProcess struct {
 	*process
-	// clockOffsetsMs has each group's last reported time, minus the monotonic time of the report.
+	// clockOffsetsMs has each group's last reported elapsed time, minus the monotonic time of the report.
 	clockOffsetsMs  map[uint32]int64
 	damagedPrefixes map[uint32]bool
 }
@@ -125,7 +125,7 @@ func (a *writeAttempts) invalidateReceipt(write *wire.Write) *wire.Write {
 func (g *gatewayProcess) sendCommit(request *wire.CommitRequest) (*wire.CommitResponse, error) {
 	response, err := commitMethod.tryLeader(g.process, request.GroupId, request, attemptTimeout)
 	if err == nil {
-		g.clockOffsetsMs[request.GroupId] = response.TimeMs - g.Now().UnixMilli()
+		g.clockOffsetsMs[request.GroupId] = response.ElapsedMs - g.Now().UnixMilli()
 	}
 	return response, err
 }
@@ -136,7 +136,7 @@ func (a *writeAttempts) setDeadline(groupID uint32) bool {
 			return false
 		}
 	}
-	a.write.DeadlineMs = a.deadline.UnixMilli() + a.clockOffsetsMs[groupID]
+	a.write.DeadlineGroupId, a.write.DeadlineMs = groupID, a.deadline.UnixMilli()+a.clockOffsetsMs[groupID]
 	return true
 }
 

@@ -261,8 +261,10 @@ type LookupResponse struct {
 	// With caller_confirms_term: the term in which this node led the group, had applied an entry of that
 	// term, and then read the heads; and its voters. voters is empty if the node used a read barrier
 	// after all, as it does in a joint configuration.
-	Term          uint64   `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	Voters        []uint64 `protobuf:"varint,5,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Term   uint64   `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	Voters []uint64 `protobuf:"varint,5,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	// As in CommitResponse.
+	ElapsedMs     int64 `protobuf:"varint,6,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,6 +332,13 @@ func (x *LookupResponse) GetVoters() []uint64 {
 		return x.Voters
 	}
 	return nil
+}
+
+func (x *LookupResponse) GetElapsedMs() int64 {
+	if x != nil {
+		return x.ElapsedMs
+	}
+	return 0
 }
 
 type ReplicaTerm struct {
@@ -514,8 +523,12 @@ type Write struct {
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// 16 bytes: random, or derived from the index key and the Idempotency-Key.
 	RequestId []byte `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// The write is refused once group time has passed this.
-	DeadlineMs int64 `protobuf:"varint,3,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	// Only the group deadline_group_id executes the write, and only until its elapsed time has passed deadline_ms.
+	// Any group returns a stored result. 0 stands for the group that receives the write.
+	DeadlineMs      int64  `protobuf:"varint,3,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	DeadlineGroupId uint32 `protobuf:"varint,15,opt,name=deadline_group_id,json=deadlineGroupId,proto3" json:"deadline_group_id,omitempty"`
+	// The result is kept at least until this elapsed time.
+	KeepUntilMs int64 `protobuf:"varint,16,opt,name=keep_until_ms,json=keepUntilMs,proto3" json:"keep_until_ms,omitempty"`
 	// With an Idempotency-Key: a digest of the request, and how long after apply the result must be kept.
 	// Every result is kept at least until deadline_ms.
 	Fingerprint uint64     `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
@@ -581,6 +594,20 @@ func (x *Write) GetRequestId() []byte {
 func (x *Write) GetDeadlineMs() int64 {
 	if x != nil {
 		return x.DeadlineMs
+	}
+	return 0
+}
+
+func (x *Write) GetDeadlineGroupId() uint32 {
+	if x != nil {
+		return x.DeadlineGroupId
+	}
+	return 0
+}
+
+func (x *Write) GetKeepUntilMs() int64 {
+	if x != nil {
+		return x.KeepUntilMs
 	}
 	return 0
 }
@@ -779,8 +806,11 @@ type CommitResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Results []*WriteResult         `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	// The group's median clock, and at least its group time.
-	TimeMs        int64  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	MapEpoch      uint64 `protobuf:"varint,3,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
+	TimeMs   int64  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	MapEpoch uint64 `protobuf:"varint,3,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
+	// The group's elapsed time: positive, from an arbitrary origin, and never faster than real time. It stands still
+	// without a leader, and a new leader resumes at the last committed value, which may be less than one reported here.
+	ElapsedMs     int64 `protobuf:"varint,4,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -832,6 +862,13 @@ func (x *CommitResponse) GetTimeMs() int64 {
 func (x *CommitResponse) GetMapEpoch() uint64 {
 	if x != nil {
 		return x.MapEpoch
+	}
+	return 0
+}
+
+func (x *CommitResponse) GetElapsedMs() int64 {
+	if x != nil {
+		return x.ElapsedMs
 	}
 	return 0
 }
@@ -1606,13 +1643,15 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\rLookupRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x120\n" +
-	"\x14caller_confirms_term\x18\x03 \x01(\bR\x12callerConfirmsTerm\"\x94\x01\n" +
+	"\x14caller_confirms_term\x18\x03 \x01(\bR\x12callerConfirmsTerm\"\xb3\x01\n" +
 	"\x0eLookupResponse\x12\x14\n" +
 	"\x05heads\x18\x01 \x03(\fR\x05heads\x12'\n" +
 	"\x0funowned_indexes\x18\x02 \x03(\rR\x0eunownedIndexes\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06voters\x18\x05 \x03(\x04R\x06voters\"[\n" +
+	"\x06voters\x18\x05 \x03(\x04R\x06voters\x12\x1d\n" +
+	"\n" +
+	"elapsed_ms\x18\x06 \x01(\x03R\telapsedMs\"[\n" +
 	"\vReplicaTerm\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
@@ -1625,13 +1664,15 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"must_exist\x18\x01 \x01(\bR\tmustExist\x12$\n" +
 	"\x0emust_not_exist\x18\x02 \x01(\bR\fmustNotExist\x12%\n" +
 	"\x0ematch_versions\x18\x03 \x03(\x04R\rmatchVersions\x12)\n" +
-	"\x10exclude_versions\x18\x04 \x03(\x04R\x0fexcludeVersions\"\xb4\x03\n" +
+	"\x10exclude_versions\x18\x04 \x03(\x04R\x0fexcludeVersions\"\x84\x04\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\fR\trequestId\x12\x1f\n" +
 	"\vdeadline_ms\x18\x03 \x01(\x03R\n" +
-	"deadlineMs\x12 \n" +
+	"deadlineMs\x12*\n" +
+	"\x11deadline_group_id\x18\x0f \x01(\rR\x0fdeadlineGroupId\x12\"\n" +
+	"\rkeep_until_ms\x18\x10 \x01(\x03R\vkeepUntilMs\x12 \n" +
 	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12!\n" +
 	"\fretention_ms\x18\x05 \x01(\rR\vretentionMs\x12/\n" +
 	"\tcondition\x18\x06 \x01(\v2\x11.certkv.ConditionR\tcondition\x12\x12\n" +
@@ -1650,11 +1691,13 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\vWriteResult\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.certkv.WriteStatusR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\"\n" +
-	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\"u\n" +
+	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\"\x94\x01\n" +
 	"\x0eCommitResponse\x12-\n" +
 	"\aresults\x18\x01 \x03(\v2\x13.certkv.WriteResultR\aresults\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1b\n" +
-	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\"j\n" +
+	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\x12\x1d\n" +
+	"\n" +
+	"elapsed_ms\x18\x04 \x01(\x03R\telapsedMs\"j\n" +
 	"\x0fListKeysRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +

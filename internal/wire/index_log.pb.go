@@ -23,13 +23,14 @@ const (
 
 // A Write after the leader has checked its receipts.
 type LoggedWrite struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Key         []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	RequestId   []byte                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	DeadlineMs  int64                  `protobuf:"varint,3,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
-	Fingerprint uint64                 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	RetentionMs uint32                 `protobuf:"varint,5,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
-	Condition   *Condition             `protobuf:"bytes,6,opt,name=condition,proto3" json:"condition,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Key       []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	RequestId []byte                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// 0 if the write names another group.
+	DeadlineMs  int64      `protobuf:"varint,3,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	Fingerprint uint64     `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	RetentionMs uint32     `protobuf:"varint,5,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	Condition   *Condition `protobuf:"bytes,6,opt,name=condition,proto3" json:"condition,omitempty"`
 	// An encoded Head without version and expires_at_ms; empty for a delete.
 	Head        []byte `protobuf:"bytes,7,opt,name=head,proto3" json:"head,omitempty"`
 	TtlMs       int64  `protobuf:"varint,8,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
@@ -38,6 +39,7 @@ type LoggedWrite struct {
 	// The number of distinct failure domains with a valid receipt.
 	DomainCount   uint32 `protobuf:"varint,11,opt,name=domain_count,json=domainCount,proto3" json:"domain_count,omitempty"`
 	IsMapBehind   bool   `protobuf:"varint,12,opt,name=is_map_behind,json=isMapBehind,proto3" json:"is_map_behind,omitempty"`
+	KeepUntilMs   int64  `protobuf:"varint,13,opt,name=keep_until_ms,json=keepUntilMs,proto3" json:"keep_until_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,11 +158,20 @@ func (x *LoggedWrite) GetIsMapBehind() bool {
 	return false
 }
 
+func (x *LoggedWrite) GetKeepUntilMs() int64 {
+	if x != nil {
+		return x.KeepUntilMs
+	}
+	return 0
+}
+
 // A log entry of an index group. It has one kind of command at most.
 type IndexEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The median clock, or 0.
 	TimeMs int64 `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The leader's reading of the group's elapsed time. It is 0 in format 1.
+	ElapsedMs int64 `protobuf:"varint,20,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	// If basis_index is not 0, previous_heads has the identity of the head of each key of the command, as
 	// of that log index. A replica that knows the key to be unchanged since then need not read it.
 	BasisIndex    uint64         `protobuf:"varint,2,opt,name=basis_index,json=basisIndex,proto3" json:"basis_index,omitempty"`
@@ -209,6 +220,13 @@ func (*IndexEntry) Descriptor() ([]byte, []int) {
 func (x *IndexEntry) GetTimeMs() int64 {
 	if x != nil {
 		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *IndexEntry) GetElapsedMs() int64 {
+	if x != nil {
+		return x.ElapsedMs
 	}
 	return 0
 }
@@ -335,7 +353,7 @@ var File_internal_wire_index_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_index_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/index_log.proto\x12\x06certkv\x1a\x19internal/wire/index.proto\x1a\x18internal/wire/move.proto\"\x81\x03\n" +
+	"\x1dinternal/wire/index_log.proto\x12\x06certkv\x1a\x19internal/wire/index.proto\x1a\x18internal/wire/move.proto\"\xa5\x03\n" +
 	"\vLoggedWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
@@ -351,10 +369,13 @@ const file_internal_wire_index_log_proto_rawDesc = "" +
 	"\x05epoch\x18\n" +
 	" \x01(\x04R\x05epoch\x12!\n" +
 	"\fdomain_count\x18\v \x01(\rR\vdomainCount\x12\"\n" +
-	"\ris_map_behind\x18\f \x01(\bR\visMapBehind\"\xf1\x02\n" +
+	"\ris_map_behind\x18\f \x01(\bR\visMapBehind\x12\"\n" +
+	"\rkeep_until_ms\x18\r \x01(\x03R\vkeepUntilMs\"\x90\x03\n" +
 	"\n" +
 	"IndexEntry\x12\x17\n" +
-	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1f\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
+	"\n" +
+	"elapsed_ms\x18\x14 \x01(\x03R\telapsedMs\x12\x1f\n" +
 	"\vbasis_index\x18\x02 \x01(\x04R\n" +
 	"basisIndex\x12%\n" +
 	"\x0eprevious_heads\x18\x03 \x03(\fR\rpreviousHeads\x12+\n" +

@@ -34,6 +34,7 @@ func (m *LoggedWrite) CloneVT() *LoggedWrite {
 	r.Epoch = m.Epoch
 	r.DomainCount = m.DomainCount
 	r.IsMapBehind = m.IsMapBehind
+	r.KeepUntilMs = m.KeepUntilMs
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -66,6 +67,7 @@ func (m *IndexEntry) CloneVT() *IndexEntry {
 	}
 	r := new(IndexEntry)
 	r.TimeMs = m.TimeMs
+	r.ElapsedMs = m.ElapsedMs
 	r.BasisIndex = m.BasisIndex
 	r.EpochFloor = m.EpochFloor
 	r.MoveStep = m.MoveStep.CloneVT()
@@ -184,6 +186,9 @@ func (this *LoggedWrite) EqualVT(that *LoggedWrite) bool {
 	if this.IsMapBehind != that.IsMapBehind {
 		return false
 	}
+	if this.KeepUntilMs != that.KeepUntilMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -273,6 +278,9 @@ func (this *IndexEntry) EqualVT(that *IndexEntry) bool {
 			}
 		}
 	}
+	if this.ElapsedMs != that.ElapsedMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -351,6 +359,11 @@ func (m *LoggedWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeepUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepUntilMs))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.IsMapBehind {
 		i--
@@ -461,6 +474,13 @@ func (m *IndexEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ElapsedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ElapsedMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.InitialSpans) > 0 {
 		for iNdEx := len(m.InitialSpans) - 1; iNdEx >= 0; iNdEx-- {
@@ -647,6 +667,9 @@ func (m *LoggedWrite) SizeVT() (n int) {
 	if m.IsMapBehind {
 		n += 2
 	}
+	if m.KeepUntilMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeepUntilMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -696,6 +719,9 @@ func (m *IndexEntry) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ElapsedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ElapsedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1043,6 +1069,25 @@ func (m *LoggedWrite) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsMapBehind = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepUntilMs", wireType)
+			}
+			m.KeepUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeepUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1379,6 +1424,25 @@ func (m *IndexEntry) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedMs", wireType)
+			}
+			m.ElapsedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ElapsedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1859,6 +1923,25 @@ func (m *LoggedWrite) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsMapBehind = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepUntilMs", wireType)
+			}
+			m.KeepUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeepUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2193,6 +2276,25 @@ func (m *IndexEntry) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedMs", wireType)
+			}
+			m.ElapsedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ElapsedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -91,6 +91,7 @@ func (m *LookupResponse) CloneVT() *LookupResponse {
 	r := new(LookupResponse)
 	r.TimeMs = m.TimeMs
 	r.Term = m.Term
+	r.ElapsedMs = m.ElapsedMs
 	if rhs := m.Heads; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -197,6 +198,8 @@ func (m *Write) CloneVT() *Write {
 	}
 	r := new(Write)
 	r.DeadlineMs = m.DeadlineMs
+	r.DeadlineGroupId = m.DeadlineGroupId
+	r.KeepUntilMs = m.KeepUntilMs
 	r.Fingerprint = m.Fingerprint
 	r.RetentionMs = m.RetentionMs
 	r.Condition = m.Condition.CloneVT()
@@ -293,6 +296,7 @@ func (m *CommitResponse) CloneVT() *CommitResponse {
 	r := new(CommitResponse)
 	r.TimeMs = m.TimeMs
 	r.MapEpoch = m.MapEpoch
+	r.ElapsedMs = m.ElapsedMs
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*WriteResult, len(rhs))
 		for k, v := range rhs {
@@ -766,6 +770,9 @@ func (this *LookupResponse) EqualVT(that *LookupResponse) bool {
 			return false
 		}
 	}
+	if this.ElapsedMs != that.ElapsedMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -936,6 +943,12 @@ func (this *Write) EqualVT(that *Write) bool {
 			}
 		}
 	}
+	if this.DeadlineGroupId != that.DeadlineGroupId {
+		return false
+	}
+	if this.KeepUntilMs != that.KeepUntilMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1034,6 +1047,9 @@ func (this *CommitResponse) EqualVT(that *CommitResponse) bool {
 		return false
 	}
 	if this.MapEpoch != that.MapEpoch {
+		return false
+	}
+	if this.ElapsedMs != that.ElapsedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1626,6 +1642,11 @@ func (m *LookupResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ElapsedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ElapsedMs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.Voters) > 0 {
 		var pksize2 int
 		for _, num := range m.Voters {
@@ -1904,6 +1925,18 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepUntilMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.DeadlineGroupId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeadlineGroupId))
+		i--
+		dAtA[i] = 0x78
+	}
 	if len(m.Receipts) > 0 {
 		for iNdEx := len(m.Receipts) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Receipts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2127,6 +2160,11 @@ func (m *CommitResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ElapsedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ElapsedMs))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.MapEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapEpoch))
@@ -2959,6 +2997,9 @@ func (m *LookupResponse) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.ElapsedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ElapsedMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3085,6 +3126,12 @@ func (m *Write) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.DeadlineGroupId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeadlineGroupId))
+	}
+	if m.KeepUntilMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeepUntilMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3144,6 +3191,9 @@ func (m *CommitResponse) SizeVT() (n int) {
 	}
 	if m.MapEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapEpoch))
+	}
+	if m.ElapsedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ElapsedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4107,6 +4157,25 @@ func (m *LookupResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Voters", wireType)
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedMs", wireType)
+			}
+			m.ElapsedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ElapsedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4988,6 +5057,44 @@ func (m *Write) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadlineGroupId", wireType)
+			}
+			m.DeadlineGroupId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeadlineGroupId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepUntilMs", wireType)
+			}
+			m.KeepUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeepUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5343,6 +5450,25 @@ func (m *CommitResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MapEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedMs", wireType)
+			}
+			m.ElapsedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ElapsedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7878,6 +8004,25 @@ func (m *LookupResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Voters", wireType)
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedMs", wireType)
+			}
+			m.ElapsedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ElapsedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8751,6 +8896,44 @@ func (m *Write) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadlineGroupId", wireType)
+			}
+			m.DeadlineGroupId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeadlineGroupId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepUntilMs", wireType)
+			}
+			m.KeepUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeepUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9106,6 +9289,25 @@ func (m *CommitResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MapEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedMs", wireType)
+			}
+			m.ElapsedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ElapsedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -257,7 +257,9 @@ type MoveChunk struct {
 	// The source had nothing after next_cursor.
 	IsCaughtUp bool `protobuf:"varint,6,opt,name=is_caught_up,json=isCaughtUp,proto3" json:"is_caught_up,omitempty"`
 	// The source was also frozen.
-	IsFinal       bool `protobuf:"varint,7,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	IsFinal bool `protobuf:"varint,7,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	// The source's elapsed time, to which those in the chunk are relative. It is 0 in format 1.
+	ElapsedMs     int64 `protobuf:"varint,8,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +341,13 @@ func (x *MoveChunk) GetIsFinal() bool {
 		return x.IsFinal
 	}
 	return false
+}
+
+func (x *MoveChunk) GetElapsedMs() int64 {
+	if x != nil {
+		return x.ElapsedMs
+	}
+	return 0
 }
 
 // Asks a group to enter phase. A step that the group's state does not allow changes nothing, so a step
@@ -766,7 +775,7 @@ const file_internal_wire_move_proto_rawDesc = "" +
 	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\x12\x1f\n" +
 	"\vepoch_floor\x18\x03 \x01(\x04R\n" +
 	"epochFloor\x12%\n" +
-	"\x0etombstone_runs\x18\x05 \x03(\x04R\rtombstoneRunsJ\x04\b\x04\x10\x05\"\xc5\x01\n" +
+	"\x0etombstone_runs\x18\x05 \x03(\x04R\rtombstoneRunsJ\x04\b\x04\x10\x05\"\xe4\x01\n" +
 	"\tMoveChunk\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
@@ -776,7 +785,9 @@ const file_internal_wire_move_proto_rawDesc = "" +
 	"\aresults\x18\x05 \x01(\fR\aresults\x12 \n" +
 	"\fis_caught_up\x18\x06 \x01(\bR\n" +
 	"isCaughtUp\x12\x19\n" +
-	"\bis_final\x18\a \x01(\bR\aisFinal\"\xe6\x01\n" +
+	"\bis_final\x18\a \x01(\bR\aisFinal\x12\x1d\n" +
+	"\n" +
+	"elapsed_ms\x18\b \x01(\x03R\telapsedMs\"\xe6\x01\n" +
 	"\x0fStepMoveRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12 \n" +

@@ -76,6 +76,7 @@ func (m *MoveChunk) CloneVT() *MoveChunk {
 	r := new(MoveChunk)
 	r.IsCaughtUp = m.IsCaughtUp
 	r.IsFinal = m.IsFinal
+	r.ElapsedMs = m.ElapsedMs
 	if rhs := m.Cursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -342,6 +343,9 @@ func (this *MoveChunk) EqualVT(that *MoveChunk) bool {
 		return false
 	}
 	if this.IsFinal != that.IsFinal {
+		return false
+	}
+	if this.ElapsedMs != that.ElapsedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -676,6 +680,11 @@ func (m *MoveChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ElapsedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ElapsedMs))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.IsFinal {
 		i--
@@ -1186,6 +1195,9 @@ func (m *MoveChunk) SizeVT() (n int) {
 	}
 	if m.IsFinal {
 		n += 2
+	}
+	if m.ElapsedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ElapsedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1930,6 +1942,25 @@ func (m *MoveChunk) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsFinal = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedMs", wireType)
+			}
+			m.ElapsedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ElapsedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3451,6 +3482,25 @@ func (m *MoveChunk) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsFinal = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedMs", wireType)
+			}
+			m.ElapsedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ElapsedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -24,6 +24,7 @@ func (m *machine) Apply(batch *pebble.Batch, logged consensus.Entry) (result any
 	}
 	m.batch, m.next.appliedIndex = batch, logged.Index
 	m.next.timeMs = max(m.next.timeMs, entry.TimeMs)
+	m.next.stampedElapsedMs = max(m.next.stampedElapsedMs, entry.ElapsedMs)
 	m.next.epochFloor = max(m.next.epochFloor, entry.EpochFloor)
 	m.tenants.markDeleted(entry.DeletedTenantIds)
 	switch {
@@ -40,7 +41,7 @@ func (m *machine) Apply(batch *pebble.Batch, logged consensus.Entry) (result any
 		return nil, fmt.Errorf("apply index entry %d: %w", logged.Index, err)
 	}
 	m.results.writeRecords(batch, logged.Index)
-	m.results.removeExpired(batch, m.next.timeMs)
+	m.results.removeExpired(batch, m.next.getElapsedMs())
 	m.writeJournalRecord()
 	return result, nil
 }
@@ -53,7 +54,7 @@ func (m *machine) applyWrites(entry *wire.IndexEntry) ([]outcome, error) {
 		m.getModifiedIndex(write.Key).Load()
 	}
 	for position, write := range entry.Writes {
-		if stored, ok := m.results.find(requestID(write.RequestId), m.next.timeMs); ok {
+		if stored, ok := m.results.find(requestID(write.RequestId), m.next.getElapsedMs()); ok {
 			outcomes[position] = stored.getOutcome(write.Fingerprint)
 			continue
 		}
@@ -77,7 +78,7 @@ func (m *machine) checkWrite(write *wire.LoggedWrite) (status wire.WriteStatus, 
 	switch {
 	case !m.next.owns(write.Key) || m.next.isMoving(write.Key, phaseFrozen):
 		return wire.WriteStatus_WRITE_STATUS_NOT_OWNED, true
-	case write.DeadlineMs < m.next.timeMs:
+	case write.DeadlineMs < m.next.getElapsedMs():
 		return wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED, true
 	case m.tenants.isDeleted(getTenantID(write.Key)):
 		return wire.WriteStatus_WRITE_STATUS_TENANT_DELETED, true
@@ -127,7 +128,8 @@ func isConditionMet(condition *wire.Condition, liveVersion uint64) bool {
 
 func (m *machine) storeResult(write *wire.LoggedWrite, position int, executed outcome) {
 	record := resultRecord{requestID(write.RequestId), getTenantID(write.Key), storedResult{
-		outcome: executed, fingerprint: write.Fingerprint, keepUntilMs: max(write.DeadlineMs, m.next.timeMs+int64(write.RetentionMs)),
+		outcome: executed, fingerprint: write.Fingerprint,
+		keepUntilMs: max(write.DeadlineMs, write.KeepUntilMs, m.next.getElapsedMs()+int64(write.RetentionMs)),
 	}}
 	m.results.add(record)
 	if m.next.isMoving(write.Key, phaseExporting) {

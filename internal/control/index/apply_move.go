@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/corvane/certkv/internal/keyspan"
 	"github.com/corvane/certkv/internal/wire"
@@ -116,7 +117,8 @@ func (m *machine) enterPhase(entry *wire.IndexEntry, move *wire.MoveProgress) er
 }
 
 func (m *machine) importChunk(entry *wire.IndexEntry, move *wire.MoveProgress) error {
-	chunk := entry.MoveStep.Chunk
+	chunk, elapsedMs := entry.MoveStep.Chunk, m.next.getElapsedMs()
+	shiftMs := elapsedMs - cmp.Or(chunk.ElapsedMs, elapsedMs) // from the source's elapsed time to this group's
 	for position, key := range chunk.Keys {
 		if !keyspan.Contains(move.Span, key) {
 			continue
@@ -133,7 +135,7 @@ func (m *machine) importChunk(entry *wire.IndexEntry, move *wire.MoveProgress) e
 		m.replaceHead(key, previous, head)
 	}
 	for record := range parseResultRecords(chunk.Results) {
-		if record.keepUntilMs >= m.next.timeMs {
+		if record.keepUntilMs += shiftMs; record.keepUntilMs >= elapsedMs {
 			m.results.add(record)
 		}
 	}

@@ -40,6 +40,7 @@ func checkWriteFields(write *wire.Write) error {
 // certifier turns writes into log commands, judging their receipts by one map. A write whose receipts
 // fail is logged too, because only apply knows whether an earlier attempt has a stored result.
 type certifier struct {
+	groupID    uint32
 	clusterMap *clustermap.Map
 	verifier   *receipt.Verifier
 
@@ -51,7 +52,10 @@ type certifier struct {
 
 func (c *certifier) fillLoggedWrite(logged *wire.LoggedWrite, write *wire.Write) {
 	logged.Key, logged.RequestId, logged.Condition = write.Key, write.RequestId, write.Condition
-	logged.DeadlineMs, logged.Fingerprint, logged.RetentionMs = write.DeadlineMs, write.Fingerprint, write.RetentionMs
+	logged.KeepUntilMs, logged.Fingerprint, logged.RetentionMs = write.KeepUntilMs, write.Fingerprint, write.RetentionMs
+	if write.DeadlineGroupId == 0 || write.DeadlineGroupId == c.groupID {
+		logged.DeadlineMs = write.DeadlineMs
+	}
 	if len(write.Hash) == 0 {
 		return
 	}

@@ -1,7 +1,8 @@
 package index
 
 import (
-	"math"
+	"sync"
+	"time"
 
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
@@ -18,6 +19,31 @@ type clockReading struct {
 	possibleMs int64 // the upper median, less maxClockSkewMs
 }
 
+// leaderClock continues the group's elapsed time with this node's monotonic clock, during one term.
+type leaderClock struct {
+	mutex          sync.Mutex
+	term           uint64
+	startedAt      time.Time
+	startElapsedMs int64
+}
+
+// readElapsedMs never runs faster than real time, because each term starts at the last committed value.
+func (g *group) readElapsedMs() int64 {
+	c := &g.clock
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	status, current, now := g.replica.Status(), g.machine.getState(), g.service.options.Runtime.Now()
+	committedMs := max(1, current.getElapsedMs())
+	if !status.IsServingLeader {
+		return committedMs
+	}
+	if elapsedMs := c.startElapsedMs + now.Sub(c.startedAt).Milliseconds(); c.term == status.Term && elapsedMs >= committedMs {
+		return elapsedMs
+	}
+	c.term, c.startedAt, c.startElapsedMs = status.Term, now, committedMs
+	return committedMs
+}
+
 func (g *group) readClock() (clockReading, error) {
 	lowerMs, upperMs, ok := g.replica.MedianTime()
 	if !ok {
@@ -32,8 +58,7 @@ func (c clockReading) isUndecided(expiresAtMs int64) bool {
 }
 
 // adjustWrites ends the deadline of each write of entry whose result depends on disputed time. Apply still
-// returns a stored result, and otherwise a refusal that the gateway retries. Results are retained by the
-// later time, to which group time may jump.
+// returns a stored result, and otherwise a refusal that the gateway retries.
 func (c clockReading) adjustWrites(entry *wire.IndexEntry) {
 	if c.possibleMs <= c.nowMs {
 		return
@@ -42,9 +67,6 @@ func (c clockReading) adjustWrites(entry *wire.IndexEntry) {
 		isHeadUndecided := len(entry.PreviousHeads) == 0 || c.isUndecided(parseExpiry(entry.PreviousHeads[position]))
 		if write.TtlMs > 0 || c.isUndecided(write.ExpiresAtMs) || write.Condition != nil && isHeadUndecided {
 			write.DeadlineMs = 0
-		}
-		if write.RetentionMs > 0 {
-			write.RetentionMs = uint32(min(int64(write.RetentionMs)+c.possibleMs-c.nowMs, math.MaxUint32))
 		}
 	}
 }

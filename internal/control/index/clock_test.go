@@ -32,7 +32,7 @@ func TestDisputedTimeRefusesOnlyTheRequestsThatDependOnIt(t *testing.T) {
 	h.requireStatus(deadlineExceeded, firstGroup, refused)
 	h.requireStatus(deadlineExceeded, firstGroup, newReplacement("short"))
 	idempotent := newReplacement("permanent")
-	idempotent.RetentionMs, idempotent.DeadlineMs = 2000, h.runtime.now.Add(-3*time.Second).UnixMilli()
+	idempotent.RetentionMs, idempotent.DeadlineMs = 2000, h.getElapsedMs()+100
 	version := h.requireStatus(committed, firstGroup, idempotent).Version
 	h.requireStatus(committed, firstGroup, acknowledged)
 

@@ -56,7 +56,7 @@ func (s *Service) Commit(request *wire.CommitRequest, reply func(*wire.CommitRes
 func (g *group) buildCommitResponse(outcomes []outcome, minTimeMs int64) *wire.CommitResponse {
 	response := &wire.CommitResponse{Results: make([]*wire.WriteResult, len(outcomes)), MapEpoch: g.service.options.Maps.Get().Epoch}
 	clock, _ := g.readClock() // zero after a loss of leadership
-	response.TimeMs = max(clock.nowMs, minTimeMs)
+	response.TimeMs, response.ElapsedMs = max(clock.nowMs, minTimeMs), g.readElapsedMs()
 	results := make([]wire.WriteResult, len(outcomes))
 	for index, executed := range outcomes {
 		result := &results[index]

@@ -133,7 +133,7 @@ func (b *entryBatch) proposeEntry() {
 		entry.TimeMs, possibleMs = max(entry.TimeMs, pending.clock.nowMs), max(possibleMs, pending.clock.possibleMs)
 		writeCount += len(pending.writes)
 	}
-	checker := certifier{clusterMap: g.service.options.Maps.Get(), verifier: g.service.options.Verifier}
+	checker := certifier{groupID: g.id, clusterMap: g.service.options.Maps.Get(), verifier: g.service.options.Verifier}
 	loggedWrites, keys := make([]wire.LoggedWrite, writeCount), make([][]byte, 0, writeCount)
 	entry.Writes = make([]*wire.LoggedWrite, 0, writeCount)
 	for _, pending := range b.requests {

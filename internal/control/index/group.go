@@ -26,6 +26,7 @@ type group struct {
 	replica    replica
 	committer  *committer
 	maintainer *maintainer
+	clock      leaderClock
 	load       loadSampler
 	sample     keySample
 	// unownedOrigins has one entry for each of state.boundaries.
@@ -60,6 +61,7 @@ func (g *group) propose(entry *wire.IndexEntry, done func(result any, err error)
 	if medianMs, _, ok := g.replica.MedianTime(); ok {
 		entry.TimeMs = max(entry.TimeMs, medianMs)
 	}
+	entry.ElapsedMs = g.readElapsedMs()
 	g.replica.Propose(encodeEntry(entry), func(result any, err error) { done(result, classifyError(err)) })
 }
 

@@ -22,6 +22,7 @@ const (
 	firstGroup  = 2
 	secondGroup = 3
 	testTenant  = 7
+	startTimeMs = 1_800_000_000_000
 	testEpoch   = 10
 	masterKey   = "master key"
 
@@ -171,7 +172,7 @@ func newHarness(t testingT) *harness {
 
 func newHarnessWithStores(t testingT, stores ...*consensus.Store) *harness {
 	h := &harness{
-		t: t, runtime: &manualRuntime{now: time.UnixMilli(1_800_000_000_000)}, maps: clustermap.NewHolder(),
+		t: t, runtime: &manualRuntime{now: time.UnixMilli(startTimeMs)}, maps: clustermap.NewHolder(),
 		replicas: map[uint32]*testReplica{}, signers: map[uint32]*receipt.Signer{},
 	}
 	first := &clustermap.Map{Epoch: testEpoch, Nodes: map[uint32]*wire.Node{}, PlacementGroups: []*wire.PlacementGroup{{Prefix: 1, Members: []uint32{1, 2, 3, 4}, ChangedEpoch: 5}}}
@@ -194,6 +195,7 @@ func newHarnessWithStores(t testingT, stores ...*consensus.Store) *harness {
 		}
 		h.replicas[g.id] = replica
 		h.service.addGroup(g, replica)
+		g.readElapsedMs() // The first reading starts the clock.
 	}
 	h.runUntilIdle()
 	return h
@@ -281,8 +283,11 @@ func makeKeyNames(count int) (names []string) {
 func (h *harness) newDelete(name string) *wire.Write {
 	h.requestCount++
 	id := binary.BigEndian.AppendUint64(make([]byte, 8, requestIDSize), h.requestCount)
-	return &wire.Write{Key: makeKey(name), RequestId: id, DeadlineMs: h.runtime.now.Add(10 * time.Second).UnixMilli()}
+	return &wire.Write{Key: makeKey(name), RequestId: id, DeadlineMs: h.getElapsedMs() + 10_000}
 }
+
+// getElapsedMs returns the elapsed time of a group that has had one leader.
+func (h *harness) getElapsedMs() int64 { return h.runtime.now.UnixMilli() - startTimeMs + 1 }
 
 func (h *harness) newPut(name, value string) *wire.Write {
 	write, hash := h.newDelete(name), body.Sum([]byte(value))

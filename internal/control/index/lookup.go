@@ -23,7 +23,7 @@ func (s *Service) Lookup(request *wire.LookupRequest, reply func(*wire.LookupRes
 		reply(nil, err)
 		return
 	}
-	l.response.TimeMs = l.clock.nowMs
+	l.response.TimeMs, l.response.ElapsedMs = l.clock.nowMs, g.readElapsedMs()
 	s.metrics.lookups.Add(float64(len(request.Keys)))
 	g.load.recordReads(request.Keys)
 	g.sample.addKeys(request.Keys)

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ const (
 	// Clearing a map takes time in proportion to its capacity, so one that is this sparse is not reused.
 	maxPendingHeadsSparsity = 64
 	countersSize            = 24
+	elapsedTimeSize         = 8
 )
 
 // state is the small part of a group's state at one log index.
@@ -39,7 +41,13 @@ type state struct {
 	resultCount  int
 	keyCount     uint64
 	boundaries   [2]boundaryUsage
+	// stampedElapsedMs is the highest elapsed_ms of an entry.
+	stampedElapsedMs int64
 }
+
+// getElapsedMs returns the time of deadlines and retention. Format 1 used group time for them, so elapsed time
+// continues from there.
+func (s *state) getElapsedMs() int64 { return cmp.Or(s.stampedElapsedMs, s.timeMs) }
 
 func (s *state) getOwnedSpans() keyspan.Set { return s.ownership.Spans }
 
@@ -135,14 +143,18 @@ func (m *machine) loadOwnership(_, value []byte) error {
 }
 
 func (m *machine) loadJournalRecord(key, value []byte) error {
-	if len(value) < countersSize || (len(value)-countersSize)%tenantRowSize != 0 {
+	optionalSize := (len(value) - countersSize) % tenantRowSize
+	if optionalSize != 0 && optionalSize != elapsedTimeSize {
 		return fmt.Errorf("journal record %x has invalid length %d", key, len(value))
 	}
 	m.next.appliedIndex = binary.BigEndian.Uint64(key[1:])
 	m.next.timeMs = int64(binary.LittleEndian.Uint64(value))
 	m.next.lastVersion = binary.LittleEndian.Uint64(value[8:])
 	m.next.epochFloor = binary.LittleEndian.Uint64(value[16:])
-	m.tenants.loadRows(value[countersSize:])
+	if optionalSize != 0 {
+		m.next.stampedElapsedMs = int64(binary.LittleEndian.Uint64(value[countersSize:]))
+	}
+	m.tenants.loadRows(value[countersSize+optionalSize:])
 	return nil
 }
 
@@ -152,6 +164,9 @@ func (m *machine) writeJournalRecord() {
 	value := binary.LittleEndian.AppendUint64(m.valueBuffer[:0], uint64(m.next.timeMs))
 	value = binary.LittleEndian.AppendUint64(value, m.next.lastVersion)
 	value = binary.LittleEndian.AppendUint64(value, m.next.epochFloor)
+	if m.next.stampedElapsedMs != 0 { // An entry of format 1 must give the same bytes in every release.
+		value = binary.LittleEndian.AppendUint64(value, uint64(m.next.stampedElapsedMs))
+	}
 	value, isCheckpoint := m.tenants.appendJournalRows(value)
 	key := appendNumberedKey(m.keyBuffer[:0], journalPrefix, m.next.appliedIndex)
 	if isCheckpoint {

@@ -119,7 +119,7 @@ func (m *model) commitWrites(t *rapid.T) {
 func (m *model) checkWrite(t *rapid.T, groupID uint32, isFrozen bool, timeMs int64, sent *sentWrite, result *wire.WriteResult) {
 	write := sent.write
 	name := string(write.Key[wire.TenantIDSize:])
-	isOwned, isLate := m.getOwner(name) == groupID, write.DeadlineMs < timeMs
+	isOwned, isLate := m.getOwner(name) == groupID, write.DeadlineMs < m.h.getElapsedMs()
 	switch {
 	case sent.result != nil && !isLate && (isOwned || result.Status != notOwned):
 		require.Equal(t, sent.result, result)

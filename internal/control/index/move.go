@@ -64,17 +64,19 @@ func (s *Service) ExportMove(request *wire.ExportMoveRequest, reply func(*wire.M
 		return
 	}
 	g.maintainer.recordMoveActivity()
-	serveAfterBarrier(g, s.listWorkers, func(read *snapshot) (*wire.MoveChunk, error) { return read.exportChunk(request) }, reply)
+	serveAfterBarrier(g, s.listWorkers, func(read *snapshot) (*wire.MoveChunk, error) {
+		return read.exportChunk(request, g.readElapsedMs())
+	}, reply)
 }
 
 // exportChunk continues a scan of the span's heads, then of the stored results, and then of the change
 // log. Every write since the move began is in the change log, so the chunks need not share a snapshot.
-func (s *snapshot) exportChunk(request *wire.ExportMoveRequest) (*wire.MoveChunk, error) {
+func (s *snapshot) exportChunk(request *wire.ExportMoveRequest, elapsedMs int64) (*wire.MoveChunk, error) {
 	move := s.ownership.Move
 	if move.GetNumber() != request.Number || !isServingExports(move) {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "cannot export move %d: the group has move %d in phase %s", request.Number, move.GetNumber(), move.GetPhase())
 	}
-	chunk := &wire.MoveChunk{Cursor: request.Cursor, NextCursor: request.Cursor, IsCaughtUp: true}
+	chunk := &wire.MoveChunk{Cursor: request.Cursor, NextCursor: request.Cursor, IsCaughtUp: true, ElapsedMs: elapsedMs}
 	e := &exporter{snapshot: s, span: move.Span, chunk: chunk}
 	e.scanSection(getHeadBounds(move.Span), maxChunkHeadCount, e.addHead)
 	e.scanSection(getPrefixBounds(resultPrefix), maxChunkKeyCount, e.addResults)
@@ -128,7 +130,7 @@ func (e *exporter) addHead(key, head []byte) {
 // addResults selects by tenant, because results do not store their keys. A result is true in any group.
 func (e *exporter) addResults(_, packed []byte) {
 	for record := range parseResultRecords(packed) {
-		if record.keepUntilMs >= e.snapshot.timeMs && keyspan.Overlaps(e.span, keyspan.ForTenant(record.tenantID)) {
+		if record.keepUntilMs >= e.chunk.ElapsedMs && keyspan.Overlaps(e.span, keyspan.ForTenant(record.tenantID)) {
 			e.chunk.Results = record.appendTo(e.chunk.Results)
 		}
 	}
