@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -38,9 +37,11 @@ var refreshPacing = pace.Pacer{PerItem: time.Millisecond, Max: 10 * time.Millise
 // So a revocation is acknowledged only once a majority of every index group has it, and a majority of any
 // one group can confirm the copy in place of the root group. See journal/token-revocation.md.
 type tenantDirectory struct {
-	router    *routing.Router
-	tenants   *clustermap.Tenants
-	refreshes *batcher[chan<- error]
+	router  *routing.Router
+	tenants *clustermap.Tenants
+
+	refreshTenants func() error // shares readFromRoot
+	confirmNames   func() error // shares readDeletions
 
 	confirmedAt       latestTime // tenants has every revocation that was acknowledged before then
 	majorityContactAt latestTime // the root group, or at least half of the index groups, answered
@@ -77,15 +78,26 @@ func startTenantDirectory(base *node.Base) *tenantDirectory {
 		case <-ctx.Done():
 		}
 	})
-	d.refreshes = startBatcher(base, refreshPacing, func(waiters []chan<- error) {
+	d.refreshTenants = startSharedReads(base, refreshPacing, d.readFromRoot)
+	d.confirmNames = startSharedReads(base, lookupPacing, d.readDeletions)
+	return d
+}
+
+// startSharedReads returns a function that waits for a call of read that starts after it. Concurrent callers share one.
+func startSharedReads(base *node.Base, pacing pace.Pacer, read func(context.Context) error) func() error {
+	reads := startBatcher(base, pacing, func(waiters []chan<- error) {
 		ctx, cancel := context.WithTimeout(context.Background(), refreshTimeout)
 		defer cancel()
-		err := d.readFromRoot(ctx)
+		err := read(ctx)
 		for _, waiter := range waiters {
 			waiter <- err
 		}
 	})
-	return d
+	return func() error {
+		finished := make(chan error, 1)
+		reads.add(finished)
+		return <-finished
+	}
 }
 
 // readFromRoot brings the directory up to date with a linearizable read.
@@ -184,24 +196,7 @@ func (d *tenantDirectory) checkContact(now time.Time) error {
 }
 
 // RefreshTenants returns once Tenants reflects every change that was acknowledged before the call.
-func (g *Gateway) RefreshTenants() error {
-	finished := make(chan error, 1)
-	g.directory.refreshes.add(finished)
-	return <-finished
-}
-
-// FindTenant returns the active tenant with that name, or 404.
-func (g *Gateway) FindTenant(name string) (clustermap.Account, error) {
-	if g.directory.tenants.FindByName(name) == nil {
-		if err := g.RefreshTenants(); err != nil {
-			return clustermap.Account{}, err
-		}
-	}
-	if tenant := g.directory.tenants.FindByName(name); tenant != nil {
-		return clustermap.GetAccount(tenant), nil
-	}
-	return clustermap.Account{}, Errorf(http.StatusNotFound, "tenant_not_found", "tenant %q does not exist", name)
-}
+func (g *Gateway) RefreshTenants() error { return g.directory.refreshTenants() }
 
 // Tenants returns the gateway's copy of the tenant directory.
 func (g *Gateway) Tenants() *clustermap.Tenants { return g.directory.tenants }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/control/root"
+	"github.com/corvane/certkv/internal/wire"
 )
 
 // RevocationTimeout bounds the wait for a revocation to spread. It lets a control node notice that the node
@@ -29,6 +30,20 @@ func (c *call) confirmRevocation(proposalErr error) error {
 		return proposalErr
 	}
 	return &httpError{http.StatusGatewayTimeout, "revocation_unconfirmed", fmt.Sprintf(
-		"the change is committed, but no majority of index groups %v has received it within %s; a gateway that is partitioned with them may still accept the token",
+		"the change is committed, but no majority of index groups %v has received it within %s; a gateway that is partitioned with them may still accept the revoked token or use the deleted tenant",
 		unconfirmed, RevocationTimeout)}
+}
+
+// confirmNameChange follows a proposal that gave name to a tenant. If a deleted tenant had the name, it waits like that
+// deletion, which may not have been acknowledged, so that no gateway resolves the name to the deleted tenant afterwards.
+func (c *call) confirmNameChange(name string, proposalErr error) error {
+	if proposalErr != nil {
+		return proposalErr
+	}
+	for _, tenant := range c.state.Tenants.ListMonitored() {
+		if tenant.Name == name && tenant.State != wire.TenantState_TENANT_STATE_ACTIVE {
+			return c.confirmRevocation(nil)
+		}
+	}
+	return nil
 }

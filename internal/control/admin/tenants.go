@@ -71,7 +71,7 @@ func createTenant(c *call) (int, any, error) {
 		nonce, err = existing.Nonce, nil
 	}
 	text, token := c.generateToken(nonce, false)
-	return http.StatusCreated, api.CreateTenantResponse{Name: request.Name, Token: text, TokenID: token.Id}, err
+	return http.StatusCreated, api.CreateTenantResponse{Name: request.Name, Token: text, TokenID: token.Id}, c.confirmNameChange(request.Name, err)
 }
 
 func (c *call) proposeTenant(name string, nonce uint64) error {
@@ -118,6 +118,7 @@ func getTenant(c *call) (int, any, error) {
 }
 
 func (c *call) changeTenant(tenantID uint64, command *root.Command) (int, any, error) {
+	command.RequestId = c.deriveID("request id") // In a later attempt, the name may be another tenant's.
 	if err := c.propose(command); err != nil {
 		return 0, nil, err
 	}
@@ -161,10 +162,15 @@ func restoreTenant(c *call) (int, any, error) {
 	tenant, err := c.findTenant()
 	if err != nil {
 		if id, parseErr := strconv.ParseUint(c.PathValue("name"), 16, 64); parseErr == nil && c.state.Tenants.FindByID(id) != nil {
-			return c.setTenantState(id, wire.TenantState_TENANT_STATE_ACTIVE)
+			return c.activateTenant(c.state.Tenants.FindByID(id))
 		}
 		return 0, nil, err
 	}
 	// The state machine refuses the deleted tenant if an active one has taken its name.
-	return c.setTenantState(cmp.Or(c.state.Tenants.FindDeleted(tenant.Name), tenant).Id, wire.TenantState_TENANT_STATE_ACTIVE)
+	return c.activateTenant(cmp.Or(c.state.Tenants.FindDeleted(tenant.Name), tenant))
+}
+
+func (c *call) activateTenant(tenant *wire.Tenant) (int, any, error) {
+	status, described, err := c.setTenantState(tenant.GetId(), wire.TenantState_TENANT_STATE_ACTIVE)
+	return status, described, c.confirmNameChange(tenant.GetName(), err)
 }
