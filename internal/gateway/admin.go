@@ -22,12 +22,19 @@ const (
 	reconcileTimeout = 24 * time.Hour
 )
 
-// CallAdmin forwards a request of the admin API to the root leader.
-func (g *Gateway) CallAdmin(request *wire.AdminRequest) (*wire.AdminResponse, error) {
+// CallAdmin forwards a request of the admin API to the root leader. No attempt of a change starts later than
+// answerTimeout after arrivalTime.
+func (g *Gateway) CallAdmin(request *wire.AdminRequest, arrivalTime time.Time) (*wire.AdminResponse, error) {
 	// The root group derives new ids and tokens from the seed, which makes every request repeatable.
 	request.Seed = make([]byte, adminSeedSize)
 	rand.Read(request.Seed)
 	call, deadline, mayHaveApplied := g.Router.NewAdminCall(), time.Now().Add(answerTimeout), false
+	if request.Method != http.MethodGet {
+		var err error
+		if deadline, err = getWriteDeadline(arrivalTime); err != nil {
+			return nil, err
+		}
+	}
 	for {
 		attemptDeadline := deadline
 		if request.Target == reconcileTarget {
@@ -43,10 +50,10 @@ func (g *Gateway) CallAdmin(request *wire.AdminRequest) (*wire.AdminResponse, er
 				deadline = time.Now().Add(answerTimeout) // the next leader continues the pass
 			}
 		}
-		if time.Until(deadline) <= routing.RetryDelay {
+		time.Sleep(routing.RetryDelay)
+		if !time.Now().Before(deadline) {
 			return nil, newWriteFailure(mayHaveApplied, fmt.Errorf("the root group did not answer: %w", err))
 		}
-		time.Sleep(routing.RetryDelay)
 	}
 }
 

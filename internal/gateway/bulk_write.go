@@ -30,6 +30,9 @@ func (w *BulkWrite) Validate() error {
 func (o *Operation) WriteMany(writes []BulkWrite) error {
 	o.chargeRequests(len(writes) - 1)
 	o.restartDeadline()
+	if err := o.limitWriteDeadline(); err != nil {
+		return err
+	}
 	if err := o.checkEarliestExpiry(writes); err != nil {
 		return err
 	}

@@ -21,11 +21,14 @@ type EarlyPut struct {
 
 // NewEarlyPut admits a put of upload, which is from NewUpload. It does not block, and returns nil for a put
 // that is refused or has to wait: Operation.Put handles those. The caller passes the result to StartPut.
-func (g *Gateway) NewEarlyPut(tenant clustermap.Account, key []byte, upload *Upload, attributes Attributes, options WriteOptions, now time.Time) *EarlyPut {
-	if len(upload.Data) > maxUnreservedBytes || !g.tryChargeQuota(tenant, len(upload.Data)) {
+func (g *Gateway) NewEarlyPut(tenant clustermap.Account, key []byte, upload *Upload, attributes Attributes, options WriteOptions,
+	arrivalTime, now time.Time,
+) *EarlyPut {
+	deadline, err := getWriteDeadline(arrivalTime)
+	if err != nil || len(upload.Data) > maxUnreservedBytes || !g.tryChargeQuota(tenant, len(upload.Data)) {
 		return nil
 	}
-	pending, err := g.newPut(tenant, key, upload, attributes, options, now.Add(answerTimeout))
+	pending, err := g.newPut(tenant, key, upload, attributes, options, deadline)
 	if err != nil || !g.routeWrite(pending) {
 		return nil
 	}
@@ -33,7 +36,7 @@ func (g *Gateway) NewEarlyPut(tenant clustermap.Account, key []byte, upload *Upl
 	if err != nil {
 		return nil
 	}
-	operation.upload = upload
+	operation.upload, operation.deadline = upload, deadline
 	return &EarlyPut{Upload: upload, ArrivalTime: now, operation: operation, pending: pending}
 }
 

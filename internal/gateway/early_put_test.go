@@ -12,7 +12,7 @@ import (
 )
 
 func (c *fakeCluster) newEarlyPut(tenant clustermap.Account) *EarlyPut {
-	return c.gateway.NewEarlyPut(tenant, []byte("key"), NewUpload([]byte("value")), Attributes{}, WriteOptions{}, time.Now())
+	return c.gateway.NewEarlyPut(tenant, []byte("key"), NewUpload([]byte("value")), Attributes{}, WriteOptions{}, time.Now(), time.Now())
 }
 
 func TestEarlyPutWaitsOnlyToRetry(t *testing.T) {

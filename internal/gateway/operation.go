@@ -23,6 +23,7 @@ type Operation struct {
 	deadline time.Time
 	// remainingTime is what authentication and the waits for shares and memory have left of answerTimeout.
 	remainingTime time.Duration
+	input         Input // nil after limitWriteDeadline
 
 	lookup lookup
 	head   wire.Head
@@ -63,7 +64,7 @@ func (o *Operation) Close() {
 	o.releaseBody()
 	o.releaseUpload()
 	o.gateway.admission.finishRequest(o.counted)
-	o.lookup.encodedHead, o.prefetch, o.earlyFetch, o.beforeWaiting = nil, nil, nil, nil
+	o.lookup.encodedHead, o.prefetch, o.earlyFetch, o.beforeWaiting, o.input = nil, nil, nil, nil, nil
 	o.head.Reset()
 	operationPool.Put(o)
 }

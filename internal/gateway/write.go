@@ -42,6 +42,9 @@ func ConvertExpiry(expiresAtMs int64) int64 { return (expiresAtMs + 999) / 1000 
 
 // Put stores upload, which this operation read, and returns once its head is committed.
 func (o *Operation) Put(key []byte, upload *Upload, attributes Attributes, options WriteOptions) (*wire.WriteResult, error) {
+	if err := o.limitWriteDeadline(); err != nil {
+		return nil, err
+	}
 	w, err := o.gateway.newPut(o.tenant, key, upload, attributes, options, o.deadline)
 	if err != nil {
 		return nil, err
@@ -89,6 +92,9 @@ func (o *Operation) finishPut(w *pendingWrite) (*wire.WriteResult, error) {
 
 // Delete removes the key. An absent key is a success.
 func (o *Operation) Delete(key []byte, options WriteOptions) error {
+	if err := o.limitWriteDeadline(); err != nil {
+		return err
+	}
 	w := &pendingWrite{deadline: o.deadline}
 	err := identifyWrite(&w.write, o.tenant, key, options)
 	if err == nil {

@@ -12,6 +12,7 @@ type Conn struct {
 	net.Conn
 	raw           syscall.RawConn
 	input, output stream
+	queuedSince   instant // set by an Acceptor
 }
 
 func (c *Conn) Read(destination []byte) (int, error) {

@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"sync/atomic"
@@ -32,6 +33,7 @@ type PolledConn struct {
 	state        atomic.Int32
 	idleDeadline time.Time
 	stream       stream
+	age          inputAge
 	// file is a duplicate that the Go runtime watches, from the owner's first wait until the release.
 	file   *os.File
 	secure *secureLayer // nil without TLS
@@ -50,7 +52,9 @@ func (c *PolledConn) TryRead(destination []byte) (int, error) {
 }
 
 func (c *PolledConn) tryReadSocket(destination []byte) (int, error) {
+	since := c.age.beginRead(c.poller.polledAt.Load())
 	count, err := c.stream.transferOnce(syscall.SYS_RECVFROM, c.descriptor, destination)
+	c.age.finishRead(since, count, len(destination))
 	if count == len(destination) {
 		c.state.Store(stateMayHaveInput)
 	}
@@ -86,7 +90,13 @@ func (c *PolledConn) readSocket(destination []byte, deadline time.Time) (int, er
 		return 0, err
 	}
 	c.state.Store(stateMayHaveInput)
-	return c.stream.transferSome(syscall.SYS_RECVFROM, destination, raw.Read)
+	var count int
+	var readErr error
+	err = raw.Read(func(uintptr) bool {
+		count, readErr = c.tryReadSocket(destination)
+		return count > 0 || readErr != nil
+	})
+	return count, cmp.Or(err, readErr)
 }
 
 // Write writes all of data, which is not empty, by deadline. It calls beforeWaiting, which may be nil, if it has to wait.
@@ -137,7 +147,7 @@ func (c *PolledConn) closeFile() {
 // Release returns the connection to its Poller, to be closed if it sends nothing before idleDeadline.
 func (c *PolledConn) Release(idleDeadline time.Time) {
 	c.closeFile()
-	c.idleDeadline, c.stream = idleDeadline, stream{}
+	c.idleDeadline, c.stream, c.age.maxWait = idleDeadline, stream{}, 0
 	events := uint32(inputEvents)
 	if c.secure != nil && c.secure.mayHaveInput {
 		events |= unix.EPOLLOUT // gives an event at once, and the next release stops watching for it
@@ -147,6 +157,9 @@ func (c *PolledConn) Release(idleDeadline time.Time) {
 	// Without the mutex, this change of the events could overwrite one by the next owner.
 	c.poller.mutex.Lock()
 	defer c.poller.mutex.Unlock()
+	if !hasUnreadInput(c.descriptor) {
+		c.age.forgetInput()
+	}
 	c.state.Store(stateIdle)
 	_ = c.watchEvents(unix.EPOLL_CTL_MOD, events) // fails only for invalid arguments
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -29,6 +30,11 @@ type Poller struct {
 	gate    *os.File
 	gateRaw syscall.RawConn
 	events  []unix.EpollEvent
+	// Input that arrived before polledAt has been reported to its connection's inputAge.
+	polledAt atomic.Int64
+	// A round is the polls that report all events that were pending at roundStartedAt.
+	roundStartedAt  instant
+	roundEventCount int
 
 	mutex       sync.Mutex
 	connections map[int32]*PolledConn
@@ -48,8 +54,9 @@ func NewPoller(tlsConfig *tls.Config) (*Poller, error) {
 		return nil, errors.Join(fmt.Errorf("create epoll instance: %w", err), unix.Close(epoll))
 	}
 	p := &Poller{tlsConfig: tlsConfig, epoll: epoll, gate: os.NewFile(uintptr(gate), "epoll"), events: make([]unix.EpollEvent, maxEventsPerPoll), connections: map[int32]*PolledConn{}}
+	p.polledAt.Store(getInstant())
 	p.gateRaw, err = p.gate.SyscallConn()
-	return p, err
+	return p, errors.Join(err, p.gate.SetReadDeadline(time.Now().Add(idleCheckInterval)))
 }
 
 // Add takes over a connection from Listen, which is closed if it sends nothing before idleDeadline.
@@ -74,6 +81,9 @@ func (p *Poller) Add(accepted net.Conn, idleDeadline time.Time) error {
 		return errors.Join(err, unix.Close(connection.descriptor))
 	}
 	p.connections[int32(connection.descriptor)] = connection
+	if hasUnreadInput(connection.descriptor) {
+		connection.age.reportedSince.Store(accepted.(*Conn).queuedSince)
+	}
 	if connection.secure != nil {
 		go connection.secure.runHandshake(idleDeadline)
 	}
@@ -107,12 +117,27 @@ func (p *Poller) IsAnyOwned() bool {
 // The caller owns each
 // until it calls Release or Close. One goroutine calls Poll, which fails after Interrupt.
 func (p *Poller) Poll(ready []*PolledConn, mustWait bool) ([]*PolledConn, error) {
-	count, isGateOpen := 0, false
+	for {
+		count, startedAt, err := p.readEvents(mustWait)
+		if startedAt != 0 {
+			ready = p.reportEvents(ready, p.events[:count], startedAt)
+		}
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return ready, err
+		}
+		_ = p.gate.SetReadDeadline(time.Now().Add(idleCheckInterval)) // readEvents reports a closed gate
+	}
+}
+
+// readEvents fills p.events, and returns the start of its last look at the epoll instance, or 0.
+func (p *Poller) readEvents(mustWait bool) (count int, startedAt instant, err error) {
+	isGateOpen := false
 	setGate := func(gate uintptr, events uint32) {
 		isGateOpen = events != 0
 		_ = unix.EpollCtl(int(gate), unix.EPOLL_CTL_MOD, p.epoll, &unix.EpollEvent{Events: events}) // fails only for invalid arguments
 	}
-	err := p.gateRaw.Read(func(gate uintptr) bool {
+	err = p.gateRaw.Read(func(gate uintptr) bool {
+		startedAt = getInstant()
 		count, _ = unix.EpollWait(p.epoll, p.events, 0) // without a timeout it cannot be interrupted
 		if count <= 0 && mustWait && !isGateOpen {
 			// Opening the gate wakes nobody for input that arrived while it was closed, so look again.
@@ -125,21 +150,28 @@ func (p *Poller) Poll(ready []*PolledConn, mustWait bool) ([]*PolledConn, error)
 		}
 		return isDone
 	})
-	if err != nil {
-		return ready, err
-	}
+	return max(count, 0), startedAt, err
+}
+
+func (p *Poller) reportEvents(ready []*PolledConn, events []unix.EpollEvent, startedAt instant) []*PolledConn {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, event := range p.events[:max(count, 0)] {
+	for _, event := range events {
 		// An event of a descriptor that was closed and reused costs its new connection one empty read.
-		if connection := p.connections[event.Fd]; connection != nil && connection.state.Swap(stateMayHaveInput) == stateIdle {
+		connection := p.connections[event.Fd]
+		if connection == nil {
+			continue
+		}
+		connection.age.reportedSince.CompareAndSwap(0, p.polledAt.Load())
+		if connection.state.Swap(stateMayHaveInput) == stateIdle {
 			if event.Events == unix.EPOLLIN { // a hangup behind the input gives no further event
 				connection.state.Store(stateOwned)
 			}
 			ready = append(ready, connection)
 		}
 	}
-	return ready, nil
+	p.advancePolledAt(len(events), startedAt)
+	return ready
 }
 
 // CloseIdle closes the idle connections whose idle deadline is before limit, unless they have input that Poll has yet to report.

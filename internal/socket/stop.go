@@ -30,14 +30,21 @@ func RefuseConnections(bound net.Listener) error {
 // StopListening closes a listener of Listen once the caller's Accept loop has emptied its queue, or ctx ends. Closing
 // resets the connections in the queue, on which clients have already sent requests.
 func StopListening(ctx context.Context, bound net.Listener) error {
-	raw, err := bound.(listener).SyscallConn()
-	for isEmpty := false; err == nil && !isEmpty && ctx.Err() == nil; {
+	for isEmpty := false; !isEmpty && ctx.Err() == nil; {
 		time.Sleep(queuePollInterval)
-		err = raw.Control(func(descriptor uintptr) {
-			// For a listener, Unacked is the length of the accept queue.
-			information, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-			isEmpty = err != nil || information.Unacked == 0
+		isEmpty = bound.(listener).countQueued() == 0
+	}
+	return bound.Close()
+}
+
+// countQueued returns the length of the accept queue, or 0 if the listener is closed.
+func (l listener) countQueued() (count int) {
+	if raw, err := l.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			if information, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				count = int(information.Unacked) // which has this meaning for a listener
+			}
 		})
 	}
-	return errors.Join(err, bound.Close())
+	return count
 }

@@ -73,8 +73,9 @@ func (d *Dispatcher) Serve(listener net.Listener) error {
 			d.poller.CloseIdle(time.Now())
 		}
 	})
+	acceptor := socket.NewAcceptor(listener)
 	for {
-		connection, err := listener.Accept()
+		connection, err := acceptor.Accept()
 		switch {
 		case errors.Is(err, net.ErrClosed):
 			return nil

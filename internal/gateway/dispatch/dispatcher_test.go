@@ -83,7 +83,7 @@ func newTestServerWithTLS(t *testing.T, tlsConfig *tls.Config) *testServer {
 	s.Dispatcher, err = New(core, &fasthttp.Server{
 		Handler: s.serveRequest, Concurrency: maxTestConnections, ReadBufferSize: 4 << 10, StreamRequestBody: true,
 		ReadTimeout: serverTimeout, WriteTimeout: serverTimeout, IdleTimeout: serverTimeout,
-	}, tlsConfig, findPathKey, func(*fasthttp.RequestHeader, []byte, time.Time) *gateway.EarlyPut { return nil })
+	}, tlsConfig, findPathKey, func(*fasthttp.RequestHeader, []byte, time.Time, time.Time) *gateway.EarlyPut { return nil })
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, s.shutDown()) })
 	return s

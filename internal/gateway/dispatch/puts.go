@@ -18,7 +18,7 @@ var earlyPutRequest = []byte("PUT / HTTP/1.1\r\nHost: gateway\r\n\r\n")
 
 // PutAdmitter returns the early put of a whole request, or nil to leave the request to the server. It must
 // not block. The handler gets the result from httpio.TakeEarlyPut, and must then ignore the request.
-type PutAdmitter func(header *fasthttp.RequestHeader, value []byte, now time.Time) *gateway.EarlyPut
+type PutAdmitter func(header *fasthttp.RequestHeader, value []byte, arrivalTime, now time.Time) *gateway.EarlyPut
 
 func (d *Dispatcher) startPuts(requests []*request) {
 	for chunk := range slices.Chunk(requests, chunkLength) {
@@ -35,7 +35,7 @@ func (d *Dispatcher) startPutChunk(requests []*request) {
 	defer d.readers.Put(reader)
 	for _, next := range requests {
 		value, _ := reader.parseHeader(next.input) // as in readRequest
-		if put := d.admitPut(&reader.header, value, now); put != nil {
+		if put := d.admitPut(&reader.header, value, next.connection.GetArrivalTime(), now); put != nil {
 			next.input = earlyPutRequest
 			d.gateway.StartPut(put, &next.Prefetch, onFinished)
 		} else {

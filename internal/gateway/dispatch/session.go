@@ -89,6 +89,9 @@ func (s *session) TakeCharge() bool {
 	return isCharged
 }
 
+// GetArrivalTime implements httpio.Connection.
+func (s *session) GetArrivalTime() time.Time { return s.connection.GetArrivalTime() }
+
 // DrainOnClose implements httpio.Connection.
 func (s *session) DrainOnClose() { s.mustDrain = true }
 

@@ -48,7 +48,7 @@ func (s *server) serveAdmin(ctx *fasthttp.RequestCtx, path []byte) error {
 	}
 	response, err := s.gateway.CallAdmin(&wire.AdminRequest{
 		Method: string(ctx.Method()), Target: string(ctx.RequestURI()), Body: content, Token: string(httpio.GetBearerToken(&ctx.Request.Header)),
-	})
+	}, httpio.GetArrivalTime(ctx))
 	if err != nil {
 		return err
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 // admitEarlyPut implements dispatch.PutAdmitter. servePut reports whatever is wrong with a request.
-func (s *server) admitEarlyPut(header *fasthttp.RequestHeader, value []byte, now time.Time) *gateway.EarlyPut {
+func (s *server) admitEarlyPut(header *fasthttp.RequestHeader, value []byte, arrivalTime, now time.Time) *gateway.EarlyPut {
 	uri := fasthttp.AcquireURI()
 	defer fasthttp.ReleaseURI(uri)
 	// The server answers a request with an invalid host or target, or with an expectation.
@@ -38,7 +38,7 @@ func (s *server) admitEarlyPut(header *fasthttp.RequestHeader, value []byte, now
 	if checkUpload(header, upload) != nil {
 		return nil
 	}
-	return s.gateway.NewEarlyPut(grant.Tenant, key, upload, attributes, options, now)
+	return s.gateway.NewEarlyPut(grant.Tenant, key, upload, attributes, options, arrivalTime, now)
 }
 
 func (s *server) serveEarlyPut(ctx *fasthttp.RequestCtx, put *gateway.EarlyPut) {

@@ -3,6 +3,8 @@
 package httpio
 
 import (
+	"time"
+
 	"github.com/valyala/fasthttp"
 
 	"github.com/corvane/certkv/internal/clustermap"
@@ -11,6 +13,7 @@ import (
 
 // Connection is what a dispatched connection offers to the handler of its request.
 type Connection interface {
+	gateway.Input
 	// TakePrefetch returns the request's prefetch, or nil.
 	TakePrefetch() *gateway.Prefetch
 	// TakeEarlyPut returns the request's early put, or nil.
@@ -33,7 +36,8 @@ func GetRequestCost(header *fasthttp.RequestHeader) gateway.Cost {
 func BeginOperation(core *gateway.Gateway, ctx *fasthttp.RequestCtx, tenant clustermap.Account) (*gateway.Operation, error) {
 	var prefetch *gateway.Prefetch
 	isCharged := false
-	if connection, ok := ctx.Conn().(Connection); ok {
+	connection, ok := ctx.Conn().(Connection)
+	if ok {
 		prefetch, isCharged = connection.TakePrefetch(), connection.TakeCharge()
 	}
 	if prefetch != nil && prefetch.Refusal != nil {
@@ -44,6 +48,7 @@ func BeginOperation(core *gateway.Gateway, ctx *fasthttp.RequestCtx, tenant clus
 		return nil, err
 	}
 	operation.UsePrefetch(prefetch)
+	operation.UseInput(connection)
 	if isCharged {
 		return operation, nil
 	}
@@ -52,6 +57,14 @@ func BeginOperation(core *gateway.Gateway, ctx *fasthttp.RequestCtx, tenant clus
 		return nil, err
 	}
 	return operation, nil
+}
+
+// GetArrivalTime returns a time before the arrival of what has been read of the request.
+func GetArrivalTime(ctx *fasthttp.RequestCtx) time.Time {
+	if connection, ok := ctx.Conn().(Connection); ok {
+		return connection.GetArrivalTime()
+	}
+	return ctx.Time()
 }
 
 // TakeEarlyPut returns the put that was started for the request, or nil.

@@ -158,7 +158,8 @@ func (r *request) callAdmin(method, target string, content []byte, result any) e
 	if err := gateway.CheckAdmin(r.grant); err != nil {
 		return err
 	}
-	response, err := r.gateway.CallAdmin(&wire.AdminRequest{Method: method, Target: target, Body: content, Token: string(r.token)})
+	forwarded := &wire.AdminRequest{Method: method, Target: target, Body: content, Token: string(r.token)}
+	response, err := r.gateway.CallAdmin(forwarded, httpio.GetArrivalTime(r.RequestCtx))
 	if err != nil {
 		return err
 	}
