@@ -6,6 +6,7 @@ import (
 
 	"github.com/corvane/certkv/internal/consensus/protocol"
 	"github.com/corvane/certkv/internal/consensus/wal"
+	"github.com/corvane/certkv/internal/release"
 )
 
 type recordKind uint64
@@ -42,11 +43,17 @@ func (r *logRecord) appendTo(buffer []byte) []byte {
 func replayFrame(groups map[uint32]*logRecord, frame []byte) error {
 	for decoder := protocol.NewDecoder(frame); decoder.HasMore(); {
 		record := &logRecord{kind: recordKind(decoder.ReadUint()), groupID: uint32(decoder.ReadUint())}
+		if record.kind > recordRemoval {
+			// The frame's checksum has matched, so this is no damage.
+			return release.NewUnknownError("the log has a record of kind %d", record.kind)
+		}
 		if record.kind != recordAppend {
 			record.replicaID, record.storeID = decoder.ReadUint(), decoder.ReadUint()
 		}
 		record.log = decoder.ReadLog()
-		if err := decoder.Err(); err != nil {
+		if err := decoder.Err(); errors.Is(err, errors.ErrUnsupported) {
+			return err
+		} else if err != nil {
 			return errors.Join(err, wal.ErrDamaged)
 		}
 		if !mergeRecord(groups, record) {

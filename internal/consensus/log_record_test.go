@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,7 +11,20 @@ import (
 	"github.com/corvane/certkv/internal/consensus/wal"
 )
 
-// FuzzReplayFrame requires that a frame is refused as damaged or yields consistent logs.
+func TestUnknownRecordKindOrEntryTypeIsNotDamage(t *testing.T) {
+	log := protocol.Log{Entries: []*pb.Entry{{Index: new(uint64(1)), Type: new(pb.EntryType(9)), Data: []byte("data")}}}
+	for expectedText, record := range map[string]*logRecord{
+		"record of kind 9":   {kind: 9, groupID: 1},
+		"entry 1 has type 9": {kind: recordCheckpoint, groupID: 1, log: log},
+	} {
+		err := replayFrame(map[uint32]*logRecord{}, record.appendTo(nil))
+		require.ErrorContains(t, err, expectedText)
+		require.ErrorIs(t, err, errors.ErrUnsupported)
+		require.NotErrorIs(t, err, wal.ErrDamaged)
+	}
+}
+
+// FuzzReplayFrame requires that a frame is refused as damaged or as unknown, or yields consistent logs.
 func FuzzReplayFrame(f *testing.F) {
 	log := protocol.Log{Base: protocol.Position{Term: 1, Index: 1}, Entries: []*pb.Entry{{Term: new(uint64(1)), Index: new(uint64(2))}}}
 	frame := (&logRecord{recordCheckpoint, 1, 2, 3, log}).appendTo(nil)
@@ -19,7 +33,7 @@ func FuzzReplayFrame(f *testing.F) {
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		groups := map[uint32]*logRecord{}
 		if err := replayFrame(groups, frame); err != nil {
-			require.ErrorIs(t, err, wal.ErrDamaged)
+			require.NotEqual(t, errors.Is(err, wal.ErrDamaged), errors.Is(err, errors.ErrUnsupported), "error: %v", err)
 			return
 		}
 		for _, group := range groups {

@@ -9,6 +9,7 @@ import (
 	"github.com/corvane/certkv/internal/consensus"
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
 )
 
 const (
@@ -34,6 +35,9 @@ type proposal struct {
 
 // propose applies commands in one entry, and returns their refusals or an *rpc.Error.
 func (p *proposer) propose(ctx context.Context, linger time.Duration, commands ...*root.Command) error {
+	if err := wire.CheckRequest(&root.Entry{Commands: commands}); err != nil {
+		return err
+	}
 	queued := &proposal{commands, time.Now().Add(linger), make(chan error, 1)}
 	select {
 	case p.queue <- queued:

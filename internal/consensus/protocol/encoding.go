@@ -2,10 +2,13 @@ package protocol
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/corvane/certkv/internal/release"
 )
 
 // The Raft library's messages have no generated marshalling code, and reflection would double the
@@ -70,7 +73,7 @@ type Decoder struct {
 // NewDecoder returns a decoder of data.
 func NewDecoder(data []byte) *Decoder { return &Decoder{data: data} }
 
-// Err returns ErrMalformed if any read has failed.
+// Err returns the first failure: ErrMalformed, or errors.ErrUnsupported for an unknown entry type.
 func (d *Decoder) Err() error { return d.err }
 
 // HasMore reports whether unread bytes remain and no read has failed.
@@ -78,7 +81,7 @@ func (d *Decoder) HasMore() bool { return len(d.data) > 0 }
 
 func (d *Decoder) require(condition bool) bool {
 	if !condition {
-		d.data, d.err = nil, ErrMalformed
+		d.data, d.err = nil, cmp.Or(d.err, ErrMalformed)
 	}
 	return condition
 }
@@ -147,7 +150,9 @@ func (d *Decoder) readEntries() (entries []*pb.Entry) {
 	firstIndex := d.ReadUint()
 	for i := 0; i < count && d.err == nil; i++ {
 		f := &entryFields{index: firstIndex + uint64(i), term: d.ReadUint(), entryType: pb.EntryType(d.ReadUint())}
-		d.require(f.entryType == pb.EntryNormal || f.entryType == pb.EntryConfChangeV2)
+		if f.entryType != pb.EntryNormal && f.entryType != pb.EntryConfChangeV2 {
+			d.data, d.err = nil, release.NewUnknownError("log entry %d has type %d", f.index, f.entryType)
+		}
 		f.entry.Term, f.entry.Index, f.entry.Type, f.entry.Data = &f.term, &f.index, &f.entryType, bytes.Clone(d.ReadBytes())
 		entries = append(entries, &f.entry)
 	}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/consensus"
@@ -99,8 +100,19 @@ func (s *Service) Register(server *rpc.Server) {
 	handle(server, wire.SuggestSpan, s.SuggestSpan)
 }
 
-func handle[Q, R any, PQ rpc.Message[Q], PR rpc.Message[R]](server *rpc.Server, method rpc.Method[Q, R, PQ, PR], serve func(PQ, func(PR, error))) {
-	method.HandleInline(server, func(_ *credentials.Identity, request PQ, reply func(PR, error)) { serve(request, reply) })
+type requestMessage[Q any] interface {
+	rpc.Message[Q]
+	proto.Message
+}
+
+func handle[Q, R any, PQ requestMessage[Q], PR rpc.Message[R]](server *rpc.Server, method rpc.Method[Q, R, PQ, PR], serve func(PQ, func(PR, error))) {
+	method.HandleInline(server, func(_ *credentials.Identity, request PQ, reply func(PR, error)) {
+		if err := wire.CheckRequest(request); err != nil {
+			reply(nil, err)
+			return
+		}
+		serve(request, reply)
+	})
 }
 
 // StartReplica starts the host's replica of an index group. It sets options.Machine and options.IsBatchUnindexed.

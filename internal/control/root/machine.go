@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/release"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -48,7 +49,7 @@ func (m *Machine) GetState() *State { return m.published.Load() }
 // Apply implements consensus.StateMachine.
 func (m *Machine) Apply(batch *pebble.Batch, logEntry consensus.Entry) (any, error) {
 	entry := &Entry{}
-	if err := entry.UnmarshalVT(logEntry.Data); err != nil {
+	if err := wire.DecodeKnown(entry, logEntry.Data); err != nil {
 		return nil, fmt.Errorf("decode root entry %d: %w", logEntry.Index, err)
 	}
 	t, results := m.applied.execute(entry)
@@ -155,7 +156,7 @@ func readState(database *pebble.DB) (*State, error) {
 func (r *stateReader) readRecord(kind byte, value []byte) error {
 	switch kind {
 	case kindHeader:
-		err := r.state.Header.UnmarshalVT(value)
+		err := wire.DecodeKnown(r.state.Header, value)
 		if version := r.state.Header.FormatVersion; version > formatVersion {
 			return fmt.Errorf("state has format version %d; this release reads version %d", version, formatVersion)
 		}
@@ -169,20 +170,20 @@ func (r *stateReader) readRecord(kind byte, value []byte) error {
 	case kindProgress:
 		return appendRecord(&r.state.Progress, value)
 	case kindRoutes:
-		return r.delta.UnmarshalVT(value)
+		return wire.DecodeKnown(&r.delta, value)
 	case kindMoves:
-		return r.state.Moves.UnmarshalVT(value)
+		return wire.DecodeKnown(r.state.Moves, value)
 	case kindTenant:
 		return appendRecord(&r.tenants, value)
 	}
-	return fmt.Errorf("state has a record of kind %d, which this release does not know", kind)
+	return release.NewUnknownError("state has a record of kind %d", kind)
 }
 
 func appendRecord[T any, P interface {
 	*T
-	UnmarshalVT([]byte) error
+	wire.Decodable
 }](records *[]P, value []byte) error {
 	record := P(new(T))
 	*records = append(*records, record)
-	return record.UnmarshalVT(value)
+	return wire.DecodeKnown(record, value)
 }
