@@ -1,8 +1,8 @@
 package consensus
 
 import (
-	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -35,7 +35,8 @@ func (q *applyQueue) addBatch(batch protocol.Batch) {
 	for i := range batch.Entries {
 		entry := &batch.Entries[i]
 		q.byteCount += len(entry.Data)
-		q.isUrgent = q.isUrgent || entry.Done != nil || entry.Membership != nil || q.byteCount > lazyApplyBytes
+		q.isUrgent = q.isUrgent || entry.Done != nil || entry.Membership != nil || q.byteCount > lazyApplyBytes ||
+			isScrubEntry(entry.Data)
 	}
 }
 
@@ -85,7 +86,7 @@ func (r *Replica) runApplyTask() {
 	}
 	abandonItems(items)
 	if !isStopped && r.machineStore.isDamagedBy(err) {
-		err = r.restartEmpty()
+		err = r.restartEmpty(err)
 	}
 	if err != nil {
 		r.lock().Stop()
@@ -95,29 +96,27 @@ func (r *Replica) runApplyTask() {
 	}
 }
 
-// applyBatches applies items in one Pebble batch, together with the applied position.
+// applyBatches applies items in one Pebble batch, except that a scrub entry ends a batch.
 func (r *Replica) applyBatches(items []applyItem) error {
-	var batch *pebble.Batch
-	if r.options.IsBatchUnindexed {
-		batch = r.machineStore.DB.NewBatch(pebble.WithMaxRetainedSizeBytes(maxRetainedBuffer))
-	} else {
-		batch = r.machineStore.DB.NewIndexedBatch()
+	entries := slices.Clip(items[0].batch.Entries)
+	for _, item := range items[1:] {
+		entries = append(entries, item.batch.Entries...)
 	}
-	defer batch.Close()
-	notifications, proposalCount, err := r.applyEntries(batch, items)
-	if err != nil {
-		return err
+	var notifications []notification
+	for start, end := 0, 1; end <= len(entries); end++ {
+		last := entries[end-1]
+		if end < len(entries) && !isScrubEntry(last.Data) {
+			continue
+		}
+		added, err := r.commitEntries(entries[start:end])
+		if err != nil {
+			return err
+		}
+		if isScrubEntry(last.Data) {
+			r.startScrub(last)
+		}
+		notifications, start = append(notifications, added...), end
 	}
-	commitBatch := func() error { return batch.Commit(pebble.NoSync) }
-	if proposalCount > 0 {
-		err = r.options.Machine.Commit(commitBatch)
-	} else {
-		err = commitBatch()
-	}
-	if err != nil {
-		return err
-	}
-	r.host.metrics.appliedEntries.Add(float64(proposalCount))
 	node := r.lock()
 	for _, item := range items {
 		node.CompleteApply(item.batch)
@@ -129,30 +128,51 @@ func (r *Replica) applyBatches(items []applyItem) error {
 	return nil
 }
 
+// commitEntries applies entries in one Pebble batch, together with the applied position.
+func (r *Replica) commitEntries(entries []protocol.Committed) ([]notification, error) {
+	var batch *pebble.Batch
+	if r.options.IsBatchUnindexed {
+		batch = r.machineStore.DB.NewBatch(pebble.WithMaxRetainedSizeBytes(maxRetainedBuffer))
+	} else {
+		batch = r.machineStore.DB.NewIndexedBatch()
+	}
+	defer batch.Close()
+	notifications, proposalCount, err := r.applyEntries(batch, entries)
+	if err != nil {
+		return nil, err
+	}
+	commitBatch := func() error { return batch.Commit(pebble.NoSync) }
+	if proposalCount > 0 {
+		err = r.options.Machine.Commit(commitBatch)
+	} else {
+		err = commitBatch()
+	}
+	r.host.metrics.appliedEntries.Add(float64(proposalCount))
+	return notifications, err
+}
+
 type notification struct {
 	done   func(result any, err error)
 	result any
 }
 
-func (r *Replica) applyEntries(batch *pebble.Batch, items []applyItem) (notifications []notification, proposalCount int, err error) {
+func (r *Replica) applyEntries(batch *pebble.Batch, entries []protocol.Committed) (notifications []notification, proposalCount int, err error) {
 	var last protocol.Position
-	for _, item := range items {
-		for _, entry := range item.batch.Entries {
-			var result any
-			if entry.Membership != nil {
-				err = writeMembership(batch, r.host.options.ClusterID, *entry.Membership)
-			} else if len(entry.Data) > 0 {
-				result, err = r.options.Machine.Apply(batch, Entry{Index: entry.Index, Data: entry.Data})
-				proposalCount++
-			}
-			if err != nil {
-				return nil, 0, fmt.Errorf("apply index=%d: %w", entry.Index, err)
-			}
-			if entry.Done != nil {
-				notifications = append(notifications, notification{entry.Done, result})
-			}
-			last = entry.Position
+	for _, entry := range entries {
+		var result any
+		if entry.Membership != nil {
+			err = writeMembership(batch, r.host.options.ClusterID, *entry.Membership)
+		} else if len(entry.Data) > 0 && !isScrubEntry(entry.Data) {
+			result, err = r.options.Machine.Apply(batch, Entry{Index: entry.Index, Data: entry.Data})
+			proposalCount++
 		}
+		if err != nil {
+			return nil, 0, fmt.Errorf("apply index=%d: %w", entry.Index, err)
+		}
+		if entry.Done != nil {
+			notifications = append(notifications, notification{entry.Done, result})
+		}
+		last = entry.Position
 	}
 	return notifications, proposalCount, writeApplied(batch, last)
 }
@@ -163,6 +183,7 @@ func (r *Replica) switchMachineStore(store *Store) error {
 	r.host.mutex.Lock()
 	previous := r.machineStore
 	r.machineStore = store
+	r.resetScrub()
 	r.host.mutex.Unlock()
 	if err != nil {
 		// The machine may still refer to the previous store, until a Restore succeeds or it is closed.
@@ -186,30 +207,11 @@ func (r *Replica) restoreSnapshot(store *Store, position protocol.Position) erro
 		return fmt.Errorf("restore snapshot at index=%d: %w", position.Index, err)
 	}
 	r.lock().CompleteRestore(position)
+	r.scrub.isReplacing = false
 	r.host.unlock()
 	r.logger.Info("installed a snapshot", "index", position.Index)
+	if err := r.host.directory.pruneDamagedStores(r.GroupID()); err != nil {
+		r.logger.Error("removing old damaged stores failed", "error", err)
+	}
 	return nil
-}
-
-// restartEmpty treats a store that became corrupt at run time like an empty disk.
-func (r *Replica) restartEmpty() error {
-	r.logger.Error("setting aside the damaged store; the replica restarts empty")
-	r.host.metrics.damage.Inc()
-	store, err := r.host.createStore(r.GroupID())
-	if err != nil {
-		return errors.Join(errStoreDamaged, err)
-	}
-	r.lock().Stop()
-	if r.isStopped {
-		r.host.unlock()
-		store.discard()
-		return nil
-	}
-	r.nodeGeneration++
-	r.abandonApplyQueue()
-	store.Retain()
-	r.replaceStore(store, protocol.Log{}, func() {})
-	r.startNode(protocol.Recovered{})
-	r.host.unlock()
-	return r.switchMachineStore(store)
 }

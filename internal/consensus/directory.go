@@ -19,7 +19,7 @@ import (
 //	consensus.lock
 //	log/                    the write-ahead log, which also names the current store of each group
 //	state/<group>-<store>/  one Pebble database per replica, and snapshots in transit
-//	damaged/                the last log, and the last store of each group, that was set aside
+//	damaged/                the logs and stores that were set aside
 const (
 	formatVersion        = 2
 	markerName           = "consensus.json"
@@ -125,27 +125,8 @@ func (d *directory) writeMarker() error {
 	return errors.Join(d.fs.Rename(temporaryPath, d.join(markerName)), wal.SyncDirectory(d.fs, d.path))
 }
 
-// setAside moves path to the damaged directory for inspection, replacing an earlier entry called name.
-func (d *directory) setAside(path, name string) error {
-	if _, err := d.fs.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	target := d.join(damagedDirectoryName, name)
-	if err := errors.Join(d.makeDirectory(d.join(damagedDirectoryName)), d.fs.RemoveAll(target)); err != nil {
-		return err
-	}
-	if err := d.fs.Rename(path, target); err != nil {
-		return err
-	}
-	return errors.Join(wal.SyncDirectory(d.fs, d.join(damagedDirectoryName)), wal.SyncDirectory(d.fs, d.fs.PathDir(path)))
-}
-
-func (d *directory) setAsideStore(groupID uint32, storeID uint64) error {
-	return d.setAside(d.getStorePath(groupID, storeID), fmt.Sprintf("group-%d", groupID))
-}
-
-// removeUnusedStores deletes the stores that a crash left behind. A store whose group has lost its
-// log or its current store may be the only copy of something, and is set aside instead.
+// removeUnusedStores deletes the stores that a crash left behind. A damaged store, or one whose group has lost its
+// log or its current store, may be the only copy of something, and is set aside instead.
 func (d *directory) removeUnusedStores(groups map[uint32]*logRecord) error {
 	names, err := d.fs.List(d.join(stateDirectoryName))
 	if err != nil {
@@ -159,7 +140,8 @@ func (d *directory) removeUnusedStores(groups map[uint32]*logRecord) error {
 		}
 		switch group := groups[groupID]; {
 		case group != nil && group.storeID == storeID:
-		case group != nil && (group.kind == recordRemoval || d.hasStore(groupID, group.storeID)):
+		case group != nil && !d.isMarkedDamaged(groupID, storeID) &&
+			(group.kind == recordRemoval || d.hasStore(groupID, group.storeID)):
 			err = errors.Join(err, d.fs.RemoveAll(d.getStorePath(groupID, storeID)))
 		default:
 			err = errors.Join(err, d.setAsideStore(groupID, storeID))

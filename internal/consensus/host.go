@@ -250,7 +250,7 @@ func (h *Host) Close(ctx context.Context) error {
 	}
 	h.logTask.Stop()
 	for _, r := range replicas {
-		if ctx.Err() == nil {
+		if ctx.Err() == nil && h.Err() == nil {
 			_, _ = r.store.flush(ctx.Done()) // It only shortens the next replay.
 		}
 		r.store.Release()

@@ -153,17 +153,20 @@ func (r *Replica) load(stored *logRecord) (store *Store, recovered protocol.Reco
 	if err == nil {
 		err = r.options.Machine.Restore(store)
 	}
-	if err != nil && store != nil {
-		if store.isDamagedBy(err) {
-			err = errors.Join(err, errStoreDamaged)
-		}
+	if err == nil {
+		return store, recovered, nil
+	}
+	isDamaged := errors.Is(err, errStoreDamaged) || store != nil && store.isDamagedBy(err)
+	shouldRestart := isDamaged && stored != nil && stored.kind == recordCheckpoint
+	if shouldRestart {
+		r.recordDamage(stored.storeID, stored.log, err)
+	}
+	if store != nil {
 		store.Release()
 	}
-	if !errors.Is(err, errStoreDamaged) || stored == nil || stored.kind != recordCheckpoint {
-		return store, recovered, err
+	if !shouldRestart {
+		return nil, recovered, err
 	}
-	r.logger.Error("setting aside the damaged store; the replica starts empty", "error", err)
-	h.metrics.damage.Inc()
 	if err := h.directory.setAsideStore(stored.groupID, stored.storeID); err != nil {
 		return nil, recovered, err
 	}
@@ -173,6 +176,9 @@ func (r *Replica) load(stored *logRecord) (store *Store, recovered protocol.Reco
 // recoverStore opens a store and checks it against its log. It may return a store with an error.
 func (h *Host) recoverStore(stored *logRecord) (*Store, protocol.Recovered, error) {
 	recovered := protocol.Recovered{Log: stored.log}
+	if h.directory.isMarkedDamaged(stored.groupID, stored.storeID) {
+		return nil, recovered, errStoreDamaged
+	}
 	store, err := h.openStore(stored.groupID, stored.storeID, false)
 	if err != nil {
 		return nil, recovered, err

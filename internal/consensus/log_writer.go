@@ -139,9 +139,12 @@ func (h *Host) writeBatch() (isRetry bool, err error) {
 
 func (h *Host) appendBatch() error {
 	w := &h.writer
+	if err := h.Err(); errors.Is(err, wal.ErrUnlinked) {
+		return err
+	}
 	start := h.options.Runtime.Now()
 	w.pacer.Record(start, max(len(w.writing.completions), 1))
-	if err := w.wal.Append(w.writing.frame); err != nil {
+	if err := errors.Join(w.wal.Append(w.writing.frame), h.checkLogFile()); err != nil {
 		return err
 	}
 	h.metrics.syncSeconds.Observe(h.options.Runtime.Now().Sub(start).Seconds())
@@ -150,6 +153,22 @@ func (h *Host) appendBatch() error {
 		h.options.Logger.Error("truncating the log failed", "error", err)
 	}
 	return nil
+}
+
+// CheckDirectory fails the host if its directory was removed or replaced. Every write of the log does the same
+// before it counts as durable, so only an idle host needs the call.
+func (h *Host) CheckDirectory() {
+	h.writer.mutex.Lock()
+	defer h.writer.mutex.Unlock()
+	_ = h.checkLogFile() // Err returns it.
+}
+
+func (h *Host) checkLogFile() error {
+	err := h.writer.wal.CheckFile()
+	if err != nil {
+		h.fail(err)
+	}
+	return err
 }
 
 func recycleBuffer(buffer []byte) []byte {

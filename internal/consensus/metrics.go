@@ -9,9 +9,9 @@ import (
 const metricPrefix = "certkv_consensus_"
 
 type metrics struct {
-	syncSeconds                                                     prometheus.Histogram
-	logBytes, frames, readRounds, appliedEntries, snapshots, damage prometheus.Counter
-	term, appliedIndex, isLeader, isCaughtUp                        *prometheus.Desc
+	syncSeconds                                                             prometheus.Histogram
+	logBytes, frames, readRounds, appliedEntries, snapshots, scrubs, damage prometheus.Counter
+	term, appliedIndex, isLeader, isCaughtUp                                *prometheus.Desc
 }
 
 func newMetrics() *metrics {
@@ -31,6 +31,7 @@ func newMetrics() *metrics {
 		readRounds:     newCounter("read_rounds_total", "Batches of read barriers started."),
 		appliedEntries: newCounter("applied_entries_total", "Proposals applied to state machines."),
 		snapshots:      newCounter("snapshots_installed_total", "Snapshots received and installed."),
+		scrubs:         newCounter("scrubs_total", "Scrubs of a replica that have ended."),
 		damage:         newCounter("damage_total", "Logs and stores that were set aside as damaged."),
 		term:           newGroupGauge("term", "Current Raft term."),
 		appliedIndex:   newGroupGauge("applied_index", "Index of the last applied entry."),
@@ -40,7 +41,7 @@ func newMetrics() *metrics {
 }
 
 func (m *metrics) listCollectors() []prometheus.Collector {
-	return []prometheus.Collector{m.syncSeconds, m.logBytes, m.frames, m.readRounds, m.appliedEntries, m.snapshots, m.damage}
+	return []prometheus.Collector{m.syncSeconds, m.logBytes, m.frames, m.readRounds, m.appliedEntries, m.snapshots, m.scrubs, m.damage}
 }
 
 // hostCollector exports the metrics of a host, and the status of its replicas at the time of a scrape.

@@ -35,6 +35,8 @@ type Options struct {
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 	Throttle   *pace.Throttle // slows compactions and snapshots; default: none
+	// ScrubThrottle slows scrubs; default: none. It is separate, so that a scrub cannot starve compactions.
+	ScrubThrottle *pace.Throttle
 
 	// TickInterval is the heartbeat interval (default 100 ms). An election starts after 5 ticks.
 	TickInterval       time.Duration

@@ -20,7 +20,7 @@ type Replica struct {
 	logger  *slog.Logger
 	status  atomic.Pointer[Status]
 
-	applyTask, readTask, hedgeTask, snapshotTask Task
+	applyTask, readTask, hedgeTask, snapshotTask, scrubTask Task
 
 	// Guarded by Host.mutex.
 	node           *protocol.Node
@@ -34,6 +34,7 @@ type Replica struct {
 	hedgeIndex     uint64 // the entry whose commit hedgeTask checks, or 0
 	outgoing       *outgoingSnapshot
 	incoming       incomingSnapshot
+	scrub          scrubState
 
 	// machineStore is the store of the last Restore. It holds one reference. Only the apply task
 	// replaces it, under Host.mutex.
@@ -56,7 +57,7 @@ func (r *Replica) lock() *protocol.Node {
 	return r.markDirty()
 }
 
-// Propose appends data, which must not be empty, to the log. done receives the result of
+// Propose appends data, which must not be empty or start with a zero byte, to the log. done receives the result of
 // StateMachine.Apply after the commit, or an error that matches ErrNotAppended or
 // ErrOutcomeUnknown. Entries are applied in the order of the calls. Propose does not retain data.
 func (r *Replica) Propose(data []byte, done func(result any, err error)) {

@@ -23,10 +23,12 @@ func newReplica(h *Host, options ReplicaOptions) *Replica {
 	r := &Replica{
 		host: h, options: options, logger: h.options.Logger.With("group", options.GroupID),
 		readPacer: pace.Pacer{PerItem: readDelayPerBarrier, Max: maxReadInterval},
+		scrub:     scrubState{dueTick: getFirstScrubTick(options.GroupID), digests: newDigestTable(options.ReplicaID)},
 	}
 	r.status.Store(&Status{})
 	r.applyTask = h.options.Runtime.NewTask("apply", r.runApplyTask)
 	r.snapshotTask = h.options.Runtime.NewTask("snapshot", r.runSnapshotTask)
+	r.scrubTask = h.options.Runtime.NewTask("scrub", r.runScrubTask)
 	r.readTask = h.options.Runtime.NewTask("read", func() {
 		r.lock()
 		h.unlock()
@@ -68,7 +70,13 @@ func (r *Replica) receive(e *protocol.Envelope) {
 		r.receiveChunk(e.From, e.Chunk)
 	case e.ChunkReply != nil:
 		r.receiveChunkReply(e.ChunkReply)
+	case e.Digest != nil:
+		r.scrub.digests.unconfirmedCopies[e.From] = e.Digest.UnconfirmedCopies
+		r.receiveDigest(e.From, e.Digest.Digest)
 	default:
+		if e.Poll != nil && e.Poll.NeedsConfirmation {
+			r.scrub.digests.removeReplica(e.From) // The sender no longer has the store that it scanned.
+		}
 		r.markDirty().Receive(e)
 	}
 }
@@ -76,6 +84,7 @@ func (r *Replica) receive(e *protocol.Envelope) {
 func (r *Replica) tick() {
 	r.markDirty().Tick()
 	r.tickSnapshots()
+	r.tickScrub()
 	if len(r.applyQueue.items) > 0 || r.machineStore.isDamaged.Load() {
 		r.applyTask.Schedule(r.getApplyDelay())
 	}
@@ -182,6 +191,8 @@ func (r *Replica) stop() {
 	r.abandonApplyQueue()
 	r.host.unlock()
 	r.closeSnapshots()
+	r.scrub.pending.close()
+	r.scrub.scan.close()
 	r.options.Machine.Close()
 	r.machineStore.Release()
 	r.releaseStaleStores()
@@ -192,6 +203,7 @@ func (r *Replica) stopTasks() {
 	r.readTask.Stop()
 	r.hedgeTask.Stop()
 	r.snapshotTask.Stop()
+	r.scrubTask.Stop()
 }
 
 // replicaOutput performs the effects of a replica's protocol. Its methods run under Host.mutex.

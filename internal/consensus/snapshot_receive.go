@@ -30,6 +30,7 @@ func (s *incomingSnapshot) takeStore() *Store {
 func (s *incomingSnapshot) discardStore() {
 	_ = s.loader.closeTable() // The table is removed with the store.
 	if store := s.takeStore(); store != nil {
+		store.isDamaged.Store(false) // A part of a snapshot is not worth setting aside.
 		store.discard()
 	}
 }

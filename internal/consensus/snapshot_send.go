@@ -1,8 +1,6 @@
 package consensus
 
 import (
-	"errors"
-
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/corvane/certkv/internal/consensus/protocol"
@@ -37,6 +35,9 @@ func (r *Replica) startSnapshot(to uint64) bool {
 	if r.outgoing != nil {
 		return r.outgoing.to == to && !r.outgoing.isFinished
 	}
+	if !r.scrub.admitSnapshot(to, r.Status().Membership.ListVoters()) {
+		return false
+	}
 	r.machineStore.Retain()
 	r.outgoing = &outgoingSnapshot{to: to, store: r.machineStore, needsChunk: true, chunk: protocol.Chunk{TransferID: drawRandomID()}}
 	r.snapshotTask.Schedule(0)
@@ -58,6 +59,9 @@ func (r *Replica) advanceOutgoingSnapshot() {
 		s.close()
 		node := r.lock()
 		r.outgoing = nil
+		if s.isDelivered {
+			r.scrub.dueTick = 0 // The next scrub verifies the copy.
+		}
 		node.CompleteSnapshot(s.to, s.isDelivered)
 		h.unlock()
 	} else if needsChunk {
@@ -86,19 +90,11 @@ func (s *outgoingSnapshot) readChunk(targetBytes int, throttle *pace.Throttle) (
 	}
 	work := throttle.StartWork()
 	// Nothing reads the previous chunk while the next one is needed.
-	for data = s.buffer[:0]; s.iterator.Valid() && len(data) < targetBytes; s.iterator.Next() {
-		value, err := s.iterator.ValueAndErr()
-		if err != nil {
-			return nil, false, err
-		}
-		data = protocol.AppendBytes(protocol.AppendBytes(data, s.iterator.Key()), value)
-		work.CountStep()
-	}
-	s.buffer = data
+	s.buffer, err = appendRecords(s.buffer[:0], s.iterator, targetBytes, &work)
 	if s.store.isDamaged.Load() {
 		err = errStoreDamaged
 	}
-	return data, !s.iterator.Valid(), errors.Join(err, s.iterator.Error())
+	return s.buffer, !s.iterator.Valid(), err
 }
 
 func (s *outgoingSnapshot) close() {

@@ -32,8 +32,9 @@ type Store struct {
 	path           string
 	options        *pebble.Options
 	compactions    compactionThrottle
+	manifest       atomic.Pointer[syncedManifest]
 	referenceCount atomic.Int64
-	isDamaged      atomic.Bool // Pebble has reported corruption
+	isDamaged      atomic.Bool // a read has failed, or a scrub has selected the store for replacement
 	isObsolete     atomic.Bool // the log no longer names this store
 	onClose        func(closeErr error)
 }
@@ -90,19 +91,26 @@ func (h *Host) openStore(groupID uint32, storeID uint64, isNew bool) (*Store, er
 			logger.Error("closing the store failed", "error", err)
 		}
 	}
-	options := makePebbleOptions(h.options.FS, logger, h.options.MemTableBytes)
-	options.Cache, options.ErrorIfExists, options.ErrorIfNotExists = h.blockCache.Cache, isNew, !isNew
-	options.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) {
+	reportDamage := func(path string, err error) {
 		if !store.isDamaged.Swap(true) {
-			logger.Error("store is corrupt", "file", info.Path)
+			logger.Error("store is corrupt", "file", path, "error", err.Error())
 		}
 	}
+	options := makePebbleOptions(&tableReadMonitor{h.options.FS, reportDamage}, logger, h.options.MemTableBytes)
+	options.Cache, options.ErrorIfExists, options.ErrorIfNotExists = h.blockCache.Cache, isNew, !isNew
+	options.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) { reportDamage(info.Path, info.Details) }
 	store.compactions.install(options, h.options.Throttle)
 	options.EnsureDefaults()
 	store.options = options
 	var err error
-	guard := &manifestGuard{pebbleLogger: pebbleLogger{logger}, closing: h.closing}
-	if store.DB, err = guard.openDatabase(path, options); err != nil {
+	if !isNew {
+		err = verifyCurrentManifest(h.options.FS, path)
+	}
+	if err == nil {
+		guard := &manifestGuard{pebbleLogger: pebbleLogger{logger}, closing: h.closing, synced: &store.manifest}
+		store.DB, err = guard.openDatabase(path, options)
+	}
+	if err != nil {
 		if isNew {
 			err = errors.Join(err, h.options.FS.RemoveAll(path))
 		} else if !isEnvironmentError(err) {
@@ -177,21 +185,25 @@ func writeMembership(batch *pebble.Batch, clusterID string, membership Membershi
 	return batch.Set([]byte(membershipKey), protocol.AppendMembership(value, membership), nil)
 }
 
-// flush makes the store durable up to at least the returned position. Pebble retries a failed flush
-// forever, so closing cancel ends the wait.
+// flush makes the store durable up to at least the returned position.
 func (s *Store) flush(cancel <-chan struct{}) (protocol.Position, error) {
 	applied, err := s.readApplied()
 	if err != nil {
 		return applied, err
 	}
+	return applied, s.flushMemtables(cancel)
+}
+
+// flushMemtables waits for a flush. Pebble retries a failed one forever, so closing cancel ends the wait.
+func (s *Store) flushMemtables(cancel <-chan struct{}) error {
 	flushed, err := s.DB.AsyncFlush()
 	if err != nil {
-		return applied, err
+		return err
 	}
 	select {
 	case <-flushed:
-		return applied, nil
+		return nil
 	case <-cancel:
-		return applied, ErrStopped
+		return ErrStopped
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -21,6 +20,7 @@ type manifestGuard struct {
 	vfs.FS
 	pebbleLogger
 	closing <-chan struct{}
+	synced  *atomic.Pointer[syncedManifest]
 	// isCreating lasts until a new store has its first MANIFEST, which the caller of pebble.Open writes itself.
 	isCreating, isOpen atomic.Bool
 }
@@ -65,19 +65,36 @@ func (g *manifestGuard) Unwrap() vfs.FS { return g.FS }
 
 func (g *manifestGuard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := g.FS.Create(name, category)
-	if err != nil || !strings.HasPrefix(g.PathBase(name), "MANIFEST-") {
+	lengthPath, isManifest := getLengthPath(g.FS, name)
+	if err != nil || !isManifest {
 		return file, err
 	}
-	return manifestFile{file, g}, nil
+	lengthFile, err := g.FS.Create(lengthPath, category)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	manifest := &manifestFile{retryingFile{file, g}, lengthFile, syncedManifest{path: name}, g.synced}
+	// Later lengths overwrite this one, so they need no free space.
+	if _, err := (retryingFile{lengthFile, g}).Write(encodeLength(0)); err != nil {
+		return nil, errors.Join(err, manifest.Close())
+	}
+	return manifest, nil
 }
 
-// manifestFile repeats writes, but no sync: after a failed sync, the next may succeed without the data.
-type manifestFile struct {
+func (g *manifestGuard) Remove(name string) error {
+	if lengthPath, isManifest := getLengthPath(g.FS, name); isManifest {
+		_ = g.FS.Remove(lengthPath) // A MANIFEST of format 1 has none.
+	}
+	return g.FS.Remove(name)
+}
+
+// retryingFile repeats writes, but no sync: after a failed sync, the next may succeed without the data.
+type retryingFile struct {
 	vfs.File
 	guard *manifestGuard
 }
 
-func (f manifestFile) Write(data []byte) (writtenCount int, err error) {
+func (f retryingFile) Write(data []byte) (writtenCount int, err error) {
 	for {
 		count, err := f.File.Write(data[writtenCount:])
 		writtenCount += count

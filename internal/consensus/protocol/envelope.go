@@ -20,6 +20,7 @@ type Envelope struct {
 	Lost         []uint64 // voters that the operator declared lost
 	Chunk        *Chunk
 	ChunkReply   *ChunkReply
+	Digest       *DigestReport
 }
 
 // Poll asks a peer to raise its term durably to MinimumTerm and to send a Report.
@@ -51,6 +52,19 @@ type ChunkReply struct {
 	IsRejected           bool
 }
 
+// Digest is the result of the sender's scrub of its state as of the log entry Index.
+type Digest struct {
+	Index, Hash  uint64
+	IsUnreadable bool // the store has a damaged file, and Hash is 0
+}
+
+// DigestReport announces the sender's last Digest.
+type DigestReport struct {
+	Digest
+	// UnconfirmedCopies are the replicas that got a snapshot of the sender's state before a second voter confirmed it.
+	UnconfirmedCopies []uint64
+}
+
 const (
 	kindRaft = iota + 1
 	kindPoll
@@ -59,6 +73,7 @@ const (
 	kindLost
 	kindChunk
 	kindChunkReply
+	kindDigest
 )
 
 const (
@@ -110,6 +125,9 @@ func AppendEnvelope(frame []byte, e *Envelope) []byte {
 	case e.ChunkReply != nil:
 		r := e.ChunkReply
 		return AppendUints(frame, kindChunkReply, r.TransferID, r.Sequence, encodeBool(r.IsRejected))
+	case e.Digest != nil:
+		r := e.Digest
+		return appendIDs(AppendUints(frame, kindDigest, r.Index, r.Hash, encodeBool(r.IsUnreadable)), r.UnconfirmedCopies)
 	default:
 		return appendIDs(AppendUints(frame, kindLost), e.Lost)
 	}
@@ -132,6 +150,8 @@ func (d *Decoder) readEnvelope() Envelope {
 		e.Chunk = &Chunk{d.ReadUint(), d.ReadUint(), d.ReadUint(), d.ReadUint() != 0, bytes.Clone(d.ReadBytes())}
 	case kindChunkReply:
 		e.ChunkReply = &ChunkReply{d.ReadUint(), d.ReadUint(), d.ReadUint() != 0}
+	case kindDigest:
+		e.Digest = &DigestReport{Digest{d.ReadUint(), d.ReadUint(), d.ReadUint() != 0}, d.readIDs()}
 	default:
 		d.require(false)
 	}

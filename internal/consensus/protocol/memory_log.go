@@ -137,6 +137,12 @@ func (n *Node) compactLog() {
 	}
 }
 
+// CopyLog returns the whole retained log.
+func (n *Node) CopyLog() Log {
+	log, _ := n.CopyLogAfter(n.log.Base)
+	return log
+}
+
 // CopyLogAfter returns the log that follows base, or false if it no longer contains base.
 func (n *Node) CopyLogAfter(base Position) (Log, bool) {
 	if !n.log.Contains(base) {

@@ -9,13 +9,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // ErrDamaged reports that frames which had been synced are missing or corrupt.
 var ErrDamaged = errors.New("write-ahead log is damaged")
+
+// ErrUnlinked reports that the last file, or a directory above it, was removed or replaced while the log was open.
+var ErrUnlinked = errors.New("write-ahead log was removed or replaced while in use")
 
 const (
 	logNameFormat     = "%016x.log"
@@ -41,7 +46,8 @@ type Log struct {
 	// unsyncedSpares may return under their old names after a crash, so they must not be written yet.
 	unsyncedSpares []uint64
 
-	file        vfs.File // nil after Open and after an error: the next append starts a new file
+	file        vfs.File     // nil after Open and after an error: the next append starts a new file
+	fileInfo    vfs.FileInfo // of the last file that this Log started
 	salt        uint64
 	end         int // offset after the last synced frame of the last file
 	writtenSize int // bytes of the last file that are backed by written blocks
@@ -183,27 +189,47 @@ func (l *Log) startFile() error {
 	if err != nil {
 		return err
 	}
-	size, err := l.publishFile(file, sparePath, header)
+	info, err := l.publishFile(file, sparePath, header)
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
 	l.sequences, l.spares = append(l.sequences, header.sequence), l.spares[:max(len(l.spares)-1, 0)]
-	l.file, l.salt, l.end, l.writtenSize = file, header.salt, fileHeaderBytes, size
+	l.file, l.fileInfo, l.salt, l.end, l.writtenSize = file, info, header.salt, fileHeaderBytes, int(info.Size())
 	return nil
 }
 
-func (l *Log) publishFile(file vfs.File, sparePath string, header fileHeader) (size int, err error) {
+func (l *Log) publishFile(file vfs.File, sparePath string, header fileHeader) (vfs.FileInfo, error) {
 	if err := writeAndSync(file, header.encode(), 0); err != nil {
-		return 0, err
+		return nil, err
 	}
 	info, err := file.Stat()
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	if err := l.options.FS.Rename(sparePath, l.getPath(logNameFormat, header.sequence)); err != nil {
-		return 0, err
+		return nil, err
 	}
-	return int(info.Size()), SyncDirectory(l.options.FS, l.options.Directory)
+	return info, SyncDirectory(l.options.FS, l.options.Directory)
+}
+
+// CheckFile returns an error that matches ErrUnlinked if Open would no longer find the file of the last Append.
+func (l *Log) CheckFile() error {
+	if l.fileInfo == nil {
+		return nil
+	}
+	path := l.getPath(logNameFormat, l.LastSequence())
+	found, err := l.options.FS.Stat(path)
+	if err == nil && !isSameFile(l.fileInfo, found) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		return fmt.Errorf("%s: %w", path, ErrUnlinked)
+	}
+	return nil
+}
+
+// isSameFile is true on an in-memory file system, which has no inodes.
+func isSameFile(a, b vfs.FileInfo) bool {
+	first, hasFirst := a.Sys().(*syscall.Stat_t)
+	second, hasSecond := b.Sys().(*syscall.Stat_t)
+	return !hasFirst || !hasSecond || first.Dev == second.Dev && first.Ino == second.Ino
 }
 
 // LastSequence returns the number of the last file, or 0. Later frames go to it or to its successors.

@@ -1,0 +1,102 @@
+package consensus
+
+import (
+	"slices"
+
+	"github.com/corvane/certkv/internal/consensus/protocol"
+)
+
+// digestTable compares a replica's digest with those of its group's voters. Its methods take sorted voters.
+type digestTable struct {
+	ownID  uint64
+	latest map[uint64]protocol.Digest // by replica id
+	// isConflicting has the result of the last comparison with each voter, so it outlasts the start of a scrub.
+	isConflicting map[uint64]bool
+	// unconfirmedCopies has, by sender, the receivers of snapshots that no second voter had confirmed.
+	// A receiver that agrees with its sender adds nothing to a majority.
+	unconfirmedCopies map[uint64][]uint64
+}
+
+func newDigestTable(ownID uint64) digestTable {
+	return digestTable{ownID, map[uint64]protocol.Digest{}, map[uint64]bool{}, map[uint64][]uint64{}}
+}
+
+// getOwnDigest returns the zero value before the first scan of the store.
+func (t *digestTable) getOwnDigest() protocol.Digest { return t.latest[t.ownID] }
+
+func hasHash(digest protocol.Digest) bool { return digest.Index != 0 && !digest.IsUnreadable }
+
+func (t *digestTable) addDigest(from uint64, digest protocol.Digest, voters []uint64) {
+	if digest.Index >= t.latest[from].Index {
+		t.latest[from] = digest
+	}
+	own := t.getOwnDigest()
+	for id, other := range t.latest {
+		if id != t.ownID && !slices.Contains(voters, id) {
+			t.removeReplica(id)
+		} else if other.Index == own.Index && hasHash(own) && hasHash(other) {
+			t.isConflicting[id] = other != own
+		}
+	}
+	if t.hasMajority(own, voters) {
+		clear(t.isConflicting)
+		isConfirmed := func(id uint64) bool { return t.latest[id] == own }
+		t.unconfirmedCopies[t.ownID] = slices.DeleteFunc(t.unconfirmedCopies[t.ownID], isConfirmed)
+	}
+}
+
+func (t *digestTable) addUnconfirmedCopy(receiverID uint64) {
+	if copies := t.unconfirmedCopies[t.ownID]; !slices.Contains(copies, receiverID) {
+		t.unconfirmedCopies[t.ownID] = append(copies, receiverID)
+	}
+}
+
+func (t *digestTable) removeReplica(replicaID uint64) {
+	delete(t.latest, replicaID)
+	delete(t.isConflicting, replicaID)
+	delete(t.unconfirmedCopies, replicaID)
+}
+
+func filterVoters(voters []uint64, predicate func(replicaID uint64) bool) []uint64 {
+	return slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return !predicate(id) })
+}
+
+func (t *digestTable) listVotersWith(digest protocol.Digest, voters []uint64) []uint64 {
+	return filterVoters(voters, func(id uint64) bool { return t.latest[id] == digest })
+}
+
+func (t *digestTable) listConflicts(voters []uint64) []uint64 {
+	return filterVoters(voters, func(id uint64) bool { return t.isConflicting[id] })
+}
+
+func (t *digestTable) hasMajority(digest protocol.Digest, voters []uint64) bool {
+	agreeing := t.listVotersWith(digest, voters)
+	var copies []uint64
+	for _, id := range agreeing {
+		copies = append(copies, t.unconfirmedCopies[id]...)
+	}
+	independent := filterVoters(agreeing, func(id uint64) bool { return !slices.Contains(copies, id) })
+	return hasHash(digest) && (len(independent) > len(voters)/2 || len(agreeing) == len(voters))
+}
+
+// isConfirmedAfter reports whether a second voter, if the group has one, had this replica's state after index.
+func (t *digestTable) isConfirmedAfter(index uint64, voters []uint64) bool {
+	own := t.getOwnDigest()
+	return hasHash(own) && own.Index > index && len(t.listVotersWith(own, voters)) >= min(2, len(voters))
+}
+
+// shouldReplaceStore reports whether a majority has another state than this replica. An unreadable store is also
+// replaced if all readable ones agree, but only one per scrub, because two empty replicas may be unable to rejoin.
+func (t *digestTable) shouldReplaceStore(voters []uint64) bool {
+	own := t.getOwnDigest()
+	unreadable := t.listVotersWith(protocol.Digest{Index: own.Index, IsUnreadable: true}, voters)
+	isFirstUnreadable := len(unreadable) > 0 && unreadable[0] == t.ownID
+	return slices.ContainsFunc(voters, func(id uint64) bool {
+		other := t.latest[id]
+		if other.Index != own.Index || other == own || !hasHash(other) {
+			return false
+		}
+		isUnanimous := len(t.listVotersWith(other, voters))+len(unreadable) == len(voters)
+		return t.hasMajority(other, voters) || isFirstUnreadable && isUnanimous
+	})
+}

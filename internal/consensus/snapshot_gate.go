@@ -1,0 +1,61 @@
+package consensus
+
+const (
+	// snapshotPermitTicks is how long one scrub permits snapshots to start.
+	snapshotPermitTicks = 100
+	// A leader waits for a second digest for digestTimeoutTicks, plus digestTimeoutFactor times its own scan.
+	digestTimeoutTicks  = 20
+	digestTimeoutFactor = 3
+)
+
+// snapshotGate keeps a leader from copying a wrong state, which would then have the majority of digests. A snapshot
+// starts after a new scrub in which another voter had the leader's digest. If no other voter can provide one,
+// the snapshot starts unless an earlier digest conflicts, and the copy counts as unconfirmed. Guarded by Host.mutex.
+type snapshotGate struct {
+	permitEndTick uint64
+	isConfirmed   bool // the permit follows from a second digest
+
+	isWaiting    bool
+	receiverID   uint64
+	appliedIndex uint64 // at the proposal of the scrub; 0 before it
+	deadlineTick uint64
+}
+
+// admitSnapshot reports whether a snapshot may start now. It does not call the protocol, which retries every tick.
+func (s *scrubState) admitSnapshot(receiverID uint64, voters []uint64) bool {
+	gate := &s.snapshotGate
+	if len(s.digests.listConflicts(voters)) > 0 {
+		return false
+	}
+	if s.tickCount < gate.permitEndTick {
+		if !gate.isConfirmed {
+			s.digests.addUnconfirmedCopy(receiverID)
+		}
+		return true
+	}
+	if !gate.isWaiting {
+		*gate = snapshotGate{isWaiting: true, receiverID: receiverID, deadlineTick: s.tickCount + digestTimeoutTicks}
+	}
+	return false
+}
+
+func (r *Replica) tickSnapshotGate() {
+	s, gate := &r.scrub, &r.scrub.snapshotGate
+	if !gate.isWaiting {
+		return
+	}
+	if s.scannedIndex != 0 {
+		gate.deadlineTick += 1 + digestTimeoutFactor
+	}
+	voters, hasTimedOut := r.Status().Membership.ListVoters(), s.tickCount >= gate.deadlineTick
+	available := filterVoters(voters, func(id uint64) bool { return id != gate.receiverID && r.node.IsResponsive(id) })
+	isConfirmed := gate.appliedIndex != 0 && s.digests.isConfirmedAfter(gate.appliedIndex, voters)
+	switch {
+	case !r.node.IsLeader():
+		gate.isWaiting = !hasTimedOut // The scrub survives a re-election.
+	case isConfirmed || hasTimedOut || len(available) <= len(voters)/2:
+		*gate = snapshotGate{permitEndTick: s.tickCount + snapshotPermitTicks, isConfirmed: isConfirmed}
+	case gate.appliedIndex == 0 && r.proposeScrub(urgentScrubEntry):
+		gate.appliedIndex = r.Status().AppliedIndex
+	}
+}

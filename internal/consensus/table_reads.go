@@ -1,0 +1,48 @@
+package consensus
+
+import (
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// tableReadMonitor reports every failed read of a table. Pebble reports only invalid contents as corruption, and
+// returns a short read or EIO to the one reader that met it.
+type tableReadMonitor struct {
+	vfs.FS
+	reportDamage func(path string, err error)
+}
+
+func (m *tableReadMonitor) Unwrap() vfs.FS { return m.FS }
+
+func (m *tableReadMonitor) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := m.FS.Open(path, options...)
+	if !strings.HasSuffix(path, tableSuffix) {
+		return file, err
+	}
+	if err != nil {
+		m.reportError(path, err)
+		return nil, err
+	}
+	return &monitoredTable{file, m, path}, nil
+}
+
+func (m *tableReadMonitor) reportError(path string, err error) {
+	if !isEnvironmentError(err) {
+		m.reportDamage(path, err)
+	}
+}
+
+type monitoredTable struct {
+	vfs.File
+	monitor *tableReadMonitor
+	path    string
+}
+
+func (t *monitoredTable) ReadAt(data []byte, offset int64) (int, error) {
+	count, err := t.File.ReadAt(data, offset)
+	if count < len(data) {
+		t.monitor.reportError(t.path, err)
+	}
+	return count, err
+}
