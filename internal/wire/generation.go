@@ -1,0 +1,13 @@
+package wire
+
+// A loss of committed entries starts a generation of the cluster. It is in the high bits of every counter, so
+// nothing that the lost entries issued is issued again.
+const (
+	// GenerationEpochShift is its position in epochs.
+	GenerationEpochShift = 22
+	// GenerationNumberShift is its position in the versions of keys and in move numbers.
+	GenerationNumberShift = 52
+)
+
+// GetGeneration returns the generation of epoch.
+func GetGeneration(epoch uint64) uint64 { return epoch >> GenerationEpochShift }
