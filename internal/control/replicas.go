@@ -18,9 +18,10 @@ const mapReadTimeout = 2 * time.Second
 // replicaSet connects a supervisor to the node's state machines, network and clock.
 type replicaSet struct {
 	*supervisor.Supervisor
-	node          *controlNode
-	statusChanged node.Signal
-	stats         atomic.Pointer[wire.ControlStats]
+	node           *controlNode
+	statusChanged  node.Signal
+	stats          atomic.Pointer[wire.ControlStats]
+	savedConflicts map[uint32]consensus.Conflict // by group id
 }
 
 func newReplicaSet(n *controlNode) *replicaSet {
@@ -38,6 +39,7 @@ func (s *replicaSet) run(ctx context.Context) {
 	for {
 		current, replaced := s.node.Maps.Watch()
 		s.stats.Store(s.SuperviseGroups(ctx, current, time.Now()))
+		s.recordConflicts()
 		select {
 		case <-replaced:
 		case <-s.statusChanged:

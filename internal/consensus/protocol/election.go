@@ -130,7 +130,7 @@ func (n *Node) BeginShutdown() { n.election.isShuttingDown = true }
 
 // Campaign starts a pre-vote now.
 func (n *Node) Campaign() {
-	if n.isStopped || !n.rejoin.isActive {
+	if !n.isParticipating() {
 		return
 	}
 	n.election.idleTicks, n.election.timeoutTicks = 0, retryTicks+n.config.Random.IntN(retryTicks)

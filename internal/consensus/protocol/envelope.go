@@ -20,6 +20,7 @@ type Envelope struct {
 	Lost         []uint64 // voters that the operator declared lost
 	Chunk        *Chunk
 	ChunkReply   *ChunkReply
+	Conflict     *Conflict
 	Digest       *DigestReport
 }
 
@@ -73,6 +74,7 @@ const (
 	kindLost
 	kindChunk
 	kindChunkReply
+	kindConflict
 	kindDigest
 )
 
@@ -128,6 +130,8 @@ func AppendEnvelope(frame []byte, e *Envelope) []byte {
 	case e.Digest != nil:
 		r := e.Digest
 		return appendIDs(AppendUints(frame, kindDigest, r.Index, r.Hash, encodeBool(r.IsUnreadable)), r.UnconfirmedCopies)
+	case e.Conflict != nil:
+		return AppendUints(frame, kindConflict, e.Conflict.Witness, e.Conflict.Leader, e.Conflict.Index)
 	default:
 		return appendIDs(AppendUints(frame, kindLost), e.Lost)
 	}
@@ -144,6 +148,8 @@ func (d *Decoder) readEnvelope() Envelope {
 		e.Report = &Report{d.ReadUint(), d.ReadUint(), d.ReadPosition(), d.ReadMembership()}
 	case kindConfirmation:
 		e.Confirmation = &Confirmation{d.ReadUint()}
+	case kindConflict:
+		e.Conflict = &Conflict{d.ReadUint(), d.ReadUint(), d.ReadUint()}
 	case kindLost:
 		e.Lost = d.readIDs()
 	case kindChunk:

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -70,6 +71,7 @@ type Node struct {
 	convergence convergenceState
 	override    overrideState
 	replication replicationState
+	conflict    *Conflict           // nil unless the replica has halted
 	proposals   map[uint64]proposal // by log index
 	lastHeard   map[uint64]uint64   // tick of the last Raft message from each peer
 }
@@ -107,7 +109,7 @@ func NewNode(config Config, recovered Recovered) (*Node, error) {
 // Status returns the current status.
 func (n *Node) Status() Status {
 	return Status{
-		Term: n.getTerm(), LeaderNode: GetReplicaNodeID(n.leader), IsCaughtUp: n.rejoin.isCaughtUp && !n.isStopped,
+		Term: n.getTerm(), LeaderNode: GetReplicaNodeID(n.leader), IsCaughtUp: n.rejoin.isCaughtUp && !n.isStopped && n.conflict == nil,
 		IsServingLeader: n.isServingLeader(), IsRemoved: n.isRemoved(), AppliedIndex: n.applied.Index, Membership: n.membership,
 		HasPendingChange: n.storedChangeIndex > n.emittedIndex,
 	}
@@ -124,8 +126,14 @@ func (n *Node) NeedsPromptApply() bool {
 // SetPeers replaces Config.Peers.
 func (n *Node) SetPeers(nodeIDs []uint32) { n.config.Peers = nodeIDs }
 
-func (n *Node) getTerm() uint64       { return n.log.HardState.Term }
-func (n *Node) isServingLeader() bool { return n.IsLeader() && n.applied.Term == n.getTerm() }
+func (n *Node) getTerm() uint64 { return n.log.HardState.Term }
+
+func (n *Node) isServingLeader() bool {
+	return n.IsLeader() && n.applied.Term == n.getTerm() && !n.isLossEntryPending()
+}
+
+// isParticipating reports whether the replica takes part in Raft.
+func (n *Node) isParticipating() bool { return !n.isStopped && n.rejoin.isActive && n.conflict == nil }
 
 // Stop fails all pending requests. Afterwards the Node ignores its input.
 func (n *Node) Stop() {
@@ -144,7 +152,10 @@ func (n *Node) Tick() {
 	n.election.isTickDue = false
 	n.tickRejoin()
 	n.tickOverride()
-	if n.rejoin.isActive {
+	if n.conflict != nil {
+		n.sendToMembers(Envelope{Conflict: n.conflict})
+	}
+	if n.isParticipating() {
 		n.tickReplication()
 		n.tickElection()
 		n.advance()
@@ -170,6 +181,8 @@ func (n *Node) Receive(e *Envelope) {
 		n.receiveReport(e.From, e.Report)
 	case e.Confirmation != nil:
 		n.receiveConfirmation(*e.Confirmation)
+	case e.Conflict != nil:
+		n.receiveConflict(e.From, *e.Conflict)
 	default:
 		n.addLostVoters(e.Lost)
 	}
@@ -184,7 +197,10 @@ func (n *Node) Receive(e *Envelope) {
 }
 
 func (n *Node) receiveRaftMessage(m *pb.Message) {
-	if !n.admitRaftMessage(m) {
+	if n.contradictsCommittedLog(m) {
+		n.Halt(Conflict{Witness: n.config.ID, Leader: m.GetFrom(), Index: n.log.HardState.Commit})
+	}
+	if n.conflict != nil || !n.admitRaftMessage(m) {
 		return
 	}
 	n.lastHeard[m.GetFrom()] = n.tickCount
@@ -223,7 +239,7 @@ func (n *Node) step(m *pb.Message) {
 // replica whose state machine is stuck accepts none, so that snapshots do not accumulate.
 func (n *Node) CanReceiveSnapshot(term uint64) bool {
 	isApplying := n.replication.isBacklogged || n.applied.Index < n.log.Base.Index
-	return !n.isStopped && n.rejoin.isActive && term >= n.getTerm() && !isApplying
+	return n.isParticipating() && term >= n.getTerm() && !isApplying
 }
 
 // ReceiveSnapshot offers a state machine that the leader of term has sent and that is durable. If
@@ -251,5 +267,14 @@ func (n *Node) send(e Envelope) {
 	if !n.override.isLost(e.To) {
 		e.GroupID, e.From = n.config.GroupID, n.config.ID
 		n.config.Output.Send(e)
+	}
+}
+
+func (n *Node) sendToMembers(e Envelope) {
+	membership := n.getNewestMembership()
+	for _, e.To = range slices.Concat(membership.ListVoters(), membership.Learners) {
+		if e.To != n.config.ID {
+			n.send(e)
+		}
 	}
 }

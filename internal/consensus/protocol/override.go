@@ -20,6 +20,8 @@ type overrideState struct {
 	// responses holds each survivor's highest response of each type. Index is the acknowledged log
 	// index, the read counter of a heartbeat, or 0 for a vote.
 	responses map[responseKey]Position
+	// lossEntry is where this replica, as a leader, last appended the result of Output.BuildLossEntry.
+	lossEntry Position
 }
 
 type responseKey struct {
@@ -58,6 +60,9 @@ func (n *Node) addLostVoters(replicaIDs []uint64) {
 	if hasSurvivor && len(lost) > len(n.override.lost) {
 		n.config.Logger.Warn("voters were declared lost", "replica_ids", fmt.Sprintf("%#x", lost))
 		n.override = overrideState{lost: lost, responses: map[responseKey]Position{}}
+		// Every survivor must acknowledge the next commit, so a conflict that remains among them is found again.
+		n.conflict = nil
+		n.sendToMembers(Envelope{Lost: lost}) // It precedes every vote that the override makes possible.
 	}
 }
 
@@ -70,17 +75,34 @@ func (n *Node) tickOverride() {
 		n.override = overrideState{}
 		return
 	}
-	for _, id := range slices.Concat(membership.ListVoters(), membership.Learners) {
-		if id != n.config.ID {
-			n.send(Envelope{To: id, Lost: n.override.lost})
-		}
-	}
+	n.sendToMembers(Envelope{Lost: n.override.lost})
 	if n.IsLeader() && n.durableLast.Term == n.getTerm() {
 		// Responses from before the override are not repeated by an idle group.
 		for _, peer := range n.ListProgress() {
 			n.mirrorForLostVoters(makeResponse(pb.MsgAppResp, peer.ReplicaID, Position{n.getTerm(), peer.MatchIndex}))
 		}
 	}
+}
+
+// proposeLossEntry tells the state machine of the loss before any proposal of the term, and before the removal of
+// the lost voters ends the override.
+func (n *Node) proposeLossEntry() {
+	o := &n.override
+	if len(o.lost) == 0 || !n.IsLeader() || o.lossEntry.Term == n.getTerm() {
+		return
+	}
+	nodeIDs, position := make([]uint32, len(o.lost)), n.getNextPosition()
+	for i, id := range o.lost {
+		nodeIDs[i] = GetReplicaNodeID(id)
+	}
+	if n.raw.Propose(n.config.Output.BuildLossEntry(nodeIDs)) == nil {
+		o.lossEntry = position
+	}
+}
+
+func (n *Node) isLossEntryPending() bool {
+	o := &n.override
+	return len(o.lost) > 0 && (o.lossEntry.Term != n.getTerm() || o.lossEntry.Index > n.applied.Index)
 }
 
 // mirrorOwnHeartbeat counts the leader as having answered its own heartbeat.

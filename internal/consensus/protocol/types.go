@@ -61,6 +61,8 @@ type Output interface {
 	// StartSnapshot starts sending the state machine to a member, which ends with
 	// Node.CompleteSnapshot. It returns false if the transfer cannot start now.
 	StartSnapshot(replicaID uint64) bool
+	// BuildLossEntry returns the data that a leader appends first after the voters on nodeIDs were declared lost.
+	BuildLossEntry(nodeIDs []uint32) []byte
 	// Notify runs a caller's callback after the current call of the Node has returned.
 	Notify(callback func())
 }

@@ -23,6 +23,7 @@ func getStatus(c *call) (int, any, error) {
 		now := time.Now()
 		status = scheduler.New(c.state, now).BuildStatus(c.state, now)
 		status.IsStale = true
+		status.Problems = append(status.Problems, c.router.Problems.ListMessages()...) // No heartbeat can carry them.
 	}
 	status.Groups, status.Settings, status.TenantCount = groups, describeSettings(c.state.Map.Settings), c.state.Tenants.CountActive()
 	return http.StatusOK, status, nil
