@@ -21,6 +21,10 @@ const (
 	// It waits no longer than maxCompactionDelay, and not at all with less than minFreeFraction free.
 	maxCompactionDelay = 30 * time.Second
 	minFreeFraction    = 0.05
+
+	// The check of the data files takes a few microseconds per file, so under 1% of a core.
+	minFileCheckInterval = 3 * time.Second
+	checkIntervalPerFile = time.Millisecond
 )
 
 func (p *process) listBackgroundTasks() []func(context.Context) {
@@ -28,6 +32,7 @@ func (p *process) listBackgroundTasks() []func(context.Context) {
 	tasks := []func(context.Context){
 		p.sendHeartbeats,
 		p.followMap,
+		p.checkFiles,
 		p.restoreSignal.NewWorker(func(ctx context.Context) { reconciler.RunRestores(ctx) }),
 		p.dropSignal.NewWorker(reconciler.RunDrops),
 		p.compactionSignal.NewWorker(p.compactSegments),
@@ -46,6 +51,12 @@ func (p *process) followMap(ctx context.Context) {
 			p.passSignal.Notify()
 		}
 	})
+}
+
+func (p *process) checkFiles(ctx context.Context) {
+	for interval := minFileCheckInterval; pace.Sleep(ctx, interval); {
+		interval = max(minFileCheckInterval, time.Duration(p.store.CheckFiles())*checkIntervalPerFile)
+	}
 }
 
 func (p *process) runPasses(ctx context.Context) {

@@ -22,7 +22,7 @@ func (p *process) register(ctx context.Context) error {
 	return err
 }
 
-// sendHeartbeats has the node's only periodic timer. All other background work waits for its signals.
+// sendHeartbeats also signals most background work, which spares an idle node other timers.
 func (p *process) sendHeartbeats(ctx context.Context) {
 	ticker := time.NewTicker(routing.HeartbeatInterval)
 	defer ticker.Stop()

@@ -30,7 +30,7 @@ func (p *process) registerMetrics() {
 		{"free_bytes", "Free space for new bodies.", func() int64 { return p.stats.Load().FreeBytes }},
 		{"reclaimable_bytes", "Space that compaction is due to free.", func() int64 { return p.stats.Load().ReclaimableBytes }},
 		{"group_commits_total", "Group commits, each with one fsync.", func() int64 { return p.stats.Load().CommitCount }},
-		{"corrupt_copies_total", "Stored copies that were dropped as corrupt.", func() int64 { return p.stats.Load().CorruptCount }},
+		{"corrupt_copies_total", "Stored copies that were found corrupt or unreadable.", func() int64 { return p.stats.Load().CorruptCount }},
 		{"pins", "Pins of single bodies in memory.", func() int64 { return int64(service.pins.CountPins()) }},
 		{"uploaded_bytes_total", "Bytes received from gateways.", service.storedBytes.Load},
 		{"sent_bodies_total", "Bodies sent to gateways and other storage nodes.", service.sentBodies.Load},

@@ -28,6 +28,8 @@ var (
 	// ErrFailed reports that a write or an fsync failed. The store refuses Put and Compact until
 	// it is opened again. Copies that were durable before remain readable.
 	ErrFailed = errors.New("disk out of service")
+	// ErrDirectoryChanged accompanies ErrFailed if the path no longer leads to the files that Open found.
+	ErrDirectoryChanged = errors.New("data directory was removed, replaced or unmounted")
 	// ErrClosed reports a call after Close.
 	ErrClosed = errors.New("store closed")
 	// ErrWrongDirectory reports files of another cluster, node or format version.
@@ -49,7 +51,7 @@ type Options struct {
 	// MaxCommitInterval bounds the spacing of group commits under concurrent load. The default is
 	// 2 ms, and a negative value disables pacing. A sequential caller is never delayed.
 	MaxCommitInterval time.Duration
-	// OnCorrupt, if set, is called after any method has dropped a corrupt copy from the index.
+	// OnCorrupt, if set, is called after any method has dropped a corrupt copy, or found one unreadable.
 	// It runs on that method's goroutine, and must not block or call the Store.
 	OnCorrupt func(body.Hash)
 	Logger    *slog.Logger // default: discard
@@ -67,7 +69,7 @@ type Stats struct {
 	// ReclaimableBytes estimates what Compact would free now. Compact has no work when it is 0.
 	ReclaimableBytes int64
 	CommitCount      int64 // fsyncs of segments since Open
-	CorruptCount     int64 // corrupt copies dropped since Open
+	CorruptCount     int64 // copies found corrupt or unreadable since Open
 	Failure          error // wraps ErrFailed when the disk is out of service
 }
 
@@ -75,6 +77,6 @@ type Stats struct {
 type ScrubResult struct {
 	Hash    body.Hash
 	Size    int
-	Corrupt bool   // the copy was dropped from the index
+	Corrupt bool   // the copy was dropped, or is unreadable
 	Cursor  uint32 // passing it to Scrub resumes at the start of this copy's file
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/buffer"
+	"github.com/corvane/certkv/internal/fileutil"
 )
 
 func getCPUTime(b *testing.B) time.Duration {
@@ -119,7 +120,7 @@ func BenchmarkRestart(b *testing.B) {
 		for _, path := range listDataFiles(b, options) {
 			file, err := vfs.Default.Open(path)
 			requireNoError(b, err)
-			dropCachedPages(file)
+			fileutil.DropCachedPages(file)
 			requireNoError(b, file.Close())
 		}
 		residentBefore, heapBefore := getResidentBytes(b), getHeapBytes()

@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/corvane/certkv/internal/fileutil"
 )
 
 // openStoreWithCachedBody returns a store that holds value between two other bodies, and has read it twice.
@@ -73,7 +75,7 @@ func TestCachedCopyIsReadFromTheDiskAfterEviction(t *testing.T) {
 	cached := store.OpenCached(value.Hash)
 	require.NotNil(t, cached)
 	defer cached.Close()
-	dropCachedPages(cached.file.File)
+	fileutil.DropCachedPages(cached.file.File)
 	require.NoError(t, iotest.TestReader(cached, value.Data))
 }
 
@@ -103,7 +105,7 @@ func TestReadCachedReturnsOnlyAnIntactCopyFromThePageCache(t *testing.T) {
 	cached := store.OpenCached(value.Hash)
 	require.NotNil(t, cached)
 	defer cached.Close()
-	dropCachedPages(cached.file.File)
+	fileutil.DropCachedPages(cached.file.File)
 	require.Nil(t, store.ReadCached(value.Hash), "evicted pages")
 
 	path := store.getPath(formatSegmentName(stored.fileID))

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -15,6 +16,8 @@ const (
 	segmentOverhead = identitySize + footerTrailerSize + blockSize
 )
 
+var errSegmentInUse = errors.New("segment has copies that were not relocated")
+
 // candidate is a segment that compaction could rewrite.
 type candidate struct {
 	fileID          uint32
@@ -27,6 +30,9 @@ type candidate struct {
 func (s *Store) listCandidatesLocked() (candidates []candidate, spareBytes int64) {
 	for fileID, usage := range s.segments {
 		spareBytes += usage.spareBytes
+		if usage.isPartial || usage.liveCount > 0 && usage.liveCount == usage.unreadableCount {
+			continue // It may hold intact copies that cannot be relocated now.
+		}
 		garbageBytes := usage.fileBytes - usage.spareBytes - usage.liveBytes - usage.liveCount*recordOverhead - segmentOverhead
 		fraction := float64(garbageBytes) / float64(max(1, usage.fileBytes))
 		if usage.sealed && usage.liveCount == 0 {
@@ -65,7 +71,8 @@ func planCompaction(candidates []candidate, stats Stats, spareBytes, segmentByte
 // the compaction and is returned.
 //
 // Live copies go through the ordinary group commit. A segment is removed only when the index has
-// no copy in it, so a crash or an error at any step leaves at worst a duplicate.
+// no copy in it, so a crash or an error at any step leaves at worst a duplicate. Compact ends
+// at a segment with unreadable copies, which stays until they are replaced, deleted or readable.
 func (s *Store) Compact(throttle func(byteCount int) error) error {
 	s.compactionMutex.Lock()
 	defer s.compactionMutex.Unlock()
@@ -82,7 +89,10 @@ func (s *Store) Compact(throttle func(byteCount int) error) error {
 		}
 		entries := s.collectEntries(func(fileID uint32) bool { return selected[fileID] })
 		for _, planned := range plan[:len(selected)] {
-			if err := s.compactSegment(planned.fileID, selectFileEntries(entries, planned.fileID), throttle); err != nil {
+			switch err := s.compactSegment(planned.fileID, selectFileEntries(entries, planned.fileID), throttle); {
+			case errors.Is(err, errSegmentInUse):
+				return nil // Reads of the next segments would probably fail too.
+			case err != nil:
 				return fmt.Errorf("compact %s: %w", formatSegmentName(planned.fileID), err)
 			}
 		}
@@ -152,7 +162,7 @@ func (s *Store) removeSegment(fileID uint32) error {
 	usage := *s.segments[fileID]
 	s.mutex.RUnlock()
 	if !usage.sealed || usage.liveCount != 0 {
-		panic(fmt.Sprintf("remove segment %d: sealed=%t and liveCount=%d, expected true and 0", fileID, usage.sealed, usage.liveCount))
+		return errSegmentInUse
 	}
 	if err := s.removeFile(formatSegmentName(fileID)); err != nil {
 		return err

@@ -3,7 +3,6 @@ package segment
 import (
 	"errors"
 	"io"
-	"io/fs"
 	"syscall"
 	"unsafe"
 
@@ -52,10 +51,8 @@ func readExtent(file vfs.File, start, end int64, direct bool) (extent, pooled []
 	return target[start-offset : end-offset], pooled, nil
 }
 
-// isDamage distinguishes lost data from a transient error, such as a lack of file descriptors.
-func isDamage(err error) bool {
-	return errors.Is(err, errDamaged) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) || errors.Is(err, fs.ErrNotExist)
-}
+// isDamage distinguishes wrong or truncated content from a failure to read it, which may be transient.
+func isDamage(err error) bool { return errors.Is(err, errDamaged) || errors.Is(err, io.EOF) }
 
 func isNoSpace(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)

@@ -1,21 +1,20 @@
 package segment
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/buffer"
+	"github.com/corvane/certkv/internal/fileutil"
 	"github.com/corvane/certkv/internal/pace"
 )
 
@@ -35,10 +34,13 @@ func Open(options Options) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{
-		options:  options,
-		identity: identity{clusterID: options.ClusterID, nodeID: options.NodeID},
-		index:    newIndex(),
-		segments: make(map[uint32]*segmentUsage),
+		options:     options,
+		identity:    identity{clusterID: options.ClusterID, nodeID: options.NodeID},
+		index:       newIndex(),
+		segments:    make(map[uint32]*segmentUsage),
+		fixedFiles:  make(map[string]inode),
+		largeCopies: make(map[uint32]entry),
+		unreadable:  make(map[body.Hash]bool),
 	}
 	s.files.openFile, s.files.files = s.openForRead, make(map[fileKey]*sharedFile)
 	s.commits.pacer = pace.Pacer{PerItem: commitIntervalPerCall, Max: options.MaxCommitInterval}
@@ -66,6 +68,9 @@ func (o *Options) applyDefaults() error {
 	o.LargeBodyBytes = cmp.Or(o.LargeBodyBytes, defaultLargeBodyBytes)
 	o.MaxCommitInterval = cmp.Or(o.MaxCommitInterval, defaultMaxCommitInterval)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	if o.OnCorrupt == nil {
+		o.OnCorrupt = func(body.Hash) {}
+	}
 	if o.FS == nil {
 		o.FS = vfs.Default
 	}
@@ -88,13 +93,11 @@ func (s *Store) loadDirectory() error {
 		return err
 	}
 	slices.Sort(names) // Names start with the file id, so later copies replace earlier ones.
-	if !slices.Contains(names, markerName) {
-		if err := s.createMarker(names); err != nil {
-			return err
-		}
-	}
-	if err := s.verifyMarker(); err != nil {
+	if err := s.checkMarker(names); err != nil {
 		return fmt.Errorf("file %s: %w", markerName, err)
+	}
+	if err := errors.Join(s.recordFixedFile(lockName), s.recordFixedFile(markerName)); err != nil {
+		return err
 	}
 	// The previous process may have died between a change to the directory and its fsync.
 	if err := s.syncDirectory(); err != nil {
@@ -105,7 +108,8 @@ func (s *Store) loadDirectory() error {
 	for _, name := range names {
 		if fileID, valid := parseSegmentName(name); valid {
 			s.lastFileID = fileID
-			scratch, err = s.loadSegment(fileID, scratch[:0])
+			s.segments[fileID] = &segmentUsage{}
+			scratch, err = s.loadSegment(fileID, scratch[:0], false)
 		} else if stored, valid := parseLargeName(name); valid {
 			s.lastFileID = stored.fileID
 			err = s.publishCopies([]entry{stored}, nil)
@@ -118,67 +122,6 @@ func (s *Store) loadDirectory() error {
 	}
 	s.options.Logger.Info("opened body store", "body_count", s.counters.BodyCount, "disk_bytes", s.counters.DiskBytes, "direct_io", s.directIO)
 	return nil
-}
-
-func (s *Store) createMarker(names []string) error {
-	for _, name := range names {
-		if strings.HasSuffix(name, segmentSuffix) || strings.HasSuffix(name, largeSuffix) {
-			return fmt.Errorf("%w: file %s exists without file %s", ErrWrongDirectory, name, markerName)
-		}
-	}
-	if err := s.syncAncestors(); err != nil {
-		return err
-	}
-	return s.writeMarker()
-}
-
-// encodeMarker returns the identity twice, so that one damaged byte does not stop the node.
-func (s *Store) encodeMarker() []byte { return s.identity.appendTo(s.identity.appendTo(nil)) }
-
-func (s *Store) writeMarker() error {
-	return s.createFileAtomically(markerName, func(file vfs.File) error {
-		_, err := file.WriteAt(s.encodeMarker(), 0)
-		return err
-	})
-}
-
-// syncAncestors makes the path of a new directory durable.
-func (s *Store) syncAncestors() error {
-	filesystem := s.options.FS
-	for child := s.options.Directory; filesystem.PathDir(child) != child; child = filesystem.PathDir(child) {
-		parent, err := filesystem.OpenDir(filesystem.PathDir(child))
-		if err == nil {
-			err = errors.Join(parent.Sync(), parent.Close())
-		}
-		// This process cannot have created an entry in such a parent.
-		if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS) {
-			return nil
-		}
-		if err != nil {
-			return fmt.Errorf("fsync the parent of %s: %w", child, err)
-		}
-	}
-	return nil
-}
-
-// verifyMarker also replaces a marker of an older format version, so that older releases refuse the directory.
-func (s *Store) verifyMarker() error {
-	file, err := s.openForRead(markerName, false)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	content, _, err := readExtent(file, 0, 2*identitySize, false)
-	if err != nil {
-		return err
-	}
-	if errors.Is(s.identity.verify(content), errDamaged) {
-		content = content[identitySize:]
-	}
-	if err := s.identity.verify(content); err != nil || bytes.HasPrefix(s.encodeMarker(), content[:identitySize]) {
-		return err
-	}
-	return s.writeMarker()
 }
 
 // probeDirectIO tries a read, because a filesystem may accept O_DIRECT and need a larger alignment.
@@ -197,7 +140,8 @@ func (s *Store) probeDirectIO() bool {
 }
 
 // loadSegment indexes a segment, and returns the entries so that the caller can reuse the slice.
-func (s *Store) loadSegment(fileID uint32, scratch []entry) ([]entry, error) {
+// With isRetry, later segments are indexed already, so it adds only the absent bodies.
+func (s *Store) loadSegment(fileID uint32, scratch []entry, isRetry bool) ([]entry, error) {
 	file, err := s.options.FS.OpenReadWrite(s.getPath(formatSegmentName(fileID)), writeCategory)
 	if err != nil {
 		return nil, err
@@ -207,17 +151,45 @@ func (s *Store) loadSegment(fileID uint32, scratch []entry) ([]entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.segments[fileID] = &segmentUsage{}
 	loaded := &segmentWriter{identity: s.identity.withFileID(fileID), buffered: file, fileBytes: info.Size()}
 	entries, err := readFooter(loaded, scratch)
-	if isDamage(err) {
-		entries, err = s.recoverSegment(loaded)
+	isPartial := false
+	if err != nil && !errors.Is(err, ErrWrongDirectory) {
+		entries, isPartial, err = s.recoverSegment(loaded)
 	}
 	if err != nil {
 		return nil, err
 	}
 	s.updateSegmentUsage(loaded, true)
-	return entries, s.publishCopies(entries, nil)
+	err = s.publishCopies(entries, func(entryIndex int) bool {
+		if !isRetry {
+			return true
+		}
+		_, found := s.index.getLocation(entries[entryIndex].hash)
+		return !found
+	})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.segments[fileID].inode, s.segments[fileID].isPartial = getInode(info), isPartial || err != nil
+	return entries, err
+}
+
+// reloadPartialSegments indexes the copies that have become readable since recovery.
+func (s *Store) reloadPartialSegments() {
+	s.compactionMutex.Lock()
+	defer s.compactionMutex.Unlock()
+	s.mutex.RLock()
+	fileIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(s.segments)), func(fileID uint32) bool { return !s.segments[fileID].isPartial })
+	s.mutex.RUnlock()
+	for _, fileID := range fileIDs {
+		err := s.runWrite(func() error {
+			_, err := s.loadSegment(fileID, nil, true)
+			return err
+		})
+		if err != nil {
+			s.options.Logger.Warn("cannot reload a segment", "file_id", fileID, "error", err)
+		}
+	}
 }
 
 func readFooter(loaded *segmentWriter, scratch []entry) ([]entry, error) {
@@ -254,48 +226,50 @@ func hasIntactHeader(loaded *segmentWriter) bool {
 	return err == nil && loaded.identity.verify(header) == nil
 }
 
-// recoverSegment scans a segment without an intact footer, and seals it.
-func (s *Store) recoverSegment(loaded *segmentWriter) ([]entry, error) {
+// recoverSegment scans a segment without an intact footer, and seals it. A partial segment gets no footer, which
+// would hide its unreadable records for good.
+func (s *Store) recoverSegment(loaded *segmentWriter) (entries []entry, isPartial bool, err error) {
 	if err := s.syncSegment(loaded.buffered); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	// After a failed fsync in an earlier process, the page cache can hold bytes that the disk lacks.
-	dropCachedPages(loaded.buffered)
-	content, err := s.readWholeSegment(loaded)
+	fileutil.DropCachedPages(loaded.buffered)
+	content, isPartial, err := s.readWholeSegment(loaded)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	if err := loaded.identity.verify(content); errors.Is(err, ErrWrongDirectory) {
-		return nil, err
+		return nil, false, err
 	}
-	entries := loaded.identity.scanRecords(content)
+	entries = loaded.identity.scanRecords(content)
+	if isPartial {
+		s.options.Logger.Warn("segment has unreadable blocks", "file_id", loaded.identity.fileID, "body_count", len(entries))
+		return entries, true, nil
+	}
 	for _, stored := range entries {
 		loaded.footer.addEntry(stored)
 	}
 	loaded.end = max(identitySize, loaded.footer.recordsEnd)
 	s.options.Logger.Info("recovered a segment without a footer", "file_id", loaded.identity.fileID, "body_count", len(entries))
-	return entries, s.writeFooter(loaded)
+	return entries, false, s.writeFooter(loaded)
 }
 
 // readWholeSegment returns zeros for unreadable blocks, which then cost only their own bodies.
-func (s *Store) readWholeSegment(loaded *segmentWriter) ([]byte, error) {
+func (s *Store) readWholeSegment(loaded *segmentWriter) (content []byte, isPartial bool, err error) {
 	file, err := s.openForRead(formatSegmentName(loaded.identity.fileID), s.directIO)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	defer file.Close()
-	content, _, err := readExtent(file, 0, loaded.fileBytes, s.directIO)
-	if !isDamage(err) {
-		return content, err
+	if content, _, err = readExtent(file, 0, loaded.fileBytes, s.directIO); err == nil {
+		return content, false, nil
 	}
 	content = make([]byte, loaded.fileBytes)
 	for start := int64(0); start < loaded.fileBytes; start += blockSize {
 		block, pooled, err := readExtent(file, start, min(start+blockSize, loaded.fileBytes), s.directIO)
-		if err != nil && !isDamage(err) {
-			return nil, err
-		}
+		isPartial = isPartial || err != nil
 		copy(content[start:], block)
 		buffer.Put(pooled)
 	}
-	return content, nil
+	return content, isPartial, nil
 }

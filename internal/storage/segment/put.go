@@ -168,12 +168,23 @@ func (s *Store) writeLargeBody(file vfs.File, fileID uint32, value Body) error {
 	return err
 }
 
+func (s *Store) createFile(name string) (vfs.File, error) {
+	if err := s.checkDirectory(); err != nil {
+		return nil, err
+	}
+	file, err := s.options.FS.Create(s.getPath(name), writeCategory)
+	if err != nil {
+		return nil, s.classifyWriteError("create "+name, err)
+	}
+	return file, nil
+}
+
 // createFileAtomically returns nil when name is durable. name never refers to incomplete content.
 func (s *Store) createFileAtomically(name string, writeContent func(vfs.File) error) (err error) {
 	temporaryName := name + temporarySuffix
-	file, err := s.options.FS.Create(s.getPath(temporaryName), writeCategory)
+	file, err := s.createFile(temporaryName)
 	if err != nil {
-		return s.classifyWriteError("create "+temporaryName, err)
+		return err
 	}
 	defer func() {
 		_ = file.Close() // The fsync has reported any write error.

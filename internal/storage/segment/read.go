@@ -12,7 +12,7 @@ import (
 const directReadBytes = 32 << 10
 
 // Read returns a body whose checksum matched, in a slice from buffer.Get. The error wraps ErrNotFound,
-// or body.ErrCorrupt if the copy was damaged and has been dropped from the index.
+// or body.ErrCorrupt if the copy is damaged or unreadable, and no longer counts.
 func (s *Store) Read(hash body.Hash) ([]byte, error) {
 	_, data, pooled, err := s.readBody(hash, true)
 	if err != nil {
@@ -45,22 +45,27 @@ func (s *Store) Verify(hash body.Hash) (size int, err error) {
 
 // readBody returns the current copy of hash. data is a part of pooled, which goes to buffer.Put.
 // A large body enters the page cache only with mayCache, and at its second read, so that scans and repair do not fill it.
+// Without mayCache the result may lead to a receipt, so it must not come from a descriptor of a removed file.
 func (s *Store) readBody(hash body.Hash, mayCache bool) (stored entry, data, pooled []byte, err error) {
 	for {
 		if stored, err = s.findCopy(hash); err != nil {
 			return entry{}, nil, nil, err
 		}
+		if !mayCache {
+			s.checkSegment(stored.fileID)
+		}
 		data, pooled, err = s.readCopy(stored, stored.size >= directReadBytes && (!mayCache || !body.RecentSet(s.recentReads[:]).Add(hash)))
-		if err != nil && isDamage(err) && s.directIO {
+		if err != nil {
 			// Only the disk's content condemns a copy, not a cached page or one failed read.
 			data, pooled, err = s.readCopy(stored, true)
 		}
 		switch {
 		case err == nil:
+			s.markReadable(stored)
 			return stored, data, pooled, nil
-		case !isDamage(err):
+		case errors.Is(err, ErrClosed):
 			return entry{}, nil, nil, fmt.Errorf("read body %s: %w", hash, err)
-		case s.dropCorruptCopy(stored, err):
+		case isDamage(err) && s.dropCorruptCopy(stored, err), !isDamage(err) && s.markUnreadable(stored, err):
 			return entry{}, nil, nil, fmt.Errorf("%w: body %s in file %d: %w", body.ErrCorrupt, hash, stored.fileID, err)
 		}
 		// The copy was moved or deleted during the read.
@@ -126,8 +131,6 @@ func (s *Store) dropCorruptCopy(stored entry, cause error) bool {
 
 	cause = errors.Join(cause, s.removeLargeFiles(obsolete))
 	s.options.Logger.Warn("dropped a corrupt copy", "hash", stored.hash.String(), "file_id", stored.fileID, "error", cause)
-	if s.options.OnCorrupt != nil {
-		s.options.OnCorrupt(stored.hash)
-	}
+	s.options.OnCorrupt(stored.hash)
 	return true
 }

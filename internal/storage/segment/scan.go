@@ -19,7 +19,7 @@ const (
 	maxRunGapBytes = 256 << 10
 )
 
-// loadedCopy is a copy with its verified data, or a corrupt one that was dropped from the index.
+// loadedCopy is a copy with its verified data, or one that is corrupt or unreadable.
 type loadedCopy struct {
 	entry
 	data    []byte
@@ -67,6 +67,7 @@ func (s *Store) readRun(run []entry, visit func([]loadedCopy) error) error {
 		}
 		if start, end := stored.getExtent(); runErr == nil {
 			if data, valid := s.identity.decodeCopy(stored, content[start-runStart:end-runStart]); valid {
+				s.markReadable(stored)
 				copies = append(copies, loadedCopy{entry: stored, data: data})
 				continue
 			}
@@ -88,6 +89,7 @@ func (s *Store) readRun(run []entry, visit func([]loadedCopy) error) error {
 // calls visit after each. visit runs without locks and may sleep; its error stops the scan and is returned.
 // Files that are created during the scan are left to the next one.
 func (s *Store) Scrub(cursor uint32, visit func(ScrubResult) error) error {
+	s.reloadPartialSegments()
 	s.mutex.RLock()
 	lastFileID := s.lastFileID
 	s.mutex.RUnlock()

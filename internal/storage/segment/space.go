@@ -65,13 +65,14 @@ func (s *Store) releaseSpace(byteCount int64) {
 	s.space.inflightBytes -= byteCount
 }
 
-// Stats returns the current counters. It costs one statfs call and a pass over the segments.
+// Stats returns the current counters. It costs three system calls and a pass over the segments.
 func (s *Store) Stats() Stats {
 	stats, _ := s.getStatsAndPlan()
 	return stats
 }
 
 func (s *Store) getStatsAndPlan() (Stats, []candidate) {
+	_ = s.checkDirectory() // It sets Stats.Failure.
 	freeBytes, capacityBytes := s.getFilesystemSpace()
 	freeBytes = max(0, min(freeBytes, s.getRemainingCapacity()))
 	if s.options.CapacityBytes != 0 {

@@ -19,12 +19,15 @@ const lockedBatchSize = 2048
 
 // segmentUsage is the space accounting of one segment.
 type segmentUsage struct {
-	fileBytes  int64
-	spareBytes int64 // zeros ahead of the records of the active segment
-	liveCount  int64
-	liveBytes  int64
-	sealed     bool // a sealed segment never gains a live copy
-	damaged    bool // it holds a corrupt copy, which a restart would index again
+	fileBytes       int64
+	spareBytes      int64 // zeros ahead of the records of the active segment
+	liveCount       int64
+	liveBytes       int64
+	unreadableCount int64 // a part of liveCount
+	inode           inode
+	isPartial       bool // recovery could not read all of it, so it may hold copies that the index lacks
+	sealed          bool // a sealed segment never gains a live copy, unless it is partial
+	damaged         bool // it holds a corrupt copy, which a restart would index again, or its file has changed
 }
 
 // Store is the body storage of one node.
@@ -37,7 +40,8 @@ type Store struct {
 	options       Options
 	identity      identity
 	directoryLock io.Closer
-	directIO      bool // the filesystem supports O_DIRECT
+	fixedFiles    map[string]inode // the lock and the marker; constant after Open
+	directIO      bool             // the filesystem supports O_DIRECT
 	files         fileCache
 	recentReads   [1 << 14]atomic.Uint32 // a body.RecentSet of the large bodies that were read
 	// cachedResumeTime ends the effect of SuspendCached, in Unix nanoseconds.
@@ -51,12 +55,14 @@ type Store struct {
 	writerMutex sync.Mutex
 	active      *segmentWriter // nil until the next append
 
-	mutex      sync.RWMutex
-	index      *index
-	segments   map[uint32]*segmentUsage
-	lastFileID uint32
-	counters   Stats
-	closed     bool
+	mutex       sync.RWMutex
+	index       *index
+	segments    map[uint32]*segmentUsage
+	largeCopies map[uint32]entry // by file id
+	unreadable  map[body.Hash]bool
+	lastFileID  uint32
+	counters    Stats
+	closed      bool
 }
 
 // Size returns the size of a durable copy, without reading the disk.
@@ -65,10 +71,12 @@ func (s *Store) Size(hash body.Hash) (size int, found bool) {
 	return int(stored.size), err == nil
 }
 
-// Has reports whether the store has a durable copy, without reading the disk.
+// Has reports whether the store has a durable copy whose last read did not fail. It does not read the disk.
 func (s *Store) Has(hash body.Hash) bool {
-	_, found := s.Size(hash)
-	return found
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	_, found := s.index.getLocation(hash)
+	return found && !s.unreadable[hash]
 }
 
 func (s *Store) findCopy(hash body.Hash) (entry, error) {
@@ -146,6 +154,9 @@ func (s *Store) publishCopies(entries []entry, isCurrent func(entryIndex int) bo
 			break
 		}
 		s.accountCopyLocked(stored.location, 1)
+		if stored.isLarge() {
+			s.largeCopies[stored.fileID] = stored
+		}
 		if previous.fileID != 0 {
 			obsolete = s.releaseCopyLocked(obsolete, entry{stored.hash, previous})
 		}
@@ -173,7 +184,9 @@ func (s *Store) accountCopyLocked(stored location, sign int64) {
 // releaseCopyLocked counts a copy that left the index, and appends it to obsolete if it has its own file.
 func (s *Store) releaseCopyLocked(obsolete []entry, stored entry) []entry {
 	s.accountCopyLocked(stored.location, -1)
+	s.clearUnreadableLocked(stored)
 	if stored.isLarge() {
+		delete(s.largeCopies, stored.fileID)
 		return append(obsolete, stored)
 	}
 	return obsolete

@@ -67,7 +67,6 @@ func TestOpenRefusesWrongDirectory(t *testing.T) {
 		{"format version is 3", func(o *Options) { overwriteBytes(t, o.FS, testDirectory+"/"+markerName, 0, newerIdentity) }},
 		{"format version is 3", func(o *Options) { overwriteBytes(t, o.FS, segmentPath, 0, newerIdentity) }},
 		{"written by node 3", func(o *Options) { overwriteBytes(t, o.FS, segmentPath, 0, identity{nodeID: 3}.appendTo(nil)) }},
-		{"without file", func(o *Options) { requireNoError(t, o.FS.Remove(testDirectory+"/"+markerName)) }},
 	} {
 		options := makeOptions(vfs.NewMem())
 		store := openStore(t, options)

@@ -22,13 +22,6 @@ func addFileFlag(file vfs.File, flag int) bool {
 	return err == nil
 }
 
-// dropCachedPages makes the next read of file come from the disk, as far as the kernel allows.
-func dropCachedPages(file vfs.File) {
-	if file.Fd() != vfs.InvalidFd {
-		_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
-	}
-}
-
 // isInPageCache reports whether bytes start to end of file are all cached. It is false before Linux 6.5.
 // It never waits for the disk, so the Go scheduler is not told about it.
 //

@@ -6,8 +6,6 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 
 func enableDirectIO(vfs.File) bool { return false }
 
-func dropCachedPages(vfs.File) {}
-
 func isInPageCache(vfs.File, int64, int64) bool { return false }
 
 func disableAccessTime(vfs.File) bool { return false }

@@ -42,6 +42,11 @@ func (s *Store) appendRecords(records []record) error {
 	if err := s.checkWritable(); err != nil {
 		return err
 	}
+	if s.active != nil && !s.checkSegment(s.active.identity.fileID) {
+		if err := errors.Join(s.checkDirectory(), s.sealActiveSegment()); err != nil {
+			return err
+		}
+	}
 	if len(records) == 0 && s.active != nil {
 		return s.syncSegment(s.active.buffered)
 	}
@@ -78,13 +83,14 @@ func (a *segmentWriter) countFittingRecords(records []record, segmentBytes int64
 func (s *Store) createActiveSegment() error {
 	fileID := s.allocateFileID()
 	name := formatSegmentName(fileID)
-	file, err := s.options.FS.Create(s.getPath(name), writeCategory)
+	file, err := s.createFile(name)
 	if err != nil {
-		return s.classifyWriteError("create "+name, err)
+		return err
 	}
 	active := &segmentWriter{identity: s.identity.withFileID(fileID), buffered: file, direct: file, end: identitySize}
 	active.lastBlock = active.identity.appendTo(make([]byte, 0, blockSize))
-	if err := s.syncDirectory(); err != nil {
+	info, err := file.Stat()
+	if err := errors.Join(err, s.syncDirectory()); err != nil {
 		return errors.Join(err, file.Close(), s.removeFile(name))
 	}
 	if s.directIO {
@@ -94,7 +100,7 @@ func (s *Store) createActiveSegment() error {
 		}
 	}
 	s.mutex.Lock()
-	s.segments[fileID] = &segmentUsage{}
+	s.segments[fileID] = &segmentUsage{inode: getInode(info)}
 	s.mutex.Unlock()
 	s.active = active
 	return nil

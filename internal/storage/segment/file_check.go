@@ -1,0 +1,89 @@
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"syscall"
+)
+
+// An open descriptor keeps working after its file was removed, replaced or unmounted. So the store
+// compares paths with the files that it opened.
+
+var errFileChanged = errors.New("file was replaced or truncated")
+
+// inode is zero for the files of an in-memory filesystem.
+type inode struct{ device, number uint64 }
+
+func getInode(info fs.FileInfo) inode {
+	if status, ok := info.Sys().(*syscall.Stat_t); ok {
+		return inode{uint64(status.Dev), status.Ino} //nolint:unconvert // The type of Dev differs by system.
+	}
+	return inode{}
+}
+
+func (s *Store) checkFile(name string, expected inode, minBytes int64) error {
+	info, err := s.options.FS.Stat(s.getPath(name))
+	if err == nil && (getInode(info) != expected || info.Size() < minBytes) {
+		return errFileChanged
+	}
+	return err
+}
+
+// recordFixedFile adds name to the files of checkDirectory. Only Open calls it.
+func (s *Store) recordFixedFile(name string) error {
+	info, err := s.options.FS.Stat(s.getPath(name))
+	if err == nil {
+		s.fixedFiles[name] = getInode(info)
+	}
+	return err
+}
+
+// checkDirectory takes the store out of service unless its path still leads to the directory that it locked.
+func (s *Store) checkDirectory() error {
+	for name, expected := range s.fixedFiles {
+		if err := s.checkFile(name, expected, 0); err != nil {
+			return s.failDisk("check file "+name, fmt.Errorf("%w: %w", ErrDirectoryChanged, err))
+		}
+	}
+	return nil
+}
+
+// checkSegment reports whether the segment's file is unchanged. If not, later reads open its path again, and
+// compaction keeps exactly the copies that it finds there.
+func (s *Store) checkSegment(fileID uint32) bool {
+	s.mutex.RLock()
+	usage, expected := s.segments[fileID], segmentUsage{}
+	if usage != nil {
+		expected = *usage
+	}
+	s.mutex.RUnlock()
+	if usage == nil || s.checkFile(formatSegmentName(fileID), expected.inode, expected.fileBytes) == nil {
+		return true
+	}
+	s.files.evictSegment(fileID)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	usage.damaged = true
+	return false
+}
+
+// CheckFiles finds the data files that were removed, replaced or truncated, with one stat call each, and returns
+// the number of files. A lost copy of a large body is reported at once, and one in a segment by the next Compact.
+func (s *Store) CheckFiles() (fileCount int) {
+	s.mutex.RLock()
+	fileIDs, largeCopies := slices.Collect(maps.Keys(s.segments)), slices.Collect(maps.Values(s.largeCopies))
+	s.mutex.RUnlock()
+	for _, fileID := range fileIDs {
+		s.checkSegment(fileID)
+	}
+	for _, stored := range largeCopies {
+		_, end := stored.getExtent()
+		if info, err := s.options.FS.Stat(s.getPath(formatLargeName(stored))); err != nil || info.Size() < end {
+			_, _ = s.Verify(stored.hash) // It reports a failure to OnCorrupt.
+		}
+	}
+	return len(fileIDs) + len(largeCopies)
+}
