@@ -177,6 +177,7 @@ func (l *leader) Reconcile(ctx context.Context) (uint64, error) {
 	if err := l.Propose(context.WithoutCancel(ctx), &root.Command{Kind: &root.Command_AdvanceEpoch{AdvanceEpoch: &wire.Empty{}}}); err != nil {
 		return 0, err
 	}
+	l.node.scrubAllGroups()
 	floor := l.GetState().Header.FenceEpoch
 	requestAndCheck := func(s *scheduler.Scheduler, _ *root.State, _ time.Time) bool {
 		s.RequestPass(floor)

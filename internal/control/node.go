@@ -101,6 +101,7 @@ func (n *controlNode) openReplicas() (err error) {
 	options := newHostOptions(n.options.DataDirectory, n.Identity, n.Logger)
 	options.Registerer, options.BlockCacheBytes = n.Registry, n.options.CacheBytes/2
 	options.Throttle = pace.NewThrottle(runtime.GOMAXPROCS(0))
+	options.ScrubThrottle = pace.NewThrottle(runtime.GOMAXPROCS(0))
 	options.Transport = rpctransport.New(n.Client, func(nodeID uint32) (string, bool) {
 		address := n.Maps.Get().Nodes[nodeID].GetAddress()
 		return address, address != ""
@@ -135,6 +136,7 @@ func (n *controlNode) serve(ctx context.Context, server *rpc.Server) error {
 	for _, task := range []func(context.Context){n.replicas.run, n.leadWhenElected, n.keepMapSaved, n.sendHeartbeats, n.followTenants, n.confirmTenants} {
 		tasks.Go(func() { task(ctx) })
 	}
+	tasks.Go(func() { n.monitorIntegrity(ctx) })
 	select {
 	case <-ctx.Done():
 	case <-n.host.Failed():
@@ -153,6 +155,7 @@ func (n *controlNode) registerMethods(server *rpc.Server) {
 	wire.Heartbeat.Handle(server, n.receiveHeartbeat)
 	wire.CallAdmin.Handle(server, n.callAdmin)
 	wire.RecordLoss.Handle(server, n.recordLoss)
+	wire.RequestScrub.Handle(server, n.requestScrub)
 	wire.DeclareLost.Handle(server, n.declareLost)
 }
 
