@@ -707,6 +707,7 @@ components:
         ETag: {$ref: "#/components/headers/ETag"}
         X-Request-Id: {$ref: "#/components/headers/RequestID"}
         X-Content-Hash: {required: true, schema: {$ref: "#/components/schemas/Hash"}}
+        X-Content-Size: {required: true, description: The size of the whole value., schema: {type: integer}}
         X-Metadata: {description: JSON with non-ASCII characters escaped., schema: {type: string}}
         X-Expires-At: {description: Unix seconds., schema: {type: integer, format: int64}}
         Content-Range: {schema: {type: string}}

@@ -75,6 +75,7 @@ func respondWithValue(sent, hashed string) http.HandlerFunc {
 	return func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("ETag", `"7"`)
 		writer.Header().Set("X-Content-Hash", body.Sum([]byte(hashed)).String())
+		writer.Header().Set("X-Content-Size", fmt.Sprint(len(hashed)))
 		fmt.Fprint(writer, sent)
 	}
 }
@@ -126,9 +127,15 @@ func TestWriteErrorSaysWhetherItMayHaveApplied(t *testing.T) {
 }
 
 func TestRecordedPreconditionFailureIsDefinite(t *testing.T) {
-	err := newClient(t, client.Config{}, startGateway(t, respondWithError(504), respondWithError(412))).Delete(t.Context(), "key", &client.DeleteOptions{IfVersion: 1})
+	err := newClient(t, client.Config{}, startGateway(t, respondWithError(504), respondWithError(412))).Delete(t.Context(), "key", &client.DeleteOptions{IfVersion: new(uint64(1))})
 	require.ErrorIs(t, err, client.ErrPreconditionFailed)
 	require.NotErrorIs(t, err, client.ErrOutcomeUnknown)
+}
+
+func TestHeadReportsSizeWithoutContentLength(t *testing.T) {
+	entry, err := newClient(t, client.Config{}, startGateway(t, respondWithValue("", "value"))).Head(t.Context(), "key")
+	require.NoError(t, err)
+	require.EqualValues(t, len("value"), entry.Size)
 }
 
 // net/http itself repeats a request without a body when a reused connection breaks.

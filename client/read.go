@@ -110,19 +110,13 @@ func (c *Client) Head(ctx context.Context, key string) (*Entry, error) {
 
 func parseEntry(key string, response *transport.Response) (*Entry, error) {
 	header := response.Header
-	entry := &Entry{Key: key, Hash: header.Get("X-Content-Hash"), ContentType: header.Get("Content-Type"), Size: int64(len(response.Body))}
+	entry := &Entry{Key: key, Hash: header.Get("X-Content-Hash"), ContentType: header.Get("Content-Type")}
 	var err error
 	if entry.Version, err = strconv.ParseUint(strings.Trim(header.Get("ETag"), `W/"`), 10, 64); err != nil {
 		return nil, fmt.Errorf("parse ETag: %w", err)
 	}
-	size := header.Get("Content-Length")
-	if response.StatusCode == http.StatusPartialContent {
-		_, size, _ = strings.Cut(header.Get("Content-Range"), "/")
-	}
-	if size != "" {
-		if entry.Size, err = strconv.ParseInt(size, 10, 64); err != nil {
-			return nil, fmt.Errorf("parse size: %w", err)
-		}
+	if entry.Size, err = strconv.ParseInt(header.Get("X-Content-Size"), 10, 64); err != nil {
+		return nil, fmt.Errorf("parse X-Content-Size: %w", err)
 	}
 	if expiry := header.Get("X-Expires-At"); expiry != "" {
 		if entry.ExpiresAt, err = strconv.ParseInt(expiry, 10, 64); err != nil {

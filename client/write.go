@@ -29,8 +29,9 @@ type PutOptions struct {
 	TTL time.Duration
 	// ExpiresAt is in Unix seconds.
 	ExpiresAt int64
-	// IfVersion, unless 0, makes the put fail with ErrPreconditionFailed unless the key has this version.
-	IfVersion uint64
+	// IfVersion, unless nil, makes the put fail with ErrPreconditionFailed unless the key has this version.
+	// No key has version 0.
+	IfVersion *uint64
 	// IfAbsent makes the put fail with ErrPreconditionFailed if the key exists.
 	IfAbsent bool
 	// IdempotencyKey replaces the random one, so that the caller can repeat the put within 60 s after ErrOutcomeUnknown.
@@ -39,7 +40,7 @@ type PutOptions struct {
 
 // DeleteOptions modify a delete. The fields mean the same as in PutOptions.
 type DeleteOptions struct {
-	IfVersion      uint64
+	IfVersion      *uint64
 	IdempotencyKey string
 }
 
@@ -114,8 +115,8 @@ func (o *PutOptions) buildHeader() (http.Header, error) {
 	if o.ContentType != "" {
 		header.Set("Content-Type", o.ContentType)
 	}
-	if o.IfVersion != 0 {
-		header.Set("If-Match", formatETag(o.IfVersion))
+	if o.IfVersion != nil {
+		header.Set("If-Match", formatETag(*o.IfVersion))
 	}
 	if o.IfAbsent {
 		header.Set("If-None-Match", "*")

@@ -97,16 +97,16 @@ func (t *unixTime) Set(text string) error {
 	return nil
 }
 
-type keyVersion uint64
+type keyVersion struct{ target **uint64 }
 
-func (v *keyVersion) Type() string   { return "version" }
-func (v *keyVersion) String() string { return "" }
+func (v keyVersion) Type() string   { return "version" }
+func (v keyVersion) String() string { return "" }
 
-func (v *keyVersion) Set(text string) error {
+func (v keyVersion) Set(text string) error {
 	parsed, err := strconv.ParseUint(text, 10, 64)
 	if err != nil || parsed == 0 {
 		return errors.New("expected a positive decimal number")
 	}
-	*v = keyVersion(parsed)
+	*v.target = &parsed
 	return nil
 }

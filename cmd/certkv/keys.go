@@ -36,7 +36,7 @@ func newPutCommand() *cobra.Command {
 	flags.StringVar(&metadata, "metadata", "", "JSON of up to 1024 bytes to keep with the key")
 	flags.Var((*timeToLive)(&options.TTL), "ttl", "time until the key expires, such as 90 (seconds) or 12h")
 	flags.Var((*unixTime)(&options.ExpiresAt), "expires-at", "when the key expires, in RFC 3339 or Unix seconds")
-	flags.Var((*keyVersion)(&options.IfVersion), "if-version", ifVersionUsage)
+	flags.Var(keyVersion{&options.IfVersion}, "if-version", ifVersionUsage)
 	flags.BoolVar(&options.IfAbsent, "if-absent", false, "fail if the key exists")
 	flags.StringVar(&options.IdempotencyKey, "idempotency-key", "", idempotencyKeyUsage)
 	command.MarkFlagsMutuallyExclusive("if-version", "if-absent")
@@ -97,7 +97,7 @@ func newDeleteCommand() *cobra.Command {
 	command := newTenantCommand("delete KEY", "Delete a key, if it exists", expectArguments(1, 1), func(call *tenantCall) error {
 		return call.confirm(call.client.Delete(call.ctx, call.arguments[0], &options), "Deleted %q.", call.arguments[0])
 	})
-	command.Flags().Var((*keyVersion)(&options.IfVersion), "if-version", ifVersionUsage)
+	command.Flags().Var(keyVersion{&options.IfVersion}, "if-version", ifVersionUsage)
 	command.Flags().StringVar(&options.IdempotencyKey, "idempotency-key", "", idempotencyKeyUsage)
 	return command
 }

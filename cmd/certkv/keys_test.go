@@ -69,8 +69,10 @@ func checkConditionsAndRanges(t *testing.T, tenant *client.Client) {
 	_, err = tenant.Get(ctx, "large", &client.GetOptions{IfNotVersion: head.Version})
 	require.ErrorIs(t, err, client.ErrNotModified)
 
-	require.ErrorIs(t, tenant.Delete(ctx, "large", &client.DeleteOptions{IfVersion: head.Version + 1}), client.ErrPreconditionFailed)
-	options.IfVersion, options.IdempotencyKey = head.Version, ""
+	require.ErrorIs(t, tenant.Delete(ctx, "large", &client.DeleteOptions{IfVersion: new(head.Version + 1)}), client.ErrPreconditionFailed)
+	_, err = tenant.Put(ctx, "large", nil, &client.PutOptions{IfVersion: new(uint64)})
+	require.ErrorIs(t, err, client.ErrPreconditionFailed)
+	options.IfVersion, options.IdempotencyKey = &head.Version, ""
 	_, err = tenant.Put(ctx, "large", value[:100_000], options)
 	require.NoError(t, err)
 	_, err = tenant.Head(ctx, "absent")

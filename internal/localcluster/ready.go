@@ -204,7 +204,7 @@ func probeGateway(ctx context.Context, gateway, token string) error {
 	}
 	defer tenant.Close()
 	key := "certkv-probe-" + rand.Text()
-	if _, err := tenant.Put(ctx, key, []byte("probe"), &client.PutOptions{IfVersion: 1}); !errors.Is(err, client.ErrPreconditionFailed) {
+	if _, err := tenant.Put(ctx, key, []byte("probe"), &client.PutOptions{IfVersion: new(uint64)}); !errors.Is(err, client.ErrPreconditionFailed) {
 		return errors.Join(errors.New("a conditional put of an absent key did not get status 412"), err)
 	}
 	if _, err := tenant.Get(ctx, key, nil); !errors.Is(err, client.ErrNotFound) {

@@ -32,6 +32,7 @@ func TestConformance(t *testing.T) {
 			"chunked-uploads":        checkChunkedUploads,
 			"expect-continue":        checkExpectContinue,
 			"interrupted-uploads":    checkInterruptedUploads,
+			"unframed-uploads":       checkUnframedUploads,
 			"stalled-clients":        checkStalledClients,
 			"connection-reuse":       checkConnectionReuse,
 			"whole-puts":             checkWholePuts,

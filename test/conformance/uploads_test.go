@@ -65,6 +65,9 @@ func (c client) listIncompletePuts() (requests []string) {
 	for _, body := range []string{"", "5", "5\r\n", "5\r\nab", "5\r\nabcde", formatChunk("abcde"), formatChunk(makeValue(100_000)), formatChunk("abcde") + "0"} {
 		requests = append(requests, chunked+body)
 	}
+	// The received part of this bulk put is valid JSON.
+	bulkHead := c.formatHead(http.MethodPut, c.formatNamespaceTarget("bulk"), "Content-Length: 20000")
+	requests = append(requests, bulkHead+`[{"key":"key","value":"new"}]`+strings.Repeat(" ", 9000))
 	return append(requests, strings.TrimSuffix(c.formatHead(http.MethodPut, formatTarget("key")), "\r\n"))
 }
 
@@ -84,6 +87,30 @@ func checkInterruptedUploads(c client) {
 		require.NoError(c.t, opened.CloseWrite())
 		opened.requireClosedWithoutSuccess(request)
 		c.getKey("key").requireValue("original")
+	}
+}
+
+func (c client) formatNamespaceTarget(resource string) string {
+	return "/client/v4/accounts/account/storage/kv/namespaces/" + c.tenant + "/" + resource
+}
+
+func checkUnframedUploads(c client) {
+	for _, target := range []string{formatTarget("key"), c.formatNamespaceTarget("values/key")} {
+		c.putKey("key", "original").requireHead()
+		for _, head := range []string{
+			c.formatHead(http.MethodPut, target, "Transfer-Encoding: identity"),
+			strings.Replace(c.formatHead(http.MethodPut, target), "HTTP/1.1", "HTTP/1.0", 1),
+		} {
+			opened := c.dialGateway()
+			opened.writeText(head + "new")
+			received, err := io.ReadAll(opened.reader)
+			require.NoError(c.t, err)
+			require.Regexp(c.t, "(?s)^HTTP/1.1 400 .*expected Content-Length", string(received))
+			c.getKey("key").requireValue("original")
+		}
+		// In HTTP/1.1, a request without either header has an empty body.
+		c.sendText(http.MethodPut, c.formatHead(http.MethodPut, target)).requireStatus(http.StatusOK)
+		c.getKey("key").requireValue("")
 	}
 }
 

@@ -27,7 +27,7 @@ func checkRoundTrip(c client) {
 	get := c.selectGateway(1).getKey("key").requireValue("hello")
 	headOnly := c.selectGateway(2).sendRequest(http.MethodHead, formatTarget("key"), "").requireStatus(http.StatusOK)
 	for name, expected := range map[string]string{
-		"ETag": written.formatETag(), "X-Content-Hash": helloHash, "Content-Type": "text/html", "Content-Length": "5",
+		"ETag": written.formatETag(), "X-Content-Hash": helloHash, "Content-Type": "text/html", "Content-Length": "5", "X-Content-Size": "5",
 		"X-Content-Type-Options": "nosniff", "Content-Security-Policy": "sandbox", "X-Metadata": "", "X-Expires-At": "",
 	} {
 		require.Equal(c.t, expected, get.header.Get(name), "GET %s", name)

@@ -151,7 +151,7 @@ func checkWrites(t *testing.T, c *cluster, tenant *tenantRecord) {
 	writer, keys := c.connectTenant(tenant.Token), slices.Sorted(maps.Keys(tenant.Entries))
 	for _, key := range []string{keys[0], keys[len(keys)-1]} {
 		previousVersion := tenant.Entries[key].Version
-		entry, err := writer.Put(t.Context(), key, []byte("new value"), &client.PutOptions{IfVersion: previousVersion})
+		entry, err := writer.Put(t.Context(), key, []byte("new value"), &client.PutOptions{IfVersion: &previousVersion})
 		require.NoError(t, err, key)
 		require.Greater(t, entry.Version, previousVersion, key)
 	}

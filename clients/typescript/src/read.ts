@@ -95,14 +95,15 @@ export function parseExpiry(unixSeconds: number | string | null): Date | null {
 export function parseHead<Metadata>(key: string, headers: Headers): Head<Metadata> {
   const version = headers.get("ETag")?.match(/"(\d+)"/)?.[1];
   const hash = headers.get("X-Content-Hash");
-  if (version === undefined || hash === null) {
-    throw new CertkvError(`the response for key ${JSON.stringify(key)} lacks ETag or X-Content-Hash`);
+  const size = headers.get("X-Content-Size");
+  if (version === undefined || hash === null || size === null) {
+    throw new CertkvError(`the response for key ${JSON.stringify(key)} lacks ETag, X-Content-Hash or X-Content-Size`);
   }
   return {
     key,
     version,
     hash,
-    size: Number(headers.get("Content-Length")),
+    size: Number(size),
     expiresAt: parseExpiry(headers.get("X-Expires-At")),
     contentType: headers.get("Content-Type"),
     metadata: JSON.parse(headers.get("X-Metadata") ?? "null") as Metadata | null,

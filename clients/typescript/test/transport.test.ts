@@ -29,7 +29,7 @@ function replyWithError(status: number, headers: Record<string, string> = {}): R
 }
 
 function replyWithValue(value: string): Reply {
-  return () => new Response(value, { headers: { ETag: '"7"', "X-Content-Hash": EMPTY_HASH } });
+  return () => new Response(value, { headers: { ETag: '"7"', "X-Content-Size": "0", "X-Content-Hash": EMPTY_HASH } });
 }
 
 function replyInChunks(value: Uint8Array, chunkLength: number, init: ResponseInit): Reply {
@@ -88,7 +88,7 @@ test("bytes that do not match their hash are never returned", async () => {
 
 test("a range is cut from a whole value, and a wrong range is refused", async () => {
   assert.equal(await createMockClient([replyWithValue("")]).client.getText("k", { offset: 1 }), "");
-  const replyWithRange: Reply = () => new Response("ab", { status: 206, headers: { ETag: '"7"', "X-Content-Hash": EMPTY_HASH, "Content-Range": "bytes 1-2/9" } });
+  const replyWithRange: Reply = () => new Response("ab", { status: 206, headers: { ETag: '"7"', "X-Content-Hash": EMPTY_HASH, "X-Content-Size": "9", "Content-Range": "bytes 1-2/9" } });
   const { client } = createMockClient([replyWithRange], { retryTimeoutMs: 0 });
   assert.equal(await client.getText("k", { offset: 1, length: 2 }), "ab");
   for (const options of [{}, { offset: 1 }, { offset: 2, length: 2 }]) {
@@ -109,7 +109,7 @@ test("a download that makes progress outlasts the attempt timeout", async (conte
     context.mock.timers.tick(30);
     return ++chunkCount < 10 ? controller.enqueue(new Uint8Array()) : controller.close();
   };
-  const replySlowly: Reply = () => new Response(new ReadableStream({ pull }, { highWaterMark: 0 }), { headers: { ETag: '"7"', "X-Content-Hash": EMPTY_HASH } });
+  const replySlowly: Reply = () => new Response(new ReadableStream({ pull }, { highWaterMark: 0 }), { headers: { ETag: '"7"', "X-Content-Size": "0", "X-Content-Hash": EMPTY_HASH } });
   const { client, requests } = createMockClient([replySlowly], { attemptTimeoutMs: 100 });
   assert.equal(await client.getText("k"), "");
   assert.equal(requests[0]!.signal.aborted, false);
@@ -126,7 +126,7 @@ test("a body is read and verified whatever its Content-Length and chunk length",
   const value = new Uint8Array(randomBytes(200_000));
   const hash = await computeHash(value);
   for (const contentLength of [null, "invalid", "-1", "1000", "200000", "300000", "1000000000000"]) {
-    const headers = { ETag: '"7"', "X-Content-Hash": hash, ...(contentLength && { "Content-Length": contentLength }) };
+    const headers = { ETag: '"7"', "X-Content-Hash": hash, "X-Content-Size": String(value.length), ...(contentLength && { "Content-Length": contentLength }) };
     for (const chunkLength of [999, 65_535, 65_536, 65_537, 200_000]) {
       const entry = await createMockClient([replyInChunks(value, chunkLength, { headers })], { retryTimeoutMs: 0 }).client.get("k");
       assert.deepEqual(entry?.value, value);
@@ -137,7 +137,7 @@ test("a body is read and verified whatever its Content-Length and chunk length",
 
 test("a corrupt byte is detected at any offset, also in a range that covers the whole value", async () => {
   const value = new Uint8Array(randomBytes(200_000));
-  const headers = { ETag: '"7"', "X-Content-Hash": await computeHash(value), "Content-Range": "bytes 0-199999/200000" };
+  const headers = { ETag: '"7"', "X-Content-Hash": await computeHash(value), "X-Content-Size": "200000", "Content-Range": "bytes 0-199999/200000" };
   for (const status of [200, 206]) {
     for (const corruptOffset of [0, 65_535, 65_536, 199_999]) {
       const corruptValue = value.map((byte, offset) => (offset === corruptOffset ? byte ^ 1 : byte));
@@ -148,7 +148,7 @@ test("a corrupt byte is detected at any offset, also in a range that covers the 
 });
 
 test("a body over the size limit is refused", async () => {
-  const reply = replyInChunks(new Uint8Array(25 * 2 ** 20 + 1), 2 ** 20, { status: 206, headers: { ETag: '"7"', "X-Content-Hash": EMPTY_HASH, "Content-Range": "bytes 1-8/9" } });
+  const reply = replyInChunks(new Uint8Array(25 * 2 ** 20 + 1), 2 ** 20, { status: 206, headers: { ETag: '"7"', "X-Content-Hash": EMPTY_HASH, "X-Content-Size": "9", "Content-Range": "bytes 1-8/9" } });
   await assert.rejects(createMockClient([reply], { retryTimeoutMs: 0 }).client.get("k", { offset: 1 }), /exceeds the limit of 26214400 bytes/);
 });
 
@@ -177,4 +177,11 @@ test("invalid arguments send nothing", async () => {
   assert.throws(() => createMockClient([], { endpoints: "a.invalid:7400" }), /endpoint is "a.invalid:7400"/);
   assert.throws(() => createMockClient([], { token: "secret\n" }), (error) => error instanceof TypeError && !error.message.includes("secret"));
   assert.throws(() => createMockClient([], { retryTimeoutMs: 60_000 }), /retryTimeoutMs is 60000/);
+});
+
+test("head reports the size behind a proxy that compresses", async () => {
+  const headers = { ETag: 'W/"7"', "X-Content-Hash": EMPTY_HASH, "X-Content-Size": "5000", "Content-Encoding": "gzip" };
+  const { client } = createMockClient([() => new Response(null, { headers }), () => new Response(null, { headers: { ...headers, "Content-Length": "40" } })]);
+  assert.equal((await client.head("k"))?.size, 5000);
+  assert.equal((await client.head("k"))?.size, 5000);
 });

@@ -54,6 +54,8 @@ func setHeadHeaders(headers *fasthttp.ResponseHeader, head *wire.Head) {
 	var scratch [2 * len(body.Hash{})]byte
 	headers.SetCanonical([]byte("ETag"), appendETag(scratch[:0], head.Version))
 	headers.SetCanonical([]byte("X-Content-Hash"), hex.AppendEncode(scratch[:0], head.Hash))
+	// A proxy that compresses drops or replaces Content-Length.
+	headers.SetCanonical([]byte("X-Content-Size"), strconv.AppendUint(scratch[:0], uint64(head.Size), 10))
 	headers.SetContentType(cmp.Or(head.ContentType, "application/octet-stream"))
 	if len(head.Metadata) > 0 {
 		headers.SetCanonical([]byte("X-Metadata"), httpio.AppendASCIIJSON(nil, head.Metadata))

@@ -2,25 +2,14 @@ package httpio
 
 import (
 	"bytes"
-	"io"
-	"net"
-	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/valyala/fasthttp"
 
 	"github.com/corvane/certkv/internal/gateway"
-)
-
-const (
-	// fasthttp reads this much of a body before it calls the handler.
-	prefetchedBodyBytes = 8 << 10
-	// ChunkedLength is the content length of a chunked body.
-	ChunkedLength = -1
 )
 
 // GetBearerToken returns the token of the Authorization header, or nil.
@@ -90,49 +79,4 @@ func ParseListQuery(query url.Values) (gateway.ListQuery, error) {
 	return gateway.ListQuery{
 		Prefix: []byte(query.Get("prefix")), StartAfter: []byte(query.Get("start_after")), Cursor: []byte(query.Get("cursor")), Limit: int(limit),
 	}, err
-}
-
-// OpenBody returns the request's body and its length, which is negative for a chunked body. Reads fail
-// once the client falls behind gateway.GetUploadTimeout.
-func OpenBody(ctx *fasthttp.RequestCtx) (io.Reader, int) {
-	stream, length := ctx.RequestBodyStream(), ctx.Request.Header.ContentLength()
-	switch {
-	case stream == nil:
-		return http.NoBody, 0
-	case length >= 0 && length <= prefetchedBodyBytes:
-		return stream, length
-	}
-	return &timedReader{source: stream, connection: ctx.Conn()}, length
-}
-
-type timedReader struct {
-	source     io.Reader
-	connection net.Conn
-	start      time.Time // of the first read, because waiting for memory is not the client's delay
-	byteCount  int
-}
-
-func (r *timedReader) Read(destination []byte) (int, error) {
-	if r.start.IsZero() {
-		r.start = time.Now()
-	}
-	if err := r.connection.SetReadDeadline(r.start.Add(gateway.GetUploadTimeout(r.byteCount))); err != nil {
-		return 0, err
-	}
-	count, err := r.source.Read(destination)
-	r.byteCount += count
-	return count, err
-}
-
-// ReadBody returns a small request body.
-func ReadBody(ctx *fasthttp.RequestCtx, maxBytes int) ([]byte, error) {
-	source, length := OpenBody(ctx)
-	content, err := io.ReadAll(io.LimitReader(source, int64(maxBytes)+1))
-	switch {
-	case len(content) > maxBytes:
-		return nil, gateway.Errorf(http.StatusRequestEntityTooLarge, "body_too_large", "the request body exceeds the limit of %d bytes", maxBytes)
-	case err != nil || len(content) < length:
-		return nil, gateway.NewUploadError(len(content), err)
-	}
-	return content, nil
 }
