@@ -80,6 +80,29 @@ func (c *clockSamples) consumeProbeAnswer(e *protocol.Envelope, unixMillis int64
 	return true
 }
 
+// readNodeClock reports false without a fresh sample. The caller holds h.clocks.mutex.
+func (h *Host) readNodeClock(nodeID uint32, now time.Time) (unixMillis int64, ok bool) {
+	if nodeID == h.options.NodeID {
+		return h.options.WallClock().UnixMilli(), true
+	}
+	sample, ok := h.clocks.samples[nodeID]
+	age := now.Sub(sample.receivedAt)
+	return sample.unixMillis + age.Milliseconds(), ok && age <= sampleLifetimeTicks*h.options.TickInterval
+}
+
+// ReadVoterClocks returns the wall clocks of the voters with fresh samples, in Unix milliseconds by node id.
+func (r *Replica) ReadVoterClocks() map[uint32]int64 {
+	h, voters, clocks := r.host, r.Status().Membership.ListVoters(), map[uint32]int64{}
+	h.clocks.mutex.Lock()
+	defer h.clocks.mutex.Unlock()
+	for _, id := range voters {
+		if unixMillis, ok := h.readNodeClock(GetReplicaNodeID(id), h.options.Runtime.Now()); ok {
+			clocks[GetReplicaNodeID(id)] = unixMillis
+		}
+	}
+	return clocks
+}
+
 // getMedianTime returns the two medians of the fresh samples of voters, if they are a majority.
 func (h *Host) getMedianTime(voters []uint64) (lowerMillis, upperMillis int64, ok bool) {
 	var storage [7]int64
@@ -87,12 +110,8 @@ func (h *Host) getMedianTime(voters []uint64) (lowerMillis, upperMillis int64, o
 	h.clocks.mutex.Lock()
 	now := h.options.Runtime.Now()
 	for _, id := range voters {
-		if GetReplicaNodeID(id) == h.options.NodeID {
-			times = append(times, h.options.WallClock().UnixMilli())
-		} else if sample, ok := h.clocks.samples[GetReplicaNodeID(id)]; ok {
-			if age := now.Sub(sample.receivedAt); age <= sampleLifetimeTicks*h.options.TickInterval {
-				times = append(times, sample.unixMillis+age.Milliseconds())
-			}
+		if unixMillis, ok := h.readNodeClock(GetReplicaNodeID(id), now); ok {
+			times = append(times, unixMillis)
 		}
 	}
 	h.clocks.mutex.Unlock()

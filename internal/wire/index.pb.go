@@ -34,7 +34,7 @@ const (
 	WriteStatus_WRITE_STATUS_STALE_EPOCH WriteStatus = 4
 	// Refusal: the leader's map is older than epoch.
 	WriteStatus_WRITE_STATUS_MAP_BEHIND WriteStatus = 5
-	// Refusal: another group owns the key, or its range is frozen.
+	// Refusal: another group owns the key, its range is frozen, or the result depends on a disputed time.
 	WriteStatus_WRITE_STATUS_NOT_OWNED WriteStatus = 6
 	// Refusal.
 	WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED WriteStatus = 7
@@ -103,10 +103,12 @@ type Head struct {
 	ContentType string                 `protobuf:"bytes,4,opt,name=content_type,json=contentType,proto3" json:"content_type,omitempty"`
 	Metadata    []byte                 `protobuf:"bytes,5,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	// Unix milliseconds of group time; 0 if the key does not expire.
-	ExpiresAtMs   int64    `protobuf:"varint,6,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
-	Witnesses     []uint32 `protobuf:"varint,7,rep,packed,name=witnesses,proto3" json:"witnesses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExpiresAtMs int64    `protobuf:"varint,6,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	Witnesses   []uint32 `protobuf:"varint,7,rep,packed,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// For a key that was put with a TTL: the group's elapsed time at which that ends.
+	ElapsedExpiryMs int64 `protobuf:"varint,8,opt,name=elapsed_expiry_ms,json=elapsedExpiryMs,proto3" json:"elapsed_expiry_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
@@ -186,6 +188,13 @@ func (x *Head) GetWitnesses() []uint32 {
 		return x.Witnesses
 	}
 	return nil
+}
+
+func (x *Head) GetElapsedExpiryMs() int64 {
+	if x != nil {
+		return x.ElapsedExpiryMs
+	}
+	return 0
 }
 
 // A call to a node that does not lead group_id fails with rpc.CodeNotLeader and had no effect.
@@ -1558,6 +1567,7 @@ type GetGroupStatsResponse struct {
 	Voters          []uint64               `protobuf:"varint,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	ReadsPerSecond  float64                `protobuf:"fixed64,4,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
 	WritesPerSecond float64                `protobuf:"fixed64,5,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
+	Clock           *ClockReport           `protobuf:"bytes,20,opt,name=clock,proto3" json:"clock,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1627,11 +1637,185 @@ func (x *GetGroupStatsResponse) GetWritesPerSecond() float64 {
 	return 0
 }
 
+func (x *GetGroupStatsResponse) GetClock() *ClockReport {
+	if x != nil {
+		return x.Clock
+	}
+	return nil
+}
+
+type ClockReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A pending step of the median clock, or 0; and the time until it counts.
+	StepMs        int64          `protobuf:"varint,1,opt,name=step_ms,json=stepMs,proto3" json:"step_ms,omitempty"`
+	RemainingMs   int64          `protobuf:"varint,2,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
+	WrongClocks   []*ClockOffset `protobuf:"bytes,3,rep,name=wrong_clocks,json=wrongClocks,proto3" json:"wrong_clocks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockReport) Reset() {
+	*x = ClockReport{}
+	mi := &file_internal_wire_index_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockReport) ProtoMessage() {}
+
+func (x *ClockReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_index_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockReport.ProtoReflect.Descriptor instead.
+func (*ClockReport) Descriptor() ([]byte, []int) {
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ClockReport) GetStepMs() int64 {
+	if x != nil {
+		return x.StepMs
+	}
+	return 0
+}
+
+func (x *ClockReport) GetRemainingMs() int64 {
+	if x != nil {
+		return x.RemainingMs
+	}
+	return 0
+}
+
+func (x *ClockReport) GetWrongClocks() []*ClockOffset {
+	if x != nil {
+		return x.WrongClocks
+	}
+	return nil
+}
+
+// How far a voter's clock is ahead of its group's.
+type ClockOffset struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	OffsetMs      int64                  `protobuf:"varint,2,opt,name=offset_ms,json=offsetMs,proto3" json:"offset_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockOffset) Reset() {
+	*x = ClockOffset{}
+	mi := &file_internal_wire_index_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockOffset) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockOffset) ProtoMessage() {}
+
+func (x *ClockOffset) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_index_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockOffset.ProtoReflect.Descriptor instead.
+func (*ClockOffset) Descriptor() ([]byte, []int) {
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ClockOffset) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *ClockOffset) GetOffsetMs() int64 {
+	if x != nil {
+		return x.OffsetMs
+	}
+	return 0
+}
+
+// Accepts a pending step. It fails with rpc.CodeInvalid unless the median clock is near time_ms.
+type ConfirmTimeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupId       uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	TimeMs        int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmTimeRequest) Reset() {
+	*x = ConfirmTimeRequest{}
+	mi := &file_internal_wire_index_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmTimeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmTimeRequest) ProtoMessage() {}
+
+func (x *ConfirmTimeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_index_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmTimeRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmTimeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ConfirmTimeRequest) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *ConfirmTimeRequest) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 var File_internal_wire_index_proto protoreflect.FileDescriptor
 
 const file_internal_wire_index_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/index.proto\x12\x06certkv\x1a\x1binternal/wire/storage.proto\"\xc9\x01\n" +
+	"\x19internal/wire/index.proto\x12\x06certkv\x1a\x1binternal/wire/storage.proto\"\xf5\x01\n" +
 	"\x04Head\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x12\n" +
@@ -1639,7 +1823,8 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\fcontent_type\x18\x04 \x01(\tR\vcontentType\x12\x1a\n" +
 	"\bmetadata\x18\x05 \x01(\fR\bmetadata\x12\"\n" +
 	"\rexpires_at_ms\x18\x06 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
-	"\twitnesses\x18\a \x03(\rR\twitnesses\"p\n" +
+	"\twitnesses\x18\a \x03(\rR\twitnesses\x12*\n" +
+	"\x11elapsed_expiry_ms\x18\b \x01(\x03R\x0felapsedExpiryMs\"p\n" +
 	"\rLookupRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x120\n" +
@@ -1748,14 +1933,25 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\vowned_spans\x18\x03 \x03(\v2\f.certkv.SpanR\n" +
 	"ownedSpans\"1\n" +
 	"\x14GetGroupStatsRequest\x12\x19\n" +
-	"\bgroup_id\x18\x01 \x01(\rR\agroupId\"\xc3\x01\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\"\xee\x01\n" +
 	"\x15GetGroupStatsResponse\x12\x1b\n" +
 	"\tkey_count\x18\x01 \x01(\x04R\bkeyCount\x12\x1f\n" +
 	"\vvalue_bytes\x18\x02 \x01(\x04R\n" +
 	"valueBytes\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\x04R\x06voters\x12(\n" +
 	"\x10reads_per_second\x18\x04 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
-	"\x11writes_per_second\x18\x05 \x01(\x01R\x0fwritesPerSecond*\xb3\x02\n" +
+	"\x11writes_per_second\x18\x05 \x01(\x01R\x0fwritesPerSecond\x12)\n" +
+	"\x05clock\x18\x14 \x01(\v2\x13.certkv.ClockReportR\x05clock\"\x81\x01\n" +
+	"\vClockReport\x12\x17\n" +
+	"\astep_ms\x18\x01 \x01(\x03R\x06stepMs\x12!\n" +
+	"\fremaining_ms\x18\x02 \x01(\x03R\vremainingMs\x126\n" +
+	"\fwrong_clocks\x18\x03 \x03(\v2\x13.certkv.ClockOffsetR\vwrongClocks\"C\n" +
+	"\vClockOffset\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1b\n" +
+	"\toffset_ms\x18\x02 \x01(\x03R\boffsetMs\"H\n" +
+	"\x12ConfirmTimeRequest\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs*\xb3\x02\n" +
 	"\vWriteStatus\x12\x1a\n" +
 	"\x16WRITE_STATUS_COMMITTED\x10\x00\x12$\n" +
 	" WRITE_STATUS_PRECONDITION_FAILED\x10\x01\x12%\n" +
@@ -1780,7 +1976,7 @@ func file_internal_wire_index_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_index_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_wire_index_proto_goTypes = []any{
 	(WriteStatus)(0),               // 0: certkv.WriteStatus
 	(*Head)(nil),                   // 1: certkv.Head
@@ -1806,22 +2002,27 @@ var file_internal_wire_index_proto_goTypes = []any{
 	(*GetUsageResponse)(nil),       // 21: certkv.GetUsageResponse
 	(*GetGroupStatsRequest)(nil),   // 22: certkv.GetGroupStatsRequest
 	(*GetGroupStatsResponse)(nil),  // 23: certkv.GetGroupStatsResponse
-	(*Receipt)(nil),                // 24: certkv.Receipt
+	(*ClockReport)(nil),            // 24: certkv.ClockReport
+	(*ClockOffset)(nil),            // 25: certkv.ClockOffset
+	(*ConfirmTimeRequest)(nil),     // 26: certkv.ConfirmTimeRequest
+	(*Receipt)(nil),                // 27: certkv.Receipt
 }
 var file_internal_wire_index_proto_depIdxs = []int32{
 	4,  // 0: certkv.GetTermsResponse.replicas:type_name -> certkv.ReplicaTerm
 	6,  // 1: certkv.Write.condition:type_name -> certkv.Condition
-	24, // 2: certkv.Write.receipts:type_name -> certkv.Receipt
+	27, // 2: certkv.Write.receipts:type_name -> certkv.Receipt
 	7,  // 3: certkv.CommitRequest.writes:type_name -> certkv.Write
 	0,  // 4: certkv.WriteResult.status:type_name -> certkv.WriteStatus
 	9,  // 5: certkv.CommitResponse.results:type_name -> certkv.WriteResult
 	13, // 6: certkv.ListReferencesResponse.owned_spans:type_name -> certkv.Span
 	13, // 7: certkv.GetUsageResponse.owned_spans:type_name -> certkv.Span
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	24, // 8: certkv.GetGroupStatsResponse.clock:type_name -> certkv.ClockReport
+	25, // 9: certkv.ClockReport.wrong_clocks:type_name -> certkv.ClockOffset
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_index_proto_init() }
@@ -1836,7 +2037,7 @@ func file_internal_wire_index_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_index_proto_rawDesc), len(file_internal_wire_index_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -168,10 +168,16 @@ func (x *LoggedWrite) GetKeepUntilMs() int64 {
 // A log entry of an index group. It has one kind of command at most.
 type IndexEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The median clock, or 0.
+	// The earliest time that may be true, or 0.
 	TimeMs int64 `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// The leader's reading of the group's elapsed time. It is 0 in format 1.
 	ElapsedMs int64 `protobuf:"varint,20,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	// The latest time that may be true, if that is far from time_ms.
+	LatestTimeMs int64 `protobuf:"varint,21,opt,name=latest_time_ms,json=latestTimeMs,proto3" json:"latest_time_ms,omitempty"`
+	// Set if it has changed.
+	AcceptedClock *AcceptedClock `protobuf:"bytes,22,opt,name=accepted_clock,json=acceptedClock,proto3" json:"accepted_clock,omitempty"`
+	// The leader found no expired head at this group time. If group time still has this value, it goes back to time_ms.
+	RewindFromMs int64 `protobuf:"varint,23,opt,name=rewind_from_ms,json=rewindFromMs,proto3" json:"rewind_from_ms,omitempty"`
 	// If basis_index is not 0, previous_heads has the identity of the head of each key of the command, as
 	// of that log index. A replica that knows the key to be unchanged since then need not read it.
 	BasisIndex    uint64         `protobuf:"varint,2,opt,name=basis_index,json=basisIndex,proto3" json:"basis_index,omitempty"`
@@ -227,6 +233,27 @@ func (x *IndexEntry) GetTimeMs() int64 {
 func (x *IndexEntry) GetElapsedMs() int64 {
 	if x != nil {
 		return x.ElapsedMs
+	}
+	return 0
+}
+
+func (x *IndexEntry) GetLatestTimeMs() int64 {
+	if x != nil {
+		return x.LatestTimeMs
+	}
+	return 0
+}
+
+func (x *IndexEntry) GetAcceptedClock() *AcceptedClock {
+	if x != nil {
+		return x.AcceptedClock
+	}
+	return nil
+}
+
+func (x *IndexEntry) GetRewindFromMs() int64 {
+	if x != nil {
+		return x.RewindFromMs
 	}
 	return 0
 }
@@ -287,6 +314,130 @@ func (x *IndexEntry) GetInitialSpans() []*Span {
 	return nil
 }
 
+// The wall clock that a group trusts: its elapsed time plus offset_ms.
+type AcceptedClock struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	OffsetMs    int64                  `protobuf:"varint,1,opt,name=offset_ms,json=offsetMs,proto3" json:"offset_ms,omitempty"`
+	PendingStep *ClockStep             `protobuf:"bytes,2,opt,name=pending_step,json=pendingStep,proto3" json:"pending_step,omitempty"`
+	// The last step that was accepted after it was pending.
+	LastStepMs    int64 `protobuf:"varint,3,opt,name=last_step_ms,json=lastStepMs,proto3" json:"last_step_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptedClock) Reset() {
+	*x = AcceptedClock{}
+	mi := &file_internal_wire_index_log_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptedClock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptedClock) ProtoMessage() {}
+
+func (x *AcceptedClock) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_index_log_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptedClock.ProtoReflect.Descriptor instead.
+func (*AcceptedClock) Descriptor() ([]byte, []int) {
+	return file_internal_wire_index_log_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AcceptedClock) GetOffsetMs() int64 {
+	if x != nil {
+		return x.OffsetMs
+	}
+	return 0
+}
+
+func (x *AcceptedClock) GetPendingStep() *ClockStep {
+	if x != nil {
+		return x.PendingStep
+	}
+	return nil
+}
+
+func (x *AcceptedClock) GetLastStepMs() int64 {
+	if x != nil {
+		return x.LastStepMs
+	}
+	return 0
+}
+
+// A difference between the voters' median clock and the accepted clock.
+type ClockStep struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	SizeMs         int64                  `protobuf:"varint,1,opt,name=size_ms,json=sizeMs,proto3" json:"size_ms,omitempty"`
+	StartElapsedMs int64                  `protobuf:"varint,2,opt,name=start_elapsed_ms,json=startElapsedMs,proto3" json:"start_elapsed_ms,omitempty"`
+	// It is forward, and appeared while the group had no leader.
+	MayBeDowntime bool `protobuf:"varint,3,opt,name=may_be_downtime,json=mayBeDowntime,proto3" json:"may_be_downtime,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockStep) Reset() {
+	*x = ClockStep{}
+	mi := &file_internal_wire_index_log_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockStep) ProtoMessage() {}
+
+func (x *ClockStep) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_index_log_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockStep.ProtoReflect.Descriptor instead.
+func (*ClockStep) Descriptor() ([]byte, []int) {
+	return file_internal_wire_index_log_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ClockStep) GetSizeMs() int64 {
+	if x != nil {
+		return x.SizeMs
+	}
+	return 0
+}
+
+func (x *ClockStep) GetStartElapsedMs() int64 {
+	if x != nil {
+		return x.StartElapsedMs
+	}
+	return 0
+}
+
+func (x *ClockStep) GetMayBeDowntime() bool {
+	if x != nil {
+		return x.MayBeDowntime
+	}
+	return false
+}
+
 // The stored ownership of an index group.
 type Ownership struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -300,7 +451,7 @@ type Ownership struct {
 
 func (x *Ownership) Reset() {
 	*x = Ownership{}
-	mi := &file_internal_wire_index_log_proto_msgTypes[2]
+	mi := &file_internal_wire_index_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +463,7 @@ func (x *Ownership) String() string {
 func (*Ownership) ProtoMessage() {}
 
 func (x *Ownership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_log_proto_msgTypes[2]
+	mi := &file_internal_wire_index_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +476,7 @@ func (x *Ownership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ownership.ProtoReflect.Descriptor instead.
 func (*Ownership) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_log_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_index_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Ownership) GetFormatVersion() uint32 {
@@ -370,12 +521,15 @@ const file_internal_wire_index_log_proto_rawDesc = "" +
 	" \x01(\x04R\x05epoch\x12!\n" +
 	"\fdomain_count\x18\v \x01(\rR\vdomainCount\x12\"\n" +
 	"\ris_map_behind\x18\f \x01(\bR\visMapBehind\x12\"\n" +
-	"\rkeep_until_ms\x18\r \x01(\x03R\vkeepUntilMs\"\x90\x03\n" +
+	"\rkeep_until_ms\x18\r \x01(\x03R\vkeepUntilMs\"\x9a\x04\n" +
 	"\n" +
 	"IndexEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x14 \x01(\x03R\telapsedMs\x12\x1f\n" +
+	"elapsed_ms\x18\x14 \x01(\x03R\telapsedMs\x12$\n" +
+	"\x0elatest_time_ms\x18\x15 \x01(\x03R\flatestTimeMs\x12<\n" +
+	"\x0eaccepted_clock\x18\x16 \x01(\v2\x15.certkv.AcceptedClockR\racceptedClock\x12$\n" +
+	"\x0erewind_from_ms\x18\x17 \x01(\x03R\frewindFromMs\x12\x1f\n" +
 	"\vbasis_index\x18\x02 \x01(\x04R\n" +
 	"basisIndex\x12%\n" +
 	"\x0eprevious_heads\x18\x03 \x03(\fR\rpreviousHeads\x12+\n" +
@@ -386,7 +540,16 @@ const file_internal_wire_index_log_proto_rawDesc = "" +
 	"epochFloor\x12,\n" +
 	"\x12deleted_tenant_ids\x18\a \x03(\x06R\x10deletedTenantIds\x124\n" +
 	"\tmove_step\x18\b \x01(\v2\x17.certkv.StepMoveRequestR\bmoveStep\x121\n" +
-	"\rinitial_spans\x18\t \x03(\v2\f.certkv.SpanR\finitialSpans\"\x80\x01\n" +
+	"\rinitial_spans\x18\t \x03(\v2\f.certkv.SpanR\finitialSpans\"\x84\x01\n" +
+	"\rAcceptedClock\x12\x1b\n" +
+	"\toffset_ms\x18\x01 \x01(\x03R\boffsetMs\x124\n" +
+	"\fpending_step\x18\x02 \x01(\v2\x11.certkv.ClockStepR\vpendingStep\x12 \n" +
+	"\flast_step_ms\x18\x03 \x01(\x03R\n" +
+	"lastStepMs\"v\n" +
+	"\tClockStep\x12\x17\n" +
+	"\asize_ms\x18\x01 \x01(\x03R\x06sizeMs\x12(\n" +
+	"\x10start_elapsed_ms\x18\x02 \x01(\x03R\x0estartElapsedMs\x12&\n" +
+	"\x0fmay_be_downtime\x18\x03 \x01(\bR\rmayBeDowntime\"\x80\x01\n" +
 	"\tOwnership\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.certkv.SpanR\x05spans\x12(\n" +
@@ -404,28 +567,32 @@ func file_internal_wire_index_log_proto_rawDescGZIP() []byte {
 	return file_internal_wire_index_log_proto_rawDescData
 }
 
-var file_internal_wire_index_log_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_wire_index_log_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_wire_index_log_proto_goTypes = []any{
 	(*LoggedWrite)(nil),     // 0: certkv.LoggedWrite
 	(*IndexEntry)(nil),      // 1: certkv.IndexEntry
-	(*Ownership)(nil),       // 2: certkv.Ownership
-	(*Condition)(nil),       // 3: certkv.Condition
-	(*StepMoveRequest)(nil), // 4: certkv.StepMoveRequest
-	(*Span)(nil),            // 5: certkv.Span
-	(*MoveProgress)(nil),    // 6: certkv.MoveProgress
+	(*AcceptedClock)(nil),   // 2: certkv.AcceptedClock
+	(*ClockStep)(nil),       // 3: certkv.ClockStep
+	(*Ownership)(nil),       // 4: certkv.Ownership
+	(*Condition)(nil),       // 5: certkv.Condition
+	(*StepMoveRequest)(nil), // 6: certkv.StepMoveRequest
+	(*Span)(nil),            // 7: certkv.Span
+	(*MoveProgress)(nil),    // 8: certkv.MoveProgress
 }
 var file_internal_wire_index_log_proto_depIdxs = []int32{
-	3, // 0: certkv.LoggedWrite.condition:type_name -> certkv.Condition
-	0, // 1: certkv.IndexEntry.writes:type_name -> certkv.LoggedWrite
-	4, // 2: certkv.IndexEntry.move_step:type_name -> certkv.StepMoveRequest
-	5, // 3: certkv.IndexEntry.initial_spans:type_name -> certkv.Span
-	5, // 4: certkv.Ownership.spans:type_name -> certkv.Span
-	6, // 5: certkv.Ownership.move:type_name -> certkv.MoveProgress
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 0: certkv.LoggedWrite.condition:type_name -> certkv.Condition
+	2, // 1: certkv.IndexEntry.accepted_clock:type_name -> certkv.AcceptedClock
+	0, // 2: certkv.IndexEntry.writes:type_name -> certkv.LoggedWrite
+	6, // 3: certkv.IndexEntry.move_step:type_name -> certkv.StepMoveRequest
+	7, // 4: certkv.IndexEntry.initial_spans:type_name -> certkv.Span
+	3, // 5: certkv.AcceptedClock.pending_step:type_name -> certkv.ClockStep
+	7, // 6: certkv.Ownership.spans:type_name -> certkv.Span
+	8, // 7: certkv.Ownership.move:type_name -> certkv.MoveProgress
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_index_log_proto_init() }
@@ -441,7 +608,7 @@ func file_internal_wire_index_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_index_log_proto_rawDesc), len(file_internal_wire_index_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

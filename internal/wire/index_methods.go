@@ -14,5 +14,6 @@ var (
 	PurgeTenant     = rpc.NewMethod[PurgeTenantRequest, Empty](27, "PurgeTenant", rpc.LaneControl, rpc.FromControl)
 	GetUsage        = rpc.NewMethod[GetUsageRequest, GetUsageResponse](28, "GetUsage", rpc.LaneControl, rpc.FromGateway|rpc.FromControl)
 	WarmHeads       = rpc.NewMethod[LookupRequest, Empty](33, "WarmHeads", rpc.LaneData, rpc.FromControl)
+	ConfirmTime     = rpc.NewMethod[ConfirmTimeRequest, Empty](39, "ConfirmTime", rpc.LaneControl, rpc.FromControl)
 	GetGroupStats   = rpc.NewMethod[GetGroupStatsRequest, GetGroupStatsResponse](29, "GetGroupStats", rpc.LaneControl, rpc.FromControl)
 )

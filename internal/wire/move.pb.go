@@ -112,7 +112,9 @@ type MoveProgress struct {
 	Span   *Span                  `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
 	Phase  MovePhase              `protobuf:"varint,3,opt,name=phase,proto3,enum=certkv.MovePhase" json:"phase,omitempty"`
 	// Target: the cursor of the chunk that it accepts next.
-	Cursor        []byte `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor []byte `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Source: group time at the release. It is 0 in format 1.
+	ReleasedAtMs  int64 `protobuf:"varint,20,opt,name=released_at_ms,json=releasedAtMs,proto3" json:"released_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +175,13 @@ func (x *MoveProgress) GetCursor() []byte {
 		return x.Cursor
 	}
 	return nil
+}
+
+func (x *MoveProgress) GetReleasedAtMs() int64 {
+	if x != nil {
+		return x.ReleasedAtMs
+	}
+	return 0
 }
 
 // What the target takes over from the source at activation.
@@ -259,7 +268,9 @@ type MoveChunk struct {
 	// The source was also frozen.
 	IsFinal bool `protobuf:"varint,7,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
 	// The source's elapsed time, to which those in the chunk are relative. It is 0 in format 1.
-	ElapsedMs     int64 `protobuf:"varint,8,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	ElapsedMs int64 `protobuf:"varint,8,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	// The source's group time.
+	TimeMs        int64 `protobuf:"varint,9,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +357,13 @@ func (x *MoveChunk) GetIsFinal() bool {
 func (x *MoveChunk) GetElapsedMs() int64 {
 	if x != nil {
 		return x.ElapsedMs
+	}
+	return 0
+}
+
+func (x *MoveChunk) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
 	}
 	return 0
 }
@@ -764,18 +782,19 @@ var File_internal_wire_move_proto protoreflect.FileDescriptor
 
 const file_internal_wire_move_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/move.proto\x12\x06certkv\x1a\x19internal/wire/index.proto\"\x89\x01\n" +
+	"\x18internal/wire/move.proto\x12\x06certkv\x1a\x19internal/wire/index.proto\"\xaf\x01\n" +
 	"\fMoveProgress\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12 \n" +
 	"\x04span\x18\x02 \x01(\v2\f.certkv.SpanR\x04span\x12'\n" +
 	"\x05phase\x18\x03 \x01(\x0e2\x11.certkv.MovePhaseR\x05phase\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\fR\x06cursor\"\x94\x01\n" +
+	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12$\n" +
+	"\x0ereleased_at_ms\x18\x14 \x01(\x03R\freleasedAtMs\"\x94\x01\n" +
 	"\bHandover\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12!\n" +
 	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\x12\x1f\n" +
 	"\vepoch_floor\x18\x03 \x01(\x04R\n" +
 	"epochFloor\x12%\n" +
-	"\x0etombstone_runs\x18\x05 \x03(\x04R\rtombstoneRunsJ\x04\b\x04\x10\x05\"\xe4\x01\n" +
+	"\x0etombstone_runs\x18\x05 \x03(\x04R\rtombstoneRunsJ\x04\b\x04\x10\x05\"\xfd\x01\n" +
 	"\tMoveChunk\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
@@ -787,7 +806,8 @@ const file_internal_wire_move_proto_rawDesc = "" +
 	"isCaughtUp\x12\x19\n" +
 	"\bis_final\x18\a \x01(\bR\aisFinal\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\b \x01(\x03R\telapsedMs\"\xe6\x01\n" +
+	"elapsed_ms\x18\b \x01(\x03R\telapsedMs\x12\x17\n" +
+	"\atime_ms\x18\t \x01(\x03R\x06timeMs\"\xe6\x01\n" +
 	"\x0fStepMoveRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12 \n" +

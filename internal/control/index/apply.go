@@ -23,8 +23,9 @@ func (m *machine) Apply(batch *pebble.Batch, logged consensus.Entry) (result any
 		return nil, fmt.Errorf("decode index entry %d: %w", logged.Index, err)
 	}
 	m.batch, m.next.appliedIndex = batch, logged.Index
-	m.next.timeMs = max(m.next.timeMs, entry.TimeMs)
-	m.next.stampedElapsedMs = max(m.next.stampedElapsedMs, entry.ElapsedMs)
+	if err := m.applyTime(entry); err != nil {
+		return nil, fmt.Errorf("apply the time of index entry %d: %w", logged.Index, err)
+	}
 	m.next.epochFloor = max(m.next.epochFloor, entry.EpochFloor)
 	m.tenants.markDeleted(entry.DeletedTenantIds)
 	switch {
@@ -66,7 +67,11 @@ func (m *machine) applyWrites(entry *wire.IndexEntry) ([]outcome, error) {
 		if err != nil {
 			return nil, err
 		}
-		outcomes[position] = m.executeWrite(write, previous)
+		if m.isWriteUndecided(entry, write, previous) {
+			outcomes[position] = outcome{status: wire.WriteStatus_WRITE_STATUS_NOT_OWNED}
+			continue
+		}
+		outcomes[position] = m.executeWrite(write, previous, m.computeExpiry(entry, write))
 		m.storeResult(write, position, outcomes[position])
 	}
 	return outcomes, nil
@@ -90,17 +95,13 @@ func (m *machine) checkWrite(write *wire.LoggedWrite) (status wire.WriteStatus, 
 	return 0, false
 }
 
-func (m *machine) executeWrite(write *wire.LoggedWrite, previous identity) outcome {
+func (m *machine) executeWrite(write *wire.LoggedWrite, previous identity, next expiry) outcome {
 	liveVersion := previous.version
 	if isExpired(previous.expiresAtMs, m.next.timeMs) {
 		liveVersion = 0
 	}
-	expiresAtMs := write.ExpiresAtMs
-	if write.TtlMs > 0 {
-		expiresAtMs = m.next.timeMs + write.TtlMs
-	}
 	switch {
-	case isExpired(expiresAtMs, m.next.timeMs):
+	case isExpired(next.expiresAtMs, m.next.timeMs):
 		return outcome{status: wire.WriteStatus_WRITE_STATUS_EXPIRY_IN_PAST}
 	case !isConditionMet(write.Condition, liveVersion):
 		return outcome{status: wire.WriteStatus_WRITE_STATUS_PRECONDITION_FAILED}
@@ -109,9 +110,9 @@ func (m *machine) executeWrite(write *wire.LoggedWrite, previous identity) outco
 		return outcome{}
 	}
 	m.next.lastVersion++
-	m.valueBuffer = appendHead(m.valueBuffer[:0], m.next.lastVersion, expiresAtMs, write.Head)
+	m.valueBuffer = appendHead(m.valueBuffer[:0], m.next.lastVersion, next, write.Head)
 	m.replaceHead(write.Key, previous, m.pendingBytes.clone(m.valueBuffer))
-	return outcome{version: m.next.lastVersion, expiresAtMs: expiresAtMs}
+	return outcome{version: m.next.lastVersion, expiresAtMs: next.expiresAtMs}
 }
 
 // isConditionMet takes liveVersion 0 for an absent key.
@@ -146,7 +147,7 @@ func (m *machine) applySweep(entry *wire.IndexEntry) error {
 			return err
 		}
 		isPurged := isPurging(m.next.ownership.Move) && !m.next.owns(key)
-		if isPurged || isExpired(previous.expiresAtMs, m.next.timeMs) || m.tenants.isDeleted(getTenantID(key)) {
+		if isPurged || m.next.hasExpired(key, previous.expiry) || m.tenants.isDeleted(getTenantID(key)) {
 			m.replaceHead(key, previous, nil)
 		}
 	}
@@ -207,15 +208,18 @@ func (m *machine) updateSecondaryIndexes(key []byte, previous, next identity) {
 			m.writes.add(pebble.InternalKeyKindSet, m.keyBuffer[:keyLength], m.keyBuffer[keyLength:])
 		}
 	}
-	if previous.expiresAtMs != next.expiresAtMs {
-		if previous.expiresAtMs != 0 {
-			m.keyBuffer = appendExpiryKey(m.keyBuffer[:0], previous.expiresAtMs, key)
-			m.writes.add(pebble.InternalKeyKindSingleDelete, m.keyBuffer, nil)
-		}
-		if next.expiresAtMs != 0 {
-			m.keyBuffer = appendExpiryKey(m.keyBuffer[:0], next.expiresAtMs, key)
-			m.writes.add(pebble.InternalKeyKindSet, m.keyBuffer, nil)
-		}
+	m.updateExpiryIndex(expiryPrefix, key, previous.expiresAtMs, next.expiresAtMs)
+	m.updateExpiryIndex(elapsedExpiryPrefix, key, previous.elapsedExpiryMs, next.elapsedExpiryMs)
+}
+
+func (m *machine) updateExpiryIndex(prefix byte, key []byte, previousMs, nextMs int64) {
+	if previousMs != nextMs && previousMs != 0 {
+		m.keyBuffer = appendExpiryKey(m.keyBuffer[:0], prefix, previousMs, key)
+		m.writes.add(pebble.InternalKeyKindSingleDelete, m.keyBuffer, nil)
+	}
+	if previousMs != nextMs && nextMs != 0 {
+		m.keyBuffer = appendExpiryKey(m.keyBuffer[:0], prefix, nextMs, key)
+		m.writes.add(pebble.InternalKeyKindSet, m.keyBuffer, nil)
 	}
 }
 

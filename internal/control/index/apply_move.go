@@ -73,7 +73,8 @@ func (m *machine) applyMoveStep(entry *wire.IndexEntry) (*wire.StepMoveResponse,
 	response := &wire.StepMoveResponse{Progress: m.next.ownership.Move}
 	if phase := response.Progress.GetPhase(); phase == phaseReleased || phase == phasePurged {
 		response.Handover = &wire.Handover{
-			TimeMs: m.next.timeMs, LastVersion: m.next.lastVersion, EpochFloor: m.next.epochFloor,
+			TimeMs:      cmp.Or(m.next.ownership.Move.ReleasedAtMs, m.next.timeMs),
+			LastVersion: m.next.lastVersion, EpochFloor: m.next.epochFloor,
 			TombstoneRuns: m.tenants.tombstones.encodeRuns(),
 		}
 	}
@@ -90,8 +91,12 @@ func (m *machine) enterPhase(entry *wire.IndexEntry, move *wire.MoveProgress) er
 		}
 	case phaseReleased:
 		spans = spans.Remove(move.Span)
+		if entry.ElapsedMs != 0 {
+			move.ReleasedAtMs = m.next.timeMs
+		}
 		m.deleteRange(getPrefixBounds(changePrefix))
 	case phaseCanceled:
+		m.next.rescanIndex = m.next.appliedIndex
 		m.deleteRange(getPrefixBounds(changePrefix))
 	case phaseImporting:
 		if spans.Overlaps(move.Span) {
@@ -127,9 +132,9 @@ func (m *machine) importChunk(entry *wire.IndexEntry, move *wire.MoveProgress) e
 		if err != nil {
 			return err
 		}
-		head := chunk.Heads[position]
-		// The sweeper relies on every new expiry being after group time.
-		if isExpired(parseExpiry(head), m.next.timeMs) || m.tenants.isDeleted(getTenantID(key)) {
+		head := shiftElapsedExpiry(chunk.Heads[position], shiftMs)
+		// The sweeper relies on every new expiry being in the future.
+		if m.next.hasExpired(key, parseExpiry(head)) || m.tenants.isDeleted(getTenantID(key)) {
 			head = nil
 		}
 		m.replaceHead(key, previous, head)

@@ -8,65 +8,131 @@ import (
 	"github.com/corvane/certkv/internal/wire"
 )
 
-// maxClockSkewMs is the difference between the two medians that expiry tolerates.
-const maxClockSkewMs = 1000
+// See journal/clock-steps.md.
+const (
+	// maxClockSkewMs is the uncertainty of the time that expiry tolerates.
+	maxClockSkewMs = 1000
+	// A step of the median clock against elapsed time counts at once up to maxImmediateStepMs. A new leader allows
+	// maxFailoverStepMs forward, because elapsed time stood still without a leader.
+	maxImmediateStepMs = 5000
+	maxFailoverStepMs  = 60_000
+)
 
-// clockReading is a leader's knowledge of the time. If half of its samples contradict the other half, as with one
-// of 3 voters down and one wrong clock, either half may be right. The leader then refuses the requests whose
-// result depends on which, and serves the others. See journal/clock-samples.md.
+// clockReading is a leader's knowledge of the time: the true time is between nowMs and latestMs. They differ while
+// a step is pending, or while half of the sampled clocks contradict the other half.
 type clockReading struct {
-	nowMs      int64 // the lower median, and at least the group time
-	possibleMs int64 // the upper median, less maxClockSkewMs
+	nowMs, latestMs int64
+	elapsedMs       int64
 }
 
-// leaderClock continues the group's elapsed time with this node's monotonic clock, during one term.
+// isUndecided reports whether a head can be reported neither as live nor as expired. Its elapsed expiry takes effect
+// only through a sweep, because elapsed time does not carry over exactly to the target of a range move.
+func (c clockReading) isUndecided(head expiry) bool {
+	return !isExpired(head.expiresAtMs, c.nowMs) && (isExpired(head.expiresAtMs, c.latestMs-maxClockSkewMs) ||
+		isExpired(head.elapsedExpiryMs, c.elapsedMs-maxClockSkewMs))
+}
+
+// leaderClock continues the group's elapsed time and accepted clock with this node's monotonic clock, for one term.
+// Elapsed time never runs faster than real time, because each term starts at the last committed value.
 type leaderClock struct {
 	mutex          sync.Mutex
 	term           uint64
 	startedAt      time.Time
 	startElapsedMs int64
+	// accepted is nil until a leader of the group has had clock samples.
+	accepted *wire.AcceptedClock
+	// isSynchronized reports that accepted has matched the voters' clocks in this term, so a step is not downtime.
+	isSynchronized bool
 }
 
-// readElapsedMs never runs faster than real time, because each term starts at the last committed value.
-func (g *group) readElapsedMs() int64 {
-	c := &g.clock
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	status, current, now := g.replica.Status(), g.machine.getState(), g.service.options.Runtime.Now()
-	committedMs := max(1, current.getElapsedMs())
-	if !status.IsServingLeader {
-		return committedMs
-	}
-	if elapsedMs := c.startElapsedMs + now.Sub(c.startedAt).Milliseconds(); c.term == status.Term && elapsedMs >= committedMs {
-		return elapsedMs
-	}
-	c.term, c.startedAt, c.startElapsedMs = status.Term, now, committedMs
-	return committedMs
-}
-
+// readClock sets elapsedMs even if it fails.
 func (g *group) readClock() (clockReading, error) {
-	lowerMs, upperMs, ok := g.replica.MedianTime()
-	if !ok {
-		return clockReading{}, rpc.Errorf(rpc.CodeUnavailable, "leader of group %d has no recent clock samples from a quorum", g.id)
-	}
-	return clockReading{max(lowerMs, g.machine.getState().timeMs), upperMs - maxClockSkewMs}, nil
+	g.clock.mutex.Lock()
+	defer g.clock.mutex.Unlock()
+	return g.updateClock()
 }
 
-// isUndecided reports whether an expiry has passed by only one half of the clocks.
-func (c clockReading) isUndecided(expiresAtMs int64) bool {
-	return isExpired(expiresAtMs, c.possibleMs) && !isExpired(expiresAtMs, c.nowMs)
-}
-
-// adjustWrites ends the deadline of each write of entry whose result depends on disputed time. Apply still
-// returns a stored result, and otherwise a refusal that the gateway retries.
-func (c clockReading) adjustWrites(entry *wire.IndexEntry) {
-	if c.possibleMs <= c.nowMs {
-		return
+// updateClock is readClock for a caller that holds g.clock.mutex.
+func (g *group) updateClock() (clockReading, error) {
+	// The samples are read first, so that a pause of the process cannot put the accepted clock ahead.
+	lowerMs, upperMs, hasSamples := g.replica.MedianTime()
+	status, err := g.checkLeadership()
+	c, current, now := &g.clock, g.machine.getState(), g.service.options.Runtime.Now()
+	committedMs := max(1, current.getElapsedMs())
+	if err != nil {
+		return clockReading{elapsedMs: committedMs}, err
 	}
-	for position, write := range entry.Writes {
-		isHeadUndecided := len(entry.PreviousHeads) == 0 || c.isUndecided(parseExpiry(entry.PreviousHeads[position]))
-		if write.TtlMs > 0 || c.isUndecided(write.ExpiresAtMs) || write.Condition != nil && isHeadUndecided {
-			write.DeadlineMs = 0
+	elapsedMs := c.startElapsedMs + now.Sub(c.startedAt).Milliseconds()
+	if c.term != status.Term || elapsedMs < committedMs {
+		c.term, c.startedAt, c.startElapsedMs, elapsedMs = status.Term, now, committedMs, committedMs
+		c.accepted, c.isSynchronized = current.acceptedClock.CloneVT(), false
+	}
+	if !hasSamples {
+		return clockReading{elapsedMs: elapsedMs},
+			rpc.Errorf(rpc.CodeUnavailable, "leader of group %d has no recent clock samples from a quorum", g.id)
+	}
+	if c.accepted == nil {
+		c.accepted = &wire.AcceptedClock{OffsetMs: lowerMs - elapsedMs}
+		if current.timeMs != 0 { // Format 1 followed every jump, so its time is no evidence against earlier clocks.
+			c.accepted.OffsetMs = min(current.timeMs, upperMs) - elapsedMs
 		}
 	}
+	c.followMedian(lowerMs, upperMs, elapsedMs)
+	acceptedMs := elapsedMs + c.accepted.OffsetMs
+	nowMs := min(acceptedMs, upperMs, max(lowerMs, acceptedMs-maxClockSkewMs))
+	return clockReading{nowMs, max(acceptedMs, upperMs, current.timeMs), elapsedMs}, nil
+}
+
+// followMedian accepts a small step of the median clock, and records a large one as pending.
+func (c *leaderClock) followMedian(lowerMs, upperMs, elapsedMs int64) {
+	accepted, isSplit := c.accepted, upperMs-lowerMs > maxClockSkewMs
+	acceptedMs := elapsedMs + accepted.OffsetMs
+	stepMs := lowerMs - acceptedMs
+	if isSplit { // Only the part on which both halves agree is a step.
+		stepMs = min(max(acceptedMs, lowerMs), upperMs) - acceptedMs
+	}
+	isCorrection := stepMs < 0 && c.isSmallStep(stepMs+accepted.LastStepMs)
+	switch {
+	case c.isSmallStep(stepMs) || isCorrection:
+		if !c.isSmallStep(stepMs) {
+			accepted.LastStepMs = 0
+		}
+		accepted.OffsetMs += stepMs
+		accepted.PendingStep, c.isSynchronized = nil, c.isSynchronized || !isSplit
+	case accepted.PendingStep != nil && c.isSmallStep(stepMs-accepted.PendingStep.SizeMs):
+		accepted.PendingStep.SizeMs = stepMs
+	default:
+		followsJump := accepted.PendingStep.GetSizeMs() > 0 && !accepted.PendingStep.MayBeDowntime
+		mayBeDowntime := stepMs > 0 && !c.isSynchronized && !followsJump
+		accepted.PendingStep = &wire.ClockStep{SizeMs: stepMs, StartElapsedMs: elapsedMs, MayBeDowntime: mayBeDowntime}
+	}
+}
+
+func (c *leaderClock) isSmallStep(stepMs int64) bool {
+	return isWithin(stepMs, maxImmediateStepMs) || !c.isSynchronized && stepMs > 0 && stepMs <= maxFailoverStepMs
+}
+
+func isWithin(differenceMs, limitMs int64) bool { return max(differenceMs, -differenceMs) <= limitMs }
+
+// stampEntry sets the times of entry. It sets elapsed_ms even if it fails.
+func (g *group) stampEntry(entry *wire.IndexEntry) error {
+	g.clock.mutex.Lock()
+	defer g.clock.mutex.Unlock()
+	clock, err := g.updateClock()
+	entry.TimeMs, entry.ElapsedMs = clock.nowMs, clock.elapsedMs
+	if clock.latestMs-clock.nowMs > maxClockSkewMs {
+		entry.LatestTimeMs = clock.latestMs
+	}
+	if err == nil && g.clock.differsFrom(g.machine.getState().acceptedClock) {
+		entry.AcceptedClock = g.clock.accepted.CloneVT()
+	}
+	return err
+}
+
+// differsFrom ignores the jitter of samples, so that few entries carry the accepted clock.
+func (c *leaderClock) differsFrom(committed *wire.AcceptedClock) bool {
+	step, committedStep := c.accepted.PendingStep, committed.GetPendingStep()
+	return committed == nil || !isWithin(c.accepted.OffsetMs-committed.OffsetMs, maxClockSkewMs) ||
+		!isWithin(step.GetSizeMs()-committedStep.GetSizeMs(), maxClockSkewMs) ||
+		step.GetStartElapsedMs() != committedStep.GetStartElapsedMs()
 }

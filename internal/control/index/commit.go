@@ -28,9 +28,6 @@ func (s *Service) Commit(request *wire.CommitRequest, reply func(*wire.CommitRes
 		return
 	}
 	pending, err := newPendingCommit(request)
-	if err == nil {
-		pending.clock, err = g.readClock()
-	}
 	if err != nil {
 		reply(nil, err)
 		return
@@ -40,23 +37,25 @@ func (s *Service) Commit(request *wire.CommitRequest, reply func(*wire.CommitRes
 			reply(nil, err)
 			return
 		}
-		reply(g.buildCommitResponse(outcomes, pending.clock.nowMs), nil)
+		reply(g.buildCommitResponse(outcomes), nil)
 	}
 	switch resultCount := g.machine.getState().resultCount; {
 	case len(request.Writes) == 0:
 		pending.done(nil, nil)
 	case resultCount >= maxResultCount:
-		g.committer.advanceTime(pending.clock.nowMs, func(error) {}) // Only an entry removes expired results.
 		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "group %d stores %d request results; the limit is %d", g.id, resultCount, maxResultCount))
 	default:
 		g.committer.enqueue(pending)
 	}
 }
 
-func (g *group) buildCommitResponse(outcomes []outcome, minTimeMs int64) *wire.CommitResponse {
+func (g *group) buildCommitResponse(outcomes []outcome) *wire.CommitResponse {
 	response := &wire.CommitResponse{Results: make([]*wire.WriteResult, len(outcomes)), MapEpoch: g.service.options.Maps.Get().Epoch}
-	clock, _ := g.readClock() // zero after a loss of leadership
-	response.TimeMs, response.ElapsedMs = max(clock.nowMs, minTimeMs), g.readElapsedMs()
+	clock, err := g.readClock()
+	if err != nil {
+		clock.nowMs = g.machine.getState().timeMs
+	}
+	response.TimeMs, response.ElapsedMs = clock.nowMs, clock.elapsedMs
 	results := make([]wire.WriteResult, len(outcomes))
 	for index, executed := range outcomes {
 		result := &results[index]
@@ -67,10 +66,9 @@ func (g *group) buildCommitResponse(outcomes []outcome, minTimeMs int64) *wire.C
 	return response
 }
 
-// pendingCommit is a request for a log entry with writes, which may be none, and at least clock.nowMs.
+// pendingCommit is a request for a log entry with writes, which may be none.
 type pendingCommit struct {
 	writes    []*wire.Write
-	clock     clockReading
 	byteCount int
 	maxEpoch  uint64
 	// mapDeadline is set once the request has started to wait for maxEpoch.

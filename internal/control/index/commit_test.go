@@ -22,6 +22,7 @@ func TestPutStoresEveryFieldOfTheHead(t *testing.T) {
 	expiresAtMs := h.runtime.now.Add(time.Minute).UnixMilli()
 	require.Equal(t, expiresAtMs, h.requireStatus(committed, firstGroup, write).ExpiresAtMs)
 	expected := &wire.Head{Version: 1, Hash: write.Hash, Size: 1, ContentType: "text/plain", Metadata: write.Metadata, ExpiresAtMs: expiresAtMs, Witnesses: []uint32{3, 1}}
+	expected.ElapsedExpiryMs = h.getElapsedMs() + write.TtlMs
 	require.Equal(t, expected, h.getHead(firstGroup, "k"))
 
 	h.requireStatus(committed, firstGroup, h.newPut("k", ""))

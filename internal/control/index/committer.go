@@ -44,9 +44,12 @@ func newCommitter(g *group) *committer {
 	return c
 }
 
-// advanceTime calls done(nil) once group time is at least timeMs, which must come from group.readClock.
-func (c *committer) advanceTime(timeMs int64, done func(error)) {
-	c.enqueue(&pendingCommit{clock: clockReading{nowMs: timeMs}, byteCount: requestOverhead, done: func(_ []outcome, err error) { done(err) }})
+// advanceTime commits the current time, and lowers clock.nowMs to group time if the clocks went back meanwhile.
+func (c *committer) advanceTime(clock *clockReading, done func(error)) {
+	c.enqueue(&pendingCommit{byteCount: requestOverhead, done: func(_ []outcome, err error) {
+		clock.nowMs = min(clock.nowMs, c.group.machine.getState().timeMs)
+		done(err)
+	}})
 }
 
 func (c *committer) enqueue(pending *pendingCommit) {
@@ -128,9 +131,7 @@ type entryBatch struct {
 
 func (b *entryBatch) proposeEntry() {
 	g, entry, writeCount := b.committer.group, &wire.IndexEntry{}, 0
-	var possibleMs int64
 	for _, pending := range b.requests {
-		entry.TimeMs, possibleMs = max(entry.TimeMs, pending.clock.nowMs), max(possibleMs, pending.clock.possibleMs)
 		writeCount += len(pending.writes)
 	}
 	checker := certifier{groupID: g.id, clusterMap: g.service.options.Maps.Get(), verifier: g.service.options.Verifier}
@@ -145,7 +146,6 @@ func (b *entryBatch) proposeEntry() {
 	}
 	g.load.recordWrites(keys)
 	g.attachPreviousHeads(entry, keys, true)
-	clockReading{entry.TimeMs, possibleMs}.adjustWrites(entry)
 	g.service.metrics.writeEntries.Inc()
 	g.propose(entry, b.finish)
 }

@@ -15,6 +15,7 @@ type replica interface {
 	Propose(data []byte, done func(result any, err error))
 	ReadBarrier(done func(err error))
 	MedianTime() (lowerMillis, upperMillis int64, ok bool)
+	ReadVoterClocks() map[uint32]int64
 	ListSuccessors() []uint64
 }
 
@@ -56,12 +57,12 @@ func (g *group) checkLeadership() (*consensus.Status, error) {
 	return status, nil
 }
 
-// propose stamps entry with the median clock and appends it to the log.
+// propose stamps entry with the time and appends it to the log.
 func (g *group) propose(entry *wire.IndexEntry, done func(result any, err error)) {
-	if medianMs, _, ok := g.replica.MedianTime(); ok {
-		entry.TimeMs = max(entry.TimeMs, medianMs)
+	if err := g.stampEntry(entry); err != nil && len(entry.Writes) > 0 {
+		done(nil, err)
+		return
 	}
-	entry.ElapsedMs = g.readElapsedMs()
 	g.replica.Propose(encodeEntry(entry), func(result any, err error) { done(result, classifyError(err)) })
 }
 

@@ -95,6 +95,8 @@ type testReplica struct {
 	status      consensus.Status
 	clockOffset time.Duration
 	clockSpread time.Duration // between the two medians
+	// minorityClockOffset is that of the voter whose clock is no median.
+	minorityClockOffset time.Duration
 	// isApplyPaused keeps proposals in flight.
 	isApplyPaused bool
 	log           []consensus.Entry
@@ -111,6 +113,11 @@ func (r *testReplica) ListSuccessors() []uint64 {
 func (r *testReplica) MedianTime() (lowerMillis, upperMillis int64, ok bool) {
 	lower := r.runtime.now.Add(r.clockOffset)
 	return lower.UnixMilli(), lower.Add(r.clockSpread).UnixMilli(), true
+}
+
+func (r *testReplica) ReadVoterClocks() map[uint32]int64 {
+	lowerMs, upperMs, _ := r.MedianTime()
+	return map[uint32]int64{1: lowerMs, 2: upperMs, 3: r.runtime.now.Add(r.minorityClockOffset).UnixMilli()}
 }
 
 func (r *testReplica) ReadBarrier(done func(error)) {
@@ -190,12 +197,13 @@ func newHarnessWithStores(t testingT, stores ...*consensus.Store) *harness {
 		replica := &testReplica{t: t, runtime: h.runtime, machine: g.machine, store: store}
 		replica.status = consensus.Status{Term: 1, IsServingLeader: true, Membership: consensus.Membership{Voters: []uint64{1, 2, 3}}}
 		require.NoError(t, g.machine.Restore(store))
+		replica.log = make([]consensus.Entry, g.machine.getState().appliedIndex)
 		for _, data := range BuildGenesisEntries(g.id, []*wire.Route{{GroupId: firstGroup}}) {
 			replica.Propose(data, func(any, error) {})
 		}
 		h.replicas[g.id] = replica
 		h.service.addGroup(g, replica)
-		g.readElapsedMs() // The first reading starts the clock.
+		_, _ = g.readClock() // The first reading starts the clock.
 	}
 	h.runUntilIdle()
 	return h

@@ -20,6 +20,9 @@ const (
 	expiryPrefix                    // expires_at_ms, index key: nothing
 	resultPrefix                    // result bucket, log index: packed results
 	changePrefix                    // log index, position: packed result and index key
+
+	acceptedClockPrefix byte = 20 // wire.AcceptedClock
+	elapsedExpiryPrefix byte = 21 // elapsed_expiry_ms, index key: nothing
 )
 
 const (
@@ -64,8 +67,8 @@ func appendReferenceKey(destination, hash, key []byte) []byte {
 	return append(append(append(destination, referencePrefix), hash...), key...)
 }
 
-func appendExpiryKey(destination []byte, expiresAtMs int64, key []byte) []byte {
-	return append(appendNumberedKey(destination, expiryPrefix, uint64(expiresAtMs)), key...)
+func appendExpiryKey(destination []byte, prefix byte, expiryMs int64, key []byte) []byte {
+	return append(appendNumberedKey(destination, prefix, uint64(expiryMs)), key...)
 }
 
 func appendNumberedKey(destination []byte, prefix byte, numbers ...uint64) []byte {

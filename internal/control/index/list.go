@@ -44,7 +44,7 @@ func (s *Service) ListKeys(request *wire.ListKeysRequest, reply func(*wire.ListK
 			reply(response, err)
 			return
 		}
-		g.committer.advanceTime(clock.nowMs, func(err error) {
+		g.committer.advanceTime(&clock, func(err error) {
 			if err != nil {
 				reply(nil, err)
 				return
@@ -66,15 +66,15 @@ func (s *snapshot) listKeys(request *wire.ListKeysRequest, clock clockReading) (
 	byteCount, scanCount := 0, 0
 	err := s.scan(getHeadBounds(&wire.Span{Start: request.Start, End: response.NextStart}), func(databaseKey, head []byte) bool {
 		scanCount++
-		switch key, expiresAtMs := databaseKey[1:], parseExpiry(head); {
-		case scanCount <= maxListScanCount && isExpired(expiresAtMs, s.timeMs):
+		switch key, end := databaseKey[1:], parseExpiry(head); {
+		case scanCount <= maxListScanCount && isExpired(end.expiresAtMs, s.timeMs):
 		case scanCount > maxListScanCount || len(response.Keys) >= int(request.Limit) || byteCount >= maxListBytes:
 			response.NextStart = bytes.Clone(key)
 			return false
-		case clock.isUndecided(expiresAtMs):
-			dueErr = rpc.Errorf(rpc.CodeUnavailable, "the voters' clocks disagree on whether expires_at_ms=%d has passed", expiresAtMs)
+		case clock.isUndecided(end):
+			dueErr = rpc.Errorf(rpc.CodeUnavailable, "the group cannot tell yet whether expires_at_ms=%d has passed", end.expiresAtMs)
 			return false
-		case isExpired(expiresAtMs, clock.nowMs):
+		case isExpired(end.expiresAtMs, clock.nowMs):
 			dueErr = errKeyIsDue
 			return false
 		default:

@@ -23,7 +23,6 @@ func (s *Service) Lookup(request *wire.LookupRequest, reply func(*wire.LookupRes
 		reply(nil, err)
 		return
 	}
-	l.response.TimeMs, l.response.ElapsedMs = l.clock.nowMs, g.readElapsedMs()
 	s.metrics.lookups.Add(float64(len(request.Keys)))
 	g.load.recordReads(request.Keys)
 	g.sample.addKeys(request.Keys)
@@ -57,7 +56,7 @@ type lookup struct {
 	reply    func(*wire.LookupResponse, error)
 	response wire.LookupResponse
 	clock    clockReading
-	// hasDueKey reports a head that has expired by response.TimeMs, but not by its state's group time.
+	// hasDueKey reports a head that has expired by clock.nowMs, but not by its state's group time.
 	hasDueKey bool
 }
 
@@ -109,13 +108,13 @@ func (l *lookup) readDatabase(indexes []int) {
 
 // resolveKey turns the stored head at index into the answer.
 func (l *lookup) resolveKey(read *state, index int) {
-	switch expiresAtMs := parseExpiry(l.response.Heads[index]); {
-	case !read.owns(l.keys[index]) || l.clock.isUndecided(expiresAtMs):
+	switch end := parseExpiry(l.response.Heads[index]); {
+	case !read.owns(l.keys[index]) || l.clock.isUndecided(end) && !isExpired(end.expiresAtMs, read.timeMs):
 		l.response.Heads[index] = nil
 		l.response.UnownedIndexes = append(l.response.UnownedIndexes, uint32(index))
-	case isExpired(expiresAtMs, read.timeMs):
+	case isExpired(end.expiresAtMs, read.timeMs):
 		l.response.Heads[index] = nil
-	case isExpired(expiresAtMs, l.response.TimeMs):
+	case isExpired(end.expiresAtMs, l.clock.nowMs):
 		l.hasDueKey = true
 	}
 }
@@ -127,9 +126,10 @@ func (l *lookup) finish() {
 	}
 	if l.hasDueKey {
 		// Reporting the key as absent without a commit would let a leader with a slower clock revive it.
-		l.group.committer.advanceTime(l.response.TimeMs, l.readCache)
+		l.group.committer.advanceTime(&l.clock, l.readCache)
 		return
 	}
+	l.response.TimeMs, l.response.ElapsedMs = l.clock.nowMs, l.clock.elapsedMs
 	slices.Sort(l.response.UnownedIndexes)
 	l.reply(&l.response, nil)
 }

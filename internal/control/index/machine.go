@@ -43,6 +43,9 @@ type state struct {
 	boundaries   [2]boundaryUsage
 	// stampedElapsedMs is the highest elapsed_ms of an entry.
 	stampedElapsedMs int64
+	acceptedClock    *wire.AcceptedClock // immutable, or nil
+	// rescanIndex is the last entry since Restore after which expired heads may lie below the sweeper's cursors.
+	rescanIndex uint64
 }
 
 // getElapsedMs returns the time of deadlines and retention. Format 1 used group time for them, so elapsed time
@@ -119,7 +122,8 @@ func (m *machine) Restore(store *consensus.Store) error {
 			return decodeErr == nil
 		})
 	}
-	err = errors.Join(load(ownershipPrefix, m.loadOwnership), load(journalPrefix, m.loadJournalRecord), load(resultPrefix, m.results.loadRecord))
+	err = errors.Join(load(ownershipPrefix, m.loadOwnership), load(journalPrefix, m.loadJournalRecord), load(resultPrefix, m.results.loadRecord),
+		load(acceptedClockPrefix, m.loadAcceptedClock))
 	if err = errors.Join(err, decodeErr, iterator.Close()); err != nil {
 		m.Close()
 		return fmt.Errorf("restore index state: %w", err)

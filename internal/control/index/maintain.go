@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,8 @@ const (
 	// and these that of moved heads and of deleted tenants' heads to 16,000, in batches that delay lookups little.
 	maxPurgeKeyCount = 64
 	purgeInterval    = 4 * time.Millisecond
+	// With correct clocks, group time has removed a head this long after its elapsed expiry.
+	elapsedSweepDelayMs = 1500
 
 	// A source cancels a move whose driver has been silent for this long. Writes wait while it is
 	// frozen; before that, only its change log grows.
@@ -41,13 +44,17 @@ type maintainer struct {
 	isSweeping atomic.Bool
 	cursors    sweepCursors
 	ledTerm    uint64 // 0 while this replica is no leader
+	// hasUndecidedKey reports whether the last sweep found an expiry between the clock's two times.
+	hasUndecidedKey atomic.Bool
 }
 
 // sweepCursors let a sweep skip the tombstones of earlier sweeps. They are database keys below which
 // no garbage is left.
 type sweepCursors struct {
-	expiry []byte
-	purge  []byte
+	// expiry and elapsedExpiry come from the state at appliedIndex.
+	expiry, elapsedExpiry []byte
+	appliedIndex          uint64
+	purge                 []byte
 	// purgeSpan is the tenant's or the move's span to which purge belongs.
 	purgeSpan       *wire.Span
 	purgeMoveNumber uint64
@@ -82,9 +89,10 @@ func (m *maintainer) runMaintenance() {
 	m.group.machine.divideCache(max(1, ledCount))
 	m.group.forwardSample()
 	m.cancelAbandonedMove()
+	m.group.maintainClock()
 	_ = m.group.machine.updateFlushedIndex() // After a failure, reads only search more; the sweep reports it.
 	if clock, err := m.group.readClock(); err == nil && !m.isSweeping.Load() {
-		if err := m.sweep(clock.nowMs); err != nil {
+		if err := m.sweep(clock); err != nil {
 			m.group.service.options.Logger.Warn("index sweep failed", "group_id", m.group.id, "error", err)
 		}
 	}
@@ -106,10 +114,10 @@ func (m *maintainer) proposeMovePhase(move *wire.MoveProgress, phase wire.MovePh
 	m.group.propose(&wire.IndexEntry{MoveStep: &wire.StepMoveRequest{Number: move.Number, Span: move.Span, Phase: phase}}, func(any, error) {})
 }
 
-func (m *maintainer) sweep(nowMs int64) error {
+func (m *maintainer) sweep(clock clockReading) error {
 	batch := sweepBatch{cursors: m.cursors}
 	err := m.group.machine.readSnapshot(func(s *snapshot) error {
-		if err := batch.addExpiredKeys(s, nowMs); err != nil {
+		if err := errors.Join(batch.addExpiredKeys(s, clock), m.findUndecidedKey(s, clock)); err != nil {
 			return err
 		}
 		return batch.addPurgedKeys(s, &m.group.machine.tenants)
@@ -122,11 +130,11 @@ func (m *maintainer) sweep(nowMs int64) error {
 	} else if move != nil {
 		m.proposeMovePhase(move, phaseDiscarded)
 	}
-	if len(batch.keys) == 0 {
+	if len(batch.keys) == 0 && batch.rewindFromMs == 0 {
 		m.cursors = batch.cursors
 		return nil
 	}
-	entry := &wire.IndexEntry{TimeMs: nowMs, SweepKeys: batch.keys}
+	entry := &wire.IndexEntry{SweepKeys: batch.keys, RewindFromMs: batch.rewindFromMs}
 	m.group.attachPreviousHeads(entry, batch.keys, false)
 	m.group.service.metrics.sweptKeys.Add(float64(len(batch.keys)))
 	m.isSweeping.Store(true)
@@ -144,6 +152,17 @@ func (m *maintainer) sweep(nowMs int64) error {
 	return nil
 }
 
+func (m *maintainer) findUndecidedKey(s *snapshot, clock clockReading) error {
+	isFound := false
+	keys := bounds{getExpiryEnd(expiryPrefix, clock.nowMs), getExpiryEnd(expiryPrefix, clock.latestMs-maxClockSkewMs)}
+	err := s.scan(keys, func(_, _ []byte) bool {
+		isFound = true
+		return false
+	})
+	m.hasUndecidedKey.Store(isFound)
+	return err
+}
+
 // sweepBatch collects the keys of one sweep, and the cursors that are valid once it has been applied.
 type sweepBatch struct {
 	keys                          [][]byte
@@ -152,6 +171,8 @@ type sweepBatch struct {
 	hasMoreExpired, hasMorePurged bool
 	// purgedMove is a move whose span has no heads left.
 	purgedMove *wire.MoveProgress
+	// rewindFromMs is a group time that is ahead of the clocks, and by which no stored head has expired.
+	rewindFromMs int64
 }
 
 // addKeys takes up to maxKeyCount index keys, which start at keyOffset of the database keys. It
@@ -172,12 +193,34 @@ func (b *sweepBatch) addKeys(s *snapshot, keys bounds, cursor []byte, keyOffset,
 	return next, err
 }
 
-func (b *sweepBatch) addExpiredKeys(s *snapshot, nowMs int64) error {
-	next, err := b.addKeys(s, bounds{[]byte{expiryPrefix}, appendExpiryKey(nil, nowMs+1, nil)}, b.cursors.expiry, expiryKeyOffset, maxSweepKeyCount)
-	b.hasMoreExpired = len(b.keys) == maxSweepKeyCount
-	// A later write can add any expiry after the snapshot's group time.
-	b.cursors.expiry = slices.MinFunc([][]byte{next, appendExpiryKey(nil, s.timeMs+1, nil)}, bytes.Compare)
+func (b *sweepBatch) addExpiredKeys(s *snapshot, clock clockReading) (err error) {
+	cursors := &b.cursors
+	if cursors.appliedIndex < max(s.rescanIndex, s.restoredIndex) {
+		cursors.expiry, cursors.elapsedExpiry = nil, nil
+	}
+	cursors.appliedIndex = s.appliedIndex
+	cursors.expiry, err = b.addDueKeys(s, expiryPrefix, cursors.expiry, max(clock.nowMs, s.timeMs), s.timeMs)
+	if len(b.keys) == 0 && s.timeMs > clock.nowMs+maxClockSkewMs {
+		b.rewindFromMs = s.timeMs
+	}
+	if err == nil && !b.hasMoreExpired {
+		dueMs := clock.elapsedMs - elapsedSweepDelayMs
+		cursors.elapsedExpiry, err = b.addDueKeys(s, elapsedExpiryPrefix, cursors.elapsedExpiry, dueMs, s.getElapsedMs())
+	}
 	return err
+}
+
+// addDueKeys takes keys up to dueMs from one of the two expiry indexes, and returns its next cursor.
+func (b *sweepBatch) addDueKeys(s *snapshot, prefix byte, cursor []byte, dueMs, committedMs int64) ([]byte, error) {
+	next, err := b.addKeys(s, bounds{[]byte{prefix}, getExpiryEnd(prefix, dueMs)}, cursor, expiryKeyOffset, maxSweepKeyCount-len(b.keys))
+	b.hasMoreExpired = len(b.keys) == maxSweepKeyCount
+	// A later write can add any expiry after committedMs.
+	return slices.MinFunc([][]byte{next, getExpiryEnd(prefix, committedMs)}, bytes.Compare), err
+}
+
+// getExpiryEnd returns the database key that follows those of all expiries up to timeMs.
+func getExpiryEnd(prefix byte, timeMs int64) []byte {
+	return appendExpiryKey(nil, prefix, max(0, timeMs+1), nil)
 }
 
 func (b *sweepBatch) addPurgedKeys(s *snapshot, tenants *tenantTable) (err error) {

@@ -139,6 +139,7 @@ func (m *model) checkWrite(t *rapid.T, groupID uint32, isFrozen bool, timeMs int
 		head := &wire.Head{Version: result.Version, Hash: write.Hash, Size: write.Size, Witnesses: []uint32{1, 2}}
 		if write.TtlMs > 0 {
 			head.ExpiresAtMs = timeMs + write.TtlMs
+			head.ElapsedExpiryMs = m.h.getElapsedMs() + write.TtlMs
 		}
 		sent.result, m.heads[name], m.lastVersions[name] = result, head, result.Version
 	}
@@ -209,7 +210,11 @@ func (m *model) repeatStep(t *rapid.T) {
 	if len(steps) == 0 {
 		t.Skip("no step was sent")
 	}
-	call(m.h, m.h.service.StepMove, steps[rapid.IntRange(0, len(steps)-1).Draw(t, "step")])
+	step := steps[rapid.IntRange(0, len(steps)-1).Draw(t, "step")]
+	if step.Chunk != nil {
+		step.Chunk.TimeMs = m.h.runtime.now.UnixMilli() // The leader would refuse an old chunk before apply sees it.
+	}
+	call(m.h, m.h.service.StepMove, step)
 }
 
 // dumpRecords returns the records with one of prefixes.
@@ -235,11 +240,14 @@ func checkDerivedState(t require.TestingT, replica *testReplica) {
 		require.True(t, current.owns(key) || !isSettled(current.ownership.Move) && keyspan.Contains(current.ownership.Move.Span, key))
 		expected[string(appendReferenceKey(nil, head.Hash, key))] = string(binary.BigEndian.AppendUint32(nil, head.Size))
 		if head.ExpiresAtMs != 0 {
-			expected[string(appendExpiryKey(nil, head.ExpiresAtMs, key))] = ""
+			expected[string(appendExpiryKey(nil, expiryPrefix, head.ExpiresAtMs, key))] = ""
+		}
+		if head.ElapsedExpiryMs != 0 {
+			expected[string(appendExpiryKey(nil, elapsedExpiryPrefix, head.ElapsedExpiryMs, key))] = ""
 		}
 		total = usage{total.keyCount + 1, total.valueBytes + uint64(head.Size)}
 	}
-	require.Equal(t, expected, dumpRecords(t, replica.store, referencePrefix, expiryPrefix))
+	require.Equal(t, expected, dumpRecords(t, replica.store, referencePrefix, expiryPrefix, elapsedExpiryPrefix))
 	require.Equal(t, total, replica.machine.tenants.getUsage(testTenant))
 	require.Equal(t, total, replica.machine.tenants.getTotalUsage())
 }
@@ -256,7 +264,10 @@ func checkFollower(t *rapid.T, leader *testReplica) {
 			require.NoError(t, follower.Restore(store))
 		}
 	}
-	prefixes := []byte{ownershipPrefix, journalPrefix, headPrefix, referencePrefix, expiryPrefix, resultPrefix, changePrefix}
+	prefixes := []byte{
+		ownershipPrefix, journalPrefix, headPrefix, referencePrefix, expiryPrefix, resultPrefix, changePrefix,
+		acceptedClockPrefix, elapsedExpiryPrefix,
+	}
 	require.Equal(t, dumpRecords(t, leader.store, prefixes...), dumpRecords(t, store, prefixes...))
 	require.True(t, maps.Equal(leader.machine.tenants.rows, follower.tenants.rows))
 	require.Equal(t, leader.machine.tenants.tombstones.encodeRuns(), follower.tenants.tombstones.encodeRuns())

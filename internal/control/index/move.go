@@ -23,6 +23,9 @@ func (s *Service) StepMove(request *wire.StepMoveRequest, reply func(*wire.StepM
 	if err == nil {
 		err = checkMoveStep(request)
 	}
+	if err == nil && request.Chunk != nil {
+		err = g.checkSourceTime(request.Chunk.TimeMs)
+	}
 	if err != nil {
 		reply(nil, err)
 		return
@@ -56,6 +59,16 @@ func checkMoveStep(step *wire.StepMoveRequest) error {
 	return checkKeys(chunk.GetKeys()...)
 }
 
+// checkSourceTime keeps the wrong time of one group from expiring the keys of the other.
+func (g *group) checkSourceTime(timeMs int64) error {
+	clock, err := g.readClock()
+	if differenceMs := timeMs - max(clock.nowMs, g.machine.getState().timeMs); err == nil && !isWithin(differenceMs, maxImmediateStepMs) {
+		return rpc.Errorf(rpc.CodeInvalid, "the source's time differs from that of group %d by %d ms; the limit is %d",
+			g.id, differenceMs, maxImmediateStepMs)
+	}
+	return err
+}
+
 // ExportMove serves wire.ExportMove. It fails with rpc.CodeInvalid once the move is decided.
 func (s *Service) ExportMove(request *wire.ExportMoveRequest, reply func(*wire.MoveChunk, error)) {
 	g, _, err := s.getLedGroup(request.GroupId)
@@ -65,18 +78,23 @@ func (s *Service) ExportMove(request *wire.ExportMoveRequest, reply func(*wire.M
 	}
 	g.maintainer.recordMoveActivity()
 	serveAfterBarrier(g, s.listWorkers, func(read *snapshot) (*wire.MoveChunk, error) {
-		return read.exportChunk(request, g.readElapsedMs())
+		clock, err := g.readClock()
+		if err != nil {
+			return nil, err
+		}
+		return read.exportChunk(request, clock)
 	}, reply)
 }
 
 // exportChunk continues a scan of the span's heads, then of the stored results, and then of the change
 // log. Every write since the move began is in the change log, so the chunks need not share a snapshot.
-func (s *snapshot) exportChunk(request *wire.ExportMoveRequest, elapsedMs int64) (*wire.MoveChunk, error) {
+func (s *snapshot) exportChunk(request *wire.ExportMoveRequest, clock clockReading) (*wire.MoveChunk, error) {
 	move := s.ownership.Move
 	if move.GetNumber() != request.Number || !isServingExports(move) {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "cannot export move %d: the group has move %d in phase %s", request.Number, move.GetNumber(), move.GetPhase())
 	}
-	chunk := &wire.MoveChunk{Cursor: request.Cursor, NextCursor: request.Cursor, IsCaughtUp: true, ElapsedMs: elapsedMs}
+	chunk := &wire.MoveChunk{Cursor: request.Cursor, NextCursor: request.Cursor, IsCaughtUp: true}
+	chunk.TimeMs, chunk.ElapsedMs = max(clock.nowMs, s.timeMs), clock.elapsedMs
 	e := &exporter{snapshot: s, span: move.Span, chunk: chunk}
 	e.scanSection(getHeadBounds(move.Span), maxChunkHeadCount, e.addHead)
 	e.scanSection(getPrefixBounds(resultPrefix), maxChunkKeyCount, e.addResults)

@@ -123,23 +123,30 @@ func TestDeleteUnderAnEarlierClockWins(t *testing.T) {
 	require.Nil(t, h.getHead(firstGroup, "k"))
 
 	write := h.newPut("k", "v")
-	write.ExpiresAtMs = h.runtime.now.Add(-time.Minute).UnixMilli()
+	write.ExpiresAtMs = h.runtime.now.Add(-2 * time.Hour).UnixMilli()
 	h.requireStatus(wire.WriteStatus_WRITE_STATUS_EXPIRY_IN_PAST, firstGroup, write)
+
+	disputed := h.newAbsolutePut("k", -time.Minute)
+	h.requireStatus(notOwned, firstGroup, disputed)
+	h.advanceClock(maintenanceInterval)
+	h.requireStatus(committed, firstGroup, disputed)
+	h.requireUndecided("k")
 }
 
 func TestDelayedSweepKeepsAnOverwrittenKey(t *testing.T) {
 	h := newHarness(t)
 	h.requireStatus(committed, firstGroup, h.newExpiringPut("k", time.Second))
 	g := h.service.getGroup(firstGroup)
-	sweep := &wire.IndexEntry{TimeMs: h.runtime.now.Add(time.Second).UnixMilli(), SweepKeys: [][]byte{makeKey("k")}}
+	sweep := &wire.IndexEntry{SweepKeys: [][]byte{makeKey("k")}}
 	g.attachPreviousHeads(sweep, sweep.SweepKeys, false)
 	h.putKeys("k")
+	h.replicas[firstGroup].clockOffset = time.Second
 	g.propose(sweep, func(any, error) {})
 	h.runUntilIdle()
 	require.Equal(t, uint64(2), h.getHead(firstGroup, "k").Version)
 }
 
-func TestSweepRemovesExpiredHeadsAndThenLogsNothing(t *testing.T) {
+func TestSweepRemovesExpiredHeadsAndThenLogsOnlyTheTime(t *testing.T) {
 	h := newHarness(t)
 	writes := []*wire.Write{h.newExpiringPut("later", time.Hour)}
 	for _, name := range makeKeyNames(3*maxSweepKeyCount + 1) {
@@ -150,7 +157,7 @@ func TestSweepRemovesExpiredHeadsAndThenLogsNothing(t *testing.T) {
 	require.Equal(t, encodeReferences("later"), h.listReferences(firstGroup).References[0])
 	entryCount := len(h.replicas[firstGroup].log)
 	h.advanceClock(time.Minute)
-	require.Len(t, h.replicas[firstGroup].log, entryCount)
+	require.Len(t, h.replicas[firstGroup].log, entryCount+60_000/maxIdleMs)
 }
 
 func TestListIsInByteOrder(t *testing.T) {

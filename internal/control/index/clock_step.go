@@ -1,0 +1,126 @@
+package index
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	// A pending step counts once it has lasted stepDelayMs, or downtimeDelayMs if downtime explains it.
+	stepDelayMs     = 600_000
+	downtimeDelayMs = 30_000
+	// maxIdleMs bounds the elapsed time that is not committed, which a change of leader loses.
+	maxIdleMs = 5000
+	// maxConfirmationErrorMs is how far an operator's statement of the time may be from the voters' clocks.
+	maxConfirmationErrorMs = 60_000
+	// maxClockErrorMs is the error above which a voter's clock is reported. A sample may lag by half of it.
+	maxClockErrorMs = 2000
+)
+
+// maintainClock accepts a step that has lasted, and commits the time of an idle group.
+func (g *group) maintainClock() {
+	g.clock.mutex.Lock()
+	clock, err := g.updateClock()
+	if err == nil && g.clock.accepted.PendingStep != nil && clock.elapsedMs >= g.getStepDeadlineMs(clock) {
+		g.acceptStep()
+	}
+	current := g.machine.getState()
+	isDue := clock.elapsedMs-current.getElapsedMs() >= maxIdleMs || err == nil && g.clock.differsFrom(current.acceptedClock)
+	g.clock.mutex.Unlock()
+	if isDue {
+		g.propose(&wire.IndexEntry{}, func(any, error) {})
+	}
+}
+
+// getStepDeadlineMs returns the elapsed time at which the pending step counts. It requires g.clock.mutex.
+func (g *group) getStepDeadlineMs(clock clockReading) int64 {
+	if g.isStepDowntime(clock) {
+		return g.clock.accepted.PendingStep.StartElapsedMs + downtimeDelayMs
+	}
+	return g.clock.accepted.PendingStep.StartElapsedMs + stepDelayMs
+}
+
+// isStepDowntime reports a pending step that no leader saw happen, and for which no voter's clock shows a shorter
+// downtime. It requires g.clock.mutex.
+func (g *group) isStepDowntime(clock clockReading) bool {
+	step := g.clock.accepted.PendingStep
+	if !step.GetMayBeDowntime() {
+		return false
+	}
+	for _, timeMs := range g.replica.ReadVoterClocks() {
+		if downtimeMs := timeMs - clock.nowMs; downtimeMs > -maxImmediateStepMs && downtimeMs < step.SizeMs-maxImmediateStepMs {
+			return false
+		}
+	}
+	return true
+}
+
+// acceptStep requires g.clock.mutex and a pending step.
+func (g *group) acceptStep() {
+	stepMs := g.clock.accepted.PendingStep.SizeMs
+	g.clock.accepted = &wire.AcceptedClock{OffsetMs: g.clock.accepted.OffsetMs + stepMs, LastStepMs: stepMs}
+	g.service.options.Logger.Info("accepted a step of the median clock", "group_id", g.id, "step_ms", stepMs)
+}
+
+// ConfirmTime serves wire.ConfirmTime.
+func (s *Service) ConfirmTime(request *wire.ConfirmTimeRequest, reply func(*wire.Empty, error)) {
+	g, _, err := s.getLedGroup(request.GroupId)
+	if err == nil {
+		err = g.confirmTime(request.TimeMs)
+	}
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	s.commitCommand(request.GroupId, &wire.IndexEntry{}, reply)
+}
+
+func (g *group) confirmTime(timeMs int64) error {
+	g.clock.mutex.Lock()
+	defer g.clock.mutex.Unlock()
+	clock, err := g.updateClock()
+	if err != nil {
+		return err
+	}
+	accepted := g.clock.accepted
+	medianMs := clock.elapsedMs + accepted.OffsetMs + accepted.PendingStep.GetSizeMs()
+	if !isWithin(medianMs-timeMs, maxConfirmationErrorMs) {
+		return rpc.Errorf(rpc.CodeInvalid, "time is %s, but the median clock of group %d shows %s; expected at most %d s between them",
+			formatTime(timeMs), g.id, formatTime(medianMs), maxConfirmationErrorMs/1000)
+	}
+	if accepted.PendingStep != nil {
+		g.acceptStep()
+	}
+	return nil
+}
+
+func formatTime(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Format(time.RFC3339) }
+
+// reportClocks returns nil without clock samples.
+func (g *group) reportClocks() *wire.ClockReport {
+	g.clock.mutex.Lock()
+	defer g.clock.mutex.Unlock()
+	clock, err := g.updateClock()
+	if err != nil {
+		return nil
+	}
+	report, step, isDowntime := &wire.ClockReport{}, g.clock.accepted.PendingStep, g.isStepDowntime(clock)
+	if step != nil && (!isDowntime || g.maintainer.hasUndecidedKey.Load()) {
+		report.StepMs, report.RemainingMs = step.SizeMs, max(0, g.getStepDeadlineMs(clock)-clock.elapsedMs)
+	}
+	expectedMs := clock.elapsedMs + g.clock.accepted.OffsetMs
+	if step.GetMayBeDowntime() {
+		expectedMs += step.SizeMs
+	}
+	clocks := g.replica.ReadVoterClocks()
+	for _, nodeID := range slices.Sorted(maps.Keys(clocks)) {
+		if offsetMs := clocks[nodeID] - expectedMs; !isWithin(offsetMs, maxClockErrorMs) {
+			report.WrongClocks = append(report.WrongClocks, &wire.ClockOffset{NodeId: nodeID, OffsetMs: offsetMs})
+		}
+	}
+	return report
+}
