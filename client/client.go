@@ -1,7 +1,7 @@
 // Package client is the Go client of certkv's tenant API.
 //
-// It spreads requests over gateways, fails over between them, gives every write an idempotency key so that a retry
-// takes effect once, and checks every whole value against its hash.
+// It spreads requests over gateways, fails over between them, gives every write an idempotency key and a deadline so
+// that it takes effect once, and checks every whole value against its hash.
 package client
 
 import (
@@ -116,7 +116,7 @@ func (c *Client) GetUsage(ctx context.Context) (*Usage, error) {
 }
 
 func (c *Client) send(ctx context.Context, request *transport.Request) error {
-	request.IsIdempotent, request.MaxResponseBytes = true, MaxValueBytes
+	request.IsIdempotent, request.UsesDeadlines, request.MaxResponseBytes = true, true, MaxValueBytes
 	return c.transport.Send(ctx, request)
 }
 

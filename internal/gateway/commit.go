@@ -16,9 +16,10 @@ var errNotCertified = errors.New("the put has no receipts and no stored result")
 // pendingWrite is the state that one write carries from attempt to attempt. An attempt runs in the
 // callbacks of its calls, and owns the state from startAttempt until it ends.
 type pendingWrite struct {
-	write         wire.Write
-	certification certification
-	deadline      time.Time
+	write          wire.Write
+	certification  certification
+	deadline       time.Time
+	clientDeadline clientDeadline
 	// mayHaveApplied is set by an attempt that got no answer. From then on the write's deadline is
 	// fixed, and its outcome is the group's stored result or unknown.
 	mayHaveApplied bool
@@ -43,7 +44,7 @@ func (o *Operation) finishWrite(w *pendingWrite) (*wire.WriteResult, error) {
 	for attempt := 0; ; attempt++ {
 		retryErr := o.gateway.evaluateAttempt(w)
 		if retryErr == nil {
-			return w.result, convertWriteStatus(w.result.Status, &w.write)
+			return w.result, w.convertStatus()
 		}
 		o.announceWait()
 		if !o.waitToRetry(attempt) {
@@ -59,6 +60,11 @@ func (g *Gateway) runAttempt(w *pendingWrite) {
 			return
 		}
 	}
+	if w.clientDeadline.refusal == ErrDeadlineRequired { // The next one covers the key, now that its group's time is known.
+		w.result = &wire.WriteResult{Status: wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED}
+		w.err = nil
+		return
+	}
 	w.prefetch, w.finished = nil, make(chan struct{}, 1)
 	g.startAttempt(w)
 	<-w.finished
@@ -72,12 +78,13 @@ func (g *Gateway) routeWrite(w *pendingWrite) (ok bool) {
 	}
 	w.write.DeadlineGroupId = w.groupID
 	w.write.DeadlineMs, ok = g.leaders.convertToElapsedTime(w.groupID, w.deadline)
+	w.clientDeadline.limitAttempt(&w.write)
 	return ok
 }
 
 // startAttempt follows routeWrite, and does not block.
 func (g *Gateway) startAttempt(w *pendingWrite) {
-	if w.certification.upload != nil && w.write.Receipts == nil {
+	if w.certification.upload != nil && w.write.Receipts == nil && w.write.DeadlineGroupId != noGroupID {
 		g.startStoreRound(w)
 	} else {
 		g.commits.add(w)
@@ -115,15 +122,19 @@ func (g *Gateway) evaluateAttempt(w *pendingWrite) error {
 			return nil
 		}
 		w.write.Receipts, w.certification.epoch = nil, min(w.mapEpoch, g.Maps.Get().Epoch)
-	case wire.WriteStatus_WRITE_STATUS_NOT_OWNED, wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED:
+	case wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED:
+		if w.clientDeadline.isBinding {
+			return nil
+		}
+	case wire.WriteStatus_WRITE_STATUS_NOT_OWNED:
 	default:
 		return nil
 	}
 	return errors.New(w.result.Status.String())
 }
 
-func convertWriteStatus(status wire.WriteStatus, write *wire.Write) error {
-	switch status {
+func (w *pendingWrite) convertStatus() error {
+	switch status := w.result.Status; status {
 	case wire.WriteStatus_WRITE_STATUS_COMMITTED:
 		return nil
 	case wire.WriteStatus_WRITE_STATUS_STALE_EPOCH, wire.WriteStatus_WRITE_STATUS_MAP_BEHIND:
@@ -135,7 +146,12 @@ func convertWriteStatus(status wire.WriteStatus, write *wire.Write) error {
 	case wire.WriteStatus_WRITE_STATUS_TENANT_DELETED:
 		return Errorf(http.StatusUnauthorized, "tenant_deleted", "the tenant was deleted")
 	case wire.WriteStatus_WRITE_STATUS_EXPIRY_IN_PAST:
-		return newPastExpiryError(write.ExpiresAtMs / 1000)
+		return newPastExpiryError(w.write.ExpiresAtMs / 1000)
+	case wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED:
+		if w.mayHaveApplied {
+			return newWriteFailure(true, w.clientDeadline.refusal)
+		}
+		return w.clientDeadline.refusal
 	default:
 		return Errorf(http.StatusGatewayTimeout, "outcome_unknown", "the index returned the unknown status %d", status)
 	}

@@ -14,6 +14,7 @@ type EarlyPut struct {
 	Upload *Upload
 	// ArrivalTime is when the request was read.
 	ArrivalTime time.Time
+	TenantID    uint64
 
 	operation *Operation
 	pending   *pendingWrite
@@ -29,7 +30,7 @@ func (g *Gateway) NewEarlyPut(tenant clustermap.Account, key []byte, upload *Upl
 		return nil
 	}
 	pending, err := g.newPut(tenant, key, upload, attributes, options, deadline)
-	if err != nil || !g.routeWrite(pending) {
+	if err != nil || pending.clientDeadline.refusal == ErrDeadlineRequired || !g.routeWrite(pending) {
 		return nil
 	}
 	operation, err := g.Begin(tenant, now)
@@ -37,7 +38,7 @@ func (g *Gateway) NewEarlyPut(tenant clustermap.Account, key []byte, upload *Upl
 		return nil
 	}
 	operation.upload, operation.deadline = upload, deadline
-	return &EarlyPut{Upload: upload, ArrivalTime: now, operation: operation, pending: pending}
+	return &EarlyPut{Upload: upload, ArrivalTime: now, TenantID: tenant.ID, operation: operation, pending: pending}
 }
 
 // StartPut makes the first attempt of put. onFinished is as for SendPrefetches, and then the request's

@@ -50,6 +50,7 @@ type Gateway struct {
 	settledEpoch   atomic.Uint64
 	fetchLatencies laneLatencies
 	recentFetches  body.RecentSet
+	tenantRoutes   tenantRouteCache
 }
 
 // Start returns a gateway whose background work runs until base is closed.

@@ -150,6 +150,15 @@ func (t *leaderTracker) recordGroupTime(groupID uint32, response *wire.CommitRes
 	}
 }
 
+// recordLookupTime keeps a recent sample, because a lookup's has aged while its term was confirmed.
+func (t *leaderTracker) recordLookupTime(groupID uint32, response *wire.LookupResponse) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if response.GetElapsedMs() > 0 && time.Since(t.clocks[groupID].receivedAt) > time.Second {
+		t.clocks[groupID] = groupClock{response.TimeMs, response.ElapsedMs, time.Now()}
+	}
+}
+
 // fetchGroupTime returns nil once convertToGroupTime knows the group's clock.
 func (t *leaderTracker) fetchGroupTime(groupID uint32, deadline time.Time) error {
 	response, err := callLeader(t, groupID, wire.Commit, &wire.CommitRequest{GroupId: groupID}, deadline)

@@ -29,6 +29,7 @@ type lookup struct {
 
 // lookupBatch is the lookups of one request to one group.
 type lookupBatch struct {
+	leaders  *leaderTracker
 	groupID  uint32
 	leader   rpc.Target
 	lookups  []*lookup
@@ -40,7 +41,7 @@ func (g *Gateway) startReadRound(lookups []*lookup) {
 	round := &readRound{gateway: g}
 	describe := func(item *lookup) (uint32, int) { return item.groupID, 1 }
 	splitBatch(lookups, maxLookupsPerRequest, describe, func(groupID uint32, items []*lookup) {
-		batch := &lookupBatch{groupID: groupID, leader: g.Router.GetLeader(groupID), lookups: items, deadline: items[0].deadline}
+		batch := &lookupBatch{leaders: g.leaders, groupID: groupID, leader: g.Router.GetLeader(groupID), lookups: items, deadline: items[0].deadline}
 		batch.request.GroupId, batch.request.Keys = groupID, make([][]byte, len(items))
 		for index, item := range items {
 			batch.request.Keys[index] = item.indexKey
@@ -69,6 +70,7 @@ func (b *lookupBatch) finish(response *wire.LookupResponse, err error) {
 	if err == nil && len(response.Heads) != len(b.lookups) {
 		err = rpc.Errorf(rpc.CodeUnknown, "group %d returned %d heads for %d keys", b.groupID, len(response.Heads), len(b.lookups))
 	}
+	b.leaders.recordLookupTime(b.groupID, response)
 	prefetches := make([]*Prefetch, 0, len(b.lookups))
 	for index, item := range b.lookups {
 		itemErr := err

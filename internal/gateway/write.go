@@ -35,6 +35,8 @@ type Attributes struct {
 type WriteOptions struct {
 	Condition      *wire.Condition
 	IdempotencyKey []byte
+	// Deadline is a result of IssueDeadline, "none" to get ErrDeadlineRequired, or empty.
+	Deadline []byte
 }
 
 // ConvertExpiry returns an expiry time in Unix seconds, rounded up so that the key is absent from then on.
@@ -74,7 +76,7 @@ func (g *Gateway) newPut(tenant clustermap.Account, key []byte, upload *Upload, 
 		Hash: upload.Hash[:], Size: uint32(len(upload.Data)), ContentType: attributes.ContentType, Metadata: bytes.Clone(attributes.Metadata),
 		TtlMs: attributes.TTLSeconds * 1000, ExpiresAtMs: attributes.ExpiresAt * 1000,
 	}}
-	return w, identifyWrite(&w.write, tenant, key, options)
+	return w, g.identifyWrite(w, tenant, key, options)
 }
 
 func (o *Operation) finishPut(w *pendingWrite) (*wire.WriteResult, error) {
@@ -96,7 +98,7 @@ func (o *Operation) Delete(key []byte, options WriteOptions) error {
 		return err
 	}
 	w := &pendingWrite{deadline: o.deadline}
-	err := identifyWrite(&w.write, o.tenant, key, options)
+	err := o.gateway.identifyWrite(w, o.tenant, key, options)
 	if err == nil {
 		_, err = o.commitWrite(w)
 	}
@@ -106,12 +108,16 @@ func (o *Operation) Delete(key []byte, options WriteOptions) error {
 	return err
 }
 
-// identifyWrite sets the key, the condition, and the request id under which the write takes effect at most once.
-func identifyWrite(write *wire.Write, tenant clustermap.Account, key []byte, options WriteOptions) error {
+// identifyWrite sets the key, the condition, and the request id and deadline under which w takes effect at most once.
+func (g *Gateway) identifyWrite(w *pendingWrite, tenant clustermap.Account, key []byte, options WriteOptions) (err error) {
 	if err := ValidateKey(key); err != nil {
 		return err
 	}
+	write := &w.write
 	write.Key, write.Condition = wire.AppendIndexKey(make([]byte, 0, wire.TenantIDSize+len(key)), tenant.ID, key), options.Condition
+	if w.clientDeadline, err = g.parseClientDeadline(options.Deadline, write.Key); err != nil {
+		return err
+	}
 	switch size := len(options.IdempotencyKey); {
 	case size > MaxIdempotencyKeySize:
 		return Invalidf("idempotency_key_too_long", "Idempotency-Key is %d bytes; the limit is %d", size, MaxIdempotencyKeySize)
@@ -127,7 +133,11 @@ func identifyWrite(write *wire.Write, tenant clustermap.Account, key []byte, opt
 	fingerprint := sha256.Sum256(content)
 	requestID := sha256.Sum256(slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(len(write.Key))), write.Key, options.IdempotencyKey))
 	write.RequestId, write.Fingerprint = requestID[:requestIDSize], binary.BigEndian.Uint64(fingerprint[:])|1
-	// A repeat that starts at the end of the window may still send its headers, upload and commit.
-	write.RetentionMs = uint32((idempotencyWindow + retentionMargin + GetUploadTimeout(int(write.Size)) + answerTimeout).Milliseconds())
+	write.RetentionMs = uint32(getRetention(write).Milliseconds())
 	return nil
+}
+
+// getRetention lets a repeat that starts at the end of idempotencyWindow send its headers, upload and commit.
+func getRetention(write *wire.Write) time.Duration {
+	return idempotencyWindow + retentionMargin + GetUploadTimeout(int(write.Size)) + answerTimeout
 }

@@ -81,6 +81,7 @@ func (t *Transport) exchange(ctx context.Context, baseURL string, request *Reque
 	}
 	maps.Copy(outgoing.Header, request.Header)
 	outgoing.Header["Authorization"] = t.authorization
+	t.deadlines.addRequestHeaders(outgoing.Header, request)
 	if len(request.Body) > 0 {
 		outgoing.ContentLength, outgoing.Body = int64(len(request.Body)), newRequestBody(request.Body, onProgress)
 	}
@@ -89,6 +90,7 @@ func (t *Transport) exchange(ctx context.Context, baseURL string, request *Reque
 		return nil, err
 	}
 	defer incoming.Body.Close()
+	t.deadlines.recordResponse(incoming.Header)
 	response := &Response{StatusCode: incoming.StatusCode, Header: incoming.Header}
 	if request.Method != http.MethodHead {
 		response.Body, err = readBody(progressReader{incoming.Body, onProgress}, incoming.ContentLength, request.MaxResponseBytes)

@@ -30,6 +30,8 @@ type Error struct {
 	Message    string
 	RequestID  string
 	RetryAfter time.Duration
+
+	nextDeadline string // replaces a deadline that was refused
 }
 
 func (e *Error) Error() string {
@@ -52,6 +54,9 @@ func (e *Error) Unwrap() error {
 		}
 		return ErrNotFound
 	case http.StatusConflict:
+		if e.nextDeadline != "" {
+			return ErrUnavailable
+		}
 		return ErrConflict
 	case http.StatusPreconditionFailed:
 		return ErrPreconditionFailed
@@ -79,6 +84,9 @@ func parseError(response *Response) *Error {
 	// The response to HEAD has no body, but only a gateway sets a request id.
 	if result.Code == "" && result.StatusCode == http.StatusNotFound && result.RequestID != "" {
 		result.Code = "not_found"
+	}
+	if result.Code == codeDeadlineRequired || result.Code == codeDeadlineExpired {
+		result.nextDeadline = response.Header.Get(deadlineHeader)
 	}
 	return result
 }

@@ -54,12 +54,16 @@ type Request struct {
 	Body   []byte
 	// IsIdempotent permits another attempt after one that may have taken effect. GET and HEAD always are.
 	IsIdempotent bool
+	// UsesDeadlines gives the attempts of a write one deadline, and lets any request fetch the next.
+	UsesDeadlines bool
 	// IsLongRunning disables the stall timeout.
 	IsLongRunning bool
 	// MaxResponseBytes bounds the response body.
 	MaxResponseBytes int64
 	// Decode, if set, receives a response with a status below 400. An error fails the attempt.
 	Decode func(*Response) error
+
+	deadline string
 }
 
 func (r *Request) isWrite() bool { return r.Method != http.MethodGet && r.Method != http.MethodHead }
@@ -83,6 +87,7 @@ type Transport struct {
 	connections   *http.Transport
 	endpoints     []endpoint
 	nextIndex     atomic.Uint64
+	deadlines     deadlineCache
 }
 
 // New checks config. It opens no connection.
@@ -127,10 +132,13 @@ func (t *Transport) Send(ctx context.Context, request *Request) error {
 		return err
 	}
 	deadline := time.Now().Add(t.config.RetryTimeout)
+	if err := t.chooseDeadline(ctx, request); err != nil {
+		return err
+	}
 	mayHaveApplied := false
 	for attemptCount := 1; ; attemptCount++ {
 		gateway := t.chooseEndpoint()
-		result := t.attempt(ctx, gateway.baseURL, request)
+		result := t.attemptWithDeadline(ctx, gateway.baseURL, request, mayHaveApplied)
 		if result.err == nil || errors.Is(result.err, ErrPreconditionFailed) {
 			return result.err
 		}

@@ -1,3 +1,4 @@
+import { DEADLINE_HEADER, DeadlineCache, mayReplaceDeadline, NO_DEADLINE } from "./deadline.js";
 import { ApiError, OutcomeUnknownError, PreconditionFailedError, UnavailableError } from "./errors.js";
 import type { ClientOptions } from "./types.js";
 
@@ -8,6 +9,10 @@ const MAX_RETRY_TIMEOUT_MS = 45_000;
 const MAX_TIMER_MS = 2 ** 31 - 1;
 const FIRST_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 2_000;
+/** A write is repeated with a new deadline this many times before that counts as a retry. */
+const MAX_REPLACEMENT_COUNT = 3;
+/** A larger body is not sent only to be refused. */
+const MAX_REFUSED_BODY_BYTES = 64 * 1024;
 
 export interface Call<Result> {
   method: "GET" | "HEAD" | "PUT" | "DELETE";
@@ -31,6 +36,7 @@ export class Transport {
   readonly #retryTimeoutMs: number;
   readonly #fetch: typeof fetch;
   readonly #onRetry: ClientOptions["onRetry"];
+  readonly #deadlines = new DeadlineCache();
   #endpointIndex: number;
 
   constructor(options: ClientOptions) {
@@ -55,17 +61,20 @@ export class Transport {
     const idempotencyKey = call.headers?.["Idempotency-Key"] ?? null;
     // An invalid header value throws here, and not inside an attempt.
     const headers = new Headers({ ...call.headers, Authorization: this.#authorization });
+    if (idempotencyKey !== null) {
+      headers.set(DEADLINE_HEADER, await this.#chooseDeadline(call));
+    }
     let endpointIndex = this.#endpointIndex;
     let mayHaveTakenEffect = false;
     for (let attemptCount = 1; ; attemptCount++) {
       call.signal?.throwIfAborted();
       const attempt = { retryAfterMs: 0 };
       try {
-        return await this.#sendAttempt(call, headers, endpointIndex, attempt);
+        return await this.#sendWithDeadline(() => this.#sendAttempt(call, headers, endpointIndex, attempt), headers, mayHaveTakenEffect);
       } catch (error) {
         call.signal?.throwIfAborted();
         mayHaveTakenEffect ||= !isRefusal(error);
-        const isRetryable = !(error instanceof ApiError) || error.status === 408 || error.status === 429 || error.status >= 500;
+        const isRetryable = isTransient(error) || mayReplaceDeadline(error, mayHaveTakenEffect);
         if (isRetryable) {
           this.#endpointIndex = endpointIndex = (endpointIndex + 1) % this.#endpoints.length;
           await sleepFor(this.#computeDelayMs(error, attemptCount, attempt.retryAfterMs, deadline), call.signal);
@@ -84,6 +93,38 @@ export class Transport {
     }
   }
 
+  /** Returns the deadline of a write's first attempt. */
+  async #chooseDeadline({ target, body, signal }: Call<unknown>): Promise<string> {
+    if (body && body.length > MAX_REFUSED_BODY_BYTES && this.#deadlines.getDeadline() === NO_DEADLINE) {
+      try {
+        await this.sendCall({ method: "HEAD", target, signal, readResponse: async () => {} });
+      } catch (error) {
+        // The key is absent, or the write gets the refusal too, with a message that the response to HEAD lacks.
+        if (!(error instanceof ApiError)) {
+          throw error;
+        }
+      }
+    }
+    return this.#deadlines.getDeadline();
+  }
+
+  /** Replaces a refused deadline in headers and repeats sendAttempt, if no attempt with it may have taken effect. */
+  async #sendWithDeadline<Result>(sendAttempt: () => Promise<Result>, headers: Headers, mayHaveTakenEffect: boolean): Promise<Result> {
+    for (let replacementCount = 0; ; replacementCount++) {
+      try {
+        return await sendAttempt();
+      } catch (error) {
+        if (!mayReplaceDeadline(error, mayHaveTakenEffect)) {
+          throw error;
+        }
+        headers.set(DEADLINE_HEADER, this.#deadlines.getDeadline());
+        if (replacementCount === MAX_REPLACEMENT_COUNT) {
+          throw error;
+        }
+      }
+    }
+  }
+
   /** Tries each gateway once without a delay, unless the tenant is over its limit. The delay ends by the deadline. */
   #computeDelayMs(error: unknown, attemptCount: number, retryAfterMs: number, deadline: number): number {
     const isRateLimited = error instanceof ApiError && error.status === 429;
@@ -95,6 +136,7 @@ export class Transport {
   }
 
   async #sendAttempt<Result>(call: Call<Result>, headers: Headers, endpointIndex: number, attempt: { retryAfterMs: number }): Promise<Result> {
+    call.signal?.throwIfAborted();
     const controller = new AbortController();
     const abortAttempt = () => controller.abort(call.signal?.reason ?? new Error(`no answer within ${this.#attemptTimeoutMs} ms`));
     let timer = setTimeout(abortAttempt, this.#attemptTimeoutMs);
@@ -104,8 +146,9 @@ export class Transport {
     };
     call.signal?.addEventListener("abort", abortAttempt);
     try {
-      const init: RequestInit = { method: call.method, headers, body: call.body ?? null, redirect: "manual", signal: controller.signal };
+      const init: RequestInit = { method: call.method, headers: this.#deadlines.requestRenewal(headers), body: call.body ?? null, redirect: "manual", signal: controller.signal };
       const response = await this.#fetch(this.#endpoints[endpointIndex] + call.target, init);
+      this.#deadlines.recordResponse(response.headers);
       if (response.ok || response.status === 304) {
         return await call.readResponse(response, reportProgress);
       }
@@ -121,6 +164,10 @@ export class Transport {
       call.signal?.removeEventListener("abort", abortAttempt);
     }
   }
+}
+
+function isTransient(error: unknown): boolean {
+  return !(error instanceof ApiError) || error.status === 408 || error.status === 429 || error.status >= 500;
 }
 
 /** Returns whether the attempt certainly had no effect. A proxy's 503 does not promise that. */

@@ -13,6 +13,9 @@ import (
 
 // admitEarlyPut implements dispatch.PutAdmitter. servePut reports whatever is wrong with a request.
 func (s *server) admitEarlyPut(header *fasthttp.RequestHeader, value []byte, arrivalTime, now time.Time) *gateway.EarlyPut {
+	if isRenewalRequested(header) {
+		return nil
+	}
 	uri := fasthttp.AcquireURI()
 	defer fasthttp.ReleaseURI(uri)
 	// The server answers a request with an invalid host or target, or with an expectation.
@@ -43,6 +46,7 @@ func (s *server) admitEarlyPut(header *fasthttp.RequestHeader, value []byte, arr
 
 func (s *server) serveEarlyPut(ctx *fasthttp.RequestCtx, put *gateway.EarlyPut) {
 	if result, err := put.Finish(); err != nil {
+		s.renewDeadline(ctx, put.TenantID, err)
 		writeError(ctx, err)
 	} else {
 		writePutResult(ctx, put.Upload, result)

@@ -36,18 +36,19 @@ func (s *server) serveTenant(ctx *fasthttp.RequestCtx, path []byte) error {
 	} else if ctx.IsGet() || ctx.IsHead() {
 		kind = gateway.KindRead
 	}
-	if err := s.runOperation(ctx, path); err != nil {
+	grant, err := s.authenticateTenant(ctx, ctx.Time())
+	if err == nil {
+		err = s.runOperation(ctx, grant, path)
+		s.renewDeadline(ctx, grant.Tenant.ID, err)
+	}
+	if err != nil {
 		writeError(ctx, err)
 	}
 	s.gateway.RecordRequest(kind, ctx.Response.StatusCode(), time.Since(ctx.Time()))
 	return nil
 }
 
-func (s *server) runOperation(ctx *fasthttp.RequestCtx, path []byte) error {
-	grant, err := s.authenticateTenant(ctx, ctx.Time())
-	if err != nil {
-		return err
-	}
+func (s *server) runOperation(ctx *fasthttp.RequestCtx, grant clustermap.Grant, path []byte) error {
 	operation, err := httpio.BeginOperation(s.gateway, ctx, grant.Tenant)
 	if err != nil {
 		return err

@@ -39,7 +39,7 @@ func servePut(ctx *fasthttp.RequestCtx, operation *gateway.Operation, grant clus
 
 func parsePut(headers *fasthttp.RequestHeader, grant clustermap.Grant, key []byte, query url.Values) (gateway.Attributes, gateway.WriteOptions, error) {
 	attributes, attributesErr := parseAttributes(headers, query)
-	options, optionsErr := httpio.ParseWriteOptions(headers)
+	options, optionsErr := parseWriteOptions(headers)
 	return attributes, options, cmp.Or(gateway.CheckWritable(grant), gateway.ValidateKey(key), attributesErr, optionsErr, gateway.CheckQuota(grant.Tenant, options))
 }
 
@@ -56,7 +56,7 @@ func writePutResult(ctx *fasthttp.RequestCtx, upload *gateway.Upload, result *wi
 }
 
 func serveDelete(ctx *fasthttp.RequestCtx, operation *gateway.Operation, grant clustermap.Grant, key []byte) error {
-	options, err := httpio.ParseWriteOptions(&ctx.Request.Header)
+	options, err := parseWriteOptions(&ctx.Request.Header)
 	if err := cmp.Or(gateway.CheckWritable(grant), err); err != nil {
 		return err
 	}

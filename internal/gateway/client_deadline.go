@@ -1,0 +1,97 @@
+package gateway
+
+import (
+	"bytes"
+	"math"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// A client sends one deadline with all attempts of a write, and the index keeps the result until then. So an attempt
+// that was delayed for any time either gets that result or is refused. See journal/write-deadlines.md.
+//
+// The client does not know its key's group, so it gets a deadline for all of its tenant's keys: DIGEST;GROUP=TIME;...
+// Each TIME is that group's elapsed time at issue, and the write may take effect for getRetention from then. Gateways
+// must therefore agree on getRetention. DIGEST identifies the tenant's routes, so one group at most accepts a key.
+
+const (
+	// noGroupID as a write's deadline group permits only a stored result.
+	noGroupID = math.MaxUint32
+	// maxIssueLead bounds how long a client can make the index keep a result. A gateway's estimate of an elapsed
+	// time is ahead by the time that the group has had no leader since the last sample.
+	maxIssueLead = 30 * time.Second
+)
+
+// The refusals after which a client needs a new deadline.
+var (
+	ErrDeadlineRequired = &Error{http.StatusConflict, "deadline_required",
+		"X-Write-Deadline does not cover this key, so no attempt with it takes effect; use the one in this response"}
+	ErrDeadlineExpired = &Error{http.StatusConflict, "deadline_expired",
+		"X-Write-Deadline has passed, or the tenant's ranges have moved; this attempt had no effect, but earlier ones may have had"}
+)
+
+// clientDeadline is the part of a client's deadline that applies to one key.
+type clientDeadline struct {
+	refusal    *Error // the answer if the deadline does not permit the write; nil without a deadline
+	groupID    uint32
+	issuedAtMs int64
+	isBinding  bool // it is the limit of the current attempt, because the gateway's own is later
+}
+
+// IssueDeadline returns a deadline for the tenant's next writes. It omits groups whose time is unknown, and does not block.
+func (g *Gateway) IssueDeadline(tenantID uint64) []byte {
+	routes, now := g.tenantRoutes.findRoutes(g.Maps.Get(), tenantID), time.Now()
+	text := strconv.AppendUint(nil, routes.digest, 16)
+	for _, groupID := range routes.groupIDs {
+		if elapsedMs, ok := g.leaders.convertToElapsedTime(groupID, now); ok {
+			text = strconv.AppendInt(appendGroupLabel(text, groupID), elapsedMs, 10)
+		}
+	}
+	return text
+}
+
+func appendGroupLabel(text []byte, groupID uint32) []byte {
+	return append(strconv.AppendUint(append(text, ';'), uint64(groupID), 10), '=')
+}
+
+// parseClientDeadline takes a result of IssueDeadline, "none", or an empty text.
+func (g *Gateway) parseClientDeadline(text, indexKey []byte) (clientDeadline, error) {
+	switch string(text) {
+	case "":
+		return clientDeadline{}, nil
+	case "none":
+		return clientDeadline{refusal: ErrDeadlineRequired}, nil
+	}
+	current := g.Maps.Get()
+	groupID := current.FindIndexGroup(indexKey)
+	digestText, _, _ := bytes.Cut(text, []byte(";"))
+	_, timeText, hasGroup := bytes.Cut(text, appendGroupLabel(make([]byte, 0, 16), groupID))
+	timeText, _, _ = bytes.Cut(timeText, []byte(";"))
+	digest, digestErr := strconv.ParseUint(string(digestText), 16, 64)
+	issuedAtMs, timeErr := strconv.ParseUint(string(timeText), 10, 62)
+	switch tenantID, _ := wire.SplitIndexKey(indexKey); {
+	case digestErr != nil || hasGroup && timeErr != nil:
+		return clientDeadline{}, Invalidf("deadline_invalid", "X-Write-Deadline is %.100q; expected none, or the value from a response", text)
+	case digest != g.tenantRoutes.findRoutes(current, tenantID).digest:
+		return clientDeadline{refusal: ErrDeadlineExpired}, nil
+	case !hasGroup:
+		return clientDeadline{refusal: ErrDeadlineRequired}, nil
+	}
+	return clientDeadline{refusal: ErrDeadlineExpired, groupID: groupID, issuedAtMs: int64(issuedAtMs)}, nil
+}
+
+// limitAttempt restricts write, which has the gateway's own deadline.
+func (d *clientDeadline) limitAttempt(write *wire.Write) {
+	if d.refusal == nil {
+		return
+	}
+	if write.DeadlineGroupId != d.groupID || d.issuedAtMs > write.DeadlineMs+maxIssueLead.Milliseconds() {
+		write.DeadlineGroupId, d.isBinding = noGroupID, true
+		return
+	}
+	write.KeepUntilMs = d.issuedAtMs + getRetention(write).Milliseconds()
+	write.DeadlineMs, d.isBinding = min(write.DeadlineMs, write.KeepUntilMs), write.KeepUntilMs <= write.DeadlineMs
+}

@@ -1,0 +1,31 @@
+package httpapi
+
+import (
+	"errors"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/httpio"
+)
+
+const deadlineHeader = "X-Write-Deadline"
+
+// parseWriteOptions adds the deadline, which only the native API issues.
+func parseWriteOptions(headers *fasthttp.RequestHeader) (gateway.WriteOptions, error) {
+	options, err := httpio.ParseWriteOptions(headers)
+	options.Deadline = headers.Peek(deadlineHeader)
+	return options, err
+}
+
+func isRenewalRequested(headers *fasthttp.RequestHeader) bool {
+	return len(headers.Peek("X-Renew-Deadline")) > 0
+}
+
+// renewDeadline adds a new deadline to the response, if the request asks for one or failed for lack of one.
+func (s *server) renewDeadline(ctx *fasthttp.RequestCtx, tenantID uint64, err error) {
+	isRefused := errors.Is(err, gateway.ErrDeadlineRequired) || errors.Is(err, gateway.ErrDeadlineExpired)
+	if isRefused || isRenewalRequested(&ctx.Request.Header) {
+		ctx.Response.Header.SetBytesV(deadlineHeader, s.gateway.IssueDeadline(tenantID))
+	}
+}
