@@ -76,6 +76,11 @@ func (m *Map) GetRequiredFloor(groupID uint32) uint64 {
 	return m.EpochFloor
 }
 
+// IsHolder reports whether the node is a member or a previous member of group.
+func IsHolder(group *wire.PlacementGroup, nodeID uint32) bool {
+	return slices.Contains(group.Members, nodeID) || slices.Contains(group.PreviousMembers, nodeID)
+}
+
 // selectBase returns the map into which delta is merged: m, or the zero Map if delta replaces m.
 func (m *Map) selectBase(delta *wire.MapDelta) (*Map, error) {
 	branches := delta.History.GetBranches()

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -50,22 +51,35 @@ func (r *Router) pollControlNodes(ctx context.Context, logger *slog.Logger, poll
 func (r *Router) FollowMap(ctx context.Context, logger *slog.Logger) {
 	contact := newContactLog(logger, time.Now())
 	r.pollControlNodes(ctx, logger, mapPollWait, func(ctx context.Context, target rpc.Target) (bool, error) {
-		hasRootContact, err := r.fetchMap(ctx, target, mapPollWait)
-		contact.recordPoll(hasRootContact, err, time.Now())
-		return hasRootContact, err
+		response, err := r.FetchMap(ctx, target, mapPollWait)
+		contact.recordPoll(response.GetHasRootContact(), err, time.Now())
+		return response.GetHasRootContact(), err
 	})
 }
 
-func (r *Router) fetchMap(ctx context.Context, target rpc.Target, wait time.Duration) (hasRootContact bool, err error) {
-	response, err := wire.WatchMap.Call(ctx, r.Client, target, &wire.WatchMapRequest{KnownEpoch: r.Maps.Get().Epoch, WaitMs: uint32(wait.Milliseconds())})
+// FetchMap applies the map of target to r.Maps, and waits up to wait for a newer one.
+func (r *Router) FetchMap(ctx context.Context, target rpc.Target, wait time.Duration) (*wire.WatchMapResponse, error) {
+	current := r.Maps.Get()
+	response, err := r.fetchDelta(ctx, target, current.Epoch, wait)
+	if errors.Is(err, clustermap.ErrDiverged) && !current.IsTrusted() {
+		return r.fetchDelta(ctx, target, 0, 0) // The map came from control disks that have since been replaced.
+	}
+	return response, err
+}
+
+func (r *Router) fetchDelta(ctx context.Context, target rpc.Target, knownEpoch uint64, wait time.Duration) (*wire.WatchMapResponse, error) {
+	response, err := wire.WatchMap.Call(ctx, r.Client, target, &wire.WatchMapRequest{KnownEpoch: knownEpoch, WaitMs: uint32(wait.Milliseconds())})
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	delta := &wire.MapDelta{}
 	if err := delta.UnmarshalVT(response.Delta); err != nil {
-		return false, err
+		return nil, err
 	}
-	return response.HasRootContact, r.Maps.Apply(delta)
+	if err := r.Maps.Apply(delta); err != nil {
+		return nil, err
+	}
+	return response, nil
 }
 
 // fetchOverdueMap asks the root leader for epoch, which it has announced, unless FollowMap delivers it
@@ -79,7 +93,7 @@ func (r *Router) fetchOverdueMap(ctx context.Context, epoch uint64) {
 	if _, err := r.Maps.WaitForEpoch(waitCtx, epoch); err != nil {
 		fetchCtx, cancelFetch := context.WithTimeout(ctx, pollSlack)
 		defer cancelFetch()
-		_, _ = r.fetchMap(fetchCtx, r.GetLeader(clustermap.RootGroupID), 0)
+		_, _ = r.FetchMap(fetchCtx, r.GetLeader(clustermap.RootGroupID), 0)
 	}
 }
 

@@ -1129,8 +1129,10 @@ type WatchMapResponse struct {
 	Delta []byte `protobuf:"bytes,1,opt,name=delta,proto3" json:"delta,omitempty"`
 	// False if this node has not heard from a root leader recently; the watcher then tries another node.
 	HasRootContact bool `protobuf:"varint,2,opt,name=has_root_contact,json=hasRootContact,proto3" json:"has_root_contact,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Storage nodes have confirmed the history since this process started, or a peer for which that holds has.
+	IsHistoryVerified bool `protobuf:"varint,14,opt,name=is_history_verified,json=isHistoryVerified,proto3" json:"is_history_verified,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WatchMapResponse) Reset() {
@@ -1173,6 +1175,13 @@ func (x *WatchMapResponse) GetDelta() []byte {
 func (x *WatchMapResponse) GetHasRootContact() bool {
 	if x != nil {
 		return x.HasRootContact
+	}
+	return false
+}
+
+func (x *WatchMapResponse) GetIsHistoryVerified() bool {
+	if x != nil {
+		return x.IsHistoryVerified
 	}
 	return false
 }
@@ -1366,10 +1375,11 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x12'\n" +
-	"\x0fis_linearizable\x18\x03 \x01(\bR\x0eisLinearizable\"R\n" +
+	"\x0fis_linearizable\x18\x03 \x01(\bR\x0eisLinearizable\"\x82\x01\n" +
 	"\x10WatchMapResponse\x12\x14\n" +
 	"\x05delta\x18\x01 \x01(\fR\x05delta\x12(\n" +
-	"\x10has_root_contact\x18\x02 \x01(\bR\x0ehasRootContact\",\n" +
+	"\x10has_root_contact\x18\x02 \x01(\bR\x0ehasRootContact\x12.\n" +
+	"\x13is_history_verified\x18\x0e \x01(\bR\x11isHistoryVerified\",\n" +
 	"\x12DiagnosticsRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\"d\n" +
 	"\x13DiagnosticsResponse\x12\x16\n" +

@@ -333,6 +333,7 @@ func (m *WatchMapResponse) CloneVT() *WatchMapResponse {
 	}
 	r := new(WatchMapResponse)
 	r.HasRootContact = m.HasRootContact
+	r.IsHistoryVerified = m.IsHistoryVerified
 	if rhs := m.Delta; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -871,6 +872,9 @@ func (this *WatchMapResponse) EqualVT(that *WatchMapResponse) bool {
 		return false
 	}
 	if this.HasRootContact != that.HasRootContact {
+		return false
+	}
+	if this.IsHistoryVerified != that.IsHistoryVerified {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1816,6 +1820,16 @@ func (m *WatchMapResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsHistoryVerified {
+		i--
+		if m.IsHistoryVerified {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.HasRootContact {
 		i--
 		if m.HasRootContact {
@@ -2282,6 +2296,9 @@ func (m *WatchMapResponse) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.HasRootContact {
+		n += 2
+	}
+	if m.IsHistoryVerified {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4718,6 +4735,26 @@ func (m *WatchMapResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.HasRootContact = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsHistoryVerified", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsHistoryVerified = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7380,6 +7417,26 @@ func (m *WatchMapResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error 
 				}
 			}
 			m.HasRootContact = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsHistoryVerified", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsHistoryVerified = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -84,10 +84,13 @@ func (t *transaction) settleGroup(command *SettleGroup) error {
 	if err != nil || current.Phase == wire.GroupPhase_GROUP_PHASE_STABLE {
 		return err
 	}
+	group := t.editGroup(command.GroupId)
 	if current.Phase == wire.GroupPhase_GROUP_PHASE_CREATING {
 		t.requestFence() // Reference lists are incomplete until the new group has a floor.
+		if t.Map.History != nil {
+			group.HistoryStartEpoch = t.Map.Epoch
+		}
 	}
-	group := t.editGroup(command.GroupId)
 	group.ReplicaIds, group.Phase = slices.Clone(group.Voters), wire.GroupPhase_GROUP_PHASE_STABLE
 	group.StableVoters, group.TenantVersion = nil, t.Header.TenantVersion
 	return nil

@@ -147,6 +147,7 @@ func readState(database *pebble.DB) (*State, error) {
 	}
 	state, header, delta := reader.state, reader.state.Header, &reader.delta
 	delta.Epoch, delta.EpochFloor, delta.PrefixLength, delta.Settings = header.Epoch, header.EpochFloor, header.PrefixLength, header.Settings
+	delta.History = header.History
 	slices.SortFunc(reader.tenants, compareTenants)
 	state.Tenants.merge(header, 0, reader.tenants)
 	state.Map, err = state.Map.Apply(delta)

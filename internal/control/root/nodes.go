@@ -107,7 +107,10 @@ func (t *transaction) recordLoss(nodeIDs []uint32) error {
 			return Refuse(ReasonInvalid, "node %d has role %s, expected control", nodeID, role)
 		}
 	}
-	t.editMap().Epoch += lossIncrement
+	// The forgotten history may itself contain losses, and its epoch then shows by how much they raised each number.
+	increment := lossIncrement + max(t.Map.History.GetMismatch().GetEpoch(), t.Map.Epoch) - t.Map.Epoch
+	t.editMap().Epoch += increment
+	t.restartHistory()
 	t.Map.RoutesEpoch = t.requestFence()
 	t.updateSettings(&UpdateSettings{IsCollectionPaused: new(true)})
 	for nodeID := range t.Map.Nodes {
@@ -124,8 +127,8 @@ func (t *transaction) recordLoss(nodeIDs []uint32) error {
 	tenants := t.Tenants.BuildDelta(0).Tenants
 	// The order of the history depends on when a replica last restored its state.
 	slices.SortFunc(tenants, compareTenants)
-	t.Header.TenantVersion += lossIncrement
-	t.Header.LastTenantSerial += lossIncrement
+	t.Header.TenantVersion += increment
+	t.Header.LastTenantSerial += increment
 	t.publishTenantDelta(0, tenants)
 	return nil
 }

@@ -42,7 +42,8 @@ type Header struct {
 	// The latest commands that would take effect twice if they were repeated.
 	RequestIds []uint64 `protobuf:"fixed64,12,rep,packed,name=request_ids,json=requestIds,proto3" json:"request_ids,omitempty"`
 	// The serial number in the id of the newest tenant.
-	LastTenantSerial uint64 `protobuf:"varint,13,opt,name=last_tenant_serial,json=lastTenantSerial,proto3" json:"last_tenant_serial,omitempty"`
+	LastTenantSerial uint64        `protobuf:"varint,13,opt,name=last_tenant_serial,json=lastTenantSerial,proto3" json:"last_tenant_serial,omitempty"`
+	History          *wire.History `protobuf:"bytes,20,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -168,6 +169,13 @@ func (x *Header) GetLastTenantSerial() uint64 {
 	return 0
 }
 
+func (x *Header) GetHistory() *wire.History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
 // The reconciliation state of a placement group. It is replicated, but is not part of the map.
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -287,9 +295,11 @@ func (x *MoveState) GetState() []byte {
 
 // One log entry. Its commands apply in order, and produce at most one epoch together.
 type Entry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClockMs       int64                  `protobuf:"varint,1,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
-	Commands      []*Command             `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	ClockMs  int64                  `protobuf:"varint,1,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	Commands []*Command             `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
+	// The same in all entries of one term. See certkv.Branch.
+	BranchId      uint64 `protobuf:"fixed64,10,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +348,13 @@ func (x *Entry) GetCommands() []*Command {
 	return nil
 }
 
+func (x *Entry) GetBranchId() uint64 {
+	if x != nil {
+		return x.BranchId
+	}
+	return 0
+}
+
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If not 0, a recent command with the same id makes this one succeed without effect.
@@ -368,6 +385,9 @@ type Command struct {
 	//	*Command_SetTenantState
 	//	*Command_AddToken
 	//	*Command_RevokeToken
+	//	*Command_CheckHistory
+	//	*Command_ConfirmHistory
+	//	*Command_AddHolder
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -633,6 +653,33 @@ func (x *Command) GetRevokeToken() *RevokeToken {
 	return nil
 }
 
+func (x *Command) GetCheckHistory() *CheckHistory {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_CheckHistory); ok {
+			return x.CheckHistory
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetConfirmHistory() *wire.Empty {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ConfirmHistory); ok {
+			return x.ConfirmHistory
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetAddHolder() *AddHolder {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AddHolder); ok {
+			return x.AddHolder
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -735,6 +782,18 @@ type Command_RevokeToken struct {
 	RevokeToken *RevokeToken `protobuf:"bytes,25,opt,name=revoke_token,json=revokeToken,proto3,oneof"`
 }
 
+type Command_CheckHistory struct {
+	CheckHistory *CheckHistory `protobuf:"bytes,40,opt,name=check_history,json=checkHistory,proto3,oneof"`
+}
+
+type Command_ConfirmHistory struct {
+	ConfirmHistory *wire.Empty `protobuf:"bytes,41,opt,name=confirm_history,json=confirmHistory,proto3,oneof"`
+}
+
+type Command_AddHolder struct {
+	AddHolder *AddHolder `protobuf:"bytes,42,opt,name=add_holder,json=addHolder,proto3,oneof"`
+}
+
 func (*Command_Initialize) isCommand_Kind() {}
 
 func (*Command_RegisterNode) isCommand_Kind() {}
@@ -782,6 +841,12 @@ func (*Command_SetTenantState) isCommand_Kind() {}
 func (*Command_AddToken) isCommand_Kind() {}
 
 func (*Command_RevokeToken) isCommand_Kind() {}
+
+func (*Command_CheckHistory) isCommand_Kind() {}
+
+func (*Command_ConfirmHistory) isCommand_Kind() {}
+
+func (*Command_AddHolder) isCommand_Kind() {}
 
 type Initialize struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -1059,6 +1124,129 @@ func (x *RecordLoss) GetNodeIds() []uint32 {
 	return nil
 }
 
+// Records a mismatch unless the history contains the node's point.
+type CheckHistory struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	NodeId   uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	NodeName string                 `protobuf:"bytes,2,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	Point    *wire.HistoryPoint     `protobuf:"bytes,3,opt,name=point,proto3" json:"point,omitempty"`
+	// A node with bodies and without a point must at least be in the map.
+	HasBodies     bool `protobuf:"varint,4,opt,name=has_bodies,json=hasBodies,proto3" json:"has_bodies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckHistory) Reset() {
+	*x = CheckHistory{}
+	mi := &file_internal_control_root_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckHistory) ProtoMessage() {}
+
+func (x *CheckHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_root_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckHistory.ProtoReflect.Descriptor instead.
+func (*CheckHistory) Descriptor() ([]byte, []int) {
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CheckHistory) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *CheckHistory) GetNodeName() string {
+	if x != nil {
+		return x.NodeName
+	}
+	return ""
+}
+
+func (x *CheckHistory) GetPoint() *wire.HistoryPoint {
+	if x != nil {
+		return x.Point
+	}
+	return nil
+}
+
+func (x *CheckHistory) GetHasBodies() bool {
+	if x != nil {
+		return x.HasBodies
+	}
+	return false
+}
+
+// The node has copies in these placement groups.
+type AddHolder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Prefixes      []uint32               `protobuf:"varint,2,rep,packed,name=prefixes,proto3" json:"prefixes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddHolder) Reset() {
+	*x = AddHolder{}
+	mi := &file_internal_control_root_state_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddHolder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddHolder) ProtoMessage() {}
+
+func (x *AddHolder) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_root_state_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddHolder.ProtoReflect.Descriptor instead.
+func (*AddHolder) Descriptor() ([]byte, []int) {
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *AddHolder) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *AddHolder) GetPrefixes() []uint32 {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
 type PublishFloor struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	EpochFloor uint64                 `protobuf:"varint,1,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
@@ -1070,7 +1258,7 @@ type PublishFloor struct {
 
 func (x *PublishFloor) Reset() {
 	*x = PublishFloor{}
-	mi := &file_internal_control_root_state_proto_msgTypes[10]
+	mi := &file_internal_control_root_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1270,7 @@ func (x *PublishFloor) String() string {
 func (*PublishFloor) ProtoMessage() {}
 
 func (x *PublishFloor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[10]
+	mi := &file_internal_control_root_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1283,7 @@ func (x *PublishFloor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishFloor.ProtoReflect.Descriptor instead.
 func (*PublishFloor) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PublishFloor) GetEpochFloor() uint64 {
@@ -1125,7 +1313,7 @@ type UpdateSettings struct {
 
 func (x *UpdateSettings) Reset() {
 	*x = UpdateSettings{}
-	mi := &file_internal_control_root_state_proto_msgTypes[11]
+	mi := &file_internal_control_root_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1325,7 @@ func (x *UpdateSettings) String() string {
 func (*UpdateSettings) ProtoMessage() {}
 
 func (x *UpdateSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[11]
+	mi := &file_internal_control_root_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1338,7 @@ func (x *UpdateSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettings.ProtoReflect.Descriptor instead.
 func (*UpdateSettings) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UpdateSettings) GetRepairDelayMs() uint64 {
@@ -1200,7 +1388,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_internal_control_root_state_proto_msgTypes[12]
+	mi := &file_internal_control_root_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1400,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[12]
+	mi := &file_internal_control_root_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1413,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Assignment) GetPrefix() uint32 {
@@ -1258,7 +1446,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_internal_control_root_state_proto_msgTypes[13]
+	mi := &file_internal_control_root_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1458,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[13]
+	mi := &file_internal_control_root_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1471,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Placement) GetAssignments() []*Assignment {
@@ -1306,7 +1494,7 @@ type ReportDone struct {
 
 func (x *ReportDone) Reset() {
 	*x = ReportDone{}
-	mi := &file_internal_control_root_state_proto_msgTypes[14]
+	mi := &file_internal_control_root_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1506,7 @@ func (x *ReportDone) String() string {
 func (*ReportDone) ProtoMessage() {}
 
 func (x *ReportDone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[14]
+	mi := &file_internal_control_root_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1519,7 @@ func (x *ReportDone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDone.ProtoReflect.Descriptor instead.
 func (*ReportDone) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReportDone) GetNodeId() uint32 {
@@ -1371,7 +1559,7 @@ type MarkDamaged struct {
 
 func (x *MarkDamaged) Reset() {
 	*x = MarkDamaged{}
-	mi := &file_internal_control_root_state_proto_msgTypes[15]
+	mi := &file_internal_control_root_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1571,7 @@ func (x *MarkDamaged) String() string {
 func (*MarkDamaged) ProtoMessage() {}
 
 func (x *MarkDamaged) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[15]
+	mi := &file_internal_control_root_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1584,7 @@ func (x *MarkDamaged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDamaged.ProtoReflect.Descriptor instead.
 func (*MarkDamaged) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MarkDamaged) GetPrefixes() []uint32 {
@@ -1418,7 +1606,7 @@ type SetVoters struct {
 
 func (x *SetVoters) Reset() {
 	*x = SetVoters{}
-	mi := &file_internal_control_root_state_proto_msgTypes[16]
+	mi := &file_internal_control_root_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1618,7 @@ func (x *SetVoters) String() string {
 func (*SetVoters) ProtoMessage() {}
 
 func (x *SetVoters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[16]
+	mi := &file_internal_control_root_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1631,7 @@ func (x *SetVoters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetVoters.ProtoReflect.Descriptor instead.
 func (*SetVoters) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetVoters) GetGroupId() uint32 {
@@ -1477,7 +1665,7 @@ type SettleGroup struct {
 
 func (x *SettleGroup) Reset() {
 	*x = SettleGroup{}
-	mi := &file_internal_control_root_state_proto_msgTypes[17]
+	mi := &file_internal_control_root_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1677,7 @@ func (x *SettleGroup) String() string {
 func (*SettleGroup) ProtoMessage() {}
 
 func (x *SettleGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[17]
+	mi := &file_internal_control_root_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1690,7 @@ func (x *SettleGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleGroup.ProtoReflect.Descriptor instead.
 func (*SettleGroup) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SettleGroup) GetGroupId() uint32 {
@@ -1529,7 +1717,7 @@ type SetPreferredLeader struct {
 
 func (x *SetPreferredLeader) Reset() {
 	*x = SetPreferredLeader{}
-	mi := &file_internal_control_root_state_proto_msgTypes[18]
+	mi := &file_internal_control_root_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1729,7 @@ func (x *SetPreferredLeader) String() string {
 func (*SetPreferredLeader) ProtoMessage() {}
 
 func (x *SetPreferredLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[18]
+	mi := &file_internal_control_root_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1742,7 @@ func (x *SetPreferredLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPreferredLeader.ProtoReflect.Descriptor instead.
 func (*SetPreferredLeader) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetPreferredLeader) GetGroupId() uint32 {
@@ -1582,7 +1770,7 @@ type SaveMoveState struct {
 
 func (x *SaveMoveState) Reset() {
 	*x = SaveMoveState{}
-	mi := &file_internal_control_root_state_proto_msgTypes[19]
+	mi := &file_internal_control_root_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1782,7 @@ func (x *SaveMoveState) String() string {
 func (*SaveMoveState) ProtoMessage() {}
 
 func (x *SaveMoveState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[19]
+	mi := &file_internal_control_root_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1795,7 @@ func (x *SaveMoveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveMoveState.ProtoReflect.Descriptor instead.
 func (*SaveMoveState) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SaveMoveState) GetExpectedRevision() uint64 {
@@ -1644,7 +1832,7 @@ type UpdateTenant struct {
 
 func (x *UpdateTenant) Reset() {
 	*x = UpdateTenant{}
-	mi := &file_internal_control_root_state_proto_msgTypes[20]
+	mi := &file_internal_control_root_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1844,7 @@ func (x *UpdateTenant) String() string {
 func (*UpdateTenant) ProtoMessage() {}
 
 func (x *UpdateTenant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[20]
+	mi := &file_internal_control_root_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1857,7 @@ func (x *UpdateTenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateTenant.ProtoReflect.Descriptor instead.
 func (*UpdateTenant) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UpdateTenant) GetTenantId() uint64 {
@@ -1712,7 +1900,7 @@ type SetTenantState struct {
 
 func (x *SetTenantState) Reset() {
 	*x = SetTenantState{}
-	mi := &file_internal_control_root_state_proto_msgTypes[21]
+	mi := &file_internal_control_root_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1912,7 @@ func (x *SetTenantState) String() string {
 func (*SetTenantState) ProtoMessage() {}
 
 func (x *SetTenantState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[21]
+	mi := &file_internal_control_root_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1925,7 @@ func (x *SetTenantState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTenantState.ProtoReflect.Descriptor instead.
 func (*SetTenantState) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetTenantState) GetTenantId() uint64 {
@@ -1772,7 +1960,7 @@ type AddToken struct {
 
 func (x *AddToken) Reset() {
 	*x = AddToken{}
-	mi := &file_internal_control_root_state_proto_msgTypes[22]
+	mi := &file_internal_control_root_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1972,7 @@ func (x *AddToken) String() string {
 func (*AddToken) ProtoMessage() {}
 
 func (x *AddToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[22]
+	mi := &file_internal_control_root_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1985,7 @@ func (x *AddToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddToken.ProtoReflect.Descriptor instead.
 func (*AddToken) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AddToken) GetTenantId() uint64 {
@@ -1824,7 +2012,7 @@ type RevokeToken struct {
 
 func (x *RevokeToken) Reset() {
 	*x = RevokeToken{}
-	mi := &file_internal_control_root_state_proto_msgTypes[23]
+	mi := &file_internal_control_root_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +2024,7 @@ func (x *RevokeToken) String() string {
 func (*RevokeToken) ProtoMessage() {}
 
 func (x *RevokeToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[23]
+	mi := &file_internal_control_root_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +2037,7 @@ func (x *RevokeToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeToken.ProtoReflect.Descriptor instead.
 func (*RevokeToken) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RevokeToken) GetTenantId() uint64 {
@@ -1870,7 +2058,7 @@ var File_internal_control_root_state_proto protoreflect.FileDescriptor
 
 const file_internal_control_root_state_proto_rawDesc = "" +
 	"\n" +
-	"!internal/control/root/state.proto\x12\vcertkv.root\x1a\x17internal/wire/map.proto\x1a\x1ainternal/wire/tenant.proto\"\x95\x04\n" +
+	"!internal/control/root/state.proto\x12\vcertkv.root\x1a\x17internal/wire/map.proto\x1a\x1ainternal/wire/tenant.proto\"\xc0\x04\n" +
 	"\x06Header\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -1888,17 +2076,20 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\x18first_storage_node_count\x18\v \x01(\rR\x15firstStorageNodeCount\x12\x1f\n" +
 	"\vrequest_ids\x18\f \x03(\x06R\n" +
 	"requestIds\x12,\n" +
-	"\x12last_tenant_serial\x18\r \x01(\x04R\x10lastTenantSerial\"\x8b\x01\n" +
+	"\x12last_tenant_serial\x18\r \x01(\x04R\x10lastTenantSerial\x12)\n" +
+	"\ahistory\x18\x14 \x01(\v2\x0f.certkv.HistoryR\ahistory\"\x8b\x01\n" +
 	"\bProgress\x12+\n" +
 	"\x11reconciled_floors\x18\x01 \x03(\x04R\x10reconciledFloors\x12#\n" +
 	"\rdamaged_epoch\x18\x02 \x01(\x04R\fdamagedEpoch\x12-\n" +
 	"\x12reconciled_leavers\x18\x03 \x03(\rR\x11reconciledLeavers\"=\n" +
 	"\tMoveState\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\fR\x05state\"T\n" +
+	"\x05state\x18\x02 \x01(\fR\x05state\"q\n" +
 	"\x05Entry\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x120\n" +
-	"\bcommands\x18\x02 \x03(\v2\x14.certkv.root.CommandR\bcommands\"\x95\f\n" +
+	"\bcommands\x18\x02 \x03(\v2\x14.certkv.root.CommandR\bcommands\x12\x1b\n" +
+	"\tbranch_id\x18\n" +
+	" \x01(\x06R\bbranchId\"\xca\r\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x129\n" +
@@ -1934,7 +2125,11 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\rupdate_tenant\x18\x16 \x01(\v2\x19.certkv.root.UpdateTenantH\x00R\fupdateTenant\x12G\n" +
 	"\x10set_tenant_state\x18\x17 \x01(\v2\x1b.certkv.root.SetTenantStateH\x00R\x0esetTenantState\x124\n" +
 	"\tadd_token\x18\x18 \x01(\v2\x15.certkv.root.AddTokenH\x00R\baddToken\x12=\n" +
-	"\frevoke_token\x18\x19 \x01(\v2\x18.certkv.root.RevokeTokenH\x00R\vrevokeTokenB\x06\n" +
+	"\frevoke_token\x18\x19 \x01(\v2\x18.certkv.root.RevokeTokenH\x00R\vrevokeToken\x12@\n" +
+	"\rcheck_history\x18( \x01(\v2\x19.certkv.root.CheckHistoryH\x00R\fcheckHistory\x128\n" +
+	"\x0fconfirm_history\x18) \x01(\v2\r.certkv.EmptyH\x00R\x0econfirmHistory\x127\n" +
+	"\n" +
+	"add_holder\x18* \x01(\v2\x16.certkv.root.AddHolderH\x00R\taddHolderB\x06\n" +
 	"\x04kind\"\xc2\x01\n" +
 	"\n" +
 	"Initialize\x12\"\n" +
@@ -1959,7 +2154,16 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"'\n" +
 	"\n" +
 	"RecordLoss\x12\x19\n" +
-	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"L\n" +
+	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"\x8f\x01\n" +
+	"\fCheckHistory\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1b\n" +
+	"\tnode_name\x18\x02 \x01(\tR\bnodeName\x12*\n" +
+	"\x05point\x18\x03 \x01(\v2\x14.certkv.HistoryPointR\x05point\x12\x1d\n" +
+	"\n" +
+	"has_bodies\x18\x04 \x01(\bR\thasBodies\"@\n" +
+	"\tAddHolder\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1a\n" +
+	"\bprefixes\x18\x02 \x03(\rR\bprefixes\"L\n" +
 	"\fPublishFloor\x12\x1f\n" +
 	"\vepoch_floor\x18\x01 \x01(\x04R\n" +
 	"epochFloor\x12\x1b\n" +
@@ -2037,7 +2241,7 @@ func file_internal_control_root_state_proto_rawDescGZIP() []byte {
 	return file_internal_control_root_state_proto_rawDescData
 }
 
-var file_internal_control_root_state_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_control_root_state_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_control_root_state_proto_goTypes = []any{
 	(*Header)(nil),             // 0: certkv.root.Header
 	(*Progress)(nil),           // 1: certkv.root.Progress
@@ -2049,70 +2253,79 @@ var file_internal_control_root_state_proto_goTypes = []any{
 	(*UpdateNodes)(nil),        // 7: certkv.root.UpdateNodes
 	(*RemoveNode)(nil),         // 8: certkv.root.RemoveNode
 	(*RecordLoss)(nil),         // 9: certkv.root.RecordLoss
-	(*PublishFloor)(nil),       // 10: certkv.root.PublishFloor
-	(*UpdateSettings)(nil),     // 11: certkv.root.UpdateSettings
-	(*Assignment)(nil),         // 12: certkv.root.Assignment
-	(*Placement)(nil),          // 13: certkv.root.Placement
-	(*ReportDone)(nil),         // 14: certkv.root.ReportDone
-	(*MarkDamaged)(nil),        // 15: certkv.root.MarkDamaged
-	(*SetVoters)(nil),          // 16: certkv.root.SetVoters
-	(*SettleGroup)(nil),        // 17: certkv.root.SettleGroup
-	(*SetPreferredLeader)(nil), // 18: certkv.root.SetPreferredLeader
-	(*SaveMoveState)(nil),      // 19: certkv.root.SaveMoveState
-	(*UpdateTenant)(nil),       // 20: certkv.root.UpdateTenant
-	(*SetTenantState)(nil),     // 21: certkv.root.SetTenantState
-	(*AddToken)(nil),           // 22: certkv.root.AddToken
-	(*RevokeToken)(nil),        // 23: certkv.root.RevokeToken
-	(*wire.Settings)(nil),      // 24: certkv.Settings
-	(*wire.Token)(nil),         // 25: certkv.Token
-	(*wire.Node)(nil),          // 26: certkv.Node
-	(*wire.Empty)(nil),         // 27: certkv.Empty
-	(*wire.Tenant)(nil),        // 28: certkv.Tenant
-	(*wire.MapDelta)(nil),      // 29: certkv.MapDelta
-	(wire.NodeState)(0),        // 30: certkv.NodeState
-	(*wire.Route)(nil),         // 31: certkv.Route
-	(wire.TenantState)(0),      // 32: certkv.TenantState
+	(*CheckHistory)(nil),       // 10: certkv.root.CheckHistory
+	(*AddHolder)(nil),          // 11: certkv.root.AddHolder
+	(*PublishFloor)(nil),       // 12: certkv.root.PublishFloor
+	(*UpdateSettings)(nil),     // 13: certkv.root.UpdateSettings
+	(*Assignment)(nil),         // 14: certkv.root.Assignment
+	(*Placement)(nil),          // 15: certkv.root.Placement
+	(*ReportDone)(nil),         // 16: certkv.root.ReportDone
+	(*MarkDamaged)(nil),        // 17: certkv.root.MarkDamaged
+	(*SetVoters)(nil),          // 18: certkv.root.SetVoters
+	(*SettleGroup)(nil),        // 19: certkv.root.SettleGroup
+	(*SetPreferredLeader)(nil), // 20: certkv.root.SetPreferredLeader
+	(*SaveMoveState)(nil),      // 21: certkv.root.SaveMoveState
+	(*UpdateTenant)(nil),       // 22: certkv.root.UpdateTenant
+	(*SetTenantState)(nil),     // 23: certkv.root.SetTenantState
+	(*AddToken)(nil),           // 24: certkv.root.AddToken
+	(*RevokeToken)(nil),        // 25: certkv.root.RevokeToken
+	(*wire.Settings)(nil),      // 26: certkv.Settings
+	(*wire.Token)(nil),         // 27: certkv.Token
+	(*wire.History)(nil),       // 28: certkv.History
+	(*wire.Node)(nil),          // 29: certkv.Node
+	(*wire.Empty)(nil),         // 30: certkv.Empty
+	(*wire.Tenant)(nil),        // 31: certkv.Tenant
+	(*wire.MapDelta)(nil),      // 32: certkv.MapDelta
+	(wire.NodeState)(0),        // 33: certkv.NodeState
+	(*wire.HistoryPoint)(nil),  // 34: certkv.HistoryPoint
+	(*wire.Route)(nil),         // 35: certkv.Route
+	(wire.TenantState)(0),      // 36: certkv.TenantState
 }
 var file_internal_control_root_state_proto_depIdxs = []int32{
-	24, // 0: certkv.root.Header.settings:type_name -> certkv.Settings
-	25, // 1: certkv.root.Header.admin_tokens:type_name -> certkv.Token
-	4,  // 2: certkv.root.Entry.commands:type_name -> certkv.root.Command
-	5,  // 3: certkv.root.Command.initialize:type_name -> certkv.root.Initialize
-	26, // 4: certkv.root.Command.register_node:type_name -> certkv.Node
-	6,  // 5: certkv.root.Command.set_node_state:type_name -> certkv.root.SetNodeState
-	7,  // 6: certkv.root.Command.update_nodes:type_name -> certkv.root.UpdateNodes
-	8,  // 7: certkv.root.Command.remove_node:type_name -> certkv.root.RemoveNode
-	9,  // 8: certkv.root.Command.record_loss:type_name -> certkv.root.RecordLoss
-	27, // 9: certkv.root.Command.advance_epoch:type_name -> certkv.Empty
-	10, // 10: certkv.root.Command.publish_floor:type_name -> certkv.root.PublishFloor
-	11, // 11: certkv.root.Command.update_settings:type_name -> certkv.root.UpdateSettings
-	13, // 12: certkv.root.Command.place_first:type_name -> certkv.root.Placement
-	13, // 13: certkv.root.Command.set_members:type_name -> certkv.root.Placement
-	14, // 14: certkv.root.Command.report_done:type_name -> certkv.root.ReportDone
-	15, // 15: certkv.root.Command.mark_damaged:type_name -> certkv.root.MarkDamaged
-	27, // 16: certkv.root.Command.double_placement_groups:type_name -> certkv.Empty
-	16, // 17: certkv.root.Command.add_group:type_name -> certkv.root.SetVoters
-	16, // 18: certkv.root.Command.set_voters:type_name -> certkv.root.SetVoters
-	17, // 19: certkv.root.Command.settle_group:type_name -> certkv.root.SettleGroup
-	18, // 20: certkv.root.Command.set_preferred_leader:type_name -> certkv.root.SetPreferredLeader
-	19, // 21: certkv.root.Command.save_move_state:type_name -> certkv.root.SaveMoveState
-	28, // 22: certkv.root.Command.create_tenant:type_name -> certkv.Tenant
-	20, // 23: certkv.root.Command.update_tenant:type_name -> certkv.root.UpdateTenant
-	21, // 24: certkv.root.Command.set_tenant_state:type_name -> certkv.root.SetTenantState
-	22, // 25: certkv.root.Command.add_token:type_name -> certkv.root.AddToken
-	23, // 26: certkv.root.Command.revoke_token:type_name -> certkv.root.RevokeToken
-	29, // 27: certkv.root.Initialize.map:type_name -> certkv.MapDelta
-	25, // 28: certkv.root.Initialize.admin_token:type_name -> certkv.Token
-	30, // 29: certkv.root.SetNodeState.state:type_name -> certkv.NodeState
-	12, // 30: certkv.root.Placement.assignments:type_name -> certkv.root.Assignment
-	31, // 31: certkv.root.SaveMoveState.routes:type_name -> certkv.Route
-	32, // 32: certkv.root.SetTenantState.state:type_name -> certkv.TenantState
-	25, // 33: certkv.root.AddToken.token:type_name -> certkv.Token
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	26, // 0: certkv.root.Header.settings:type_name -> certkv.Settings
+	27, // 1: certkv.root.Header.admin_tokens:type_name -> certkv.Token
+	28, // 2: certkv.root.Header.history:type_name -> certkv.History
+	4,  // 3: certkv.root.Entry.commands:type_name -> certkv.root.Command
+	5,  // 4: certkv.root.Command.initialize:type_name -> certkv.root.Initialize
+	29, // 5: certkv.root.Command.register_node:type_name -> certkv.Node
+	6,  // 6: certkv.root.Command.set_node_state:type_name -> certkv.root.SetNodeState
+	7,  // 7: certkv.root.Command.update_nodes:type_name -> certkv.root.UpdateNodes
+	8,  // 8: certkv.root.Command.remove_node:type_name -> certkv.root.RemoveNode
+	9,  // 9: certkv.root.Command.record_loss:type_name -> certkv.root.RecordLoss
+	30, // 10: certkv.root.Command.advance_epoch:type_name -> certkv.Empty
+	12, // 11: certkv.root.Command.publish_floor:type_name -> certkv.root.PublishFloor
+	13, // 12: certkv.root.Command.update_settings:type_name -> certkv.root.UpdateSettings
+	15, // 13: certkv.root.Command.place_first:type_name -> certkv.root.Placement
+	15, // 14: certkv.root.Command.set_members:type_name -> certkv.root.Placement
+	16, // 15: certkv.root.Command.report_done:type_name -> certkv.root.ReportDone
+	17, // 16: certkv.root.Command.mark_damaged:type_name -> certkv.root.MarkDamaged
+	30, // 17: certkv.root.Command.double_placement_groups:type_name -> certkv.Empty
+	18, // 18: certkv.root.Command.add_group:type_name -> certkv.root.SetVoters
+	18, // 19: certkv.root.Command.set_voters:type_name -> certkv.root.SetVoters
+	19, // 20: certkv.root.Command.settle_group:type_name -> certkv.root.SettleGroup
+	20, // 21: certkv.root.Command.set_preferred_leader:type_name -> certkv.root.SetPreferredLeader
+	21, // 22: certkv.root.Command.save_move_state:type_name -> certkv.root.SaveMoveState
+	31, // 23: certkv.root.Command.create_tenant:type_name -> certkv.Tenant
+	22, // 24: certkv.root.Command.update_tenant:type_name -> certkv.root.UpdateTenant
+	23, // 25: certkv.root.Command.set_tenant_state:type_name -> certkv.root.SetTenantState
+	24, // 26: certkv.root.Command.add_token:type_name -> certkv.root.AddToken
+	25, // 27: certkv.root.Command.revoke_token:type_name -> certkv.root.RevokeToken
+	10, // 28: certkv.root.Command.check_history:type_name -> certkv.root.CheckHistory
+	30, // 29: certkv.root.Command.confirm_history:type_name -> certkv.Empty
+	11, // 30: certkv.root.Command.add_holder:type_name -> certkv.root.AddHolder
+	32, // 31: certkv.root.Initialize.map:type_name -> certkv.MapDelta
+	27, // 32: certkv.root.Initialize.admin_token:type_name -> certkv.Token
+	33, // 33: certkv.root.SetNodeState.state:type_name -> certkv.NodeState
+	34, // 34: certkv.root.CheckHistory.point:type_name -> certkv.HistoryPoint
+	14, // 35: certkv.root.Placement.assignments:type_name -> certkv.root.Assignment
+	35, // 36: certkv.root.SaveMoveState.routes:type_name -> certkv.Route
+	36, // 37: certkv.root.SetTenantState.state:type_name -> certkv.TenantState
+	27, // 38: certkv.root.AddToken.token:type_name -> certkv.Token
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_root_state_proto_init() }
@@ -2145,17 +2358,20 @@ func file_internal_control_root_state_proto_init() {
 		(*Command_SetTenantState)(nil),
 		(*Command_AddToken)(nil),
 		(*Command_RevokeToken)(nil),
+		(*Command_CheckHistory)(nil),
+		(*Command_ConfirmHistory)(nil),
+		(*Command_AddHolder)(nil),
 	}
 	file_internal_control_root_state_proto_msgTypes[7].OneofWrappers = []any{}
-	file_internal_control_root_state_proto_msgTypes[11].OneofWrappers = []any{}
-	file_internal_control_root_state_proto_msgTypes[20].OneofWrappers = []any{}
+	file_internal_control_root_state_proto_msgTypes[13].OneofWrappers = []any{}
+	file_internal_control_root_state_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_root_state_proto_rawDesc), len(file_internal_control_root_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

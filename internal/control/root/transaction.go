@@ -32,11 +32,12 @@ func (s *State) execute(entry *Entry) (*transaction, []error) {
 	next.Header = s.Header.CloneVT()
 	next.Header.ClockMs = max(s.Header.ClockMs, entry.ClockMs)
 	t := &transaction{State: &next, previous: s}
+	t.enterBranch(entry.BranchId)
 	results := make([]error, len(entry.Commands))
 	for index, command := range entry.Commands {
 		results[index] = t.applyOnce(command)
 	}
-	t.Header.Epoch, t.Header.EpochFloor = t.Map.Epoch, t.Map.EpochFloor
+	t.Header.Epoch, t.Header.EpochFloor, t.Header.History = t.Map.Epoch, t.Map.EpochFloor, t.Map.History
 	t.Header.PrefixLength, t.Header.Settings = uint32(t.Map.PrefixLength), t.Map.Settings
 	return t, results
 }
@@ -54,6 +55,9 @@ func (t *transaction) applyOnce(command *Command) error {
 }
 
 func (t *transaction) applyCommand(command *Command) error {
+	if err := t.checkMismatch(command); err != nil {
+		return err
+	}
 	switch kind := command.Kind.(type) {
 	case *Command_Initialize:
 		return t.initialize(kind.Initialize)
@@ -67,6 +71,12 @@ func (t *transaction) applyCommand(command *Command) error {
 		return t.removeNode(kind.RemoveNode.NodeId)
 	case *Command_RecordLoss:
 		return t.recordLoss(kind.RecordLoss.NodeIds)
+	case *Command_CheckHistory:
+		t.checkHistory(kind.CheckHistory)
+	case *Command_ConfirmHistory:
+		t.editHistory().IsConfirmed = true
+	case *Command_AddHolder:
+		return t.addHolder(kind.AddHolder)
 	case *Command_AdvanceEpoch:
 		t.requestFence()
 	case *Command_PublishFloor:
