@@ -105,7 +105,7 @@ func (d *directory) checkMarker() (isCurrent bool, err error) {
 	case !isIntact:
 	case found.FormatVersion > formatVersion:
 		err = fmt.Errorf("directory=%s has format_version=%d, but this program supports up to %d", d.path, found.FormatVersion, formatVersion)
-	case found.ClusterID != d.identity.ClusterID || found.NodeID != d.identity.NodeID:
+	case found.ClusterID != d.identity.ClusterID || d.identity.NodeID != 0 && found.NodeID != d.identity.NodeID:
 		err = fmt.Errorf("directory=%s belongs to cluster_id=%s node_id=%d, expected cluster_id=%s node_id=%d",
 			d.path, found.ClusterID, found.NodeID, d.identity.ClusterID, d.identity.NodeID)
 	}

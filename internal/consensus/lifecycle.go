@@ -70,17 +70,24 @@ func (h *Host) createGenesis(groupID uint32, replicaID uint64, genesis *Genesis)
 	if err != nil {
 		return nil, recovered, err
 	}
+	if err := h.completeFirstStore(store, base, recovered.Membership); err != nil {
+		return nil, recovered, err
+	}
+	return store, recovered, nil
+}
+
+// completeFirstStore writes the host's keys of a store from which a log starts, and flushes it. A failure discards the store.
+func (h *Host) completeFirstStore(store *Store, base protocol.Position, membership Membership) error {
 	batch := store.DB.NewBatch()
-	err = errors.Join(writeApplied(batch, base), writeMembership(batch, h.options.ClusterID, recovered.Membership),
+	err := errors.Join(writeApplied(batch, base), writeMembership(batch, h.options.ClusterID, membership),
 		batch.Commit(pebble.NoSync), batch.Close())
 	if err == nil {
 		_, err = store.flush(h.closing)
 	}
 	if err != nil {
 		store.discard()
-		return nil, recovered, err
 	}
-	return store, recovered, nil
+	return err
 }
 
 // StartReplica opens the replica that the directory holds, or else starts an empty one, which joins

@@ -41,6 +41,15 @@ func (r *logRecord) appendTo(buffer []byte) []byte {
 
 // replayFrame merges the records of one frame into groups.
 func replayFrame(groups map[uint32]*logRecord, frame []byte) error {
+	return decodeRecords(frame, func(record *logRecord) error {
+		if !mergeRecord(groups, record) {
+			return fmt.Errorf("record of kind=%d does not continue the log of group %d: %w", record.kind, record.groupID, wal.ErrDamaged)
+		}
+		return nil
+	})
+}
+
+func decodeRecords(frame []byte, visit func(*logRecord) error) error {
 	for decoder := protocol.NewDecoder(frame); decoder.HasMore(); {
 		record := &logRecord{kind: recordKind(decoder.ReadUint()), groupID: uint32(decoder.ReadUint())}
 		if record.kind > recordRemoval {
@@ -56,8 +65,8 @@ func replayFrame(groups map[uint32]*logRecord, frame []byte) error {
 		} else if err != nil {
 			return errors.Join(err, wal.ErrDamaged)
 		}
-		if !mergeRecord(groups, record) {
-			return fmt.Errorf("record of kind=%d does not continue the log of group %d: %w", record.kind, record.groupID, wal.ErrDamaged)
+		if err := visit(record); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -23,12 +23,14 @@ const (
 
 // Adds the node to the map, or records its new incarnation. Repeating it changes nothing.
 type RegisterRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	CapacityBytes uint64                 `protobuf:"varint,3,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation     uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Address         string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	CapacityBytes   uint64                 `protobuf:"varint,3,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	Release         string                 `protobuf:"bytes,30,opt,name=release,proto3" json:"release,omitempty"`
+	MaxFeatureLevel uint32                 `protobuf:"varint,31,opt,name=max_feature_level,json=maxFeatureLevel,proto3" json:"max_feature_level,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RegisterRequest) Reset() {
@@ -78,6 +80,20 @@ func (x *RegisterRequest) GetAddress() string {
 func (x *RegisterRequest) GetCapacityBytes() uint64 {
 	if x != nil {
 		return x.CapacityBytes
+	}
+	return 0
+}
+
+func (x *RegisterRequest) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *RegisterRequest) GetMaxFeatureLevel() uint32 {
+	if x != nil {
+		return x.MaxFeatureLevel
 	}
 	return 0
 }
@@ -922,11 +938,13 @@ var File_internal_wire_root_proto protoreflect.FileDescriptor
 
 const file_internal_wire_root_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/root.proto\x12\x06certkv\"t\n" +
+	"\x18internal/wire/root.proto\x12\x06certkv\"\xba\x01\n" +
 	"\x0fRegisterRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
-	"\x0ecapacity_bytes\x18\x03 \x01(\x04R\rcapacityBytes\"=\n" +
+	"\x0ecapacity_bytes\x18\x03 \x01(\x04R\rcapacityBytes\x12\x18\n" +
+	"\arelease\x18\x1e \x01(\tR\arelease\x12*\n" +
+	"\x11max_feature_level\x18\x1f \x01(\rR\x0fmaxFeatureLevel\"=\n" +
 	"\x10RegisterResponse\x12)\n" +
 	"\x10registered_epoch\x18\x01 \x01(\x04R\x0fregisteredEpoch\"\xe3\x01\n" +
 	"\x0fReconcileReport\x12\x16\n" +
