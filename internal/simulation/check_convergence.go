@@ -45,7 +45,7 @@ func (g *gatewayProcess) verifyCluster() error {
 	}
 	for deadline := g.Now().Add(convergenceTimeout); ; g.sleepFor(time.Second) {
 		if err = errors.Join(g.verifyGroups(), g.verifyPlacement(referenced)); err == nil {
-			err = g.verifyIndexReplicas(referenced)
+			err = errors.Join(g.verifyIndexReplicas(referenced), g.verifyReplicaIntegrity())
 		}
 		if err == nil || g.Now().After(deadline) {
 			return err

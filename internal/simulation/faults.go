@@ -34,6 +34,8 @@ type faultState struct {
 	clockOffset      time.Duration
 	// faultyDisks are in one domain, and have not all caught up or been replaced.
 	faultyDisks []*node
+	// corruptedControlNodes have had a corrupt store at some time.
+	corruptedControlNodes []*node
 }
 
 func (w *world) initializeFaults() {
@@ -46,6 +48,7 @@ func (w *world) initializeFaults() {
 		(*world).degradeNetwork, (*world).partitionNetwork, (*world).isolateNode, (*world).pauseNode, (*world).slowDownTasks, (*world).shiftClocks,
 		(*world).restartNode, (*world).stopNode, (*world).stopDomain, (*world).restartCluster, (*world).replaceDisks, (*world).replaceDisks,
 		(*world).toggleDraining, (*world).growCluster, (*world).transferLeadership, (*world).corruptCopy, (*world).deposeLeader,
+		(*world).requestScrubs, (*world).corruptManifest,
 	} {
 		for range w.random.IntN(3) {
 			w.faults.enabled = append(w.faults.enabled, inject)

@@ -1,0 +1,69 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/corvane/certkv/internal/wire"
+)
+
+func (w *world) requestScrubs() {
+	w.recordEvent("operator: scrub all groups")
+	for _, n := range w.listNodes(wire.Role_ROLE_CONTROL) {
+		if n.process != nil {
+			n.process.control.host.RequestScrub()
+		}
+	}
+}
+
+// corruptManifest restarts a control node with a flipped bit in the MANIFEST of one replica. The bit is in the
+// first record, because the later ones depend on the timing of Pebble's goroutines.
+func (w *world) corruptManifest() {
+	n, groupID := pickElement(w, w.listNodes(wire.Role_ROLE_CONTROL)), w.pickGroup()
+	if n.process == nil || !w.permitsDiskFault(n.domain) {
+		return
+	}
+	w.recordEvent("fault: corrupt MANIFEST", "name", n.name, "group_id", groupID)
+	w.faults.faultyDisks = append(w.faults.faultyDisks, n)
+	w.faults.corruptedControlNodes = append(w.faults.corruptedControlNodes, n)
+	w.crashNode(n, true)
+	files := n.disk.files
+	stores, err := files.List(files.PathJoin(dataDirectory, "state"))
+	requireNoError(err)
+	for _, store := range stores {
+		path := files.PathJoin(dataDirectory, "state", store)
+		names, err := files.List(path)
+		requireNoError(err)
+		for _, name := range names {
+			if strings.HasPrefix(store, fmt.Sprintf("%d-", groupID)) && strings.HasPrefix(name, "MANIFEST-") {
+				flipBit(files, files.PathJoin(path, name), []byte("leveldb.BytewiseComparator"), 0)
+			}
+		}
+	}
+	w.startNode(n)
+}
+
+// verifyReplicaIntegrity fails if a crash looked like damage, or if a state machine is not deterministic.
+func (w *world) verifyReplicaIntegrity() error {
+	for _, n := range w.listNodes(wire.Role_ROLE_CONTROL) {
+		stores, _ := n.disk.files.List(n.disk.files.PathJoin(dataDirectory, "damaged"))
+		for _, store := range stores {
+			// A store without a saved log was only left behind by a crash.
+			_, err := n.disk.files.Stat(n.disk.files.PathJoin(dataDirectory, "damaged", store, "raft-log"))
+			if err == nil && !slices.Contains(w.faults.corruptedControlNodes, n) {
+				return fmt.Errorf("node %s has set aside the intact store %s", n.name, store)
+			}
+		}
+		if n.process == nil {
+			continue
+		}
+		host := n.process.control.host
+		for _, info := range host.ListReplicas() {
+			if damage := host.Replica(info.GroupID).GetDamage(); damage.IsUnreadable || len(damage.ConflictingNodes) > 0 {
+				return fmt.Errorf("group %d on node %s has damage=%+v", info.GroupID, n.name, damage)
+			}
+		}
+	}
+	return nil
+}
