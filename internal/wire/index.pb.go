@@ -1184,9 +1184,11 @@ func (x *ListReferencesResponse) GetOwnedSpans() []*Span {
 }
 
 type RaiseEpochFloorRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GroupId       uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	EpochFloor    uint64                 `protobuf:"varint,2,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	GroupId    uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	EpochFloor uint64                 `protobuf:"varint,2,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
+	// The group refuses unless it has committed this floor.
+	RequiredFloor uint64 `protobuf:"varint,14,opt,name=required_floor,json=requiredFloor,proto3" json:"required_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1231,6 +1233,13 @@ func (x *RaiseEpochFloorRequest) GetGroupId() uint32 {
 func (x *RaiseEpochFloorRequest) GetEpochFloor() uint64 {
 	if x != nil {
 		return x.EpochFloor
+	}
+	return 0
+}
+
+func (x *RaiseEpochFloorRequest) GetRequiredFloor() uint64 {
+	if x != nil {
+		return x.RequiredFloor
 	}
 	return 0
 }
@@ -1567,9 +1576,11 @@ type GetGroupStatsResponse struct {
 	Voters          []uint64               `protobuf:"varint,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	ReadsPerSecond  float64                `protobuf:"fixed64,4,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
 	WritesPerSecond float64                `protobuf:"fixed64,5,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
-	Clock           *ClockReport           `protobuf:"bytes,20,opt,name=clock,proto3" json:"clock,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The group lacks a floor that it had committed, and refuses requests.
+	IsRolledBack  bool         `protobuf:"varint,14,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
+	Clock         *ClockReport `protobuf:"bytes,20,opt,name=clock,proto3" json:"clock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetGroupStatsResponse) Reset() {
@@ -1635,6 +1646,13 @@ func (x *GetGroupStatsResponse) GetWritesPerSecond() float64 {
 		return x.WritesPerSecond
 	}
 	return 0
+}
+
+func (x *GetGroupStatsResponse) GetIsRolledBack() bool {
+	if x != nil {
+		return x.IsRolledBack
+	}
+	return false
 }
 
 func (x *GetGroupStatsResponse) GetClock() *ClockReport {
@@ -1906,11 +1924,12 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\vepoch_floor\x18\x02 \x01(\x04R\n" +
 	"epochFloor\x12-\n" +
 	"\vowned_spans\x18\x03 \x03(\v2\f.certkv.SpanR\n" +
-	"ownedSpans\"T\n" +
+	"ownedSpans\"{\n" +
 	"\x16RaiseEpochFloorRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1f\n" +
 	"\vepoch_floor\x18\x02 \x01(\x04R\n" +
-	"epochFloor\"Z\n" +
+	"epochFloor\x12%\n" +
+	"\x0erequired_floor\x18\x0e \x01(\x04R\rrequiredFloor\"Z\n" +
 	"\x0fFindKeysRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x16\n" +
 	"\x06hashes\x18\x02 \x03(\fR\x06hashes\x12\x14\n" +
@@ -1933,14 +1952,15 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\vowned_spans\x18\x03 \x03(\v2\f.certkv.SpanR\n" +
 	"ownedSpans\"1\n" +
 	"\x14GetGroupStatsRequest\x12\x19\n" +
-	"\bgroup_id\x18\x01 \x01(\rR\agroupId\"\xee\x01\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\"\x94\x02\n" +
 	"\x15GetGroupStatsResponse\x12\x1b\n" +
 	"\tkey_count\x18\x01 \x01(\x04R\bkeyCount\x12\x1f\n" +
 	"\vvalue_bytes\x18\x02 \x01(\x04R\n" +
 	"valueBytes\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\x04R\x06voters\x12(\n" +
 	"\x10reads_per_second\x18\x04 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
-	"\x11writes_per_second\x18\x05 \x01(\x01R\x0fwritesPerSecond\x12)\n" +
+	"\x11writes_per_second\x18\x05 \x01(\x01R\x0fwritesPerSecond\x12$\n" +
+	"\x0eis_rolled_back\x18\x0e \x01(\bR\fisRolledBack\x12)\n" +
 	"\x05clock\x18\x14 \x01(\v2\x13.certkv.ClockReportR\x05clock\"\x81\x01\n" +
 	"\vClockReport\x12\x17\n" +
 	"\astep_ms\x18\x01 \x01(\x03R\x06stepMs\x12!\n" +

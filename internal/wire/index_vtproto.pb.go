@@ -471,6 +471,7 @@ func (m *RaiseEpochFloorRequest) CloneVT() *RaiseEpochFloorRequest {
 	r := new(RaiseEpochFloorRequest)
 	r.GroupId = m.GroupId
 	r.EpochFloor = m.EpochFloor
+	r.RequiredFloor = m.RequiredFloor
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -642,6 +643,7 @@ func (m *GetGroupStatsResponse) CloneVT() *GetGroupStatsResponse {
 	r.ValueBytes = m.ValueBytes
 	r.ReadsPerSecond = m.ReadsPerSecond
 	r.WritesPerSecond = m.WritesPerSecond
+	r.IsRolledBack = m.IsRolledBack
 	r.Clock = m.Clock.CloneVT()
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -1300,6 +1302,9 @@ func (this *RaiseEpochFloorRequest) EqualVT(that *RaiseEpochFloorRequest) bool {
 	if this.EpochFloor != that.EpochFloor {
 		return false
 	}
+	if this.RequiredFloor != that.RequiredFloor {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1520,6 +1525,9 @@ func (this *GetGroupStatsResponse) EqualVT(that *GetGroupStatsResponse) bool {
 		return false
 	}
 	if this.WritesPerSecond != that.WritesPerSecond {
+		return false
+	}
+	if this.IsRolledBack != that.IsRolledBack {
 		return false
 	}
 	if !this.Clock.EqualVT(that.Clock) {
@@ -2657,6 +2665,11 @@ func (m *RaiseEpochFloorRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequiredFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredFloor))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.EpochFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EpochFloor))
 		i--
@@ -3028,6 +3041,16 @@ func (m *GetGroupStatsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.IsRolledBack {
+		i--
+		if m.IsRolledBack {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.WritesPerSecond != 0 {
 		i -= 8
@@ -3637,6 +3660,9 @@ func (m *RaiseEpochFloorRequest) SizeVT() (n int) {
 	if m.EpochFloor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EpochFloor))
 	}
+	if m.RequiredFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequiredFloor))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3784,6 +3810,9 @@ func (m *GetGroupStatsResponse) SizeVT() (n int) {
 	}
 	if m.WritesPerSecond != 0 {
 		n += 9
+	}
+	if m.IsRolledBack {
+		n += 2
 	}
 	if m.Clock != nil {
 		l = m.Clock.SizeVT()
@@ -6707,6 +6736,25 @@ func (m *RaiseEpochFloorRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error 
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredFloor", wireType)
+			}
+			m.RequiredFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequiredFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7695,6 +7743,26 @@ func (m *GetGroupStatsResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.WritesPerSecond = float64(math.Float64frombits(v))
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRolledBack", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRolledBack = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Clock", wireType)
@@ -10908,6 +10976,25 @@ func (m *RaiseEpochFloorRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) 
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredFloor", wireType)
+			}
+			m.RequiredFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequiredFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11893,6 +11980,26 @@ func (m *GetGroupStatsResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) e
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.WritesPerSecond = float64(math.Float64frombits(v))
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRolledBack", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRolledBack = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Clock", wireType)

@@ -19,12 +19,13 @@ const testRetentionMs = 1000
 // groups on nodes 11, 12 and 13. After every entry it checks that a machine restored from the database,
 // and a follower that applies only deltas, have the same state.
 type fixture struct {
-	t       *testing.T
-	store   *consensus.Store
-	machine *Machine
-	clockMs int64
-	maps    *clustermap.Holder
-	tenants *clustermap.Tenants
+	t        *testing.T
+	store    *consensus.Store
+	machine  *Machine
+	clockMs  int64
+	branchID uint64
+	maps     *clustermap.Holder
+	tenants  *clustermap.Tenants
 }
 
 func newToken(id string) *wire.Token {
@@ -58,7 +59,7 @@ func (f *fixture) getState() *State { return f.machine.GetState() }
 
 func (f *fixture) applyEntry(commands ...*Command) []error {
 	f.t.Helper()
-	data, err := (&Entry{ClockMs: f.clockMs, Commands: commands}).MarshalVT()
+	data, err := (&Entry{ClockMs: f.clockMs, BranchId: f.branchID, Commands: commands}).MarshalVT()
 	require.NoError(f.t, err)
 	before := f.getState()
 	beforeDelta := before.Map.BuildDelta(0).CloneVT()

@@ -1,0 +1,112 @@
+package root
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// newBranchedFixture applies one entry per branch id.
+func newBranchedFixture(t *testing.T, branchIDs ...uint64) *fixture {
+	f := newFixture(t)
+	for _, f.branchID = range branchIDs {
+		f.apply(&Command_ConfirmHistory{&wire.Empty{}})
+	}
+	return f
+}
+
+func (f *fixture) checkPoint(point *wire.HistoryPoint) error {
+	f.apply(&Command_CheckHistory{&CheckHistory{NodeId: 11, NodeName: "s11", Point: point}})
+	return f.getState().Map.CheckHistory()
+}
+
+func TestHistoryIsContradictedOnlyByPointsThatItLacks(t *testing.T) {
+	observed := newBranchedFixture(t, 1, 2, 2).getState().Map
+	for name, test := range map[string]struct {
+		branchIDs  []uint64
+		isMismatch bool
+	}{
+		"same point":                      {[]uint64{1, 2, 2}, false},
+		"later leaders":                   {[]uint64{1, 2, 2, 2, 3, 4}, false},
+		"restored":                        {[]uint64{1, 2}, true},
+		"restored to the same epoch":      {[]uint64{1, 2, 3}, true},
+		"restored with a higher epoch":    {[]uint64{1, 2, 3, 3, 3}, true},
+		"initialized for the second time": {[]uint64{7, 7, 7, 7}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newBranchedFixture(t, test.branchIDs...)
+			require.Equal(t, test.isMismatch, f.checkPoint(observed.GetPoint()) != nil)
+			f.register(11, 2)
+			_, err := observed.Apply(f.getState().Map.BuildDelta(observed.Epoch))
+			require.Equal(t, test.isMismatch, err != nil, "delta: %v", err)
+			_, err = observed.Apply(f.getState().Map.BuildDelta(0))
+			require.Equal(t, test.isMismatch, err != nil, "whole map: %v", err)
+		})
+	}
+}
+
+func TestUnknownNodeWithBodiesContradictsHistory(t *testing.T) {
+	f := newBranchedFixture(t, 1)
+	f.apply(&Command_CheckHistory{&CheckHistory{NodeId: 11, HasBodies: true}})
+	f.apply(&Command_CheckHistory{&CheckHistory{NodeId: 99}})
+	require.NoError(t, f.getState().Map.CheckHistory())
+	f.apply(&Command_CheckHistory{&CheckHistory{NodeId: 99, NodeName: "s99", HasBodies: true}})
+	require.ErrorContains(t, f.getState().Map.CheckHistory(), "s99 holds bodies")
+}
+
+func TestMismatchLastsUntilNewHistory(t *testing.T) {
+	forgotten := newBranchedFixture(t, 1, 2)
+	forgotten.register(16, 1)
+	forgotten.apply(&Command_RecordLoss{&RecordLoss{}})
+	forgotten.apply(&Command_ConfirmHistory{&wire.Empty{}})
+	observed := forgotten.getState().Map
+
+	f := newBranchedFixture(t, 1, 3)
+	require.Error(t, f.checkPoint(observed.GetPoint()))
+	f.branchID = 4
+	for _, kind := range []isCommand_Kind{&Command_ConfirmHistory{&wire.Empty{}}, &Command_AdvanceEpoch{&wire.Empty{}}} {
+		require.ErrorContains(t, f.applyEntry(&Command{Kind: kind})[0], "accept-rollback")
+	}
+
+	f.apply(&Command_RecordLoss{&RecordLoss{}})
+	require.NoError(t, f.checkPoint(observed.GetPoint()))
+	require.True(t, f.getState().Map.Settings.IsCollectionPaused)
+	require.Greater(t, f.getState().Header.TenantVersion, forgotten.getState().Header.TenantVersion)
+	replaced, err := observed.Apply(f.getState().Map.BuildDelta(observed.Epoch))
+	require.NoError(t, err)
+	require.True(t, replaced.BuildDelta(0).EqualVT(f.getState().Map.BuildDelta(0)), "the map keeps records of the forgotten history")
+}
+
+func TestContradictedMapIsReplaced(t *testing.T) {
+	newest := newBranchedFixture(t, 1, 2, 2, 2, 2).getState().Map
+	f := newBranchedFixture(t, 1, 3)
+	require.Error(t, f.checkPoint(newest.GetPoint()))
+	require.Nil(t, f.getState().Map.GetTrustedPoint())
+	replaced, err := f.getState().Map.Apply(newest.BuildDelta(0))
+	require.NoError(t, err)
+	require.True(t, replaced.BuildDelta(0).EqualVT(newest.BuildDelta(0)))
+}
+
+func TestHistoryIsBounded(t *testing.T) {
+	f := newBranchedFixture(t, 1)
+	first := f.getState().Map.GetPoint()
+	for f.branchID = 2; f.branchID < clustermap.MaxBranchCount+3; f.branchID++ {
+		f.applyEntry()
+	}
+	require.Len(t, f.getState().Map.History.Branches, clustermap.MaxBranchCount)
+	require.NoError(t, f.checkPoint(first))
+}
+
+func TestHolderStaysUntilMembersReportAgain(t *testing.T) {
+	f := newBranchedFixture(t, 1)
+	prefixes := []uint32{f.getState().Map.PlacementGroups[0].Prefix}
+	for _, nodeID := range []uint32{11, 15, 15} {
+		f.apply(&Command_AddHolder{&AddHolder{NodeId: nodeID, Prefixes: prefixes}})
+	}
+	require.Equal(t, []uint32{15}, f.getState().Map.PlacementGroups[0].PreviousMembers)
+	require.True(t, f.getState().IsDegraded(0))
+	require.False(t, f.getState().IsDegraded(1))
+}
