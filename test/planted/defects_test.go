@@ -20,6 +20,10 @@ var defects = []defect{
 		},
 	},
 	{
+		name: "unchecked terms", scenario: "TestGatewayRefusesDeposedLeader", expected: []history.Promise{history.PromiseLinearizable},
+		substitutions: []substitution{{"gateway/read_round.go", " && reported.Term == response.Term", ""}},
+	},
+	{
 		name: "unverified bytes", scenario: "TestBitFlipsNeverReachClients", expected: []history.Promise{history.PromiseHashes},
 		substitutions: []substitution{
 			{"storage/segment/read.go", "	if !valid {\n", "	if !valid {\ndata = extent[len(extent)-int(stored.size):]\n}\nif false {\n"},
