@@ -160,9 +160,12 @@ func (r *Replica) applyEntries(batch *pebble.Batch, entries []protocol.Committed
 	var last protocol.Position
 	for _, entry := range entries {
 		var result any
-		if entry.Membership != nil {
+		switch {
+		case entry.Membership != nil:
 			err = writeMembership(batch, r.host.options.ClusterID, *entry.Membership)
-		} else if len(entry.Data) > 0 && !isScrubEntry(entry.Data) {
+		case len(entry.Data) == 0:
+			err = writeTermRecord(batch, entry.Position)
+		case !isScrubEntry(entry.Data):
 			result, err = r.options.Machine.Apply(batch, Entry{Index: entry.Index, Data: entry.Data})
 			proposalCount++
 		}

@@ -108,6 +108,9 @@ func (r *Replica) installSnapshot(from, term uint64) error {
 	if position.Index == 0 || membership.Index == 0 {
 		return fmt.Errorf("snapshot has applied_index=%d and membership_index=%d, expected neither to be 0", position.Index, membership.Index)
 	}
+	if err := r.haltUnlessExtendedBy(s.store, position, from); err != nil {
+		return err
+	}
 	r.lock().ReceiveSnapshot(from, term, position, membership)
 	h.unlock()
 	s.discardStore()

@@ -16,6 +16,14 @@ var removedSafeguards = []struct {
 	removal                     substitution
 }{
 	{
+		"comparison with the committed log", "consensus", "TestConflictHaltsTheGroupUntilOneHistoryIsDeclaredLost",
+		substitution{"consensus/protocol/node.go", "if n.contradictsCommittedLog(m) {", "if false {"},
+	},
+	{
+		"comparison of a snapshot's terms", "consensus", "TestSnapshotOfAnotherHistoryIsNotInstalled",
+		substitution{"consensus/term_records.go", "term != committed.Term", "false"},
+	},
+	{
 		"pins after a restart", "storage", "TestRestartedNodeKeepsUnlistedCopiesUntilTheNextFence",
 		substitution{"storage/heartbeat.go", "p.service.PinAll(registered)", "_ = registered"},
 	},
