@@ -15,6 +15,7 @@ import (
 
 	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/internal/display"
+	"github.com/corvane/certkv/internal/rpc"
 )
 
 func main() {
@@ -30,6 +31,8 @@ func main() {
 // getExitStatus lets a script tell the results that it may act on from other failures. Go uses 2 for a panic.
 func getExitStatus(err error) int {
 	switch {
+	case rpc.Classify(err).Code == rpc.CodeConflict:
+		return 6 // The units in deploy/ name it in RestartPreventExitStatus.
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return 5
 	case errors.Is(err, client.ErrPreconditionFailed):

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -87,6 +86,3 @@ func (h *Holder) Apply(delta *wire.MapDelta) error {
 	}
 	return err
 }
-
-// Authorize is an rpc.Authorize that follows the newest map.
-func (h *Holder) Authorize(peer credentials.Identity) error { return h.Get().Authorize(peer) }

@@ -129,10 +129,11 @@ func (h *Host) Replica(groupID uint32) *Replica {
 	return nil
 }
 
-// AppendTerms appends the term of each replica that has caught up. It takes no lock.
+// AppendTerms appends the term of each replica that has caught up and knows that term's leader: a superseded process
+// may learn a term from a candidate, but no leader of a newer term contacts it. It takes no lock.
 func (h *Host) AppendTerms(terms []ReplicaTerm) []ReplicaTerm {
 	for _, r := range h.listRunning() {
-		if status := r.Status(); status.IsCaughtUp {
+		if status := r.Status(); status.IsCaughtUp && status.LeaderNode != 0 {
 			terms = append(terms, ReplicaTerm{r.GroupID(), r.ID(), status.Term})
 		}
 	}

@@ -60,6 +60,9 @@ func (n *controlNode) registerNode(ctx context.Context, call *rpc.Incoming, requ
 		Id: peer.NodeID, Name: peer.Name, Role: convertRole(peer.Role), Domain: peer.Domain,
 		Address: request.Address, Incarnation: request.Incarnation, CapacityBytes: request.CapacityBytes, CertificateStart: peer.CertificateStart,
 	}
+	if err := n.checkIncumbent(ctx, leader, record); err != nil {
+		return nil, err
+	}
 	if err := leader.proposer.propose(ctx, registrationLinger, &root.Command{Kind: &root.Command_RegisterNode{RegisterNode: record}}); err != nil {
 		return nil, convertRefusal(err)
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/corvane/certkv/internal/control/index"
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/incarnation"
 	"github.com/corvane/certkv/internal/node"
 	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/receipt"
@@ -68,11 +69,34 @@ func Run(ctx context.Context, config node.Config, options Options) error {
 	if options.DataDirectory == "" {
 		return errors.New("data directory is empty, expected a path")
 	}
+	config.IncarnationDirectory = options.DataDirectory
+	for ctx.Err() == nil {
+		err := runIncarnation(ctx, config, options)
+		if !errors.Is(err, incarnation.ErrOutdated) {
+			return err
+		}
+		config.Logger.Warn("starting again with a higher generation, unless that process is running", "reason", err)
+	}
+	return nil
+}
+
+func runIncarnation(ctx context.Context, config node.Config, options Options) error {
 	base, err := node.Start(config, credentials.RoleControl)
 	if err != nil {
 		return err
 	}
 	defer base.Close()
+	ctx, cancel := base.Incarnations.BindContext(ctx)
+	defer cancel()
+	err = runReplicas(ctx, base, options)
+	cause := base.Incarnations.Err()
+	if cause != nil && err == nil {
+		err = base.Incarnations.SaveVector()
+	}
+	return cmp.Or(err, cause)
+}
+
+func runReplicas(ctx context.Context, base *node.Base, options Options) error {
 	options.CacheBytes = cmp.Or(options.CacheBytes, defaultCacheBytes)
 	n := &controlNode{
 		Base: base, options: options, tenants: clustermap.NewTenants(), rootChanged: node.NewSignal(),
@@ -109,6 +133,7 @@ func (n *controlNode) openReplicas() (err error) {
 	if n.host, err = consensus.Open(options); err != nil {
 		return err
 	}
+	n.Incarnations.NotifyReplaced(n.host.ForgetReports)
 	n.index = index.NewService(index.Options{
 		Host: n.host, Maps: n.Maps, Verifier: receipt.NewVerifier(n.Credentials.ReceiptKey, n.Credentials.PreviousReceiptKey),
 		Logger: n.Logger, Registerer: n.Registry, CacheBytes: n.options.CacheBytes / 2,
@@ -162,7 +187,10 @@ func (n *controlNode) registerMethods(server *rpc.Server) {
 func (n *controlNode) sendHeartbeats(ctx context.Context) {
 	n.Router.KeepRegistered(ctx, n.NewRegistration(0), func(request *wire.HeartbeatRequest) func() {
 		request.Control = n.replicas.stats.Load()
-		return func() { n.lastHeartbeatAt.Store(new(time.Now())) }
+		return func() {
+			n.lastHeartbeatAt.Store(new(time.Now()))
+			n.Incarnations.RecordHeartbeat()
+		}
 	})
 }
 

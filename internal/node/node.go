@@ -5,15 +5,16 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/incarnation"
 	"github.com/corvane/certkv/internal/routing"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
@@ -30,20 +31,23 @@ type Config struct {
 	SourceIP net.IP
 	// ControlAddresses replace those in Credentials if not empty.
 	ControlAddresses []string
-	Logger           *slog.Logger
+	// IncarnationDirectory is where a control node saves its own and its peers' incarnations.
+	IncarnationDirectory string
+	Logger               *slog.Logger
 }
 
 // Base is the role-independent part of a running node.
 type Base struct {
 	Config
-	Identity    credentials.Identity
-	Incarnation uint64
-	Maps        *clustermap.Holder
-	Client      *rpc.Client
-	Router      *routing.Router
-	Registry    *prometheus.Registry
+	Identity     credentials.Identity
+	Incarnation  uint64
+	Incarnations *incarnation.Registry
+	Maps         *clustermap.Holder
+	Client       *rpc.Client
+	Router       *routing.Router
+	Registry     *prometheus.Registry
 
-	server  *rpc.Server
+	server  atomic.Pointer[rpc.Server]
 	ctx     context.Context
 	cancel  context.CancelFunc
 	running sync.WaitGroup
@@ -65,13 +69,30 @@ func Start(config Config, role credentials.Role) (*Base, error) {
 	if len(config.ControlAddresses) == 0 {
 		config.ControlAddresses = config.Credentials.ControlAddresses
 	}
-	base := &Base{Config: config, Identity: identity, Incarnation: rand.Uint64(), Maps: clustermap.NewHolder()}
-	base.Client = rpc.NewClient(config.Credentials, config.SourceIP, base.Maps.Authorize)
+	base := &Base{Config: config, Identity: identity, Maps: clustermap.NewHolder()}
+	base.Incarnations, err = incarnation.Open(incarnation.Options{
+		Identity: identity, Address: config.AdvertiseAddress, DataDirectory: config.IncarnationDirectory, Maps: base.Maps,
+		Probe: rpc.NewClient(config.Credentials, config.SourceIP, nil).Probe, Logger: config.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	base.Incarnation = base.Incarnations.GetID()
+	base.Client = rpc.NewClient(config.Credentials, config.SourceIP, base.Incarnations)
 	base.Router = routing.NewRouter(base.Client, base.Maps, config.ControlAddresses)
 	base.Registry = newRegistry(base)
+	base.Router.OnConflict = base.Incarnations.ReportConflict
 	base.ctx, base.cancel = context.WithCancel(context.Background())
 	base.Go(func(ctx context.Context) { base.Router.FollowMap(ctx, config.Logger) })
+	base.Go(func(ctx context.Context) { base.Maps.Follow(ctx, base.reauthorizePeers) })
 	return base, nil
+}
+
+func (b *Base) reauthorizePeers(current *clustermap.Map) {
+	b.Incarnations.ObserveMap(current)
+	if server := b.server.Load(); server != nil {
+		server.Reauthorize()
+	}
 }
 
 // Go runs task in the background. Close cancels its context and waits for it.
@@ -79,18 +100,17 @@ func (b *Base) Go(task func(ctx context.Context)) { b.running.Go(func() { task(b
 
 // Listen binds the node's RPC server, which Close closes. The caller registers its methods and calls Serve.
 func (b *Base) Listen() (*rpc.Server, error) {
-	server, err := rpc.Listen(b.ListenAddress, b.Credentials, b.Maps.Authorize, b.Logger)
+	server, err := rpc.Listen(b.ListenAddress, b.Credentials, b.Incarnations, b.Logger)
 	if err != nil {
 		return nil, err
 	}
-	b.server = server
+	b.server.Store(server)
 	if b.AdvertiseAddress == b.ListenAddress && strings.HasSuffix(b.ListenAddress, ":0") {
 		b.AdvertiseAddress = server.Address()
 	}
 	wire.GetDiagnostics.Handle(server, func(ctx context.Context, _ *rpc.Incoming, request *wire.DiagnosticsRequest) (*wire.DiagnosticsResponse, error) {
 		return b.GetDiagnostics(ctx, request.Target)
 	})
-	b.Go(func(ctx context.Context) { b.Maps.Follow(ctx, func(*clustermap.Map) { server.Reauthorize() }) })
 	return server, nil
 }
 
@@ -103,8 +123,8 @@ func (b *Base) NewRegistration(capacityBytes uint64) *wire.RegisterRequest {
 func (b *Base) Close() {
 	b.cancel()
 	b.Client.Close()
-	if b.server != nil {
-		b.server.Close()
+	if server := b.server.Load(); server != nil {
+		server.Close()
 	}
 	b.running.Wait()
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -21,6 +22,9 @@ const (
 func (r *Router) Register(ctx context.Context, request *wire.RegisterRequest) (*clustermap.Map, error) {
 	response, err := CallLeader(ctx, r, clustermap.RootGroupID, wire.Register, request, registerAttemptTimeout)
 	if err != nil {
+		if rpc.Classify(err).Code == rpc.CodeConflict {
+			r.OnConflict(err)
+		}
 		return nil, err
 	}
 	r.fetchOverdueMap(ctx, response.RegisteredEpoch)

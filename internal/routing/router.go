@@ -27,6 +27,8 @@ type Router struct {
 	// Problems is sent with every heartbeat, and shown in the cluster's status.
 	Problems *problem.Set
 	seeds    []string
+	// OnConflict is called when the root leader refuses a registration because another process holds the identity.
+	OnConflict func(refusal error)
 
 	mutex   sync.RWMutex
 	leaders map[uint32]rpc.Target
@@ -109,7 +111,7 @@ func selectNext(candidates []rpc.Target, previous rpc.Target) rpc.Target {
 }
 
 // CallLeader repeats an idempotent call until the group's leader answers it, a node refuses it with
-// rpc.CodeInvalid, or ctx ends. It returns the last failure.
+// rpc.CodeInvalid or rpc.CodeConflict, or ctx ends. It returns the last failure.
 func CallLeader[Q, R any, PQ rpc.Message[Q], PR rpc.Message[R]](ctx context.Context, router *Router, groupID uint32,
 	method rpc.Method[Q, R, PQ, PR], request PQ, attemptTimeout time.Duration,
 ) (PR, error) {
@@ -118,7 +120,7 @@ func CallLeader[Q, R any, PQ rpc.Message[Q], PR rpc.Message[R]](ctx context.Cont
 		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
 		response, err := method.Call(attemptCtx, router.Client, target, request)
 		cancel()
-		if err == nil || rpc.Classify(err).Code == rpc.CodeInvalid {
+		if err == nil || rpc.Classify(err).Code == rpc.CodeInvalid || rpc.Classify(err).Code == rpc.CodeConflict {
 			return response, err
 		}
 		hasHint := router.ReportFailure(groupID, target, err)

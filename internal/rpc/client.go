@@ -11,7 +11,11 @@ import (
 	"github.com/corvane/certkv/internal/socket"
 )
 
-const dialTimeout = 1500 * time.Millisecond
+const (
+	dialTimeout = 1500 * time.Millisecond
+	// A server may probe during a handshake, so this is well below handshakeTimeout.
+	probeTimeout = time.Second
+)
 
 // Target names a peer.
 type Target struct {
@@ -29,7 +33,7 @@ type connectionKey struct {
 type Client struct {
 	sourceIP  net.IP
 	tlsConfig *tls.Config
-	authorize Authorize
+	admission Admission
 
 	mutex       sync.RWMutex
 	connections map[connectionKey]*clientConnection
@@ -39,9 +43,12 @@ type Client struct {
 	controlAddresses sync.Map
 }
 
-// NewClient returns a client that dials from sourceIP, unless that is nil. authorize may be nil.
-func NewClient(node *credentials.Node, sourceIP net.IP, authorize Authorize) *Client {
-	return &Client{sourceIP: sourceIP, tlsConfig: newTLSConfig(node), authorize: authorize, connections: map[connectionKey]*clientConnection{}}
+// NewClient returns a client that dials from sourceIP, unless that is nil. A nil admission selects AdmitAll.
+func NewClient(node *credentials.Node, sourceIP net.IP, admission Admission) *Client {
+	if admission == nil {
+		admission = &AdmitAll{}
+	}
+	return &Client{sourceIP: sourceIP, tlsConfig: newTLSConfig(node), admission: admission, connections: map[connectionKey]*clientConnection{}}
 }
 
 // Close fails the calls in progress and all later ones.
@@ -78,7 +85,7 @@ func (c *Client) getConnection(target Target, lane Lane) *clientConnection {
 	if connection != nil {
 		return connection
 	}
-	connection = newClientConnection(target)
+	connection = newClientConnection(target, c.admission)
 	if c.isClosed {
 		connection.fail(net.ErrClosed)
 		return connection
@@ -98,28 +105,48 @@ func (c *Client) getConnection(target Target, lane Lane) *clientConnection {
 func (c *Client) dial(target Target) (*secureSocket, error) {
 	secure, err := c.dialAddress(target)
 	if address, ok := c.controlAddresses.Load(target.NodeID); err != nil && ok && address != target.Address {
-		return c.dialAddress(Target{Address: address.(string), NodeID: target.NodeID})
+		secure, fallbackErr := c.dialAddress(Target{Address: address.(string), NodeID: target.NodeID})
+		if fallbackErr != nil {
+			return nil, fmt.Errorf("%w; at %s: %w", err, address, fallbackErr)
+		}
+		return secure, nil
 	}
 	return secure, err
 }
 
 func (c *Client) dialAddress(target Target) (*secureSocket, error) {
-	connection, err := socket.Dial(target.Address, c.sourceIP, dialTimeout, stallTimeout)
+	return c.connect(target, handshakeTimeout, func(secure *secureSocket) error {
+		reply, err := secure.greetServer(c.admission.BuildGreeting())
+		if err == nil {
+			secure.incarnation, err = c.admission.AdmitServer(&secure.peer, reply)
+		}
+		if err == nil {
+			c.recordAddress(&secure.peer, target.Address)
+		}
+		return err
+	})
+}
+
+func (c *Client) recordAddress(peer *credentials.Identity, address string) {
+	if peer.Role == credentials.RoleControl {
+		c.controlAddresses.Store(peer.NodeID, address)
+	}
+}
+
+// connect calls greet once the peer's certificate has matched target.
+func (c *Client) connect(target Target, timeout time.Duration, greet func(*secureSocket) error) (*secureSocket, error) {
+	connection, err := socket.Dial(target.Address, c.sourceIP, min(timeout, dialTimeout), stallTimeout)
 	if err != nil {
 		return nil, err
 	}
-	return completeHandshake(connection, tls.Client, c.tlsConfig, func(peer credentials.Identity) error {
-		if peer.Role == credentials.RoleControl {
-			c.controlAddresses.Store(peer.NodeID, target.Address)
-		} else if target.NodeID == 0 {
+	return completeHandshake(connection, tls.Client, c.tlsConfig, timeout, func(secure *secureSocket) error {
+		switch peer := secure.peer; {
+		case target.NodeID == 0 && peer.Role != credentials.RoleControl:
 			return fmt.Errorf("peer %s has role %s, expected control", peer.Name, peer.Role)
-		}
-		if target.NodeID != 0 && peer.NodeID != target.NodeID {
+		case target.NodeID != 0 && peer.NodeID != target.NodeID:
+			c.recordAddress(&peer, target.Address)
 			return fmt.Errorf("peer %s has node id %d, expected %d", peer.Name, peer.NodeID, target.NodeID)
 		}
-		if c.authorize == nil {
-			return nil
-		}
-		return c.authorize(peer)
+		return greet(secure)
 	})
 }

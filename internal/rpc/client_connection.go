@@ -25,19 +25,25 @@ type pendingCall struct {
 
 // clientConnection queues frames from its creation, and sends them once its dial has succeeded.
 type clientConnection struct {
-	target  Target
-	queue   *sendQueue
-	wasUsed atomic.Bool
+	target    Target
+	admission Admission
+	queue     *sendQueue
+	wasUsed   atomic.Bool
 
 	mutex      sync.Mutex
 	socket     *secureSocket
 	calls      map[uint32]pendingCall
 	lastCallID uint32
 	failure    error
+	// greetedVersion is at most the admission's version at the last greeting.
+	greetedVersion uint64
 }
 
-func newClientConnection(target Target) *clientConnection {
-	return &clientConnection{target: target, queue: newSendQueue(), calls: map[uint32]pendingCall{}}
+func newClientConnection(target Target, admission Admission) *clientConnection {
+	return &clientConnection{
+		target: target, admission: admission, queue: newSendQueue(), calls: map[uint32]pendingCall{},
+		greetedVersion: admission.GetVersion(),
+	}
 }
 
 func (c *clientConnection) run(dial func(Target) (*secureSocket, error)) {
@@ -53,6 +59,11 @@ func (c *clientConnection) run(dial func(Target) (*secureSocket, error)) {
 	hasFailed := c.failure != nil
 	c.mutex.Unlock()
 	if hasFailed {
+		return
+	}
+	// Frames may have been queued after the peer was superseded.
+	if err := socket.checkPeer(c.admission); err != nil {
+		c.fail(err)
 		return
 	}
 	go func() { c.fail(c.queue.writeFrames(socket)) }()
@@ -75,6 +86,9 @@ func (c *clientConnection) readResponses(socket *secureSocket) error {
 	reader, attachment := frameReader{source: socket}, &AttachmentReader{socket: socket}
 	for {
 		frame, message, err := reader.readFrame()
+		if err == nil {
+			err = socket.checkPeer(c.admission)
+		}
 		if err != nil {
 			return err
 		}
@@ -95,6 +109,20 @@ func (c *clientConnection) readResponses(socket *secureSocket) error {
 
 func (c *clientConnection) send(methodID uint8, request Encodable) error {
 	c.wasUsed.Store(true)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if version := c.admission.GetVersion(); version != c.greetedVersion {
+		if c.socket != nil {
+			if err := c.socket.checkPeer(c.admission); err != nil {
+				c.socket.abort()
+				return err
+			}
+		}
+		if err := c.queue.push(0, greetingKind, rawMessage(c.admission.BuildGreeting()), Attachments{}); err != nil {
+			return err
+		}
+		c.greetedVersion = version
+	}
 	return c.queue.push(0, methodID, request, Attachments{})
 }
 

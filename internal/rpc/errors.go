@@ -21,6 +21,8 @@ const (
 	CodeInvalid
 	// CodeBusy: the request had no effect, because a queue is full. The node is working, so the caller should wait and repeat it.
 	CodeBusy
+	// CodeConflict: the request had no effect, because the caller does not hold its identity. The caller exits.
+	CodeConflict
 )
 
 // Error is a classified failure.

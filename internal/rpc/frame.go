@@ -72,7 +72,7 @@ func (e *errorMessage) MarshalToSizedBufferVT(destination []byte) (int, error) {
 }
 
 func decodeError(code Code, message []byte) error {
-	if len(message) < 4 || code > CodeBusy {
+	if len(message) < 4 || code > CodeConflict {
 		return fmt.Errorf("malformed failure with code %d and %d bytes", code, len(message))
 	}
 	return &Error{code, string(message[4:]), binary.BigEndian.Uint32(message)}

@@ -21,6 +21,7 @@ import (
 var echo = rpc.NewMethod[wire.Span, wire.Span](200, "Echo", rpc.LaneData, rpc.FromGateway)
 
 type fixture struct {
+	rpc.AdmitAll
 	authority    *credentials.Authority
 	server       *rpc.Server
 	target       rpc.Target
@@ -28,17 +29,23 @@ type fixture struct {
 	releaseCount atomic.Int64
 }
 
+func (f *fixture) Authorize(*credentials.Identity, uint64) error {
+	if f.isRevoked.Load() {
+		return errors.New("revoked")
+	}
+	return nil
+}
+
+func (f *fixture) AdmitClient(client *credentials.Identity, _ []byte) ([]byte, uint64, error) {
+	return nil, 0, f.Authorize(client, 0)
+}
+
 func startServer(t *testing.T, handle func(context.Context, *rpc.Incoming, *wire.Span) (*wire.Span, error)) *fixture {
 	t.Helper()
 	f := &fixture{authority: newAuthority(t)}
 	node, err := f.authority.Issue("server", credentials.RoleStorage, "a")
 	require.NoError(t, err)
-	f.server, err = rpc.Listen("127.0.0.1:0", node, func(credentials.Identity) error {
-		if f.isRevoked.Load() {
-			return errors.New("revoked")
-		}
-		return nil
-	}, slog.New(slog.DiscardHandler))
+	f.server, err = rpc.Listen("127.0.0.1:0", node, f, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	echo.Handle(f.server, handle)
 	registerUpload(f.server)

@@ -44,7 +44,7 @@ type handler struct {
 type Server struct {
 	listener         net.Listener
 	tlsConfig        *tls.Config
-	authorize        Authorize
+	admission        Admission
 	logger           *slog.Logger
 	handlers         [256]handler
 	attachmentMemory *semaphore.Weighted
@@ -56,28 +56,20 @@ type Server struct {
 	connections map[*serverConnection]struct{}
 }
 
-// Listen binds address. authorize may be nil.
-func Listen(address string, node *credentials.Node, authorize Authorize, logger *slog.Logger) (*Server, error) {
+// Listen binds address. A nil admission selects AdmitAll.
+func Listen(address string, node *credentials.Node, admission Admission, logger *slog.Logger) (*Server, error) {
 	listener, err := socket.Listen(address, stallTimeout)
 	if err != nil {
 		return nil, err
 	}
-	if authorize == nil {
-		authorize = func(credentials.Identity) error { return nil }
+	if admission == nil {
+		admission = &AdmitAll{}
 	}
 	server := &Server{
-		listener: listener, tlsConfig: newTLSConfig(node), authorize: authorize, logger: logger,
+		listener: listener, tlsConfig: newTLSConfig(node), admission: admission, logger: logger,
 		attachmentMemory: semaphore.NewWeighted(maxAttachmentMemory), connections: map[*serverConnection]struct{}{},
 	}
 	server.tlsConfig.GetConfigForClient = newMismatchLogger(logger)
-	// A refusal during the handshake sends a TLS alert, so the peer can tell it from a network failure.
-	server.tlsConfig.VerifyConnection = func(state tls.ConnectionState) error {
-		peer, err := credentials.ParseIdentity(state.PeerCertificates[0])
-		if err != nil {
-			return err
-		}
-		return authorize(peer)
-	}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	return server, nil
 }
@@ -122,7 +114,7 @@ func (s *Server) Reauthorize() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for connection := range s.connections {
-		if s.authorize(connection.peer) != nil {
+		if s.admission.Authorize(&connection.peer, connection.incarnation) != nil {
 			connection.abort()
 		}
 	}
@@ -132,7 +124,9 @@ func (s *Server) serveConnection(accepted net.Conn) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = accepted.Close() })
-	secure, err := completeHandshake(accepted, tls.Server, s.tlsConfig, s.authorize)
+	secure, err := completeHandshake(accepted, tls.Server, s.tlsConfig, handshakeTimeout, func(secure *secureSocket) error {
+		return secure.admitClient(s.admission)
+	})
 	if err != nil {
 		s.logger.Debug("handshake failed", "remote_address", accepted.RemoteAddr(), "error", err)
 		return
@@ -145,7 +139,10 @@ func (s *Server) serveConnection(accepted net.Conn) {
 		_ = connection.queue.writeFrames(secure) // the reader fails too
 		cancel()
 	})
-	err = connection.readRequests(ctx)
+	// Reauthorize may have run since the handshake.
+	if err = s.admission.Authorize(&secure.peer, secure.incarnation); err == nil {
+		err = connection.readRequests(ctx)
+	}
 	s.logger.Debug("connection closed", "peer", secure.peer.Name, "error", err)
 	connection.queue.close()
 	s.mutex.Lock()
@@ -162,7 +159,6 @@ type serverConnection struct {
 
 func (c *serverConnection) readRequests(ctx context.Context) error {
 	reader, source := frameReader{source: c.Conn}, &AttachmentReader{socket: c.secureSocket}
-	role := callersByRole[c.peer.Role]
 	c.raw.beforeReceive = c.flushReplies
 	for {
 		frame, message, err := reader.readFrame()
@@ -170,19 +166,38 @@ func (c *serverConnection) readRequests(ctx context.Context) error {
 			return err
 		}
 		source.remainingBytes = frame.attachmentSize
-		switch method := &c.server.handlers[frame.kind]; {
-		case method.callers&role == 0:
-			c.sendReply(frame.callID, nil, Errorf(CodeInvalid, "method %d (%s) is not served to role %s", frame.kind, method.name, c.peer.Role), Attachments{})
-		case c.serveInline(method, frame.callID, message):
-		case !c.handlerSlots.TryAcquire(1):
-			c.sendReply(frame.callID, nil, Errorf(CodeUnavailable, "connection has %d requests in progress", maxHandlersPerConnection), Attachments{})
-		default:
-			err = c.startRequest(ctx, frame.callID, method, message, source)
-		}
-		if err := cmp.Or(err, source.discardRest()); err != nil {
+		if err := cmp.Or(c.serveFrame(ctx, frame, message, source), source.discardRest()); err != nil {
 			return err
 		}
 	}
+}
+
+func (c *serverConnection) serveFrame(ctx context.Context, frame header, message []byte, source *AttachmentReader) error {
+	admission := c.server.admission
+	if frame.kind == greetingKind {
+		if err := c.checkPeer(admission); err != nil {
+			return err
+		}
+		return admission.MergeGreeting(&c.peer, message)
+	}
+	method := &c.server.handlers[frame.kind]
+	if frame.callID == 0 && method.inline != nil {
+		versionLock := admission.GetVersionLock()
+		versionLock.Lock()
+		defer versionLock.Unlock()
+	}
+	switch err := c.checkPeer(admission); {
+	case err != nil:
+		return err
+	case method.callers&callersByRole[c.peer.Role] == 0:
+		c.sendReply(frame.callID, nil, Errorf(CodeInvalid, "method %d (%s) is not served to role %s", frame.kind, method.name, c.peer.Role), Attachments{})
+	case c.serveInline(method, frame.callID, message):
+	case !c.handlerSlots.TryAcquire(1):
+		c.sendReply(frame.callID, nil, Errorf(CodeUnavailable, "connection has %d requests in progress", maxHandlersPerConnection), Attachments{})
+	default:
+		return c.startRequest(ctx, frame.callID, method, message, source)
+	}
+	return nil
 }
 
 // serveInline reports false if the request needs a goroutine. The reader itself writes the replies that it makes.

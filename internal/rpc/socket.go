@@ -2,11 +2,11 @@ package rpc
 
 import (
 	"bufio"
-	"context"
 	"crypto/tls"
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/corvane/certkv/internal/credentials"
@@ -18,9 +18,6 @@ const (
 	stallTimeout     = 3 * time.Second
 	socketBufferSize = 256 << 10
 )
-
-// Authorize decides whether a node with a valid certificate may still communicate.
-type Authorize func(peer credentials.Identity) error
 
 func newTLSConfig(node *credentials.Node) *tls.Config {
 	config := node.NewTLSConfig()
@@ -35,33 +32,42 @@ type secureSocket struct {
 	*tls.Conn
 	raw  *bufferedSocket
 	peer credentials.Identity
+	// incarnation identifies the peer's process.
+	incarnation       uint64
+	authorizedVersion atomic.Uint64
 }
 
 // completeHandshake closes connection on failure. wrap is tls.Client or tls.Server.
-func completeHandshake(connection net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, authorize Authorize) (*secureSocket, error) {
+func completeHandshake(connection net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config,
+	timeout time.Duration, greet func(*secureSocket) error,
+) (*secureSocket, error) {
 	socket := &secureSocket{raw: &bufferedSocket{Conn: connection}}
 	socket.Conn = wrap(socket.raw, config)
-	if err := socket.authenticate(authorize); err != nil {
+	timer := time.AfterFunc(timeout, socket.abort)
+	err := socket.authenticate()
+	if err == nil {
+		err = greet(socket)
+	}
+	if !timer.Stop() {
+		err = fmt.Errorf("handshake took over %s", timeout)
+	}
+	if err != nil {
 		socket.abort()
 		return nil, err
 	}
 	return socket, nil
 }
 
-func (s *secureSocket) authenticate(authorize Authorize) (err error) {
-	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
-	defer cancel()
-	if err := s.HandshakeContext(ctx); err != nil {
+func (s *secureSocket) authenticate() (err error) {
+	if err := s.Handshake(); err != nil {
 		return explainHandshakeError(s.RemoteAddr(), err)
 	}
 	state := s.ConnectionState()
 	if state.NegotiatedProtocol != protocolName {
 		return fmt.Errorf("peer negotiated protocol %q, expected %q", state.NegotiatedProtocol, protocolName)
 	}
-	if s.peer, err = credentials.ParseIdentity(state.PeerCertificates[0]); err != nil {
-		return err
-	}
-	return authorize(s.peer)
+	s.peer, err = credentials.ParseIdentity(state.PeerCertificates[0])
+	return err
 }
 
 // abort closes the socket without the TLS alert, whose write could block.

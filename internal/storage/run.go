@@ -3,6 +3,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,7 +74,9 @@ func Run(ctx context.Context, config node.Config, options Options) (err error) {
 		base.Close()
 		err = errors.Join(err, running.store.Close())
 	}()
-	return running.serve(ctx)
+	ctx, cancel := base.Incarnations.BindContext(ctx)
+	defer cancel()
+	return cmp.Or(running.serve(ctx), base.Incarnations.Err())
 }
 
 func openProcess(base *node.Base, options Options) (*process, error) {

@@ -140,7 +140,7 @@ func (c *Cluster) GetNode(name string) localcluster.Node {
 // ListNodes returns the names of the nodes that have one of roles, or of all nodes.
 func (c *Cluster) ListNodes(roles ...credentials.Role) (names []string) {
 	for _, node := range c.describeNodes() {
-		if len(roles) == 0 || slices.Contains(roles, node.Role) {
+		if (len(roles) == 0 || slices.Contains(roles, node.Role)) && !strings.HasSuffix(node.Name, duplicateSuffix) {
 			names = append(names, node.Name)
 		}
 	}

@@ -20,6 +20,7 @@ type observedNode struct {
 	*wire.Node
 	lastHeardAt time.Time
 	wasHeard    bool
+	heartbeatAt time.Time
 	storage     *wire.StorageStats
 	gateway     *wire.GatewayStats
 	control     *wire.ControlStats
@@ -117,6 +118,7 @@ func (s *Scheduler) HandleHeartbeat(state *root.State, nodeID uint32, request *w
 	wasFull := node.isFull()
 	s.needsScan = s.needsScan || !node.wasHeard || !node.control.EqualVT(request.Control)
 	node.lastHeardAt, node.wasHeard = now, true
+	node.heartbeatAt = now
 	node.storage, node.gateway, node.control = request.Storage, request.Gateway, request.Control
 	node.problems = request.Problems
 	s.needsScan = s.needsScan || wasFull != node.isFull()
@@ -129,6 +131,13 @@ func (s *Scheduler) HandleHeartbeat(state *root.State, nodeID uint32, request *w
 		s.observeReport(node, report)
 	}
 	return &wire.HeartbeatResponse{Orders: s.listOrders(node)}
+}
+
+// GetContactTimes returns since when a node of state counts as silent, and its last heartbeat in this term, if any.
+func (s *Scheduler) GetContactTimes(state *root.State, nodeID uint32, now time.Time) (silentSince, heartbeatAt time.Time) {
+	s.observeState(state, now)
+	node := s.nodesByID[nodeID]
+	return node.lastHeardAt, node.heartbeatAt
 }
 
 func (n *observedNode) measureRepairRate(now time.Time) {

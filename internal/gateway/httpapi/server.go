@@ -56,6 +56,8 @@ func Run(ctx context.Context, config node.Config, options Options) error {
 		return err
 	}
 	defer base.Close()
+	ctx, cancel := base.Incarnations.BindContext(ctx)
+	defer cancel()
 	listener, err := socket.Listen(config.ListenAddress, stallTimeout)
 	if err != nil {
 		return err
@@ -78,7 +80,8 @@ func Run(ctx context.Context, config node.Config, options Options) error {
 		return err
 	case <-ctx.Done():
 	}
-	return s.shutdown.stopDispatcher(context.WithoutCancel(ctx), dispatcher, listener, stopped, options.ShutdownDelay)
+	err = s.shutdown.stopDispatcher(context.WithoutCancel(ctx), dispatcher, listener, stopped, options.ShutdownDelay)
+	return cmp.Or(base.Incarnations.Err(), err)
 }
 
 func (s *server) newDispatcher(options Options) (*dispatch.Dispatcher, error) {

@@ -1,0 +1,60 @@
+package incarnation
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// probeNode returns the incarnation of nodeID that answers at address, or nil.
+func (r *Registry) probeNode(nodeID uint32, address string) *wire.Incarnation {
+	target := rpc.Target{Address: address, NodeID: nodeID}
+	reply, err, _ := r.probes.Do(fmt.Sprint(target), func() (any, error) {
+		encoded, err := r.options.Probe(target)
+		if err != nil {
+			return nil, err
+		}
+		return decodeGreeting(encoded)
+	})
+	if err != nil {
+		return nil
+	}
+	return reply.(*wire.Greeting).Sender
+}
+
+// isRunning reports whether a process of the incarnation's node answers at its address, and advertises that address.
+func (r *Registry) isRunning(incarnation *wire.Incarnation) bool {
+	return r.probeNode(incarnation.NodeId, incarnation.Address).GetAddress() == incarnation.Address
+}
+
+func hasMoved(known, claimed *wire.Incarnation) bool {
+	return known != nil && known.Address != claimed.Address
+}
+
+// checkSameCluster refuses a client whose vector contradicts control processes that are running. A copy of a cluster
+// has the same credentials and history as its original, so only this distinguishes it from a cluster that has moved.
+func (r *Registry) checkSameCluster(client *credentials.Identity, claimedNodes []*wire.Incarnation) error {
+	knownNodes, conflicts := r.getVector(), make(chan error, len(claimedNodes))
+	var probes sync.WaitGroup
+	for _, claimed := range claimedNodes {
+		known := knownNodes[claimed.NodeId]
+		if claimed.NodeId == client.NodeID || !hasMoved(known, claimed) {
+			continue
+		}
+		probes.Go(func() {
+			if (isNewer(claimed, known) || r.isRunning(claimed)) && (known == r.self || r.isRunning(known)) {
+				conflicts <- fmt.Errorf("node %s belongs to another copy of the cluster: it has control node %d at %s, which is running at %s",
+					client.Name, known.NodeId, claimed.Address, known.Address)
+			}
+		})
+	}
+	probes.Wait()
+	// Another role's vector is not merged. A single conflict in it is a replaced process, since a copy needs a majority.
+	if len(conflicts) > 1 || len(conflicts) == 1 && client.Role == credentials.RoleControl {
+		return <-conflicts
+	}
+	return nil
+}
