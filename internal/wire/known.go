@@ -42,18 +42,29 @@ func CheckRequest(request proto.Message) error {
 	return nil
 }
 
-// CheckKnownHead is CheckKnown for an encoded Head, which has no nested message or enum.
-func CheckKnownHead(encoded []byte) error {
+// getHeadFieldMask has a bit for each field number of a Head.
+var getHeadFieldMask = sync.OnceValue(func() (mask uint64) {
 	fields := (*Head)(nil).ProtoReflect().Descriptor().Fields()
-	for len(encoded) > 0 {
-		number, _, length := protowire.ConsumeField(encoded)
-		if length < 0 {
-			return fmt.Errorf("decode head: %w", protowire.ParseError(length))
+	for index := range fields.Len() {
+		mask |= 1 << fields.Get(index).Number()
+	}
+	return mask
+})
+
+// CheckKnownHeads is CheckKnown for encoded heads, which have no nested message or enum.
+func CheckKnownHeads(heads ...[]byte) error {
+	fieldMask := getHeadFieldMask()
+	for _, encoded := range heads {
+		for len(encoded) > 0 {
+			number, _, length := protowire.ConsumeField(encoded)
+			if length < 0 {
+				return fmt.Errorf("decode head: %w", protowire.ParseError(length))
+			}
+			if fieldMask&(1<<number) == 0 {
+				return release.NewUnknownError("message Head has field %d", number)
+			}
+			encoded = encoded[length:]
 		}
-		if fields.ByNumber(number) == nil {
-			return release.NewUnknownError("message Head has field %d", number)
-		}
-		encoded = encoded[length:]
 	}
 	return nil
 }

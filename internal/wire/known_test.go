@@ -31,15 +31,15 @@ func TestDecodeKnownFindsUnknownDataAtAnyDepth(t *testing.T) {
 	require.NoError(t, CheckKnown(&IndexEntry{MoveStep: &StepMoveRequest{Phase: MovePhase_MOVE_PHASE_DISCARDED, Span: &Span{}}}))
 }
 
-func TestCheckKnownHead(t *testing.T) {
+func TestCheckKnownHeads(t *testing.T) {
 	head := &Head{Version: 1, Hash: make([]byte, 32), Witnesses: []uint32{1, 2}}
 	encoded, err := head.MarshalVT()
 	require.NoError(t, err)
-	require.NoError(t, CheckKnownHead(encoded))
-	require.ErrorContains(t, CheckKnownHead(encoded[:10]), "decode head")
+	require.NoError(t, CheckKnownHeads(encoded))
+	require.ErrorContains(t, CheckKnownHeads(encoded[:10]), "decode head")
 	encoded, err = addUnknownField(head).MarshalVT()
 	require.NoError(t, err)
-	require.ErrorContains(t, CheckKnownHead(encoded), "Head has field 900")
+	require.ErrorContains(t, CheckKnownHeads(encoded), "Head has field 900")
 }
 
 func BenchmarkCheckEntryOf256Writes(b *testing.B) {
@@ -52,7 +52,7 @@ func BenchmarkCheckEntryOf256Writes(b *testing.B) {
 	for b.Loop() {
 		err = CheckKnown(entry)
 		for _, write := range entry.Writes {
-			err = errors.Join(err, CheckKnownHead(write.Head))
+			err = errors.Join(err, CheckKnownHeads(write.Head))
 		}
 	}
 	require.NoError(b, err)

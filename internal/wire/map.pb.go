@@ -238,6 +238,8 @@ type Node struct {
 	StateChangedMs int64 `protobuf:"varint,13,opt,name=state_changed_ms,json=stateChangedMs,proto3" json:"state_changed_ms,omitempty"`
 	// The NotBefore, in Unix seconds, of the newest certificate that has registered. Older ones are revoked.
 	CertificateStart int64  `protobuf:"varint,14,opt,name=certificate_start,json=certificateStart,proto3" json:"certificate_start,omitempty"`
+	Release          string `protobuf:"bytes,30,opt,name=release,proto3" json:"release,omitempty"`
+	MaxFeatureLevel  uint32 `protobuf:"varint,31,opt,name=max_feature_level,json=maxFeatureLevel,proto3" json:"max_feature_level,omitempty"`
 	ModifiedEpoch    uint64 `protobuf:"varint,15,opt,name=modified_epoch,json=modifiedEpoch,proto3" json:"modified_epoch,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -367,6 +369,20 @@ func (x *Node) GetStateChangedMs() int64 {
 func (x *Node) GetCertificateStart() int64 {
 	if x != nil {
 		return x.CertificateStart
+	}
+	return 0
+}
+
+func (x *Node) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *Node) GetMaxFeatureLevel() uint32 {
+	if x != nil {
+		return x.MaxFeatureLevel
 	}
 	return 0
 }
@@ -643,8 +659,10 @@ type Settings struct {
 	RepairBytesPerSecond uint64 `protobuf:"varint,3,opt,name=repair_bytes_per_second,json=repairBytesPerSecond,proto3" json:"repair_bytes_per_second,omitempty"`
 	IsCollectionPaused   bool   `protobuf:"varint,4,opt,name=is_collection_paused,json=isCollectionPaused,proto3" json:"is_collection_paused,omitempty"`
 	TenantRetentionMs    uint64 `protobuf:"varint,5,opt,name=tenant_retention_ms,json=tenantRetentionMs,proto3" json:"tenant_retention_ms,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Every node supports this level, and it never decreases. See release.MaxFeatureLevel.
+	FeatureLevel  uint32 `protobuf:"varint,30,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -708,6 +726,13 @@ func (x *Settings) GetIsCollectionPaused() bool {
 func (x *Settings) GetTenantRetentionMs() uint64 {
 	if x != nil {
 		return x.TenantRetentionMs
+	}
+	return 0
+}
+
+func (x *Settings) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
 	}
 	return 0
 }
@@ -1296,7 +1321,7 @@ var File_internal_wire_map_proto protoreflect.FileDescriptor
 const file_internal_wire_map_proto_rawDesc = "" +
 	"\n" +
 	"\x17internal/wire/map.proto\x12\x06certkv\"\a\n" +
-	"\x05Empty\"\x8d\x04\n" +
+	"\x05Empty\"\xd3\x04\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -1313,7 +1338,9 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"\x11is_in_maintenance\x18\v \x01(\bR\x0fisInMaintenance\x12%\n" +
 	"\x0ereturned_epoch\x18\f \x01(\x04R\rreturnedEpoch\x12(\n" +
 	"\x10state_changed_ms\x18\r \x01(\x03R\x0estateChangedMs\x12+\n" +
-	"\x11certificate_start\x18\x0e \x01(\x03R\x10certificateStart\x12%\n" +
+	"\x11certificate_start\x18\x0e \x01(\x03R\x10certificateStart\x12\x18\n" +
+	"\arelease\x18\x1e \x01(\tR\arelease\x12*\n" +
+	"\x11max_feature_level\x18\x1f \x01(\rR\x0fmaxFeatureLevel\x12%\n" +
 	"\x0emodified_epoch\x18\x0f \x01(\x04R\rmodifiedEpoch\"\xb9\x01\n" +
 	"\x0ePlacementGroup\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\rR\x06prefix\x12\x18\n" +
@@ -1335,13 +1362,14 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"\x0emodified_epoch\x18\x0f \x01(\x04R\rmodifiedEpoch\"8\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x19\n" +
-	"\bgroup_id\x18\x02 \x01(\rR\agroupId\"\xff\x01\n" +
+	"\bgroup_id\x18\x02 \x01(\rR\agroupId\"\xa4\x02\n" +
 	"\bSettings\x12&\n" +
 	"\x0frepair_delay_ms\x18\x01 \x01(\x04R\rrepairDelayMs\x122\n" +
 	"\x15reconcile_interval_ms\x18\x02 \x01(\x04R\x13reconcileIntervalMs\x125\n" +
 	"\x17repair_bytes_per_second\x18\x03 \x01(\x04R\x14repairBytesPerSecond\x120\n" +
 	"\x14is_collection_paused\x18\x04 \x01(\bR\x12isCollectionPaused\x12.\n" +
-	"\x13tenant_retention_ms\x18\x05 \x01(\x04R\x11tenantRetentionMs\"9\n" +
+	"\x13tenant_retention_ms\x18\x05 \x01(\x04R\x11tenantRetentionMs\x12#\n" +
+	"\rfeature_level\x18\x1e \x01(\rR\ffeatureLevel\"9\n" +
 	"\x06Branch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
 	"\vstart_epoch\x18\x02 \x01(\x04R\n" +

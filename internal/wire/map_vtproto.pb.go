@@ -56,6 +56,8 @@ func (m *Node) CloneVT() *Node {
 	r.ReturnedEpoch = m.ReturnedEpoch
 	r.StateChangedMs = m.StateChangedMs
 	r.CertificateStart = m.CertificateStart
+	r.Release = m.Release
+	r.MaxFeatureLevel = m.MaxFeatureLevel
 	r.ModifiedEpoch = m.ModifiedEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -167,6 +169,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.RepairBytesPerSecond = m.RepairBytesPerSecond
 	r.IsCollectionPaused = m.IsCollectionPaused
 	r.TenantRetentionMs = m.TenantRetentionMs
+	r.FeatureLevel = m.FeatureLevel
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -457,6 +460,12 @@ func (this *Node) EqualVT(that *Node) bool {
 	if this.ModifiedEpoch != that.ModifiedEpoch {
 		return false
 	}
+	if this.Release != that.Release {
+		return false
+	}
+	if this.MaxFeatureLevel != that.MaxFeatureLevel {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -615,6 +624,9 @@ func (this *Settings) EqualVT(that *Settings) bool {
 		return false
 	}
 	if this.TenantRetentionMs != that.TenantRetentionMs {
+		return false
+	}
+	if this.FeatureLevel != that.FeatureLevel {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -993,6 +1005,22 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxFeatureLevel != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxFeatureLevel))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if len(m.Release) > 0 {
+		i -= len(m.Release)
+		copy(dAtA[i:], m.Release)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Release)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.ModifiedEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ModifiedEpoch))
@@ -1379,6 +1407,13 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FeatureLevel != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeatureLevel))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.TenantRetentionMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TenantRetentionMs))
@@ -2006,6 +2041,13 @@ func (m *Node) SizeVT() (n int) {
 	if m.ModifiedEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ModifiedEpoch))
 	}
+	l = len(m.Release)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MaxFeatureLevel != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxFeatureLevel))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2132,6 +2174,9 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.TenantRetentionMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TenantRetentionMs))
+	}
+	if m.FeatureLevel != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FeatureLevel))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2749,6 +2794,57 @@ func (m *Node) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ModifiedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Release", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Release = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxFeatureLevel", wireType)
+			}
+			m.MaxFeatureLevel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxFeatureLevel |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3704,6 +3800,25 @@ func (m *Settings) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TenantRetentionMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeatureLevel", wireType)
+			}
+			m.FeatureLevel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeatureLevel |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5437,6 +5552,61 @@ func (m *Node) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Release", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Release = stringValue
+			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxFeatureLevel", wireType)
+			}
+			m.MaxFeatureLevel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxFeatureLevel |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6385,6 +6555,25 @@ func (m *Settings) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TenantRetentionMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeatureLevel", wireType)
+			}
+			m.FeatureLevel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeatureLevel |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -59,7 +60,7 @@ func FuzzDecodeFrame(f *testing.F) {
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		envelopes, unixMillis, err := DecodeFrame(nil, frame)
 		if err != nil {
-			require.ErrorIs(t, err, ErrMalformed)
+			require.True(t, errors.Is(err, ErrMalformed) || errors.Is(err, errors.ErrUnsupported), "error: %v", err)
 			return
 		}
 		canonical := encodeFrame(envelopes, unixMillis)

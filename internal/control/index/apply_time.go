@@ -30,7 +30,7 @@ func (m *machine) applyTime(entry *wire.IndexEntry) error {
 
 func (m *machine) loadAcceptedClock(_, value []byte) error {
 	m.next.acceptedClock = &wire.AcceptedClock{}
-	return m.next.acceptedClock.UnmarshalVT(value)
+	return wire.DecodeKnown(m.next.acceptedClock, value)
 }
 
 // isWriteUndecided reports whether the result of write depends on which of the entry's times is true.

@@ -25,6 +25,11 @@ const (
 	elapsedExpiryPrefix byte = 21 // elapsed_expiry_ms, index key: nothing
 )
 
+var knownPrefixes = []byte{
+	ownershipPrefix, journalPrefix, headPrefix, referencePrefix, expiryPrefix, resultPrefix, changePrefix,
+	acceptedClockPrefix, elapsedExpiryPrefix,
+}
+
 const (
 	minKeySize = wire.TenantIDSize + 1
 	maxKeySize = wire.TenantIDSize + 1024

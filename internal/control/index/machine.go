@@ -124,7 +124,7 @@ func (m *machine) Restore(store *consensus.Store) error {
 	}
 	err = errors.Join(load(ownershipPrefix, m.loadOwnership), load(journalPrefix, m.loadJournalRecord), load(resultPrefix, m.results.loadRecord),
 		load(acceptedClockPrefix, m.loadAcceptedClock))
-	if err = errors.Join(err, decodeErr, iterator.Close()); err != nil {
+	if err = errors.Join(err, decodeErr, checkPrefixes(iterator), iterator.Close()); err != nil {
 		m.Close()
 		return fmt.Errorf("restore index state: %w", err)
 	}
@@ -137,7 +137,7 @@ func (m *machine) Restore(store *consensus.Store) error {
 }
 
 func (m *machine) loadOwnership(_, value []byte) error {
-	if err := m.next.ownership.UnmarshalVT(value); err != nil {
+	if err := wire.DecodeKnown(m.next.ownership, value); err != nil {
 		return err
 	}
 	if version := m.next.ownership.FormatVersion; version > formatVersion {
@@ -158,8 +158,7 @@ func (m *machine) loadJournalRecord(key, value []byte) error {
 	if optionalSize != 0 {
 		m.next.stampedElapsedMs = int64(binary.LittleEndian.Uint64(value[countersSize:]))
 	}
-	m.tenants.loadRows(value[countersSize+optionalSize:])
-	return nil
+	return m.tenants.loadRows(value[countersSize+optionalSize:])
 }
 
 // writeJournalRecord saves the counters and the tenant rows that the current entry changed, in one

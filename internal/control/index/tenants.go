@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+
+	"github.com/corvane/certkv/internal/release"
 )
 
 const (
@@ -137,16 +139,20 @@ func (t *tenantTable) appendJournalRows(destination []byte) (record []byte, isCh
 	return destination, true
 }
 
-func (t *tenantTable) loadRows(packed []byte) {
+func (t *tenantTable) loadRows(packed []byte) error {
 	t.journalRowCount += 1 + len(packed)/tenantRowSize
 	for encoded := range slices.Chunk(packed, tenantRowSize) {
 		first, second, third := binary.LittleEndian.Uint64(encoded), binary.LittleEndian.Uint64(encoded[8:]), binary.LittleEndian.Uint64(encoded[16:])
-		if kind := encoded[24]; kind == rowKindTombstones {
+		switch kind := encoded[24]; kind {
+		case rowKindTombstones:
 			t.tombstones.addInterval(first, second)
-		} else {
+		case rowKindUsage, rowKindDeleted:
 			t.replaceRow(first, t.rows[first], tenantRow{usage{second, third}, kind == rowKindDeleted})
+		default:
+			return release.NewUnknownError("the journal has a tenant row of kind %d", kind)
 		}
 	}
+	return nil
 }
 
 func (t *tenantTable) getUsage(tenantID uint64) usage {

@@ -27,6 +27,9 @@ func (t *transaction) getIncarnation(nodeID uint32, incarnation uint64) (*wire.N
 }
 
 func (t *transaction) registerNode(request *wire.Node) error {
+	if err := t.Map.CheckFeatureLevel(request.Release, request.MaxFeatureLevel); err != nil {
+		return Refuse(ReasonInvalid, "%v", err)
+	}
 	if current := t.Map.Nodes[request.Id]; current != nil {
 		switch {
 		case current.State == wire.NodeState_NODE_STATE_REMOVED:
@@ -41,6 +44,7 @@ func (t *transaction) registerNode(request *wire.Node) error {
 	node := t.editNode(request.Id)
 	node.Name, node.Role, node.Domain = request.Name, request.Role, request.Domain
 	node.Address, node.Incarnation, node.CapacityBytes = request.Address, request.Incarnation, request.CapacityBytes
+	node.Release, node.MaxFeatureLevel = request.Release, request.MaxFeatureLevel
 	node.CertificateStart = max(node.CertificateStart, request.CertificateStart)
 	node.State, node.StateChangedMs, node.RegisteredEpoch = wire.NodeState_NODE_STATE_UP, t.Header.ClockMs, t.Map.Epoch
 	if node.Role == wire.Role_ROLE_STORAGE {

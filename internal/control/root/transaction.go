@@ -37,6 +37,9 @@ func (s *State) execute(entry *Entry) (*transaction, []error) {
 	for index, command := range entry.Commands {
 		results[index] = t.applyOnce(command)
 	}
+	if t.hasOwnNodes {
+		t.raiseFeatureLevel()
+	}
 	t.Header.Epoch, t.Header.EpochFloor, t.Header.History = t.Map.Epoch, t.Map.EpochFloor, t.Map.History
 	t.Header.PrefixLength, t.Header.Settings = uint32(t.Map.PrefixLength), t.Map.Settings
 	return t, results
