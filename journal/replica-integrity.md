@@ -1,0 +1,53 @@
+# Finding and replacing a damaged replica
+
+## The problem
+
+Three targeted faults broke 33f4980 while its status stayed healthy.
+
+- One flipped bit in the MANIFEST of a store built from a snapshot gave 404 for live keys, and collection then deleted up to 18,000 of 24,000 bodies. Pebble takes any
+  invalid record for a torn write and ignores the rest. The applied index is in a snapshot's first table, so the shortened store looked current.
+- Nothing read cold index blocks, so one flipped bit on each voter in turn destroyed a group.
+- A truncated table gives `io.EOF`, which Pebble does not report as corruption. The leader kept answering 503.
+
+The options below were compared by reasoning and by fault tests. The CPU cost of a scrub has not been measured.
+
+## The set of tables
+
+| option | result |
+|---|---|
+| Ingest a snapshot's tables in one MANIFEST record | Every prefix of the MANIFEST is then consistent, but `pebble.Open` still deletes the tables of a dropped tail, which a salvage needs. It does not protect existing stores. |
+| Refuse every invalid record | A power loss on all nodes could tear every last record, and would destroy the group. It misses a truncation between records. |
+| Keep the list of tables in the write-ahead log | It needs a log record per flush and compaction, ordered against Pebble's own commit. |
+| **Record the synced length beside the MANIFEST** | One more small fsync per flush or compaction separates torn writes from damage, before Pebble touches a file. |
+
+A store without a length file, as 0.1.0 wrote it, falls back to the second option.
+
+## The digest
+
+A digest that is updated on apply must subtract the old value of each key. Apply does not read those: the leader ships previous heads in the entry, and results and
+journal records go by range deletion. Such a digest also describes what was written, not what can be read, so it is correct on a replica that has lost a table. The scan
+is needed either way. So the scan is the only source: a log entry marks the index, each replica takes a Pebble snapshot there, and hashes it in key order. Writes pay nothing.
+In exchange, a wrong record with a valid checksum is found only by the next scrub.
+
+The state machines must now write identical bytes on all replicas, also across an upgrade. The simulation scrubs at random times and fails if an intact replica is replaced.
+
+An iterator reads from the block cache, and skips filters and shadowed blocks. The scrub therefore first opens each table by itself, drops its cached pages and verifies every
+block. That also keeps the damage latent, which matters: a failed read in the database empties the replica at once, and two of three replicas that become empty
+together cannot rejoin. Without a majority of readable stores, the unreadable ones are replaced one per scrub. If all are unreadable, none is.
+
+Every replica sends its digest to all others and decides only about itself. A verdict by the leader would need a further message and would not survive an election.
+
+## Snapshots
+
+The first plan was a digest of the chunks, compared by the receiver. That checks the transport, which TLS already does. The real danger is a wrong leader that copies its
+state to a lagging follower: the two then outvote the intact third. So a snapshot waits for a new scrub in which a second voter has the leader's digest. That delays a
+recovery by one unpaced scan. Holding back only the last chunk would overlap the two, but needs transfers that outlast their timeout.
+
+If the receiver is needed for a quorum, no scrub entry can commit, and refusing would turn two ordinary crashes into an outage. The snapshot then starts, and the sender
+announces the copy as unconfirmed, so that the pair counts as one digest. That mark is only in memory. The wait for a second digest was first 10 s, which stalled
+voter changes behind a follower that cannot apply. It is now 2 s plus three times the leader's own scan.
+
+## A removed directory
+
+An open log file stays writable after its removal, so the node kept acknowledging entries that no restart would find. Each sync of the log is now followed by a `stat` that
+compares the inode. A check on a timer alone would leave a window of false acknowledgements.
