@@ -23,12 +23,15 @@ const (
 
 // Adds the node to the map, or records its new incarnation. Repeating it changes nothing.
 type RegisterRequest struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation     uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Address         string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	CapacityBytes   uint64                 `protobuf:"varint,3,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
-	Release         string                 `protobuf:"bytes,30,opt,name=release,proto3" json:"release,omitempty"`
-	MaxFeatureLevel uint32                 `protobuf:"varint,31,opt,name=max_feature_level,json=maxFeatureLevel,proto3" json:"max_feature_level,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	CapacityBytes uint64                 `protobuf:"varint,3,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	// The newest point in the root group's history that the node has acted on.
+	HistoryPoint    *HistoryPoint `protobuf:"bytes,13,opt,name=history_point,json=historyPoint,proto3" json:"history_point,omitempty"`
+	HasBodies       bool          `protobuf:"varint,14,opt,name=has_bodies,json=hasBodies,proto3" json:"has_bodies,omitempty"`
+	Release         string        `protobuf:"bytes,30,opt,name=release,proto3" json:"release,omitempty"`
+	MaxFeatureLevel uint32        `protobuf:"varint,31,opt,name=max_feature_level,json=maxFeatureLevel,proto3" json:"max_feature_level,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -82,6 +85,20 @@ func (x *RegisterRequest) GetCapacityBytes() uint64 {
 		return x.CapacityBytes
 	}
 	return 0
+}
+
+func (x *RegisterRequest) GetHistoryPoint() *HistoryPoint {
+	if x != nil {
+		return x.HistoryPoint
+	}
+	return nil
+}
+
+func (x *RegisterRequest) GetHasBodies() bool {
+	if x != nil {
+		return x.HasBodies
+	}
+	return false
 }
 
 func (x *RegisterRequest) GetRelease() string {
@@ -537,6 +554,9 @@ type HeartbeatRequest struct {
 	// failed, or a storage node dropped a corrupt copy. They are reconciled after the next fence.
 	DamagedPrefixes []uint32      `protobuf:"varint,5,rep,packed,name=damaged_prefixes,json=damagedPrefixes,proto3" json:"damaged_prefixes,omitempty"`
 	Control         *ControlStats `protobuf:"bytes,6,opt,name=control,proto3" json:"control,omitempty"`
+	HistoryPoint    *HistoryPoint `protobuf:"bytes,13,opt,name=history_point,json=historyPoint,proto3" json:"history_point,omitempty"`
+	// Placement groups of which a storage node has copies from before the history, and is no member or previous member.
+	UnassignedPrefixes []uint32 `protobuf:"varint,14,rep,packed,name=unassigned_prefixes,json=unassignedPrefixes,proto3" json:"unassigned_prefixes,omitempty"`
 	// The messages of the node's problem.Set.
 	Problems      []string `protobuf:"bytes,7,rep,name=problems,proto3" json:"problems,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -611,6 +631,20 @@ func (x *HeartbeatRequest) GetDamagedPrefixes() []uint32 {
 func (x *HeartbeatRequest) GetControl() *ControlStats {
 	if x != nil {
 		return x.Control
+	}
+	return nil
+}
+
+func (x *HeartbeatRequest) GetHistoryPoint() *HistoryPoint {
+	if x != nil {
+		return x.HistoryPoint
+	}
+	return nil
+}
+
+func (x *HeartbeatRequest) GetUnassignedPrefixes() []uint32 {
+	if x != nil {
+		return x.UnassignedPrefixes
 	}
 	return nil
 }
@@ -938,11 +972,14 @@ var File_internal_wire_root_proto protoreflect.FileDescriptor
 
 const file_internal_wire_root_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/root.proto\x12\x06certkv\"\xba\x01\n" +
+	"\x18internal/wire/root.proto\x12\x06certkv\x1a\x17internal/wire/map.proto\"\x94\x02\n" +
 	"\x0fRegisterRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
-	"\x0ecapacity_bytes\x18\x03 \x01(\x04R\rcapacityBytes\x12\x18\n" +
+	"\x0ecapacity_bytes\x18\x03 \x01(\x04R\rcapacityBytes\x129\n" +
+	"\rhistory_point\x18\r \x01(\v2\x14.certkv.HistoryPointR\fhistoryPoint\x12\x1d\n" +
+	"\n" +
+	"has_bodies\x18\x0e \x01(\bR\thasBodies\x12\x18\n" +
 	"\arelease\x18\x1e \x01(\tR\arelease\x12*\n" +
 	"\x11max_feature_level\x18\x1f \x01(\rR\x0fmaxFeatureLevel\"=\n" +
 	"\x10RegisterResponse\x12)\n" +
@@ -982,14 +1019,16 @@ const file_internal_wire_root_proto_rawDesc = "" +
 	"\fControlStats\x12/\n" +
 	"\n" +
 	"led_groups\x18\x01 \x03(\v2\x10.certkv.LedGroupR\tledGroups\x12#\n" +
-	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\xbe\x02\n" +
+	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\xaa\x03\n" +
 	"\x10HeartbeatRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12.\n" +
 	"\astorage\x18\x02 \x01(\v2\x14.certkv.StorageStatsR\astorage\x12.\n" +
 	"\agateway\x18\x03 \x01(\v2\x14.certkv.GatewayStatsR\agateway\x121\n" +
 	"\areports\x18\x04 \x03(\v2\x17.certkv.ReconcileReportR\areports\x12)\n" +
 	"\x10damaged_prefixes\x18\x05 \x03(\rR\x0fdamagedPrefixes\x12.\n" +
-	"\acontrol\x18\x06 \x01(\v2\x14.certkv.ControlStatsR\acontrol\x12\x1a\n" +
+	"\acontrol\x18\x06 \x01(\v2\x14.certkv.ControlStatsR\acontrol\x129\n" +
+	"\rhistory_point\x18\r \x01(\v2\x14.certkv.HistoryPointR\fhistoryPoint\x12/\n" +
+	"\x13unassigned_prefixes\x18\x0e \x03(\rR\x12unassignedPrefixes\x12\x1a\n" +
 	"\bproblems\x18\a \x03(\tR\bproblems\"m\n" +
 	"\x0eReconcileOrder\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\rR\x06prefix\x12&\n" +
@@ -1039,19 +1078,22 @@ var file_internal_wire_root_proto_goTypes = []any{
 	(*AdminRequest)(nil),       // 10: certkv.AdminRequest
 	(*AdminResponse)(nil),      // 11: certkv.AdminResponse
 	(*DeclareLostRequest)(nil), // 12: certkv.DeclareLostRequest
+	(*HistoryPoint)(nil),       // 13: certkv.HistoryPoint
 }
 var file_internal_wire_root_proto_depIdxs = []int32{
-	5, // 0: certkv.ControlStats.led_groups:type_name -> certkv.LedGroup
-	3, // 1: certkv.HeartbeatRequest.storage:type_name -> certkv.StorageStats
-	4, // 2: certkv.HeartbeatRequest.gateway:type_name -> certkv.GatewayStats
-	2, // 3: certkv.HeartbeatRequest.reports:type_name -> certkv.ReconcileReport
-	6, // 4: certkv.HeartbeatRequest.control:type_name -> certkv.ControlStats
-	8, // 5: certkv.HeartbeatResponse.orders:type_name -> certkv.ReconcileOrder
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	13, // 0: certkv.RegisterRequest.history_point:type_name -> certkv.HistoryPoint
+	5,  // 1: certkv.ControlStats.led_groups:type_name -> certkv.LedGroup
+	3,  // 2: certkv.HeartbeatRequest.storage:type_name -> certkv.StorageStats
+	4,  // 3: certkv.HeartbeatRequest.gateway:type_name -> certkv.GatewayStats
+	2,  // 4: certkv.HeartbeatRequest.reports:type_name -> certkv.ReconcileReport
+	6,  // 5: certkv.HeartbeatRequest.control:type_name -> certkv.ControlStats
+	13, // 6: certkv.HeartbeatRequest.history_point:type_name -> certkv.HistoryPoint
+	8,  // 7: certkv.HeartbeatResponse.orders:type_name -> certkv.ReconcileOrder
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_root_proto_init() }
@@ -1059,6 +1101,7 @@ func file_internal_wire_root_proto_init() {
 	if File_internal_wire_root_proto != nil {
 		return
 	}
+	file_internal_wire_map_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -38,6 +38,7 @@ func TestHistoryIsContradictedOnlyByPointsThatItLacks(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newBranchedFixture(t, test.branchIDs...)
+			f.branchID = 9 // The restart elects a new leader.
 			require.Equal(t, test.isMismatch, f.checkPoint(observed.GetPoint()) != nil)
 			f.register(11, 2)
 			_, err := observed.Apply(f.getState().Map.BuildDelta(observed.Epoch))
