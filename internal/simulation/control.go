@@ -26,6 +26,7 @@ var (
 	raiseEpochFloorMethod = newIndexMethod((*index.Service).RaiseEpochFloor)
 	stepMoveMethod        = newIndexMethod((*index.Service).StepMove)
 	exportMoveMethod      = newIndexMethod((*index.Service).ExportMove)
+	verifyExportMethod    = newIndexMethod((*index.Service).VerifyExport)
 	suggestSpanMethod     = newIndexMethod((*index.Service).SuggestSpan)
 	getGroupStatsMethod   = newIndexMethod((*index.Service).GetGroupStats)
 	commitMethod          = method[*wire.CommitRequest, *wire.CommitResponse]{serve: serveCommit, isSentOnce: true}

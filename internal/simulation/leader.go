@@ -156,6 +156,20 @@ func (l *rootLeader) ExportMove(ctx context.Context, request *wire.ExportMoveReq
 	return exportMoveMethod.callLeader(ctx, l.process, request.GroupId, request, moveCallTimeout)
 }
 
+func (l *rootLeader) VerifyExport(ctx context.Context, request *wire.VerifyExportRequest) error {
+	for {
+		for _, nodeID := range l.maps.Get().OrderReplicaNodes(request.GroupId, l.random.Uint32(), request.Chunk.ExporterNodeId) {
+			_, err := verifyExportMethod.call(l.process, nodeID, request, limitTimeout(ctx, l.Now(), moveCallTimeout))
+			if err == nil || rpc.Classify(err).Code == rpc.CodeInvalid {
+				return err
+			}
+		}
+		if !l.Sleep(ctx, leaderPollInterval) {
+			return context.DeadlineExceeded
+		}
+	}
+}
+
 func (l *rootLeader) SuggestSpan(ctx context.Context, request *wire.SuggestSpanRequest) (*wire.SuggestSpanResponse, error) {
 	return suggestSpanMethod.callLeader(ctx, l.process, request.GroupId, request, moveCallTimeout)
 }

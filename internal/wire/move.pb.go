@@ -270,9 +270,12 @@ type MoveChunk struct {
 	// The source's elapsed time, to which those in the chunk are relative. It is 0 in format 1.
 	ElapsedMs int64 `protobuf:"varint,8,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	// The source's group time.
-	TimeMs        int64 `protobuf:"varint,9,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeMs int64 `protobuf:"varint,9,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The snapshot that the chunk was read from.
+	AppliedIndex   uint64 `protobuf:"varint,12,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	ExporterNodeId uint32 `protobuf:"varint,13,opt,name=exporter_node_id,json=exporterNodeId,proto3" json:"exporter_node_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MoveChunk) Reset() {
@@ -368,6 +371,81 @@ func (x *MoveChunk) GetTimeMs() int64 {
 	return 0
 }
 
+func (x *MoveChunk) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *MoveChunk) GetExporterNodeId() uint32 {
+	if x != nil {
+		return x.ExporterNodeId
+	}
+	return 0
+}
+
+// Compares a chunk with a second replica of the source.
+type VerifyExportRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupId       uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Chunk         *MoveChunk             `protobuf:"bytes,3,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifyExportRequest) Reset() {
+	*x = VerifyExportRequest{}
+	mi := &file_internal_wire_move_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyExportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyExportRequest) ProtoMessage() {}
+
+func (x *VerifyExportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_move_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyExportRequest.ProtoReflect.Descriptor instead.
+func (*VerifyExportRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_move_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *VerifyExportRequest) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *VerifyExportRequest) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *VerifyExportRequest) GetChunk() *MoveChunk {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
 // Asks a group to enter phase. A step that the group's state does not allow changes nothing, so a step
 // may be repeated or delayed. The caller learns the outcome from the progress in the response.
 type StepMoveRequest struct {
@@ -386,7 +464,7 @@ type StepMoveRequest struct {
 
 func (x *StepMoveRequest) Reset() {
 	*x = StepMoveRequest{}
-	mi := &file_internal_wire_move_proto_msgTypes[3]
+	mi := &file_internal_wire_move_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +476,7 @@ func (x *StepMoveRequest) String() string {
 func (*StepMoveRequest) ProtoMessage() {}
 
 func (x *StepMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_move_proto_msgTypes[3]
+	mi := &file_internal_wire_move_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +489,7 @@ func (x *StepMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepMoveRequest.ProtoReflect.Descriptor instead.
 func (*StepMoveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_move_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_move_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StepMoveRequest) GetGroupId() uint32 {
@@ -467,7 +545,7 @@ type StepMoveResponse struct {
 
 func (x *StepMoveResponse) Reset() {
 	*x = StepMoveResponse{}
-	mi := &file_internal_wire_move_proto_msgTypes[4]
+	mi := &file_internal_wire_move_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +557,7 @@ func (x *StepMoveResponse) String() string {
 func (*StepMoveResponse) ProtoMessage() {}
 
 func (x *StepMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_move_proto_msgTypes[4]
+	mi := &file_internal_wire_move_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +570,7 @@ func (x *StepMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepMoveResponse.ProtoReflect.Descriptor instead.
 func (*StepMoveResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_move_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_move_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StepMoveResponse) GetProgress() *MoveProgress {
@@ -520,7 +598,7 @@ type ExportMoveRequest struct {
 
 func (x *ExportMoveRequest) Reset() {
 	*x = ExportMoveRequest{}
-	mi := &file_internal_wire_move_proto_msgTypes[5]
+	mi := &file_internal_wire_move_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +610,7 @@ func (x *ExportMoveRequest) String() string {
 func (*ExportMoveRequest) ProtoMessage() {}
 
 func (x *ExportMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_move_proto_msgTypes[5]
+	mi := &file_internal_wire_move_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +623,7 @@ func (x *ExportMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportMoveRequest.ProtoReflect.Descriptor instead.
 func (*ExportMoveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_move_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_move_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExportMoveRequest) GetGroupId() uint32 {
@@ -583,7 +661,7 @@ type SuggestSpanRequest struct {
 
 func (x *SuggestSpanRequest) Reset() {
 	*x = SuggestSpanRequest{}
-	mi := &file_internal_wire_move_proto_msgTypes[6]
+	mi := &file_internal_wire_move_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +673,7 @@ func (x *SuggestSpanRequest) String() string {
 func (*SuggestSpanRequest) ProtoMessage() {}
 
 func (x *SuggestSpanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_move_proto_msgTypes[6]
+	mi := &file_internal_wire_move_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +686,7 @@ func (x *SuggestSpanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestSpanRequest.ProtoReflect.Descriptor instead.
 func (*SuggestSpanRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_move_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_move_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SuggestSpanRequest) GetGroupId() uint32 {
@@ -644,7 +722,7 @@ type SuggestSpanResponse struct {
 
 func (x *SuggestSpanResponse) Reset() {
 	*x = SuggestSpanResponse{}
-	mi := &file_internal_wire_move_proto_msgTypes[7]
+	mi := &file_internal_wire_move_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +734,7 @@ func (x *SuggestSpanResponse) String() string {
 func (*SuggestSpanResponse) ProtoMessage() {}
 
 func (x *SuggestSpanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_move_proto_msgTypes[7]
+	mi := &file_internal_wire_move_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +747,7 @@ func (x *SuggestSpanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestSpanResponse.ProtoReflect.Descriptor instead.
 func (*SuggestSpanResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_move_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_move_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SuggestSpanResponse) GetSpan() *Span {
@@ -708,7 +786,7 @@ type MoveRecord struct {
 
 func (x *MoveRecord) Reset() {
 	*x = MoveRecord{}
-	mi := &file_internal_wire_move_proto_msgTypes[8]
+	mi := &file_internal_wire_move_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +798,7 @@ func (x *MoveRecord) String() string {
 func (*MoveRecord) ProtoMessage() {}
 
 func (x *MoveRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_move_proto_msgTypes[8]
+	mi := &file_internal_wire_move_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +811,7 @@ func (x *MoveRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRecord.ProtoReflect.Descriptor instead.
 func (*MoveRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_move_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_move_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MoveRecord) GetNumber() uint64 {
@@ -794,7 +872,7 @@ const file_internal_wire_move_proto_rawDesc = "" +
 	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\x12\x1f\n" +
 	"\vepoch_floor\x18\x03 \x01(\x04R\n" +
 	"epochFloor\x12%\n" +
-	"\x0etombstone_runs\x18\x05 \x03(\x04R\rtombstoneRunsJ\x04\b\x04\x10\x05\"\xfd\x01\n" +
+	"\x0etombstone_runs\x18\x05 \x03(\x04R\rtombstoneRunsJ\x04\b\x04\x10\x05\"\xcc\x02\n" +
 	"\tMoveChunk\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
@@ -807,7 +885,13 @@ const file_internal_wire_move_proto_rawDesc = "" +
 	"\bis_final\x18\a \x01(\bR\aisFinal\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\b \x01(\x03R\telapsedMs\x12\x17\n" +
-	"\atime_ms\x18\t \x01(\x03R\x06timeMs\"\xe6\x01\n" +
+	"\atime_ms\x18\t \x01(\x03R\x06timeMs\x12#\n" +
+	"\rapplied_index\x18\f \x01(\x04R\fappliedIndex\x12(\n" +
+	"\x10exporter_node_id\x18\r \x01(\rR\x0eexporterNodeId\"q\n" +
+	"\x13VerifyExportRequest\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12'\n" +
+	"\x05chunk\x18\x03 \x01(\v2\x11.certkv.MoveChunkR\x05chunk\"\xe6\x01\n" +
 	"\x0fStepMoveRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12 \n" +
@@ -868,36 +952,38 @@ func file_internal_wire_move_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_move_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_move_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_wire_move_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_wire_move_proto_goTypes = []any{
 	(MovePhase)(0),              // 0: certkv.MovePhase
 	(*MoveProgress)(nil),        // 1: certkv.MoveProgress
 	(*Handover)(nil),            // 2: certkv.Handover
 	(*MoveChunk)(nil),           // 3: certkv.MoveChunk
-	(*StepMoveRequest)(nil),     // 4: certkv.StepMoveRequest
-	(*StepMoveResponse)(nil),    // 5: certkv.StepMoveResponse
-	(*ExportMoveRequest)(nil),   // 6: certkv.ExportMoveRequest
-	(*SuggestSpanRequest)(nil),  // 7: certkv.SuggestSpanRequest
-	(*SuggestSpanResponse)(nil), // 8: certkv.SuggestSpanResponse
-	(*MoveRecord)(nil),          // 9: certkv.MoveRecord
-	(*Span)(nil),                // 10: certkv.Span
+	(*VerifyExportRequest)(nil), // 4: certkv.VerifyExportRequest
+	(*StepMoveRequest)(nil),     // 5: certkv.StepMoveRequest
+	(*StepMoveResponse)(nil),    // 6: certkv.StepMoveResponse
+	(*ExportMoveRequest)(nil),   // 7: certkv.ExportMoveRequest
+	(*SuggestSpanRequest)(nil),  // 8: certkv.SuggestSpanRequest
+	(*SuggestSpanResponse)(nil), // 9: certkv.SuggestSpanResponse
+	(*MoveRecord)(nil),          // 10: certkv.MoveRecord
+	(*Span)(nil),                // 11: certkv.Span
 }
 var file_internal_wire_move_proto_depIdxs = []int32{
-	10, // 0: certkv.MoveProgress.span:type_name -> certkv.Span
+	11, // 0: certkv.MoveProgress.span:type_name -> certkv.Span
 	0,  // 1: certkv.MoveProgress.phase:type_name -> certkv.MovePhase
-	10, // 2: certkv.StepMoveRequest.span:type_name -> certkv.Span
-	0,  // 3: certkv.StepMoveRequest.phase:type_name -> certkv.MovePhase
-	3,  // 4: certkv.StepMoveRequest.chunk:type_name -> certkv.MoveChunk
-	2,  // 5: certkv.StepMoveRequest.handover:type_name -> certkv.Handover
-	1,  // 6: certkv.StepMoveResponse.progress:type_name -> certkv.MoveProgress
-	2,  // 7: certkv.StepMoveResponse.handover:type_name -> certkv.Handover
-	10, // 8: certkv.SuggestSpanResponse.span:type_name -> certkv.Span
-	10, // 9: certkv.MoveRecord.span:type_name -> certkv.Span
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	3,  // 2: certkv.VerifyExportRequest.chunk:type_name -> certkv.MoveChunk
+	11, // 3: certkv.StepMoveRequest.span:type_name -> certkv.Span
+	0,  // 4: certkv.StepMoveRequest.phase:type_name -> certkv.MovePhase
+	3,  // 5: certkv.StepMoveRequest.chunk:type_name -> certkv.MoveChunk
+	2,  // 6: certkv.StepMoveRequest.handover:type_name -> certkv.Handover
+	1,  // 7: certkv.StepMoveResponse.progress:type_name -> certkv.MoveProgress
+	2,  // 8: certkv.StepMoveResponse.handover:type_name -> certkv.Handover
+	11, // 9: certkv.SuggestSpanResponse.span:type_name -> certkv.Span
+	11, // 10: certkv.MoveRecord.span:type_name -> certkv.Span
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_move_proto_init() }
@@ -912,7 +998,7 @@ func file_internal_wire_move_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_move_proto_rawDesc), len(file_internal_wire_move_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,3 +8,6 @@ var (
 	ExportMove  = rpc.NewMethod[ExportMoveRequest, MoveChunk](31, "ExportMove", rpc.LaneData, rpc.FromControl)
 	SuggestSpan = rpc.NewMethod[SuggestSpanRequest, SuggestSpanResponse](32, "SuggestSpan", rpc.LaneData, rpc.FromControl)
 )
+
+// VerifyExport is served by any replica of the source.
+var VerifyExport = rpc.NewMethod[VerifyExportRequest, Empty](47, "VerifyExport", rpc.LaneData, rpc.FromControl)

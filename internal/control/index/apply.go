@@ -63,7 +63,7 @@ func (m *machine) applyWrites(entry *wire.IndexEntry) ([]outcome, error) {
 			outcomes[position] = outcome{status: status}
 			continue
 		}
-		previous, err := m.readPrevious(entry, position, write.Key)
+		previous, err := m.readReplaced(entry, position, write.Key, write.Head)
 		if err != nil {
 			return nil, err
 		}
@@ -142,7 +142,10 @@ func (m *machine) storeResult(write *wire.LoggedWrite, position int, executed ou
 // applySweep judges each head now, because the leader may have chosen the keys long ago.
 func (m *machine) applySweep(entry *wire.IndexEntry) error {
 	for position, key := range entry.SweepKeys {
-		previous, err := m.readPrevious(entry, position, key)
+		previous, err := m.readPrevious(entry, position, key, func(copied identity) bool {
+			return !m.next.hasExpired(key, copied.expiry) || m.isExpiryIndexed(expiryPrefix, key, copied.expiresAtMs) &&
+				m.isExpiryIndexed(elapsedExpiryPrefix, key, copied.elapsedExpiryMs)
+		})
 		if err != nil {
 			return err
 		}
@@ -154,11 +157,30 @@ func (m *machine) applySweep(entry *wire.IndexEntry) error {
 	return nil
 }
 
+// isExpiryIndexed confirms the expiry that a leader, which may be damaged, has read. It is cheaper than a read
+// of the head, because the records of one sweep are adjacent.
+func (m *machine) isExpiryIndexed(prefix byte, key []byte, expiryMs int64) bool {
+	if _, isPending := m.pendingHeads[string(key)]; isPending || expiryMs == 0 {
+		return !isPending
+	}
+	m.keyBuffer = appendExpiryKey(m.keyBuffer[:0], prefix, expiryMs, key)
+	_, closer, err := m.next.store.DB.Get(m.keyBuffer)
+	return err == nil && closer.Close() == nil
+}
+
+// readReplaced is readPrevious for a key that gets head. With an equal hash no reference is written and no
+// key deleted, which a damaged leader must not cause on the other replicas.
+func (m *machine) readReplaced(entry *wire.IndexEntry, position int, key, head []byte) (identity, error) {
+	return m.readPrevious(entry, position, key, func(copied identity) bool { return !bytes.Equal(copied.hash, parseIdentity(head).hash) })
+}
+
 // readPrevious returns the current head of the entry's key at position. Whether it uses the leader's
-// copy differs between replicas, but the result does not.
-func (m *machine) readPrevious(entry *wire.IndexEntry, position int, key []byte) (identity, error) {
+// copy differs between replicas, but the result does not. It uses that copy only if isTrusted accepts it.
+func (m *machine) readPrevious(entry *wire.IndexEntry, position int, key []byte, isTrusted func(identity) bool) (identity, error) {
 	if basis := entry.BasisIndex; basis != 0 && basis >= m.next.restoredIndex && basis >= m.getModifiedIndex(key).Load() {
-		return parseIdentity(entry.PreviousHeads[position]), nil
+		if copied := parseIdentity(entry.PreviousHeads[position]); isTrusted(copied) {
+			return copied, nil
+		}
 	}
 	if head, ok := m.pendingHeads[string(key)]; ok {
 		return parseIdentity(head), nil

@@ -128,7 +128,7 @@ func (m *machine) importChunk(entry *wire.IndexEntry, move *wire.MoveProgress) e
 		if !keyspan.Contains(move.Span, key) {
 			continue
 		}
-		previous, err := m.readPrevious(entry, position, key)
+		previous, err := m.readReplaced(entry, position, key, chunk.Heads[position])
 		if err != nil {
 			return err
 		}
@@ -140,7 +140,10 @@ func (m *machine) importChunk(entry *wire.IndexEntry, move *wire.MoveProgress) e
 		m.replaceHead(key, previous, head)
 	}
 	for record := range parseResultRecords(chunk.Results) {
-		if record.keepUntilMs += shiftMs; record.keepUntilMs >= elapsedMs {
+		// Results would otherwise multiply when ranges move back and forth. Format 1 stored the duplicates.
+		stored, isFound := m.results.find(record.id, elapsedMs)
+		isDuplicate := isFound && stored.outcome == record.outcome && stored.fingerprint == record.fingerprint && chunk.ElapsedMs != 0
+		if record.keepUntilMs += shiftMs; record.keepUntilMs >= elapsedMs && (!isDuplicate || record.keepUntilMs > stored.keepUntilMs) {
 			m.results.add(record)
 		}
 	}

@@ -71,7 +71,7 @@ func (g *group) checkSourceTime(timeMs int64) error {
 
 // ExportMove serves wire.ExportMove. It fails with rpc.CodeInvalid once the move is decided.
 func (s *Service) ExportMove(request *wire.ExportMoveRequest, reply func(*wire.MoveChunk, error)) {
-	g, _, err := s.getLedGroup(request.GroupId)
+	g, status, err := s.getLedGroup(request.GroupId)
 	if err != nil {
 		reply(nil, err)
 		return
@@ -82,19 +82,28 @@ func (s *Service) ExportMove(request *wire.ExportMoveRequest, reply func(*wire.M
 		if err != nil {
 			return nil, err
 		}
-		return read.exportChunk(request, clock)
+		return read.exportChunk(request, status.LeaderNode, clock)
 	}, reply)
+}
+
+func (s *snapshot) getExportedMove(number uint64) (*wire.MoveProgress, error) {
+	move := s.ownership.Move
+	if move.GetNumber() != number || !isServingExports(move) {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "cannot export move %d: the group has move %d in phase %s", number, move.GetNumber(), move.GetPhase())
+	}
+	return move, nil
 }
 
 // exportChunk continues a scan of the span's heads, then of the stored results, and then of the change
 // log. Every write since the move began is in the change log, so the chunks need not share a snapshot.
-func (s *snapshot) exportChunk(request *wire.ExportMoveRequest, clock clockReading) (*wire.MoveChunk, error) {
-	move := s.ownership.Move
-	if move.GetNumber() != request.Number || !isServingExports(move) {
-		return nil, rpc.Errorf(rpc.CodeInvalid, "cannot export move %d: the group has move %d in phase %s", request.Number, move.GetNumber(), move.GetPhase())
+func (s *snapshot) exportChunk(request *wire.ExportMoveRequest, nodeID uint32, clock clockReading) (*wire.MoveChunk, error) {
+	move, err := s.getExportedMove(request.Number)
+	if err != nil {
+		return nil, err
 	}
 	chunk := &wire.MoveChunk{Cursor: request.Cursor, NextCursor: request.Cursor, IsCaughtUp: true}
 	chunk.TimeMs, chunk.ElapsedMs = max(clock.nowMs, s.timeMs), clock.elapsedMs
+	chunk.AppliedIndex, chunk.ExporterNodeId = s.appliedIndex, nodeID
 	e := &exporter{snapshot: s, span: move.Span, chunk: chunk}
 	e.scanSection(getHeadBounds(move.Span), maxChunkHeadCount, e.addHead)
 	e.scanSection(getPrefixBounds(resultPrefix), maxChunkKeyCount, e.addResults)

@@ -97,6 +97,7 @@ func (s *Service) Register(server *rpc.Server) {
 	handle(server, wire.GetGroupStats, s.GetGroupStats)
 	handle(server, wire.StepMove, s.StepMove)
 	handle(server, wire.ExportMove, s.ExportMove)
+	handle(server, wire.VerifyExport, s.VerifyExport)
 	handle(server, wire.SuggestSpan, s.SuggestSpan)
 }
 

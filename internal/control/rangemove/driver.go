@@ -108,9 +108,7 @@ func (d *driver) copySpan(ctx context.Context) error {
 // copyChunks continues until the target accepts no more chunks, or isLast is true for a chunk.
 func (d *driver) copyChunks(ctx context.Context, target *wire.MoveProgress, isLast func(*wire.MoveChunk) bool) (*wire.MoveProgress, error) {
 	for target.Phase == wire.MovePhase_MOVE_PHASE_IMPORTING {
-		exportCtx, cancel := d.options.Clock.WithTimeout(ctx, chunkTimeout)
-		chunk, err := d.options.Groups.ExportMove(exportCtx, &wire.ExportMoveRequest{GroupId: d.record.SourceGroupId, Number: d.record.Number, Cursor: target.Cursor})
-		cancel()
+		chunk, err := d.exportChunk(ctx, target.Cursor)
 		if err != nil {
 			return nil, fmt.Errorf("export from group %d: %w", d.record.SourceGroupId, err)
 		}
@@ -123,6 +121,18 @@ func (d *driver) copyChunks(ctx context.Context, target *wire.MoveProgress, isLa
 		}
 	}
 	return target, nil
+}
+
+// exportChunk returns a chunk on which two replicas of the source agree.
+func (d *driver) exportChunk(ctx context.Context, cursor []byte) (*wire.MoveChunk, error) {
+	ctx, cancel := d.options.Clock.WithTimeout(ctx, chunkTimeout)
+	defer cancel()
+	groupID, number := d.record.SourceGroupId, d.record.Number
+	chunk, err := d.options.Groups.ExportMove(ctx, &wire.ExportMoveRequest{GroupId: groupID, Number: number, Cursor: cursor})
+	if err != nil {
+		return nil, err
+	}
+	return chunk, d.options.Groups.VerifyExport(ctx, &wire.VerifyExportRequest{GroupId: groupID, Number: number, Chunk: chunk})
 }
 
 func (d *driver) importChunk(ctx context.Context, chunk *wire.MoveChunk) (*wire.MoveProgress, error) {

@@ -2,9 +2,12 @@ package rangemove
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
+	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -19,6 +22,8 @@ const (
 type Groups interface {
 	StepMove(ctx context.Context, request *wire.StepMoveRequest) (*wire.StepMoveResponse, error)
 	ExportMove(ctx context.Context, request *wire.ExportMoveRequest) (*wire.MoveChunk, error)
+	// VerifyExport calls a replica other than the exporter of the chunk.
+	VerifyExport(ctx context.Context, request *wire.VerifyExportRequest) error
 	SuggestSpan(ctx context.Context, request *wire.SuggestSpanRequest) (*wire.SuggestSpanResponse, error)
 	GetGroupStats(ctx context.Context, request *wire.GetGroupStatsRequest) (*wire.GetGroupStatsResponse, error)
 }
@@ -34,6 +39,17 @@ func (r remoteGroups) StepMove(ctx context.Context, request *wire.StepMoveReques
 
 func (r remoteGroups) ExportMove(ctx context.Context, request *wire.ExportMoveRequest) (*wire.MoveChunk, error) {
 	return routing.CallLeader(ctx, r.router, request.GroupId, wire.ExportMove, request, attemptTimeout)
+}
+
+func (r remoteGroups) VerifyExport(ctx context.Context, request *wire.VerifyExportRequest) error {
+	for {
+		current := r.router.Maps.Get()
+		nodeIDs := current.OrderReplicaNodes(request.GroupId, rand.Uint32(), request.Chunk.ExporterNodeId)
+		_, _, err := routing.CallAny(ctx, r.router.Client, current, nodeIDs, wire.VerifyExport, request, attemptTimeout)
+		if err == nil || rpc.Classify(err).Code == rpc.CodeInvalid || !pace.Sleep(ctx, routing.RetryDelay) {
+			return err
+		}
+	}
 }
 
 func (r remoteGroups) SuggestSpan(ctx context.Context, request *wire.SuggestSpanRequest) (*wire.SuggestSpanResponse, error) {

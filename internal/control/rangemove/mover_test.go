@@ -17,6 +17,7 @@ import (
 	"github.com/corvane/certkv/internal/control/index/indextest"
 	"github.com/corvane/certkv/internal/keyspan"
 	"github.com/corvane/certkv/internal/pace"
+	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -106,6 +107,11 @@ func (e *environment) StepMove(ctx context.Context, request *wire.StepMoveReques
 
 func (e *environment) ExportMove(ctx context.Context, request *wire.ExportMoveRequest) (*wire.MoveChunk, error) {
 	return callGroup(ctx, e, (*index.Service).ExportMove, request)
+}
+
+func (e *environment) VerifyExport(ctx context.Context, request *wire.VerifyExportRequest) error {
+	_, err := callGroup(ctx, e, (*index.Service).VerifyExport, request)
+	return err
 }
 
 func (e *environment) SuggestSpan(ctx context.Context, request *wire.SuggestSpanRequest) (*wire.SuggestSpanResponse, error) {
@@ -326,4 +332,17 @@ func TestFullRouteTableAllowsOnlyMovesThatAddNoRoute(t *testing.T) {
 	require.ErrorIs(t, mover.MoveSpan(e.ctx, keyspan.ForTenant(tenantID-1), secondGroup), ErrInvalidMove)
 	require.NoError(t, mover.MoveSpan(e.ctx, &wire.Span{Start: makeLongKey(1), End: makeLongKey(2)}, secondGroup))
 	require.Len(t, e.Maps.Get().Routes, len(full.Routes)-2)
+}
+
+func TestMoveIsCanceledIfASecondReplicaRefusesAChunk(t *testing.T) {
+	e := startEnvironment(t)
+	e.preloadKeys(t, 10)
+	e.afterCall = func(request any) error {
+		if _, isVerification := request.(*wire.VerifyExportRequest); isVerification {
+			return rpc.Errorf(rpc.CodeInvalid, "a replica is damaged")
+		}
+		return nil
+	}
+	require.ErrorIs(t, e.newMover(Policy{}).MoveSpan(e.ctx, &wire.Span{Start: makeKey(0), End: makeKey(10)}, secondGroup), ErrCanceled)
+	require.EqualValues(t, firstGroup, e.Maps.Get().FindIndexGroup(makeKey(0)))
 }
