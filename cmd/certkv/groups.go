@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -29,6 +30,13 @@ func newGroupCommand() *cobra.Command {
 		newAdminCommand("add", "Add an index group", cobra.NoArgs, func(call *adminCall) error {
 			addGroup := func(table *display.Table, group *admin.Group) { display.AddGroups(table, &[]admin.Group{*group}) }
 			return show(call, addGroup)(call.client.AddIndexGroup(call.ctx))
+		}),
+		newAdminCommand("confirm-time TIME", "Accept a step of the clocks, if they show TIME", expectArguments(1, 1), func(call *adminCall) error {
+			now, err := time.Parse(time.RFC3339, call.arguments[0])
+			if err != nil {
+				return fmt.Errorf("TIME is %q, expected the current time in the form 2027-01-31T23:59:00Z", call.arguments[0])
+			}
+			return call.confirm(call.client.ConfirmTime(call.ctx, now), "Every index group has accepted the time.")
 		}),
 		newDeclareLostCommand(),
 	)

@@ -141,7 +141,8 @@ func (w *world) observeVersion(put *operation, version uint64, expiresAtMs int64
 	}
 	put.version = version
 	if expiresAtMs != 0 {
-		put.expiryTime = time.UnixMilli(expiresAtMs).Sub(w.startTime)
+		// While the clocks disagree, expires_at counts from the later one, and the TTL ends first.
+		put.expiryTime = min(time.UnixMilli(expiresAtMs).Sub(w.startTime), put.callTime+put.ttl)
 	}
 }
 

@@ -63,6 +63,7 @@ type operation struct {
 	version uint64
 	// expiryTime is the earliest time at which the head may expire.
 	expiryTime time.Duration
+	ttl        time.Duration
 	// witnesses gave the receipts of the only attempt that can have committed. It is nil if there are several.
 	witnesses []witness
 }
@@ -168,6 +169,7 @@ func (w *world) drawWrite(key []byte) (*operation, *wire.Write) {
 	put.hash, put.expiryTime = body.Sum(put.value), never
 	if w.drawChance(0.25) {
 		put.expiryTime, write.TtlMs = 0, 1+w.drawDuration(maxTTL).Milliseconds()
+		put.ttl = time.Duration(write.TtlMs) * time.Millisecond
 	}
 	return put, write
 }

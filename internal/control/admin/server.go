@@ -73,6 +73,7 @@ func NewServer(router *routing.Router, nodeCredentials *credentials.Node, logger
 		"/maintenance":                {http.MethodPost: setMaintenance},
 		"/placement-groups/double":    {http.MethodPost: doublePlacementGroups},
 		"/groups":                     {http.MethodPost: addGroup},
+		"/groups/confirm-time":        {http.MethodPost: confirmTime},
 		declareLostPath:               {http.MethodPost: declareLost},
 		"/ranges":                     {http.MethodGet: listRanges},
 		"/ranges/move":                {http.MethodPost: moveRange},

@@ -15,7 +15,9 @@ import (
 const groupStatsTimeout = 900 * time.Millisecond
 
 func getStatus(c *call) (int, any, error) {
-	groups := c.describeGroups()
+	groupIDs := c.state.Map.ListIndexGroups()
+	stats := c.fetchGroupStats(groupIDs)
+	groups := c.describeGroups(groupIDs, stats)
 	var status *api.Status
 	if c.leader != nil {
 		status = c.leader.BuildStatus()
@@ -25,6 +27,7 @@ func getStatus(c *call) (int, any, error) {
 		status.IsStale = true
 		status.Problems = append(status.Problems, c.router.Problems.ListMessages()...) // No heartbeat can carry them.
 	}
+	status.Problems = append(status.Problems, c.listClockProblems(groupIDs, stats)...)
 	status.Groups, status.Settings, status.TenantCount = groups, describeSettings(c.state.Map.Settings), c.state.Tenants.CountActive()
 	return http.StatusOK, status, nil
 }
@@ -57,7 +60,7 @@ func (c *call) fetchGroupStats(groupIDs []uint32) []*wire.GetGroupStatsResponse 
 }
 
 // describeGroups lists the voters that each leader reports, and those of the map where none answered.
-func (c *call) describeGroups() []api.Group {
+func (c *call) describeGroups(groupIDs []uint32, allStats []*wire.GetGroupStatsResponse) []api.Group {
 	current := c.state.Map
 	groups := make([]api.Group, len(current.Groups))
 	for groupID, group := range current.Groups {
@@ -68,8 +71,7 @@ func (c *call) describeGroups() []api.Group {
 		groups[0] = c.describeGroup(clustermap.RootGroupID, voters)
 		groups[0].Leader = current.Nodes[nodeID].GetName()
 	}
-	groupIDs := current.ListIndexGroups()
-	for index, stats := range c.fetchGroupStats(groupIDs) {
+	for index, stats := range allStats {
 		if stats == nil {
 			continue
 		}

@@ -1,0 +1,69 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	api "github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/broadcast"
+	"github.com/corvane/certkv/internal/control/root"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const confirmTimeTimeout = 3 * time.Second
+
+func confirmTime(c *call) (int, any, error) {
+	var request api.ConfirmTimeRequest
+	if err := c.decodeBody(&request); err != nil {
+		return 0, nil, err
+	}
+	if request.Time.IsZero() {
+		return 0, nil, root.Refuse(root.ReasonInvalid, "time is absent, expected the current time in RFC 3339 format")
+	}
+	buildRequest := func(groupID uint32) *wire.ConfirmTimeRequest {
+		return &wire.ConfirmTimeRequest{GroupId: groupID, TimeMs: request.Time.UnixMilli()}
+	}
+	_, err := broadcast.Call(c.Context(), c.router, c.state.Map.ListIndexGroups(), wire.ConfirmTime, confirmTimeTimeout, buildRequest)
+	if failure, ok := errors.AsType[*rpc.Error](err); ok && failure.Code == rpc.CodeInvalid {
+		return 0, nil, root.Refuse(root.ReasonConflict, "%s", failure.Message)
+	}
+	return http.StatusNoContent, nil, err
+}
+
+// listClockProblems names each wrong clock once, and all pending steps together. stats is in the order of groupIDs.
+func (c *call) listClockProblems(groupIDs []uint32, stats []*wire.GetGroupStatsResponse) (problems []string) {
+	offsetsMs := map[uint32]int64{}
+	var pendingIDs []uint32
+	var earliest *wire.ClockReport
+	for index, response := range stats {
+		report := response.GetClock()
+		for _, clock := range report.GetWrongClocks() {
+			offsetsMs[clock.NodeId] = clock.OffsetMs
+		}
+		if report.GetStepMs() != 0 {
+			pendingIDs = append(pendingIDs, groupIDs[index])
+			if earliest == nil || report.RemainingMs < earliest.RemainingMs {
+				earliest = report
+			}
+		}
+	}
+	if earliest != nil {
+		problems = append(problems, fmt.Sprintf("the time of groups %v stepped by %s, through downtime or a change of clocks: "+
+			"keys that expire within the step get 503 until it counts in %s; correct the clocks, or if they are right, "+
+			"wait or run `certkv group confirm-time`", pendingIDs, roundToSeconds(earliest.StepMs), roundToSeconds(earliest.RemainingMs)))
+	}
+	for _, nodeID := range slices.Sorted(maps.Keys(offsetsMs)) {
+		problems = append(problems, fmt.Sprintf("the clock of node %s differs from its group's time by %s; check its time synchronization",
+			c.state.Map.Nodes[nodeID].GetName(), roundToSeconds(offsetsMs[nodeID])))
+	}
+	return problems
+}
+
+func roundToSeconds(durationMs int64) time.Duration {
+	return (time.Duration(durationMs) * time.Millisecond).Round(time.Second)
+}
