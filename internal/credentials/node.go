@@ -26,6 +26,7 @@ type Node struct {
 	Identity Identity `json:"-"`
 	// ExpiresAt is when the certificate or the authority that signed it expires, whichever is earlier.
 	ExpiresAt   time.Time `json:"-"`
+	issuedAt    time.Time
 	authorities []*x509.Certificate
 }
 
@@ -59,6 +60,7 @@ func (n *Node) parseCertificates() error {
 		n.authorities = append(n.authorities, other)
 	}
 	n.ExpiresAt = slices.MinFunc([]time.Time{certificate.NotAfter, authority.NotAfter}, time.Time.Compare)
+	n.issuedAt = certificate.NotBefore.Add(clockAllowance)
 	n.Identity, err = ParseIdentity(certificate)
 	return err
 }
@@ -79,5 +81,7 @@ func (n *Node) NewTLSConfig() *tls.Config {
 		ClientCAs:    roots,
 		ClientAuth:   tls.RequireAndVerifyClientCert,
 		ServerName:   serverName,
+		// A clock from before this node's certificate was issued is wrong, and would refuse every peer.
+		Time: func() time.Time { return slices.MaxFunc([]time.Time{time.Now(), n.issuedAt}, time.Time.Compare) },
 	}
 }

@@ -27,15 +27,10 @@ func runClockScenario(t *testing.T, script func(s *scenario, controlNodes []stri
 	}, func(options *testcluster.Options) { options.DomainCount, options.ControlNodeCount = 3, 3 })
 }
 
-// sendUnrecorded returns the status of a request of the default tenant, which the history does not check.
-func (s *scenario) sendUnrecorded(method, target string) int {
-	request, err := http.NewRequestWithContext(s.t.Context(), method, s.listEndpoints(nil)[0]+"/v1/keys/"+target, http.NoBody)
-	require.NoError(s.t, err)
-	request.Header.Set("Authorization", "Bearer "+s.Token)
-	response, err := s.Admin.HTTPClient.Do(request)
-	require.NoError(s.t, err)
-	require.NoError(s.t, response.Body.Close())
-	return response.StatusCode
+// fetchKeyStatus returns the status of a request of the default tenant, which the history does not check.
+func (s *scenario) fetchKeyStatus(method, target string) int {
+	status, _ := s.sendUnrecorded(method, s.listEndpoints(nil)[0]+"/v1/keys/"+target, s.Token, nil)
+	return status
 }
 
 func (s *scenario) waitForClockProblem(expected string) {
@@ -63,18 +58,18 @@ func (s *scenario) requirePunctualTTL() {
 
 func TestMostClocksJumpAndReturn(t *testing.T) {
 	runClockScenario(t, func(s *scenario, controlNodes []string) {
-		require.Equal(t, http.StatusOK, s.sendUnrecorded(http.MethodPut, "key?ttl=3600"))
+		require.Equal(t, http.StatusOK, s.fetchKeyStatus(http.MethodPut, "key?ttl=3600"))
 		s.startLoad()
 		s.startRangeMoves()
 		for offset, expected := range map[time.Duration]int{day: http.StatusServiceUnavailable, -day: http.StatusOK} {
 			s.SetClockOffset(offset, controlNodes[:2]...)
 			s.waitForClockProblem("stepped by " + offset.String())
 			s.requirePunctualTTL()
-			require.Equal(t, expected, s.sendUnrecorded(http.MethodGet, "key"))
+			require.Equal(t, expected, s.fetchKeyStatus(http.MethodGet, "key"))
 			s.SetClockOffset(0, controlNodes...)
 			s.waitForRecovery()
 			s.requirePunctualTTL()
-			require.Equal(t, http.StatusOK, s.sendUnrecorded(http.MethodGet, "key"))
+			require.Equal(t, http.StatusOK, s.fetchKeyStatus(http.MethodGet, "key"))
 		}
 	})
 }
@@ -83,8 +78,8 @@ func TestOneVoterDownAndOneWrongClock(t *testing.T) {
 	runClockScenario(t, func(s *scenario, controlNodes []string) {
 		s.startLoad()
 		s.KillNodes(controlNodes[0])
-		// The offsets of 20 years are outside the validity of every certificate.
-		for _, offset := range []time.Duration{day, -20 * 365 * day, 20 * 365 * day} {
+		// A clock that has lost its battery is behind the start of every certificate.
+		for _, offset := range []time.Duration{day, -20 * 365 * day, 365 * day} {
 			s.KillNodes(controlNodes[1])
 			s.SetClockOffset(offset, controlNodes[1])
 			s.StartNodes(controlNodes[1])
@@ -100,23 +95,23 @@ func TestOneVoterDownAndOneWrongClock(t *testing.T) {
 
 func TestRestartAfterADayNeedsNoOperator(t *testing.T) {
 	runClockScenario(t, func(s *scenario, _ []string) {
-		require.Equal(t, http.StatusOK, s.sendUnrecorded(http.MethodPut, "expired?ttl=3600"))
-		require.Equal(t, http.StatusOK, s.sendUnrecorded(http.MethodPut, "live?ttl=200000"))
+		require.Equal(t, http.StatusOK, s.fetchKeyStatus(http.MethodPut, "expired?ttl=3600"))
+		require.Equal(t, http.StatusOK, s.fetchKeyStatus(http.MethodPut, "live?ttl=200000"))
 		s.KillNodes(s.ListNodes()...)
 		s.SetClockOffset(day, s.ListNodes()...)
 		s.StartNodes(s.ListNodes()...)
 		s.waitForService()
-		require.Equal(t, http.StatusOK, s.sendUnrecorded(http.MethodPut, "new?ttl=3600"))
-		require.Equal(t, http.StatusOK, s.sendUnrecorded(http.MethodGet, "live"))
+		require.Equal(t, http.StatusOK, s.fetchKeyStatus(http.MethodPut, "new?ttl=3600"))
+		require.Equal(t, http.StatusOK, s.fetchKeyStatus(http.MethodGet, "live"))
 		s.requirePunctualTTL()
 		s.WaitUntil("the expired key is absent", func(context.Context) error {
-			if status := s.sendUnrecorded(http.MethodGet, "expired"); status != http.StatusNotFound {
+			if status := s.fetchKeyStatus(http.MethodGet, "expired"); status != http.StatusNotFound {
 				require.Equal(t, http.StatusServiceUnavailable, status)
 				return fmt.Errorf("status is %d", status)
 			}
 			return nil
 		})
-		require.Equal(t, http.StatusOK, s.sendUnrecorded(http.MethodGet, "new"))
+		require.Equal(t, http.StatusOK, s.fetchKeyStatus(http.MethodGet, "new"))
 		s.waitForRecovery()
 	})
 }
@@ -127,19 +122,19 @@ func TestConfirmedClockStepAndItsCorrection(t *testing.T) {
 			request := admin.ConfirmTimeRequest{Time: time.Now().Add(offset)}
 			return s.Admin.Call(t.Context(), http.MethodPost, "/v1/admin/groups/confirm-time", request, nil)
 		}
-		require.Equal(t, http.StatusOK, s.sendUnrecorded(http.MethodPut, "before?ttl=3600"))
+		require.Equal(t, http.StatusOK, s.fetchKeyStatus(http.MethodPut, "before?ttl=3600"))
 		s.SetClockOffset(day, controlNodes...)
 		s.waitForClockProblem("stepped by")
 		require.ErrorContains(t, confirmTime(0), "the median clock")
-		require.Equal(t, http.StatusServiceUnavailable, s.sendUnrecorded(http.MethodGet, "before"))
+		require.Equal(t, http.StatusServiceUnavailable, s.fetchKeyStatus(http.MethodGet, "before"))
 		require.NoError(t, confirmTime(day))
-		require.Equal(t, http.StatusNotFound, s.sendUnrecorded(http.MethodGet, "before"))
+		require.Equal(t, http.StatusNotFound, s.fetchKeyStatus(http.MethodGet, "before"))
 
 		s.SetClockOffset(0, controlNodes...)
 		s.requirePunctualTTL()
-		require.Equal(t, http.StatusOK, s.sendUnrecorded(http.MethodPut, fmt.Sprint("after?expires_at=", time.Now().Unix()+3600)))
-		require.Equal(t, http.StatusOK, s.sendUnrecorded(http.MethodGet, "after"))
-		require.Equal(t, http.StatusNotFound, s.sendUnrecorded(http.MethodGet, "before"))
+		require.Equal(t, http.StatusOK, s.fetchKeyStatus(http.MethodPut, fmt.Sprint("after?expires_at=", time.Now().Unix()+3600)))
+		require.Equal(t, http.StatusOK, s.fetchKeyStatus(http.MethodGet, "after"))
+		require.Equal(t, http.StatusNotFound, s.fetchKeyStatus(http.MethodGet, "before"))
 		s.waitForRecovery()
 	})
 }

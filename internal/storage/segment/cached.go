@@ -16,6 +16,9 @@ const (
 	cachedSuspension = time.Minute
 )
 
+// processStartTime is the origin of times that a step of the wall clock must not affect.
+var processStartTime = time.Now()
+
 // CachedCopy reads a body that is in the page cache, without its checksum. Its receiver must verify the hash.
 // It stays readable if the copy is deleted or moved.
 type CachedCopy struct {
@@ -29,7 +32,7 @@ type CachedCopy struct {
 // The caller closes the result. See journal/large-values.md.
 func (s *Store) OpenCached(hash body.Hash) *CachedCopy {
 	stored, err := s.findCopy(hash)
-	if err != nil || time.Now().UnixNano() < s.cachedResumeTime.Load() {
+	if err != nil || int64(time.Since(processStartTime)) < s.cachedResumeTime.Load() {
 		return nil
 	}
 	file, err := s.acquireCopyFile(stored, false)
@@ -73,7 +76,7 @@ func (s *Store) ReadCached(hash body.Hash) []byte {
 
 // SuspendCached makes callers use Read for a while, which drops a damaged copy and bypasses a damaged page.
 func (s *Store) SuspendCached() {
-	s.cachedResumeTime.Store(time.Now().Add(cachedSuspension).UnixNano())
+	s.cachedResumeTime.Store(int64(time.Since(processStartTime) + cachedSuspension))
 }
 
 // Read implements io.Reader.

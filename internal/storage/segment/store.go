@@ -44,7 +44,7 @@ type Store struct {
 	directIO      bool             // the filesystem supports O_DIRECT
 	files         fileCache
 	recentReads   [1 << 14]atomic.Uint32 // a body.RecentSet of the large bodies that were read
-	// cachedResumeTime ends the effect of SuspendCached, in Unix nanoseconds.
+	// cachedResumeTime ends the effect of SuspendCached, in nanoseconds since processStartTime.
 	cachedResumeTime atomic.Int64
 
 	compactionMutex sync.Mutex
