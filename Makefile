@@ -8,7 +8,7 @@ FIRST_SEED ?= 1
 SEED_COUNT ?= 1000
 JOB_COUNT ?= $(shell getconf _NPROCESSORS_ONLN)
 
-GO_BUILD = CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)'
+GO_BUILD = CGO_ENABLED=0 go build -trimpath -ldflags '-X github.com/corvane/certkv/internal/release.version=$(VERSION)'
 DIST_NAME = certkv-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 LINTER_VERSION = 2.15.0
 LINTER = .tools/golangci-lint-$(LINTER_VERSION)

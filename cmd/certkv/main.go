@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"strings"
 	"syscall"
 
@@ -15,6 +14,7 @@ import (
 
 	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/internal/display"
+	"github.com/corvane/certkv/internal/release"
 	"github.com/corvane/certkv/internal/rpc"
 )
 
@@ -43,20 +43,10 @@ func getExitStatus(err error) int {
 	return 1
 }
 
-// version is set by the Makefile.
-var version string
-
-func getVersion() string {
-	if information, ok := debug.ReadBuildInfo(); ok && version == "" {
-		return information.Main.Version
-	}
-	return version
-}
-
 // newRootCommand omits the other groups if arguments select a command for keys, because scripts run those in loops.
 func newRootCommand(arguments []string) *cobra.Command {
 	root := &cobra.Command{
-		Use: "certkv", Short: "A replicated key-value store with certified writes", Version: getVersion(),
+		Use: "certkv", Short: "A replicated key-value store with certified writes", Version: release.GetVersion(),
 		SilenceUsage: true, SilenceErrors: true,
 	}
 	addGroup(root, "Keys", newPutCommand(), newGetCommand(), newHeadCommand(), newDeleteCommand(), newListCommand(),

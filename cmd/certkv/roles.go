@@ -14,6 +14,7 @@ import (
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/httpapi"
 	"github.com/corvane/certkv/internal/node"
+	"github.com/corvane/certkv/internal/release"
 	"github.com/corvane/certkv/internal/storage"
 	"github.com/corvane/certkv/internal/tuning"
 )
@@ -82,7 +83,7 @@ func newRoleCommand(role credentials.Role, summary, defaultListenAddress string,
 			}
 			handler := slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel})
 			config.Logger = slog.New(handler).With("node", config.Credentials.Identity.Name)
-			config.Logger.Info("starting", "role", role, "listen", config.ListenAddress, "version", getVersion())
+			config.Logger.Info("starting", "role", role, "listen", config.ListenAddress, "version", release.GetVersion())
 			tuning.ShortenTimeSlice()
 			if err := run(command.Context(), config); err != nil {
 				return err

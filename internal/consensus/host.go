@@ -146,6 +146,9 @@ func (h *Host) Deliver(fromNode uint32, frame []byte) error {
 	var storage [4]protocol.Envelope
 	envelopes, unixMillis, err := protocol.DecodeFrame(storage[:0], frame)
 	if err != nil {
+		if errors.Is(err, errors.ErrUnsupported) {
+			h.fail(err)
+		}
 		return fmt.Errorf("frame from node_id=%d: %w", fromNode, err)
 	}
 	for i := range envelopes {
