@@ -185,3 +185,32 @@ test("head reports the size behind a proxy that compresses", async () => {
   assert.equal((await client.head("k"))?.size, 5000);
   assert.equal((await client.head("k"))?.size, 5000);
 });
+
+function refuseDeadline(code: string, replacement: string): Reply {
+  return () => Response.json({ error: { code, message: "planted refusal" } }, { status: 409, headers: { "X-Request-Id": "1", "X-Write-Deadline": replacement } });
+}
+
+const listDeadlines = (requests: Request[]) => requests.map((request) => request.headers.get("X-Write-Deadline"));
+
+test("a refused deadline is replaced even without retries, and serves the next write", async () => {
+  const replies = [refuseDeadline("deadline_required", "first"), refuseDeadline("deadline_expired", "second"), replyWithPutResult];
+  const { client, requests } = createMockClient(replies, { retryTimeoutMs: 0 });
+  await client.put("k", "");
+  await client.delete("k");
+  assert.deepEqual(listDeadlines(requests), ["none", "first", "second", "second"]);
+  await assert.rejects(createMockClient([refuseDeadline("deadline_expired", "next")], { retryTimeoutMs: 0 }).client.delete("k"), UnavailableError);
+});
+
+test("the deadline is fixed after an unanswered attempt", async () => {
+  const replies = [failConnection, refuseDeadline("deadline_required", "first"), failConnection, refuseDeadline("deadline_expired", "second"), replyWithPutResult];
+  const { client, requests } = createMockClient(replies);
+  await assert.rejects(client.put("k", ""), OutcomeUnknownError);
+  assert.deepEqual(listDeadlines(requests), ["none", "none", "first", "first"]);
+});
+
+test("a large value is sent only with a deadline", async () => {
+  const { client, requests } = createMockClient([replyWithError(404, { "X-Write-Deadline": "first" }), replyWithPutResult]);
+  await client.put("k", new Uint8Array(1 << 20));
+  assert.deepEqual([requests[0]!.method, requests[0]!.headers.get("X-Renew-Deadline")], ["HEAD", "1"]);
+  assert.deepEqual(listDeadlines(requests), [null, "first"]);
+});

@@ -1,0 +1,77 @@
+package gateway
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+func TestIndexGetsTheClientsDeadline(t *testing.T) {
+	var keepUntilMs []int64 // of the writes that took effect
+	losesReply := false
+	c := startFakeCluster(t, func(c *fakeCluster) {
+		c.onWrite = func(write *wire.Write) (wire.WriteStatus, error) {
+			if losesReply {
+				losesReply = false
+				return 0, rpc.Errorf(rpc.CodeUnknown, "the reply was lost")
+			}
+			if write.DeadlineGroupId != testGroupID || write.DeadlineMs < time.Now().UnixMilli() {
+				return wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED, nil
+			}
+			keepUntilMs = append(keepUntilMs, write.KeepUntilMs)
+			return wire.WriteStatus_WRITE_STATUS_COMMITTED, nil
+		}
+	})
+	deleteKey := func(deadline string) error {
+		return c.beginOperation(t).Delete([]byte("key"), WriteOptions{IdempotencyKey: []byte("id"), Deadline: []byte(deadline)})
+	}
+	nowMs := time.Now().UnixMilli()
+	formatDeadline := func(digest int, offset time.Duration) string {
+		return fmt.Sprintf("%x;%d=%d", digest, testGroupID, nowMs+offset.Milliseconds())
+	}
+
+	require.ErrorIs(t, deleteKey(string(c.gateway.IssueDeadline(1))), ErrDeadlineRequired, "the group's time was unknown")
+	require.ErrorIs(t, deleteKey("none"), ErrDeadlineRequired)
+	require.ErrorIs(t, deleteKey(formatDeadline(testGroupID, -90*time.Second)), ErrDeadlineExpired)
+	require.ErrorIs(t, deleteKey(formatDeadline(testGroupID, time.Hour)), ErrDeadlineExpired)
+	require.ErrorIs(t, deleteKey(formatDeadline(testGroupID+1, 0)), ErrDeadlineExpired, "the routes differ")
+	require.Equal(t, "deadline_invalid", Classify(deleteKey("2;2=-1")).Code)
+	require.NoError(t, deleteKey(formatDeadline(testGroupID, 20*time.Second)))
+	require.NoError(t, deleteKey(string(c.gateway.IssueDeadline(1))))
+
+	c.mutex.Lock()
+	losesReply = true
+	applied := keepUntilMs
+	c.mutex.Unlock()
+	require.Len(t, applied, 2)
+	require.Equal(t, nowMs+20_000+89_000, applied[0])
+	require.Equal(t, http.StatusGatewayTimeout, Classify(deleteKey(formatDeadline(testGroupID, -90*time.Second))).Status)
+}
+
+func TestRouteDigestChangesOnlyWithTheTenantsRoutes(t *testing.T) {
+	var cache tenantRouteCache
+	newRoute := func(tenantID uint64, key string, groupID uint32) *wire.Route {
+		return &wire.Route{Start: wire.AppendIndexKey(nil, tenantID, []byte(key)), GroupId: groupID}
+	}
+	findRoutes := func(routes ...*wire.Route) tenantRoutes {
+		return cache.findRoutes(&clustermap.Map{Routes: append([]*wire.Route{{GroupId: 2}}, routes...)}, 5)
+	}
+	divided := findRoutes(newRoute(5, "m", 3))
+	require.Equal(t, []uint32{2, 3}, divided.groupIDs)
+	require.Equal(t, divided, findRoutes(newRoute(4, "a", 4), newRoute(5, "", 2), newRoute(5, "m", 3), newRoute(6, "a", 4)))
+	digests := map[uint64]bool{}
+	for _, routes := range []tenantRoutes{
+		divided, findRoutes(), findRoutes(newRoute(5, "", 3)), findRoutes(newRoute(5, "n", 3)), findRoutes(newRoute(5, "m", 4)),
+		findRoutes(newRoute(4, "a", 4), newRoute(5, "m", 3)),
+	} {
+		require.NotContains(t, digests, routes.digest)
+		digests[routes.digest] = true
+	}
+}

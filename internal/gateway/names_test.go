@@ -1,0 +1,28 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+func TestKnownNameIsConfirmedBeforeUse(t *testing.T) {
+	d := &tenantDirectory{tenants: clustermap.NewTenants(), confirmNames: func() error { return errUnconfirmed }}
+	g := &Gateway{directory: d}
+	require.NoError(t, d.tenants.Apply(&wire.TenantDelta{Version: 1, Tenants: []*wire.Tenant{{Id: 1, Name: "name", ModifiedVersion: 1}}}))
+	_, err := g.FindTenant("name")
+	require.ErrorIs(t, err, errUnconfirmed)
+
+	d.confirmNames = func() error {
+		return d.tenants.Apply(&wire.TenantDelta{BaseVersion: 1, Version: 3, Tenants: []*wire.Tenant{
+			{Id: 1, Name: "name", ModifiedVersion: 2, State: wire.TenantState_TENANT_STATE_DELETED},
+			{Id: 2, Name: "name", ModifiedVersion: 3},
+		}})
+	}
+	tenant, err := g.FindTenant("name")
+	require.NoError(t, err)
+	require.EqualValues(t, 2, tenant.ID)
+}
