@@ -34,15 +34,26 @@ func hasMoved(known, claimed *wire.Incarnation) bool {
 	return known != nil && known.Address != claimed.Address
 }
 
-// checkSameCluster refuses a client whose vector contradicts control processes that are running. A copy of a cluster
-// has the same credentials and history as its original, so only this distinguishes it from a cluster that has moved.
+// hasForked reports whether a node had one generation at both of two addresses. Every empty directory has the first.
+func hasForked(a, b *wire.Incarnation) bool {
+	firstShared := max(a.AddressGeneration, b.AddressGeneration)
+	return firstShared > 1 && firstShared <= min(a.Generation, b.Generation)
+}
+
+// checkSameCluster refuses a client whose vector contradicts control processes that are running, or past starts of
+// several nodes. A copy of a cluster has the credentials and logs of its original, so only this distinguishes it from
+// a cluster that has moved.
 func (r *Registry) checkSameCluster(client *credentials.Identity, claimedNodes []*wire.Incarnation) error {
 	knownNodes, conflicts := r.getVector(), make(chan error, len(claimedNodes))
 	var probes sync.WaitGroup
+	forkCount := 0
 	for _, claimed := range claimedNodes {
 		known := knownNodes[claimed.NodeId]
 		if claimed.NodeId == client.NodeID || !hasMoved(known, claimed) {
 			continue
+		}
+		if hasForked(known, claimed) {
+			forkCount++
 		}
 		probes.Go(func() {
 			if (isNewer(claimed, known) || r.isRunning(claimed)) && (known == r.self || r.isRunning(known)) {
@@ -52,6 +63,10 @@ func (r *Registry) checkSameCluster(client *credentials.Identity, claimedNodes [
 		})
 	}
 	probes.Wait()
+	if forkCount > 1 && client.Role == credentials.RoleControl {
+		return fmt.Errorf("node %s belongs to another copy of the cluster: %d control nodes have run at other addresses in it; "+
+			"to join this one, start it on an empty directory", client.Name, forkCount)
+	}
 	// Another role's vector is not merged. A single conflict in it is a replaced process, since a copy needs a majority.
 	if len(conflicts) > 1 || len(conflicts) == 1 && client.Role == credentials.RoleControl {
 		return <-conflicts

@@ -103,6 +103,10 @@ func Open(options Options) (*Registry, error) {
 	known := saved.listIncarnations()
 	if r.isControlNode() {
 		r.self.Generation = saved[nodeID].GetGeneration() + 1
+		r.self.AddressGeneration = r.self.Generation
+		if previous := saved[nodeID]; previous.GetAddress() == options.Address {
+			r.self.AddressGeneration = previous.GetAddressGeneration()
+		}
 		known = append(known, r.self)
 	}
 	r.saved.Store(&saved)

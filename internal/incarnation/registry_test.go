@@ -223,6 +223,20 @@ func TestRunningCopiesOfClusterRefuseEachOther(t *testing.T) {
 	require.NoError(t, errors.Join(a.callPeer(c), copyOfB.callPeer(copyOfA)))
 }
 
+func TestFirstNodeOfRestartingOriginalDoesNotJoinCopy(t *testing.T) {
+	f := newFixture(t)
+	a, b, c := f.startControlNodes()
+	copyOfA, copyOfB := a.startCopy(), b.startCopy()
+	require.NoError(t, copyOfA.callPeer(copyOfB))
+	for _, original := range []*process{a, b} {
+		original.server.Close()
+		restarted := f.startProcess(original.credentials, original.options.DataDirectory)
+		require.NoError(t, restarted.callPeer(c))
+		restarted.server.Close()
+	}
+	require.ErrorContains(t, copyOfA.callPeer(c), "another copy of the cluster")
+}
+
 func TestReplacedRegistrationEndsProcess(t *testing.T) {
 	f := newFixture(t)
 	control, storage := f.startNode("control", credentials.RoleControl), f.startNode("storage", credentials.RoleStorage)

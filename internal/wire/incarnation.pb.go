@@ -28,10 +28,12 @@ type Incarnation struct {
 	// Node.incarnation.
 	Id uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
 	// One more than the highest that the process found in its directory. 0 in other roles than control.
-	Generation    uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
-	Address       string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	Address    string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	// The generation since which the node has had this address.
+	AddressGeneration uint64 `protobuf:"varint,5,opt,name=address_generation,json=addressGeneration,proto3" json:"address_generation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Incarnation) Reset() {
@@ -90,6 +92,13 @@ func (x *Incarnation) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *Incarnation) GetAddressGeneration() uint64 {
+	if x != nil {
+		return x.AddressGeneration
+	}
+	return 0
 }
 
 // The first frame of a connection in each direction. A client that only probes the server sends an empty one.
@@ -177,14 +186,15 @@ var File_internal_wire_incarnation_proto protoreflect.FileDescriptor
 
 const file_internal_wire_incarnation_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/wire/incarnation.proto\x12\x06certkv\"p\n" +
+	"\x1finternal/wire/incarnation.proto\x12\x06certkv\"\x9f\x01\n" +
 	"\vIncarnation\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
-	"\aaddress\x18\x04 \x01(\tR\aaddress\"\xe8\x01\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\x12-\n" +
+	"\x12address_generation\x18\x05 \x01(\x04R\x11addressGeneration\"\xe8\x01\n" +
 	"\bGreeting\x12+\n" +
 	"\x06sender\x18\x01 \x01(\v2\x13.certkv.IncarnationR\x06sender\x128\n" +
 	"\rcontrol_nodes\x18\x02 \x03(\v2\x13.certkv.IncarnationR\fcontrolNodes\x12\x18\n" +

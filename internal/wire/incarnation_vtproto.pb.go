@@ -30,6 +30,7 @@ func (m *Incarnation) CloneVT() *Incarnation {
 	r.Id = m.Id
 	r.Generation = m.Generation
 	r.Address = m.Address
+	r.AddressGeneration = m.AddressGeneration
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -84,6 +85,9 @@ func (this *Incarnation) EqualVT(that *Incarnation) bool {
 		return false
 	}
 	if this.Address != that.Address {
+		return false
+	}
+	if this.AddressGeneration != that.AddressGeneration {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -170,6 +174,11 @@ func (m *Incarnation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AddressGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AddressGeneration))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Address) > 0 {
 		i -= len(m.Address)
@@ -297,6 +306,9 @@ func (m *Incarnation) SizeVT() (n int) {
 	l = len(m.Address)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AddressGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AddressGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -450,6 +462,25 @@ func (m *Incarnation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Address = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddressGeneration", wireType)
+			}
+			m.AddressGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AddressGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -810,6 +841,25 @@ func (m *Incarnation) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Address = stringValue
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddressGeneration", wireType)
+			}
+			m.AddressGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AddressGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
