@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 // Register records this process in the root group, and returns a map that contains its incarnation.
 // FollowMap must be running.
 func (r *Router) Register(ctx context.Context, request *wire.RegisterRequest) (*clustermap.Map, error) {
+	request = request.CloneVT()
+	request.HistoryPoint = cmp.Or(request.HistoryPoint, r.Maps.Get().GetTrustedPoint())
 	response, err := CallLeader(ctx, r, clustermap.RootGroupID, wire.Register, request, registerAttemptTimeout)
 	if err != nil {
 		if rpc.Classify(err).Code == rpc.CodeConflict {
@@ -36,6 +39,7 @@ func (r *Router) SendHeartbeat(ctx context.Context, request *wire.HeartbeatReque
 	ctx, cancel := context.WithTimeout(ctx, HeartbeatInterval)
 	defer cancel()
 	request.Problems = r.Problems.ListMessages()
+	request.HistoryPoint = cmp.Or(request.HistoryPoint, r.Maps.Get().GetTrustedPoint())
 	response, err := CallLeader(ctx, r, clustermap.RootGroupID, wire.Heartbeat, request, heartbeatAttemptTimeout)
 	r.fetchOverdueMap(ctx, response.GetMapEpoch())
 	return response, err

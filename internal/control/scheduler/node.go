@@ -108,6 +108,7 @@ func (n *observedNode) countReturn(now time.Time) {
 func (s *Scheduler) HandleHeartbeat(state *root.State, nodeID uint32, request *wire.HeartbeatRequest, now time.Time) *wire.HeartbeatResponse {
 	s.observeState(state, now)
 	node := s.nodesByID[nodeID]
+	s.observeHistory(node, request)
 	if node == nil || node.isRemoved() || node.Incarnation != request.Incarnation {
 		return &wire.HeartbeatResponse{MustRegister: true}
 	}
@@ -124,7 +125,7 @@ func (s *Scheduler) HandleHeartbeat(state *root.State, nodeID uint32, request *w
 	s.needsScan = s.needsScan || wasFull != node.isFull()
 	node.measureRepairRate(now)
 	s.observeDamage(node, request.DamagedPrefixes)
-	if !node.isStorage() {
+	if !node.isStorage() || s.state.Map.CheckHistory() != nil {
 		return &wire.HeartbeatResponse{}
 	}
 	for _, report := range request.Reports {

@@ -59,6 +59,7 @@ type Scheduler struct {
 	passFloor, completedPassFloor uint64
 
 	voterChanges map[uint32]time.Time // when each unsettled group was first seen
+	history      historyReports
 }
 
 type pendingFence struct {
@@ -72,6 +73,7 @@ func New(state *root.State, now time.Time) *Scheduler {
 		state: root.NewState(), startedAt: now, startClockMs: state.Header.ClockMs, startEpoch: state.Map.Epoch,
 		lastPlanAt: now, lastRegistrationAt: now, lastFenceAt: now,
 		nodesByID: map[uint32]*observedNode{}, voterChanges: map[uint32]time.Time{},
+		history: historyReports{map[uint32]bool{}, map[uint32]*root.Command{}},
 	}
 	// The wall clock only selects the phase, so that frequent elections do not audit the same groups.
 	interval := getReconcileInterval(state.Map)
@@ -92,7 +94,10 @@ func (s *Scheduler) Plan(state *root.State, now time.Time) []*root.Command {
 	elapsed := now.Sub(s.lastPlanAt)
 	s.lastPlanAt = now
 	s.scheduleAudits(elapsed, now)
-	commands := s.planNodeStates(elapsed, now)
+	commands := append(s.planNodeStates(elapsed, now), s.planHistory()...)
+	if s.state.Map.CheckHistory() != nil {
+		return commands
+	}
 	// Placement waits for the new node states, unless they keep changing.
 	sinceScan := now.Sub(s.lastScanAt)
 	mayScan := len(commands) == 0 || sinceScan >= 2*TickInterval
@@ -127,7 +132,7 @@ func (s *Scheduler) GetDueFence(state *root.State, now time.Time) (floor uint64)
 	for len(s.fences) > 1 && !now.Before(s.fences[1].dueAt) {
 		s.fences = s.fences[1:]
 	}
-	if len(s.fences) == 0 || s.fences[0].epoch <= s.state.Map.EpochFloor || now.Before(s.fences[0].dueAt) {
+	if len(s.fences) == 0 || s.fences[0].epoch <= s.state.Map.EpochFloor || now.Before(s.fences[0].dueAt) || s.state.Map.CheckHistory() != nil {
 		return 0
 	}
 	return s.fences[0].epoch
