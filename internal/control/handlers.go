@@ -126,7 +126,7 @@ func (n *controlNode) recordLoss(ctx context.Context, _ *rpc.Incoming, request *
 	if err != nil {
 		return nil, err
 	}
-	err = leader.Propose(ctx, &root.Command{Kind: &root.Command_RecordLoss{RecordLoss: &root.RecordLoss{NodeIds: request.NodeIds}}})
+	err = leader.Propose(ctx, root.NewLossCommand(request.NodeIds))
 	return &wire.Empty{}, convertRefusal(err)
 }
 

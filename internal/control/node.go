@@ -182,6 +182,7 @@ func (n *controlNode) registerMethods(server *rpc.Server) {
 	wire.RecordLoss.Handle(server, n.recordLoss)
 	wire.RequestScrub.Handle(server, n.requestScrub)
 	wire.DeclareLost.Handle(server, n.declareLost)
+	wire.ListMemberships.Handle(server, n.listMemberships)
 }
 
 func (n *controlNode) sendHeartbeats(ctx context.Context) {

@@ -108,6 +108,7 @@ func (b *Base) Listen() (*rpc.Server, error) {
 	if b.AdvertiseAddress == b.ListenAddress && strings.HasSuffix(b.ListenAddress, ":0") {
 		b.AdvertiseAddress = server.Address()
 	}
+	wire.ProbeNodes.Handle(server, b.probeNodes)
 	wire.GetDiagnostics.Handle(server, func(ctx context.Context, _ *rpc.Incoming, request *wire.DiagnosticsRequest) (*wire.DiagnosticsResponse, error) {
 		return b.GetDiagnostics(ctx, request.Target)
 	})

@@ -1576,6 +1576,8 @@ type GetGroupStatsResponse struct {
 	Voters          []uint64               `protobuf:"varint,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	ReadsPerSecond  float64                `protobuf:"fixed64,4,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
 	WritesPerSecond float64                `protobuf:"fixed64,5,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
+	// The group waits for a route repair.
+	IsSuspended bool `protobuf:"varint,12,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
 	// The group lacks a floor that it had committed, and refuses requests.
 	IsRolledBack  bool         `protobuf:"varint,14,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
 	Clock         *ClockReport `protobuf:"bytes,20,opt,name=clock,proto3" json:"clock,omitempty"`
@@ -1646,6 +1648,13 @@ func (x *GetGroupStatsResponse) GetWritesPerSecond() float64 {
 		return x.WritesPerSecond
 	}
 	return 0
+}
+
+func (x *GetGroupStatsResponse) GetIsSuspended() bool {
+	if x != nil {
+		return x.IsSuspended
+	}
+	return false
 }
 
 func (x *GetGroupStatsResponse) GetIsRolledBack() bool {
@@ -1952,14 +1961,15 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\vowned_spans\x18\x03 \x03(\v2\f.certkv.SpanR\n" +
 	"ownedSpans\"1\n" +
 	"\x14GetGroupStatsRequest\x12\x19\n" +
-	"\bgroup_id\x18\x01 \x01(\rR\agroupId\"\x94\x02\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\"\xb7\x02\n" +
 	"\x15GetGroupStatsResponse\x12\x1b\n" +
 	"\tkey_count\x18\x01 \x01(\x04R\bkeyCount\x12\x1f\n" +
 	"\vvalue_bytes\x18\x02 \x01(\x04R\n" +
 	"valueBytes\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\x04R\x06voters\x12(\n" +
 	"\x10reads_per_second\x18\x04 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
-	"\x11writes_per_second\x18\x05 \x01(\x01R\x0fwritesPerSecond\x12$\n" +
+	"\x11writes_per_second\x18\x05 \x01(\x01R\x0fwritesPerSecond\x12!\n" +
+	"\fis_suspended\x18\f \x01(\bR\visSuspended\x12$\n" +
 	"\x0eis_rolled_back\x18\x0e \x01(\bR\fisRolledBack\x12)\n" +
 	"\x05clock\x18\x14 \x01(\v2\x13.certkv.ClockReportR\x05clock\"\x81\x01\n" +
 	"\vClockReport\x12\x17\n" +

@@ -184,11 +184,13 @@ type IndexEntry struct {
 	PreviousHeads [][]byte       `protobuf:"bytes,3,rep,name=previous_heads,json=previousHeads,proto3" json:"previous_heads,omitempty"`
 	Writes        []*LoggedWrite `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`
 	// Each head is removed if it has expired, its tenant is deleted or its span is being purged.
-	SweepKeys        [][]byte         `protobuf:"bytes,5,rep,name=sweep_keys,json=sweepKeys,proto3" json:"sweep_keys,omitempty"`
-	EpochFloor       uint64           `protobuf:"varint,6,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
-	DeletedTenantIds []uint64         `protobuf:"fixed64,7,rep,packed,name=deleted_tenant_ids,json=deletedTenantIds,proto3" json:"deleted_tenant_ids,omitempty"`
-	MoveStep         *StepMoveRequest `protobuf:"bytes,8,opt,name=move_step,json=moveStep,proto3" json:"move_step,omitempty"`
-	InitialSpans     []*Span          `protobuf:"bytes,9,rep,name=initial_spans,json=initialSpans,proto3" json:"initial_spans,omitempty"`
+	SweepKeys        [][]byte            `protobuf:"bytes,5,rep,name=sweep_keys,json=sweepKeys,proto3" json:"sweep_keys,omitempty"`
+	EpochFloor       uint64              `protobuf:"varint,6,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
+	DeletedTenantIds []uint64            `protobuf:"fixed64,7,rep,packed,name=deleted_tenant_ids,json=deletedTenantIds,proto3" json:"deleted_tenant_ids,omitempty"`
+	MoveStep         *StepMoveRequest    `protobuf:"bytes,8,opt,name=move_step,json=moveStep,proto3" json:"move_step,omitempty"`
+	InitialSpans     []*Span             `protobuf:"bytes,9,rep,name=initial_spans,json=initialSpans,proto3" json:"initial_spans,omitempty"`
+	IsSuspension     bool                `protobuf:"varint,14,opt,name=is_suspension,json=isSuspension,proto3" json:"is_suspension,omitempty"`
+	Repair           *RepairGroupRequest `protobuf:"bytes,15,opt,name=repair,proto3" json:"repair,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -310,6 +312,20 @@ func (x *IndexEntry) GetMoveStep() *StepMoveRequest {
 func (x *IndexEntry) GetInitialSpans() []*Span {
 	if x != nil {
 		return x.InitialSpans
+	}
+	return nil
+}
+
+func (x *IndexEntry) GetIsSuspension() bool {
+	if x != nil {
+		return x.IsSuspension
+	}
+	return false
+}
+
+func (x *IndexEntry) GetRepair() *RepairGroupRequest {
+	if x != nil {
+		return x.Repair
 	}
 	return nil
 }
@@ -443,8 +459,9 @@ type Ownership struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// Sorted, and neither overlapping nor adjacent.
-	Spans         []*Span       `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
-	Move          *MoveProgress `protobuf:"bytes,3,opt,name=move,proto3" json:"move,omitempty"`
+	Spans         []*Span        `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
+	Move          *MoveProgress  `protobuf:"bytes,3,opt,name=move,proto3" json:"move,omitempty"`
+	Recovery      *RecoveryState `protobuf:"bytes,8,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -500,11 +517,18 @@ func (x *Ownership) GetMove() *MoveProgress {
 	return nil
 }
 
+func (x *Ownership) GetRecovery() *RecoveryState {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
 var File_internal_wire_index_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_index_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/index_log.proto\x12\x06certkv\x1a\x19internal/wire/index.proto\x1a\x18internal/wire/move.proto\"\xa5\x03\n" +
+	"\x1dinternal/wire/index_log.proto\x12\x06certkv\x1a\x19internal/wire/index.proto\x1a\x18internal/wire/move.proto\x1a\x1cinternal/wire/recovery.proto\"\xa5\x03\n" +
 	"\vLoggedWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
@@ -521,7 +545,7 @@ const file_internal_wire_index_log_proto_rawDesc = "" +
 	" \x01(\x04R\x05epoch\x12!\n" +
 	"\fdomain_count\x18\v \x01(\rR\vdomainCount\x12\"\n" +
 	"\ris_map_behind\x18\f \x01(\bR\visMapBehind\x12\"\n" +
-	"\rkeep_until_ms\x18\r \x01(\x03R\vkeepUntilMs\"\x9a\x04\n" +
+	"\rkeep_until_ms\x18\r \x01(\x03R\vkeepUntilMs\"\xf3\x04\n" +
 	"\n" +
 	"IndexEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
@@ -540,7 +564,9 @@ const file_internal_wire_index_log_proto_rawDesc = "" +
 	"epochFloor\x12,\n" +
 	"\x12deleted_tenant_ids\x18\a \x03(\x06R\x10deletedTenantIds\x124\n" +
 	"\tmove_step\x18\b \x01(\v2\x17.certkv.StepMoveRequestR\bmoveStep\x121\n" +
-	"\rinitial_spans\x18\t \x03(\v2\f.certkv.SpanR\finitialSpans\"\x84\x01\n" +
+	"\rinitial_spans\x18\t \x03(\v2\f.certkv.SpanR\finitialSpans\x12#\n" +
+	"\ris_suspension\x18\x0e \x01(\bR\fisSuspension\x122\n" +
+	"\x06repair\x18\x0f \x01(\v2\x1a.certkv.RepairGroupRequestR\x06repair\"\x84\x01\n" +
 	"\rAcceptedClock\x12\x1b\n" +
 	"\toffset_ms\x18\x01 \x01(\x03R\boffsetMs\x124\n" +
 	"\fpending_step\x18\x02 \x01(\v2\x11.certkv.ClockStepR\vpendingStep\x12 \n" +
@@ -549,11 +575,12 @@ const file_internal_wire_index_log_proto_rawDesc = "" +
 	"\tClockStep\x12\x17\n" +
 	"\asize_ms\x18\x01 \x01(\x03R\x06sizeMs\x12(\n" +
 	"\x10start_elapsed_ms\x18\x02 \x01(\x03R\x0estartElapsedMs\x12&\n" +
-	"\x0fmay_be_downtime\x18\x03 \x01(\bR\rmayBeDowntime\"\x80\x01\n" +
+	"\x0fmay_be_downtime\x18\x03 \x01(\bR\rmayBeDowntime\"\xb3\x01\n" +
 	"\tOwnership\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.certkv.SpanR\x05spans\x12(\n" +
-	"\x04move\x18\x03 \x01(\v2\x14.certkv.MoveProgressR\x04moveB)Z'github.com/corvane/certkv/internal/wireb\x06proto3"
+	"\x04move\x18\x03 \x01(\v2\x14.certkv.MoveProgressR\x04move\x121\n" +
+	"\brecovery\x18\b \x01(\v2\x15.certkv.RecoveryStateR\brecoveryB)Z'github.com/corvane/certkv/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_index_log_proto_rawDescOnce sync.Once
@@ -569,30 +596,34 @@ func file_internal_wire_index_log_proto_rawDescGZIP() []byte {
 
 var file_internal_wire_index_log_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_wire_index_log_proto_goTypes = []any{
-	(*LoggedWrite)(nil),     // 0: certkv.LoggedWrite
-	(*IndexEntry)(nil),      // 1: certkv.IndexEntry
-	(*AcceptedClock)(nil),   // 2: certkv.AcceptedClock
-	(*ClockStep)(nil),       // 3: certkv.ClockStep
-	(*Ownership)(nil),       // 4: certkv.Ownership
-	(*Condition)(nil),       // 5: certkv.Condition
-	(*StepMoveRequest)(nil), // 6: certkv.StepMoveRequest
-	(*Span)(nil),            // 7: certkv.Span
-	(*MoveProgress)(nil),    // 8: certkv.MoveProgress
+	(*LoggedWrite)(nil),        // 0: certkv.LoggedWrite
+	(*IndexEntry)(nil),         // 1: certkv.IndexEntry
+	(*AcceptedClock)(nil),      // 2: certkv.AcceptedClock
+	(*ClockStep)(nil),          // 3: certkv.ClockStep
+	(*Ownership)(nil),          // 4: certkv.Ownership
+	(*Condition)(nil),          // 5: certkv.Condition
+	(*StepMoveRequest)(nil),    // 6: certkv.StepMoveRequest
+	(*Span)(nil),               // 7: certkv.Span
+	(*RepairGroupRequest)(nil), // 8: certkv.RepairGroupRequest
+	(*MoveProgress)(nil),       // 9: certkv.MoveProgress
+	(*RecoveryState)(nil),      // 10: certkv.RecoveryState
 }
 var file_internal_wire_index_log_proto_depIdxs = []int32{
-	5, // 0: certkv.LoggedWrite.condition:type_name -> certkv.Condition
-	2, // 1: certkv.IndexEntry.accepted_clock:type_name -> certkv.AcceptedClock
-	0, // 2: certkv.IndexEntry.writes:type_name -> certkv.LoggedWrite
-	6, // 3: certkv.IndexEntry.move_step:type_name -> certkv.StepMoveRequest
-	7, // 4: certkv.IndexEntry.initial_spans:type_name -> certkv.Span
-	3, // 5: certkv.AcceptedClock.pending_step:type_name -> certkv.ClockStep
-	7, // 6: certkv.Ownership.spans:type_name -> certkv.Span
-	8, // 7: certkv.Ownership.move:type_name -> certkv.MoveProgress
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	5,  // 0: certkv.LoggedWrite.condition:type_name -> certkv.Condition
+	2,  // 1: certkv.IndexEntry.accepted_clock:type_name -> certkv.AcceptedClock
+	0,  // 2: certkv.IndexEntry.writes:type_name -> certkv.LoggedWrite
+	6,  // 3: certkv.IndexEntry.move_step:type_name -> certkv.StepMoveRequest
+	7,  // 4: certkv.IndexEntry.initial_spans:type_name -> certkv.Span
+	8,  // 5: certkv.IndexEntry.repair:type_name -> certkv.RepairGroupRequest
+	3,  // 6: certkv.AcceptedClock.pending_step:type_name -> certkv.ClockStep
+	7,  // 7: certkv.Ownership.spans:type_name -> certkv.Span
+	9,  // 8: certkv.Ownership.move:type_name -> certkv.MoveProgress
+	10, // 9: certkv.Ownership.recovery:type_name -> certkv.RecoveryState
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_index_log_proto_init() }
@@ -602,6 +633,7 @@ func file_internal_wire_index_log_proto_init() {
 	}
 	file_internal_wire_index_proto_init()
 	file_internal_wire_move_proto_init()
+	file_internal_wire_recovery_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

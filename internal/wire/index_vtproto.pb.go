@@ -643,6 +643,7 @@ func (m *GetGroupStatsResponse) CloneVT() *GetGroupStatsResponse {
 	r.ValueBytes = m.ValueBytes
 	r.ReadsPerSecond = m.ReadsPerSecond
 	r.WritesPerSecond = m.WritesPerSecond
+	r.IsSuspended = m.IsSuspended
 	r.IsRolledBack = m.IsRolledBack
 	r.Clock = m.Clock.CloneVT()
 	if rhs := m.Voters; rhs != nil {
@@ -1525,6 +1526,9 @@ func (this *GetGroupStatsResponse) EqualVT(that *GetGroupStatsResponse) bool {
 		return false
 	}
 	if this.WritesPerSecond != that.WritesPerSecond {
+		return false
+	}
+	if this.IsSuspended != that.IsSuspended {
 		return false
 	}
 	if this.IsRolledBack != that.IsRolledBack {
@@ -3052,6 +3056,16 @@ func (m *GetGroupStatsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i--
 		dAtA[i] = 0x70
 	}
+	if m.IsSuspended {
+		i--
+		if m.IsSuspended {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.WritesPerSecond != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.WritesPerSecond))))
@@ -3810,6 +3824,9 @@ func (m *GetGroupStatsResponse) SizeVT() (n int) {
 	}
 	if m.WritesPerSecond != 0 {
 		n += 9
+	}
+	if m.IsSuspended {
+		n += 2
 	}
 	if m.IsRolledBack {
 		n += 2
@@ -7743,6 +7760,26 @@ func (m *GetGroupStatsResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.WritesPerSecond = float64(math.Float64frombits(v))
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSuspended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSuspended = bool(v != 0)
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsRolledBack", wireType)
@@ -11980,6 +12017,26 @@ func (m *GetGroupStatsResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) e
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.WritesPerSecond = float64(math.Float64frombits(v))
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSuspended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSuspended = bool(v != 0)
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsRolledBack", wireType)

@@ -491,6 +491,8 @@ type Group struct {
 	StableVoters []uint64 `protobuf:"varint,7,rep,packed,name=stable_voters,json=stableVoters,proto3" json:"stable_voters,omitempty"`
 	// The version of the tenant directory when the group was created or last settled.
 	TenantVersion uint64 `protobuf:"varint,8,opt,name=tenant_version,json=tenantVersion,proto3" json:"tenant_version,omitempty"`
+	// The root group may have lost changes of the voters, so no replica is added or removed until the group has reported them.
+	IsUnconfirmed bool `protobuf:"varint,9,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
 	// An index group has committed every published floor from this epoch on. 0 in a map without a history.
 	HistoryStartEpoch uint64 `protobuf:"varint,14,opt,name=history_start_epoch,json=historyStartEpoch,proto3" json:"history_start_epoch,omitempty"`
 	ModifiedEpoch     uint64 `protobuf:"varint,15,opt,name=modified_epoch,json=modifiedEpoch,proto3" json:"modified_epoch,omitempty"`
@@ -582,6 +584,13 @@ func (x *Group) GetTenantVersion() uint64 {
 		return x.TenantVersion
 	}
 	return 0
+}
+
+func (x *Group) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
 }
 
 func (x *Group) GetHistoryStartEpoch() uint64 {
@@ -1347,7 +1356,7 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"\amembers\x18\x02 \x03(\rR\amembers\x12)\n" +
 	"\x10previous_members\x18\x03 \x03(\rR\x0fpreviousMembers\x12#\n" +
 	"\rchanged_epoch\x18\x04 \x01(\x04R\fchangedEpoch\x12%\n" +
-	"\x0emodified_epoch\x18\x0f \x01(\x04R\rmodifiedEpoch\"\xed\x02\n" +
+	"\x0emodified_epoch\x18\x0f \x01(\x04R\rmodifiedEpoch\"\x94\x03\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1f\n" +
 	"\vreplica_ids\x18\x02 \x03(\x04R\n" +
@@ -1357,7 +1366,8 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"\rchanged_epoch\x18\x05 \x01(\x04R\fchangedEpoch\x12)\n" +
 	"\x10preferred_leader\x18\x06 \x01(\rR\x0fpreferredLeader\x12#\n" +
 	"\rstable_voters\x18\a \x03(\x04R\fstableVoters\x12%\n" +
-	"\x0etenant_version\x18\b \x01(\x04R\rtenantVersion\x12.\n" +
+	"\x0etenant_version\x18\b \x01(\x04R\rtenantVersion\x12%\n" +
+	"\x0eis_unconfirmed\x18\t \x01(\bR\risUnconfirmed\x12.\n" +
 	"\x13history_start_epoch\x18\x0e \x01(\x04R\x11historyStartEpoch\x12%\n" +
 	"\x0emodified_epoch\x18\x0f \x01(\x04R\rmodifiedEpoch\"8\n" +
 	"\x05Route\x12\x14\n" +

@@ -109,6 +109,7 @@ func (m *Group) CloneVT() *Group {
 	r.ChangedEpoch = m.ChangedEpoch
 	r.PreferredLeader = m.PreferredLeader
 	r.TenantVersion = m.TenantVersion
+	r.IsUnconfirmed = m.IsUnconfirmed
 	r.HistoryStartEpoch = m.HistoryStartEpoch
 	r.ModifiedEpoch = m.ModifiedEpoch
 	if rhs := m.ReplicaIds; rhs != nil {
@@ -565,6 +566,9 @@ func (this *Group) EqualVT(that *Group) bool {
 		}
 	}
 	if this.TenantVersion != that.TenantVersion {
+		return false
+	}
+	if this.IsUnconfirmed != that.IsUnconfirmed {
 		return false
 	}
 	if this.HistoryStartEpoch != that.HistoryStartEpoch {
@@ -1244,6 +1248,16 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryStartEpoch))
 		i--
 		dAtA[i] = 0x70
+	}
+	if m.IsUnconfirmed {
+		i--
+		if m.IsUnconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.TenantVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TenantVersion))
@@ -2126,6 +2140,9 @@ func (m *Group) SizeVT() (n int) {
 	}
 	if m.TenantVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TenantVersion))
+	}
+	if m.IsUnconfirmed {
+		n += 2
 	}
 	if m.HistoryStartEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryStartEpoch))
@@ -3499,6 +3516,26 @@ func (m *Group) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnconfirmed = bool(v != 0)
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistoryStartEpoch", wireType)
@@ -6257,6 +6294,26 @@ func (m *Group) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnconfirmed = bool(v != 0)
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistoryStartEpoch", wireType)

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -13,14 +14,14 @@ import (
 	"github.com/corvane/certkv/internal/broadcast"
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/control/root"
+	"github.com/corvane/certkv/internal/routing"
 	"github.com/corvane/certkv/internal/wire"
 )
 
 const (
-	probeTimeout   = 500 * time.Millisecond
 	declareTimeout = 6 * time.Second
 
-	lossWarning = "The nodes are removed for good, and their directories must never be started again. Each group continues from its most " +
+	lossWarning = "The nodes are removed for good, and exit if they are started again. Each group continues from its most " +
 		"up-to-date survivor, so every survivor must be running. A group whose lost voters formed a quorum may lose acknowledged changes: " +
 		"an index group its latest puts and deletes, and the root group its latest tenants, tokens and placements. " +
 		"Garbage collection is paused until an operator resumes it."
@@ -46,6 +47,9 @@ func declareLost(c *call) (int, any, error) {
 		return 0, nil, &httpError{http.StatusForbidden, "signature_required", "the root group has no leader to confirm the token, and signature is absent or not from " +
 			"this cluster's authority; run `certkv group declare-lost` with --dir set to the directory that holds authority.json"}
 	}
+	if epoch := c.state.Map.Epoch; epoch > root.MaxLossEpoch {
+		return 0, nil, root.Refuse(root.ReasonConflict, "epoch is %d, and a loss can be declared only up to %d", epoch, uint64(root.MaxLossEpoch))
+	}
 	if err := c.applyLoss(nodeIDs, response.Groups); err != nil {
 		return 0, nil, &httpError{http.StatusGatewayTimeout, "outcome_unknown", fmt.Sprintf("the declaration is incomplete; start every survivor and repeat it: %v", err)}
 	}
@@ -63,29 +67,44 @@ func (c *call) findLostNodes(names []string) (nodeIDs []uint32, err error) {
 	if len(names) == 0 {
 		return nil, root.Refuse(root.ReasonInvalid, "nodes is empty, expected the names of control nodes")
 	}
-	ctx, cancel := context.WithTimeout(c.Context(), probeTimeout)
-	defer cancel()
-	var probes errgroup.Group
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
-		nodeID := byName[name]
-		nodeIDs = append(nodeIDs, nodeID)
-		probes.Go(func() error {
-			if nodeID == 0 {
-				return &httpError{http.StatusNotFound, "node_not_found", fmt.Sprintf("node %q is not a control node of this cluster", name)}
-			}
-			if _, err := wire.WatchMap.Call(ctx, c.router.Client, c.state.Map.GetTarget(nodeID), &wire.WatchMapRequest{KnownEpoch: c.state.Map.Epoch}); err == nil {
-				return root.Refuse(root.ReasonConflict, "node %s still answers; stop it first", name)
-			}
-			return nil
-		})
+		if byName[name] == 0 {
+			return nil, &httpError{http.StatusNotFound, "node_not_found", fmt.Sprintf("node %q is not a control node of this cluster", name)}
+		}
+		nodeIDs = append(nodeIDs, byName[name])
 	}
-	return nodeIDs, probes.Wait()
+	return nodeIDs, c.checkUnreachable(nodeIDs)
+}
+
+// checkUnreachable asks every control and storage node, because a partition may hide nodeIDs from some of them.
+func (c *call) checkUnreachable(nodeIDs []uint32) error {
+	ctx, cancel := context.WithTimeout(c.Context(), 2*routing.ProbeTimeout)
+	defer cancel()
+	current := c.state.Map
+	checkAnswers := func(answering []uint32, observer string) error {
+		if len(answering) == 0 {
+			return nil
+		}
+		return root.Refuse(root.ReasonConflict, "node %s still answers %s; stop it first", current.Nodes[answering[0]].GetName(), observer)
+	}
+	var probes errgroup.Group
+	probes.Go(func() error { return checkAnswers(c.router.ProbeNodes(ctx, nodeIDs), "a control node") })
+	for _, node := range current.Nodes {
+		if node.Role != wire.Role_ROLE_GATEWAY && node.State != wire.NodeState_NODE_STATE_REMOVED {
+			probes.Go(func() error {
+				// A node that does not answer is no evidence either way.
+				response, _ := wire.ProbeNodes.Call(ctx, c.router.Client, current.GetTarget(node.Id), &wire.NodeList{NodeIds: nodeIDs})
+				return checkAnswers(response.GetNodeIds(), node.Name)
+			})
+		}
+	}
+	return probes.Wait()
 }
 
 func (c *call) listAffectedGroups(nodeIDs []uint32) ([]api.AffectedGroup, error) {
 	affected := []api.AffectedGroup{}
-	for index := range len(c.state.Map.Groups) {
-		group := c.state.Map.Groups[uint32(index+1)]
+	for _, groupID := range slices.Sorted(maps.Keys(c.state.Map.Groups)) {
+		group := c.state.Map.Groups[groupID]
 		var lost, survivors []uint32
 		for _, nodeID := range root.ListReplicaNodes(group.ReplicaIds) {
 			if slices.Contains(nodeIDs, nodeID) {

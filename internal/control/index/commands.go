@@ -37,6 +37,7 @@ func (s *Service) GetGroupStats(request *wire.GetGroupStatsRequest, reply func(*
 	}
 	total := g.machine.tenants.getTotalUsage()
 	response := &wire.GetGroupStatsResponse{KeyCount: total.keyCount, ValueBytes: total.valueBytes, Voters: status.Membership.ListVoters()}
+	response.IsSuspended = g.machine.getState().ownership.Recovery.GetIsSuspended()
 	response.ReadsPerSecond, response.WritesPerSecond = g.load.getRates()
 	response.Clock = g.reportClocks()
 	reply(response, nil)

@@ -52,7 +52,12 @@ type state struct {
 // continues from there.
 func (s *state) getElapsedMs() int64 { return cmp.Or(s.stampedElapsedMs, s.timeMs) }
 
-func (s *state) getOwnedSpans() keyspan.Set { return s.ownership.Spans }
+func (s *state) getOwnedSpans() keyspan.Set {
+	if s.ownership.Recovery.GetIsSuspended() {
+		return nil
+	}
+	return s.ownership.Spans
+}
 
 func (s *state) owns(key []byte) bool { return s.getOwnedSpans().Find(key) != nil }
 

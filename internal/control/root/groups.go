@@ -34,7 +34,7 @@ func (t *transaction) addGroup(nodeIDs []uint32) error {
 	if err := t.checkVoters(nodeIDs); err != nil {
 		return err
 	}
-	group := t.assignVoters(uint32(len(t.Map.Groups)+1), nodeIDs, wire.GroupPhase_GROUP_PHASE_CREATING)
+	group := t.assignVoters(max(t.GetNewestGroupID()+1, t.Header.MinGroupId), nodeIDs, wire.GroupPhase_GROUP_PHASE_CREATING)
 	group.PreferredLeader, group.TenantVersion = nodeIDs[0], t.Header.TenantVersion
 	return nil
 }
@@ -44,8 +44,8 @@ func (t *transaction) setVoters(command *SetVoters) error {
 	if err != nil {
 		return err
 	}
-	if group.Phase == wire.GroupPhase_GROUP_PHASE_CREATING {
-		return Refuse(ReasonConflict, "group %d is still being created", group.Id)
+	if group.Phase == wire.GroupPhase_GROUP_PHASE_CREATING || group.IsUnconfirmed {
+		return Refuse(ReasonConflict, "group %d is still being created, or has not confirmed its voters", group.Id)
 	}
 	for _, nodeID := range command.NodeIds {
 		// The Raft group may already have removed that replica, and a node runs one replica per group.

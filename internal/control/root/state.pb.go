@@ -42,10 +42,12 @@ type Header struct {
 	// The latest commands that would take effect twice if they were repeated.
 	RequestIds []uint64 `protobuf:"fixed64,12,rep,packed,name=request_ids,json=requestIds,proto3" json:"request_ids,omitempty"`
 	// The serial number in the id of the newest tenant.
-	LastTenantSerial uint64        `protobuf:"varint,13,opt,name=last_tenant_serial,json=lastTenantSerial,proto3" json:"last_tenant_serial,omitempty"`
-	History          *wire.History `protobuf:"bytes,20,opt,name=history,proto3" json:"history,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	LastTenantSerial uint64 `protobuf:"varint,13,opt,name=last_tenant_serial,json=lastTenantSerial,proto3" json:"last_tenant_serial,omitempty"`
+	// Lost entries may have created groups with lower ids.
+	MinGroupId    uint32        `protobuf:"varint,24,opt,name=min_group_id,json=minGroupId,proto3" json:"min_group_id,omitempty"`
+	History       *wire.History `protobuf:"bytes,20,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -165,6 +167,13 @@ func (x *Header) GetRequestIds() []uint64 {
 func (x *Header) GetLastTenantSerial() uint64 {
 	if x != nil {
 		return x.LastTenantSerial
+	}
+	return 0
+}
+
+func (x *Header) GetMinGroupId() uint32 {
+	if x != nil {
+		return x.MinGroupId
 	}
 	return 0
 }
@@ -380,6 +389,7 @@ type Command struct {
 	//	*Command_SettleGroup
 	//	*Command_SetPreferredLeader
 	//	*Command_SaveMoveState
+	//	*Command_AdoptGroup
 	//	*Command_CreateTenant
 	//	*Command_UpdateTenant
 	//	*Command_SetTenantState
@@ -608,6 +618,15 @@ func (x *Command) GetSaveMoveState() *SaveMoveState {
 	return nil
 }
 
+func (x *Command) GetAdoptGroup() *wire.ReplicaMembership {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AdoptGroup); ok {
+			return x.AdoptGroup
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetCreateTenant() *wire.Tenant {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_CreateTenant); ok {
@@ -761,6 +780,10 @@ type Command_SaveMoveState struct {
 	SaveMoveState *SaveMoveState `protobuf:"bytes,20,opt,name=save_move_state,json=saveMoveState,proto3,oneof"`
 }
 
+type Command_AdoptGroup struct {
+	AdoptGroup *wire.ReplicaMembership `protobuf:"bytes,36,opt,name=adopt_group,json=adoptGroup,proto3,oneof"`
+}
+
 type Command_CreateTenant struct {
 	// With id 0, the state machine assigns the id.
 	CreateTenant *wire.Tenant `protobuf:"bytes,21,opt,name=create_tenant,json=createTenant,proto3,oneof"`
@@ -831,6 +854,8 @@ func (*Command_SettleGroup) isCommand_Kind() {}
 func (*Command_SetPreferredLeader) isCommand_Kind() {}
 
 func (*Command_SaveMoveState) isCommand_Kind() {}
+
+func (*Command_AdoptGroup) isCommand_Kind() {}
 
 func (*Command_CreateTenant) isCommand_Kind() {}
 
@@ -2058,7 +2083,7 @@ var File_internal_control_root_state_proto protoreflect.FileDescriptor
 
 const file_internal_control_root_state_proto_rawDesc = "" +
 	"\n" +
-	"!internal/control/root/state.proto\x12\vcertkv.root\x1a\x17internal/wire/map.proto\x1a\x1ainternal/wire/tenant.proto\"\xc0\x04\n" +
+	"!internal/control/root/state.proto\x12\vcertkv.root\x1a\x17internal/wire/map.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1ainternal/wire/tenant.proto\"\xe2\x04\n" +
 	"\x06Header\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -2076,7 +2101,9 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\x18first_storage_node_count\x18\v \x01(\rR\x15firstStorageNodeCount\x12\x1f\n" +
 	"\vrequest_ids\x18\f \x03(\x06R\n" +
 	"requestIds\x12,\n" +
-	"\x12last_tenant_serial\x18\r \x01(\x04R\x10lastTenantSerial\x12)\n" +
+	"\x12last_tenant_serial\x18\r \x01(\x04R\x10lastTenantSerial\x12 \n" +
+	"\fmin_group_id\x18\x18 \x01(\rR\n" +
+	"minGroupId\x12)\n" +
 	"\ahistory\x18\x14 \x01(\v2\x0f.certkv.HistoryR\ahistory\"\x8b\x01\n" +
 	"\bProgress\x12+\n" +
 	"\x11reconciled_floors\x18\x01 \x03(\x04R\x10reconciledFloors\x12#\n" +
@@ -2089,7 +2116,7 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x120\n" +
 	"\bcommands\x18\x02 \x03(\v2\x14.certkv.root.CommandR\bcommands\x12\x1b\n" +
 	"\tbranch_id\x18\n" +
-	" \x01(\x06R\bbranchId\"\xca\r\n" +
+	" \x01(\x06R\bbranchId\"\x88\x0e\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x129\n" +
@@ -2120,7 +2147,9 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"set_voters\x18\x11 \x01(\v2\x16.certkv.root.SetVotersH\x00R\tsetVoters\x12=\n" +
 	"\fsettle_group\x18\x12 \x01(\v2\x18.certkv.root.SettleGroupH\x00R\vsettleGroup\x12S\n" +
 	"\x14set_preferred_leader\x18\x13 \x01(\v2\x1f.certkv.root.SetPreferredLeaderH\x00R\x12setPreferredLeader\x12D\n" +
-	"\x0fsave_move_state\x18\x14 \x01(\v2\x1a.certkv.root.SaveMoveStateH\x00R\rsaveMoveState\x125\n" +
+	"\x0fsave_move_state\x18\x14 \x01(\v2\x1a.certkv.root.SaveMoveStateH\x00R\rsaveMoveState\x12<\n" +
+	"\vadopt_group\x18$ \x01(\v2\x19.certkv.ReplicaMembershipH\x00R\n" +
+	"adoptGroup\x125\n" +
 	"\rcreate_tenant\x18\x15 \x01(\v2\x0e.certkv.TenantH\x00R\fcreateTenant\x12@\n" +
 	"\rupdate_tenant\x18\x16 \x01(\v2\x19.certkv.root.UpdateTenantH\x00R\fupdateTenant\x12G\n" +
 	"\x10set_tenant_state\x18\x17 \x01(\v2\x1b.certkv.root.SetTenantStateH\x00R\x0esetTenantState\x124\n" +
@@ -2243,43 +2272,44 @@ func file_internal_control_root_state_proto_rawDescGZIP() []byte {
 
 var file_internal_control_root_state_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_control_root_state_proto_goTypes = []any{
-	(*Header)(nil),             // 0: certkv.root.Header
-	(*Progress)(nil),           // 1: certkv.root.Progress
-	(*MoveState)(nil),          // 2: certkv.root.MoveState
-	(*Entry)(nil),              // 3: certkv.root.Entry
-	(*Command)(nil),            // 4: certkv.root.Command
-	(*Initialize)(nil),         // 5: certkv.root.Initialize
-	(*SetNodeState)(nil),       // 6: certkv.root.SetNodeState
-	(*UpdateNodes)(nil),        // 7: certkv.root.UpdateNodes
-	(*RemoveNode)(nil),         // 8: certkv.root.RemoveNode
-	(*RecordLoss)(nil),         // 9: certkv.root.RecordLoss
-	(*CheckHistory)(nil),       // 10: certkv.root.CheckHistory
-	(*AddHolder)(nil),          // 11: certkv.root.AddHolder
-	(*PublishFloor)(nil),       // 12: certkv.root.PublishFloor
-	(*UpdateSettings)(nil),     // 13: certkv.root.UpdateSettings
-	(*Assignment)(nil),         // 14: certkv.root.Assignment
-	(*Placement)(nil),          // 15: certkv.root.Placement
-	(*ReportDone)(nil),         // 16: certkv.root.ReportDone
-	(*MarkDamaged)(nil),        // 17: certkv.root.MarkDamaged
-	(*SetVoters)(nil),          // 18: certkv.root.SetVoters
-	(*SettleGroup)(nil),        // 19: certkv.root.SettleGroup
-	(*SetPreferredLeader)(nil), // 20: certkv.root.SetPreferredLeader
-	(*SaveMoveState)(nil),      // 21: certkv.root.SaveMoveState
-	(*UpdateTenant)(nil),       // 22: certkv.root.UpdateTenant
-	(*SetTenantState)(nil),     // 23: certkv.root.SetTenantState
-	(*AddToken)(nil),           // 24: certkv.root.AddToken
-	(*RevokeToken)(nil),        // 25: certkv.root.RevokeToken
-	(*wire.Settings)(nil),      // 26: certkv.Settings
-	(*wire.Token)(nil),         // 27: certkv.Token
-	(*wire.History)(nil),       // 28: certkv.History
-	(*wire.Node)(nil),          // 29: certkv.Node
-	(*wire.Empty)(nil),         // 30: certkv.Empty
-	(*wire.Tenant)(nil),        // 31: certkv.Tenant
-	(*wire.MapDelta)(nil),      // 32: certkv.MapDelta
-	(wire.NodeState)(0),        // 33: certkv.NodeState
-	(*wire.HistoryPoint)(nil),  // 34: certkv.HistoryPoint
-	(*wire.Route)(nil),         // 35: certkv.Route
-	(wire.TenantState)(0),      // 36: certkv.TenantState
+	(*Header)(nil),                 // 0: certkv.root.Header
+	(*Progress)(nil),               // 1: certkv.root.Progress
+	(*MoveState)(nil),              // 2: certkv.root.MoveState
+	(*Entry)(nil),                  // 3: certkv.root.Entry
+	(*Command)(nil),                // 4: certkv.root.Command
+	(*Initialize)(nil),             // 5: certkv.root.Initialize
+	(*SetNodeState)(nil),           // 6: certkv.root.SetNodeState
+	(*UpdateNodes)(nil),            // 7: certkv.root.UpdateNodes
+	(*RemoveNode)(nil),             // 8: certkv.root.RemoveNode
+	(*RecordLoss)(nil),             // 9: certkv.root.RecordLoss
+	(*CheckHistory)(nil),           // 10: certkv.root.CheckHistory
+	(*AddHolder)(nil),              // 11: certkv.root.AddHolder
+	(*PublishFloor)(nil),           // 12: certkv.root.PublishFloor
+	(*UpdateSettings)(nil),         // 13: certkv.root.UpdateSettings
+	(*Assignment)(nil),             // 14: certkv.root.Assignment
+	(*Placement)(nil),              // 15: certkv.root.Placement
+	(*ReportDone)(nil),             // 16: certkv.root.ReportDone
+	(*MarkDamaged)(nil),            // 17: certkv.root.MarkDamaged
+	(*SetVoters)(nil),              // 18: certkv.root.SetVoters
+	(*SettleGroup)(nil),            // 19: certkv.root.SettleGroup
+	(*SetPreferredLeader)(nil),     // 20: certkv.root.SetPreferredLeader
+	(*SaveMoveState)(nil),          // 21: certkv.root.SaveMoveState
+	(*UpdateTenant)(nil),           // 22: certkv.root.UpdateTenant
+	(*SetTenantState)(nil),         // 23: certkv.root.SetTenantState
+	(*AddToken)(nil),               // 24: certkv.root.AddToken
+	(*RevokeToken)(nil),            // 25: certkv.root.RevokeToken
+	(*wire.Settings)(nil),          // 26: certkv.Settings
+	(*wire.Token)(nil),             // 27: certkv.Token
+	(*wire.History)(nil),           // 28: certkv.History
+	(*wire.Node)(nil),              // 29: certkv.Node
+	(*wire.Empty)(nil),             // 30: certkv.Empty
+	(*wire.ReplicaMembership)(nil), // 31: certkv.ReplicaMembership
+	(*wire.Tenant)(nil),            // 32: certkv.Tenant
+	(*wire.MapDelta)(nil),          // 33: certkv.MapDelta
+	(wire.NodeState)(0),            // 34: certkv.NodeState
+	(*wire.HistoryPoint)(nil),      // 35: certkv.HistoryPoint
+	(*wire.Route)(nil),             // 36: certkv.Route
+	(wire.TenantState)(0),          // 37: certkv.TenantState
 }
 var file_internal_control_root_state_proto_depIdxs = []int32{
 	26, // 0: certkv.root.Header.settings:type_name -> certkv.Settings
@@ -2305,27 +2335,28 @@ var file_internal_control_root_state_proto_depIdxs = []int32{
 	19, // 20: certkv.root.Command.settle_group:type_name -> certkv.root.SettleGroup
 	20, // 21: certkv.root.Command.set_preferred_leader:type_name -> certkv.root.SetPreferredLeader
 	21, // 22: certkv.root.Command.save_move_state:type_name -> certkv.root.SaveMoveState
-	31, // 23: certkv.root.Command.create_tenant:type_name -> certkv.Tenant
-	22, // 24: certkv.root.Command.update_tenant:type_name -> certkv.root.UpdateTenant
-	23, // 25: certkv.root.Command.set_tenant_state:type_name -> certkv.root.SetTenantState
-	24, // 26: certkv.root.Command.add_token:type_name -> certkv.root.AddToken
-	25, // 27: certkv.root.Command.revoke_token:type_name -> certkv.root.RevokeToken
-	10, // 28: certkv.root.Command.check_history:type_name -> certkv.root.CheckHistory
-	30, // 29: certkv.root.Command.confirm_history:type_name -> certkv.Empty
-	11, // 30: certkv.root.Command.add_holder:type_name -> certkv.root.AddHolder
-	32, // 31: certkv.root.Initialize.map:type_name -> certkv.MapDelta
-	27, // 32: certkv.root.Initialize.admin_token:type_name -> certkv.Token
-	33, // 33: certkv.root.SetNodeState.state:type_name -> certkv.NodeState
-	34, // 34: certkv.root.CheckHistory.point:type_name -> certkv.HistoryPoint
-	14, // 35: certkv.root.Placement.assignments:type_name -> certkv.root.Assignment
-	35, // 36: certkv.root.SaveMoveState.routes:type_name -> certkv.Route
-	36, // 37: certkv.root.SetTenantState.state:type_name -> certkv.TenantState
-	27, // 38: certkv.root.AddToken.token:type_name -> certkv.Token
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	31, // 23: certkv.root.Command.adopt_group:type_name -> certkv.ReplicaMembership
+	32, // 24: certkv.root.Command.create_tenant:type_name -> certkv.Tenant
+	22, // 25: certkv.root.Command.update_tenant:type_name -> certkv.root.UpdateTenant
+	23, // 26: certkv.root.Command.set_tenant_state:type_name -> certkv.root.SetTenantState
+	24, // 27: certkv.root.Command.add_token:type_name -> certkv.root.AddToken
+	25, // 28: certkv.root.Command.revoke_token:type_name -> certkv.root.RevokeToken
+	10, // 29: certkv.root.Command.check_history:type_name -> certkv.root.CheckHistory
+	30, // 30: certkv.root.Command.confirm_history:type_name -> certkv.Empty
+	11, // 31: certkv.root.Command.add_holder:type_name -> certkv.root.AddHolder
+	33, // 32: certkv.root.Initialize.map:type_name -> certkv.MapDelta
+	27, // 33: certkv.root.Initialize.admin_token:type_name -> certkv.Token
+	34, // 34: certkv.root.SetNodeState.state:type_name -> certkv.NodeState
+	35, // 35: certkv.root.CheckHistory.point:type_name -> certkv.HistoryPoint
+	14, // 36: certkv.root.Placement.assignments:type_name -> certkv.root.Assignment
+	36, // 37: certkv.root.SaveMoveState.routes:type_name -> certkv.Route
+	37, // 38: certkv.root.SetTenantState.state:type_name -> certkv.TenantState
+	27, // 39: certkv.root.AddToken.token:type_name -> certkv.Token
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_root_state_proto_init() }
@@ -2353,6 +2384,7 @@ func file_internal_control_root_state_proto_init() {
 		(*Command_SettleGroup)(nil),
 		(*Command_SetPreferredLeader)(nil),
 		(*Command_SaveMoveState)(nil),
+		(*Command_AdoptGroup)(nil),
 		(*Command_CreateTenant)(nil),
 		(*Command_UpdateTenant)(nil),
 		(*Command_SetTenantState)(nil),

@@ -33,25 +33,17 @@ func (m *Header) CloneVT() *Header {
 	r.FenceEpoch = m.FenceEpoch
 	r.ClockMs = m.ClockMs
 	r.PrefixLength = m.PrefixLength
+	r.Settings = m.Settings.CloneVT()
 	r.TenantVersion = m.TenantVersion
 	r.FirstPlacementGroupCount = m.FirstPlacementGroupCount
 	r.FirstStorageNodeCount = m.FirstStorageNodeCount
 	r.LastTenantSerial = m.LastTenantSerial
-	if rhs := m.Settings; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Settings }); ok {
-			r.Settings = vtpb.CloneVT()
-		} else {
-			r.Settings = proto.Clone(rhs).(*wirepb.Settings)
-		}
-	}
+	r.MinGroupId = m.MinGroupId
+	r.History = m.History.CloneVT()
 	if rhs := m.AdminTokens; rhs != nil {
 		tmpContainer := make([]*wirepb.Token, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *wirepb.Token }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*wirepb.Token)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.AdminTokens = tmpContainer
 	}
@@ -59,13 +51,6 @@ func (m *Header) CloneVT() *Header {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.RequestIds = tmpContainer
-	}
-	if rhs := m.History; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.History }); ok {
-			r.History = vtpb.CloneVT()
-		} else {
-			r.History = proto.Clone(rhs).(*wirepb.History)
-		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -186,13 +171,7 @@ func (m *Command_RegisterNode) CloneVT() isCommand_Kind {
 		return (*Command_RegisterNode)(nil)
 	}
 	r := new(Command_RegisterNode)
-	if rhs := m.RegisterNode; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Node }); ok {
-			r.RegisterNode = vtpb.CloneVT()
-		} else {
-			r.RegisterNode = proto.Clone(rhs).(*wirepb.Node)
-		}
-	}
+	r.RegisterNode = m.RegisterNode.CloneVT()
 	return r
 }
 
@@ -237,13 +216,7 @@ func (m *Command_AdvanceEpoch) CloneVT() isCommand_Kind {
 		return (*Command_AdvanceEpoch)(nil)
 	}
 	r := new(Command_AdvanceEpoch)
-	if rhs := m.AdvanceEpoch; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Empty }); ok {
-			r.AdvanceEpoch = vtpb.CloneVT()
-		} else {
-			r.AdvanceEpoch = proto.Clone(rhs).(*wirepb.Empty)
-		}
-	}
+	r.AdvanceEpoch = m.AdvanceEpoch.CloneVT()
 	return r
 }
 
@@ -306,13 +279,7 @@ func (m *Command_DoublePlacementGroups) CloneVT() isCommand_Kind {
 		return (*Command_DoublePlacementGroups)(nil)
 	}
 	r := new(Command_DoublePlacementGroups)
-	if rhs := m.DoublePlacementGroups; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Empty }); ok {
-			r.DoublePlacementGroups = vtpb.CloneVT()
-		} else {
-			r.DoublePlacementGroups = proto.Clone(rhs).(*wirepb.Empty)
-		}
-	}
+	r.DoublePlacementGroups = m.DoublePlacementGroups.CloneVT()
 	return r
 }
 
@@ -361,18 +328,21 @@ func (m *Command_SaveMoveState) CloneVT() isCommand_Kind {
 	return r
 }
 
+func (m *Command_AdoptGroup) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_AdoptGroup)(nil)
+	}
+	r := new(Command_AdoptGroup)
+	r.AdoptGroup = m.AdoptGroup.CloneVT()
+	return r
+}
+
 func (m *Command_CreateTenant) CloneVT() isCommand_Kind {
 	if m == nil {
 		return (*Command_CreateTenant)(nil)
 	}
 	r := new(Command_CreateTenant)
-	if rhs := m.CreateTenant; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Tenant }); ok {
-			r.CreateTenant = vtpb.CloneVT()
-		} else {
-			r.CreateTenant = proto.Clone(rhs).(*wirepb.Tenant)
-		}
-	}
+	r.CreateTenant = m.CreateTenant.CloneVT()
 	return r
 }
 
@@ -426,13 +396,7 @@ func (m *Command_ConfirmHistory) CloneVT() isCommand_Kind {
 		return (*Command_ConfirmHistory)(nil)
 	}
 	r := new(Command_ConfirmHistory)
-	if rhs := m.ConfirmHistory; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Empty }); ok {
-			r.ConfirmHistory = vtpb.CloneVT()
-		} else {
-			r.ConfirmHistory = proto.Clone(rhs).(*wirepb.Empty)
-		}
-	}
+	r.ConfirmHistory = m.ConfirmHistory.CloneVT()
 	return r
 }
 
@@ -450,22 +414,10 @@ func (m *Initialize) CloneVT() *Initialize {
 		return (*Initialize)(nil)
 	}
 	r := new(Initialize)
+	r.Map = m.Map.CloneVT()
+	r.AdminToken = m.AdminToken.CloneVT()
 	r.PlacementGroupCount = m.PlacementGroupCount
 	r.StorageNodeCount = m.StorageNodeCount
-	if rhs := m.Map; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.MapDelta }); ok {
-			r.Map = vtpb.CloneVT()
-		} else {
-			r.Map = proto.Clone(rhs).(*wirepb.MapDelta)
-		}
-	}
-	if rhs := m.AdminToken; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Token }); ok {
-			r.AdminToken = vtpb.CloneVT()
-		} else {
-			r.AdminToken = proto.Clone(rhs).(*wirepb.Token)
-		}
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -570,14 +522,8 @@ func (m *CheckHistory) CloneVT() *CheckHistory {
 	r := new(CheckHistory)
 	r.NodeId = m.NodeId
 	r.NodeName = m.NodeName
+	r.Point = m.Point.CloneVT()
 	r.HasBodies = m.HasBodies
-	if rhs := m.Point; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.HistoryPoint }); ok {
-			r.Point = vtpb.CloneVT()
-		} else {
-			r.Point = proto.Clone(rhs).(*wirepb.HistoryPoint)
-		}
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -837,11 +783,7 @@ func (m *SaveMoveState) CloneVT() *SaveMoveState {
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*wirepb.Route, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *wirepb.Route }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*wirepb.Route)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.Routes = tmpContainer
 	}
@@ -914,13 +856,7 @@ func (m *AddToken) CloneVT() *AddToken {
 	}
 	r := new(AddToken)
 	r.TenantId = m.TenantId
-	if rhs := m.Token; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Token }); ok {
-			r.Token = vtpb.CloneVT()
-		} else {
-			r.Token = proto.Clone(rhs).(*wirepb.Token)
-		}
-	}
+	r.Token = m.Token.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -974,11 +910,7 @@ func (this *Header) EqualVT(that *Header) bool {
 	if this.PrefixLength != that.PrefixLength {
 		return false
 	}
-	if equal, ok := interface{}(this.Settings).(interface{ EqualVT(*wirepb.Settings) bool }); ok {
-		if !equal.EqualVT(that.Settings) {
-			return false
-		}
-	} else if !proto.Equal(this.Settings, that.Settings) {
+	if !this.Settings.EqualVT(that.Settings) {
 		return false
 	}
 	if this.TenantVersion != that.TenantVersion {
@@ -996,11 +928,7 @@ func (this *Header) EqualVT(that *Header) bool {
 			if q == nil {
 				q = &wirepb.Token{}
 			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Token) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -1023,11 +951,10 @@ func (this *Header) EqualVT(that *Header) bool {
 	if this.LastTenantSerial != that.LastTenantSerial {
 		return false
 	}
-	if equal, ok := interface{}(this.History).(interface{ EqualVT(*wirepb.History) bool }); ok {
-		if !equal.EqualVT(that.History) {
-			return false
-		}
-	} else if !proto.Equal(this.History, that.History) {
+	if !this.History.EqualVT(that.History) {
+		return false
+	}
+	if this.MinGroupId != that.MinGroupId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1210,11 +1137,7 @@ func (this *Command_RegisterNode) EqualVT(thatIface isCommand_Kind) bool {
 		if q == nil {
 			q = &wirepb.Node{}
 		}
-		if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Node) bool }); ok {
-			if !equal.EqualVT(q) {
-				return false
-			}
-		} else if !proto.Equal(p, q) {
+		if !p.EqualVT(q) {
 			return false
 		}
 	}
@@ -1339,11 +1262,7 @@ func (this *Command_AdvanceEpoch) EqualVT(thatIface isCommand_Kind) bool {
 		if q == nil {
 			q = &wirepb.Empty{}
 		}
-		if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Empty) bool }); ok {
-			if !equal.EqualVT(q) {
-				return false
-			}
-		} else if !proto.Equal(p, q) {
+		if !p.EqualVT(q) {
 			return false
 		}
 	}
@@ -1518,11 +1437,7 @@ func (this *Command_DoublePlacementGroups) EqualVT(thatIface isCommand_Kind) boo
 		if q == nil {
 			q = &wirepb.Empty{}
 		}
-		if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Empty) bool }); ok {
-			if !equal.EqualVT(q) {
-				return false
-			}
-		} else if !proto.Equal(p, q) {
+		if !p.EqualVT(q) {
 			return false
 		}
 	}
@@ -1672,11 +1587,7 @@ func (this *Command_CreateTenant) EqualVT(thatIface isCommand_Kind) bool {
 		if q == nil {
 			q = &wirepb.Tenant{}
 		}
-		if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Tenant) bool }); ok {
-			if !equal.EqualVT(q) {
-				return false
-			}
-		} else if !proto.Equal(p, q) {
+		if !p.EqualVT(q) {
 			return false
 		}
 	}
@@ -1783,6 +1694,31 @@ func (this *Command_RevokeToken) EqualVT(thatIface isCommand_Kind) bool {
 	return true
 }
 
+func (this *Command_AdoptGroup) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_AdoptGroup)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.AdoptGroup, that.AdoptGroup; p != q {
+		if p == nil {
+			p = &wirepb.ReplicaMembership{}
+		}
+		if q == nil {
+			q = &wirepb.ReplicaMembership{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Command_CheckHistory) EqualVT(thatIface isCommand_Kind) bool {
 	that, ok := thatIface.(*Command_CheckHistory)
 	if !ok {
@@ -1826,11 +1762,7 @@ func (this *Command_ConfirmHistory) EqualVT(thatIface isCommand_Kind) bool {
 		if q == nil {
 			q = &wirepb.Empty{}
 		}
-		if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Empty) bool }); ok {
-			if !equal.EqualVT(q) {
-				return false
-			}
-		} else if !proto.Equal(p, q) {
+		if !p.EqualVT(q) {
 			return false
 		}
 	}
@@ -1868,18 +1800,10 @@ func (this *Initialize) EqualVT(that *Initialize) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if equal, ok := interface{}(this.Map).(interface{ EqualVT(*wirepb.MapDelta) bool }); ok {
-		if !equal.EqualVT(that.Map) {
-			return false
-		}
-	} else if !proto.Equal(this.Map, that.Map) {
+	if !this.Map.EqualVT(that.Map) {
 		return false
 	}
-	if equal, ok := interface{}(this.AdminToken).(interface{ EqualVT(*wirepb.Token) bool }); ok {
-		if !equal.EqualVT(that.AdminToken) {
-			return false
-		}
-	} else if !proto.Equal(this.AdminToken, that.AdminToken) {
+	if !this.AdminToken.EqualVT(that.AdminToken) {
 		return false
 	}
 	if this.PlacementGroupCount != that.PlacementGroupCount {
@@ -2010,11 +1934,7 @@ func (this *CheckHistory) EqualVT(that *CheckHistory) bool {
 	if this.NodeName != that.NodeName {
 		return false
 	}
-	if equal, ok := interface{}(this.Point).(interface{ EqualVT(*wirepb.HistoryPoint) bool }); ok {
-		if !equal.EqualVT(that.Point) {
-			return false
-		}
-	} else if !proto.Equal(this.Point, that.Point) {
+	if !this.Point.EqualVT(that.Point) {
 		return false
 	}
 	if this.HasBodies != that.HasBodies {
@@ -2345,11 +2265,7 @@ func (this *SaveMoveState) EqualVT(that *SaveMoveState) bool {
 			if q == nil {
 				q = &wirepb.Route{}
 			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Route) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -2432,11 +2348,7 @@ func (this *AddToken) EqualVT(that *AddToken) bool {
 	if this.TenantId != that.TenantId {
 		return false
 	}
-	if equal, ok := interface{}(this.Token).(interface{ EqualVT(*wirepb.Token) bool }); ok {
-		if !equal.EqualVT(that.Token) {
-			return false
-		}
-	} else if !proto.Equal(this.Token, that.Token) {
+	if !this.Token.EqualVT(that.Token) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2501,25 +2413,20 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinGroupId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinGroupId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.History != nil {
-		if vtmsg, ok := interface{}(m.History).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.History)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.History.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -2551,24 +2458,12 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.AdminTokens) > 0 {
 		for iNdEx := len(m.AdminTokens) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.AdminTokens[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.AdminTokens[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.AdminTokens[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x4a
 		}
@@ -2579,24 +2474,12 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x40
 	}
 	if m.Settings != nil {
-		if vtmsg, ok := interface{}(m.Settings).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Settings)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Settings.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x3a
 	}
@@ -2891,24 +2774,12 @@ func (m *Command_RegisterNode) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_RegisterNode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.RegisterNode != nil {
-		if vtmsg, ok := interface{}(m.RegisterNode).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.RegisterNode)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.RegisterNode.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1a
 	} else {
@@ -3018,24 +2889,12 @@ func (m *Command_AdvanceEpoch) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_AdvanceEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.AdvanceEpoch != nil {
-		if vtmsg, ok := interface{}(m.AdvanceEpoch).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.AdvanceEpoch)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.AdvanceEpoch.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x42
 	} else {
@@ -3191,24 +3050,12 @@ func (m *Command_DoublePlacementGroups) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_DoublePlacementGroups) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.DoublePlacementGroups != nil {
-		if vtmsg, ok := interface{}(m.DoublePlacementGroups).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.DoublePlacementGroups)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.DoublePlacementGroups.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x7a
 	} else {
@@ -3361,24 +3208,12 @@ func (m *Command_CreateTenant) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_CreateTenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.CreateTenant != nil {
-		if vtmsg, ok := interface{}(m.CreateTenant).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.CreateTenant)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.CreateTenant.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -3500,6 +3335,33 @@ func (m *Command_RevokeToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_AdoptGroup) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_AdoptGroup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.AdoptGroup != nil {
+		size, err := m.AdoptGroup.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Command_CheckHistory) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -3535,24 +3397,12 @@ func (m *Command_ConfirmHistory) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_ConfirmHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.ConfirmHistory != nil {
-		if vtmsg, ok := interface{}(m.ConfirmHistory).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.ConfirmHistory)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.ConfirmHistory.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -3634,46 +3484,22 @@ func (m *Initialize) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x18
 	}
 	if m.AdminToken != nil {
-		if vtmsg, ok := interface{}(m.AdminToken).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.AdminToken)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.AdminToken.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x12
 	}
 	if m.Map != nil {
-		if vtmsg, ok := interface{}(m.Map).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Map)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Map.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -3934,24 +3760,12 @@ func (m *CheckHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x20
 	}
 	if m.Point != nil {
-		if vtmsg, ok := interface{}(m.Point).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Point)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Point.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -4575,24 +4389,12 @@ func (m *SaveMoveState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Routes) > 0 {
 		for iNdEx := len(m.Routes) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Routes[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Routes[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.Routes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x1a
 		}
@@ -4761,24 +4563,12 @@ func (m *AddToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if m.Token != nil {
-		if vtmsg, ok := interface{}(m.Token).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Token)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Token.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -4862,13 +4652,7 @@ func (m *Header) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PrefixLength))
 	}
 	if m.Settings != nil {
-		if size, ok := interface{}(m.Settings).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Settings)
-		}
+		l = m.Settings.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.TenantVersion != 0 {
@@ -4876,13 +4660,7 @@ func (m *Header) SizeVT() (n int) {
 	}
 	if len(m.AdminTokens) > 0 {
 		for _, e := range m.AdminTokens {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -4899,14 +4677,11 @@ func (m *Header) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastTenantSerial))
 	}
 	if m.History != nil {
-		if size, ok := interface{}(m.History).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.History)
-		}
+		l = m.History.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MinGroupId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinGroupId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5015,13 +4790,7 @@ func (m *Command_RegisterNode) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.RegisterNode != nil {
-		if size, ok := interface{}(m.RegisterNode).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.RegisterNode)
-		}
+		l = m.RegisterNode.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 2
@@ -5091,13 +4860,7 @@ func (m *Command_AdvanceEpoch) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.AdvanceEpoch != nil {
-		if size, ok := interface{}(m.AdvanceEpoch).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.AdvanceEpoch)
-		}
+		l = m.AdvanceEpoch.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 2
@@ -5195,13 +4958,7 @@ func (m *Command_DoublePlacementGroups) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.DoublePlacementGroups != nil {
-		if size, ok := interface{}(m.DoublePlacementGroups).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.DoublePlacementGroups)
-		}
+		l = m.DoublePlacementGroups.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 2
@@ -5285,13 +5042,7 @@ func (m *Command_CreateTenant) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.CreateTenant != nil {
-		if size, ok := interface{}(m.CreateTenant).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.CreateTenant)
-		}
+		l = m.CreateTenant.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -5354,6 +5105,20 @@ func (m *Command_RevokeToken) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_AdoptGroup) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.AdoptGroup != nil {
+		l = m.AdoptGroup.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *Command_CheckHistory) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5375,13 +5140,7 @@ func (m *Command_ConfirmHistory) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.ConfirmHistory != nil {
-		if size, ok := interface{}(m.ConfirmHistory).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.ConfirmHistory)
-		}
+		l = m.ConfirmHistory.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -5409,23 +5168,11 @@ func (m *Initialize) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Map != nil {
-		if size, ok := interface{}(m.Map).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Map)
-		}
+		l = m.Map.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.AdminToken != nil {
-		if size, ok := interface{}(m.AdminToken).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.AdminToken)
-		}
+		l = m.AdminToken.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.PlacementGroupCount != 0 {
@@ -5524,13 +5271,7 @@ func (m *CheckHistory) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Point != nil {
-		if size, ok := interface{}(m.Point).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Point)
-		}
+		l = m.Point.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.HasBodies {
@@ -5761,13 +5502,7 @@ func (m *SaveMoveState) SizeVT() (n int) {
 	}
 	if len(m.Routes) > 0 {
 		for _, e := range m.Routes {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -5830,13 +5565,7 @@ func (m *AddToken) SizeVT() (n int) {
 		n += 9
 	}
 	if m.Token != nil {
-		if size, ok := interface{}(m.Token).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Token)
-		}
+		l = m.Token.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -6043,16 +5772,8 @@ func (m *Header) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Settings == nil {
 				m.Settings = &wirepb.Settings{}
 			}
-			if unmarshal, ok := interface{}(m.Settings).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Settings); err != nil {
-					return err
-				}
+			if err := m.Settings.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 8:
@@ -6104,16 +5825,8 @@ func (m *Header) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.AdminTokens = append(m.AdminTokens, &wirepb.Token{})
-			if unmarshal, ok := interface{}(m.AdminTokens[len(m.AdminTokens)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.AdminTokens[len(m.AdminTokens)-1]); err != nil {
-					return err
-				}
+			if err := m.AdminTokens[len(m.AdminTokens)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 10:
@@ -6257,18 +5970,29 @@ func (m *Header) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.History == nil {
 				m.History = &wirepb.History{}
 			}
-			if unmarshal, ok := interface{}(m.History).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.History); err != nil {
-					return err
-				}
+			if err := m.History.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinGroupId", wireType)
+			}
+			m.MinGroupId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinGroupId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6873,29 +6597,13 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_RegisterNode); ok {
-				if unmarshal, ok := interface{}(oneof.RegisterNode).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.RegisterNode); err != nil {
-						return err
-					}
+				if err := oneof.RegisterNode.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Node{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_RegisterNode{RegisterNode: v}
 			}
@@ -7094,29 +6802,13 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_AdvanceEpoch); ok {
-				if unmarshal, ok := interface{}(oneof.AdvanceEpoch).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.AdvanceEpoch); err != nil {
-						return err
-					}
+				if err := oneof.AdvanceEpoch.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Empty{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_AdvanceEpoch{AdvanceEpoch: v}
 			}
@@ -7397,29 +7089,13 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_DoublePlacementGroups); ok {
-				if unmarshal, ok := interface{}(oneof.DoublePlacementGroups).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.DoublePlacementGroups); err != nil {
-						return err
-					}
+				if err := oneof.DoublePlacementGroups.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Empty{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_DoublePlacementGroups{DoublePlacementGroups: v}
 			}
@@ -7659,29 +7335,13 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_CreateTenant); ok {
-				if unmarshal, ok := interface{}(oneof.CreateTenant).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.CreateTenant); err != nil {
-						return err
-					}
+				if err := oneof.CreateTenant.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Tenant{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_CreateTenant{CreateTenant: v}
 			}
@@ -7850,6 +7510,47 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Kind = &Command_RevokeToken{RevokeToken: v}
 			}
 			iNdEx = postIndex
+		case 36:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdoptGroup", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Command_AdoptGroup); ok {
+				if err := oneof.AdoptGroup.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &wirepb.ReplicaMembership{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Command_AdoptGroup{AdoptGroup: v}
+			}
+			iNdEx = postIndex
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CheckHistory", wireType)
@@ -7921,29 +7622,13 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_ConfirmHistory); ok {
-				if unmarshal, ok := interface{}(oneof.ConfirmHistory).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.ConfirmHistory); err != nil {
-						return err
-					}
+				if err := oneof.ConfirmHistory.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Empty{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_ConfirmHistory{ConfirmHistory: v}
 			}
@@ -8080,16 +7765,8 @@ func (m *Initialize) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Map == nil {
 				m.Map = &wirepb.MapDelta{}
 			}
-			if unmarshal, ok := interface{}(m.Map).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Map); err != nil {
-					return err
-				}
+			if err := m.Map.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:
@@ -8124,16 +7801,8 @@ func (m *Initialize) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.AdminToken == nil {
 				m.AdminToken = &wirepb.Token{}
 			}
-			if unmarshal, ok := interface{}(m.AdminToken).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.AdminToken); err != nil {
-					return err
-				}
+			if err := m.AdminToken.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 3:
@@ -8813,16 +8482,8 @@ func (m *CheckHistory) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Point == nil {
 				m.Point = &wirepb.HistoryPoint{}
 			}
-			if unmarshal, ok := interface{}(m.Point).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Point); err != nil {
-					return err
-				}
+			if err := m.Point.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 4:
@@ -10463,16 +10124,8 @@ func (m *SaveMoveState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Routes = append(m.Routes, &wirepb.Route{})
-			if unmarshal, ok := interface{}(m.Routes[len(m.Routes)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Routes[len(m.Routes)-1]); err != nil {
-					return err
-				}
+			if err := m.Routes[len(m.Routes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -10869,16 +10522,8 @@ func (m *AddToken) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Token == nil {
 				m.Token = &wirepb.Token{}
 			}
-			if unmarshal, ok := interface{}(m.Token).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Token); err != nil {
-					return err
-				}
+			if err := m.Token.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -11187,16 +10832,8 @@ func (m *Header) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if m.Settings == nil {
 				m.Settings = &wirepb.Settings{}
 			}
-			if unmarshal, ok := interface{}(m.Settings).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Settings); err != nil {
-					return err
-				}
+			if err := m.Settings.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 8:
@@ -11248,16 +10885,8 @@ func (m *Header) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.AdminTokens = append(m.AdminTokens, &wirepb.Token{})
-			if unmarshal, ok := interface{}(m.AdminTokens[len(m.AdminTokens)-1]).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.AdminTokens[len(m.AdminTokens)-1]); err != nil {
-					return err
-				}
+			if err := m.AdminTokens[len(m.AdminTokens)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 10:
@@ -11401,18 +11030,29 @@ func (m *Header) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if m.History == nil {
 				m.History = &wirepb.History{}
 			}
-			if unmarshal, ok := interface{}(m.History).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.History); err != nil {
-					return err
-				}
+			if err := m.History.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinGroupId", wireType)
+			}
+			m.MinGroupId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinGroupId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12014,29 +11654,13 @@ func (m *Command) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_RegisterNode); ok {
-				if unmarshal, ok := interface{}(oneof.RegisterNode).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.RegisterNode); err != nil {
-						return err
-					}
+				if err := oneof.RegisterNode.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Node{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_RegisterNode{RegisterNode: v}
 			}
@@ -12235,29 +11859,13 @@ func (m *Command) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_AdvanceEpoch); ok {
-				if unmarshal, ok := interface{}(oneof.AdvanceEpoch).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.AdvanceEpoch); err != nil {
-						return err
-					}
+				if err := oneof.AdvanceEpoch.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Empty{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_AdvanceEpoch{AdvanceEpoch: v}
 			}
@@ -12538,29 +12146,13 @@ func (m *Command) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_DoublePlacementGroups); ok {
-				if unmarshal, ok := interface{}(oneof.DoublePlacementGroups).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.DoublePlacementGroups); err != nil {
-						return err
-					}
+				if err := oneof.DoublePlacementGroups.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Empty{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_DoublePlacementGroups{DoublePlacementGroups: v}
 			}
@@ -12800,29 +12392,13 @@ func (m *Command) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_CreateTenant); ok {
-				if unmarshal, ok := interface{}(oneof.CreateTenant).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.CreateTenant); err != nil {
-						return err
-					}
+				if err := oneof.CreateTenant.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Tenant{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_CreateTenant{CreateTenant: v}
 			}
@@ -12991,6 +12567,47 @@ func (m *Command) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				m.Kind = &Command_RevokeToken{RevokeToken: v}
 			}
 			iNdEx = postIndex
+		case 36:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdoptGroup", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Command_AdoptGroup); ok {
+				if err := oneof.AdoptGroup.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &wirepb.ReplicaMembership{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Command_AdoptGroup{AdoptGroup: v}
+			}
+			iNdEx = postIndex
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CheckHistory", wireType)
@@ -13062,29 +12679,13 @@ func (m *Command) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_ConfirmHistory); ok {
-				if unmarshal, ok := interface{}(oneof.ConfirmHistory).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.ConfirmHistory); err != nil {
-						return err
-					}
+				if err := oneof.ConfirmHistory.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Empty{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_ConfirmHistory{ConfirmHistory: v}
 			}
@@ -13221,16 +12822,8 @@ func (m *Initialize) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if m.Map == nil {
 				m.Map = &wirepb.MapDelta{}
 			}
-			if unmarshal, ok := interface{}(m.Map).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Map); err != nil {
-					return err
-				}
+			if err := m.Map.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:
@@ -13265,16 +12858,8 @@ func (m *Initialize) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if m.AdminToken == nil {
 				m.AdminToken = &wirepb.Token{}
 			}
-			if unmarshal, ok := interface{}(m.AdminToken).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.AdminToken); err != nil {
-					return err
-				}
+			if err := m.AdminToken.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 3:
@@ -13958,16 +13543,8 @@ func (m *CheckHistory) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if m.Point == nil {
 				m.Point = &wirepb.HistoryPoint{}
 			}
-			if unmarshal, ok := interface{}(m.Point).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Point); err != nil {
-					return err
-				}
+			if err := m.Point.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 4:
@@ -15605,16 +15182,8 @@ func (m *SaveMoveState) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Routes = append(m.Routes, &wirepb.Route{})
-			if unmarshal, ok := interface{}(m.Routes[len(m.Routes)-1]).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Routes[len(m.Routes)-1]); err != nil {
-					return err
-				}
+			if err := m.Routes[len(m.Routes)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -16011,16 +15580,8 @@ func (m *AddToken) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if m.Token == nil {
 				m.Token = &wirepb.Token{}
 			}
-			if unmarshal, ok := interface{}(m.Token).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Token); err != nil {
-					return err
-				}
+			if err := m.Token.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:

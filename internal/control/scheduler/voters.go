@@ -117,7 +117,7 @@ func (s *Scheduler) planGroups(now time.Time) []*root.Command {
 	}
 	groups := slices.SortedFunc(maps.Values(s.state.Map.Groups), func(a, b *wire.Group) int { return cmp.Compare(a.Id, b.Id) })
 	changeCount := s.countVoterChanges(groups, now)
-	for _, group := range groups {
+	for _, group := range slices.DeleteFunc(groups, (*wire.Group).GetIsUnconfirmed) {
 		voters := root.ListReplicaNodes(group.Voters)
 		planned := voters
 		if group.Phase == wire.GroupPhase_GROUP_PHASE_CHANGING || group.Phase == wire.GroupPhase_GROUP_PHASE_STABLE && changeCount < maxVoterChanges {

@@ -104,8 +104,8 @@ func (s *Supervisor) SuperviseGroups(ctx context.Context, current *clustermap.Ma
 func (s *Supervisor) followAssignment(ctx context.Context, current *clustermap.Map, group *wire.Group) error {
 	assignedID := root.FindReplica(group.ReplicaIds, s.config.NodeID)
 	if replica := s.running[group.Id]; replica != nil {
-		// A map from before the replica was added says nothing about it.
-		if replica.ID() == assignedID || current.Epoch < root.GetReplicaEpoch(replica.ID()) {
+		// A map from before the replica was added says nothing about it, and neither does one that may have lost that change.
+		if replica.ID() == assignedID || group.IsUnconfirmed || current.Epoch < root.GetReplicaEpoch(replica.ID()) {
 			return nil
 		}
 		if err := s.removeReplica(group.Id); err != nil {
@@ -128,7 +128,7 @@ func (s *Supervisor) findGenesis(ctx context.Context, group *wire.Group) (*conse
 	if group.Phase != wire.GroupPhase_GROUP_PHASE_CREATING {
 		return nil, nil
 	}
-	if err := s.config.RefreshMap(ctx); err != nil || s.config.Maps.Get().Groups[group.Id].Phase != wire.GroupPhase_GROUP_PHASE_CREATING {
+	if err := s.config.RefreshMap(ctx); err != nil || s.config.Maps.Get().Groups[group.Id].GetPhase() != wire.GroupPhase_GROUP_PHASE_CREATING {
 		return nil, err
 	}
 	return &consensus.Genesis{Voters: group.Voters}, nil
@@ -152,7 +152,7 @@ func (s *Supervisor) removeReplica(groupID uint32) error {
 
 // convergeVoters returns the group's ChangedEpoch once the membership matches the map, and 0 before.
 func (s *Supervisor) convergeVoters(replica *supervisedReplica, current *clustermap.Map, group *wire.Group) uint64 {
-	if group.Phase == wire.GroupPhase_GROUP_PHASE_CREATING && !replica.isCreatedOnAllVoters(current) {
+	if group.IsUnconfirmed || group.Phase == wire.GroupPhase_GROUP_PHASE_CREATING && !replica.isCreatedOnAllVoters(current) {
 		return 0
 	}
 	if group.Phase != wire.GroupPhase_GROUP_PHASE_CHANGING {

@@ -73,3 +73,19 @@ func TestCreationWaitsForEveryVoter(t *testing.T) {
 		})
 	}
 }
+
+func TestReplicaOutlivesAMapThatMayHaveLostIt(t *testing.T) {
+	const groupID = 2
+	simulator, maps := consensustest.NewSimulator(), clustermap.NewHolder()
+	running := startSupervisor(t, simulator, maps, 1)
+	isLeading := func(group *wire.Group) bool {
+		maps.Publish(&clustermap.Map{Epoch: maps.Get().Epoch + 1, Groups: map[uint32]*wire.Group{groupID: group}})
+		running.SuperviseGroups(t.Context(), maps.Get(), simulator.Now())
+		simulator.RunFor(time.Second)
+		return len(running.SuperviseGroups(t.Context(), maps.Get(), simulator.Now()).LedGroups) > 0
+	}
+	voters := []uint64{consensus.MakeReplicaID(1, 1)}
+	require.True(t, isLeading(&wire.Group{Id: groupID, Phase: wire.GroupPhase_GROUP_PHASE_CREATING, Voters: voters, ReplicaIds: voters}))
+	require.True(t, isLeading(&wire.Group{Id: groupID, IsUnconfirmed: true}))
+	require.False(t, isLeading(&wire.Group{Id: groupID}))
+}

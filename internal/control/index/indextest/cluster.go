@@ -98,7 +98,7 @@ func (c *Cluster) NewPut(key, value []byte) *wire.Write {
 	hash := body.Sum(value)
 	write := &wire.Write{
 		Key: key, RequestId: binary.BigEndian.AppendUint64(make([]byte, 8, 16), c.requestCount.Add(1)),
-		DeadlineMs: time.Now().Add(writeTimeout).UnixMilli(), Hash: hash[:], Size: uint32(len(value)), Epoch: 1,
+		DeadlineMs: time.Now().Add(writeTimeout).UnixMilli(), Hash: hash[:], Size: uint32(len(value)), Epoch: c.Maps.Get().Epoch,
 	}
 	for position, signer := range c.signers {
 		signature := signer.Sign(receipt.Claim{Hash: hash, Size: write.Size, Epoch: write.Epoch})
