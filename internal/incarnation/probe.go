@@ -49,11 +49,14 @@ func (r *Registry) checkSameCluster(client *credentials.Identity, claimedNodes [
 	forkCount := 0
 	for _, claimed := range claimedNodes {
 		known := knownNodes[claimed.NodeId]
-		if claimed.NodeId == client.NodeID || !hasMoved(known, claimed) {
+		if !hasMoved(known, claimed) {
 			continue
 		}
 		if hasForked(known, claimed) {
 			forkCount++
+		}
+		if claimed.NodeId == client.NodeID {
+			continue
 		}
 		probes.Go(func() {
 			if (isNewer(claimed, known) || r.isRunning(claimed)) && (known == r.self || r.isRunning(known)) {
