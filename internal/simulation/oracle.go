@@ -91,6 +91,9 @@ func (w *world) observeRootState(state *root.State) {
 	} else if !previous.BuildDelta(0).EqualVT(current.BuildDelta(0)) {
 		w.reportViolation(OldDiskTolerance, "epoch %d has two maps: %v and %v", current.Epoch, previous.BuildDelta(0), current.BuildDelta(0))
 	}
+	if err := current.CheckHistory(); err != nil {
+		w.reportViolation(OldDiskTolerance, "a fault within the model was reported as a rollback: %v", err)
+	}
 	newest := w.oracle.root
 	if current.RoutesEpoch > max(newest.Map.RoutesEpoch, 1) {
 		w.recordEvent("range moved", "routes", current.Routes)
