@@ -18,8 +18,8 @@ import (
 // Apply implements consensus.StateMachine. The result is a []outcome for writes, a
 // *wire.StepMoveResponse for a move step, and otherwise nil.
 func (m *machine) Apply(batch *pebble.Batch, logged consensus.Entry) (result any, err error) {
-	entry := &wire.IndexEntry{}
-	if err := entry.UnmarshalVTUnsafe(logged.Data); err != nil {
+	entry, err := decodeEntry(logged.Data)
+	if err != nil {
 		return nil, fmt.Errorf("decode index entry %d: %w", logged.Index, err)
 	}
 	m.batch, m.next.appliedIndex = batch, logged.Index

@@ -26,6 +26,7 @@ func decodeEntry(data []byte) (*wire.IndexEntry, error) {
 
 // checkPrefixes fails on a record kind of a later release. It costs one seek per kind.
 func checkPrefixes(iterator *pebble.Iterator) error {
+	iterator.SetBounds(nil, nil)
 	for isValid := iterator.SeekGE([]byte{ownershipPrefix}); isValid; isValid = iterator.SeekGE([]byte{iterator.Key()[0] + 1}) {
 		if prefix := iterator.Key()[0]; !slices.Contains(knownPrefixes, prefix) {
 			return release.NewUnknownError("the index has a record of kind %d", prefix)

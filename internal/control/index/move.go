@@ -56,6 +56,9 @@ func checkMoveStep(step *wire.StepMoveRequest) error {
 	case len(chunk.GetKeys()) != len(chunk.GetHeads()) || len(chunk.GetResults())%resultRecordSize != 0:
 		return rpc.Errorf(rpc.CodeInvalid, "chunk has %d keys, %d heads and %d bytes of results", len(chunk.Keys), len(chunk.Heads), len(chunk.Results))
 	}
+	if err := wire.CheckKnownHeads(chunk.GetHeads()...); err != nil {
+		return rpc.Errorf(rpc.CodeInvalid, "%v", err)
+	}
 	return checkKeys(chunk.GetKeys()...)
 }
 
