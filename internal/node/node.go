@@ -15,6 +15,7 @@ import (
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/incarnation"
+	"github.com/corvane/certkv/internal/release"
 	"github.com/corvane/certkv/internal/routing"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
@@ -85,6 +86,7 @@ func Start(config Config, role credentials.Role) (*Base, error) {
 	base.ctx, base.cancel = context.WithCancel(context.Background())
 	base.Go(func(ctx context.Context) { base.Router.FollowMap(ctx, config.Logger) })
 	base.Go(func(ctx context.Context) { base.Maps.Follow(ctx, base.reauthorizePeers) })
+	base.Go(func(ctx context.Context) { base.Maps.Follow(ctx, base.checkFeatureLevel) })
 	return base, nil
 }
 
@@ -92,6 +94,13 @@ func (b *Base) reauthorizePeers(current *clustermap.Map) {
 	b.Incarnations.ObserveMap(current)
 	if server := b.server.Load(); server != nil {
 		server.Reauthorize()
+	}
+}
+
+// checkFeatureLevel ends a process that the root group would refuse to register.
+func (b *Base) checkFeatureLevel(current *clustermap.Map) {
+	if err := current.CheckFeatureLevel(release.GetVersion(), release.MaxFeatureLevel); err != nil {
+		b.Incarnations.ReportConflict(err)
 	}
 }
 
@@ -117,7 +126,10 @@ func (b *Base) Listen() (*rpc.Server, error) {
 
 // NewRegistration returns the request that registers this process.
 func (b *Base) NewRegistration(capacityBytes uint64) *wire.RegisterRequest {
-	return &wire.RegisterRequest{Incarnation: b.Incarnation, Address: b.AdvertiseAddress, CapacityBytes: capacityBytes}
+	return &wire.RegisterRequest{
+		Incarnation: b.Incarnation, Address: b.AdvertiseAddress, CapacityBytes: capacityBytes,
+		Release: release.GetVersion(), MaxFeatureLevel: release.MaxFeatureLevel,
+	}
 }
 
 // Close stops the background tasks, the server and the client.
