@@ -771,7 +771,7 @@ func (x *SuggestSpanResponse) GetLoadShare() float64 {
 	return 0
 }
 
-// The root group's record of the newest move.
+// The root group's record of the newest move or, without a span, route repair.
 type MoveRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -780,6 +780,8 @@ type MoveRecord struct {
 	TargetGroupId uint32                 `protobuf:"varint,4,opt,name=target_group_id,json=targetGroupId,proto3" json:"target_group_id,omitempty"`
 	IsRouted      bool                   `protobuf:"varint,5,opt,name=is_routed,json=isRouted,proto3" json:"is_routed,omitempty"`
 	IsFinished    bool                   `protobuf:"varint,6,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
+	// The keys for which a route repair found no owner.
+	UnownedSpans  []*Span `protobuf:"bytes,7,rep,name=unowned_spans,json=unownedSpans,proto3" json:"unowned_spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -856,6 +858,13 @@ func (x *MoveRecord) GetIsFinished() bool {
 	return false
 }
 
+func (x *MoveRecord) GetUnownedSpans() []*Span {
+	if x != nil {
+		return x.UnownedSpans
+	}
+	return nil
+}
+
 var File_internal_wire_move_proto protoreflect.FileDescriptor
 
 const file_internal_wire_move_proto_rawDesc = "" +
@@ -915,7 +924,7 @@ const file_internal_wire_move_proto_rawDesc = "" +
 	"\x04span\x18\x01 \x01(\v2\f.certkv.SpanR\x04span\x12\x1b\n" +
 	"\tkey_count\x18\x02 \x01(\x04R\bkeyCount\x12\x1d\n" +
 	"\n" +
-	"load_share\x18\x03 \x01(\x01R\tloadShare\"\xd4\x01\n" +
+	"load_share\x18\x03 \x01(\x01R\tloadShare\"\x87\x02\n" +
 	"\n" +
 	"MoveRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12 \n" +
@@ -924,7 +933,8 @@ const file_internal_wire_move_proto_rawDesc = "" +
 	"\x0ftarget_group_id\x18\x04 \x01(\rR\rtargetGroupId\x12\x1b\n" +
 	"\tis_routed\x18\x05 \x01(\bR\bisRouted\x12\x1f\n" +
 	"\vis_finished\x18\x06 \x01(\bR\n" +
-	"isFinished*\x99\x02\n" +
+	"isFinished\x121\n" +
+	"\runowned_spans\x18\a \x03(\v2\f.certkv.SpanR\funownedSpans*\x99\x02\n" +
 	"\tMovePhase\x12\x13\n" +
 	"\x0fMOVE_PHASE_NONE\x10\x00\x12\x18\n" +
 	"\x14MOVE_PHASE_EXPORTING\x10\x01\x12\x15\n" +
@@ -979,11 +989,12 @@ var file_internal_wire_move_proto_depIdxs = []int32{
 	2,  // 8: certkv.StepMoveResponse.handover:type_name -> certkv.Handover
 	11, // 9: certkv.SuggestSpanResponse.span:type_name -> certkv.Span
 	11, // 10: certkv.MoveRecord.span:type_name -> certkv.Span
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 11: certkv.MoveRecord.unowned_spans:type_name -> certkv.Span
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_move_proto_init() }

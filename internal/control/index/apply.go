@@ -16,7 +16,7 @@ import (
 )
 
 // Apply implements consensus.StateMachine. The result is a []outcome for writes, a
-// *wire.StepMoveResponse for a move step, and otherwise nil.
+// *wire.StepMoveResponse for a move step, a *wire.RepairGroupResponse for a repair, and otherwise nil.
 func (m *machine) Apply(batch *pebble.Batch, logged consensus.Entry) (result any, err error) {
 	entry, err := decodeEntry(logged.Data)
 	if err != nil {
@@ -35,6 +35,10 @@ func (m *machine) Apply(batch *pebble.Batch, logged consensus.Entry) (result any
 		err = m.applySweep(entry)
 	case entry.MoveStep != nil:
 		result, err = m.applyMoveStep(entry)
+	case entry.IsSuspension:
+		err = m.applySuspension()
+	case entry.Repair != nil:
+		result, err = m.applyRepair(entry.Repair)
 	case len(entry.InitialSpans) > 0:
 		err = m.saveOwnership(entry.InitialSpans, nil)
 	}
@@ -149,7 +153,7 @@ func (m *machine) applySweep(entry *wire.IndexEntry) error {
 		if err != nil {
 			return err
 		}
-		isPurged := isPurging(m.next.ownership.Move) && !m.next.owns(key)
+		isPurged := m.next.isMoving(key, phaseReleased) || m.next.isMoving(key, phaseDiscarding)
 		if isPurged || m.next.hasExpired(key, previous.expiry) || m.tenants.isDeleted(getTenantID(key)) {
 			m.replaceHead(key, previous, nil)
 		}

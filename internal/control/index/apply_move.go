@@ -62,6 +62,9 @@ func isServingExports(move *wire.MoveProgress) bool {
 
 func (m *machine) applyMoveStep(entry *wire.IndexEntry) (*wire.StepMoveResponse, error) {
 	step, move := entry.MoveStep, m.next.ownership.Move.CloneVT()
+	if !m.next.admitsMoveStep(step) {
+		return &wire.StepMoveResponse{}, nil
+	}
 	if step.Number > move.GetNumber() && isSettled(move) {
 		move = &wire.MoveProgress{Number: step.Number, Span: step.Span}
 	}
@@ -72,13 +75,24 @@ func (m *machine) applyMoveStep(entry *wire.IndexEntry) (*wire.StepMoveResponse,
 	}
 	response := &wire.StepMoveResponse{Progress: m.next.ownership.Move}
 	if phase := response.Progress.GetPhase(); phase == phaseReleased || phase == phasePurged {
-		response.Handover = &wire.Handover{
-			TimeMs:      cmp.Or(m.next.ownership.Move.ReleasedAtMs, m.next.timeMs),
-			LastVersion: m.next.lastVersion, EpochFloor: m.next.epochFloor,
-			TombstoneRuns: m.tenants.tombstones.encodeRuns(),
-		}
+		response.Handover = m.buildHandover()
 	}
 	return response, nil
+}
+
+func (m *machine) buildHandover() *wire.Handover {
+	return &wire.Handover{
+		TimeMs:      cmp.Or(m.next.ownership.Move.GetReleasedAtMs(), m.next.timeMs),
+		LastVersion: m.next.lastVersion, EpochFloor: m.next.epochFloor,
+		TombstoneRuns: m.tenants.tombstones.encodeRuns(),
+	}
+}
+
+func (m *machine) acceptHandover(handover *wire.Handover) {
+	m.next.timeMs = max(m.next.timeMs, handover.TimeMs)
+	m.next.lastVersion = max(m.next.lastVersion, handover.LastVersion)
+	m.next.epochFloor = max(m.next.epochFloor, handover.EpochFloor)
+	m.tenants.mergeTombstones(handover.TombstoneRuns)
 }
 
 func (m *machine) enterPhase(entry *wire.IndexEntry, move *wire.MoveProgress) error {
@@ -112,10 +126,7 @@ func (m *machine) enterPhase(entry *wire.IndexEntry, move *wire.MoveProgress) er
 		}
 	case phaseActive:
 		spans = spans.Add(move.Span)
-		m.next.timeMs = max(m.next.timeMs, step.Handover.TimeMs)
-		m.next.lastVersion = max(m.next.lastVersion, step.Handover.LastVersion)
-		m.next.epochFloor = max(m.next.epochFloor, step.Handover.EpochFloor)
-		m.tenants.mergeTombstones(step.Handover.TombstoneRuns)
+		m.acceptHandover(step.Handover)
 	default:
 	}
 	return m.saveOwnership(spans, move)
@@ -156,7 +167,8 @@ func (m *machine) importChunk(entry *wire.IndexEntry, move *wire.MoveProgress) e
 
 func (m *machine) saveOwnership(spans keyspan.Set, move *wire.MoveProgress) error {
 	// The copy keeps the state from retaining a whole log entry.
-	m.next.ownership = (&wire.Ownership{FormatVersion: formatVersion, Spans: spans, Move: move}).CloneVT()
+	m.next.ownership = (&wire.Ownership{FormatVersion: formatVersion, Spans: spans, Move: move, Recovery: m.next.ownership.Recovery}).CloneVT()
+	discardNextSpan(m.next.ownership)
 	encoded, err := m.next.ownership.MarshalVT()
 	if err == nil {
 		m.set([]byte{ownershipPrefix}, encoded)

@@ -31,7 +31,7 @@ func mustMarshal(message interface{ MarshalVT() ([]byte, error) }) []byte {
 	return encoded
 }
 
-// startGeneration ends recordLoss. It derives the counters from the new epoch, because a lost entry may have
+// startGeneration is part of recordLoss. It derives the counters from the new epoch, because a lost entry may have
 // been an earlier loss. It also distrusts the routes and the voters of the index groups, until the leader has read
 // both from the groups.
 func (t *transaction) startGeneration() {
@@ -42,7 +42,6 @@ func (t *transaction) startGeneration() {
 	t.Header.MinGroupId = uint32(generation * groupIDsPerGeneration)
 	t.Header.LastTenantSerial = max(t.Header.LastTenantSerial, generation<<generationTenantShift)
 	t.Header.TenantVersion = max(t.Header.TenantVersion, generation<<generationTenantShift)
-	t.publishTenantDelta(0, slices.SortedFunc(slices.Values(t.Tenants.BuildDelta(0).Tenants), compareTenants))
 	pendingRepair := &wire.MoveRecord{Number: generation << wire.GenerationNumberShift}
 	t.Moves = &MoveState{Revision: t.Moves.Revision + 1, State: mustMarshal(pendingRepair)}
 	for groupID := range t.Map.Groups {
