@@ -18,8 +18,7 @@ removes an acknowledged body. Without them the worst case is that garbage return
 is reconciled anyway. Large files carry a unique file id, so a delayed unlink cannot hit a later copy.
 
 A corrupt copy would return in the same way and count as present, so its segment is always selected for the next compaction. A restart before that compaction
-hides the corruption until the next read or scrub. A read that fails with `EIO` counts as corruption (after a second, direct read where the filesystem
-allows one); other errors, such as a lack of descriptors, drop nothing.
+hides the corruption until the next read or scrub. [disk-judgement.md](disk-judgement.md) covers reads that fail.
 
 ## Compaction
 

@@ -54,7 +54,7 @@ groups:
           or (certkv_storage_corrupt_copies_total > 0 and time() - process_start_time_seconds < 3600)
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} dropped corrupt copies in the last hour."
+          summary: "{{ $labels.instance }} found corrupt or unreadable copies in the last hour."
           action: "Repair replaces them. If it happens again, drain the node and replace its disk."
       - alert: CertkvDiskFailed
         expr: certkv_storage_disk_failed == 1

@@ -5,7 +5,22 @@ import "github.com/corvane/certkv/test/history"
 // lostBody: the final get of a lost body fails, unless a gateway has cached it; then its locate does.
 var lostBody = []history.Promise{history.PromiseDurable, history.PromiseCopies}
 
+// omitReferences damages the replicas of node 1 in a way that no scrub finds.
+var omitReferences = substitution{
+	"control/index/references.go", "			response.References, spare =",
+	"if g := s.getGroup(request.GroupId); g != nil && uint32(g.replica.(interface{ ID() uint64 }).ID()) == 1 {\n" +
+		"references = references[:0]\n}\nresponse.References, spare =",
+}
+
 var defects = []defect{
+	{
+		name: "one node omits references", scenario: "TestCollectionWithLongPauses",
+		substitutions: []substitution{omitReferences},
+	},
+	{
+		name: "one node omits references, and one list suffices", scenario: "TestCollectionWithLongPauses", expected: lostBody,
+		substitutions: []substitution{omitReferences, {"storage/reconcile/list.go", "		if list.isComplete {\n			indexes,", "if false && list.isComplete {\nindexes,"}},
+	},
 	{
 		name: "stale read from the head cache", scenario: "TestKillEverything", expected: []history.Promise{history.PromiseLinearizable},
 		substitutions: []substitution{{"control/index/cache.go", "c.MayContain(key) {", "c.MayContain(key) && len(head) > 0 {"}},

@@ -24,7 +24,7 @@ type substitution struct{ file, original, replacement string }
 type defect struct {
 	name          string
 	substitutions []substitution
-	// scenario is the test in test/fault that must report one of expected.
+	// scenario is the test in test/fault that must report one of expected, or pass if that is empty.
 	scenario string
 	expected []history.Promise
 }
@@ -55,6 +55,10 @@ func TestScenariosCatchPlantedDefects(t *testing.T) {
 			output, err := command.CombinedOutput()
 			if err == nil && strings.Contains(string(output), "--- SKIP") {
 				t.Skipf("%s", output)
+			}
+			if len(planted.expected) == 0 {
+				require.NoError(t, err, "%s", output)
+				return
 			}
 			require.Error(t, err, "%s passed with the defect:\n%s", planted.scenario, output)
 			report := regexp.MustCompile(`violated promises: \[[^]]*\]`).FindString(string(output))
