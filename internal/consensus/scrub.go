@@ -132,7 +132,7 @@ func (r *Replica) completeScan(scan *scrubScan, err error) {
 		return
 	}
 	r.scrub.scannedIndex = 0
-	if isEnvironmentError(err) {
+	if isResourceShortage(err) {
 		r.scrub.scheduleRetry()
 		return
 	}

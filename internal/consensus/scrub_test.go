@@ -120,7 +120,7 @@ func TestScrubDuringWritesReplacesNoReplica(t *testing.T) {
 	t.Parallel()
 	c, simulator := newScrubCluster(t, 3, nil)
 	simulator.TaskDelay = func(nodeID uint32, name string) time.Duration {
-		return map[string]time.Duration{"apply": 7, "scrub": 10}[name] * time.Duration(nodeID) * time.Millisecond
+		return time.Duration(map[string]uint32{"apply": 7, "scrub": 10}[name]*nodeID) * time.Millisecond
 	}
 	c.entryBytes = 8 << 10
 	for range 400 {
@@ -216,7 +216,7 @@ func TestUnconfirmedSnapshotDoesNotOutvoteAnIntactReplica(t *testing.T) {
 
 func TestFailedTableReadReplacesTheLeader(t *testing.T) {
 	t.Parallel()
-	for _, readErr := range []error{syscall.EIO, io.EOF} {
+	for _, readErr := range []error{syscall.EIO, syscall.EBADMSG, io.EOF} {
 		var failingPath atomic.Value
 		c, _ := newScrubCluster(t, 3, func(options *consensus.Options) {
 			options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -274,7 +274,9 @@ func TestHostWithoutItsDirectoryAcknowledgesNothing(t *testing.T) {
 		proposal, host := c.propose(1, testGroup), c.nodes[1].host
 		c.nodes[1].host = nil // The cluster's cleanup expects hosts that have not failed.
 		simulator.RunFor(scrubDuration)
-		require.NoError(t, host.Close(t.Context()))
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel() // A flush into the missing directory would never end.
+		require.NoError(t, host.Close(ctx))
 		require.False(t, proposal.hasSucceeded())
 		require.ErrorContains(t, host.Err(), "removed or replaced")
 	}

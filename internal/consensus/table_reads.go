@@ -1,7 +1,9 @@
 package consensus
 
 import (
+	"errors"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -28,9 +30,14 @@ func (m *tableReadMonitor) Open(path string, options ...vfs.OpenOption) (vfs.Fil
 }
 
 func (m *tableReadMonitor) reportError(path string, err error) {
-	if !isEnvironmentError(err) {
+	if !isResourceShortage(err) {
 		m.reportDamage(path, err)
 	}
+}
+
+// isResourceShortage reports the only read errors that say nothing about the file.
+func isResourceShortage(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
 type monitoredTable struct {

@@ -39,6 +39,34 @@ var removedSafeguards = []struct {
 		"round trip of clock samples", "consensus", "TestLastingDelayDoesNotSetMedianTimeBack",
 		substitution{"consensus/clock.go", " && roundTrip <= maxProbeRoundTrip", ""},
 	},
+	{
+		"verification of the MANIFEST", "consensus", "TestEveryDamageOfAManifestIsRefused",
+		substitution{"consensus/store.go", "err = verifyCurrentManifest(h.options.FS, path)", ""},
+	},
+	{
+		"report of failed table reads", "consensus", "TestFailedTableReadReplacesTheLeader",
+		substitution{"consensus/table_reads.go", "m.reportDamage(path, err)", ""},
+	},
+	{
+		"scrub of table files", "consensus", "TestScrubReplacesOnlyTheDamagedReplica",
+		substitution{"consensus/scrub_scan.go", "reader.ValidateBlockChecksums(), ", ""},
+	},
+	{
+		"majority of digests", "consensus", "TestNoReplicaIsReplacedWithoutAMajorityOfDigests",
+		substitution{"consensus/digests.go", "return t.hasMajority(other, voters) ||", "return hasHash(other) ||"},
+	},
+	{
+		"scrub before a snapshot", "consensus", "TestSnapshotDoesNotSpreadAWrongRecord",
+		substitution{"consensus/snapshot_send.go", "!r.scrub.admitSnapshot(to, r.Status().Membership.ListVoters())", "false"},
+	},
+	{
+		"mark of unconfirmed snapshots", "consensus", "TestUnconfirmedSnapshotDoesNotOutvoteAnIntactReplica",
+		substitution{"consensus/snapshot_gate.go", "s.digests.addUnconfirmedCopy(receiverID)", ""},
+	},
+	{
+		"check of the log file after a sync", "consensus", "TestHostWithoutItsDirectoryAcknowledgesNothing",
+		substitution{"consensus/log_writer.go", ", h.checkLogFile())", ")"},
+	},
 }
 
 func TestPackageTestsCatchRemovedSafeguards(t *testing.T) {
