@@ -9,12 +9,14 @@ import (
 )
 
 const (
-	diskTask       = "disk"
-	healthyDelay   = 2 * time.Millisecond
-	maxTaskStall   = 2 * time.Second
-	maxPause       = 8 * time.Second
-	maxOutage      = 25 * time.Second
-	maxClockOffset = time.Hour
+	diskTask             = "disk"
+	healthyDelay         = 2 * time.Millisecond
+	maxTaskStall         = 2 * time.Second
+	maxPause             = 8 * time.Second
+	maxOutage            = 25 * time.Second
+	maxClockOffset       = time.Hour
+	maxClockJumpCount    = 3
+	maxClockJumpDuration = 8 * time.Second
 )
 
 type link struct{ from, to uint32 }
@@ -30,6 +32,9 @@ type faultState struct {
 	blockedLinks map[link]bool
 	slowTasks    map[uint32]string
 
+	// In a run with hasClockJumps, all clocks jump for a few seconds. Otherwise those of one domain are wrong.
+	hasClockJumps    bool
+	clockJumpCount   int
 	wrongClockDomain string
 	clockOffset      time.Duration
 	// faultyDisks are in one domain, and have not all caught up or been replaced.
@@ -44,6 +49,7 @@ func (w *world) initializeFaults() {
 		moveRate: pickElement(w, []float64{0, 0.02, 0.2}), commitStallRate: pickElement(w, []float64{0, 0.03, 0.15}), commitReplyLossRate: pickElement(w, []float64{0, 0.02, 0.1}),
 		triggerRate: pickElement(w, []float64{0, 0.05, 0.2}), maxDelay: healthyDelay, wrongClockDomain: pickElement(w, w.domains),
 	}
+	w.faults.hasClockJumps = w.drawChance(0.4)
 	for _, inject := range []func(*world){
 		(*world).degradeNetwork, (*world).partitionNetwork, (*world).isolateNode, (*world).pauseNode, (*world).slowDownTasks, (*world).shiftClocks,
 		(*world).restartNode, (*world).stopNode, (*world).stopDomain, (*world).restartCluster, (*world).replaceDisks, (*world).replaceDisks,
@@ -80,7 +86,7 @@ func (w *world) drawTaskDelay(nodeID uint32, name string) time.Duration {
 }
 
 func (w *world) readWallClock(n *node) time.Time {
-	if n.domain == w.faults.wrongClockDomain {
+	if w.faults.hasClockJumps || n.domain == w.faults.wrongClockDomain {
 		return w.Now().Add(w.faults.clockOffset)
 	}
 	return w.Now()
@@ -186,7 +192,22 @@ func (w *world) slowDownTasks() {
 	w.recordEvent("fault: slow tasks", "tasks", w.faults.slowTasks)
 }
 
+// jumpClocks keeps the sum of all jumps below the time after which a group would accept one as downtime.
+func (w *world) jumpClocks() {
+	if w.faults.clockOffset != 0 || w.faults.clockJumpCount == maxClockJumpCount {
+		return
+	}
+	w.faults.clockJumpCount++
+	w.faults.clockOffset = pickElement(w, []time.Duration{-maxClockOffset, maxClockOffset})
+	w.recordEvent("fault: clock jump", "offset", w.faults.clockOffset)
+	w.After(0, w.drawDuration(maxClockJumpDuration), func() { w.faults.clockOffset = 0 })
+}
+
 func (w *world) shiftClocks() {
+	if w.faults.hasClockJumps {
+		w.jumpClocks()
+		return
+	}
 	w.faults.clockOffset = pickElement(w, []time.Duration{-maxClockOffset, -3 * time.Second, 0, 3 * time.Second, maxClockOffset})
 	w.recordEvent("fault: wrong clock", "domain", w.faults.wrongClockDomain, "offset", w.faults.clockOffset)
 }

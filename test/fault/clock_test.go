@@ -20,8 +20,9 @@ const day = 24 * time.Hour
 // runClockScenario runs script on 3 control nodes whose clocks can be offset.
 func runClockScenario(t *testing.T, script func(s *scenario, controlNodes []string)) {
 	testcluster.RequireFullSuite(t)
+	executable := testcluster.BuildClockBinary(t)
 	runScenario(t, func(s *scenario) {
-		s.EnableClockOffsets()
+		s.EnableClockOffsets(executable)
 		s.waitForRecovery()
 		script(s, s.ListNodes(testcluster.Control))
 	}, func(options *testcluster.Options) { options.DomainCount, options.ControlNodeCount = 3, 3 })
@@ -77,18 +78,20 @@ func TestMostClocksJumpAndReturn(t *testing.T) {
 func TestOneVoterDownAndOneWrongClock(t *testing.T) {
 	runClockScenario(t, func(s *scenario, controlNodes []string) {
 		s.startLoad()
-		s.KillNodes(controlNodes[0])
 		// A clock that has lost its battery is behind the start of every certificate.
 		for _, offset := range []time.Duration{day, -20 * 365 * day, 365 * day} {
 			s.KillNodes(controlNodes[1])
 			s.SetClockOffset(offset, controlNodes[1])
 			s.StartNodes(controlNodes[1])
-			s.waitForService()
 			s.waitForClockProblem("the clock of node " + controlNodes[1])
+			time.Sleep(faultDuration) // Its rejoin needs both other voters.
+			s.KillNodes(controlNodes[0])
+			s.waitForService()
 			s.requirePunctualTTL()
+			s.StartNodes(controlNodes[0])
+			s.waitForRecovery()
 		}
 		s.SetClockOffset(0, controlNodes[1])
-		s.StartNodes(controlNodes[0])
 		s.waitForRecovery()
 	})
 }
@@ -101,6 +104,7 @@ func TestRestartAfterADayNeedsNoOperator(t *testing.T) {
 		s.SetClockOffset(day, s.ListNodes()...)
 		s.StartNodes(s.ListNodes()...)
 		s.waitForService()
+		s.startLoad()
 		require.Equal(t, http.StatusOK, s.fetchKeyStatus(http.MethodPut, "new?ttl=3600"))
 		require.Equal(t, http.StatusOK, s.fetchKeyStatus(http.MethodGet, "live"))
 		s.requirePunctualTTL()
@@ -131,6 +135,7 @@ func TestConfirmedClockStepAndItsCorrection(t *testing.T) {
 		require.Equal(t, http.StatusNotFound, s.fetchKeyStatus(http.MethodGet, "before"))
 
 		s.SetClockOffset(0, controlNodes...)
+		s.startLoad()
 		s.requirePunctualTTL()
 		require.Equal(t, http.StatusOK, s.fetchKeyStatus(http.MethodPut, fmt.Sprint("after?expires_at=", time.Now().Unix()+3600)))
 		require.Equal(t, http.StatusOK, s.fetchKeyStatus(http.MethodGet, "after"))

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -42,30 +43,36 @@ func init() {
 }
 `
 
-// EnableClockOffsets restarts every node with a build that obeys SetClockOffset. Linux's time namespaces cannot
+// BuildClockBinary returns the path of a build that obeys SetClockOffset. Linux's time namespaces cannot
 // offset the wall clock, and Go reads it without libc, so the build replaces the source of time.Now.
-func (c *Cluster) EnableClockOffsets() {
+func BuildClockBinary(t *testing.T) string {
 	goRoot, err := exec.Command("go", "env", "GOROOT").Output()
-	require.NoError(c.t, err)
+	require.NoError(t, err)
 	timePath := filepath.Join(strings.TrimSpace(string(goRoot)), "src/time/time.go")
 	original, err := os.ReadFile(timePath)
-	require.NoError(c.t, err)
-	require.Contains(c.t, string(original), ":= runtimeNow()")
+	require.NoError(t, err)
+	require.Contains(t, string(original), ":= runtimeNow()")
 	patched := strings.NewReplacer(":= runtimeNow()", ":= readOffsetClock()", `_ "unsafe"`, `"unsafe"`).Replace(string(original))
 
-	directory, moduleDirectory := c.t.TempDir(), FindModuleDirectory(c.t)
+	directory, moduleDirectory := t.TempDir(), FindModuleDirectory(t)
 	writeFile := func(name, content string) string {
 		path := filepath.Join(directory, name)
-		require.NoError(c.t, os.WriteFile(path, []byte(content), 0o600))
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 		return path
 	}
 	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {
 		timePath: writeFile("time.go", patched+clockOffsetSource),
 		filepath.Join(moduleDirectory, "cmd/certkv/wall_offset.go"): writeFile("wall_offset.go", clockMappingSource),
 	}})
-	require.NoError(c.t, err)
-	c.launcher.Executable = filepath.Join(directory, "certkv")
-	require.NoError(c.t, BuildBinary(moduleDirectory, c.launcher.Executable, "-overlay", writeFile("overlay.json", string(overlay))))
+	require.NoError(t, err)
+	executable := filepath.Join(directory, "certkv")
+	require.NoError(t, BuildBinary(moduleDirectory, executable, "-overlay", writeFile("overlay.json", string(overlay))))
+	return executable
+}
+
+// EnableClockOffsets restarts every node with the result of BuildClockBinary.
+func (c *Cluster) EnableClockOffsets(executable string) {
+	c.launcher.Executable = executable
 	c.SetClockOffset(0, c.ListNodes()...)
 	c.KillNodes(c.ListNodes()...)
 	c.StartNodes(c.ListNodes()...)

@@ -25,10 +25,12 @@ const (
 func (g *group) maintainClock() {
 	g.clock.mutex.Lock()
 	clock, err := g.updateClock()
-	if err == nil && g.clock.accepted.PendingStep != nil && clock.elapsedMs >= g.getStepDeadlineMs(clock) {
+	current := g.machine.getState()
+	// A group without a range has no key to protect, and may have been created under wrong clocks.
+	isUnused := len(current.getOwnedSpans()) == 0 && isSettled(current.ownership.Move)
+	if err == nil && g.clock.accepted.PendingStep != nil && (isUnused || clock.elapsedMs >= g.getStepDeadlineMs(clock)) {
 		g.acceptStep()
 	}
-	current := g.machine.getState()
 	isDue := clock.elapsedMs-current.getElapsedMs() >= maxIdleMs || err == nil && g.clock.differsFrom(current.acceptedClock)
 	g.clock.mutex.Unlock()
 	if isDue {
@@ -38,10 +40,12 @@ func (g *group) maintainClock() {
 
 // getStepDeadlineMs returns the elapsed time at which the pending step counts. It requires g.clock.mutex.
 func (g *group) getStepDeadlineMs(clock clockReading) int64 {
+	step := g.clock.accepted.PendingStep
 	if g.isStepDowntime(clock) {
-		return g.clock.accepted.PendingStep.StartElapsedMs + downtimeDelayMs
+		return step.StartElapsedMs + downtimeDelayMs
 	}
-	return g.clock.accepted.PendingStep.StartElapsedMs + stepDelayMs
+	// After a wrong step back, new TTLs would end early by its size. So it must also last that long.
+	return step.StartElapsedMs + max(stepDelayMs, -step.SizeMs)
 }
 
 // isStepDowntime reports a pending step that no leader saw happen, and for which no voter's clock shows a shorter

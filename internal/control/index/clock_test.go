@@ -133,6 +133,28 @@ func TestStepCountsOnceItHasLastedAndEndsWithItsCorrection(t *testing.T) {
 	require.EqualValues(t, 1, h.getKeyCount(firstGroup))
 }
 
+func TestClocksThatStayBehindShortenNoTTL(t *testing.T) {
+	h := newHarness(t)
+	h.setClocks(firstGroup, -day)
+	h.advanceClock(2 * stepDelay)
+	h.commitAll([]*wire.Write{h.newExpiringPut("key", time.Hour)})
+	h.setClocks(firstGroup, 0)
+	require.NotNil(t, h.getHead(firstGroup, "key"))
+
+	h.setClocks(firstGroup, -time.Minute)
+	h.advanceClock(stepDelay)
+	require.Zero(t, h.getClockReport().StepMs)
+}
+
+func TestGroupWithoutARangeFollowsTheClocksAtOnce(t *testing.T) {
+	h := newHarness(t)
+	h.putKeys("key")
+	h.acceptJump(secondGroup, -day)
+	h.setClocks(secondGroup, 0)
+	h.beginMove(1, firstGroup, secondGroup, "a", "z").finish()
+	require.NotNil(t, h.getHead(secondGroup, "key"))
+}
+
 func TestDowntimeIsAcceptedSoonUnlessAVoterContradictsIt(t *testing.T) {
 	for minorityOffset, isAccepted := range map[time.Duration]bool{day: true, -day: true, 2 * day: true, 0: false} {
 		h := newHarness(t)
