@@ -162,14 +162,15 @@ func TestAttemptDelayedByProxyTakesNoEffect(t *testing.T) {
 		proxy := s.startRecordingProxy()
 		tenant := s.newTenantClient(s.createWriterTenant(), proxy.URL)
 		delayed := map[string]string{}
-		for _, key := range []string{"fixed", "moved"} {
+		putAndOverwrite := func(key string) {
 			_, err := tenant.Put(t.Context(), key, []byte("first"), nil)
 			require.NoError(t, err)
 			delayed[key] = *proxy.lastRequest.Load()
 			_, err = tenant.Put(t.Context(), key, []byte("second"), nil)
 			require.NoError(t, err)
 		}
-		require.EqualValues(t, 4+1, proxy.requestCount.Load(), "only the first write needs an extra request")
+		putAndOverwrite("moved")
+		require.EqualValues(t, 2+1, proxy.requestCount.Load(), "only the first write needs an extra request")
 		deliverDelayed := func(expectedStatus int) {
 			for key, text := range delayed {
 				status, content := s.startRawRequest(s.dialFirstGateway(), text)()
@@ -186,8 +187,10 @@ func TestAttemptDelayedByProxyTakesNoEffect(t *testing.T) {
 			move := admin.MoveRangeRequest{Tenant: writerTenant, Start: "m", GroupID: added.ID}
 			return s.Admin.Call(ctx, http.MethodPost, "/v1/admin/ranges/move", move, nil)
 		})
+		time.Sleep(time.Second) // for the gateway to learn the routes
+		putAndOverwrite("fixed")
 		deliverDelayed(http.StatusOK)
-		time.Sleep(resultRetention - 2*replyLimit)
+		time.Sleep(resultRetention)
 		deliverDelayed(http.StatusConflict)
 
 		previousCount := proxy.requestCount.Load()
