@@ -600,6 +600,25 @@ paths:
               schema: {$ref: "#/components/schemas/DeclareLostResponse"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/admin/groups/accept-rollback:
+    post:
+      operationId: acceptRollback
+      summary: Continue from control disks that lack committed changes
+      tags: [admin]
+      security: [{adminToken: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/AcceptRollbackRequest"}
+      responses:
+        "200":
+          description: The evidence of the rollback. Without confirm or without evidence, nothing has changed.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/AcceptRollbackResponse"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/admin/ranges:
     get:
       operationId: listRanges
@@ -833,6 +852,7 @@ components:
         value_bytes: {type: integer, format: int64}
         reads_per_second: {type: number}
         writes_per_second: {type: number}
+        is_rolled_back: {type: boolean, description: "The index group has lost committed entries, and refuses requests."}
     PlacementGroups:
       type: object
       required: [total, degraded, unwritable, moving, unconfirmed]
@@ -977,6 +997,17 @@ components:
         node: {type: string}
         domain: {type: string, description: "Set either this or node."}
         enabled: {type: boolean, default: true}
+    AcceptRollbackRequest:
+      type: object
+      properties:
+        confirm: {type: boolean}
+    AcceptRollbackResponse:
+      type: object
+      required: [rollbacks, warning, is_applied]
+      properties:
+        rollbacks: {type: array, items: {type: string}}
+        warning: {type: string}
+        is_applied: {type: boolean}
     DeclareLostRequest:
       type: object
       required: [nodes]

@@ -99,6 +99,8 @@ type Group struct {
 	ValueBytes      uint64   `json:"value_bytes"`
 	ReadsPerSecond  float64  `json:"reads_per_second"`
 	WritesPerSecond float64  `json:"writes_per_second"`
+	// IsRolledBack is set for an index group that has lost committed entries, and refuses requests.
+	IsRolledBack bool `json:"is_rolled_back,omitempty"`
 }
 
 // PlacementGroups counts placement groups. It also answers POST /placement-groups/double.

@@ -18,6 +18,8 @@ import (
 
 const defaultSecretsDirectory = "secrets"
 
+var errNotConfirmed = errors.New("nothing was changed; answer yes at a terminal, or pass --yes")
+
 func newGroupCommand() *cobra.Command {
 	return newParentCommand("group", "Manage the Raft groups of the control layer",
 		newAdminCommand("list", "List groups with their leaders and voters", cobra.NoArgs, func(call *adminCall) error {
@@ -39,7 +41,29 @@ func newGroupCommand() *cobra.Command {
 			return call.confirm(call.client.ConfirmTime(call.ctx, now), "Every index group has accepted the time.")
 		}),
 		newDeclareLostCommand(),
+		newAcceptRollbackCommand(),
 	)
+}
+
+func newAcceptRollbackCommand() *cobra.Command {
+	var isConfirmed bool
+	summary := "Continue from control disks that are older than the storage nodes; loses the changes that they lack"
+	command := newAdminCommand("accept-rollback", summary, cobra.NoArgs, func(call *adminCall) error {
+		accept := func(confirm bool) error {
+			return show(call, display.AddAcceptedRollback)(call.client.AcceptRollback(call.ctx, admin.AcceptRollbackRequest{Confirm: confirm}))
+		}
+		if !isConfirmed {
+			if err := accept(false); err != nil {
+				return err
+			}
+			if !askForConfirmation(call, "accept the rollback") {
+				return errNotConfirmed
+			}
+		}
+		return accept(true)
+	})
+	command.Flags().BoolVar(&isConfirmed, "yes", false, "do not ask for confirmation")
+	return command
 }
 
 func newDeclareLostCommand() *cobra.Command {
@@ -55,8 +79,8 @@ func newDeclareLostCommand() *cobra.Command {
 			if err := show(call, display.AddDeclaredLost)(call.client.DeclareLost(call.ctx, admin.DeclareLostRequest{Nodes: call.arguments})); err != nil {
 				return err
 			}
-			if !askForConfirmation(call) {
-				return errors.New("nothing was changed; answer yes at a terminal, or pass --yes")
+			if !askForConfirmation(call, "declare these nodes lost") {
+				return errNotConfirmed
 			}
 		}
 		response, err := call.client.DeclareLost(call.ctx, admin.DeclareLostRequest{Nodes: call.arguments, Confirm: true, Signature: signature})
@@ -84,11 +108,11 @@ func signLossDeclaration(call *adminCall, directory string) ([]byte, error) {
 	return nil, nil
 }
 
-func askForConfirmation(call *adminCall) bool {
+func askForConfirmation(call *adminCall, action string) bool {
 	if !display.IsTerminal(call.command.InOrStdin()) {
 		return false
 	}
-	fmt.Fprint(call.command.ErrOrStderr(), "Type yes to declare these nodes lost: ")
+	fmt.Fprintf(call.command.ErrOrStderr(), "Type yes to %s: ", action)
 	var answer string
 	_, err := fmt.Fscanln(fileutil.NewCancelableReader(call.ctx, call.command.InOrStdin()), &answer)
 	return err == nil && answer == "yes"

@@ -113,6 +113,9 @@ func TestDeletedTenantIsRestoredOrPurged(t *testing.T) {
 	c.waitUntil(func() bool { return c.readTenants().FindByID(tenantID) == nil })
 	c.waitUntil(func() bool { return len(c.gateway.Maps.Get().Routes) == len(initial.Routes) })
 	c.requireStatus(http.StatusNotFound, http.MethodPost, "/tenants/shop/restore", "")
+	for domain := range 3 {
+		c.startStorage(domain) // The index serves tenants once storage nodes have confirmed the history.
+	}
 	key := wire.AppendIndexKey(nil, tenantID, []byte("key"))
 	write := &wire.Write{Key: key, RequestId: make([]byte, 16), DeadlineMs: time.Now().Add(testTimeout).UnixMilli()}
 	request := &wire.CommitRequest{GroupId: c.gateway.Maps.Get().FindIndexGroup(key), Writes: []*wire.Write{write}}

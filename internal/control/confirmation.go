@@ -62,7 +62,7 @@ func (n *controlNode) readTenantsFromIndexGroup(ctx context.Context) bool {
 
 // listConfirmedGroups returns the groups in whose majorities this node may count.
 func (n *controlNode) listConfirmedGroups() (groups []*wire.GroupVoters) {
-	if !n.areTenantsConfirmed.Load() {
+	if !n.areTenantsConfirmed.Load() || n.Maps.Get().CheckHistory() != nil {
 		return nil
 	}
 	for _, groupID := range n.Maps.Get().ListIndexGroups() {

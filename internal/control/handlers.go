@@ -63,7 +63,9 @@ func (n *controlNode) registerNode(ctx context.Context, call *rpc.Incoming, requ
 	if err := n.checkIncumbent(ctx, leader, record); err != nil {
 		return nil, err
 	}
-	if err := leader.proposer.propose(ctx, registrationLinger, &root.Command{Kind: &root.Command_RegisterNode{RegisterNode: record}}); err != nil {
+	check := &root.CheckHistory{NodeId: peer.NodeID, NodeName: peer.Name, Point: request.HistoryPoint, HasBodies: request.HasBodies}
+	commands := []*root.Command{{Kind: &root.Command_CheckHistory{CheckHistory: check}}, {Kind: &root.Command_RegisterNode{RegisterNode: record}}}
+	if err := leader.proposer.propose(ctx, registrationLinger, commands...); err != nil {
 		return nil, convertRefusal(err)
 	}
 	registered := leader.GetState().Map.Nodes[peer.NodeID]

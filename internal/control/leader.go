@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -54,7 +55,7 @@ func (n *controlNode) leadWhenElected(ctx context.Context) {
 func (n *controlNode) leadTerm(ctx context.Context, replica *rootReplica, term uint64) {
 	ctx, cancel := context.WithCancel(ctx)
 	l := &leader{node: n, replica: replica, term: term, ended: ctx.Done(), scheduler: scheduler.New(replica.machine.GetState(), time.Now())}
-	l.proposer = &proposer{replica.Replica, l.GetClockMs, make(chan *proposal, maxQueuedProposals), ctx.Done()}
+	l.proposer = &proposer{replica.Replica, l.GetClockMs, make(chan *proposal, maxQueuedProposals), ctx.Done(), rand.Uint64()}
 	l.mover = rangemove.New(rangemove.Options{
 		Store: l, Groups: rangemove.NewRemoteGroups(n.Router), Maps: n.Maps, Logger: n.Logger,
 		ListGroups: func() []uint32 { return n.Maps.Get().ListIndexGroups() },
@@ -134,9 +135,10 @@ func (l *leader) executeFences(ctx context.Context) {
 }
 
 func (l *leader) publishFloor(ctx context.Context, floor uint64) error {
-	groupIDs := l.GetState().Map.ListIndexGroups()
+	current := l.GetState().Map
+	groupIDs := current.ListIndexGroups()
 	_, err := broadcast.Call(ctx, l.node.Router, groupIDs, wire.RaiseEpochFloor, broadcastTimeout, func(groupID uint32) *wire.RaiseEpochFloorRequest {
-		return &wire.RaiseEpochFloorRequest{GroupId: groupID, EpochFloor: floor}
+		return &wire.RaiseEpochFloorRequest{GroupId: groupID, EpochFloor: floor, RequiredFloor: current.GetRequiredFloor(groupID)}
 	})
 	if err != nil {
 		return err

@@ -49,6 +49,7 @@ type controlNode struct {
 	// tenants, like Base.Maps, has the newest state from the local root replica or from any peer.
 	tenants             *clustermap.Tenants
 	areTenantsConfirmed atomic.Bool
+	isHistoryVerified   atomic.Bool
 	deltas              deltaCache
 	lastHeartbeatAt     atomic.Pointer[time.Time]
 	fallback            fallbackGate
@@ -137,6 +138,7 @@ func (n *controlNode) openReplicas() (err error) {
 	n.index = index.NewService(index.Options{
 		Host: n.host, Maps: n.Maps, Verifier: receipt.NewVerifier(n.Credentials.ReceiptKey, n.Credentials.PreviousReceiptKey),
 		Logger: n.Logger, Registerer: n.Registry, CacheBytes: n.options.CacheBytes / 2,
+		IsHistoryVerified: n.isHistoryVerified.Load,
 		// Scans have a share of their own, so that compactions cannot starve a repair.
 		Throttle: pace.NewThrottle(runtime.GOMAXPROCS(0)),
 		SendWarmHeads: func(nodeID uint32, request *wire.LookupRequest) {
@@ -158,7 +160,7 @@ func (n *controlNode) serve(ctx context.Context, server *rpc.Server) error {
 
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
-	for _, task := range []func(context.Context){n.replicas.run, n.leadWhenElected, n.keepMapSaved, n.sendHeartbeats, n.followTenants, n.confirmTenants} {
+	for _, task := range []func(context.Context){n.replicas.run, n.leadWhenElected, n.keepMapSaved, n.sendHeartbeats, n.followTenants, n.confirmTenants, n.verifyHistory} {
 		tasks.Go(func() { task(ctx) })
 	}
 	tasks.Go(func() { n.monitorIntegrity(ctx) })

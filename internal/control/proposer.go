@@ -25,6 +25,7 @@ type proposer struct {
 	getClockMs func() int64
 	queue      chan *proposal
 	stopped    <-chan struct{}
+	branchID   uint64
 }
 
 type proposal struct {
@@ -97,7 +98,7 @@ func (p *proposer) receiveUntil(deadline time.Time) *proposal {
 }
 
 func (p *proposer) commitBatch(ctx context.Context, batch []*proposal) {
-	entry := &root.Entry{ClockMs: p.getClockMs()}
+	entry := &root.Entry{ClockMs: p.getClockMs(), BranchId: p.branchID}
 	for _, queued := range batch {
 		entry.Commands = append(entry.Commands, queued.commands...)
 	}

@@ -119,7 +119,7 @@ func (n *controlNode) watchMap(ctx context.Context, call *rpc.Incoming, request 
 	}
 	// Storage nodes know no keys, and every range move would send them the whole table of routes.
 	delta, err := n.deltas.getDelta(n.Maps, deltaKey{request.KnownEpoch, call.Peer.Role != credentials.RoleStorage})
-	return &wire.WatchMapResponse{Delta: delta, HasRootContact: n.hasRootContact(call.Peer)}, err
+	return &wire.WatchMapResponse{Delta: delta, HasRootContact: n.hasRootContact(call.Peer), IsHistoryVerified: n.isHistoryVerified.Load()}, err
 }
 
 func (n *controlNode) watchTenants(ctx context.Context, call *rpc.Incoming, request *wire.WatchTenantsRequest) (*wire.WatchTenantsResponse, error) {
@@ -128,6 +128,10 @@ func (n *controlNode) watchTenants(ctx context.Context, call *rpc.Incoming, requ
 		replica, err := n.waitForRootBarrier(ctx)
 		if err != nil {
 			return nil, err
+		}
+		// The directory of a contradicted history may lack tenants and revocations.
+		if err := replica.machine.GetState().Map.CheckHistory(); err != nil {
+			return nil, rpc.Errorf(rpc.CodeInvalid, "%v", err)
 		}
 		tenants = replica.machine.GetState().Tenants.Tenants
 	} else {

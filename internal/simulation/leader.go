@@ -35,6 +35,7 @@ type rootLeader struct {
 	term      uint64
 	scheduler *scheduler.Scheduler
 	cancel    context.CancelFunc
+	branchID  uint64
 }
 
 // getRootLeader returns nil unless the node leads the root group.
@@ -57,7 +58,7 @@ func (c *controlProcess) followLeadership() {
 		return
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	l := &rootLeader{c, c.host.Replica(clustermap.RootGroupID), c.rootMachine, status.Term, scheduler.New(c.rootMachine.GetState(), c.Now()), cancel}
+	l := &rootLeader{c, c.host.Replica(clustermap.RootGroupID), c.rootMachine, status.Term, scheduler.New(c.rootMachine.GetState(), c.Now()), cancel, c.random.Uint64()}
 	c.leader = l
 	for _, task := range []func(context.Context){l.executePlans, l.executeFences, l.moveRanges} {
 		c.startCoroutine(func() { task(ctx) })
@@ -66,7 +67,7 @@ func (c *controlProcess) followLeadership() {
 
 // proposeCommands applies commands in one entry, and returns their refusals.
 func (l *rootLeader) proposeCommands(commands ...*root.Command) (err error) {
-	entry := &root.Entry{ClockMs: l.scheduler.GetClockMs(l.Now()), Commands: commands}
+	entry := &root.Entry{ClockMs: l.scheduler.GetClockMs(l.Now()), Commands: commands, BranchId: l.branchID}
 	data, err := entry.MarshalVT()
 	requireNoError(err)
 	l.observeRootEntry(entry, data)
@@ -109,6 +110,7 @@ func (l *rootLeader) executeFences(ctx context.Context) {
 		failures := make([]error, len(groupIDs))
 		l.RunAll(len(groupIDs), len(groupIDs), func(index int) {
 			request := &wire.RaiseEpochFloorRequest{GroupId: groupIDs[index], EpochFloor: floor}
+			request.RequiredFloor = l.machine.GetState().Map.GetRequiredFloor(request.GroupId)
 			_, failures[index] = raiseEpochFloorMethod.callLeaderWithin(l.process, request.GroupId, request, fenceTimeout)
 		})
 		if errors.Join(failures...) == nil && ctx.Err() == nil {

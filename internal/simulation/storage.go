@@ -11,6 +11,7 @@ import (
 	"github.com/corvane/certkv/internal/routing"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/storage"
+	"github.com/corvane/certkv/internal/storage/historyfile"
 	"github.com/corvane/certkv/internal/storage/reconcile"
 	"github.com/corvane/certkv/internal/storage/segment"
 	"github.com/corvane/certkv/internal/wire"
@@ -61,6 +62,7 @@ func startStorage(p *process) {
 	s.service = storage.NewService(storage.ServiceConfig{
 		NodeID: p.node.id, Incarnation: p.incarnation, ReceiptKey: receipt.DeriveNodeKey([]byte(receiptKey), p.node.id), Maps: p.maps,
 		Store: observedStore{s.store, p}, Lister: s, Source: s, Runtime: p, Logger: p.logger,
+		History: historyfile.Load(p.node.disk.files, dataDirectory, p.logger),
 	})
 	p.startCoroutine(func() {
 		s.registerAndPin()

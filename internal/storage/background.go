@@ -47,6 +47,7 @@ func (p *process) listBackgroundTasks() []func(context.Context) {
 // followMap starts the passes that wait for a floor or a membership, without waiting for a heartbeat.
 func (p *process) followMap(ctx context.Context) {
 	p.Maps.Follow(ctx, func(*clustermap.Map) {
+		p.dropSignal.Notify() // It records the history point.
 		if p.service.Reconciler.HasOrders() {
 			p.passSignal.Notify()
 		}

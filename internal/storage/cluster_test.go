@@ -71,6 +71,7 @@ type testNode struct {
 	id         uint32
 	maps       *clustermap.Holder
 	store      *memoryStore
+	history    memoryHistory
 	isLagging  bool // it receives no map
 	isPaused   bool // fetches from it time out
 	fetchCount int
@@ -83,15 +84,16 @@ func newTestCluster(t testing.TB, nodeCount uint32) *testCluster {
 		highGroupID: {epochFloor: 1, spans: []*wire.Span{{Start: []byte("m")}}, heads: map[string]testHead{}},
 	}}
 	c.current = &clustermap.Map{
-		Epoch: 1, EpochFloor: 1, Nodes: map[uint32]*wire.Node{},
+		Epoch: 1, EpochFloor: 1, History: newConfirmedHistory(1, 1), Nodes: map[uint32]*wire.Node{},
 		Groups:          map[uint32]*wire.Group{lowGroupID: {Id: lowGroupID, ReplicaIds: replicaIDs}, highGroupID: {Id: highGroupID, ReplicaIds: replicaIDs}},
 		PlacementGroups: []*wire.PlacementGroup{{Prefix: body.Prefix{}.Encode(), Members: []uint32{1, 2, 3}, ChangedEpoch: 1}},
 	}
 	for id := uint32(1); id <= nodeCount; id++ {
-		c.current.Nodes[id] = &wire.Node{Id: id}
+		c.current.Nodes[id] = &wire.Node{Id: id, Role: wire.Role_ROLE_STORAGE, Domain: string(rune('a' + id))}
 	}
 	for id := range c.current.Nodes {
 		c.nodes[id] = &testNode{cluster: c, id: id, maps: clustermap.NewHolder(), store: &memoryStore{bodies: map[body.Hash][]byte{}}}
+		c.nodes[id].history.point = c.current.GetPoint()
 		c.nodes[id].startService()
 	}
 	return c
@@ -100,7 +102,7 @@ func newTestCluster(t testing.TB, nodeCount uint32) *testCluster {
 func (n *testNode) startService() {
 	n.maps.Publish(n.cluster.current)
 	n.Service = NewService(ServiceConfig{
-		NodeID: n.id, Incarnation: n.cluster.current.Epoch, ReceiptKey: []byte{byte(n.id)}, Maps: n.maps, Store: n.store,
+		NodeID: n.id, Incarnation: n.cluster.current.Epoch, ReceiptKey: []byte{byte(n.id)}, Maps: n.maps, Store: n.store, History: &n.history,
 		Lister: n.cluster, Source: n.cluster, Runtime: n.cluster, Logger: slog.New(slog.DiscardHandler),
 	})
 	n.PinAll(n.maps.Get())

@@ -15,7 +15,10 @@ const minHeartbeatSpacing = 50 * time.Millisecond
 
 // register records the incarnation in the root group, and pins every copy.
 func (p *process) register(ctx context.Context) error {
-	registered, err := p.Router.Register(ctx, p.NewRegistration(uint64(p.stats.Load().CapacityBytes)))
+	stats := p.stats.Load()
+	request := p.NewRegistration(uint64(stats.CapacityBytes))
+	request.HistoryPoint, request.HasBodies = p.service.Reconciler.GetHistoryPoint(), stats.BodyCount > 0
+	registered, err := p.Router.Register(ctx, request)
 	if err == nil {
 		p.service.PinAll(registered)
 	}

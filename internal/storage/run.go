@@ -13,11 +13,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/node"
 	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/storage/historyfile"
 	"github.com/corvane/certkv/internal/storage/segment"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -97,7 +100,7 @@ func openProcess(base *node.Base, options Options) (*process, error) {
 	p.service = NewService(ServiceConfig{
 		NodeID: base.Identity.NodeID, Incarnation: base.Incarnation, ReceiptKey: base.Credentials.ReceiptKey, Maps: base.Maps,
 		Store: p.store, CachedStore: p.store, Lister: remote, Source: remote, Runtime: systemRuntime{}, Logger: base.Logger,
-		CPUThrottle: cpuThrottle,
+		CPUThrottle: cpuThrottle, History: historyfile.Load(vfs.Default, options.DataDirectory, base.Logger),
 	})
 	p.finishRequest = p.requestGate.RUnlock
 	p.refreshStats()

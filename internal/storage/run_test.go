@@ -82,7 +82,7 @@ func (f *fakeControl) issueCredentials(name string, role credentials.Role) *cred
 func (f *fakeControl) publishDelta(delta *wire.MapDelta) uint64 {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	delta.Epoch = f.maps.Get().Epoch + 1
+	delta.Epoch, delta.History = f.maps.Get().Epoch+1, newConfirmedHistory(1, 1)
 	delta.EpochFloor = cmp.Or(f.heldEpochFloor, delta.Epoch)
 	if err := f.maps.Apply(delta); err != nil {
 		panic(err)
@@ -109,7 +109,7 @@ func (f *fakeControl) registerHandlers(server *rpc.Server) {
 		if f.runLocked(func() { isHeld, f.heldAddress = f.isRegistrationHeld, request.Address }); isHeld {
 			return nil, rpc.NewNotLeaderError(clustermap.RootGroupID, 0)
 		}
-		record := &wire.Node{Id: call.Peer.NodeID, Role: wire.Role_ROLE_STORAGE, Address: request.Address, Incarnation: request.Incarnation}
+		record := &wire.Node{Id: call.Peer.NodeID, Role: wire.Role_ROLE_STORAGE, Domain: call.Peer.Domain, Address: request.Address, Incarnation: request.Incarnation}
 		return &wire.RegisterResponse{RegisteredEpoch: f.publishDelta(&wire.MapDelta{Nodes: []*wire.Node{record}})}, nil
 	})
 	wire.Heartbeat.Handle(server, func(_ context.Context, call *rpc.Incoming, request *wire.HeartbeatRequest) (*wire.HeartbeatResponse, error) {
@@ -283,7 +283,7 @@ func TestOrdersRepairCollectAndCompact(t *testing.T) {
 func TestRestartedNodeKeepsUnlistedCopiesUntilTheNextFence(t *testing.T) {
 	t.Parallel()
 	f, value := startFakeControl(t), newBody(1, 100)
-	stopped := f.startServingNodes(1)[0]
+	stopped := f.startServingNodes(2)[0] // A node deletes only once a second domain has seen the history.
 	stopped.storeBody(value)
 	stopped.stop()
 	f.runLocked(func() {

@@ -46,6 +46,7 @@ type ServiceConfig struct {
 	ReceiptKey  []byte
 	Maps        *clustermap.Holder
 	Store       BodyStore
+	History     reconcile.HistoryRecord
 	CachedStore CachedStore
 	Lister      reconcile.ReferenceLister
 	Source      reconcile.BodySource
@@ -79,7 +80,7 @@ func NewService(config ServiceConfig) *Service {
 	}
 	service.sourceLimiter = service.newRepairLimiter()
 	service.Reconciler = reconcile.New(reconcile.Config{
-		NodeID: config.NodeID, GetMap: config.Maps.Get, Store: config.Store, Pins: &service.pins, Lister: config.Lister,
+		NodeID: config.NodeID, GetMap: config.Maps.Get, Store: config.Store, History: config.History, Pins: &service.pins, Lister: config.Lister,
 		Source: config.Source, Runtime: config.Runtime, Throttle: service.newRepairLimiter().Wait, CPUThrottle: config.CPUThrottle, Logger: config.Logger,
 	})
 	return service

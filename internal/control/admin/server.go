@@ -75,6 +75,7 @@ func NewServer(router *routing.Router, nodeCredentials *credentials.Node, logger
 		"/groups":                     {http.MethodPost: addGroup},
 		"/groups/confirm-time":        {http.MethodPost: confirmTime},
 		declareLostPath:               {http.MethodPost: declareLost},
+		"/groups/accept-rollback":     {http.MethodPost: acceptRollback},
 		"/ranges":                     {http.MethodGet: listRanges},
 		"/ranges/move":                {http.MethodPost: moveRange},
 		"/tenants":                    {http.MethodGet: listTenants, http.MethodPost: createTenant},

@@ -29,6 +29,7 @@ func getStatus(c *call) (int, any, error) {
 	}
 	status.Problems = append(status.Problems, c.listClockProblems(groupIDs, stats)...)
 	status.Groups, status.Settings, status.TenantCount = groups, describeSettings(c.state.Map.Settings), c.state.Tenants.CountActive()
+	status.Problems = append(status.Problems, c.listHistoryProblems(groups)...)
 	return http.StatusOK, status, nil
 }
 
@@ -78,6 +79,7 @@ func (c *call) describeGroups(groupIDs []uint32, allStats []*wire.GetGroupStatsR
 		group := c.describeGroup(groupIDs[index], stats.Voters)
 		group.Leader = current.Nodes[c.router.GetLeader(group.ID).NodeID].GetName()
 		group.KeyCount, group.ValueBytes, group.ReadsPerSecond, group.WritesPerSecond = stats.KeyCount, stats.ValueBytes, stats.ReadsPerSecond, stats.WritesPerSecond
+		group.IsRolledBack = stats.IsRolledBack
 		groups[group.ID-1] = group
 	}
 	return groups

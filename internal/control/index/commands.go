@@ -11,7 +11,15 @@ func (s *Service) RaiseEpochFloor(request *wire.RaiseEpochFloorRequest, reply fu
 		reply(nil, rpc.Errorf(rpc.CodeInvalid, "epoch_floor is 0, expected at least 1"))
 		return
 	}
-	s.commitCommand(request.GroupId, &wire.IndexEntry{EpochFloor: request.EpochFloor}, reply)
+	g, _, err := s.getLedGroupUnchecked(request.GroupId)
+	if err == nil {
+		err = g.checkFloor(request.RequiredFloor)
+	}
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	g.propose(&wire.IndexEntry{EpochFloor: request.EpochFloor}, func(_ any, err error) { reply(&wire.Empty{}, err) })
 }
 
 // PurgeTenant serves wire.PurgeTenant.
@@ -30,7 +38,7 @@ func (s *Service) commitCommand(groupID uint32, entry *wire.IndexEntry, reply fu
 
 // GetGroupStats serves wire.GetGroupStats.
 func (s *Service) GetGroupStats(request *wire.GetGroupStatsRequest, reply func(*wire.GetGroupStatsResponse, error)) {
-	g, status, err := s.getLedGroup(request.GroupId)
+	g, status, err := s.getLedGroupUnchecked(request.GroupId)
 	if err != nil {
 		reply(nil, err)
 		return
@@ -40,5 +48,8 @@ func (s *Service) GetGroupStats(request *wire.GetGroupStatsRequest, reply func(*
 	response.IsSuspended = g.machine.getState().ownership.Recovery.GetIsSuspended()
 	response.ReadsPerSecond, response.WritesPerSecond = g.load.getRates()
 	response.Clock = g.reportClocks()
-	reply(response, nil)
+	g.detectRollback(func(isRolledBack bool, err error) {
+		response.IsRolledBack = isRolledBack
+		reply(response, err)
+	})
 }

@@ -22,7 +22,7 @@ const (
 
 // Commit serves wire.Commit.
 func (s *Service) Commit(request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) {
-	g, _, err := s.getLedGroup(request.GroupId)
+	g, _, err := s.getVerifiedGroup(request.GroupId)
 	if err != nil {
 		reply(nil, err)
 		return

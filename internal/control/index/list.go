@@ -23,7 +23,7 @@ func (s *Service) ListKeys(request *wire.ListKeysRequest, reply func(*wire.ListK
 		reply(nil, rpc.Errorf(rpc.CodeInvalid, "limit is 0, expected at least 1"))
 		return
 	}
-	g, _, err := s.getLedGroup(request.GroupId)
+	g, _, err := s.getVerifiedGroup(request.GroupId)
 	var clock clockReading
 	if err == nil {
 		clock, err = g.readClock()

@@ -10,7 +10,7 @@ import (
 // Lookup serves wire.Lookup. If the caller confirms the term and all keys are cached, it replies
 // before it returns.
 func (s *Service) Lookup(request *wire.LookupRequest, reply func(*wire.LookupResponse, error)) {
-	g, status, err := s.getLedGroup(request.GroupId)
+	g, status, err := s.getVerifiedGroup(request.GroupId)
 	if err == nil {
 		err = checkKeys(request.Keys...)
 	}

@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/rpc"
@@ -128,9 +129,15 @@ func serveScan[R any](s *Service, groupID uint32, reply func(*R, error), read fu
 		return
 	}
 	// A refusal before the barrier costs the group's leader nothing.
-	if err := s.scanWorkers.checkCapacity(); err != nil {
+	if err := cmp.Or(s.checkControlHistory(), s.scanWorkers.checkCapacity()); err != nil {
 		reply(nil, err)
 		return
 	}
-	serveAfterBarrier(g, s.scanWorkers, read, reply)
+	requiredFloor := g.getRequiredFloor()
+	serveAfterBarrier(g, s.scanWorkers, func(opened *snapshot) (*R, error) {
+		if err := g.checkFloor(requiredFloor); err != nil {
+			return nil, err
+		}
+		return read(opened)
+	}, reply)
 }

@@ -39,6 +39,8 @@ type Options struct {
 	Runtime    consensus.Runtime
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// IsHistoryVerified reports whether the node is known not to run on the disks of an older control layer.
+	IsHistoryVerified func() bool
 	// Throttle slows scans and the warming of caches.
 	Throttle *pace.Throttle
 	// SendWarmHeads sends wire.WarmHeads without blocking.
@@ -99,6 +101,7 @@ func (s *Service) Register(server *rpc.Server) {
 	handle(server, wire.ExportMove, s.ExportMove)
 	handle(server, wire.VerifyExport, s.VerifyExport)
 	handle(server, wire.SuggestSpan, s.SuggestSpan)
+	handle(server, wire.ConfirmTime, s.ConfirmTime)
 }
 
 type requestMessage[Q any] interface {
@@ -187,8 +190,17 @@ func (s *Service) countCachingGroups() (ledCount, standbyCount int) {
 	return ledCount, standbyCount
 }
 
-// getLedGroup returns a group whose replica on this node is a serving leader, and that status.
+// getLedGroup is getLedGroupUnchecked for a group that is not suspected of a rollback.
 func (s *Service) getLedGroup(groupID uint32) (*group, *consensus.Status, error) {
+	g, status, err := s.getLedGroupUnchecked(groupID)
+	if err != nil {
+		return nil, nil, err
+	}
+	return g, status, cmp.Or(s.checkControlHistory(), g.checkFloor(g.getRequiredFloor()))
+}
+
+// getLedGroupUnchecked returns a group whose replica on this node is a serving leader, and that status.
+func (s *Service) getLedGroupUnchecked(groupID uint32) (*group, *consensus.Status, error) {
 	found := s.getGroup(groupID)
 	if found == nil {
 		return nil, nil, rpc.NewNotLeaderError(groupID, 0)

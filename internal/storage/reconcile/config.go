@@ -61,8 +61,9 @@ type Runtime interface {
 type Config struct {
 	NodeID uint32
 	// GetMap returns the newest map. Its epoch never decreases.
-	GetMap func() *clustermap.Map
-	Store  Store
+	GetMap  func() *clustermap.Map
+	Store   Store
+	History HistoryRecord
 	// Pins is the table in which the node pins a body before it issues a receipt.
 	Pins    *pin.Table
 	Lister  ReferenceLister

@@ -2,10 +2,10 @@ package reconcile
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -22,11 +22,13 @@ type dropProgress struct {
 }
 
 // RunDrops deletes the copies of the placement groups of which the node is neither a member nor a previous
-// member. It is cheap when the placement is unchanged. It must not run concurrently with itself.
+// member, after it has recorded the map's history point. It is cheap when the placement is unchanged.
+// It must not run concurrently with itself.
 func (r *Reconciler) RunDrops(ctx context.Context) {
 	current, progress := r.config.GetMap(), &r.drops
 	groups := current.PlacementGroups
-	if len(groups) == 0 || current.Settings.GetIsCollectionPaused() {
+	r.updateInventory(current)
+	if len(groups) == 0 || r.recordHistory() != nil || current.Settings.GetIsCollectionPaused() {
 		return
 	}
 	if now := r.config.Runtime.Now(); len(progress.settled) != len(groups) || !now.Before(progress.rescanTime) {
@@ -48,7 +50,7 @@ func (r *Reconciler) RunDrops(ctx context.Context) {
 
 // isHolder is also true for a placement group without members, which has no other node to rely on.
 func (r *Reconciler) isHolder(group *wire.PlacementGroup) bool {
-	return len(group.Members) == 0 || slices.Contains(group.Members, r.config.NodeID) || slices.Contains(group.PreviousMembers, r.config.NodeID)
+	return len(group.Members) == 0 || clustermap.IsHolder(group, r.config.NodeID)
 }
 
 // dropCopies reports false if the drop must be repeated.

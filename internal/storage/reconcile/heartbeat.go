@@ -38,8 +38,10 @@ func (r *Reconciler) markDamaged(hash body.Hash) {
 	r.outbox.damaged[hash.Prefix(r.config.GetMap().PrefixLength).Encode()] = true
 }
 
-// FillHeartbeat adds the undelivered reports and damaged prefixes to request. One heartbeat is in flight at a time.
+// FillHeartbeat adds the history point, and the undelivered reports and damaged prefixes, to request.
+// One heartbeat is in flight at a time.
 func (r *Reconciler) FillHeartbeat(request *wire.HeartbeatRequest) {
+	r.fillHistory(request)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	byteCount := 0

@@ -140,7 +140,8 @@ func (r *Reconciler) forgetUnreferenced(ctx context.Context, passes []*pass, epo
 	}
 }
 
-// deleteUnlisted deletes the copies that a complete list lacks. It reports false if the store failed.
+// deleteUnlisted deletes the copies that a complete list lacks. It reports false if the store failed, or the
+// history is in doubt.
 func (r *Reconciler) deleteUnlisted(prefix body.Prefix, references []reference, epochFloor uint64) bool {
 	var unlisted []body.Hash
 	for _, hash := range r.config.Store.List(prefix) {
@@ -157,6 +158,9 @@ func (r *Reconciler) deleteUnlisted(prefix body.Prefix, references []reference, 
 
 // deleteUnpinned is the only path on which the node deletes an intact copy.
 func (r *Reconciler) deleteUnpinned(hashes []body.Hash, minEpoch uint64) error {
+	if err := r.recordHistory(); err != nil {
+		return err
+	}
 	return r.config.Pins.DeleteUnpinned(hashes, minEpoch, func(unpinned []body.Hash) error {
 		if r.config.GetMap().Settings.GetIsCollectionPaused() {
 			return errCollectionPaused

@@ -62,6 +62,7 @@ type Reconciler struct {
 	config  Config
 	groups  groupHealth
 	sources sourceHealth
+	history historyState
 	// listCount is the number of listReferences calls.
 	listCount atomic.Uint64
 

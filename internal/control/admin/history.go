@@ -1,0 +1,53 @@
+package admin
+
+import (
+	"fmt"
+	"net/http"
+
+	api "github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/control/root"
+)
+
+const rollbackWarning = "The control layer continues from its current state. The puts, deletes, tenants and tokens that it lacks are lost: " +
+	"deleted keys and revoked tokens return, and keys whose old values were collected get 503. " +
+	"Garbage collection is paused until an operator resumes it, and then deletes the bodies of the lost puts."
+
+// listRollbacks returns the cause and remedy for each group that has lost committed entries.
+func (c *call) listRollbacks(groups []api.Group) (rollbacks []string) {
+	if err := c.state.Map.CheckHistory(); err != nil {
+		rollbacks = append(rollbacks, err.Error())
+	}
+	for _, group := range groups {
+		if group.IsRolledBack {
+			rollbacks = append(rollbacks, fmt.Sprintf("index group %d has lost committed entries, as after a restore of its voters' disks; "+
+				"start the nodes %v on their newest disks, or run `certkv group accept-rollback`", group.ID, group.Voters))
+		}
+	}
+	return rollbacks
+}
+
+func (c *call) listHistoryProblems(groups []api.Group) []string {
+	problems := c.listRollbacks(groups)
+	if current := c.state.Map; len(problems) == 0 && len(current.PlacementGroups) > 0 && !current.IsTrusted() {
+		return []string{"too few storage nodes have confirmed the history of the root group's leader; start the storage nodes"}
+	}
+	return problems
+}
+
+// acceptRollback changes nothing in a cluster without a rollback, so it can be repeated.
+func acceptRollback(c *call) (int, any, error) {
+	var request api.AcceptRollbackRequest
+	if err := c.decodeBody(&request); err != nil {
+		return 0, nil, err
+	}
+	groupIDs := c.state.Map.ListIndexGroups()
+	rollbacks := c.listRollbacks(c.describeGroups(groupIDs, c.fetchGroupStats(groupIDs)))
+	if len(rollbacks) == 0 {
+		return http.StatusOK, api.AcceptRollbackResponse{Rollbacks: []string{}, Warning: "No rollback is known, or it is already accepted."}, nil
+	}
+	response := api.AcceptRollbackResponse{Rollbacks: rollbacks, Warning: rollbackWarning, IsApplied: request.Confirm}
+	if !request.Confirm {
+		return http.StatusOK, response, nil
+	}
+	return http.StatusOK, response, c.propose(&root.Command{Kind: &root.Command_RecordLoss{RecordLoss: &root.RecordLoss{}}})
+}

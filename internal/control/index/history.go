@@ -1,0 +1,57 @@
+package index
+
+import (
+	"cmp"
+
+	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/rpc"
+)
+
+// checkControlHistory refuses requests while the node may run on restored or newly initialized disks.
+func (s *Service) checkControlHistory() error {
+	current := s.options.Maps.Get()
+	if err := current.CheckHistory(); err != nil {
+		return rpc.Errorf(rpc.CodeUnavailable, "%v", err)
+	}
+	if len(current.PlacementGroups) == 0 {
+		return nil // A cluster can be administered before it has storage nodes.
+	}
+	return s.checkVerification()
+}
+
+// getVerifiedGroup is getLedGroup for requests of tenants. A map without a placement may come from a repeated initialization.
+func (s *Service) getVerifiedGroup(groupID uint32) (*group, *consensus.Status, error) {
+	g, status, err := s.getLedGroup(groupID)
+	return g, status, cmp.Or(err, s.checkVerification())
+}
+
+func (s *Service) checkVerification() error {
+	if s.options.IsHistoryVerified != nil && !s.options.IsHistoryVerified() {
+		return rpc.Errorf(rpc.CodeUnavailable, "the storage nodes have not yet confirmed the history of the control layer")
+	}
+	return nil
+}
+
+func (g *group) getRequiredFloor() uint64 { return g.service.options.Maps.Get().GetRequiredFloor(g.id) }
+
+// checkFloor fails unless the replica has applied requiredFloor, which the group is known to have committed. Each fence
+// makes this check for its predecessor, so a group that has lost entries on all voters never reaches a later floor.
+func (g *group) checkFloor(requiredFloor uint64) error {
+	g.machine.mutex.RLock()
+	floor := g.machine.published.epochFloor
+	g.machine.mutex.RUnlock()
+	if floor < requiredFloor {
+		return rpc.Errorf(rpc.CodeUnavailable, "group %d has epoch floor %d, but has committed %d", g.id, floor, requiredFloor)
+	}
+	return nil
+}
+
+// detectRollback reports whether the group has lost committed entries. The barrier excludes a deposed leader, which is only behind.
+func (g *group) detectRollback(done func(isRolledBack bool, err error)) {
+	requiredFloor := g.getRequiredFloor()
+	if g.checkFloor(requiredFloor) == nil {
+		done(false, nil)
+		return
+	}
+	g.replica.ReadBarrier(func(err error) { done(g.checkFloor(requiredFloor) != nil, classifyError(err)) })
+}

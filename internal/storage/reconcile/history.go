@@ -1,0 +1,113 @@
+package reconcile
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+var errHistoryUnverified = errors.New("the control layer's history is not known to extend the one that this node acted on")
+
+// HistoryRecord is the node's durable point in the root group's history. *historyfile.File implements it.
+type HistoryRecord interface {
+	// GetPoint returns nil if the node is new or has lost its record.
+	GetPoint() *wire.HistoryPoint
+	// SavePoint returns nil only when point is fsynced.
+	SavePoint(point *wire.HistoryPoint) error
+}
+
+// historyState tracks the node's entry into a history that started after its recorded point.
+type historyState struct {
+	saveMutex sync.Mutex
+	inventory atomic.Pointer[inventory]
+}
+
+// inventory lists the placement groups of which the node has copies without the map's knowledge. They may be the only
+// copies, if the root group has forgotten a change of members. It is immutable.
+type inventory struct {
+	historyStartEpoch uint64
+	prefixLength      uint8
+	unassigned        []body.Prefix
+}
+
+// GetHistoryPoint returns the newest point that the node has acted on, or nil.
+func (r *Reconciler) GetHistoryPoint() *wire.HistoryPoint {
+	recorded := r.config.History.GetPoint()
+	if current := r.config.GetMap(); current.IsTrusted() && current.Extends(recorded) {
+		return current.GetPoint()
+	}
+	return recorded
+}
+
+// updateInventory takes the inventory once per history, and then removes the groups that current assigns to the node.
+func (r *Reconciler) updateInventory(current *clustermap.Map) {
+	if !current.IsTrusted() || !current.PrecedesHistory(r.config.History.GetPoint().GetEpoch()) {
+		r.history.inventory.Store(nil)
+		return
+	}
+	previous := r.history.inventory.Load()
+	next := &inventory{historyStartEpoch: current.History.Branches[0].StartEpoch, prefixLength: current.PrefixLength}
+	if previous.describes(current) {
+		isAssigned := func(prefix body.Prefix) bool { return r.isHolder(current.PlacementGroups[prefix.Value]) }
+		next.unassigned = slices.DeleteFunc(slices.Clone(previous.unassigned), isAssigned)
+	} else {
+		for index, group := range current.PlacementGroups {
+			if prefix := (body.Prefix{Value: uint32(index), Length: current.PrefixLength}); !r.isHolder(group) && len(r.config.Store.List(prefix)) > 0 {
+				next.unassigned = append(next.unassigned, prefix)
+			}
+		}
+	}
+	r.history.inventory.Store(next)
+}
+
+func (i *inventory) describes(current *clustermap.Map) bool {
+	return i != nil && i.prefixLength == current.PrefixLength && !current.PrecedesHistory(i.historyStartEpoch)
+}
+
+// recordHistory makes the newest map's point durable. The node deletes, or reports done(F), only after it has returned nil.
+func (r *Reconciler) recordHistory() error {
+	r.history.saveMutex.Lock()
+	defer r.history.saveMutex.Unlock()
+	current, recorded, taken := r.config.GetMap(), r.config.History.GetPoint(), r.history.inventory.Load()
+	point := current.GetPoint()
+	switch {
+	case !current.IsTrusted() || !current.Extends(recorded):
+		return errHistoryUnverified
+	case point.EqualVT(recorded):
+		return nil
+	case point.BranchId != recorded.GetBranchId() && !hasTwoStorageDomains(current):
+		return errHistoryUnverified // The nodes of one domain may all have lost their records.
+	case current.PrecedesHistory(recorded.GetEpoch()) && (!taken.describes(current) || len(taken.unassigned) > 0):
+		return errHistoryUnverified
+	}
+	if err := r.config.History.SavePoint(point); err != nil {
+		r.config.Logger.Warn("cannot save the history point; collection waits for it", "error", err)
+		return fmt.Errorf("save the history point: %w", err)
+	}
+	return nil
+}
+
+func hasTwoStorageDomains(current *clustermap.Map) bool {
+	domains := map[string]bool{}
+	for nodeID, node := range current.Nodes {
+		if node.Role == wire.Role_ROLE_STORAGE && current.IsUp(nodeID) {
+			domains[node.Domain] = true
+		}
+	}
+	return len(domains) >= clustermap.MinDomainCount
+}
+
+func (r *Reconciler) fillHistory(request *wire.HeartbeatRequest) {
+	request.HistoryPoint = r.GetHistoryPoint()
+	if taken := r.history.inventory.Load(); taken != nil {
+		for _, prefix := range taken.unassigned {
+			request.UnassignedPrefixes = append(request.UnassignedPrefixes, prefix.Encode())
+		}
+	}
+}
