@@ -24,6 +24,26 @@ var removedSafeguards = []struct {
 		substitution{"consensus/term_records.go", "term != committed.Term", "false"},
 	},
 	{
+		"expiry of a client's deadline", "gateway", "TestIndexGetsTheClientsDeadline",
+		substitution{"gateway/client_deadline.go", "min(write.DeadlineMs, write.KeepUntilMs)", "write.DeadlineMs"},
+	},
+	{
+		"routes of a client's deadline", "gateway", "TestIndexGetsTheClientsDeadline",
+		substitution{"gateway/client_deadline.go", "case digest != ", "case false && digest != "},
+	},
+	{
+		"wait in a socket's buffer", "socket", "TestWaitInSocketBufferCountsUntilItsRequestEnds",
+		substitution{"socket/arrival.go", "min(c.age.lastSince, c.age.lastReadAt-c.age.maxWait)", "c.age.lastReadAt"},
+	},
+	{
+		"wait in the accept queue", "socket", "TestWaitInAcceptQueueCounts",
+		substitution{"socket/arrival.go", "queuedSince = a.pendingSince", "queuedSince = 0"},
+	},
+	{
+		"confirmation of a tenant's name", "gateway", "TestKnownNameIsConfirmedBeforeUse",
+		substitution{"gateway/names.go", "err := d.confirmNames(); err != nil", "err := error(nil); err != nil"},
+	},
+	{
 		"pins after a restart", "storage", "TestRestartedNodeKeepsUnlistedCopiesUntilTheNextFence",
 		substitution{"storage/heartbeat.go", "p.service.PinAll(registered)", "_ = registered"},
 	},
