@@ -111,12 +111,7 @@ func TestControlNodeExitsWithoutItsDirectory(t *testing.T) {
 			} else {
 				s.WipeDirectory(name)
 			}
-			s.WaitUntil("the node has exited", func(context.Context) error {
-				if s.GetNode(name).IsRunning() {
-					return fmt.Errorf("%s is running", name)
-				}
-				return nil
-			})
+			s.WaitUntilExited(name, "removed or replaced")
 			s.StartNodes(name)
 			s.waitForReplicas(name)
 		}
