@@ -44,6 +44,22 @@ var removedSafeguards = []struct {
 		substitution{"gateway/names.go", "err := d.confirmNames(); err != nil", "err := error(nil); err != nil"},
 	},
 	{
+		"history check before a deletion", "storage", "TestNodeDeletesNothingWhileHistoryIsInDoubt",
+		substitution{"storage/reconcile/history.go", " || !current.Extends(recorded)", ""},
+	},
+	{
+		"report of unassigned copies to a new history", "storage", "TestNodeReportsUnassignedCopiesToNewHistory",
+		substitution{"storage/reconcile/history.go", " || len(taken.unassigned) > 0", ""},
+	},
+	{
+		"branch id of a history point", "control/root", "TestHistoryIsContradictedOnlyByPointsThatItLacks",
+		substitution{"clustermap/history.go", " && branches[index].Id == point.BranchId", ""},
+	},
+	{
+		"previous floor of a fence", "control/index", "TestGroupWithoutThePublishedFloorRefusesRequestsAndFences",
+		substitution{"control/index/commands.go", "g.checkFloor(request.RequiredFloor)", "g.checkFloor(0)"},
+	},
+	{
 		"pins after a restart", "storage", "TestRestartedNodeKeepsUnlistedCopiesUntilTheNextFence",
 		substitution{"storage/heartbeat.go", "p.service.PinAll(registered)", "_ = registered"},
 	},

@@ -12,11 +12,8 @@ const rollbackWarning = "The control layer continues from its current state. The
 	"deleted keys and revoked tokens return, and keys whose old values were collected get 503. " +
 	"Garbage collection is paused until an operator resumes it, and then deletes the bodies of the lost puts."
 
-// listRollbacks returns the cause and remedy for each group that has lost committed entries.
-func (c *call) listRollbacks(groups []api.Group) (rollbacks []string) {
-	if err := c.state.Map.CheckHistory(); err != nil {
-		rollbacks = append(rollbacks, err.Error())
-	}
+// listIndexRollbacks returns the cause and remedy for each index group that has lost committed entries.
+func listIndexRollbacks(groups []api.Group) (rollbacks []string) {
 	for _, group := range groups {
 		if group.IsRolledBack {
 			rollbacks = append(rollbacks, fmt.Sprintf("index group %d has lost committed entries, as after a restore of its voters' disks; "+
@@ -27,9 +24,9 @@ func (c *call) listRollbacks(groups []api.Group) (rollbacks []string) {
 }
 
 func (c *call) listHistoryProblems(groups []api.Group) []string {
-	problems := c.listRollbacks(groups)
-	if current := c.state.Map; len(problems) == 0 && len(current.PlacementGroups) > 0 && !current.IsTrusted() {
-		return []string{"too few storage nodes have confirmed the history of the root group's leader; start the storage nodes"}
+	problems := listIndexRollbacks(groups)
+	if current := c.state.Map; current.CheckHistory() == nil && len(current.PlacementGroups) > 0 && !current.IsTrusted() {
+		return append(problems, "too few storage nodes have confirmed the history of the root group's leader; start the storage nodes")
 	}
 	return problems
 }
@@ -41,7 +38,10 @@ func acceptRollback(c *call) (int, any, error) {
 		return 0, nil, err
 	}
 	groupIDs := c.state.Map.ListIndexGroups()
-	rollbacks := c.listRollbacks(c.describeGroups(groupIDs, c.fetchGroupStats(groupIDs)))
+	rollbacks := listIndexRollbacks(c.describeGroups(groupIDs, c.fetchGroupStats(groupIDs)))
+	if err := c.state.Map.CheckHistory(); err != nil {
+		rollbacks = append(rollbacks, err.Error())
+	}
 	if len(rollbacks) == 0 {
 		return http.StatusOK, api.AcceptRollbackResponse{Rollbacks: []string{}, Warning: "No rollback is known, or it is already accepted."}, nil
 	}

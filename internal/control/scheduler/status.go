@@ -16,6 +16,9 @@ func (s *Scheduler) BuildStatus(state *root.State, now time.Time) *admin.Status 
 	s.observeState(state, now)
 	current := s.state.Map
 	status := &admin.Status{Epoch: current.Epoch, EpochFloor: current.EpochFloor, Nodes: []admin.Node{}}
+	if err := current.CheckHistory(); err != nil {
+		status.Problems = append(status.Problems, err.Error())
+	}
 	losses := s.ListLosses(0)
 	status.MissingBodyCount, status.PlacementGroups.Unconfirmed = losses.Missing.Count, losses.UnconfirmedGroupCount
 	previousCounts := s.countPlacementGroups(&status.PlacementGroups)
