@@ -177,6 +177,8 @@ func (n *controlNode) registerMethods(server *rpc.Server) {
 	rpctransport.Register(server, n.host)
 	n.index.Register(server)
 	wire.WatchMap.Handle(server, n.watchMap)
+	wire.ListHoldings.Handle(server, n.listHoldings)
+	wire.ConfirmPurge.Handle(server, n.confirmPurge)
 	wire.WatchTenants.Handle(server, n.watchTenants)
 	wire.Register.Handle(server, n.registerNode)
 	wire.Heartbeat.Handle(server, n.receiveHeartbeat)

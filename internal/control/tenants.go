@@ -70,6 +70,9 @@ func (l *leader) purgeTenant(ctx context.Context, tenantID uint64) error {
 	if err := setState(wire.TenantState_TENANT_STATE_PURGING); err != nil {
 		return err
 	}
+	if err := l.node.requestPurgeConfirmation(ctx, tenantID); err != nil {
+		return err
+	}
 	_, err := broadcast.Call(ctx, l.node.Router, groupIDs, wire.PurgeTenant, broadcastTimeout, func(groupID uint32) *wire.PurgeTenantRequest {
 		return &wire.PurgeTenantRequest{GroupId: groupID, TenantId: tenantID}
 	})

@@ -25,8 +25,9 @@ const (
 )
 
 var (
-	storeMethod = newBlockingMethod(serveStore)
-	fetchMethod = newBlockingMethod(serveFetch)
+	storeMethod    = newBlockingMethod(serveStore)
+	fetchMethod    = newBlockingMethod(serveFetch)
+	holdingsMethod = newBlockingMethod(serveHoldings)
 )
 
 // attached is a message and its immutable attachment.
@@ -139,11 +140,26 @@ func (s *storageProcess) ListReferences(_ context.Context, nodeIDs []uint32, req
 		response.NodeID = nodeIDs[attempt%len(nodeIDs)]
 		response.ListReferencesResponse, err = listReferencesMethod.call(s.process, response.NodeID, request, timeout/attemptCount)
 		if err == nil {
+			if response.NodeID == s.controlNodeIDs[0] && s.drawChance(0.5) {
+				clear(response.References) // The replicas of one node have silently lost their references.
+			}
 			s.waitForDisk() // A slow reply lets puts overtake the list.
 			break
 		}
 	}
 	return response, err
+}
+
+func (s *storageProcess) ListHoldings(_ context.Context, nodeIDs []uint32, timeout time.Duration) (*wire.Holdings, uint32, error) {
+	holdings, err := holdingsMethod.call(s.process, nodeIDs[0], &wire.Empty{}, timeout/3)
+	return holdings, nodeIDs[0], err
+}
+
+func serveHoldings(server *process, caller *node, _ *wire.Empty) (*wire.Holdings, error) {
+	if err := server.control.waitForRootBarrier(); err != nil {
+		return nil, err
+	}
+	return server.control.rootMachine.GetState().Map.ListHoldings(caller.id), nil
 }
 
 func (s *storageProcess) FetchBodies(_ context.Context, nodeID uint32, request *wire.FetchBodiesRequest, timeout time.Duration) (*wire.FetchBodiesResponse, []byte, error) {

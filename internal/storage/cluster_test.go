@@ -76,6 +76,21 @@ type testNode struct {
 	isPaused   bool // fetches from it time out
 	fetchCount int
 	onFetch    func(attachment []byte)
+
+	damagedRootNodeID uint32 // its root replica has the node's map, whatever that is
+}
+
+type nodeLister struct {
+	*testCluster
+	caller *testNode
+}
+
+func (l nodeLister) ListHoldings(_ context.Context, nodeIDs []uint32, _ time.Duration) (*wire.Holdings, uint32, error) {
+	current := l.current
+	if nodeIDs[0] == l.caller.damagedRootNodeID {
+		current = l.caller.maps.Get()
+	}
+	return current.ListHoldings(l.caller.id), nodeIDs[0], nil
 }
 
 func newTestCluster(t testing.TB, nodeCount uint32) *testCluster {
@@ -88,6 +103,7 @@ func newTestCluster(t testing.TB, nodeCount uint32) *testCluster {
 		Groups:          map[uint32]*wire.Group{lowGroupID: {Id: lowGroupID, ReplicaIds: replicaIDs}, highGroupID: {Id: highGroupID, ReplicaIds: replicaIDs}},
 		PlacementGroups: []*wire.PlacementGroup{{Prefix: body.Prefix{}.Encode(), Members: []uint32{1, 2, 3}, ChangedEpoch: 1}},
 	}
+	c.current.Groups[clustermap.RootGroupID] = &wire.Group{Id: clustermap.RootGroupID, ReplicaIds: replicaIDs}
 	for id := uint32(1); id <= nodeCount; id++ {
 		c.current.Nodes[id] = &wire.Node{Id: id, Role: wire.Role_ROLE_STORAGE, Domain: string(rune('a' + id))}
 	}
@@ -103,7 +119,7 @@ func (n *testNode) startService() {
 	n.maps.Publish(n.cluster.current)
 	n.Service = NewService(ServiceConfig{
 		NodeID: n.id, Incarnation: n.cluster.current.Epoch, ReceiptKey: []byte{byte(n.id)}, Maps: n.maps, Store: n.store, History: &n.history,
-		Lister: n.cluster, Source: n.cluster, Runtime: n.cluster, Logger: slog.New(slog.DiscardHandler),
+		Lister: nodeLister{n.cluster, n}, Source: n.cluster, Runtime: n.cluster, Logger: slog.New(slog.DiscardHandler),
 	})
 	n.PinAll(n.maps.Get())
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/wire"
 )
 
 // runWithEachReplicaDamaged makes the damaged replica the source of the first list, of the second, and of neither.
@@ -72,4 +74,19 @@ func TestCollectionProceedsWhileSnapshotsDiffer(t *testing.T) {
 	require.True(t, report.IsComplete)
 	require.Zero(t, report.MissingCount)
 	require.False(t, c.nodes[1].store.Has(garbage.Hash))
+}
+
+func TestMapOfDamagedRootReplicaDropsNoPlacementGroup(t *testing.T) {
+	for _, replicaID := range replicaIDs {
+		c, live := newTestCluster(t, 4), newBody(1, 100)
+		c.putKey("a", live, 1, 2)
+		node := c.nodes[1]
+		node.isLagging, node.damagedRootNodeID = true, uint32(replicaID)
+		c.fence()
+		damaged := *c.current
+		damaged.PlacementGroups = []*wire.PlacementGroup{{Prefix: c.current.PlacementGroups[0].Prefix, Members: []uint32{2, 3, 4}}}
+		node.maps.Publish(&damaged)
+		node.Reconciler.RunDrops(t.Context())
+		require.True(t, node.store.Has(live.Hash))
+	}
 }

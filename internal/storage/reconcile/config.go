@@ -35,11 +35,13 @@ type ReplicaResponse struct {
 	NodeID uint32
 }
 
-// ReferenceLister reads the reverse index.
+// ReferenceLister asks replicas what the node must keep.
 type ReferenceLister interface {
 	// ListReferences returns the answer of one of nodeIDs, which it tries in order, from a snapshot that
 	// includes every write committed before the call. nodeIDs is not empty. It returns within timeout.
 	ListReferences(ctx context.Context, nodeIDs []uint32, request *wire.ListReferencesRequest, timeout time.Duration) (ReplicaResponse, error)
+	// ListHoldings likewise returns the answer of one replica of the root group, and its node.
+	ListHoldings(ctx context.Context, nodeIDs []uint32, timeout time.Duration) (*wire.Holdings, uint32, error)
 }
 
 // BodySource reads other nodes' copies.

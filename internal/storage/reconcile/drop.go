@@ -38,9 +38,10 @@ func (r *Reconciler) RunDrops(ctx context.Context) {
 		return
 	}
 	progress.settledGroups = &groups[0]
+	var holdings confirmedHoldings
 	for index, group := range groups {
 		prefix := body.Prefix{Value: uint32(index), Length: current.PrefixLength}
-		if progress.settled[index] == group || r.isHolder(group) || ctx.Err() == nil && r.dropCopies(prefix) {
+		if progress.settled[index] == group || r.isHolder(group) || ctx.Err() == nil && r.dropCopies(ctx, prefix, &holdings) {
 			progress.settled[index] = group
 		} else {
 			progress.settledGroups = nil
@@ -54,7 +55,7 @@ func (r *Reconciler) isHolder(group *wire.PlacementGroup) bool {
 }
 
 // dropCopies reports false if the drop must be repeated.
-func (r *Reconciler) dropCopies(prefix body.Prefix) bool {
+func (r *Reconciler) dropCopies(ctx context.Context, prefix body.Prefix, holdings *confirmedHoldings) bool {
 	r.mutex.Lock()
 	current := r.config.GetMap()
 	isClaimed := current.PrefixLength == prefix.Length && !r.isHolder(current.PlacementGroups[prefix.Value]) && r.tryClaim(prefix)
@@ -62,8 +63,17 @@ func (r *Reconciler) dropCopies(prefix body.Prefix) bool {
 	if !isClaimed {
 		return false
 	}
-	// A later map may make the node a member again. The puts that it then accepts have later epochs.
-	err := r.deleteUnpinned(r.config.Store.List(prefix), current.Epoch+1)
+	var err error
+	hashes := r.config.Store.List(prefix)
+	if len(hashes) > 0 {
+		err = r.confirmDrop(ctx, holdings, current, prefix)
+	}
+	if err != nil {
+		r.config.Logger.Debug("cannot confirm a drop", "error", err)
+	} else {
+		// A later map may make the node a member again. The puts that it then accepts have later epochs.
+		err = r.deleteUnpinned(hashes, current.Epoch+1)
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.releaseClaim(prefix)

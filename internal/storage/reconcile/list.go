@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -50,8 +49,7 @@ type groupAnswer struct {
 // A group that does not answer leaves the lists incomplete.
 func (r *Reconciler) listReferences(ctx context.Context, passes []*pass, epochFloor uint64, excluded replicaSet) ([]referenceList, replicaSet) {
 	lists := make([]referenceList, len(passes))
-	rotation := uint32(rand.NewPCG(uint64(r.config.NodeID), r.listCount.Add(1)).Uint64())
-	selector := &replicaSelector{rotation: rotation, excluded: excluded, answered: replicaSet{}}
+	selector := &replicaSelector{rotation: r.drawRotation(), excluded: excluded, answered: replicaSet{}}
 	doublingCount := maxListDoublings
 	for _, current := range passes {
 		doublingCount = min(doublingCount, current.failureCount)

@@ -63,8 +63,8 @@ type Reconciler struct {
 	groups  groupHealth
 	sources sourceHealth
 	history historyState
-	// listCount is the number of listReferences calls.
-	listCount atomic.Uint64
+	// rotationCount is the number of drawRotation calls.
+	rotationCount atomic.Uint64
 
 	mutex       sync.Mutex
 	orders      []*order // most urgent first
@@ -189,11 +189,15 @@ func (r *Reconciler) isMember(current *clustermap.Map, hash body.Hash) bool {
 	return slices.Contains(current.FindPlacementGroup(hash).GetMembers(), r.config.NodeID)
 }
 
+func overlapsAny(prefixes []body.Prefix, prefix body.Prefix) bool {
+	return slices.ContainsFunc(prefixes, func(other body.Prefix) bool {
+		return other.Contains(prefix.FirstHash()) || prefix.Contains(other.FirstHash())
+	})
+}
+
 func (r *Reconciler) tryClaim(prefix body.Prefix) bool {
-	for _, claimed := range r.claims {
-		if claimed.Contains(prefix.FirstHash()) || prefix.Contains(claimed.FirstHash()) {
-			return false
-		}
+	if overlapsAny(r.claims, prefix) {
+		return false
 	}
 	r.claims = append(r.claims, prefix)
 	return true

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"github.com/corvane/certkv/internal/clustermap"
@@ -16,24 +17,17 @@ type replicaSelector struct {
 	answered replicaSet
 }
 
+// drawRotation returns the next number of a deterministic sequence that differs by node.
+func (r *Reconciler) drawRotation() uint32 {
+	return uint32(rand.NewPCG(uint64(r.config.NodeID), r.rotationCount.Add(1)).Uint64())
+}
+
 // listCandidates returns the nodes to ask for groupID, in order. Those that have answered come first, which
 // leaves the others for a second list. Those that are down come last.
 func (s *replicaSelector) listCandidates(current *clustermap.Map, groupID uint32) []uint32 {
-	var answered, up, down []uint32
-	for _, replicaID := range current.Groups[groupID].GetReplicaIds() {
-		nodeID := clustermap.GetReplicaNodeID(replicaID)
-		switch {
-		case slices.Contains(s.excluded[groupID], nodeID):
-		case slices.Contains(s.answered[groupID], nodeID):
-			answered = append(answered, nodeID)
-		case current.IsUp(nodeID):
-			up = append(up, nodeID)
-		default:
-			down = append(down, nodeID)
-		}
-	}
-	start := int(s.rotation+groupID) % max(len(up), 1)
-	return slices.Concat(answered, up[start:], up[:start], down)
+	answered := s.answered[groupID]
+	others := current.OrderReplicaNodes(groupID, s.rotation+groupID, slices.Concat(answered, s.excluded[groupID])...)
+	return slices.Concat(answered, others)
 }
 
 func (s *replicaSelector) recordAnswer(groupID, nodeID uint32) {

@@ -1,0 +1,42 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// listHoldings does not use n.Maps, which may have come from another node's replica.
+func (n *controlNode) listHoldings(ctx context.Context, call *rpc.Incoming, _ *wire.Empty) (*wire.Holdings, error) {
+	replica, err := n.waitForRootBarrier(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return replica.machine.GetState().Map.ListHoldings(call.Peer.NodeID), nil
+}
+
+func (n *controlNode) confirmPurge(ctx context.Context, _ *rpc.Incoming, request *wire.ConfirmPurgeRequest) (*wire.Empty, error) {
+	replica, err := n.waitForRootBarrier(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if replica.machine.GetState().Tenants.FindByID(request.TenantId).GetState() != wire.TenantState_TENANT_STATE_PURGING {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "the root replica of node %s is not purging tenant %016x", n.Identity.Name, request.TenantId)
+	}
+	return &wire.Empty{}, nil
+}
+
+// requestPurgeConfirmation asks a second replica, because a damaged leader may have lost the restore of the tenant.
+func (n *controlNode) requestPurgeConfirmation(ctx context.Context, tenantID uint64) error {
+	current, request := n.Maps.Get(), &wire.ConfirmPurgeRequest{TenantId: tenantID}
+	nodeIDs := current.OrderReplicaNodes(clustermap.RootGroupID, rand.Uint32(), n.Identity.NodeID)
+	if _, _, err := routing.CallAny(ctx, n.Client, current, nodeIDs, wire.ConfirmPurge, request, readBarrierTimeout); err != nil {
+		return fmt.Errorf("confirm the purge with a second replica: %w", err)
+	}
+	return nil
+}
