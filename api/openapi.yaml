@@ -1054,4 +1054,5 @@ components:
         tenant: {type: string, description: "With it, start and end are this tenant's keys; without, they are hexadecimal as in Range."}
         start: {type: string}
         end: {type: string, description: "Exclusive; empty means the end of the tenant."}
+        accept_loss: {type: boolean, description: "Moves only the keys that no group owns after a loss of log entries. They start absent."}
         group_id: {type: integer, format: int64}

@@ -311,6 +311,8 @@ type MoveRangeRequest struct {
 	Start   string `json:"start"`
 	End     string `json:"end"`
 	GroupID uint32 `json:"group_id"`
+	// AcceptLoss moves only the keys that no group owns after a loss of log entries. They start absent.
+	AcceptLoss bool `json:"accept_loss,omitempty"`
 }
 
 // ErrorResponse is the body of every response with a status of 400 or more.

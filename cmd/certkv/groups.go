@@ -127,6 +127,7 @@ func newRangeCommand() *cobra.Command {
 	move.Flags().StringVar(&request.Start, "start", "", "first key to move")
 	move.Flags().StringVar(&request.End, "end", "", "first key not to move (default: the end)")
 	move.Flags().Uint32Var(&request.GroupID, "group", 0, "id of the target group")
+	move.Flags().BoolVar(&request.AcceptLoss, "accept-loss", false, "move only keys that no group owns after a loss; they start absent")
 	markRequired(move, "group")
 	move.MarkFlagsOneRequired("tenant", "start", "end")
 	return newParentCommand("range", "List and move key ranges", move,

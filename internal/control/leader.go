@@ -57,9 +57,10 @@ func (n *controlNode) leadTerm(ctx context.Context, replica *rootReplica, term u
 	l := &leader{node: n, replica: replica, term: term, ended: ctx.Done(), scheduler: scheduler.New(replica.machine.GetState(), time.Now())}
 	l.proposer = &proposer{replica.Replica, l.GetClockMs, make(chan *proposal, maxQueuedProposals), ctx.Done(), rand.Uint64()}
 	l.mover = rangemove.New(rangemove.Options{
-		Store: l, Groups: rangemove.NewRemoteGroups(n.Router), Maps: n.Maps, Logger: n.Logger,
-		ListGroups: func() []uint32 { return n.Maps.Get().ListIndexGroups() },
-		HasTenant:  func(tenantID uint64) bool { return l.GetState().Tenants.FindByID(tenantID) != nil },
+		Store: l, Groups: rangemove.NewRemoteGroups(n.Router), Maps: n.Maps, Logger: n.Logger, AdoptGroups: l.adoptGroups,
+		StartGeneration: l.startGeneration,
+		ListGroups:      func() []uint32 { return n.Maps.Get().ListIndexGroups() },
+		HasTenant:       func(tenantID uint64) bool { return l.GetState().Tenants.FindByID(tenantID) != nil },
 	})
 	var tasks sync.WaitGroup
 	for _, task := range []func(context.Context){l.proposer.run, l.executePlans, l.executeFences, l.enforceQuotas, l.purgeTenants, l.mover.Run} {
@@ -197,7 +198,7 @@ func (l *leader) Reconcile(ctx context.Context) (uint64, error) {
 	return floor, nil
 }
 
-func (l *leader) MoveRange(ctx context.Context, span *wire.Span, groupID uint32) error {
+func (l *leader) MoveRange(ctx context.Context, span *wire.Span, groupID uint32, isLossAccepted bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
@@ -207,7 +208,11 @@ func (l *leader) MoveRange(ctx context.Context, span *wire.Span, groupID uint32)
 		case <-ctx.Done():
 		}
 	}()
-	err := l.mover.Move(ctx, span, groupID)
+	move := l.mover.Move
+	if isLossAccepted {
+		move = l.mover.AdoptSpan
+	}
+	err := move(ctx, span, groupID)
 	if errors.Is(err, rangemove.ErrInvalidMove) {
 		return root.Refuse(root.ReasonInvalid, "%v", err)
 	}
@@ -216,6 +221,14 @@ func (l *leader) MoveRange(ctx context.Context, span *wire.Span, groupID uint32)
 		return errors.New(err.Error())
 	}
 	return nil
+}
+
+// startGeneration leaves a contradicted history to the operator, whose decision the command would replace.
+func (l *leader) startGeneration(ctx context.Context) error {
+	if err := l.GetState().Map.CheckHistory(); err != nil {
+		return err
+	}
+	return l.Propose(ctx, root.NewLossCommand(nil))
 }
 
 func (l *leader) LoadMoveState(ctx context.Context) (revision uint64, state []byte, err error) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/control/index"
 	"github.com/corvane/certkv/internal/control/rangemove"
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/control/scheduler"
@@ -174,6 +175,10 @@ func (l *rootLeader) VerifyExport(ctx context.Context, request *wire.VerifyExpor
 
 func (l *rootLeader) SuggestSpan(ctx context.Context, request *wire.SuggestSpanRequest) (*wire.SuggestSpanResponse, error) {
 	return suggestSpanMethod.callLeader(ctx, l.process, request.GroupId, request, moveCallTimeout)
+}
+
+func (l *rootLeader) RepairGroup(ctx context.Context, request *wire.RepairGroupRequest) (*wire.RepairGroupResponse, error) {
+	return newIndexMethod((*index.Service).RepairGroup).callLeader(ctx, l.process, request.GroupId, request, moveCallTimeout)
 }
 
 func (l *rootLeader) GetGroupStats(ctx context.Context, request *wire.GetGroupStatsRequest) (*wire.GetGroupStatsResponse, error) {

@@ -20,7 +20,7 @@ func addGroup(c *call) (int, any, error) {
 	if err := c.propose(&root.Command{RequestId: c.deriveID("request id"), Kind: &root.Command_AddGroup{AddGroup: &root.SetVoters{NodeIds: nodeIDs}}}); err != nil {
 		return 0, nil, err
 	}
-	added := c.state.Map.Groups[uint32(len(c.state.Map.Groups))]
+	added := c.state.Map.Groups[c.state.GetNewestGroupID()]
 	return http.StatusCreated, c.describeGroup(added.Id, added.Voters), nil
 }
 
@@ -41,7 +41,7 @@ func moveRange(c *call) (int, any, error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	return http.StatusNoContent, nil, c.leader.MoveRange(c.Context(), span, request.GroupID)
+	return http.StatusNoContent, nil, c.leader.MoveRange(c.Context(), span, request.GroupID, request.AcceptLoss)
 }
 
 func (c *call) parseSpan(request api.MoveRangeRequest) (*wire.Span, error) {

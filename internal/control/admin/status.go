@@ -1,7 +1,10 @@
 package admin
 
 import (
+	"cmp"
+	"maps"
 	"net/http"
+	"slices"
 	"time"
 
 	api "github.com/corvane/certkv/client/admin"
@@ -30,6 +33,7 @@ func getStatus(c *call) (int, any, error) {
 	status.Problems = append(status.Problems, c.listClockProblems(groupIDs, stats)...)
 	status.Groups, status.Settings, status.TenantCount = groups, describeSettings(c.state.Map.Settings), c.state.Tenants.CountActive()
 	status.Problems = append(status.Problems, c.listHistoryProblems(groups)...)
+	status.Problems = append(status.Problems, c.listRouteProblems()...)
 	return http.StatusOK, status, nil
 }
 
@@ -63,14 +67,15 @@ func (c *call) fetchGroupStats(groupIDs []uint32) []*wire.GetGroupStatsResponse 
 // describeGroups lists the voters that each leader reports, and those of the map where none answered.
 func (c *call) describeGroups(groupIDs []uint32, allStats []*wire.GetGroupStatsResponse) []api.Group {
 	current := c.state.Map
-	groups := make([]api.Group, len(current.Groups))
+	groups := map[uint32]api.Group{}
 	for groupID, group := range current.Groups {
-		groups[groupID-1] = c.describeGroup(groupID, group.Voters)
+		groups[groupID] = c.describeGroup(groupID, group.Voters)
 	}
 	if c.leader != nil {
 		nodeID, voters := c.leader.GetMembership()
-		groups[0] = c.describeGroup(clustermap.RootGroupID, voters)
-		groups[0].Leader = current.Nodes[nodeID].GetName()
+		group := c.describeGroup(clustermap.RootGroupID, voters)
+		group.Leader = current.Nodes[nodeID].GetName()
+		groups[group.ID] = group
 	}
 	for index, stats := range allStats {
 		if stats == nil {
@@ -80,7 +85,7 @@ func (c *call) describeGroups(groupIDs []uint32, allStats []*wire.GetGroupStatsR
 		group.Leader = current.Nodes[c.router.GetLeader(group.ID).NodeID].GetName()
 		group.KeyCount, group.ValueBytes, group.ReadsPerSecond, group.WritesPerSecond = stats.KeyCount, stats.ValueBytes, stats.ReadsPerSecond, stats.WritesPerSecond
 		group.IsRolledBack = stats.IsRolledBack
-		groups[group.ID-1] = group
+		groups[group.ID] = group
 	}
-	return groups
+	return slices.SortedFunc(maps.Values(groups), func(a, b api.Group) int { return cmp.Compare(a.ID, b.ID) })
 }

@@ -9,7 +9,7 @@ import (
 
 // RepairGroup serves wire.RepairGroup.
 func (s *Service) RepairGroup(request *wire.RepairGroupRequest, reply func(*wire.RepairGroupResponse, error)) {
-	g, _, err := s.getLedGroup(request.GroupId)
+	g, _, err := s.getLedGroupUnchecked(request.GroupId)
 	if err != nil {
 		reply(nil, err)
 		return

@@ -97,6 +97,7 @@ func (s *Service) Register(server *rpc.Server) {
 	handle(server, wire.PurgeTenant, s.PurgeTenant)
 	handle(server, wire.GetUsage, s.GetUsage)
 	handle(server, wire.GetGroupStats, s.GetGroupStats)
+	handle(server, wire.RepairGroup, s.RepairGroup)
 	handle(server, wire.StepMove, s.StepMove)
 	handle(server, wire.ExportMove, s.ExportMove)
 	handle(server, wire.VerifyExport, s.VerifyExport)

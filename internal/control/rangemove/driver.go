@@ -182,6 +182,9 @@ func (d *driver) requestPhase(ctx context.Context, groupID uint32, step *wire.St
 	if err != nil {
 		return nil, fmt.Errorf("request phase %s from group %d: %w", step.Phase, groupID, err)
 	}
+	if response.Progress == nil {
+		return nil, fmt.Errorf("group %d: %w", groupID, errRepairRequired)
+	}
 	if progress := response.Progress; progress.GetNumber() != step.Number {
 		return nil, fmt.Errorf("group %d has move %d in phase %s, expected move %d", groupID, progress.GetNumber(), progress.GetPhase(), step.Number)
 	}

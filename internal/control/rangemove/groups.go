@@ -26,6 +26,7 @@ type Groups interface {
 	VerifyExport(ctx context.Context, request *wire.VerifyExportRequest) error
 	SuggestSpan(ctx context.Context, request *wire.SuggestSpanRequest) (*wire.SuggestSpanResponse, error)
 	GetGroupStats(ctx context.Context, request *wire.GetGroupStatsRequest) (*wire.GetGroupStatsResponse, error)
+	RepairGroup(ctx context.Context, request *wire.RepairGroupRequest) (*wire.RepairGroupResponse, error)
 }
 
 // NewRemoteGroups returns the Groups that router reaches.
@@ -58,4 +59,8 @@ func (r remoteGroups) SuggestSpan(ctx context.Context, request *wire.SuggestSpan
 
 func (r remoteGroups) GetGroupStats(ctx context.Context, request *wire.GetGroupStatsRequest) (*wire.GetGroupStatsResponse, error) {
 	return routing.CallLeader(ctx, r.router, request.GroupId, wire.GetGroupStats, request, attemptTimeout)
+}
+
+func (r remoteGroups) RepairGroup(ctx context.Context, request *wire.RepairGroupRequest) (*wire.RepairGroupResponse, error) {
+	return routing.CallLeader(ctx, r.router, request.GroupId, wire.RepairGroup, request, attemptTimeout)
 }

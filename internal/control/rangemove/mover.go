@@ -67,7 +67,11 @@ type Options struct {
 	ListGroups func() []uint32
 	// HasTenant reports whether a tenant exists and is not purged. Only Run calls it.
 	HasTenant func(tenantID uint64) bool
-	Policy    Policy
+	// StartGeneration records a loss of log entries, which replaces the move state by a pending route repair.
+	StartGeneration func(ctx context.Context) error
+	// AdoptGroups precedes a route repair. After it has returned nil, ListGroups includes the groups that the root group had lost.
+	AdoptGroups func(ctx context.Context) error
+	Policy      Policy
 	// Clock times the steps of a move. The default is the system's.
 	Clock  Clock
 	Logger *slog.Logger
@@ -80,9 +84,10 @@ type Mover struct {
 }
 
 type moveRequest struct {
-	span    *wire.Span
-	groupID uint32
-	result  chan error
+	span       *wire.Span
+	groupID    uint32
+	isAdoption bool
+	result     chan error
 }
 
 // New returns a Mover that is idle until Run.
@@ -98,15 +103,27 @@ func New(options Options) *Mover {
 func (m *Mover) Run(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for isResuming := true; ; {
+	for isResuming, generation := true, uint64(0); ; {
+		current, replaced := m.options.Maps.Watch()
+		if newest := wire.GetGeneration(current.Epoch); newest != generation { // It has recorded a route repair.
+			isResuming, generation = true, newest
+			timer.Reset(0)
+		}
+		var request moveRequest
 		var err error
 		delay := m.options.Policy.Interval
 		select {
 		case <-ctx.Done():
 			return
-		case request := <-m.requests:
-			err = m.MoveSpan(ctx, request.span, request.groupID)
+		case request = <-m.requests:
+			if request.isAdoption {
+				err = m.adoptSpan(ctx, &request)
+			} else {
+				err = m.MoveSpan(ctx, request.span, request.groupID)
+			}
 			request.result <- err
+		case <-replaced:
+			continue
 		case <-timer.C:
 			if isResuming {
 				err = m.ResumeMove(ctx)
@@ -117,8 +134,10 @@ func (m *Mover) Run(ctx context.Context) {
 		if err != nil && ctx.Err() == nil {
 			m.options.Logger.Warn("range move failed", "error", err)
 		}
-		isResuming = err != nil
-		if isResuming {
+		isResuming = err != nil || request.isAdoption
+		if errors.Is(err, errRepairIncomplete) {
+			delay = repairRetryDelay
+		} else if isResuming {
 			delay = resumeDelay
 		}
 		timer.Reset(delay)
@@ -128,13 +147,22 @@ func (m *Mover) Run(ctx context.Context) {
 // Move returns nil once groupID owns all of span and the previous owners have purged it. It needs Run,
 // and continues there if ctx ends after the move has started.
 func (m *Mover) Move(ctx context.Context, span *wire.Span, groupID uint32) error {
+	return m.submitRequest(ctx, span, groupID, false)
+}
+
+// AdoptSpan gives groupID the keys of span for which a route repair found no owner. They start absent. It needs Run.
+func (m *Mover) AdoptSpan(ctx context.Context, span *wire.Span, groupID uint32) error {
+	return m.submitRequest(ctx, span, groupID, true)
+}
+
+func (m *Mover) submitRequest(ctx context.Context, span *wire.Span, groupID uint32, isAdoption bool) error {
 	if !keyspan.IsBeforeEnd(span.Start, span.End) {
 		return fmt.Errorf("%w: start %q is not before end %q", ErrInvalidMove, span.Start, span.End)
 	}
 	if groupIDs := m.options.ListGroups(); !slices.Contains(groupIDs, groupID) {
 		return fmt.Errorf("%w: group_id is %d, expected one of %v", ErrInvalidMove, groupID, groupIDs)
 	}
-	request := moveRequest{span, groupID, make(chan error, 1)}
+	request := moveRequest{span, groupID, isAdoption, make(chan error, 1)}
 	for requests := m.requests; ; requests = nil {
 		select {
 		case requests <- request:
@@ -200,8 +228,7 @@ func findNextMove(routes []*wire.Route, span *wire.Span, groupID uint32) *wire.M
 	return nil
 }
 
-// resumeMove finishes the recorded move if necessary, and returns its driver.
-func (m *Mover) resumeMove(ctx context.Context) (*driver, error) {
+func (m *Mover) loadDriver(ctx context.Context) (*driver, error) {
 	revision, state, err := m.options.Store.LoadMoveState(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("load the move record: %w", err)
@@ -210,10 +237,22 @@ func (m *Mover) resumeMove(ctx context.Context) (*driver, error) {
 	if err := recorded.record.UnmarshalVT(state); err != nil {
 		return nil, fmt.Errorf("decode the move record of revision %d: %w", revision, err)
 	}
-	if recorded.record.Number == 0 || recorded.record.IsFinished {
-		return recorded, nil
+	return recorded, nil
+}
+
+// resumeMove finishes the recorded move or route repair if necessary, and returns its driver.
+func (m *Mover) resumeMove(ctx context.Context) (*driver, error) {
+	recorded, err := m.loadDriver(ctx)
+	if err != nil || recorded.record.Number == 0 || recorded.record.IsFinished {
+		return recorded, err
 	}
-	if err := recorded.finishMove(ctx); err != nil && !errors.Is(err, ErrCanceled) {
+	if IsRepairPending(recorded.record) {
+		return recorded, recorded.repairRoutes(ctx, nil)
+	}
+	if err = recorded.finishMove(ctx); errors.Is(err, errRepairRequired) {
+		err = errors.Join(err, m.options.StartGeneration(ctx))
+	}
+	if err != nil && !errors.Is(err, ErrCanceled) {
 		return nil, fmt.Errorf("resume move %d: %w", recorded.record.Number, err)
 	}
 	return recorded, nil

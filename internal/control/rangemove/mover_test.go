@@ -51,7 +51,10 @@ func startEnvironment(t *testing.T) *environment {
 func (e *environment) newMover(policy Policy) *Mover {
 	listGroups := func() []uint32 { return []uint32{firstGroup, secondGroup} }
 	hasTenant := func(id uint64) bool { return id == tenantID && !e.isPurged.Load() }
-	return New(Options{Store: e, Groups: e, Maps: e.Maps, ListGroups: listGroups, HasTenant: hasTenant, Policy: policy, Logger: slog.New(slog.DiscardHandler)})
+	return New(Options{
+		Store: e, Groups: e, Maps: e.Maps, ListGroups: listGroups, HasTenant: hasTenant, Policy: policy,
+		StartGeneration: e.startGeneration, AdoptGroups: func(context.Context) error { return nil }, Logger: slog.New(slog.DiscardHandler),
+	})
 }
 
 func (e *environment) startMover(t *testing.T, policy Policy) *Mover {
@@ -304,14 +307,14 @@ func TestPlans(t *testing.T) {
 		groups   []groupStats
 		expected []plan
 	}{
-		"one group":              {[]groupStats{{2, 9e6, 9e6, true}}, nil},
-		"small and quiet":        {[]groupStats{{2, 9e5, 5e5, true}, {3, 0, 0, true}}, nil},
-		"large, busy and even":   {[]groupStats{{2, 35e6, 1e6, true}, {3, 30e6, 8e5, true}}, nil},
-		"uneven size":            {[]groupStats{{2, 9e6, 0, true}, {3, 1e6, 0, true}, {4, 5e6, 0, true}}, bySize(500_000)},
-		"new group":              {[]groupStats{{2, 100, 0, true}, {4, 0, 0, true}, {3, 0, 0, false}}, bySize(50)},
-		"new group without keys": {[]groupStats{{2, 0, 0, true}, {3, 0, 0, false}}, nil},
+		"one group":              {[]groupStats{{2, 9e6, 9e6, true, false}}, nil},
+		"small and quiet":        {[]groupStats{{2, 9e5, 5e5, true, false}, {3, 0, 0, true, false}}, nil},
+		"large, busy and even":   {[]groupStats{{2, 35e6, 1e6, true, false}, {3, 30e6, 8e5, true, false}}, nil},
+		"uneven size":            {[]groupStats{{2, 9e6, 0, true, false}, {3, 1e6, 0, true, false}, {4, 5e6, 0, true, false}}, bySize(500_000)},
+		"new group":              {[]groupStats{{2, 100, 0, true, false}, {4, 0, 0, true, false}, {3, 0, 0, false, false}}, bySize(50)},
+		"new group without keys": {[]groupStats{{2, 0, 0, true, false}, {3, 0, 0, false, false}}, nil},
 		"uneven load": {
-			[]groupStats{{2, 10, 1e6, true}, {3, 10, 5e5, true}},
+			[]groupStats{{2, 10, 1e6, true, false}, {3, 10, 5e5, true, false}},
 			[]plan{{&wire.SuggestSpanRequest{GroupId: 2, MaxKeyCount: 500_000, LoadShare: 0.25}, 3}},
 		},
 	} {

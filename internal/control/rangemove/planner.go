@@ -42,10 +42,11 @@ func (p Policy) withDefaults() Policy {
 }
 
 type groupStats struct {
-	id        uint32
-	keyCount  uint64
-	load      float64
-	hasRoutes bool
+	id          uint32
+	keyCount    uint64
+	load        float64
+	hasRoutes   bool
+	isSuspended bool
 }
 
 // plan is a move whose span the source still has to suggest.
@@ -80,6 +81,9 @@ func (p Policy) planMoves(groups []groupStats) (plans []plan) {
 // rebalance makes one planned move at most, and returns the delay until the next plan.
 func (m *Mover) rebalance(ctx context.Context) (time.Duration, error) {
 	policy, groups := m.options.Policy, m.collectStats(ctx)
+	if slices.ContainsFunc(groups, func(group groupStats) bool { return group.isSuspended }) {
+		return policy.Interval, m.options.StartGeneration(ctx)
+	}
 	for _, planned := range policy.planMoves(groups) {
 		suggestCtx, cancel := context.WithTimeout(ctx, suggestionTimeout)
 		suggestion, err := m.options.Groups.SuggestSpan(suggestCtx, planned.request)
@@ -128,7 +132,7 @@ func (m *Mover) collectStats(ctx context.Context) []groupStats {
 		calls.Go(func() {
 			if stats, err := m.options.Groups.GetGroupStats(ctx, &wire.GetGroupStatsRequest{GroupId: id}); err == nil {
 				hasRoutes := slices.ContainsFunc(routes, func(route *wire.Route) bool { return route.GroupId == id })
-				groups[position] = groupStats{id, stats.KeyCount, stats.ReadsPerSecond + index.WriteCost*stats.WritesPerSecond, hasRoutes}
+				groups[position] = groupStats{id, stats.KeyCount, stats.ReadsPerSecond + index.WriteCost*stats.WritesPerSecond, hasRoutes, stats.IsSuspended}
 			}
 		})
 	}

@@ -133,6 +133,7 @@ func (t *transaction) recordLoss(nodeIDs []uint32) error {
 	slices.SortFunc(tenants, compareTenants)
 	t.Header.TenantVersion += increment
 	t.Header.LastTenantSerial += increment
+	t.startGeneration()
 	t.publishTenantDelta(0, tenants)
 	return nil
 }

@@ -1,0 +1,25 @@
+package admin
+
+import (
+	"fmt"
+
+	"github.com/corvane/certkv/internal/control/rangemove"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// listRouteProblems describes a route repair that has not finished.
+func (c *call) listRouteProblems() (problems []string) {
+	record := &wire.MoveRecord{}
+	if err := record.UnmarshalVT(c.state.Moves.State); err != nil {
+		return []string{fmt.Sprintf("the record of the last range move is unreadable: %v", err)}
+	}
+	for _, span := range record.UnownedSpans {
+		problems = append(problems, fmt.Sprintf("no index group owns a range, because its keys were in lost log entries; to continue with an "+
+			"empty range, run `certkv range move --accept-loss --start='%x' --end='%x' --group ID`", span.Start, span.End))
+	}
+	if len(problems) == 0 && rangemove.IsRepairPending(record) {
+		problems = append(problems, "the routes are being rebuilt after a loss of log entries; this needs a leader in every group, "+
+			"and every control node running, removed or declared lost")
+	}
+	return problems
+}

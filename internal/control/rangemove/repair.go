@@ -1,0 +1,207 @@
+package rangemove
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/corvane/certkv/internal/keyspan"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	repairCallTimeout = 3 * time.Second
+	repairRetryDelay  = time.Second
+
+	// A repair's number becomes the last version of every group, so it must exceed the versions in lost entries.
+	// The root group's generation, in the bits above these, ensures that. The time only separates two histories
+	// that chose one generation, as when a backup of the whole cluster is restored twice.
+	numberTimeShift = 20
+	// numberIncrement exceeds the versions that a group issues during one attempt.
+	numberIncrement = 1 << 24
+)
+
+var (
+	errRepairRequired   = errors.New("the group waits for a route repair")
+	errRepairIncomplete = errors.New("the route repair is incomplete")
+)
+
+// IsRepairPending reports whether record calls for a route repair: it is unfinished, and names no span.
+func IsRepairPending(record *wire.MoveRecord) bool {
+	return record.Number != 0 && record.Span == nil && !record.IsFinished
+}
+
+// claim is the state of a sealed group, and what the repair assigns to it.
+type claim struct {
+	*wire.RepairGroupResponse
+	groupID  uint32
+	assigned keyspan.Set
+}
+
+// repairRoutes rebuilds the routes from what the groups own, after any of them or the root group has lost entries.
+// It abandons the recorded move. Keys that no group owns stay unavailable, and the repair pending, unless adoption
+// gives them to a group.
+func (d *driver) repairRoutes(ctx context.Context, adoption *moveRequest) error {
+	claims, err := d.sealGroups(ctx)
+	if err == nil {
+		err = d.assignSpans(ctx, claims, adoption)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", errRepairIncomplete, err)
+	}
+	return nil
+}
+
+func (d *driver) sealGroups(ctx context.Context) ([]*claim, error) {
+	generationStart := d.record.Number >> wire.GenerationNumberShift << wire.GenerationNumberShift
+	number := max(d.record.Number+numberIncrement, generationStart|uint64(uint32(time.Now().Unix()))<<numberTimeShift)
+	d.record = &wire.MoveRecord{Number: number, UnownedSpans: d.record.UnownedSpans}
+	if err := d.saveRecord(ctx, nil); err != nil {
+		return nil, err
+	}
+	adoptionErr := d.options.AdoptGroups(ctx) // The groups that answer get their versions in any case.
+	var claims []*claim
+	for _, groupID := range d.options.ListGroups() {
+		claims = append(claims, &claim{groupID: groupID})
+	}
+	if err := errors.Join(adoptionErr, d.callGroups(ctx, claims, func(*claim) *wire.SpanAssignment { return nil })); err != nil {
+		return nil, err
+	}
+	for _, group := range claims {
+		if highest := max(group.Progress.GetNumber(), group.Recovery.SealNumber); group.Recovery.SealNumber != number {
+			d.record.Number = max(highest, number)
+			return nil, errors.Join(fmt.Errorf("group %d has move number %d, expected less than %d", group.groupID, highest, number), d.saveRecord(ctx, nil))
+		}
+	}
+	return claims, nil
+}
+
+// callGroups sends the recorded repair to the groups, and updates their claims from the responses.
+func (d *driver) callGroups(ctx context.Context, claims []*claim, getAssignment func(*claim) *wire.SpanAssignment) error {
+	ctx, cancel := context.WithTimeout(ctx, repairCallTimeout)
+	defer cancel()
+	var calls errgroup.Group
+	for _, group := range claims {
+		request := &wire.RepairGroupRequest{
+			GroupId: group.groupID, Number: d.record.Number, EpochFloor: d.options.Maps.Get().Epoch, Assignment: getAssignment(group),
+		}
+		calls.Go(func() (err error) {
+			if group.RepairGroupResponse, err = d.options.Groups.RepairGroup(ctx, request); err != nil {
+				return fmt.Errorf("group %d: %w", group.groupID, err)
+			}
+			return nil
+		})
+	}
+	return calls.Wait()
+}
+
+// resolveClaims sorts claims, gives each key to the newest claim on it, and returns the keys without any.
+//
+// Each group's state was true at the time of its last move, and a key has one owner at a time, so the claim with the
+// higher move number is the later one. Within one move, an active target precedes the source, and the source
+// precedes a target that has only imported the span.
+func resolveClaims(claims []*claim) (unowned keyspan.Set) {
+	ranks := map[wire.MovePhase]int{wire.MovePhase_MOVE_PHASE_ACTIVE: -1, wire.MovePhase_MOVE_PHASE_IMPORTED: 1}
+	slices.SortStableFunc(claims, func(a, b *claim) int {
+		return cmp.Or(cmp.Compare(b.Progress.GetNumber(), a.Progress.GetNumber()), ranks[a.Progress.GetPhase()]-ranks[b.Progress.GetPhase()])
+	})
+	var owned keyspan.Set
+	for _, group := range claims {
+		claimed := keyspan.Set(group.Spans)
+		if group.Progress.GetPhase() == wire.MovePhase_MOVE_PHASE_IMPORTED {
+			claimed = claimed.Add(group.Progress.Span)
+		}
+		group.assigned, owned = claimed.Subtract(owned), owned.Union(claimed)
+	}
+	return owned.Complement()
+}
+
+// buildAssignments gives a group that gains keys the handover of the newest other claim, which is that of the
+// source unless the source has lost it.
+func buildAssignments(claims []*claim) map[uint32]*wire.SpanAssignment {
+	assignments := map[uint32]*wire.SpanAssignment{}
+	for _, group := range claims {
+		assignment := &wire.SpanAssignment{Spans: group.assigned}
+		source := slices.IndexFunc(claims, func(other *claim) bool { return other != group })
+		if source >= 0 && len(group.assigned.Subtract(group.Spans)) > 0 {
+			assignment.Handover = claims[source].Handover
+		}
+		assignments[group.groupID] = assignment
+	}
+	return assignments
+}
+
+// buildRoutes sends the unowned keys to the first group, which refuses them.
+func buildRoutes(claims []*claim, unowned keyspan.Set) []*wire.Route {
+	routed := map[uint32]keyspan.Set{}
+	for _, group := range claims {
+		routed[group.groupID] = group.assigned
+	}
+	first := slices.MinFunc(claims, func(a, b *claim) int { return cmp.Compare(a.groupID, b.groupID) })
+	routed[first.groupID] = first.assigned.Union(unowned)
+	return keyspan.BuildRoutes(routed)
+}
+
+func (d *driver) assignSpans(ctx context.Context, claims []*claim, adoption *moveRequest) error {
+	unowned := resolveClaims(claims)
+	for _, group := range claims {
+		if adoption != nil && group.groupID == adoption.groupID {
+			// Only keys that an earlier attempt reported are known to have no leftover heads in any group.
+			adopted := keyspan.Set(d.record.UnownedSpans).Clip(adoption.span).Subtract(unowned.Complement())
+			group.assigned, unowned = group.assigned.Union(adopted), unowned.Subtract(adopted)
+		}
+	}
+	if routes := buildRoutes(claims, unowned); !slices.EqualFunc(routes, d.options.Maps.Get().Routes, (*wire.Route).EqualVT) {
+		if err := d.saveRecord(ctx, routes); err != nil {
+			return err
+		}
+	}
+	if err := d.deliverAssignments(ctx, claims); err != nil {
+		return err
+	}
+	d.record.UnownedSpans, d.record.IsFinished = unowned, len(unowned) == 0
+	if err := d.saveRecord(ctx, nil); err != nil {
+		return err
+	}
+	if len(unowned) > 0 && (adoption == nil || unowned.Overlaps(adoption.span)) {
+		return fmt.Errorf("no group owns the keys from %x to %x", unowned[0].Start, unowned[0].End)
+	}
+	d.options.Logger.Info("repaired the routes", "move_number", d.record.Number, "unowned_span_count", len(unowned))
+	return nil
+}
+
+// deliverAssignments waits until the groups have removed the heads that they do not own, as a move does.
+func (d *driver) deliverAssignments(ctx context.Context, claims []*claim) error {
+	assignments := buildAssignments(claims)
+	for pending := slices.Clone(claims); ; {
+		if err := d.callGroups(ctx, pending, func(group *claim) *wire.SpanAssignment { return assignments[group.groupID] }); err != nil {
+			return err
+		}
+		for _, group := range pending {
+			if group.Progress.GetNumber() != d.record.Number || group.Recovery.IsSuspended {
+				return fmt.Errorf("group %d was suspended or sealed again after repair %d", group.groupID, d.record.Number)
+			}
+		}
+		pending = slices.DeleteFunc(pending, func(group *claim) bool { return group.Progress.Phase == wire.MovePhase_MOVE_PHASE_DISCARDED })
+		if len(pending) == 0 || !d.options.Clock.Sleep(ctx, purgePollInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (m *Mover) adoptSpan(ctx context.Context, adoption *moveRequest) error {
+	recorded, err := m.loadDriver(ctx)
+	if err != nil {
+		return err
+	}
+	if !keyspan.Set(recorded.record.UnownedSpans).Overlaps(adoption.span) {
+		return fmt.Errorf("%w: accept_loss is set, but no key from %x to %x is known to lack an owner",
+			ErrInvalidMove, adoption.span.Start, adoption.span.End)
+	}
+	return recorded.repairRoutes(ctx, adoption)
+}
