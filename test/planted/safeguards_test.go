@@ -60,6 +60,18 @@ var removedSafeguards = []struct {
 		substitution{"control/index/commands.go", "g.checkFloor(request.RequiredFloor)", "g.checkFloor(0)"},
 	},
 	{
+		"suspension after a loss", "control/rangemove", "TestGroupServesNoKeyBetweenALossAndTheRepair",
+		substitution{"control/index/loss_entry.go", "IsSuspension: true", ""},
+	},
+	{
+		"new versions after a loss", "control/rangemove", "TestGroupServesNoKeyBetweenALossAndTheRepair",
+		substitution{"control/index/recovery.go", "m.next.lastVersion = max(m.next.lastVersion, request.Number)", ""},
+	},
+	{
+		"replicas of unconfirmed groups", "control/supervisor", "TestReplicaOutlivesAMapThatMayHaveLostIt",
+		substitution{"control/supervisor/supervisor.go", " || group.IsUnconfirmed", ""},
+	},
+	{
 		"pins after a restart", "storage", "TestRestartedNodeKeepsUnlistedCopiesUntilTheNextFence",
 		substitution{"storage/heartbeat.go", "p.service.PinAll(registered)", "_ = registered"},
 	},
