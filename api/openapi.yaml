@@ -581,6 +581,23 @@ paths:
               schema: {$ref: "#/components/schemas/Group"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/admin/groups/confirm-time:
+    post:
+      operationId: confirmTime
+      summary: Accept a pending step of the control nodes' clocks
+      description: A group refuses with 409 unless its median clock is within 60 s of `time`.
+      tags: [admin]
+      security: [{adminToken: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/ConfirmTimeRequest"}
+      responses:
+        "204":
+          description: No index group has a pending step.
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/admin/groups/declare-lost:
     post:
       operationId: declareLost
@@ -1008,6 +1025,11 @@ components:
         rollbacks: {type: array, items: {type: string}}
         warning: {type: string}
         is_applied: {type: boolean}
+    ConfirmTimeRequest:
+      type: object
+      required: [time]
+      properties:
+        time: {type: string, format: date-time}
     DeclareLostRequest:
       type: object
       required: [nodes]

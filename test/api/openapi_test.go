@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/getkin/kin-openapi/openapi3filter"
@@ -111,6 +112,8 @@ func (c *specificationChecker) checkCluster() {
 	c.checkAdmin(200, "PATCH", "/settings", `{"tenant_retention": "48h"}`)
 	c.checkAdmin(200, "POST", "/reconcile", "")
 	c.checkAdmin(200, "POST", "/placement-groups/double", "")
+	c.checkAdmin(204, "POST", "/groups/confirm-time", fmt.Sprintf(`{"time": %q}`, time.Now().Format(time.RFC3339)))
+	c.checkAdmin(409, "POST", "/groups/confirm-time", `{"time": "2001-01-01T00:00:00Z"}`)
 	c.checkAdmin(201, "POST", "/groups", "")
 	c.checkAdmin(204, "POST", "/ranges/move", fmt.Sprintf(`{"tenant": "openapi", "start": "a", "group_id": %d}`, c.findOtherGroup()))
 }
