@@ -84,6 +84,26 @@ var removedSafeguards = []struct {
 		substitution{"control/index/list.go", "_, err := g.checkLeadership(); err != nil", "err := error(nil); err != nil"},
 	},
 	{
+		"delay of clock steps", "control/index", "TestDisputedTimeRefusesOnlyTheRequestsThatDependOnIt",
+		substitution{"control/index/clock.go", "case c.isSmallStep(stepMs) || isCorrection:", "case stepMs != 0 || isCorrection:"},
+	},
+	{
+		"retention by elapsed time", "control/index", "TestWrongClocksChangeNeitherRetentionNorTTL",
+		substitution{"control/index/apply.go", "removeExpired(batch, m.next.getElapsedMs())", "removeExpired(batch, m.next.timeMs)"},
+	},
+	{
+		"sweep before a rewind of group time", "control/index", "TestRewindRevivesNoExpiredKey",
+		substitution{"control/index/maintain.go", "len(b.keys) == 0 && s.timeMs >", "s.timeMs >"},
+	},
+	{
+		"time check of moved chunks", "control/index", "TestMoveBetweenGroupsWithDifferentTimesIsRefused",
+		substitution{"control/index/move.go", "err = g.checkSourceTime(", "_ = g.checkSourceTime("},
+	},
+	{
+		"cancellation of a move by a clock step", "control/index", "TestJumpAfterTheLastChunkDoesNotReachTheTarget",
+		substitution{"control/index/apply_time.go", "isStep && isServingExports(move)", "isStep && isRewind && isServingExports(move)"},
+	},
+	{
 		"round trip of clock samples", "consensus", "TestLastingDelayDoesNotSetMedianTimeBack",
 		substitution{"consensus/clock.go", " && roundTrip <= maxProbeRoundTrip", ""},
 	},
