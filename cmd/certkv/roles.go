@@ -98,6 +98,9 @@ func newRoleCommand(role credentials.Role, summary, defaultListenAddress string,
 	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "host:port at which others reach this node (default: --listen)")
 	flags.IPVar(&config.SourceIP, "source-ip", nil, "address to dial from (default: chosen by the kernel)")
 	flags.StringSliceVar(&config.ControlAddresses, "control", nil, "host:port of control nodes to contact at start (default: those in the credentials)")
+	if role != credentials.RoleGateway {
+		flags.BoolVar(&config.IsUnmountedAllowed, "allow-unmounted", false, "start although the filesystem that held --data-dir is no longer mounted")
+	}
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")
 	markRequired(command, "credentials")
 	return command

@@ -18,6 +18,7 @@ import (
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/consensus"
 	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/fileutil"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -39,11 +40,10 @@ func InitializeDirectory(dataDirectory string, nodeCredentials *credentials.Node
 	if identity.ClusterID.String() != genesis.ClusterID || first.Nodes[identity.NodeID] == nil {
 		return fmt.Errorf("node %s of cluster %s is not a first control node of cluster %s", identity.Name, identity.ClusterID, genesis.ClusterID)
 	}
-	entries, err := os.ReadDir(dataDirectory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	entries, err := fileutil.ListData(dataDirectory)
+	if err != nil {
 		return err
 	}
-	entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == "lost+found" })
 	if len(entries) > 0 {
 		return fmt.Errorf("data directory %s contains %s; expected an empty directory", dataDirectory, entries[0].Name())
 	}

@@ -57,7 +57,7 @@ func (n *controlNode) registerNode(ctx context.Context, call *rpc.Incoming, requ
 	}
 	peer := call.Peer
 	record := &wire.Node{
-		Id: peer.NodeID, Name: peer.Name, Role: convertRole(peer.Role), Domain: peer.Domain,
+		Id: peer.NodeID, Name: peer.Name, Role: convertRole(peer.Role), Domain: peer.Domain, MountPoint: request.MountPoint,
 		Address: request.Address, Incarnation: request.Incarnation, CapacityBytes: request.CapacityBytes, CertificateStart: peer.CertificateStart,
 	}
 	if err := n.checkIncumbent(ctx, leader, record); err != nil {

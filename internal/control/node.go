@@ -89,7 +89,7 @@ func runIncarnation(ctx context.Context, config node.Config, options Options) er
 	defer base.Close()
 	ctx, cancel := base.Incarnations.BindContext(ctx)
 	defer cancel()
-	err = runReplicas(ctx, base, options)
+	err = base.RunIfMounted(ctx, options.DataDirectory, func(ctx context.Context) error { return runReplicas(ctx, base, options) })
 	cause := base.Incarnations.Err()
 	if cause != nil && err == nil {
 		err = base.Incarnations.SaveVector()

@@ -17,8 +17,9 @@ import (
 	"github.com/corvane/certkv/internal/wire"
 )
 
+// FileName names the saved incarnations in the data directory.
 // The file has a CRC-32 of the rest (4 bytes), the cluster id, the node id (4 bytes) and a wire.Greeting.
-const fileName = "incarnations"
+const FileName = "incarnations"
 
 func (r *Registry) encodeOwner() []byte {
 	return binary.BigEndian.AppendUint32(r.options.Identity.ClusterID[:], r.options.Identity.NodeID)
@@ -29,7 +30,7 @@ func (r *Registry) loadVector() (vector, error) {
 	if r.options.DataDirectory == "" {
 		return vector{}, nil
 	}
-	path := filepath.Join(r.options.DataDirectory, fileName)
+	path := filepath.Join(r.options.DataDirectory, FileName)
 	content, err := os.ReadFile(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -63,7 +64,7 @@ func (r *Registry) SaveVector() error {
 	directory := r.options.DataDirectory
 	content := slices.Concat(make([]byte, crc32.Size), r.encodeOwner(), encodeGreeting(&wire.Greeting{ControlNodes: known.listIncarnations()}))
 	binary.BigEndian.PutUint32(content, crc32.ChecksumIEEE(content[crc32.Size:]))
-	err := renameio.WriteFile(filepath.Join(directory, fileName), content, 0o600, renameio.WithTempDir(directory))
+	err := renameio.WriteFile(filepath.Join(directory, FileName), content, 0o600, renameio.WithTempDir(directory))
 	if err == nil {
 		err = fileutil.SyncDirectory(directory)
 	}

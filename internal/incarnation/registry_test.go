@@ -266,7 +266,7 @@ func TestForeignFileIsRefusedAndDamagedFileIsIgnored(t *testing.T) {
 	_, err := f.openRegistry(b.credentials, directory)
 	require.ErrorContains(t, err, "belongs to another node")
 
-	require.NoError(t, os.Truncate(filepath.Join(directory, fileName), 30))
+	require.NoError(t, os.Truncate(filepath.Join(directory, FileName), 30))
 	registry, err := f.openRegistry(a.credentials, directory)
 	require.NoError(t, err)
 	require.EqualValues(t, 1, registry.self.Generation)

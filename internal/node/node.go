@@ -32,6 +32,8 @@ type Config struct {
 	SourceIP net.IP
 	// ControlAddresses replace those in Credentials if not empty.
 	ControlAddresses []string
+	// IsUnmountedAllowed skips the check of RunIfMounted, and makes the map forget the mount point.
+	IsUnmountedAllowed bool
 	// IncarnationDirectory is where a control node saves its own and its peers' incarnations.
 	IncarnationDirectory string
 	Logger               *slog.Logger
@@ -52,6 +54,8 @@ type Base struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	running sync.WaitGroup
+
+	mountPoint string
 }
 
 // Start checks that config has the credentials of role, and starts following the map.
@@ -127,7 +131,7 @@ func (b *Base) Listen() (*rpc.Server, error) {
 // NewRegistration returns the request that registers this process.
 func (b *Base) NewRegistration(capacityBytes uint64) *wire.RegisterRequest {
 	return &wire.RegisterRequest{
-		Incarnation: b.Incarnation, Address: b.AdvertiseAddress, CapacityBytes: capacityBytes,
+		Incarnation: b.Incarnation, Address: b.AdvertiseAddress, CapacityBytes: capacityBytes, MountPoint: b.mountPoint,
 		Release: release.GetVersion(), MaxFeatureLevel: release.MaxFeatureLevel,
 	}
 }

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/corvane/certkv/internal/pace"
@@ -31,6 +32,10 @@ func (p *process) sendHeartbeats(ctx context.Context) {
 	defer ticker.Stop()
 	for schedule := newMaintenanceSchedule(time.Now()); ; {
 		stats := p.refreshStats()
+		if errors.Is(stats.Failure, segment.ErrDirectoryChanged) {
+			p.stopServing(stats.Failure) // The next start decides whether to rebuild the directory.
+			return
+		}
 		p.exchangeHeartbeat(ctx, stats)
 		p.scheduleMaintenance(schedule, stats, time.Now())
 		select {

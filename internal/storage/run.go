@@ -52,6 +52,7 @@ type process struct {
 	// requestGate is held exclusively while the node does not serve. A request shares it until its response is written.
 	requestGate   sync.RWMutex
 	finishRequest func()
+	stopServing   context.CancelCauseFunc
 
 	heartbeatSignal, passSignal, restoreSignal, dropSignal, compactionSignal, scrubSignal node.Signal
 }
@@ -68,18 +69,19 @@ func Run(ctx context.Context, config node.Config, options Options) (err error) {
 	if err != nil {
 		return err
 	}
-	running, err := openProcess(base, options)
-	if err != nil {
-		base.Close()
-		return err
-	}
-	defer func() {
-		base.Close()
-		err = errors.Join(err, running.store.Close())
-	}()
+	defer base.Close()
 	ctx, cancel := base.Incarnations.BindContext(ctx)
 	defer cancel()
-	return cmp.Or(running.serve(ctx), base.Incarnations.Err())
+	err = base.RunIfMounted(ctx, options.DataDirectory, func(ctx context.Context) error {
+		running, err := openProcess(base, options)
+		if err != nil {
+			return err
+		}
+		err = running.serve(ctx)
+		base.Close()
+		return errors.Join(err, running.store.Close())
+	})
+	return cmp.Or(err, base.Incarnations.Err())
 }
 
 func openProcess(base *node.Base, options Options) (*process, error) {
@@ -135,6 +137,7 @@ func (p *process) serve(ctx context.Context) error {
 	p.requestGate.Unlock()
 	p.Logger.Info("storage node is serving", "address", p.AdvertiseAddress, "body_count", p.stats.Load().BodyCount)
 
+	ctx, p.stopServing = context.WithCancelCause(ctx)
 	var background sync.WaitGroup
 	for _, task := range p.listBackgroundTasks() {
 		background.Go(func() { task(ctx) })
@@ -142,6 +145,9 @@ func (p *process) serve(ctx context.Context) error {
 	<-ctx.Done()
 	p.drainRequests()
 	background.Wait()
+	if err := context.Cause(ctx); errors.Is(err, segment.ErrDirectoryChanged) {
+		return err
+	}
 	return nil
 }
 

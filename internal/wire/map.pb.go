@@ -237,12 +237,14 @@ type Node struct {
 	// The root group's clock at the last change of state.
 	StateChangedMs int64 `protobuf:"varint,13,opt,name=state_changed_ms,json=stateChangedMs,proto3" json:"state_changed_ms,omitempty"`
 	// The NotBefore, in Unix seconds, of the newest certificate that has registered. Older ones are revoked.
-	CertificateStart int64  `protobuf:"varint,14,opt,name=certificate_start,json=certificateStart,proto3" json:"certificate_start,omitempty"`
-	Release          string `protobuf:"bytes,30,opt,name=release,proto3" json:"release,omitempty"`
-	MaxFeatureLevel  uint32 `protobuf:"varint,31,opt,name=max_feature_level,json=maxFeatureLevel,proto3" json:"max_feature_level,omitempty"`
-	ModifiedEpoch    uint64 `protobuf:"varint,15,opt,name=modified_epoch,json=modifiedEpoch,proto3" json:"modified_epoch,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	CertificateStart int64 `protobuf:"varint,14,opt,name=certificate_start,json=certificateStart,proto3" json:"certificate_start,omitempty"`
+	// Where the filesystem of the data directory is mounted, or empty.
+	MountPoint      string `protobuf:"bytes,20,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
+	Release         string `protobuf:"bytes,30,opt,name=release,proto3" json:"release,omitempty"`
+	MaxFeatureLevel uint32 `protobuf:"varint,31,opt,name=max_feature_level,json=maxFeatureLevel,proto3" json:"max_feature_level,omitempty"`
+	ModifiedEpoch   uint64 `protobuf:"varint,15,opt,name=modified_epoch,json=modifiedEpoch,proto3" json:"modified_epoch,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -371,6 +373,13 @@ func (x *Node) GetCertificateStart() int64 {
 		return x.CertificateStart
 	}
 	return 0
+}
+
+func (x *Node) GetMountPoint() string {
+	if x != nil {
+		return x.MountPoint
+	}
+	return ""
 }
 
 func (x *Node) GetRelease() string {
@@ -1330,7 +1339,7 @@ var File_internal_wire_map_proto protoreflect.FileDescriptor
 const file_internal_wire_map_proto_rawDesc = "" +
 	"\n" +
 	"\x17internal/wire/map.proto\x12\x06certkv\"\a\n" +
-	"\x05Empty\"\xd3\x04\n" +
+	"\x05Empty\"\xf4\x04\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -1347,7 +1356,9 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"\x11is_in_maintenance\x18\v \x01(\bR\x0fisInMaintenance\x12%\n" +
 	"\x0ereturned_epoch\x18\f \x01(\x04R\rreturnedEpoch\x12(\n" +
 	"\x10state_changed_ms\x18\r \x01(\x03R\x0estateChangedMs\x12+\n" +
-	"\x11certificate_start\x18\x0e \x01(\x03R\x10certificateStart\x12\x18\n" +
+	"\x11certificate_start\x18\x0e \x01(\x03R\x10certificateStart\x12\x1f\n" +
+	"\vmount_point\x18\x14 \x01(\tR\n" +
+	"mountPoint\x12\x18\n" +
 	"\arelease\x18\x1e \x01(\tR\arelease\x12*\n" +
 	"\x11max_feature_level\x18\x1f \x01(\rR\x0fmaxFeatureLevel\x12%\n" +
 	"\x0emodified_epoch\x18\x0f \x01(\x04R\rmodifiedEpoch\"\xb9\x01\n" +

@@ -27,6 +27,8 @@ type RegisterRequest struct {
 	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	CapacityBytes uint64                 `protobuf:"varint,3,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	// Empty clears Node.mount_point.
+	MountPoint string `protobuf:"bytes,10,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
 	// The newest point in the root group's history that the node has acted on.
 	HistoryPoint    *HistoryPoint `protobuf:"bytes,13,opt,name=history_point,json=historyPoint,proto3" json:"history_point,omitempty"`
 	HasBodies       bool          `protobuf:"varint,14,opt,name=has_bodies,json=hasBodies,proto3" json:"has_bodies,omitempty"`
@@ -85,6 +87,13 @@ func (x *RegisterRequest) GetCapacityBytes() uint64 {
 		return x.CapacityBytes
 	}
 	return 0
+}
+
+func (x *RegisterRequest) GetMountPoint() string {
+	if x != nil {
+		return x.MountPoint
+	}
+	return ""
 }
 
 func (x *RegisterRequest) GetHistoryPoint() *HistoryPoint {
@@ -972,11 +981,14 @@ var File_internal_wire_root_proto protoreflect.FileDescriptor
 
 const file_internal_wire_root_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/root.proto\x12\x06certkv\x1a\x17internal/wire/map.proto\"\x94\x02\n" +
+	"\x18internal/wire/root.proto\x12\x06certkv\x1a\x17internal/wire/map.proto\"\xb5\x02\n" +
 	"\x0fRegisterRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
-	"\x0ecapacity_bytes\x18\x03 \x01(\x04R\rcapacityBytes\x129\n" +
+	"\x0ecapacity_bytes\x18\x03 \x01(\x04R\rcapacityBytes\x12\x1f\n" +
+	"\vmount_point\x18\n" +
+	" \x01(\tR\n" +
+	"mountPoint\x129\n" +
 	"\rhistory_point\x18\r \x01(\v2\x14.certkv.HistoryPointR\fhistoryPoint\x12\x1d\n" +
 	"\n" +
 	"has_bodies\x18\x0e \x01(\bR\thasBodies\x12\x18\n" +

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/corvane/certkv/internal/fileutil"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -45,6 +46,9 @@ func (t *transaction) registerNode(request *wire.Node) error {
 	node.Name, node.Role, node.Domain = request.Name, request.Role, request.Domain
 	node.Address, node.Incarnation, node.CapacityBytes = request.Address, request.Incarnation, request.CapacityBytes
 	node.Release, node.MaxFeatureLevel = request.Release, request.MaxFeatureLevel
+	if !fileutil.IsInside(node.MountPoint, request.MountPoint) { // A start without the mount must not erase its record.
+		node.MountPoint = request.MountPoint
+	}
 	node.CertificateStart = max(node.CertificateStart, request.CertificateStart)
 	node.State, node.StateChangedMs, node.RegisteredEpoch = wire.NodeState_NODE_STATE_UP, t.Header.ClockMs, t.Map.Epoch
 	if node.Role == wire.Role_ROLE_STORAGE {
