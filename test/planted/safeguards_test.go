@@ -135,6 +135,22 @@ var removedSafeguards = []struct {
 		"check of the log file after a sync", "consensus", "TestHostWithoutItsDirectoryAcknowledgesNothing",
 		substitution{"consensus/log_writer.go", ", h.checkLogFile())", ")"},
 	},
+	{
+		"incarnations before Raft messages", "incarnation", "TestPeerLearnsOfSuccessorBeforeTheNextMessage",
+		substitution{"rpc/client_connection.go", "version != c.greetedVersion {", "false {"},
+	},
+	{
+		"incarnation check of open connections", "incarnation", "TestSupersededProcessIsRefusedOnOpenConnections",
+		substitution{"rpc/admission.go", "version != s.authorizedVersion.Load() {", "false {"},
+	},
+	{
+		"saved incarnations", "incarnation", "TestRestartedPeerStillRefusesSupersededProcess",
+		substitution{"incarnation/handshake.go", "[peer.NodeID].GetId() == incarnation {", "[peer.NodeID] != nil {"},
+	},
+	{
+		"probes of a copied cluster's original", "incarnation", "TestRunningCopiesOfClusterRefuseEachOther",
+		substitution{"incarnation/probe.go", "return <-conflicts", "return nil"},
+	},
 }
 
 func TestPackageTestsCatchRemovedSafeguards(t *testing.T) {
