@@ -76,6 +76,30 @@ var removedSafeguards = []struct {
 		substitution{"storage/heartbeat.go", "p.service.PinAll(registered)", "_ = registered"},
 	},
 	{
+		"disjoint replicas for two lists", "storage", "TestSingleReplicaPermitsRepairButNoDeletion",
+		substitution{"storage/reconcile/replicas.go", "answered, s.excluded[groupID]", "answered"},
+	},
+	{
+		"confirmation of drops", "storage", "TestMapOfDamagedRootReplicaDropsNoPlacementGroup",
+		substitution{"storage/reconcile/drop.go", "if len(hashes) > 0 {", "if false {"},
+	},
+	{
+		"comparison of exported heads", "control/index", "TestFollowerRefusesOnlyTheExportOfADamagedLeader",
+		substitution{"control/index/verify_export.go", "!bytes.Equal(head, heads[index])", "false"},
+	},
+	{
+		"check of the leader's previous heads", "control/index", "TestOldHeadOfLeaderExpiresNoLiveHead",
+		substitution{"control/index/apply.go", "; isTrusted(copied) {", "; true {"},
+	},
+	{
+		"retention of unreadable copies", "storage/segment", "TestCopiesOutlastReadErrors",
+		substitution{"storage/segment/files.go", "errors.Is(err, io.EOF)", "errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO)"},
+	},
+	{
+		"check of the active segment's path", "storage/segment", "TestChangedDirectoryAcceptsNoBody",
+		substitution{"storage/segment/writer.go", "!s.checkSegment(s.active.identity.fileID)", "false"},
+	},
+	{
 		"read barrier of reference lists", "control/index", "TestLaggingFollowerListsEveryCommittedReference",
 		substitution{"control/index/references.go", "serveAfterBarrier(", "serveSnapshot("},
 	},
