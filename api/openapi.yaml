@@ -823,7 +823,7 @@ components:
         message: {type: string}
     Status:
       type: object
-      required: [epoch, epoch_floor, nodes, groups, placement_groups, missing_body_count, repair, traffic, settings, tenant_count, is_stale]
+      required: [epoch, epoch_floor, nodes, groups, placement_groups, missing_body_count, repair, traffic, settings, tenant_count, is_stale, feature_level]
       properties:
         epoch: {type: integer, format: int64}
         epoch_floor: {type: integer, format: int64}
@@ -835,11 +835,12 @@ components:
         traffic: {$ref: "#/components/schemas/Traffic"}
         settings: {$ref: "#/components/schemas/Settings"}
         tenant_count: {type: integer, format: int64}
+        feature_level: {type: integer, format: int64, description: "Selects the commands and formats in use. It rises once every node supports a higher one."}
         is_stale: {type: boolean, description: "The root group has no leader, and this is one node's last known state."}
         problems: {type: array, items: {type: string}, description: "Cluster-wide conditions that need an operator, each with its remedy."}
     Node:
       type: object
-      required: [name, role, domain, address, state, body_count, body_bytes, disk_bytes, free_bytes, capacity_bytes, is_disk_failed, is_draining, is_in_maintenance, placement_group_count, replica_count]
+      required: [name, role, domain, address, state, body_count, body_bytes, disk_bytes, free_bytes, capacity_bytes, is_disk_failed, is_draining, is_in_maintenance, placement_group_count, replica_count, release, max_feature_level]
       properties:
         name: {type: string}
         role: {type: string, enum: [control, storage, gateway]}
@@ -856,6 +857,8 @@ components:
         is_in_maintenance: {type: boolean}
         placement_group_count: {type: integer, format: int64}
         replica_count: {type: integer, format: int64}
+        release: {type: string}
+        max_feature_level: {type: integer, format: int64}
         problems: {type: array, items: {type: string}, description: "Faults that the node has found, each with its remedy."}
     Group:
       type: object

@@ -62,6 +62,8 @@ type Status struct {
 	// IsStale is set if the root group has no leader. The status is then one control node's last known
 	// state, and lacks the figures that nodes report by heartbeat.
 	IsStale bool `json:"is_stale"`
+	// FeatureLevel selects the commands and formats that nodes use. It rises once every node supports a higher one.
+	FeatureLevel uint32 `json:"feature_level"`
 	// Problems describes cluster-wide conditions that need an operator, each with its remedy.
 	Problems []string `json:"problems,omitempty"`
 }
@@ -85,6 +87,9 @@ type Node struct {
 	// member, and ReplicaCount its Raft replicas. A drain is complete when both are 0.
 	PlacementGroupCount int `json:"placement_group_count"`
 	ReplicaCount        int `json:"replica_count"`
+	// Release is the version of the node's program, and MaxFeatureLevel the highest level that it supports.
+	Release         string `json:"release"`
+	MaxFeatureLevel uint32 `json:"max_feature_level"`
 	// Problems describes the faults that the node has found, each with its remedy.
 	Problems []string `json:"problems,omitempty"`
 }

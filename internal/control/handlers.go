@@ -59,6 +59,7 @@ func (n *controlNode) registerNode(ctx context.Context, call *rpc.Incoming, requ
 	record := &wire.Node{
 		Id: peer.NodeID, Name: peer.Name, Role: convertRole(peer.Role), Domain: peer.Domain, MountPoint: request.MountPoint,
 		Address: request.Address, Incarnation: request.Incarnation, CapacityBytes: request.CapacityBytes, CertificateStart: peer.CertificateStart,
+		Release: request.Release, MaxFeatureLevel: request.MaxFeatureLevel,
 	}
 	if err := n.checkIncumbent(ctx, leader, record); err != nil {
 		return nil, err

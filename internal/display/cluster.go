@@ -51,6 +51,7 @@ func addSummary(table *Table, status *admin.Status) {
 	}
 	repair, traffic := status.Repair, status.Traffic
 	table.AddRow("nodes", strings.Join(states, ", "))
+	table.AddRow("releases", describeReleases(status))
 	AddPlacementGroups(table, &status.PlacementGroups)
 	table.AddRow("missing bodies", status.MissingBodyCount)
 	if count := status.PlacementGroups.Unconfirmed; count > 0 {
@@ -64,6 +65,18 @@ func addSummary(table *Table, status *admin.Status) {
 		traffic.ReadsPerSecond, 1000*traffic.ReadP99Seconds, traffic.WritesPerSecond, 1000*traffic.WriteP99Seconds, traffic.ErrorsPerSecond))
 	table.AddRow("tenants", status.TenantCount)
 	table.AddRow("epoch", fmt.Sprintf("%d (floor %d)", status.Epoch, status.EpochFloor))
+}
+
+func describeReleases(status *admin.Status) string {
+	nodeCounts := map[string]int{}
+	for _, node := range status.Nodes {
+		nodeCounts[cmp.Or(node.Release, "unknown")]++
+	}
+	var releases []string
+	for _, release := range slices.Sorted(maps.Keys(nodeCounts)) {
+		releases = append(releases, fmt.Sprintf("%s on %d nodes", release, nodeCounts[release]))
+	}
+	return fmt.Sprintf("%s; feature level %d", strings.Join(releases, ", "), status.FeatureLevel)
 }
 
 func addDomains(table *Table, nodes []admin.Node) {

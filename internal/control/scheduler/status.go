@@ -16,6 +16,7 @@ func (s *Scheduler) BuildStatus(state *root.State, now time.Time) *admin.Status 
 	s.observeState(state, now)
 	current := s.state.Map
 	status := &admin.Status{Epoch: current.Epoch, EpochFloor: current.EpochFloor, Nodes: []admin.Node{}}
+	status.FeatureLevel = current.Settings.GetFeatureLevel()
 	if err := current.CheckHistory(); err != nil {
 		status.Problems = append(status.Problems, err.Error())
 	}
@@ -37,6 +38,7 @@ func (s *Scheduler) BuildStatus(state *root.State, now time.Time) *admin.Status 
 			BodyCount: node.storage.GetBodyCount(), BodyBytes: node.storage.GetBodyBytes(), DiskBytes: node.storage.GetDiskBytes(),
 			FreeBytes: node.storage.GetFreeBytes(), CapacityBytes: node.CapacityBytes, IsDiskFailed: node.storage.GetIsDiskFailed(),
 			IsDraining: node.IsDraining, IsInMaintenance: node.IsInMaintenance, Problems: node.problems,
+			Release: node.Release, MaxFeatureLevel: node.MaxFeatureLevel,
 			PlacementGroupCount: len(node.memberships) + previousCounts[node.Id], ReplicaCount: replicaCounts[node.Id],
 		})
 		if node.isUp() {
