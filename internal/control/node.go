@@ -51,7 +51,6 @@ type controlNode struct {
 	areTenantsConfirmed atomic.Bool
 	isHistoryVerified   atomic.Bool
 	deltas              deltaCache
-	lastHeartbeatAt     atomic.Pointer[time.Time]
 	fallback            fallbackGate
 
 	root        atomic.Pointer[rootReplica] // nil if the node runs none
@@ -192,10 +191,7 @@ func (n *controlNode) registerMethods(server *rpc.Server) {
 func (n *controlNode) sendHeartbeats(ctx context.Context) {
 	n.Router.KeepRegistered(ctx, n.NewRegistration(0), func(request *wire.HeartbeatRequest) func() {
 		request.Control = n.replicas.stats.Load()
-		return func() {
-			n.lastHeartbeatAt.Store(new(time.Now()))
-			n.Incarnations.RecordHeartbeat()
-		}
+		return n.Incarnations.RecordHeartbeat
 	})
 }
 

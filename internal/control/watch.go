@@ -62,7 +62,7 @@ func (c *deltaCache) getDelta(holder *clustermap.Holder, key deltaKey) ([]byte, 
 // may still be unable to answer it, and so to advance; only a delivered heartbeat shows a round trip.
 // Control nodes stay only with replicas of the root group, so that they cannot form a cycle.
 func (n *controlNode) hasRootContact(peer *credentials.Identity) bool {
-	if lastAt := n.lastHeartbeatAt.Load(); lastAt == nil || time.Since(*lastAt) >= rootContactTimeout {
+	if lastAt := n.Incarnations.GetHeartbeatTime(); lastAt == nil || time.Since(*lastAt) >= rootContactTimeout {
 		return false
 	}
 	if replica := n.root.Load(); replica != nil {

@@ -181,6 +181,9 @@ func (r *Registry) isControlPair(peer *credentials.Identity) bool {
 // RecordHeartbeat notes that the root leader has accepted a heartbeat of this control process.
 func (r *Registry) RecordHeartbeat() { r.heartbeatAt.Store(new(time.Now())) }
 
+// GetHeartbeatTime returns the time of the last RecordHeartbeat, or nil.
+func (r *Registry) GetHeartbeatTime() *time.Time { return r.heartbeatAt.Load() }
+
 func (r *Registry) wasConfirmed() bool { return r.heartbeatAt.Load() != nil }
 
 func (r *Registry) isConfirmed() bool {
