@@ -59,6 +59,8 @@ paths:
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/IfNoneMatch"
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/WriteDeadline"
+        - $ref: "#/components/parameters/RenewDeadline"
       requestBody: {$ref: "#/components/requestBodies/Value"}
       responses:
         "200": {$ref: "#/components/responses/PutResult"}
@@ -71,6 +73,8 @@ paths:
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/IfNoneMatch"
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/WriteDeadline"
+        - $ref: "#/components/parameters/RenewDeadline"
       responses:
         "204": {description: The key is absent now.}
         default: {$ref: "#/components/responses/Error"}
@@ -117,6 +121,8 @@ paths:
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/IfNoneMatch"
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/WriteDeadline"
+        - $ref: "#/components/parameters/RenewDeadline"
       requestBody: {$ref: "#/components/requestBodies/Value"}
       responses:
         "200": {$ref: "#/components/responses/PutResult"}
@@ -129,6 +135,8 @@ paths:
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/IfNoneMatch"
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/WriteDeadline"
+        - $ref: "#/components/parameters/RenewDeadline"
       responses:
         "204": {description: The key is absent now.}
         default: {$ref: "#/components/responses/Error"}
@@ -719,6 +727,18 @@ components:
       in: header
       description: Range applies only if the key has this ETag.
       schema: {type: string}
+    WriteDeadline:
+      name: X-Write-Deadline
+      in: header
+      description: >-
+        The X-Write-Deadline of a recent response, or none. All attempts of a write carry the same one. A write that it does not
+        permit gets its stored result, or 409 with a new deadline.
+      schema: {type: string}
+    RenewDeadline:
+      name: X-Renew-Deadline
+      in: header
+      description: Adds X-Write-Deadline to the response. Every tenant route accepts it.
+      schema: {type: string, example: "1"}
     IdempotencyKey:
       name: Idempotency-Key
       in: header
