@@ -28,7 +28,7 @@ var errUnframedBody = errors.New("its length is unknown; expected Content-Length
 func OpenBody(ctx *fasthttp.RequestCtx) (io.Reader, int) {
 	reader := &bodyReader{source: ctx.RequestBodyStream(), connection: ctx.Conn(), length: ctx.Request.Header.ContentLength()}
 	if reader.source == nil {
-		if !mayHaveUnframedBody(&ctx.Request.Header) {
+		if !ctx.IsPut() || !mayHaveUnframedBody(&ctx.Request.Header) {
 			return http.NoBody, 0
 		}
 		ctx.SetConnectionClose()
