@@ -53,6 +53,17 @@ func TestMissingMountIsNotRebuilt(t *testing.T) {
 			s.AttachEmptyVolume(name)
 			s.StartNodes(name)
 		}
+		s.waitForRecovery()
+
+		// One start with the flag gives up the mount for good.
+		s.KillNodes(storage)
+		s.DetachVolume(storage)
+		s.SetFlags(storage, "--allow-unmounted")
+		s.StartNodes(storage)
+		s.Reconcile()
+		s.KillNodes(storage)
+		s.SetFlags(storage)
+		s.StartNodes(storage)
 		s.clearGatewayCaches(s.ListNodes(testcluster.Gateway)...)
 		s.requireFullRepair()
 	})
