@@ -19,6 +19,9 @@ These options were compared by reasoning; only the last was built.
 The second list is read after the pulls of the first, so repair starts as early as before, and works with one reachable replica. What only the second list
 names is pulled before the pass reports. The fresh list that excuses a missing body is confirmed too, because that excuse releases previous members.
 
+The simulation, in which all replicas of one node omit references, found a gap in 1 of 60 seeds: a range moved between the two lists, and that node
+answered for it in both. Such a pass now counts as incomplete.
+
 The price is two scans of the reverse index for each pass. Its effect on the duration of a large repair has not been measured.
 
 ## Other deletions on one replica's word

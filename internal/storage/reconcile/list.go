@@ -35,7 +35,7 @@ type referenceList struct {
 	references []reference // sorted and distinct
 	// fencedSnapshots are the snapshots that had applied the pass's floor. A snapshot with a
 	// lower floor contributes references, but may lack a put that is not pinned either.
-	fencedSnapshots []*wire.ListReferencesResponse
+	fencedSnapshots []ReplicaResponse
 	isComplete      bool
 }
 
@@ -89,7 +89,7 @@ func (r *Reconciler) confirmLists(ctx context.Context, passes []*pass, lists []r
 	for position, index := range indexes {
 		list, second := &lists[index], secondLists[position]
 		list.references, gained[index] = mergeReferences(list.references, second.references)
-		list.isComplete = second.isComplete
+		list.isComplete = second.isComplete && !hasCommonSource(list.fencedSnapshots, second.fencedSnapshots)
 	}
 	return gained
 }
@@ -122,7 +122,7 @@ func (r *Reconciler) extendLists(ctx context.Context, selector *replicaSelector,
 				list.references = append(list.references, reference{body.Hash(encoded), binary.BigEndian.Uint32(encoded[body.HashSize:])})
 			}
 			if answer.snapshot.EpochFloor >= epochFloor {
-				list.fencedSnapshots = append(list.fencedSnapshots, answer.snapshot.ListReferencesResponse)
+				list.fencedSnapshots = append(list.fencedSnapshots, answer.snapshot)
 			}
 		}
 		slices.SortFunc(list.references, func(a, b reference) int {
@@ -148,7 +148,7 @@ func markCompleteLists(lists []*referenceList) {
 }
 
 // coversKeySpace reports whether one of snapshots owns each index key.
-func coversKeySpace(snapshots []*wire.ListReferencesResponse) bool {
+func coversKeySpace(snapshots []ReplicaResponse) bool {
 	var spans []*wire.Span
 	for _, snapshot := range snapshots {
 		spans = append(spans, snapshot.OwnedSpans...)

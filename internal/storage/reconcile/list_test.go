@@ -8,13 +8,23 @@ import (
 	"github.com/corvane/certkv/internal/wire"
 )
 
+func makeSnapshot(start, end string) ReplicaResponse {
+	spans := []*wire.Span{{Start: []byte(start), End: []byte(end)}}
+	return ReplicaResponse{ListReferencesResponse: &wire.ListReferencesResponse{OwnedSpans: spans}}
+}
+
+func TestListsShareASourceOnlyIfOneNodeListedAKeyTwice(t *testing.T) {
+	first, moved := []ReplicaResponse{makeSnapshot("", "m")}, makeSnapshot("l", "")
+	require.False(t, hasCommonSource(first, []ReplicaResponse{makeSnapshot("m", "")}))
+	require.True(t, hasCommonSource(first, []ReplicaResponse{moved}))
+	moved.NodeID++
+	require.False(t, hasCommonSource(first, []ReplicaResponse{moved}))
+}
+
 func TestListIsCompleteOnlyIfItsOwnSnapshotsCoverTheKeySpace(t *testing.T) {
-	makeSnapshot := func(start, end string) *wire.ListReferencesResponse {
-		return &wire.ListReferencesResponse{OwnedSpans: []*wire.Span{{Start: []byte(start), End: []byte(end)}}}
-	}
 	low, high, released := makeSnapshot("", "m"), makeSnapshot("m", ""), makeSnapshot("n", "")
 	var lists []*referenceList
-	for _, snapshots := range [][]*wire.ListReferencesResponse{{high, low}, {high, low}, {released, low}, {released, low}, {released, low, high}, {low}, nil} {
+	for _, snapshots := range [][]ReplicaResponse{{high, low}, {high, low}, {released, low}, {released, low}, {released, low, high}, {low}, nil} {
 		lists = append(lists, &referenceList{fencedSnapshots: snapshots})
 	}
 	markCompleteLists(lists)

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/keyspan"
+	"github.com/corvane/certkv/internal/wire"
 )
 
 // replicaSet maps the id of an index group to the ids of nodes that hold its replicas.
@@ -34,4 +36,18 @@ func (s *replicaSelector) recordAnswer(groupID, nodeID uint32) {
 	if !slices.Contains(s.answered[groupID], nodeID) {
 		s.answered[groupID] = append(s.answered[groupID], nodeID)
 	}
+}
+
+// hasCommonSource reports whether one node listed some key for both lists. That happens if a range moves between
+// two groups that have replicas on one disk.
+func hasCommonSource(first, second []ReplicaResponse) bool {
+	for _, earlier := range first {
+		wasOwned := func(span *wire.Span) bool { return len(keyspan.Set(earlier.OwnedSpans).Clip(span)) > 0 }
+		for _, later := range second {
+			if earlier.NodeID == later.NodeID && slices.ContainsFunc(later.OwnedSpans, wasOwned) {
+				return true
+			}
+		}
+	}
+	return false
 }
