@@ -17,6 +17,7 @@ import (
 	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/display"
 	"github.com/corvane/certkv/internal/fileutil"
+	"github.com/corvane/certkv/internal/pipeline"
 )
 
 const (
@@ -175,13 +176,13 @@ type exportLine struct {
 func writeRecords(ctx context.Context, tenant *client.Client, output io.Writer, options Options, startAfter string, summary *Summary) error {
 	bar := options.newProgressBar("exporting", estimateKeyCount(ctx, tenant, options)-summary.ResumedCount)
 	defer bar.Close()
-	entries := readAhead(ctx, client.MaxListLimit, func(ctx context.Context) iter.Seq2[client.Entry, error] {
+	entries := pipeline.ReadAhead(ctx, client.MaxListLimit, func(ctx context.Context) iter.Seq2[client.Entry, error] {
 		return tenant.List(ctx, client.ListOptions{Prefix: options.Prefix, StartAfter: startAfter})
 	})
-	prepare := func(entry client.Entry) job[exportLine] {
-		return job[exportLine]{entry.Size, func() (exportLine, error) { return fetchLine(ctx, tenant, entry.Key) }}
+	prepare := func(entry client.Entry) pipeline.Job[exportLine] {
+		return pipeline.Job[exportLine]{SizeBytes: entry.Size, Run: func() (exportLine, error) { return fetchLine(ctx, tenant, entry.Key) }}
 	}
-	for line, err := range mapInOrder(ctx, entries, options.Concurrency, prepare) {
+	for line, err := range pipeline.MapInOrder(ctx, entries, options.Concurrency, prepare) {
 		if err != nil {
 			return err
 		}

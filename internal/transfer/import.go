@@ -11,6 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/corvane/certkv/client"
+	"github.com/corvane/certkv/internal/pipeline"
 )
 
 // ImportOptions describe an import. Path is a file, a directory, or "-" for Input.
@@ -86,7 +87,7 @@ func (r *importRun) putAll(ctx context.Context, input source, options Options, k
 	// A put that was abandoned could commit after a later one of the same key, so those in flight run to their end.
 	putContext := context.WithoutCancel(ctx)
 	remaining := skipPairs(input.readPairs(ctx, io.Discard, io.Discard), r.summary.ResumedCount)
-	for result, err := range mapInOrder(ctx, remaining, options.Concurrency, func(next *pair) job[*putResult] { return r.preparePut(putContext, next) }) {
+	for result, err := range pipeline.MapInOrder(ctx, remaining, options.Concurrency, func(next *pair) pipeline.Job[*putResult] { return r.preparePut(putContext, next) }) {
 		if err != nil {
 			return err
 		}
@@ -117,10 +118,10 @@ func skipPairs(pairs iter.Seq2[*pair, error], skippedCount int64) iter.Seq2[*pai
 	}
 }
 
-func (r *importRun) preparePut(ctx context.Context, next *pair) job[*putResult] {
+func (r *importRun) preparePut(ctx context.Context, next *pair) pipeline.Job[*putResult] {
 	previous, result := r.lastPuts[next.key], &putResult{pair: next, done: make(chan struct{})}
 	r.lastPuts[next.key] = result
-	return job[*putResult]{next.sizeBytes, func() (*putResult, error) {
+	return pipeline.Job[*putResult]{SizeBytes: next.sizeBytes, Run: func() (*putResult, error) {
 		defer close(result.done)
 		if previous != nil {
 			<-previous.done

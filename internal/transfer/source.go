@@ -23,6 +23,7 @@ import (
 	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/display"
 	"github.com/corvane/certkv/internal/fileutil"
+	"github.com/corvane/certkv/internal/pipeline"
 )
 
 // source is an input that can be read more than once, each time in the same order.
@@ -86,7 +87,7 @@ func spoolInput(ctx context.Context, input io.Reader, name, keyPrefix string) (s
 	return newFileSource(content, name, keyPrefix), err
 }
 
-// checkWindowFactor multiplies maxBytesInFlight for the check, so that large records occupy all cores. Its results wait
+// checkWindowFactor multiplies pipeline.MaxBytesInFlight for the check, so that large records occupy all cores. Its results wait
 // for no put, so it holds about one record per core.
 const checkWindowFactor = 3
 
@@ -109,7 +110,7 @@ func (s *fileSource) readPairs(ctx context.Context, digest, _ io.Writer) iter.Se
 	return func(yield func(*pair, error) bool) {
 		defer func() { s.isChecked = true }()
 		isInsideExport := false
-		for parsed, err := range mapInOrder(ctx, splitRecords(s.content, s.retained), runtime.GOMAXPROCS(0), s.prepareParse) {
+		for parsed, err := range pipeline.MapInOrder(ctx, splitRecords(s.content, s.retained), runtime.GOMAXPROCS(0), s.prepareParse) {
 			if err != nil {
 				yield(nil, fmt.Errorf("%s: %w", s.name, err))
 				return
@@ -132,7 +133,7 @@ func (s *fileSource) readPairs(ctx context.Context, digest, _ io.Writer) iter.Se
 
 func (s *fileSource) retainOrRecycle(checked *pair) {
 	const minRetainedBytes = 64 << 10
-	if checked.sizeBytes >= minRetainedBytes && s.retainedBytes+checked.sizeBytes <= maxBytesInFlight {
+	if checked.sizeBytes >= minRetainedBytes && s.retainedBytes+checked.sizeBytes <= pipeline.MaxBytesInFlight {
 		s.retained[checked.position.start], s.retainedBytes = checked, s.retainedBytes+checked.sizeBytes
 		return
 	}
@@ -140,16 +141,16 @@ func (s *fileSource) retainOrRecycle(checked *pair) {
 	checked.value = nil
 }
 
-func (s *fileSource) prepareParse(record span) job[*pair] {
+func (s *fileSource) prepareParse(record span) pipeline.Job[*pair] {
 	if checked, ok := s.retained[record.start]; ok {
 		delete(s.retained, record.start)
-		return job[*pair]{checked.sizeBytes, func() (*pair, error) { return checked, nil }}
+		return pipeline.Job[*pair]{SizeBytes: checked.sizeBytes, Run: func() (*pair, error) { return checked, nil }}
 	}
 	sizeBytes := int64(record.end - record.start)
 	if !s.isChecked {
 		sizeBytes /= checkWindowFactor
 	}
-	return job[*pair]{sizeBytes, func() (parsed *pair, err error) {
+	return pipeline.Job[*pair]{SizeBytes: sizeBytes, Run: func() (parsed *pair, err error) {
 		err = guardMapping(func() (err error) {
 			text := s.content[record.start:record.end]
 			if parsed, err = parsePair(text, s.keyPrefix); err != nil {

@@ -250,7 +250,7 @@ func TestFileThatIsTruncatedWhileOpenGivesAnError(t *testing.T) {
 	require.NoError(t, os.Truncate(path, 0))
 	_, _, err = checkSource(t.Context(), input, newOptions(path))
 	require.ErrorIs(t, err, errFileChanged)
-	_, err = input.(*fileSource).prepareParse(span{8000, 9000}).run()
+	_, err = input.(*fileSource).prepareParse(span{8000, 9000}).Run()
 	require.ErrorIs(t, err, errFileChanged)
 }
 

@@ -1,4 +1,5 @@
-package transfer
+// Package pipeline runs the stages of a bulk transfer concurrently, in order and in bounded memory.
+package pipeline
 
 import (
 	"context"
@@ -7,15 +8,16 @@ import (
 )
 
 const (
-	// maxBytesInFlight bounds the inputs of the jobs of one pipeline stage.
-	maxBytesInFlight = 256 << 20
+	// MaxBytesInFlight bounds the inputs of the jobs of one pipeline stage.
+	MaxBytesInFlight = 256 << 20
 	// Results wait behind the oldest job, up to this many per concurrent job, so that one slow job stalls no other.
 	windowFactor = 8
 )
 
-type job[Result any] struct {
-	sizeBytes int64
-	run       func() (Result, error)
+// Job is work that holds SizeBytes of memory until its result is yielded.
+type Job[Result any] struct {
+	SizeBytes int64
+	Run       func() (Result, error)
 }
 
 type startedJob[Result any] struct {
@@ -34,12 +36,12 @@ type jobQueue[Result any] struct {
 	hasFailed atomic.Bool
 }
 
-func (q *jobQueue[Result]) start(next job[Result]) {
+func (q *jobQueue[Result]) start(next Job[Result]) {
 	q.slots <- struct{}{}
-	started := &startedJob[Result]{sizeBytes: next.sizeBytes, done: make(chan struct{})}
-	q.jobs, q.sizeBytes = append(q.jobs, started), q.sizeBytes+next.sizeBytes
+	started := &startedJob[Result]{sizeBytes: next.SizeBytes, done: make(chan struct{})}
+	q.jobs, q.sizeBytes = append(q.jobs, started), q.sizeBytes+next.SizeBytes
 	go func() {
-		if started.result, started.err = next.run(); started.err != nil {
+		if started.result, started.err = next.Run(); started.err != nil {
 			q.hasFailed.Store(true)
 		}
 		close(started.done)
@@ -74,9 +76,9 @@ func (q *jobQueue[Result]) yieldUntil(yield func(Result, error) bool, isDone fun
 	return true
 }
 
-// mapInOrder runs a job for each input concurrently, and yields the results in the order of the inputs, up to the
+// MapInOrder runs a job for each input concurrently, and yields the results in the order of the inputs, up to the
 // first error. prepare runs on the caller's goroutine. No job is running when the iteration ends.
-func mapInOrder[Input, Result any](ctx context.Context, inputs iter.Seq2[Input, error], concurrency int, prepare func(Input) job[Result]) iter.Seq2[Result, error] {
+func MapInOrder[Input, Result any](ctx context.Context, inputs iter.Seq2[Input, error], concurrency int, prepare func(Input) Job[Result]) iter.Seq2[Result, error] {
 	return func(yield func(Result, error) bool) {
 		queue := jobQueue[Result]{slots: make(chan struct{}, concurrency)}
 		defer func() {
@@ -89,12 +91,12 @@ func mapInOrder[Input, Result any](ctx context.Context, inputs iter.Seq2[Input, 
 				err = ctx.Err()
 			}
 			if err != nil {
-				queue.start(job[Result]{run: func() (result Result, _ error) { return result, err }})
+				queue.start(Job[Result]{Run: func() (result Result, _ error) { return result, err }})
 				break
 			}
 			next := prepare(input)
 			if !queue.yieldUntil(yield, func() bool {
-				return !queue.hasFailed.Load() && queue.isOldestRunning() && len(queue.jobs) < windowFactor*concurrency && queue.sizeBytes+next.sizeBytes <= maxBytesInFlight
+				return !queue.hasFailed.Load() && queue.isOldestRunning() && len(queue.jobs) < windowFactor*concurrency && queue.sizeBytes+next.SizeBytes <= MaxBytesInFlight
 			}) {
 				return
 			}
@@ -104,9 +106,9 @@ func mapInOrder[Input, Result any](ctx context.Context, inputs iter.Seq2[Input, 
 	}
 }
 
-// readAhead iterates over inputs on another goroutine, up to count elements ahead. It passes inputs a context that ends
+// ReadAhead iterates over inputs on another goroutine, up to count elements ahead. It passes inputs a context that ends
 // with the iteration.
-func readAhead[Input any](ctx context.Context, count int, inputs func(context.Context) iter.Seq2[Input, error]) iter.Seq2[Input, error] {
+func ReadAhead[Input any](ctx context.Context, count int, inputs func(context.Context) iter.Seq2[Input, error]) iter.Seq2[Input, error] {
 	type element struct {
 		input Input
 		err   error
