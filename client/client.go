@@ -71,10 +71,9 @@ type Entry struct {
 	// Size is the length of the whole value in bytes.
 	Size int64 `json:"size"`
 	// ExpiresAt is in Unix seconds, or 0 if the key does not expire.
-	ExpiresAt int64           `json:"expires_at,omitempty"`
-	Metadata  json.RawMessage `json:"metadata,omitempty"`
-	// ContentType is empty in list results.
-	ContentType string `json:"content_type,omitempty"`
+	ExpiresAt   int64           `json:"expires_at,omitempty"`
+	Metadata    json.RawMessage `json:"metadata,omitempty"`
+	ContentType string          `json:"content_type,omitempty"`
 }
 
 // GetExpiryTime returns ExpiresAt as a time, which is zero if the key does not expire.
@@ -96,6 +95,7 @@ type Usage struct {
 // Client acts for the tenant of one token. It is safe for concurrent use and keeps connections open, so share one.
 type Client struct {
 	transport *transport.Transport
+	tenantID  string
 }
 
 // New checks config and returns a client. It opens no connection.
@@ -104,7 +104,13 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{sender}, nil
+	return &Client{transport: sender}, nil
+}
+
+// ForTenant returns a client that acts for the tenant with the given id, and shares the connections of c, whose
+// token must be an admin token.
+func (c *Client) ForTenant(tenantID string) *Client {
+	return &Client{transport: c.transport.Fork(), tenantID: tenantID}
 }
 
 // Close closes idle connections.
@@ -117,6 +123,12 @@ func (c *Client) GetUsage(ctx context.Context) (*Usage, error) {
 
 func (c *Client) send(ctx context.Context, request *transport.Request) error {
 	request.IsIdempotent, request.UsesDeadlines, request.MaxResponseBytes = true, true, MaxValueBytes
+	if c.tenantID != "" {
+		if request.Header == nil {
+			request.Header = http.Header{}
+		}
+		request.Header.Set("X-Tenant-Id", c.tenantID)
+	}
 	return c.transport.Send(ctx, request)
 }
 

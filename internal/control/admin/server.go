@@ -65,6 +65,9 @@ func NewServer(router *routing.Router, nodeCredentials *credentials.Node, logger
 	server := &Server{router, nodeCredentials, logger, http.NewServeMux()}
 	for path, endpoints := range map[string]methods{
 		statusPath:                    {http.MethodGet: getStatus},
+		"/catalog":                    {http.MethodGet: getCatalog},
+		"/catalog/directory":          {http.MethodPost: importDirectory},
+		"/catalog/generation":         {http.MethodPost: raiseGeneration},
 		"/missing":                    {http.MethodGet: listMissing},
 		"/reconcile":                  {http.MethodPost: reconcileAll},
 		"/settings":                   {http.MethodGet: getSettings, http.MethodPatch: updateSettings},

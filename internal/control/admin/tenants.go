@@ -53,14 +53,21 @@ func (c *call) describeTenant(tenant *wire.Tenant) api.Tenant {
 	return described
 }
 
+func checkTenantName(name string) error {
+	if !getTenantNamePattern().MatchString(name) {
+		return root.Refuse(root.ReasonInvalid,
+			"name is %.140q; expected 1 to 128 ASCII letters, digits, '.', '_' or '-', starting with a letter or digit", name)
+	}
+	return nil
+}
+
 func createTenant(c *call) (int, any, error) {
 	var request api.CreateTenantRequest
 	if err := c.decodeBody(&request); err != nil {
 		return 0, nil, err
 	}
-	if !getTenantNamePattern().MatchString(request.Name) {
-		return 0, nil, root.Refuse(root.ReasonInvalid,
-			"name is %.140q; expected 1 to 128 ASCII letters, digits, '.', '_' or '-', starting with a letter or digit", request.Name)
+	if err := checkTenantName(request.Name); err != nil {
+		return 0, nil, err
 	}
 	if c.isCreatorOf(c.state.Tenants.FindDeleted(request.Name)) {
 		return 0, nil, root.Refuse(root.ReasonConflict, "tenant %q was created by an earlier attempt of this request, and then deleted", request.Name)

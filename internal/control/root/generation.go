@@ -42,11 +42,31 @@ func (t *transaction) startGeneration() {
 	t.Header.MinGroupId = uint32(generation * groupIDsPerGeneration)
 	t.Header.LastTenantSerial = max(t.Header.LastTenantSerial, generation<<generationTenantShift)
 	t.Header.TenantVersion = max(t.Header.TenantVersion, generation<<generationTenantShift)
-	pendingRepair := &wire.MoveRecord{Number: generation << wire.GenerationNumberShift}
-	t.Moves = &MoveState{Revision: t.Moves.Revision + 1, State: mustMarshal(pendingRepair)}
+	t.requestRouteRepair(generation)
 	for groupID := range t.Map.Groups {
 		t.editGroup(groupID).IsUnconfirmed = groupID != clustermap.RootGroupID
 	}
+}
+
+// requestRouteRepair makes the leader give the versions of generation to every index group.
+func (t *transaction) requestRouteRepair(generation uint64) {
+	pendingRepair := &wire.MoveRecord{Number: generation << wire.GenerationNumberShift}
+	t.Moves = &MoveState{Revision: t.Moves.Revision + 1, State: mustMarshal(pendingRepair)}
+}
+
+// raiseGeneration precedes the restore of another cluster's keys, so that their new versions exceed the old ones.
+func (t *transaction) raiseGeneration(generation uint64) error {
+	switch limit := wire.GetGeneration(MaxLossEpoch); {
+	case generation > limit:
+		return Refuse(ReasonInvalid, "generation is %d; the limit is %d", generation, limit)
+	case t.Map.History.GetMismatch() != nil:
+		return Refuse(ReasonConflict, "the control nodes have lost a part of their history; see `certkv status`")
+	case generation > wire.GetGeneration(t.Map.Epoch):
+		t.editMap().Epoch = generation << wire.GenerationEpochShift
+		t.requestFence()
+		t.requestRouteRepair(generation)
+	}
+	return nil
 }
 
 // GetNewestGroupID returns the highest id of a group.

@@ -398,6 +398,7 @@ type Command struct {
 	//	*Command_CheckHistory
 	//	*Command_ConfirmHistory
 	//	*Command_AddHolder
+	//	*Command_RaiseGeneration
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -699,6 +700,15 @@ func (x *Command) GetAddHolder() *AddHolder {
 	return nil
 }
 
+func (x *Command) GetRaiseGeneration() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RaiseGeneration); ok {
+			return x.RaiseGeneration
+		}
+	}
+	return 0
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -817,6 +827,11 @@ type Command_AddHolder struct {
 	AddHolder *AddHolder `protobuf:"bytes,42,opt,name=add_holder,json=addHolder,proto3,oneof"`
 }
 
+type Command_RaiseGeneration struct {
+	// Raises the generation to this one, if it is lower.
+	RaiseGeneration uint64 `protobuf:"varint,50,opt,name=raise_generation,json=raiseGeneration,proto3,oneof"`
+}
+
 func (*Command_Initialize) isCommand_Kind() {}
 
 func (*Command_RegisterNode) isCommand_Kind() {}
@@ -872,6 +887,8 @@ func (*Command_CheckHistory) isCommand_Kind() {}
 func (*Command_ConfirmHistory) isCommand_Kind() {}
 
 func (*Command_AddHolder) isCommand_Kind() {}
+
+func (*Command_RaiseGeneration) isCommand_Kind() {}
 
 type Initialize struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -2116,7 +2133,7 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x120\n" +
 	"\bcommands\x18\x02 \x03(\v2\x14.certkv.root.CommandR\bcommands\x12\x1b\n" +
 	"\tbranch_id\x18\n" +
-	" \x01(\x06R\bbranchId\"\x88\x0e\n" +
+	" \x01(\x06R\bbranchId\"\xb5\x0e\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x129\n" +
@@ -2158,7 +2175,8 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\rcheck_history\x18( \x01(\v2\x19.certkv.root.CheckHistoryH\x00R\fcheckHistory\x128\n" +
 	"\x0fconfirm_history\x18) \x01(\v2\r.certkv.EmptyH\x00R\x0econfirmHistory\x127\n" +
 	"\n" +
-	"add_holder\x18* \x01(\v2\x16.certkv.root.AddHolderH\x00R\taddHolderB\x06\n" +
+	"add_holder\x18* \x01(\v2\x16.certkv.root.AddHolderH\x00R\taddHolder\x12+\n" +
+	"\x10raise_generation\x182 \x01(\x04H\x00R\x0fraiseGenerationB\x06\n" +
 	"\x04kind\"\xc2\x01\n" +
 	"\n" +
 	"Initialize\x12\"\n" +
@@ -2393,6 +2411,7 @@ func file_internal_control_root_state_proto_init() {
 		(*Command_CheckHistory)(nil),
 		(*Command_ConfirmHistory)(nil),
 		(*Command_AddHolder)(nil),
+		(*Command_RaiseGeneration)(nil),
 	}
 	file_internal_control_root_state_proto_msgTypes[7].OneofWrappers = []any{}
 	file_internal_control_root_state_proto_msgTypes[13].OneofWrappers = []any{}

@@ -74,6 +74,8 @@ func (t *transaction) applyCommand(command *Command) error {
 		return t.removeNode(kind.RemoveNode.NodeId)
 	case *Command_RecordLoss:
 		return t.recordLoss(kind.RecordLoss.NodeIds)
+	case *Command_RaiseGeneration:
+		return t.raiseGeneration(kind.RaiseGeneration)
 	case *Command_AdoptGroup:
 		return t.adoptGroup(kind.AdoptGroup)
 	case *Command_CheckHistory:
