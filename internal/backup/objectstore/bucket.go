@@ -1,0 +1,107 @@
+package objectstore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"os"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+type bucketStore struct {
+	client *minio.Core
+	bucket string
+	// prefix is empty or ends with a slash.
+	prefix string
+}
+
+// openBucket takes credentials from the environment only, so it contacts no host but that of location.
+func openBucket(location string) (Store, error) {
+	address, err := url.Parse(location)
+	if err != nil || address.Scheme != "https" && address.Scheme != "http" || address.User != nil || strings.Trim(address.Path, "/") == "" {
+		return nil, errors.New("the repository's URL is invalid; expected https://HOST/BUCKET/PREFIX, without credentials")
+	}
+	keyID, secret := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+	if keyID == "" || secret == "" {
+		return nil, fmt.Errorf("repository %s needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment", location)
+	}
+	client, err := minio.NewCore(address.Host, &minio.Options{
+		Creds:  credentials.NewStaticV4(keyID, secret, os.Getenv("AWS_SESSION_TOKEN")),
+		Secure: address.Scheme == "https", Region: os.Getenv("AWS_REGION"),
+	})
+	bucket, prefix, _ := strings.Cut(strings.Trim(address.Path, "/")+"/", "/")
+	return &bucketStore{client, bucket, prefix}, err
+}
+
+func (b *bucketStore) convertError(name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	switch minio.ToErrorResponse(err).Code {
+	case minio.NoSuchKey:
+		err = fs.ErrNotExist
+	case minio.PreconditionFailed:
+		err = fs.ErrExist
+	}
+	return fmt.Errorf("bucket %s, object %s%s: %w", b.bucket, b.prefix, name, err)
+}
+
+func (b *bucketStore) Create(ctx context.Context, name string, pieces ...[]byte) error {
+	content := bytes.Join(pieces, nil)
+	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
+	options.SetMatchETagExcept("*")
+	_, err := b.client.Client.PutObject(ctx, b.bucket, b.prefix+name, bytes.NewReader(content), int64(len(content)), options)
+	return b.convertError(name, err)
+}
+
+func (b *bucketStore) readObject(ctx context.Context, name string, options minio.GetObjectOptions, read func(io.Reader) error) error {
+	content, _, _, err := b.client.GetObject(ctx, b.bucket, b.prefix+name, options)
+	if err == nil {
+		defer content.Close()
+		err = read(content)
+	}
+	return b.convertError(name, err)
+}
+
+func (b *bucketStore) Read(ctx context.Context, name string) (content []byte, err error) {
+	err = b.readObject(ctx, name, minio.GetObjectOptions{}, func(source io.Reader) (err error) {
+		content, err = io.ReadAll(source)
+		return err
+	})
+	return content, err
+}
+
+func (b *bucketStore) ReadRange(ctx context.Context, name string, offset int64, destination []byte) error {
+	var options minio.GetObjectOptions
+	if err := options.SetRange(offset, offset+int64(len(destination))-1); err != nil {
+		return err
+	}
+	return b.readObject(ctx, name, options, func(source io.Reader) error {
+		_, err := io.ReadFull(source, destination)
+		return err
+	})
+}
+
+func (b *bucketStore) List(ctx context.Context, directory string) (objects []Object, err error) {
+	options := minio.ListObjectsOptions{Prefix: b.prefix + directory + "/", Recursive: true}
+	for object := range b.client.ListObjectsIter(ctx, b.bucket, options) {
+		if object.Err != nil {
+			return nil, b.convertError(directory, object.Err)
+		}
+		if !strings.HasSuffix(object.Key, "/") { // Some servers list directories.
+			objects = append(objects, Object{strings.TrimPrefix(object.Key, b.prefix), object.Size})
+		}
+	}
+	return objects, ctx.Err() // A canceled listing ends without an error.
+}
+
+func (b *bucketStore) Delete(ctx context.Context, name string) error {
+	return b.convertError(name, b.client.RemoveObject(ctx, b.bucket, b.prefix+name, minio.RemoveObjectOptions{}))
+}

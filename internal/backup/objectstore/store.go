@@ -1,0 +1,44 @@
+// Package objectstore keeps immutable objects in a directory or in an S3-compatible bucket.
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"strings"
+)
+
+// Object is an entry of a listing.
+type Object struct {
+	Name string
+	Size int64
+}
+
+// Store is safe for concurrent use, also by several processes. Reads and listings reflect every finished change.
+type Store interface {
+	// Create stores the concatenated pieces atomically and durably, or fails with fs.ErrExist.
+	Create(ctx context.Context, name string, pieces ...[]byte) error
+	// Read returns a whole object, or fs.ErrNotExist.
+	Read(ctx context.Context, name string) ([]byte, error)
+	// ReadRange fills destination, which is not empty, from offset.
+	ReadRange(ctx context.Context, name string, offset int64, destination []byte) error
+	// List returns the objects at any depth below directory, in the order of their names.
+	List(ctx context.Context, directory string) ([]Object, error)
+	// Delete succeeds if the object is absent.
+	Delete(ctx context.Context, name string) error
+}
+
+// TemporaryDirectory holds what an interrupted Create left. Deleting an object in it at most fails a Create.
+const TemporaryDirectory = "temporary"
+
+// Open takes a directory, or a URL of the form https://HOST/BUCKET/PREFIX.
+func Open(location string) (Store, error) {
+	if location == "" {
+		return nil, errors.New("repository is empty; expected a directory or https://HOST/BUCKET/PREFIX")
+	}
+	if strings.Contains(location, "://") {
+		return openBucket(location)
+	}
+	root, err := filepath.Abs(location)
+	return directoryStore{root}, err
+}

@@ -1,0 +1,93 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"iter"
+	"slices"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/pipeline"
+)
+
+// maxGapBytes of unneeded content between two bodies cost less than another request.
+const maxGapBytes = 64 << 10
+
+// readBodies sorts locations, and reads neighbors with one request. It omits the bodies that are gone or damaged.
+func (x *bodyIndex) readBodies(ctx context.Context, locations []location) (map[body.Hash][]byte, error) {
+	slices.SortFunc(locations, func(a, b location) int {
+		return cmp.Or(a.packIndex-b.packIndex, cmp.Compare(a.offset, b.offset), cmp.Compare(a.size, b.size))
+	})
+	values := make(map[body.Hash][]byte, len(locations))
+	for len(locations) > 0 {
+		first, count := locations[0], 0
+		end := first.offset
+		for ; count < len(locations) && locations[count].packIndex == first.packIndex && locations[count].offset <= end+maxGapBytes; count++ {
+			end = locations[count].offset + locations[count].size
+		}
+		if err := x.readNeighbors(ctx, locations[:count], end, values); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		locations = locations[count:]
+	}
+	return values, nil
+}
+
+func (x *bodyIndex) readNeighbors(ctx context.Context, neighbors []location, end int64, values map[body.Hash][]byte) error {
+	start := neighbors[0].offset
+	content := make([]byte, end-start)
+	if len(content) > 0 {
+		if err := x.repository.store.ReadRange(ctx, x.packs[neighbors[0].packIndex].Name, start, content); err != nil {
+			return err
+		}
+	}
+	isSparse := sumSizes(neighbors) < int64(len(content))/2
+	for _, neighbor := range neighbors {
+		value := content[neighbor.offset-start:][:neighbor.size]
+		if isSparse { // The gaps would stay in memory.
+			value = slices.Clone(value)
+		}
+		if _, isRead := values[neighbor.hash]; !isRead && body.Sum(value) == neighbor.hash {
+			values[neighbor.hash] = value
+		}
+	}
+	return nil
+}
+
+func sumSizes(locations []location) (sizeBytes int64) {
+	for _, counted := range locations {
+		sizeBytes += counted.size
+	}
+	return sizeBytes
+}
+
+// visitBodies reads groups concurrently, and passes each body to visit in order.
+func (x *bodyIndex) visitBodies(
+	ctx context.Context, groups iter.Seq2[[]location, error], meter *meter, visit func(source location, value []byte, isIntact bool) error,
+) error {
+	type loadedGroup struct {
+		locations []location
+		values    map[body.Hash][]byte
+	}
+	prepare := func(locations []location) pipeline.Job[loadedGroup] {
+		sizeBytes := sumSizes(locations)
+		meter.waitForRate(ctx, 0, sizeBytes)
+		return pipeline.Job[loadedGroup]{SizeBytes: max(sizeBytes, targetPackBytes), Run: func() (loadedGroup, error) {
+			values, err := x.readBodies(ctx, locations)
+			return loadedGroup{locations, values}, err
+		}}
+	}
+	for group, err := range pipeline.MapInOrder(ctx, groups, storeConcurrency, prepare) {
+		for index := 0; err == nil && index < len(group.locations); index++ {
+			value, isIntact := group.values[group.locations[index].hash]
+			meter.countValue(len(value))
+			err = visit(group.locations[index], value, isIntact)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
