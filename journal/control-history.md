@@ -25,6 +25,7 @@ None of the rejected ones was built; each failed on paper.
 - **A contradicted or unconfirmed map is no evidence.** Otherwise a gateway that restarted during the mistake would contradict the right disks.
 - **A restarted control node serves its index only after confirmation.** Reporting alone leaves a second or more of 404s and acknowledgements
   before the first heartbeat. Requiring the root group for that would have made a restart depend on its majority, so a verified peer also counts.
+  The first version also refused range moves and purges until then, which blocked them for good in a cluster without storage nodes. Before the first placement only tenants are refused.
 - **Holders report themselves.** Making every node a previous member of every placement group would take 600 × 16,384 entries. Instead a node whose point
   precedes the history names the groups of which it has unassigned copies, and deletes nothing until the map lists it. That also covers a node that was down meanwhile.
 - **`HISTORY` is overwritten in place.** A rename needs free space, and deletion is what frees it.
@@ -32,6 +33,7 @@ None of the rejected ones was built; each failed on paper.
 ## Limits
 
 - A rollback of an index group that loses no fence, so at most about 11 s of writes, is not detected. Nor is one of the root group that loses no epoch.
+  Each start of a control node requests a fence, so for a backup of stopped nodes the window is about 1 s.
 - A point from more than 1,024 elections ago is not checked. Its node reports its copies as after a new history.
 - If every node with newer evidence is down, the others confirm the restored history. The first one that returns stops the cluster.
 - Control nodes that resume from snapshots of their memory keep their branch. That is detected only if a heartbeat arrives before the epoch has caught up.

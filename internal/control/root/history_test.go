@@ -111,3 +111,9 @@ func TestHolderStaysUntilMembersReportAgain(t *testing.T) {
 	require.True(t, f.getState().IsDegraded(0))
 	require.False(t, f.getState().IsDegraded(1))
 }
+
+func TestStartOfControlNodeRequestsFence(t *testing.T) {
+	f := newBranchedFixture(t, 1)
+	f.apply(&Command_RegisterNode{&wire.Node{Id: 1, Role: wire.Role_ROLE_CONTROL, Domain: "1", Incarnation: 5}})
+	require.Equal(t, f.getState().Map.Nodes[1].RegisteredEpoch, f.getState().Header.FenceEpoch)
+}

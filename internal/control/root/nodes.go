@@ -51,7 +51,8 @@ func (t *transaction) registerNode(request *wire.Node) error {
 	}
 	node.CertificateStart = max(node.CertificateStart, request.CertificateStart)
 	node.State, node.StateChangedMs, node.RegisteredEpoch = wire.NodeState_NODE_STATE_UP, t.Header.ClockMs, t.Map.Epoch
-	if node.Role == wire.Role_ROLE_STORAGE {
+	// The fence after a control node's start makes a restore of a backup that was taken while it was down detectable.
+	if node.Role == wire.Role_ROLE_STORAGE || node.Role == wire.Role_ROLE_CONTROL && t.Map.History != nil {
 		t.requestFence()
 	}
 	return nil
