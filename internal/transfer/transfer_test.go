@@ -66,6 +66,7 @@ func (g *fakeGateway) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	default:
 		writer.Header().Set("ETag", `"1"`)
 		writer.Header().Set("X-Content-Hash", body.Sum([]byte(g.values[key])).String())
+		writer.Header().Set("X-Content-Size", fmt.Sprint(len(g.values[key])))
 		fmt.Fprint(writer, g.values[key])
 	}
 }
