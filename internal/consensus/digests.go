@@ -13,7 +13,7 @@ type digestTable struct {
 	// isConflicting has the result of the last comparison with each voter, so it outlasts the start of a scrub.
 	isConflicting map[uint64]bool
 	// unconfirmedCopies has, by sender, the receivers of snapshots that no second voter had confirmed.
-	// A receiver that agrees with its sender adds nothing to a majority.
+	// A receiver inherits the list, which names it, and adds nothing to a majority until a scrub confirms it.
 	unconfirmedCopies map[uint64][]uint64
 }
 
@@ -70,19 +70,24 @@ func (t *digestTable) listConflicts(voters []uint64) []uint64 {
 }
 
 func (t *digestTable) hasMajority(digest protocol.Digest, voters []uint64) bool {
+	return t.hasAgreement(digest, voters, len(voters)/2+1)
+}
+
+// hasAgreement reports whether all voters have digest, or minVoterCount that are not unconfirmed copies.
+func (t *digestTable) hasAgreement(digest protocol.Digest, voters []uint64, minVoterCount int) bool {
 	agreeing := t.listVotersWith(digest, voters)
 	var copies []uint64
 	for _, id := range agreeing {
 		copies = append(copies, t.unconfirmedCopies[id]...)
 	}
 	independent := filterVoters(agreeing, func(id uint64) bool { return !slices.Contains(copies, id) })
-	return hasHash(digest) && (len(independent) > len(voters)/2 || len(agreeing) == len(voters))
+	return hasHash(digest) && (len(independent) >= minVoterCount || len(agreeing) == len(voters))
 }
 
 // isConfirmedAfter reports whether a second voter, if the group has one, had this replica's state after index.
 func (t *digestTable) isConfirmedAfter(index uint64, voters []uint64) bool {
 	own := t.getOwnDigest()
-	return hasHash(own) && own.Index > index && len(t.listVotersWith(own, voters)) >= min(2, len(voters))
+	return own.Index > index && t.hasAgreement(own, voters, 2)
 }
 
 // shouldReplaceStore reports whether a majority has another state than this replica. An unreadable store is also

@@ -111,6 +111,7 @@ func (h *Host) StartReplica(options ReplicaOptions) (*Replica, error) {
 	r.machineStore = store
 	h.mutex.Lock()
 	r.store = store
+	r.restoreFindings()
 	needsCheckpoint := stored == nil || stored.storeID != store.id || stored.log.Base != recovered.Log.Base
 	if needsCheckpoint {
 		h.enqueueRecord(r.makeCheckpoint(recovered.Log), nil)

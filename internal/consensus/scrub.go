@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/corvane/certkv/internal/consensus/protocol"
@@ -36,6 +37,8 @@ type scrubState struct {
 	isReplacing  bool // the store was set aside, and no snapshot is installed yet
 
 	scan *scrubScan // owned by the scrub task
+
+	isDisputed atomic.Bool
 }
 
 func isScrubEntry(data []byte) bool {
@@ -61,6 +64,7 @@ func (h *Host) RequestScrub() {
 func (r *Replica) tickScrub() {
 	s := &r.scrub
 	s.tickCount++
+	r.publishFindings()
 	r.tickSnapshotGate()
 	if s.tickCount >= s.dueTick && s.scannedIndex == 0 && !s.snapshotGate.isWaiting && r.outgoing == nil {
 		r.proposeScrub(scrubEntry)
@@ -145,7 +149,8 @@ func (s *scrubState) scheduleRetry() { s.dueTick = min(s.dueTick, s.tickCount+sc
 
 // resetScrub discards what the replica knows about its previous store. The caller holds Host.mutex.
 func (r *Replica) resetScrub() {
-	r.scrub.digests, r.scrub.snapshotGate = newDigestTable(r.ID()), snapshotGate{}
+	r.restoreFindings()
+	r.scrub.snapshotGate = snapshotGate{}
 	if r.scrub.scannedIndex != 0 {
 		r.scrub.scannedIndex = 0
 		r.scrubTask.Schedule(0)
@@ -170,6 +175,7 @@ func (r *Replica) sendDigest() {
 func (r *Replica) receiveDigest(from uint64, digest protocol.Digest) {
 	digests, voters := &r.scrub.digests, r.Status().Membership.ListVoters()
 	digests.addDigest(from, digest, voters)
+	r.publishFindings()
 	if digest.IsUnreadable && digest.Index >= digests.getOwnDigest().Index || len(digests.listConflicts(voters)) > 0 {
 		r.scrub.scheduleRetry()
 	}

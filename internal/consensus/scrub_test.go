@@ -44,6 +44,15 @@ func (c *cluster) overwriteRecord(nodeID uint32) {
 	require.NoError(c.t, c.getDatabase(nodeID).Flush())
 }
 
+// restartWithWrongRecord keeps the state that the replica restores out of the group's checked history.
+func (c *cluster) restartWithWrongRecord(nodeID uint32) {
+	c.crash(nodeID)
+	checked := c.histories[testGroup]
+	c.histories[testGroup] = newHistory()
+	c.start(nodeID)
+	c.histories[testGroup] = checked
+}
+
 // compactStore returns the path of the one resulting table, of which no block is cached.
 func (c *cluster) compactStore(nodeID uint32) string {
 	require.NoError(c.t, c.getDatabase(nodeID).Compact(context.Background(), []byte{0}, []byte{2}, false))
@@ -68,6 +77,7 @@ func (c *cluster) requireIntactStores() {
 		require.NoError(c.t, err)
 		require.Equal(c.t, c.getState(nodeID), state, "node_id=%d", nodeID)
 		require.Zero(c.t, c.getReplica(nodeID).GetDamage(), "node_id=%d", nodeID)
+		require.False(c.t, c.getReplica(nodeID).IsDisputed(), "node_id=%d", nodeID)
 	}
 }
 
@@ -145,6 +155,12 @@ func TestNoReplicaIsReplacedWithoutAMajorityOfDigests(t *testing.T) {
 	require.Empty(t, c.listReplacedNodes())
 	require.Equal(t, []uint32{2}, c.getReplica(1).GetDamage().ConflictingNodes)
 	require.Equal(t, []uint32{1}, c.getReplica(2).GetDamage().ConflictingNodes)
+	for _, nodeID := range []uint32{1, 2} {
+		require.True(t, c.getReplica(nodeID).IsDisputed())
+		c.restartWithWrongRecord(nodeID)
+		require.True(t, c.getReplica(nodeID).IsDisputed(), "after a restart")
+		require.NotEmpty(t, c.getReplica(nodeID).GetDamage().ConflictingNodes)
+	}
 
 	c.start(3)
 	simulator.RunFor(scrubDuration)
@@ -190,6 +206,11 @@ func TestSnapshotDoesNotSpreadAWrongRecord(t *testing.T) {
 
 func TestUnconfirmedSnapshotDoesNotOutvoteAnIntactReplica(t *testing.T) {
 	t.Parallel()
+	t.Run("running", func(t *testing.T) { checkUnconfirmedSnapshot(t, false) })
+	t.Run("restarted", func(t *testing.T) { checkUnconfirmedSnapshot(t, true) })
+}
+
+func checkUnconfirmedSnapshot(t *testing.T, shouldRestart bool) {
 	c, simulator := newScrubCluster(t, 3, useSmallLimits)
 	leader := c.waitForLeader(testGroup)
 	intact, lagging := c.listOthers(leader)[0], c.listOthers(leader)[1]
@@ -207,6 +228,11 @@ func TestUnconfirmedSnapshotDoesNotOutvoteAnIntactReplica(t *testing.T) {
 	isolated = intact
 	simulator.RunFor(scrubDuration)
 	require.Equal(t, c.getState(leader).count, c.getState(lagging).count)
+	if shouldRestart {
+		for _, nodeID := range []uint32{leader, lagging} {
+			c.restartWithWrongRecord(nodeID)
+		}
+	}
 
 	isolated = 0
 	c.runScrub()

@@ -55,6 +55,7 @@ func (r *Replica) advanceOutgoingSnapshot() {
 	s := r.outgoing
 	isFinished, needsChunk := s != nil && s.isFinished, s != nil && s.needsChunk
 	h.mutex.Unlock()
+	r.saveFindings()
 	if isFinished {
 		s.close()
 		node := r.lock()

@@ -37,6 +37,7 @@ type Store struct {
 	isDamaged      atomic.Bool // a read has failed, or a scrub has selected the store for replacement
 	isObsolete     atomic.Bool // the log no longer names this store
 	onClose        func(closeErr error)
+	savedFindings  digestFindings // guarded by Host.mutex once a replica uses the store
 }
 
 // Retain keeps DB open until the matching Release.
@@ -161,7 +162,8 @@ func (s *Store) readApplied() (applied protocol.Position, err error) {
 	return applied, err
 }
 
-// readMetadata returns the applied position and membership of a store that is not being written.
+// readMetadata returns the applied position and membership of a store that is not being written,
+// and loads its findings.
 func (s *Store) readMetadata(clusterID string) (applied protocol.Position, membership Membership, err error) {
 	version, foundClusterID := uint64(formatVersion), clusterID
 	err = s.readValue(membershipKey, func(decoder *protocol.Decoder) {
@@ -172,6 +174,9 @@ func (s *Store) readMetadata(clusterID string) (applied protocol.Position, membe
 	}
 	if err == nil {
 		applied, err = s.readApplied()
+	}
+	if err == nil {
+		err = s.readFindings()
 	}
 	return applied, membership, err
 }

@@ -32,7 +32,7 @@ func AppendBytes(buffer, data []byte) []byte {
 
 // AppendMembership appends m.
 func AppendMembership(buffer []byte, m Membership) []byte {
-	return appendIDs(appendIDs(appendIDs(AppendUints(buffer, m.Index), m.Voters), m.Outgoing), m.Learners)
+	return AppendIDs(AppendIDs(AppendIDs(AppendUints(buffer, m.Index), m.Voters), m.Outgoing), m.Learners)
 }
 
 // AppendLog appends log.
@@ -41,7 +41,8 @@ func AppendLog(buffer []byte, log Log) []byte {
 	return appendEntries(AppendUints(buffer, state.Term, state.Vote, state.Commit, log.Base.Term, log.Base.Index), log.Entries)
 }
 
-func appendIDs(buffer []byte, ids []uint64) []byte {
+// AppendIDs appends a count and that many replica ids.
+func AppendIDs(buffer []byte, ids []uint64) []byte {
 	return AppendUints(AppendUints(buffer, uint64(len(ids))), ids...)
 }
 
@@ -120,7 +121,7 @@ func (d *Decoder) ReadPosition() Position { return Position{d.ReadUint(), d.Read
 
 // ReadMembership reads a membership.
 func (d *Decoder) ReadMembership() Membership {
-	return Membership{Index: d.ReadUint(), Voters: d.readIDs(), Outgoing: d.readIDs(), Learners: d.readIDs()}
+	return Membership{Index: d.ReadUint(), Voters: d.ReadIDs(), Outgoing: d.ReadIDs(), Learners: d.ReadIDs()}
 }
 
 // ReadLog reads a log, copying its entries.
@@ -128,7 +129,8 @@ func (d *Decoder) ReadLog() Log {
 	return Log{HardState{d.ReadUint(), d.ReadUint(), d.ReadUint()}, d.ReadPosition(), d.readEntries()}
 }
 
-func (d *Decoder) readIDs() (ids []uint64) {
+// ReadIDs reads what AppendIDs wrote.
+func (d *Decoder) ReadIDs() (ids []uint64) {
 	for range d.readCount() {
 		ids = append(ids, d.ReadUint())
 	}

@@ -129,11 +129,11 @@ func AppendEnvelope(frame []byte, e *Envelope) []byte {
 		return AppendUints(frame, kindChunkReply, r.TransferID, r.Sequence, encodeBool(r.IsRejected))
 	case e.Digest != nil:
 		r := e.Digest
-		return appendIDs(AppendUints(frame, kindDigest, r.Index, r.Hash, encodeBool(r.IsUnreadable)), r.UnconfirmedCopies)
+		return AppendIDs(AppendUints(frame, kindDigest, r.Index, r.Hash, encodeBool(r.IsUnreadable)), r.UnconfirmedCopies)
 	case e.Conflict != nil:
 		return AppendUints(frame, kindConflict, e.Conflict.Witness, e.Conflict.Leader, e.Conflict.Index)
 	default:
-		return appendIDs(AppendUints(frame, kindLost), e.Lost)
+		return AppendIDs(AppendUints(frame, kindLost), e.Lost)
 	}
 }
 
@@ -151,13 +151,13 @@ func (d *Decoder) readEnvelope() Envelope {
 	case kindConflict:
 		e.Conflict = &Conflict{d.ReadUint(), d.ReadUint(), d.ReadUint()}
 	case kindLost:
-		e.Lost = d.readIDs()
+		e.Lost = d.ReadIDs()
 	case kindChunk:
 		e.Chunk = &Chunk{d.ReadUint(), d.ReadUint(), d.ReadUint(), d.ReadUint() != 0, bytes.Clone(d.ReadBytes())}
 	case kindChunkReply:
 		e.ChunkReply = &ChunkReply{d.ReadUint(), d.ReadUint(), d.ReadUint() != 0}
 	case kindDigest:
-		e.Digest = &DigestReport{Digest{d.ReadUint(), d.ReadUint(), d.ReadUint() != 0}, d.readIDs()}
+		e.Digest = &DigestReport{Digest{d.ReadUint(), d.ReadUint(), d.ReadUint() != 0}, d.ReadIDs()}
 	default:
 		d.require(false)
 	}

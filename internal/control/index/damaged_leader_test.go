@@ -39,6 +39,15 @@ func readStoredHead(t *testing.T, m *machine, name string) []byte {
 	return bytes.Clone(heads[0])
 }
 
+func TestDisputedLeaderRefusesRequests(t *testing.T) {
+	h := newHarness(t)
+	h.putKeys("key")
+	h.overwriteLeaderHead("key", nil)
+	h.replicas[firstGroup].isDisputed = true
+	require.ErrorContains(t, h.startLookup(firstGroup, "key").waitForError(), "no second voter")
+	require.ErrorContains(t, h.startCommit(firstGroup, h.newDelete("key")).waitForError(), "no second voter")
+}
+
 func TestOldHeadOfLeaderExpiresNoLiveHead(t *testing.T) {
 	h := newHarness(t)
 	h.requireStatus(committed, firstGroup, h.newExpiringPut("key", 5*time.Second))

@@ -17,6 +17,7 @@ type replica interface {
 	MedianTime() (lowerMillis, upperMillis int64, ok bool)
 	ReadVoterClocks() map[uint32]int64
 	ListSuccessors() []uint64
+	IsDisputed() bool
 }
 
 // group is this node's member of one index group.

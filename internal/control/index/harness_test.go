@@ -88,6 +88,7 @@ func (t *manualTask) Stop() { t.isPaused = true }
 
 // testReplica is a leader whose log commits at once, and is applied by applyLog.
 type testReplica struct {
+	isDisputed  bool
 	t           testingT
 	runtime     *manualRuntime
 	machine     *machine
@@ -105,6 +106,8 @@ type testReplica struct {
 }
 
 func (r *testReplica) Status() *consensus.Status { return &r.status }
+
+func (r *testReplica) IsDisputed() bool { return r.isDisputed }
 
 func (r *testReplica) ListSuccessors() []uint64 {
 	return []uint64{consensus.MakeReplicaID(1, 2), consensus.MakeReplicaID(1, 3)}

@@ -22,6 +22,9 @@ func (s *Service) checkControlHistory() error {
 // getVerifiedGroup is getLedGroup for requests of tenants. A map without a placement may come from a repeated initialization.
 func (s *Service) getVerifiedGroup(groupID uint32) (*group, *consensus.Status, error) {
 	g, status, err := s.getLedGroup(groupID)
+	if err == nil && g.replica.IsDisputed() {
+		err = rpc.Errorf(rpc.CodeUnavailable, "the replicas of group %d differ, and no second voter confirms the leader's", groupID)
+	}
 	return g, status, cmp.Or(err, s.checkVerification())
 }
 
