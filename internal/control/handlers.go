@@ -89,19 +89,29 @@ func (n *controlNode) receiveHeartbeat(_ context.Context, call *rpc.Incoming, re
 }
 
 func (n *controlNode) callAdmin(ctx context.Context, call *rpc.Incoming, request *wire.AdminRequest) (*wire.AdminResponse, error) {
+	if request.IsTimeRequest {
+		return &wire.AdminResponse{Time: getProcessTime()}, nil
+	}
+	// The check follows the read of the state in which the request's names are resolved.
+	serveRequest := func(state *root.State, leader admin.Leader) (*wire.AdminResponse, error) {
+		if err := checkAdminDeadline(request.Deadline); err != nil {
+			return nil, err
+		}
+		return n.admin.Serve(ctx, call.Peer.NodeID, request, state, leader)
+	}
 	leader, err := n.getLeader()
 	if err == nil {
 		// The barrier makes the token check and every read linearizable.
 		if _, err := n.waitForRootBarrier(ctx); err != nil {
 			return nil, err
 		}
-		return n.admin.Serve(ctx, call.Peer.NodeID, request, leader.GetState(), leader)
+		return serveRequest(leader.GetState(), leader)
 	}
 	replica := n.root.Load()
 	if replica == nil || replica.Status().LeaderNode != 0 || admin.NeedsLeader(request) || !n.fallback.admit(time.Now()) {
 		return nil, err
 	}
-	return n.admin.Serve(ctx, call.Peer.NodeID, request, replica.machine.GetState(), nil)
+	return serveRequest(replica.machine.GetState(), nil)
 }
 
 // fallbackGate delays the answers of a node that knows no root leader. The gateway tries the other

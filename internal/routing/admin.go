@@ -3,6 +3,7 @@ package routing
 import (
 	"context"
 	"math"
+	"net/http"
 	"time"
 
 	"github.com/corvane/certkv/internal/clustermap"
@@ -38,9 +39,25 @@ func (c *AdminCall) Attempt(request *wire.AdminRequest, deadline time.Time) (*wi
 		c.router.waitForSilence(ctx, target)
 		cancel()
 	}()
-	response, err := wire.CallAdmin.Call(ctx, c.router.Client, target, request)
+	if request.Method == http.MethodGet {
+		return c.sendRequest(ctx, request)
+	}
+	// The receiver enforces the deadline of a change, because this process or the network may delay the send.
+	response, err := c.sendRequest(ctx, &wire.AdminRequest{IsTimeRequest: true})
 	if err != nil {
-		c.target, _ = c.router.selectAfterFailure(clustermap.RootGroupID, target, err)
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "the change was not sent: %v", err)
+	}
+	request = request.CloneVT()
+	request.Deadline = &wire.ProcessTime{
+		ProcessId: response.Time.GetProcessId(), UptimeMs: response.Time.GetUptimeMs() + time.Until(deadline).Milliseconds(),
+	}
+	return c.sendRequest(ctx, request)
+}
+
+func (c *AdminCall) sendRequest(ctx context.Context, request *wire.AdminRequest) (*wire.AdminResponse, error) {
+	response, err := wire.CallAdmin.Call(ctx, c.router.Client, c.target, request)
+	if err != nil {
+		c.target, _ = c.router.selectAfterFailure(clustermap.RootGroupID, c.target, err)
 	}
 	return response, err
 }

@@ -227,9 +227,29 @@ func TestAdminCallAbandonsASilentNodeButWaitsForASlowOne(t *testing.T) {
 	})
 	setLeaderGuess(router, 1)
 	call, deadline := router.NewAdminCall(), time.Now().Add(testTimeout)
-	_, err := call.Attempt(&wire.AdminRequest{}, deadline)
+	_, err := call.Attempt(&wire.AdminRequest{Method: "GET"}, deadline)
 	require.Equal(t, rpc.CodeUnknown, rpc.Classify(err).Code)
-	response, err := call.Attempt(&wire.AdminRequest{}, deadline)
+	response, err := call.Attempt(&wire.AdminRequest{Method: "GET"}, deadline)
 	require.NoError(t, err)
 	require.EqualValues(t, 2, response.Status)
+}
+
+func TestAdminChangeCarriesADeadlineInTheTimeOfItsReceiver(t *testing.T) {
+	const processID, uptimeMs = 7, 1_000_000
+	router := startRouter(t, func(server *rpc.Server, _ uint32) {
+		wire.CallAdmin.Handle(server, func(_ context.Context, _ *rpc.Incoming, request *wire.AdminRequest) (*wire.AdminResponse, error) {
+			if request.IsTimeRequest {
+				return &wire.AdminResponse{Time: &wire.ProcessTime{ProcessId: processID, UptimeMs: uptimeMs}}, nil
+			}
+			return &wire.AdminResponse{Time: request.Deadline}, nil
+		})
+		wire.WatchMap.Handle(server, func(context.Context, *rpc.Incoming, *wire.WatchMapRequest) (*wire.WatchMapResponse, error) {
+			return &wire.WatchMapResponse{}, nil
+		})
+	})
+	response, err := router.NewAdminCall().Attempt(&wire.AdminRequest{Method: "DELETE"}, time.Now().Add(testTimeout))
+	require.NoError(t, err)
+	require.EqualValues(t, processID, response.Time.GetProcessId())
+	require.Greater(t, response.Time.UptimeMs, int64(uptimeMs))
+	require.LessOrEqual(t, response.Time.UptimeMs, uptimeMs+testTimeout.Milliseconds())
 }

@@ -801,7 +801,11 @@ type AdminRequest struct {
 	Token  string `protobuf:"bytes,4,opt,name=token,proto3" json:"token,omitempty"`
 	// 32 bytes from crypto/rand, the same in every attempt of one request. New ids and tokens derive from
 	// it, so a repeated creation takes effect once and gets the same answer. Optional.
-	Seed          []byte `protobuf:"bytes,5,opt,name=seed,proto3" json:"seed,omitempty"`
+	Seed []byte `protobuf:"bytes,5,opt,name=seed,proto3" json:"seed,omitempty"`
+	// The receiver refuses the attempt after this time, which derives from its own AdminResponse.time. Optional.
+	Deadline *ProcessTime `protobuf:"bytes,6,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// Asks only for AdminResponse.time.
+	IsTimeRequest bool `protobuf:"varint,7,opt,name=is_time_request,json=isTimeRequest,proto3" json:"is_time_request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -871,18 +875,87 @@ func (x *AdminRequest) GetSeed() []byte {
 	return nil
 }
 
+func (x *AdminRequest) GetDeadline() *ProcessTime {
+	if x != nil {
+		return x.Deadline
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetIsTimeRequest() bool {
+	if x != nil {
+		return x.IsTimeRequest
+	}
+	return false
+}
+
+// A reading of one process's monotonic clock.
+type ProcessTime struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random for each start.
+	ProcessId     uint64 `protobuf:"fixed64,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	UptimeMs      int64  `protobuf:"varint,2,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProcessTime) Reset() {
+	*x = ProcessTime{}
+	mi := &file_internal_wire_root_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProcessTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProcessTime) ProtoMessage() {}
+
+func (x *ProcessTime) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_root_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProcessTime.ProtoReflect.Descriptor instead.
+func (*ProcessTime) Descriptor() ([]byte, []int) {
+	return file_internal_wire_root_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ProcessTime) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *ProcessTime) GetUptimeMs() int64 {
+	if x != nil {
+		return x.UptimeMs
+	}
+	return 0
+}
+
 type AdminResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status uint32                 `protobuf:"varint,1,opt,name=status,proto3" json:"status,omitempty"`
 	// JSON.
-	Body          []byte `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
+	Body          []byte       `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
+	Time          *ProcessTime `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_internal_wire_root_proto_msgTypes[11]
+	mi := &file_internal_wire_root_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +967,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_root_proto_msgTypes[11]
+	mi := &file_internal_wire_root_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +980,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_root_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_root_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AdminResponse) GetStatus() uint32 {
@@ -924,6 +997,13 @@ func (x *AdminResponse) GetBody() []byte {
 	return nil
 }
 
+func (x *AdminResponse) GetTime() *ProcessTime {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
 // Tells a surviving voter that the group's voters on node_ids will never return.
 type DeclareLostRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -935,7 +1015,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_internal_wire_root_proto_msgTypes[12]
+	mi := &file_internal_wire_root_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1027,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_root_proto_msgTypes[12]
+	mi := &file_internal_wire_root_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1040,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_root_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_root_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeclareLostRequest) GetGroupId() uint32 {
@@ -1049,16 +1129,23 @@ const file_internal_wire_root_proto_rawDesc = "" +
 	"\x11HeartbeatResponse\x12.\n" +
 	"\x06orders\x18\x01 \x03(\v2\x16.certkv.ReconcileOrderR\x06orders\x12#\n" +
 	"\rmust_register\x18\x02 \x01(\bR\fmustRegister\x12\x1b\n" +
-	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\"|\n" +
+	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\"\xd5\x01\n" +
 	"\fAdminRequest\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12\x12\n" +
 	"\x04body\x18\x03 \x01(\fR\x04body\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\tR\x05token\x12\x12\n" +
-	"\x04seed\x18\x05 \x01(\fR\x04seed\";\n" +
+	"\x04seed\x18\x05 \x01(\fR\x04seed\x12/\n" +
+	"\bdeadline\x18\x06 \x01(\v2\x13.certkv.ProcessTimeR\bdeadline\x12&\n" +
+	"\x0fis_time_request\x18\a \x01(\bR\risTimeRequest\"I\n" +
+	"\vProcessTime\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x01 \x01(\x06R\tprocessId\x12\x1b\n" +
+	"\tuptime_ms\x18\x02 \x01(\x03R\buptimeMs\"d\n" +
 	"\rAdminResponse\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x12\n" +
-	"\x04body\x18\x02 \x01(\fR\x04body\"J\n" +
+	"\x04body\x18\x02 \x01(\fR\x04body\x12'\n" +
+	"\x04time\x18\x03 \x01(\v2\x13.certkv.ProcessTimeR\x04time\"J\n" +
 	"\x12DeclareLostRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x19\n" +
 	"\bnode_ids\x18\x02 \x03(\rR\anodeIdsB)Z'github.com/corvane/certkv/internal/wireb\x06proto3"
@@ -1075,7 +1162,7 @@ func file_internal_wire_root_proto_rawDescGZIP() []byte {
 	return file_internal_wire_root_proto_rawDescData
 }
 
-var file_internal_wire_root_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_wire_root_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_wire_root_proto_goTypes = []any{
 	(*RegisterRequest)(nil),    // 0: certkv.RegisterRequest
 	(*RegisterResponse)(nil),   // 1: certkv.RegisterResponse
@@ -1088,24 +1175,27 @@ var file_internal_wire_root_proto_goTypes = []any{
 	(*ReconcileOrder)(nil),     // 8: certkv.ReconcileOrder
 	(*HeartbeatResponse)(nil),  // 9: certkv.HeartbeatResponse
 	(*AdminRequest)(nil),       // 10: certkv.AdminRequest
-	(*AdminResponse)(nil),      // 11: certkv.AdminResponse
-	(*DeclareLostRequest)(nil), // 12: certkv.DeclareLostRequest
-	(*HistoryPoint)(nil),       // 13: certkv.HistoryPoint
+	(*ProcessTime)(nil),        // 11: certkv.ProcessTime
+	(*AdminResponse)(nil),      // 12: certkv.AdminResponse
+	(*DeclareLostRequest)(nil), // 13: certkv.DeclareLostRequest
+	(*HistoryPoint)(nil),       // 14: certkv.HistoryPoint
 }
 var file_internal_wire_root_proto_depIdxs = []int32{
-	13, // 0: certkv.RegisterRequest.history_point:type_name -> certkv.HistoryPoint
+	14, // 0: certkv.RegisterRequest.history_point:type_name -> certkv.HistoryPoint
 	5,  // 1: certkv.ControlStats.led_groups:type_name -> certkv.LedGroup
 	3,  // 2: certkv.HeartbeatRequest.storage:type_name -> certkv.StorageStats
 	4,  // 3: certkv.HeartbeatRequest.gateway:type_name -> certkv.GatewayStats
 	2,  // 4: certkv.HeartbeatRequest.reports:type_name -> certkv.ReconcileReport
 	6,  // 5: certkv.HeartbeatRequest.control:type_name -> certkv.ControlStats
-	13, // 6: certkv.HeartbeatRequest.history_point:type_name -> certkv.HistoryPoint
+	14, // 6: certkv.HeartbeatRequest.history_point:type_name -> certkv.HistoryPoint
 	8,  // 7: certkv.HeartbeatResponse.orders:type_name -> certkv.ReconcileOrder
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	11, // 8: certkv.AdminRequest.deadline:type_name -> certkv.ProcessTime
+	11, // 9: certkv.AdminResponse.time:type_name -> certkv.ProcessTime
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_root_proto_init() }
@@ -1120,7 +1210,7 @@ func file_internal_wire_root_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_root_proto_rawDesc), len(file_internal_wire_root_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,26 @@
+package control
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// The deadline of an admin attempt is in the monotonic time of the process that receives it. The root group's clock
+// would not do: it stops without a leader.
+var processID, processStartTime = rand.Uint64(), time.Now()
+
+func getProcessTime() *wire.ProcessTime {
+	return &wire.ProcessTime{ProcessId: processID, UptimeMs: time.Since(processStartTime).Milliseconds()}
+}
+
+// checkAdminDeadline refuses an attempt that its gateway has abandoned, because the names in it may since have
+// passed to other tenants or nodes. deadline may be nil.
+func checkAdminDeadline(deadline *wire.ProcessTime) error {
+	if now := getProcessTime(); deadline != nil && (deadline.ProcessId != now.ProcessId || deadline.UptimeMs < now.UptimeMs) {
+		return rpc.Errorf(rpc.CodeUnavailable, "the attempt has expired: its deadline is {%v}, and the time is {%v}", deadline, now)
+	}
+	return nil
+}
