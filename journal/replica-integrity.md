@@ -44,8 +44,16 @@ state to a lagging follower: the two then outvote the intact third. So a snapsho
 recovery by one unpaced scan. Holding back only the last chunk would overlap the two, but needs transfers that outlast their timeout.
 
 If the receiver is needed for a quorum, no scrub entry can commit, and refusing would turn two ordinary crashes into an outage. The snapshot then starts, and the sender
-announces the copy as unconfirmed, so that the pair counts as one digest. That mark is only in memory. The wait for a second digest was first 10 s, which stalled
+announces the copy as unconfirmed, so that the pair counts as one digest. The wait for a second digest was first 10 s, which stalled
 voter changes behind a follower that cannot apply. It is now 2 s plus three times the leader's own scan.
+
+That mark and the conflicts were first only in memory. After a restart the pair outvoted the intact replica. Both are now a record of the store, which a snapshot
+carries to its receiver. Having peers report them back would not survive a restart of all nodes.
+
+## A leader in doubt
+
+A leader kept serving while its digest conflicted with a voter's. Refusing at any conflict would let one wrong follower stop a group of five until a majority has scanned,
+so it refuses only while no independent voter has its digest. The cost: with one of three voters down and another one wrong, all of the group's keys get 503.
 
 ## A removed directory
 

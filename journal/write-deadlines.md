@@ -39,6 +39,11 @@ The cost: if a tenant's routes change and an attempt gets no answer, the outcome
 A request counts its longest wait. The sum of the waits would charge a slow upload with its whole duration. The bound is conservative:
 after a pause of 9 s, writes that arrived just before or up to 0.1 s after its end get 503 too.
 
+## Admin changes
+
+An attempt that was delayed after the gateway's check could delete a recreated tenant. The root group's clock cannot bound that, because it stops without a leader, and
+`declare-lost` runs without one. So each attempt first reads the receiving process's monotonic clock, and carries a deadline in it. That costs one round trip per change.
+
 ## Names
 
 | option | verdict |
