@@ -110,6 +110,14 @@ func (t *transaction) applyCommand(command *Command) error {
 		return t.setPreferredLeader(kind.SetPreferredLeader)
 	case *Command_SaveMoveState:
 		return t.saveMoveState(kind.SaveMoveState)
+	default:
+		return t.applyTenantCommand(command)
+	}
+	return nil
+}
+
+func (t *transaction) applyTenantCommand(command *Command) error {
+	switch kind := command.Kind.(type) {
 	case *Command_CreateTenant:
 		return t.createTenant(kind.CreateTenant)
 	case *Command_UpdateTenant:
@@ -123,7 +131,6 @@ func (t *transaction) applyCommand(command *Command) error {
 	default:
 		return Refuse(ReasonInvalid, "command has kind %T, which this release does not know", kind)
 	}
-	return nil
 }
 
 // editMap returns the map of the entry's new epoch.
