@@ -843,8 +843,18 @@ components:
         message: {type: string}
     Status:
       type: object
-      required: [epoch, epoch_floor, nodes, groups, placement_groups, missing_body_count, repair, traffic, settings, tenant_count, is_stale, feature_level]
+      required: [health, epoch, epoch_floor, nodes, groups, placement_groups, missing_body_count, repair, traffic, settings, tenant_count, is_stale, feature_level]
       properties:
+        health:
+          type: object
+          required: [level, reasons]
+          properties:
+            level: {type: string, enum: [healthy, degraded, critical]}
+            reasons: {type: array, items: {type: string}, description: "Critical ones first. Empty only if healthy."}
+        unknown_fields:
+          type: array
+          description: The fields that lack the reports of nodes. Their values mean nothing.
+          items: {type: string, enum: [placement_groups, missing_body_count, repair, traffic]}
         epoch: {type: integer, format: int64}
         epoch_floor: {type: integer, format: int64}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
@@ -866,7 +876,7 @@ components:
         role: {type: string, enum: [control, storage, gateway]}
         domain: {type: string}
         address: {type: string}
-        state: {type: string, enum: [up, recovering, suspect, dead, draining]}
+        state: {type: string, enum: [up, recovering, suspect, dead, draining, unknown]}
         body_count: {type: integer, format: int64}
         body_bytes: {type: integer, format: int64}
         disk_bytes: {type: integer, format: int64}
@@ -875,6 +885,8 @@ components:
         is_disk_failed: {type: boolean}
         is_draining: {type: boolean}
         is_in_maintenance: {type: boolean}
+        is_full: {type: boolean}
+        is_reporting: {type: boolean, description: "Heartbeats arrive. Otherwise the counts of bodies and bytes are old or 0."}
         placement_group_count: {type: integer, format: int64}
         replica_count: {type: integer, format: int64}
         release: {type: string}
@@ -886,7 +898,7 @@ components:
       properties:
         id: {type: integer, format: int64}
         kind: {type: string, enum: [root, index]}
-        leader: {type: string, description: "Empty if no leader answered."}
+        leader: {type: string, description: "Empty if no leader answered. The counts and rates are then unknown."}
         voters: {type: array, items: {type: string}}
         key_count: {type: integer, format: int64}
         value_bytes: {type: integer, format: int64}

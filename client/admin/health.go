@@ -1,23 +1,43 @@
 package admin
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
-	"time"
-
-	"github.com/corvane/certkv/client"
 )
 
+// Values of Health.Level.
 const (
-	statusPollInterval = 500 * time.Millisecond
-	// A stopped node is listed as up for 2.5 s, and a restarted one reports its recovery with its next
-	// heartbeat. So one healthy status proves nothing about a restart just before it.
-	minHealthyDuration = 4 * time.Second
-	maxListedProblems  = 10
+	HealthHealthy = "healthy"
+	// HealthDegraded means that requests are served, but full redundancy is not confirmed.
+	HealthDegraded = "degraded"
+	// HealthCritical means that requests may fail, or that an operator must act.
+	HealthCritical = "critical"
 )
+
+const maxListedNodeNames = 6
+
+// Health is the result of Status.AssessHealth.
+type Health struct {
+	Level string `json:"level"`
+	// Reasons has the critical ones first. It is empty only for HealthHealthy.
+	Reasons []string `json:"reasons"`
+}
+
+// AssessHealth is the only definition of health: the admin API, the command line and the status page all show its result.
+func (s *Status) AssessHealth() Health {
+	critical, degraded := s.listCriticalReasons(), s.listDegradedReasons()
+	switch {
+	case len(critical) > 0:
+		return Health{HealthCritical, append(critical, degraded...)}
+	case len(degraded) > 0:
+		return Health{HealthDegraded, degraded}
+	}
+	return Health{HealthHealthy, []string{}}
+}
+
+// ListProblems returns the reasons why the cluster lacks its full redundancy, or nothing if it is healthy.
+func (s *Status) ListProblems() []string { return s.AssessHealth().Reasons }
 
 // ListReportedProblems returns the Problems of the cluster and of each node.
 func (s *Status) ListReportedProblems() []string {
@@ -30,64 +50,67 @@ func (s *Status) ListReportedProblems() []string {
 	return problems
 }
 
-// ListProblems returns the reasons why the cluster lacks its full redundancy, or nothing if it is healthy.
-func (s *Status) ListProblems() []string {
-	problems := s.ListReportedProblems()
-	addProblem := func(isPresent bool, format string, arguments ...any) {
-		if isPresent {
-			problems = append(problems, fmt.Sprintf(format, arguments...))
+// IsKnown reports whether field, one of the Field constants, has a measured value.
+func (s *Status) IsKnown(field string) bool { return !slices.Contains(s.UnknownFields, field) }
+
+type reasonList []string
+
+func (r *reasonList) addIf(isPresent bool, format string, arguments ...any) {
+	if isPresent {
+		*r = append(*r, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// addNodes adds one reason for all nodes that match. predicate completes "node NAME is".
+func (r *reasonList) addNodes(nodes []Node, predicate string, matches func(Node) bool) {
+	var names []string
+	for _, node := range nodes {
+		if matches(node) {
+			names = append(names, node.Name)
 		}
 	}
-	addProblem(s.IsStale, "the root group has no leader")
-	addProblem(s.PlacementGroups.Total == 0, "the first placement waits for storage nodes")
-	addProblem(s.PlacementGroups.Degraded > 0, "%d placement groups are degraded", s.PlacementGroups.Degraded)
-	addProblem(s.PlacementGroups.Unwritable > 0, "%d placement groups are unwritable", s.PlacementGroups.Unwritable)
-	addProblem(s.PlacementGroups.Moving > 0, "%d placement groups are moving", s.PlacementGroups.Moving)
-	addProblem(s.MissingBodyCount > 0, "%d bodies are missing", s.MissingBodyCount)
-	addProblem(s.PlacementGroups.Unconfirmed > 0, "%d placement groups have no confirmed copy of some bodies", s.PlacementGroups.Unconfirmed)
+	subject := joinFirst(names, maxListedNodeNames, ", ")
+	r.addIf(len(names) == 1, "node %s is %s", subject, predicate)
+	r.addIf(len(names) > 1, "nodes %s are %s", subject, predicate)
+}
+
+func (s *Status) listCriticalReasons() reasonList {
+	reasons, unwritableCount := reasonList(s.ListReportedProblems()), s.PlacementGroups.Unwritable
+	reasons.addIf(s.IsStale, "the root group has no leader, so repair and admin changes wait, and what nodes report is unknown")
+	var leaderlessIDs []uint32
 	for _, group := range s.Groups {
-		addProblem(group.Leader == "", "group %d has no leader", group.ID)
+		if group.Leader == "" && (group.Kind != GroupRoot || !s.IsStale) {
+			leaderlessIDs = append(leaderlessIDs, group.ID)
+		}
 	}
-	for _, node := range s.Nodes {
-		addProblem(node.State != NodeUp, "node %s is %s", node.Name, node.State)
-		addProblem(node.IsDiskFailed, "the disk of node %s has failed", node.Name)
-	}
-	return problems
+	reasons.addIf(len(leaderlessIDs) > 0, "groups %v have no leader, so their keys get 503; start their voters", leaderlessIDs)
+	reasons.addIf(s.MissingBodyCount > 0, "%d bodies are missing; `certkv missing` lists their keys", s.MissingBodyCount)
+	reasons.addIf(unwritableCount > 0, "%d placement groups are unwritable, so some puts fail; start or add storage nodes", unwritableCount)
+	reasons.addNodes(s.Nodes, "full", func(node Node) bool { return node.IsFull && unwritableCount > 0 })
+	reasons.addNodes(s.Nodes, "out of service after a disk failure; replace the disk", func(node Node) bool { return node.IsDiskFailed })
+	return reasons
 }
 
-// WaitUntilHealthy returns a status once ListProblems has found nothing for 4 s. If it finds a problem
-// after timeout, the error names it. Use it between the steps of a rolling restart.
-func (c *Client) WaitUntilHealthy(ctx context.Context, timeout time.Duration) (*Status, error) {
-	deadline := time.Now().Add(timeout)
-	for healthySince := time.Now(); ; {
-		status, err := c.GetStatus(ctx)
-		if err == nil {
-			err = joinProblems(status.ListProblems())
-		} else if !errors.Is(err, client.ErrUnavailable) {
-			return nil, err
-		}
-		switch now := time.Now(); {
-		case err == nil && now.Sub(healthySince) >= minHealthyDuration:
-			return status, nil
-		case err != nil && now.After(deadline):
-			return nil, fmt.Errorf("the cluster is not healthy after %s: %w", timeout, err)
-		case err != nil:
-			healthySince = now
-		}
-		select {
-		case <-time.After(statusPollInterval):
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
+func (s *Status) listDegradedReasons() (reasons reasonList) {
+	for _, state := range []struct{ name, predicate string }{
+		{NodeDead, "dead"}, {NodeSuspect, "suspect (not answering)"}, {NodeRecovering, "recovering"}, {NodeDraining, "draining"},
+		{NodeUnknown, "in an unknown state"},
+	} {
+		reasons.addNodes(s.Nodes, state.predicate, func(node Node) bool { return node.State == state.name })
 	}
+	if groups := s.PlacementGroups; s.IsKnown(FieldPlacementGroups) {
+		reasons.addIf(groups.Total == 0, "the first placement waits for storage nodes")
+		reasons.addIf(groups.Unconfirmed > 0, "%d placement groups have no confirmed copy of some bodies; see `certkv missing`", groups.Unconfirmed)
+		reasons.addIf(groups.Degraded > 0, "%d placement groups are degraded (under 3 confirmed copies)", groups.Degraded)
+		reasons.addIf(groups.Moving > 0, "%d placement groups are moving", groups.Moving)
+	}
+	return reasons
 }
 
-func joinProblems(problems []string) error {
-	if len(problems) == 0 {
-		return nil
+// joinFirst joins up to limit items, and counts the others.
+func joinFirst(items []string, limit int, separator string) string {
+	if len(items) <= limit {
+		return strings.Join(items, separator)
 	}
-	if omittedCount := len(problems) - maxListedProblems; omittedCount > 0 {
-		problems = append(problems[:maxListedProblems], fmt.Sprintf("and %d more", omittedCount))
-	}
-	return errors.New(strings.Join(problems, "; "))
+	return fmt.Sprintf("%s%sand %d more", strings.Join(items[:limit], separator), separator, len(items)-limit)
 }

@@ -33,6 +33,16 @@ const (
 	NodeSuspect    = "suspect"
 	NodeDead       = "dead"
 	NodeDraining   = "draining"
+	// NodeUnknown means that no root leader has had a heartbeat of the node in its current term.
+	NodeUnknown = "unknown"
+)
+
+// Values of Status.UnknownFields.
+const (
+	FieldPlacementGroups  = "placement_groups"
+	FieldMissingBodyCount = "missing_body_count"
+	FieldRepair           = "repair"
+	FieldTraffic          = "traffic"
 )
 
 // Values of Group.Kind.
@@ -49,6 +59,9 @@ const (
 
 // Status answers GET /status.
 type Status struct {
+	Health Health `json:"health"`
+	// UnknownFields names the fields that lack the reports of nodes. Their values mean nothing.
+	UnknownFields    []string        `json:"unknown_fields,omitempty"`
 	Epoch            uint64          `json:"epoch"`
 	EpochFloor       uint64          `json:"epoch_floor"`
 	Nodes            []Node          `json:"nodes"`
@@ -62,6 +75,8 @@ type Status struct {
 	// IsStale is set if the root group has no leader. The status is then one control node's last known
 	// state, and lacks the figures that nodes report by heartbeat.
 	IsStale bool `json:"is_stale"`
+	// BusiestTenants has the tenants with the most requests in the last minute, the busiest first.
+	BusiestTenants []BusyTenant `json:"busiest_tenants,omitempty"`
 	// FeatureLevel selects the commands and formats that nodes use. It rises once every node supports a higher one.
 	FeatureLevel uint32 `json:"feature_level"`
 	// Problems describes cluster-wide conditions that need an operator, each with its remedy.
@@ -83,6 +98,9 @@ type Node struct {
 	IsDiskFailed    bool   `json:"is_disk_failed"`
 	IsDraining      bool   `json:"is_draining"`
 	IsInMaintenance bool   `json:"is_in_maintenance"`
+	IsFull          bool   `json:"is_full"`
+	// IsReporting is set while the node's heartbeats arrive. Otherwise its counts of bodies and bytes are old or 0.
+	IsReporting bool `json:"is_reporting"`
 	// PlacementGroupCount counts the placement groups that list the node as a member or previous
 	// member, and ReplicaCount its Raft replicas. A drain is complete when both are 0.
 	PlacementGroupCount int `json:"placement_group_count"`
@@ -98,7 +116,7 @@ type Node struct {
 type Group struct {
 	ID              uint32   `json:"id"`
 	Kind            string   `json:"kind"`
-	Leader          string   `json:"leader"` // empty if no leader answered
+	Leader          string   `json:"leader"` // empty if no leader answered; the counts and rates are then unknown
 	Voters          []string `json:"voters"`
 	KeyCount        uint64   `json:"key_count"`
 	ValueBytes      uint64   `json:"value_bytes"`
@@ -128,7 +146,7 @@ type Repair struct {
 	BytesPerSecond  float64 `json:"bytes_per_second"`
 }
 
-// Traffic sums the request rates of all gateways. The latencies are those of the slowest gateway.
+// Traffic sums the request rates of the reporting gateways over the last 10 s. The latencies are those of the slowest gateway.
 type Traffic struct {
 	ReadsPerSecond  float64 `json:"reads_per_second"`
 	WritesPerSecond float64 `json:"writes_per_second"`
@@ -200,7 +218,7 @@ type UpdateTenantRequest struct {
 	QuotaBytes        *uint64 `json:"quota_bytes,omitempty"`
 }
 
-// CreateTokenRequest is the body of POST /tenants/{name}/tokens.
+// CreateTokenRequest is the body of POST /tenants/{name}/tokens, and of POST /tokens, where ReadOnly makes a monitoring token.
 type CreateTokenRequest struct {
 	ReadOnly bool `json:"read_only"`
 }

@@ -46,7 +46,7 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	export("cluster_max_disk_fill_ratio", "Used fraction of the fullest storage node.", maxFill, nil)
 	for _, role := range []credentials.Role{credentials.RoleControl, credentials.RoleStorage, credentials.RoleGateway} {
-		for _, state := range []string{adminapi.NodeUp, adminapi.NodeRecovering, adminapi.NodeSuspect, adminapi.NodeDead, adminapi.NodeDraining} {
+		for _, state := range []string{adminapi.NodeUp, adminapi.NodeRecovering, adminapi.NodeSuspect, adminapi.NodeDead, adminapi.NodeDraining, adminapi.NodeUnknown} {
 			export("cluster_nodes", "Nodes by role and state.", float64(counts[[2]string{string(role), state}]), prometheus.Labels{"role": string(role), "state": state})
 		}
 	}

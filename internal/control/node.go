@@ -163,6 +163,7 @@ func (n *controlNode) serve(ctx context.Context, server *rpc.Server) error {
 		tasks.Go(func() { task(ctx) })
 	}
 	tasks.Go(func() { n.monitorIntegrity(ctx) })
+	tasks.Go(func() { n.logBlockedRejoins(ctx) })
 	select {
 	case <-ctx.Done():
 	case <-n.host.Failed():

@@ -16,6 +16,8 @@ import (
 // MaxListedNodes is the size of the largest cluster whose status lists healthy nodes by default.
 const MaxListedNodes = 50
 
+const unknownText = "unknown"
+
 // AddStatus shows a summary, the nodes and the groups. Unless listsAllNodes is set, a large cluster gets a row per
 // domain, and only the nodes that need attention are listed.
 func AddStatus(table *Table, status *admin.Status, listsAllNodes bool) {
@@ -35,12 +37,12 @@ func AddStatus(table *Table, status *admin.Status, listsAllNodes bool) {
 }
 
 func addSummary(table *Table, status *admin.Status) {
-	if status.IsStale {
-		table.AddRow("warning", "the root group has no leader; this is one control node's last known state")
+	health := status.AssessHealth()
+	table.AddRow("health", health.Level)
+	for _, reason := range health.Reasons {
+		table.AddRow("reason", reason)
 	}
-	for _, problem := range status.ListReportedProblems() {
-		table.AddRow("problem", problem)
-	}
+	addField := func(label, field string, value any) { table.AddRow(label, selectKnown(status.IsKnown(field), value)) }
 	stateCounts := map[string]int{}
 	for _, node := range status.Nodes {
 		stateCounts[node.State]++
@@ -52,25 +54,45 @@ func addSummary(table *Table, status *admin.Status) {
 	repair, traffic := status.Repair, status.Traffic
 	table.AddRow("nodes", strings.Join(states, ", "))
 	table.AddRow("releases", describeReleases(status))
-	AddPlacementGroups(table, &status.PlacementGroups)
-	table.AddRow("missing bodies", status.MissingBodyCount)
-	if count := status.PlacementGroups.Unconfirmed; count > 0 {
-		table.AddRow("warning", fmt.Sprintf("%d placement groups have no confirmed copy of some bodies; see `certkv missing`", count))
-	}
-	table.AddRow("repair", fmt.Sprintf("%d bodies (%s) to copy, at %s/s", repair.BacklogBodies, humanize.IBytes(repair.BacklogBytes), humanize.IBytes(uint64(repair.BytesPerSecond))))
+	addField("placement groups", admin.FieldPlacementGroups, describePlacementGroups(&status.PlacementGroups))
+	addField("missing bodies", admin.FieldMissingBodyCount, status.MissingBodyCount)
+	addField("repair", admin.FieldRepair, fmt.Sprintf("%d bodies (%s) to copy, at %s/s", repair.BacklogBodies, humanize.IBytes(repair.BacklogBytes), humanize.IBytes(uint64(repair.BytesPerSecond))))
 	if status.Settings.IsCollectionPaused {
 		table.AddRow("collection", "paused")
 	}
-	table.AddRow("traffic", fmt.Sprintf("%.0f reads/s (p99 %.1f ms), %.0f writes/s (p99 %.1f ms), %.0f errors/s",
-		traffic.ReadsPerSecond, 1000*traffic.ReadP99Seconds, traffic.WritesPerSecond, 1000*traffic.WriteP99Seconds, traffic.ErrorsPerSecond))
+	addField("traffic", admin.FieldTraffic, fmt.Sprintf("%s reads/s%s, %s writes/s%s, %s errors/s",
+		formatRate(traffic.ReadsPerSecond), formatP99(traffic.ReadP99Seconds),
+		formatRate(traffic.WritesPerSecond), formatP99(traffic.WriteP99Seconds), formatRate(traffic.ErrorsPerSecond)))
 	table.AddRow("tenants", status.TenantCount)
 	table.AddRow("epoch", fmt.Sprintf("%d (floor %d)", status.Epoch, status.EpochFloor))
+}
+
+func selectKnown(isKnown bool, value any) any {
+	if isKnown {
+		return value
+	}
+	return unknownText
+}
+
+// formatRate shows 0 only for 0.
+func formatRate(perSecond float64) string {
+	if perSecond < 10 {
+		return fmt.Sprintf("%.2g", perSecond)
+	}
+	return fmt.Sprintf("%.0f", perSecond)
+}
+
+func formatP99(seconds float64) string {
+	if seconds == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" (p99 %.1f ms)", 1000*seconds)
 }
 
 func describeReleases(status *admin.Status) string {
 	nodeCounts := map[string]int{}
 	for _, node := range status.Nodes {
-		nodeCounts[cmp.Or(node.Release, "unknown")]++
+		nodeCounts[cmp.Or(node.Release, unknownText)]++
 	}
 	var releases []string
 	for _, release := range slices.Sorted(maps.Keys(nodeCounts)) {
@@ -86,28 +108,38 @@ func addDomains(table *Table, nodes []admin.Node) {
 	}
 	table.AddRow("DOMAIN", "NODES", "UP", "BODIES", "SIZE")
 	for _, domain := range slices.Sorted(maps.Keys(domains)) {
-		var upCount, bodyCount, bodyBytes uint64
+		var upCount, unknownCount, bodyCount, bodyBytes uint64
+		isComplete := true
 		for _, node := range domains[domain] {
 			bodyCount, bodyBytes = bodyCount+node.BodyCount, bodyBytes+node.BodyBytes
-			if node.State == admin.NodeUp {
+			isComplete = isComplete && (node.IsReporting || node.Role != string(credentials.RoleStorage))
+			switch node.State {
+			case admin.NodeUp:
 				upCount++
+			case admin.NodeUnknown:
+				unknownCount++
 			}
 		}
-		table.AddRow(domain, len(domains[domain]), upCount, bodyCount, humanize.IBytes(bodyBytes))
+		table.AddRow(domain, len(domains[domain]), selectKnown(unknownCount == 0, upCount),
+			selectKnown(isComplete, bodyCount), selectKnown(isComplete, humanize.IBytes(bodyBytes)))
 	}
 }
 
 func addNodes(table *Table, nodes []admin.Node) {
-	table.AddRow("NODE", "ROLE", "DOMAIN", "ADDRESS", "STATE", "GROUPS", "BODIES", "SIZE", "FREE")
+	table.AddRow("NODE", "ROLE", "DOMAIN", "ADDRESS", "STATE", "GROUPS", "BODIES", "SIZE", "FREE", "RELEASE")
 	for _, node := range slices.SortedStableFunc(slices.Values(nodes), func(left, right admin.Node) int { return cmp.Compare(left.Role, right.Role) }) {
 		load := []any{"", "", "", ""}
 		switch credentials.Role(node.Role) {
 		case credentials.RoleStorage:
-			load = []any{node.PlacementGroupCount, node.BodyCount, humanize.IBytes(node.BodyBytes), humanize.IBytes(node.FreeBytes)}
+			load = []any{node.PlacementGroupCount, unknownText, unknownText, unknownText}
+			if node.IsReporting {
+				load = []any{node.PlacementGroupCount, node.BodyCount, humanize.IBytes(node.BodyBytes), humanize.IBytes(node.FreeBytes)}
+			}
 		case credentials.RoleControl:
 			load[0] = node.ReplicaCount
 		case credentials.RoleGateway:
 		}
+		load = append(load, cmp.Or(node.Release, unknownText))
 		table.AddRow(append([]any{node.Name, node.Role, node.Domain, node.Address, describeNodeState(node)}, load...)...)
 	}
 }
@@ -120,6 +152,9 @@ func describeNodeState(node admin.Node) string {
 	if node.IsInMaintenance {
 		state += ", maintenance"
 	}
+	if node.IsFull {
+		state += ", full"
+	}
 	if node.IsDiskFailed {
 		state += ", disk failed"
 	}
@@ -130,13 +165,18 @@ func describeNodeState(node admin.Node) string {
 func AddGroups(table *Table, groups *[]admin.Group) {
 	table.AddRow("GROUP", "KIND", "LEADER", "KEYS", "VOTERS")
 	for _, group := range *groups {
-		table.AddRow(group.ID, group.Kind, cmp.Or(group.Leader, "none"), group.KeyCount, strings.Join(group.Voters, " "))
+		keyCount := selectKnown(group.Leader != "", group.KeyCount)
+		table.AddRow(group.ID, group.Kind, cmp.Or(group.Leader, "none"), keyCount, strings.Join(group.Voters, " "))
 	}
 }
 
 // AddPlacementGroups shows the counts of placement groups.
 func AddPlacementGroups(table *Table, groups *admin.PlacementGroups) {
-	table.AddRow("placement groups", fmt.Sprintf("%d (%d degraded, %d unwritable, %d moving)", groups.Total, groups.Degraded, groups.Unwritable, groups.Moving))
+	table.AddRow("placement groups", describePlacementGroups(groups))
+}
+
+func describePlacementGroups(groups *admin.PlacementGroups) string {
+	return fmt.Sprintf("%d (%d degraded, %d unwritable, %d moving)", groups.Total, groups.Degraded, groups.Unwritable, groups.Moving)
 }
 
 // AddSettings shows the settings under the names of their flags.

@@ -30,3 +30,13 @@ func TestOnlyLastingLossOfContactIsLogged(t *testing.T) {
 	pollFor(5, true, nil)
 	require.Equal(t, 1, strings.Count(output.String(), "restored"))
 }
+
+func TestWarningMentionsAddressesOnlyIfNoControlNodeAnswers(t *testing.T) {
+	for expected, err := range map[string]error{"addresses": errors.New("connection refused"), "declare-lost": nil} {
+		var output strings.Builder
+		start := time.Unix(0, 0)
+		newContactLog(slog.New(slog.NewTextHandler(&output, nil)), start).recordPoll(false, err, start.Add(firstWarningDelay))
+		require.Contains(t, output.String(), expected)
+		require.Equal(t, err != nil, strings.Contains(output.String(), "addresses"))
+	}
+}

@@ -38,7 +38,7 @@ export async function waitUntil(description, isMet) {
 
 export const waitForHealth = () => waitUntil("the cluster is healthy", async () => {
   const status = await callAdmin("GET", "/status").catch(() => null);
-  return status?.placement_groups.degraded === 0 && status.groups.every((group) => group.leader) && status.nodes.every((node) => node.state === "up");
+  return status?.health.level === "healthy";
 });
 
 export const signalNode = (name, signal) => process.kill(loadDescription().nodes.find((node) => node.name === name).pid, signal);

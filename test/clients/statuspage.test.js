@@ -13,8 +13,8 @@ const browser = await chromium.launch({
 after(() => browser.close());
 
 /** Opens the page. The test fails on a script error, a policy violation or the admin token in a URL. */
-async function openPage(context) {
-  const page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
+async function openPage(context, options = { viewport: { width: 1440, height: 900 } }) {
+  const page = await browser.newPage(options);
   page.setDefaultTimeout(90_000);
   const problems = [];
   page.on("pageerror", (error) => problems.push(error.message));
@@ -33,10 +33,12 @@ async function signIn(page, token) {
   await page.getByRole("button", { name: "Sign in" }).click();
 }
 
-async function saveScreenshot(page, name) {
+async function saveScreenshot(page, name, fullPage = true) {
   const directory = process.env.CERTKV_SCREENSHOT_DIRECTORY;
-  if (directory) await page.screenshot({ path: join(directory, `${name}.png`), fullPage: true });
+  if (directory) await page.screenshot({ path: join(directory, `${name}.png`), fullPage });
 }
+
+const getFigure = (page, name) => page.getByRole("group", { name, exact: true }).locator("strong").textContent();
 
 test("only the admin token shows data", async (context) => {
   const page = await openPage(context);
@@ -54,12 +56,14 @@ test("the page follows a node's failure and return", async (context) => {
   await signIn(page, adminToken);
   await page.getByText("Healthy").waitFor();
   assert.equal(await page.locator("#domains .node").count(), (await callAdmin("GET", "/status")).nodes.length);
+  assert.match(await page.locator("#releases").textContent(), /^Releases: (?!unknown)\S+ on 13 nodes$/);
   await saveScreenshot(page, "healthy");
 
   signalNode("storage-2", "SIGKILL");
   await page.getByRole("button", { name: "storage-2: dead" }).hover();
   assert.match(await page.locator("#node-detail").textContent(), /^storage-2: storage, domain-2, .*dead/);
   assert.equal(await page.locator("#health").textContent(), "Degraded");
+  assert.match(await page.getByLabel("Reasons").textContent(), /node storage-2 is dead/);
   await saveScreenshot(page, "dead-node");
   startNode("storage-2");
   await page.getByText("Healthy").waitFor();
@@ -67,6 +71,57 @@ test("the page follows a node's failure and return", async (context) => {
   await page.route("**/v1/admin/status", (route) => route.abort());
   await page.getByText("The status cannot be read").waitFor();
   assert.equal(await page.locator("#health").textContent(), "Unknown");
+});
+
+test("a request that hangs ends the healthy state before it times out", async (context) => {
+  await waitForHealth();
+  const page = await openPage(context);
+  await signIn(page, adminToken);
+  await page.getByText("Healthy").waitFor();
+  await page.route("**/v1/admin/status", () => {});
+  await page.getByText("The status cannot be read").waitFor();
+  assert.match(await page.getByRole("alert").textContent(), /has not answered yet/);
+  assert.equal(await page.locator("#health").textContent(), "Unknown");
+  await saveScreenshot(page, "hanging-request");
+});
+
+test("without a majority of control nodes, nothing unknown is shown as up or 0", async (context) => {
+  await waitForHealth();
+  const page = await openPage(context);
+  await signIn(page, adminToken);
+  const stoppedNames = ["control-0", "control-1", "control-2", "control-3"];
+  for (const name of stoppedNames) signalNode(name, "SIGKILL");
+  context.after(async () => {
+    for (const name of stoppedNames) startNode(name);
+    await waitForHealth();
+  });
+  await page.getByLabel("Reasons").getByText("2 of 6 control nodes answer").waitFor();
+  await page.getByText("Critical", { exact: true }).waitFor();
+  for (const name of stoppedNames) await page.getByRole("button", { name: `${name}: suspect` }).waitFor();
+  assert.equal(await page.locator('#domains [data-state="up"]').count(), 2);
+  assert.deepEqual(await page.locator("#figures strong").allTextContents(), Array(7).fill("unknown"));
+  assert.equal(await page.locator("#groups").getByRole("cell", { name: "0", exact: true }).count(), 0);
+  await saveScreenshot(page, "no-majority");
+  await page.setViewportSize({ width: 390, height: 800 });
+  await saveScreenshot(page, "no-majority-narrow");
+});
+
+test("rates under 1/s are not shown as 0", async (context) => {
+  const page = await openPage(context);
+  const status = await callAdmin("GET", "/status");
+  const traffic = { ...status.traffic, reads_per_second: 0.3, writes_per_second: 0, errors_per_second: 0.04 };
+  await page.route("**/v1/admin/status", (route) => route.fulfill({ json: { ...status, traffic, unknown_fields: [] } }));
+  await signIn(page, adminToken);
+  assert.deepEqual(await Promise.all(["Reads/s", "Writes/s", "Errors/s"].map((name) => getFigure(page, name))), ["0.3", "0", "0.04"]);
+});
+
+test("a phone shows the details of a tapped node inside the viewport", async (context) => {
+  const page = await openPage(context, { viewport: { width: 390, height: 664 }, isMobile: true, hasTouch: true });
+  await signIn(page, adminToken);
+  await page.getByRole("button", { name: "storage-0:" }).tap();
+  const detail = await page.getByText(/^storage-0: storage, .*release /).boundingBox();
+  assert.ok(detail.y >= 0 && detail.y + detail.height <= 665, `the details span y=${detail.y} to ${detail.y + detail.height}`);
+  await saveScreenshot(page, "phone", false);
 });
 
 /** Returns the real status with 600 made-up storage nodes, of which one domain's are dead. */
@@ -80,6 +135,7 @@ async function buildLargeStatus() {
   }));
   return {
     ...status, nodes: [...storageNodes, ...status.nodes.filter((node) => node.role !== "storage")], missing_body_count: 1, tenant_count: 40_000,
+    health: { level: "critical", reasons: ["1 bodies are missing", "<b>100 nodes</b> are dead"] }, unknown_fields: [],
     placement_groups: { total: 65_536, degraded: 32_811, unwritable: 0, moving: 4096 },
     repair: { backlog_bodies: 28e6, backlog_bytes: 7e12, bodies_per_second: 41_000, bytes_per_second: 1e10 },
     traffic: { reads_per_second: 301_200, writes_per_second: 19_870, errors_per_second: 0.5, read_p99_seconds: 0.0083, write_p99_seconds: 0.041 },

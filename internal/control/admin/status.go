@@ -2,9 +2,11 @@ package admin
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	api "github.com/corvane/certkv/client/admin"
@@ -12,6 +14,8 @@ import (
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/control/scheduler"
+	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/routing"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -19,22 +23,52 @@ const groupStatsTimeout = 900 * time.Millisecond
 
 func getStatus(c *call) (int, any, error) {
 	groupIDs := c.state.Map.ListIndexGroups()
-	stats := c.fetchGroupStats(groupIDs)
-	groups := c.describeGroups(groupIDs, stats)
+	var stats []*wire.GetGroupStatsResponse
+	var fetch sync.WaitGroup
+	fetch.Go(func() { stats = c.fetchGroupStats(groupIDs) })
 	var status *api.Status
+	if c.leader == nil {
+		status = c.buildStaleStatus()
+	}
+	fetch.Wait()
 	if c.leader != nil {
 		status = c.leader.BuildStatus()
-	} else {
-		now := time.Now()
-		status = scheduler.New(c.state, now).BuildStatus(c.state, now)
-		status.IsStale = true
-		status.Problems = append(status.Problems, c.router.Problems.ListMessages()...) // No heartbeat can carry them.
 	}
+	groups := c.describeGroups(groupIDs, stats)
 	status.Problems = append(status.Problems, c.listClockProblems(groupIDs, stats)...)
 	status.Groups, status.Settings, status.TenantCount = groups, describeSettings(c.state.Map.Settings), c.state.Tenants.CountActive()
 	status.Problems = append(status.Problems, c.listHistoryProblems(groups)...)
 	status.Problems = append(status.Problems, c.listRouteProblems()...)
+	status.Health = status.AssessHealth()
 	return http.StatusOK, status, nil
+}
+
+// buildStaleStatus has no heartbeats. It probes the control nodes, and knows the state of no other node.
+func (c *call) buildStaleStatus() *api.Status {
+	now := time.Now()
+	status := scheduler.New(c.state, now).BuildStatus(c.state, now)
+	status.IsStale, status.UnknownFields = true, append(status.UnknownFields, api.FieldPlacementGroups)
+	status.Problems = append(status.Problems, c.router.Problems.ListMessages()...) // No heartbeat can carry them.
+	var controlIDs []uint32
+	for nodeID, node := range c.state.Map.Nodes {
+		if node.Role == wire.Role_ROLE_CONTROL && node.State != wire.NodeState_NODE_STATE_REMOVED {
+			controlIDs = append(controlIDs, nodeID)
+		}
+	}
+	answeringNames := c.listNodeNames(c.router.ProbeNodes(c.Context(), controlIDs))
+	for index := range status.Nodes {
+		switch node := &status.Nodes[index]; {
+		case slices.Contains(answeringNames, node.Name):
+			node.State = api.NodeUp
+		case node.Role == string(credentials.RoleControl):
+			node.State = api.NodeSuspect
+		default:
+			node.State = api.NodeUnknown
+		}
+	}
+	status.Problems = append(status.Problems, fmt.Sprintf("%d of %d control nodes answer; %s",
+		len(answeringNames), len(controlIDs), routing.LeaderlessRemedy))
+	return status
 }
 
 func (c *call) listNodeNames(nodeIDs []uint32) []string {

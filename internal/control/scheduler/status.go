@@ -38,14 +38,39 @@ func (s *Scheduler) BuildStatus(state *root.State, now time.Time) *admin.Status 
 			BodyCount: node.storage.GetBodyCount(), BodyBytes: node.storage.GetBodyBytes(), DiskBytes: node.storage.GetDiskBytes(),
 			FreeBytes: node.storage.GetFreeBytes(), CapacityBytes: node.CapacityBytes, IsDiskFailed: node.storage.GetIsDiskFailed(),
 			IsDraining: node.IsDraining, IsInMaintenance: node.IsInMaintenance, Problems: node.problems,
-			Release: node.Release, MaxFeatureLevel: node.MaxFeatureLevel,
+			Release: node.Release, MaxFeatureLevel: node.MaxFeatureLevel, IsFull: node.isFull(), IsReporting: node.isReporting(),
 			PlacementGroupCount: len(node.memberships) + previousCounts[node.Id], ReplicaCount: replicaCounts[node.Id],
 		})
 		if node.isUp() {
 			addRates(status, node)
 		}
 	}
+	status.UnknownFields = s.listUnknownFields(losses)
 	return status
+}
+
+func (n *observedNode) isReporting() bool {
+	// A registration discards the statistics of a storage node's previous process.
+	return n.isUp() && !n.heartbeatAt.IsZero() && (n.storage != nil || !n.isStorage())
+}
+
+func (s *Scheduler) listUnknownFields(losses Losses) (fields []string) {
+	if !s.hasReportsOfRole(wire.Role_ROLE_STORAGE) {
+		fields = append(fields, admin.FieldMissingBodyCount, admin.FieldRepair)
+	} else if losses.Missing.Count == 0 && losses.UnconfirmedGroupCount > 0 {
+		fields = append(fields, admin.FieldMissingBodyCount)
+	}
+	if !s.hasReportsOfRole(wire.Role_ROLE_GATEWAY) {
+		fields = append(fields, admin.FieldTraffic)
+	}
+	return fields
+}
+
+// hasReportsOfRole reports whether some node of role is up, and each such node has reported.
+func (s *Scheduler) hasReportsOfRole(role wire.Role) bool {
+	isUp := func(node *observedNode) bool { return node.Role == role && node.isUp() }
+	return slices.ContainsFunc(s.nodes, isUp) &&
+		!slices.ContainsFunc(s.nodes, func(node *observedNode) bool { return isUp(node) && !node.isReporting() })
 }
 
 // countPlacementGroups fills counts, and returns how often each node is a previous member.
@@ -107,6 +132,8 @@ func (s *Scheduler) getStateName(node *observedNode) string {
 		return admin.NodeDraining
 	case node.Incarnation == 0 || node.control.GetIsRecovering() || slices.ContainsFunc(node.memberships, isBehind):
 		return admin.NodeRecovering
+	case !node.wasHeard:
+		return admin.NodeUnknown
 	}
 	return admin.NodeUp
 }

@@ -2,14 +2,20 @@
 
 const POLL_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 15000;
+/** A status is shown as current for this long, whether or not the next request has ended. */
+const MAX_STATUS_AGE_MS = 5000;
+const UNKNOWN = "unknown";
 const ROLES = ["storage", "control", "gateway"];
-const STATE_SYMBOLS = { up: "", recovering: "R", draining: "D", maintenance: "M", suspect: "?", "disk failed": "!", dead: "×" };
+const HEALTH_STYLES = { healthy: ["good", "Healthy"], degraded: ["warning", "Degraded"], critical: ["critical", "Critical"] };
+const STATE_SYMBOLS = { up: "", recovering: "R", draining: "D", maintenance: "M", unknown: "?", suspect: "S", "disk failed": "!", dead: "×" };
 
 const getElement = (id) => document.getElementById(id);
 const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 const formatCount = new Intl.NumberFormat("en", { maximumFractionDigits: 0 }).format;
+const formatSmallRate = new Intl.NumberFormat("en", { maximumSignificantDigits: 2 }).format;
+const formatRate = (perSecond) => (perSecond < 10 ? formatSmallRate : formatCount)(perSecond);
 
-/** The signed-in state: the token, and the largest backlog of the current repair. */
+/** The signed-in state: the token, the time of the last status, and the largest backlog of the current repair. */
 let session = null;
 let selectedNodeName = null;
 
@@ -56,9 +62,10 @@ function getNodeState(node) {
 }
 
 function describeNode(node) {
-  const facts = [node.role, node.domain, node.address, getNodeState(node)];
+  const facts = [node.role, node.domain, node.address, getNodeState(node), `release ${node.release || UNKNOWN}`];
+  if (node.is_full) facts.push("full");
   if (node.is_in_maintenance && getNodeState(node) !== "maintenance") facts.push("in maintenance");
-  if (node.role === "storage") facts.push(`${formatCount(node.body_count)} bodies`, `${formatBytes(node.body_bytes)} stored`, `${formatBytes(node.free_bytes)} free`);
+  if (node.role === "storage" && node.is_reporting) facts.push(`${formatCount(node.body_count)} bodies`, `${formatBytes(node.body_bytes)} stored`, `${formatBytes(node.free_bytes)} free`);
   if (node.role === "control") facts.push(`${node.replica_count} replicas`);
   return `${node.name}: ${facts.join(", ")}`;
 }
@@ -81,9 +88,10 @@ function createDomain(name, nodes) {
     const members = nodes.filter((node) => node.role === role);
     if (members.length === 0) return [];
     const upCount = members.filter((node) => getNodeState(node) === "up").length;
-    const stored = role === "storage" ? `, ${formatBytes(sumField(members, "body_bytes"))}` : "";
+    const stored = role === "storage" && members.every((node) => node.is_reporting) ? `, ${formatBytes(sumField(members, "body_bytes"))}` : "";
+    const summary = members.some((node) => node.state === UNKNOWN) ? UNKNOWN : `${upCount} of ${members.length} up${stored}`;
     return [
-      createElement("div", { className: "role" }, `${role}: ${upCount} of ${members.length} up${stored}`),
+      createElement("div", { className: "role" }, `${role}: ${summary}`),
       createElement("div", { className: "cells" }, ...members.map(createNodeCell)),
     ];
   });
@@ -98,62 +106,48 @@ function renderNodes(nodes) {
     .map((state) => createElement("span", {}, createStateCell("span", state), `${state} ${byState.get(state).length}`)));
   renderTable("attention", ["Node", "Role", "Domain", "State", "Address"],
     nodes.filter((node) => getNodeState(node) !== "up").map((node) => [node.name, node.role, node.domain, getNodeState(node), node.address]));
+  const releases = [...Map.groupBy(nodes, (node) => node.release || UNKNOWN)].map(([release, members]) => `${release} on ${members.length} nodes`);
+  getElement("releases").textContent = `Releases: ${releases.join(", ")}`;
   renderSelectedNode();
 }
 
 function renderSelectedNode() {
   const node = session?.nodes.find(({ name }) => name === selectedNodeName);
-  if (node) getElement("node-detail").textContent = describeNode(node);
+  if (node) Object.assign(getElement("node-detail"), { className: "selected", textContent: describeNode(node) });
 }
 
-function createFigure(label, value, severity, ...details) {
-  return createElement("div", { className: "panel" },
+function createFigure(label, isKnown, value, severity, ...details) {
+  return createElement("div", { className: "panel", role: "group", ariaLabel: label },
     createElement("span", { className: "muted" }, label),
-    createElement("strong", { className: severity }, value),
-    createElement("span", { className: "muted" }, ...details));
+    createElement("strong", { className: isKnown ? severity : "muted" }, isKnown ? value : UNKNOWN),
+    createElement("span", { className: "muted" }, ...(isKnown ? details : [])));
 }
 
-function createRepairFigure(repair) {
+/** Returns the severity and the details of the repair figure. */
+function describeRepair(repair) {
   session.peakBacklog = repair.backlog_bodies && Math.max(session.peakBacklog, repair.backlog_bodies);
-  if (repair.backlog_bodies === 0) return createFigure("Bodies to repair", "0", "", `${formatBytes(repair.bytes_per_second)}/s`);
+  if (repair.backlog_bodies === 0) return ["", `${formatBytes(repair.bytes_per_second)}/s`];
   const remaining = repair.bodies_per_second > 0 ? `, ${formatDuration(repair.backlog_bodies / repair.bodies_per_second)} left` : "";
-  return createFigure("Bodies to repair", formatCount(repair.backlog_bodies), "warning",
-    `${formatBytes(repair.backlog_bytes)} at ${formatBytes(repair.bytes_per_second)}/s${remaining}`,
-    createElement("progress", { max: session.peakBacklog, value: session.peakBacklog - repair.backlog_bodies, title: "Share of the largest backlog that this page has seen" }));
+  return ["warning", `${formatBytes(repair.backlog_bytes)} at ${formatBytes(repair.bytes_per_second)}/s${remaining}`,
+    createElement("progress", { max: session.peakBacklog, value: session.peakBacklog - repair.backlog_bodies, title: "Share of the largest backlog that this page has seen" })];
 }
 
 function renderFigures(status) {
-  const { placement_groups: placement, traffic } = status;
+  const { placement_groups: placement, traffic, repair } = status;
   const indexGroups = status.groups.filter((group) => group.kind === "index");
   const formatP99 = (seconds) => `p99 ${seconds ? formatDuration(seconds) : "–"}`;
+  const isKnown = (field) => !status.unknown_fields?.includes(field);
   updateChildren(getElement("figures"), [
-    createFigure("Reads/s", formatCount(traffic.reads_per_second), "", formatP99(traffic.read_p99_seconds)),
-    createFigure("Writes/s", formatCount(traffic.writes_per_second), "", formatP99(traffic.write_p99_seconds)),
-    createFigure("Errors/s", traffic.errors_per_second.toFixed(1), traffic.errors_per_second ? "warning" : "", "5xx responses"),
-    createFigure("Keys", formatCount(sumField(indexGroups, "key_count")), "", `${formatBytes(sumField(indexGroups, "value_bytes"))}, tenants: ${formatCount(status.tenant_count)}`),
-    createFigure("Degraded placement", formatCount(placement.degraded), placement.unwritable ? "critical" : placement.degraded ? "warning" : "",
+    createFigure("Reads/s", isKnown("traffic"), formatRate(traffic.reads_per_second), "", formatP99(traffic.read_p99_seconds)),
+    createFigure("Writes/s", isKnown("traffic"), formatRate(traffic.writes_per_second), "", formatP99(traffic.write_p99_seconds)),
+    createFigure("Errors/s", isKnown("traffic"), formatRate(traffic.errors_per_second), traffic.errors_per_second ? "warning" : "", "5xx responses"),
+    createFigure("Keys", indexGroups.every((group) => group.leader), formatCount(sumField(indexGroups, "key_count")), "",
+      `${formatBytes(sumField(indexGroups, "value_bytes"))}, tenants: ${formatCount(status.tenant_count)}`),
+    createFigure("Degraded placement", isKnown("placement_groups"), formatCount(placement.degraded), placement.unwritable ? "critical" : placement.degraded ? "warning" : "",
       `of ${formatCount(placement.total)} groups`, createElement("div", {}, `${formatCount(placement.unwritable)}\u00a0unwritable, ${formatCount(placement.moving)}\u00a0moving`)),
-    createRepairFigure(status.repair),
-    createFigure("Missing bodies", formatCount(status.missing_body_count), status.missing_body_count ? "critical" : "", "on no reachable node"),
+    createFigure("Bodies to repair", isKnown("repair"), formatCount(repair.backlog_bodies), ...describeRepair(repair)),
+    createFigure("Missing bodies", isKnown("missing_body_count"), formatCount(status.missing_body_count), status.missing_body_count ? "critical" : "", "on no reachable node"),
   ]);
-}
-
-/** Returns the severity and text of the most serious condition. */
-function assessHealth(status) {
-  const placement = status.placement_groups;
-  const problems = [...status.problems ?? [], ...status.nodes.flatMap((node) => (node.problems ?? []).map((text) => `${node.name}: ${text}`))];
-  const conditions = [
-    [problems.length > 0, "critical", problems[0]],
-    [status.is_stale, "critical", "The root group has no leader; this is the last known state"],
-    [status.missing_body_count > 0, "critical", "Bodies are missing"],
-    [status.groups.some((group) => !group.leader), "critical", "A group has no leader"],
-    [placement.unwritable > 0, "critical", "Some placement groups accept no writes"],
-    [placement.unconfirmed > 0, "warning", "Some bodies have no confirmed copy; see certkv missing"],
-    [placement.total === 0, "warning", "Waiting for storage nodes"],
-    [placement.degraded > 0 || status.nodes.some((node) => getNodeState(node) !== "up"), "warning", "Degraded"],
-    [true, "good", "Healthy"],
-  ];
-  return conditions.find(([isMet]) => isMet).slice(1);
 }
 
 function renderHealth(className, textContent) {
@@ -162,7 +156,10 @@ function renderHealth(className, textContent) {
 
 function renderStatus(status) {
   session.nodes = status.nodes.toSorted((a, b) => compareNames(a.name, b.name));
-  renderHealth(...assessHealth(status));
+  const { level, reasons } = status.health;
+  renderHealth(...HEALTH_STYLES[level]);
+  getElement("reasons").hidden = reasons.length === 0;
+  updateChildren(getElement("reasons"), reasons.map((reason) => createElement("li", {}, reason)));
   getElement("updated").textContent = `epoch ${status.epoch}, updated ${new Date().toLocaleTimeString()}`;
   renderFigures(status);
   renderNodes(session.nodes);
@@ -170,14 +167,17 @@ function renderStatus(status) {
     `${group.kind} ${group.id}`,
     group.leader || createElement("strong", { className: "critical" }, "none"),
     (group.voters ?? []).join(", "),
-    ...[group.key_count, group.reads_per_second, group.writes_per_second].map(formatCount),
+    ...[formatCount(group.key_count), formatRate(group.reads_per_second), formatRate(group.writes_per_second)].map((text) => (group.leader ? text : UNKNOWN)),
+  ]));
+  renderTable("tenants", ["Tenant", "Reads", "Writes", "Lists", "Received", "Sent"], (status.busiest_tenants ?? []).map(({ name, requests }) => [
+    name, ...[requests.read_count, requests.write_count, requests.list_count].map(formatCount), ...[requests.received_bytes, requests.sent_bytes].map(formatBytes),
   ]));
 }
 
 /** Finding the keys is a scan, so it is repeated only when the number of missing bodies changes. */
 async function refreshMissingKeys(current, bodyCount) {
-  if (bodyCount === current.missingBodyCount) return;
-  current.missingBodyCount = bodyCount;
+  if (bodyCount === current.missingBodyCount || current.isListingKeys) return;
+  Object.assign(current, { missingBodyCount: bodyCount, isListingKeys: true });
   let rows = [];
   let footnotes = [];
   try {
@@ -185,9 +185,10 @@ async function refreshMissingKeys(current, bodyCount) {
     rows = (missing.keys ?? []).map(({ tenant, key, hash }) => [tenant, key, hash]);
     if (missing.is_truncated) footnotes = ["More keys are affected than are listed."];
   } catch (error) {
-    current.missingBodyCount = null;
+    if (error.status !== 403) current.missingBodyCount = null; // A monitoring token never gets keys.
     footnotes = [`The keys cannot be listed: ${error.message}`];
   }
+  current.isListingKeys = false;
   if (session === current) renderTable("missing", ["Tenant", "Key", "Hash"], rows, ...footnotes);
 }
 
@@ -203,6 +204,16 @@ async function fetchAdmin({ token }, path) {
 function renderError(message) {
   Object.assign(getElement("error"), { hidden: !message, textContent: message });
   getElement("dashboard").classList.toggle("outdated", Boolean(message));
+}
+
+function renderUnknownHealth(cause) {
+  session.receivedAt = null;
+  renderHealth("critical", "Unknown");
+  renderError(`The status cannot be read: ${cause}`);
+}
+
+function checkStatusAge() {
+  if (session?.receivedAt && Math.abs(Date.now() - session.receivedAt) > MAX_STATUS_AGE_MS) renderUnknownHealth("the gateway has not answered yet");
 }
 
 function showDashboard(isVisible) {
@@ -223,15 +234,15 @@ async function pollStatus(current) {
     try {
       const status = await fetchAdmin(current, "status");
       if (session !== current) return;
+      current.receivedAt = Date.now();
       renderError("");
       renderStatus(status);
       showDashboard(true);
-      await refreshMissingKeys(current, status.missing_body_count);
+      refreshMissingKeys(current, status.missing_body_count);
     } catch (error) {
       if (session !== current) return;
       if (error.status === 401 || error.status === 403) return signOut(`The token was refused: ${error.message}`);
-      renderHealth("critical", "Unknown");
-      renderError(`The status cannot be read: ${error.message}`);
+      renderUnknownHealth(error.message);
     }
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
   }
@@ -239,12 +250,13 @@ async function pollStatus(current) {
 
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  session = { token: getElement("token").value.trim(), nodes: [], peakBacklog: 0, missingBodyCount: null };
+  session = { token: getElement("token").value.trim(), receivedAt: Date.now(), nodes: [], peakBacklog: 0, missingBodyCount: null };
   getElement("token").value = "";
   pollStatus(session);
 });
+setInterval(checkStatusAge, 250);
 getElement("sign-out").addEventListener("click", () => signOut(""));
-for (const type of ["mouseover", "focusin"]) {
+for (const type of ["mouseover", "focusin", "click"]) {
   getElement("domains").addEventListener(type, ({ target }) => {
     selectedNodeName = target.dataset.name ?? selectedNodeName;
     renderSelectedNode();

@@ -1,0 +1,47 @@
+package admin
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func newHealthyStatus() *Status {
+	status := &Status{Groups: []Group{{ID: 2, Kind: GroupIndex, Leader: "c1"}}, PlacementGroups: PlacementGroups{Total: 16}}
+	for index := range 8 {
+		status.Nodes = append(status.Nodes, Node{Name: fmt.Sprint("s", index), State: NodeUp, IsInMaintenance: true})
+	}
+	return status
+}
+
+func TestEachConditionHasALevelAndAReason(t *testing.T) {
+	require.Equal(t, Health{HealthHealthy, []string{}}, newHealthyStatus().AssessHealth())
+	for _, expected := range []struct {
+		level, reason string
+		change        func(*Status)
+	}{
+		{HealthCritical, "root group has no leader", func(s *Status) { s.IsStale = true }},
+		{HealthCritical, "groups [2] have no leader", func(s *Status) { s.Groups[0].Leader, s.Nodes[0].State = "", NodeDead }},
+		{HealthCritical, "3 bodies are missing", func(s *Status) { s.MissingBodyCount = 3 }},
+		{HealthCritical, "unwritable", func(s *Status) { s.PlacementGroups.Unwritable = 1 }},
+		{HealthCritical, "replace the disk", func(s *Status) { s.Nodes[1].IsDiskFailed = true }},
+		{HealthCritical, "node s1: damaged", func(s *Status) { s.Nodes[1].Problems = []string{"damaged"} }},
+		{HealthDegraded, "node s1 is in an unknown state", func(s *Status) { s.Nodes[1].State = NodeUnknown }},
+		{HealthDegraded, "no confirmed copy", func(s *Status) { s.PlacementGroups.Unconfirmed = 1 }},
+		{HealthDegraded, "are degraded", func(s *Status) { s.PlacementGroups.Degraded = 1 }},
+		{HealthDegraded, "are moving", func(s *Status) { s.PlacementGroups.Moving = 1 }},
+		{HealthDegraded, "first placement", func(s *Status) { s.PlacementGroups.Total = 0 }},
+		{HealthDegraded, "nodes s0, s1, s2, s3, s4, s5, and 2 more are dead", func(s *Status) {
+			for index := range s.Nodes {
+				s.Nodes[index].State = NodeDead
+			}
+		}},
+	} {
+		status := newHealthyStatus()
+		expected.change(status)
+		health := status.AssessHealth()
+		require.Equal(t, expected.level, health.Level, expected.reason)
+		require.Contains(t, health.Reasons[0], expected.reason)
+	}
+}
