@@ -4,14 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/consensus"
 	"github.com/corvane/certkv/internal/control/root"
+	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -19,34 +20,39 @@ import (
 const membershipBarrierTimeout = 500 * time.Millisecond
 
 func (n *controlNode) listMemberships(ctx context.Context, _ *rpc.Incoming, _ *wire.Empty) (*wire.ListMembershipsResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, membershipBarrierTimeout)
+	return ListMemberships(ctx, pace.SystemRuntime{}, n.host, (*consensus.Replica).WaitForReadBarrier), nil
+}
+
+// ListMemberships returns the voters that each index replica of host knows.
+func ListMemberships(ctx context.Context, runtime pace.Runtime, host *consensus.Host,
+	waitForBarrier func(*consensus.Replica, context.Context) error,
+) *wire.ListMembershipsResponse {
+	ctx, cancel := runtime.WithTimeout(ctx, membershipBarrierTimeout)
 	defer cancel()
-	response := &wire.ListMembershipsResponse{}
-	var barriers sync.WaitGroup
-	for _, stored := range n.host.ListReplicas() {
-		replica := n.host.Replica(stored.GroupID)
-		if replica == nil || stored.GroupID == clustermap.RootGroupID {
-			continue
+	var replicas []*consensus.Replica
+	for _, stored := range host.ListReplicas() {
+		if replica := host.Replica(stored.GroupID); replica != nil && stored.GroupID != clustermap.RootGroupID {
+			replicas = append(replicas, replica)
 		}
-		reported := &wire.ReplicaMembership{GroupId: stored.GroupID}
-		response.Memberships = append(response.Memberships, reported)
-		barriers.Go(func() {
-			err := replica.WaitForReadBarrier(ctx)
-			status := replica.Status()
-			reported.Index, reported.Voters = status.Membership.Index, status.Membership.ListVoters()
-			reported.IsCurrent = err == nil && !status.HasPendingChange && len(status.Membership.Outgoing) == 0
-		})
 	}
-	barriers.Wait()
-	return response, nil
+	memberships := make([]*wire.ReplicaMembership, len(replicas))
+	runtime.RunAll(len(replicas), len(replicas), func(index int) {
+		err := waitForBarrier(replicas[index], ctx)
+		status := replicas[index].Status()
+		memberships[index] = &wire.ReplicaMembership{
+			GroupId: replicas[index].GroupID(), Index: status.Membership.Index, Voters: status.Membership.ListVoters(),
+			IsCurrent: err == nil && !status.HasPendingChange && len(status.Membership.Outgoing) == 0,
+		}
+	})
+	return &wire.ListMembershipsResponse{Memberships: memberships}
 }
 
 // adoptGroups corrects the map after the root group may have lost the creation of an index group or a change of its
 // voters. It returns nil once every control node has answered and every group is confirmed.
-func (l *leader) adoptGroups(ctx context.Context) error {
+func (l *LeaderTerm) adoptGroups(ctx context.Context) error {
 	newest, err := l.surveyMemberships(ctx)
-	for groupID, reported := range newest {
-		known := l.GetState().Map.Groups[groupID]
+	for _, groupID := range slices.Sorted(maps.Keys(newest)) {
+		reported, known := newest[groupID], l.GetState().Map.Groups[groupID]
 		if known == nil || known.IsUnconfirmed && (reported.IsCurrent || err == nil && !slices.Equal(known.ReplicaIds, reported.Voters)) {
 			err = errors.Join(err, l.Propose(ctx, &root.Command{Kind: &root.Command_AdoptGroup{AdoptGroup: reported}}))
 		}
@@ -60,31 +66,26 @@ func (l *leader) adoptGroups(ctx context.Context) error {
 }
 
 // surveyMemberships returns the newest membership of each group among the control nodes that answered.
-func (l *leader) surveyMemberships(ctx context.Context) (map[uint32]*wire.ReplicaMembership, error) {
-	ctx, cancel := context.WithTimeout(ctx, broadcastTimeout)
-	defer cancel()
+func (l *LeaderTerm) surveyMemberships(ctx context.Context) (map[uint32]*wire.ReplicaMembership, error) {
 	current, newest := l.GetState().Map, map[uint32]*wire.ReplicaMembership{}
 	var mutex sync.Mutex
-	var calls errgroup.Group
-	for _, member := range current.Nodes {
-		if member.Role != wire.Role_ROLE_CONTROL || member.State == wire.NodeState_NODE_STATE_REMOVED {
-			continue
+	nodeIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(current.Nodes)), func(nodeID uint32) bool {
+		member := current.Nodes[nodeID]
+		return member.Role != wire.Role_ROLE_CONTROL || member.State == wire.NodeState_NODE_STATE_REMOVED
+	})
+	err := pace.CallAll(ctx, l.config.Runtime, broadcastTimeout, nodeIDs, func(ctx context.Context, nodeID uint32) error {
+		response, err := l.config.ListMemberships(ctx, nodeID)
+		if err != nil {
+			return fmt.Errorf("list the replicas of node %s: %w", current.Nodes[nodeID].Name, err)
 		}
-		calls.Go(func() error {
-			response, err := wire.ListMemberships.Call(ctx, l.node.Client, current.GetTarget(member.Id), &wire.Empty{})
-			if err != nil {
-				return fmt.Errorf("list the replicas of node %s: %w", member.Name, err)
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, reported := range response.Memberships {
+			if index := newest[reported.GroupId].GetIndex(); reported.Index > index || reported.Index == index && reported.IsCurrent {
+				newest[reported.GroupId] = reported
 			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			for _, reported := range response.Memberships {
-				if index := newest[reported.GroupId].GetIndex(); reported.Index > index || reported.Index == index && reported.IsCurrent {
-					newest[reported.GroupId] = reported
-				}
-			}
-			return nil
-		})
-	}
-	err := calls.Wait()
+		}
+		return nil
+	})
 	return newest, err
 }

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	adminapi "github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/broadcast"
 	"github.com/corvane/certkv/internal/control/rangemove"
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/control/scheduler"
 	"github.com/corvane/certkv/internal/pace"
+	"github.com/corvane/certkv/internal/routing"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -21,18 +21,14 @@ const (
 	broadcastTimeout  = 3 * time.Second
 )
 
-// leader executes the scheduler's plans for one term of the root group. It implements admin.Leader
-// and rangemove.Store.
+// leader connects a LeaderTerm to the node. It implements admin.Leader.
 type leader struct {
+	*LeaderTerm
 	node     *controlNode
 	replica  *rootReplica
 	term     uint64
 	ended    <-chan struct{}
 	proposer *proposer
-	mover    *rangemove.Mover
-
-	mutex     sync.Mutex // guards scheduler
-	scheduler *scheduler.Scheduler
 }
 
 // leadWhenElected runs a leader for each term in which the local replica leads the root group.
@@ -54,16 +50,11 @@ func (n *controlNode) leadWhenElected(ctx context.Context) {
 
 func (n *controlNode) leadTerm(ctx context.Context, replica *rootReplica, term uint64) {
 	ctx, cancel := context.WithCancel(ctx)
-	l := &leader{node: n, replica: replica, term: term, ended: ctx.Done(), scheduler: scheduler.New(replica.machine.GetState(), time.Now())}
+	l := &leader{node: n, replica: replica, term: term, ended: ctx.Done()}
+	l.LeaderTerm = NewLeaderTerm(l.buildTermConfig())
 	l.proposer = &proposer{replica.Replica, l.GetClockMs, make(chan *proposal, maxQueuedProposals), ctx.Done(), rand.Uint64()}
-	l.mover = rangemove.New(rangemove.Options{
-		Store: l, Groups: rangemove.NewRemoteGroups(n.Router), Maps: n.Maps, Logger: n.Logger, AdoptGroups: l.adoptGroups,
-		StartGeneration: l.startGeneration,
-		ListGroups:      func() []uint32 { return n.Maps.Get().ListIndexGroups() },
-		HasTenant:       func(tenantID uint64) bool { return l.GetState().Tenants.FindByID(tenantID) != nil },
-	})
 	var tasks sync.WaitGroup
-	for _, task := range []func(context.Context){l.proposer.run, l.executePlans, l.executeFences, l.enforceQuotas, l.purgeTenants, l.mover.Run} {
+	for _, task := range []func(context.Context){l.proposer.run, l.ExecutePlans, l.ExecuteFences, l.enforceQuotas, l.purgeTenants, l.Mover.Run} {
 		tasks.Go(func() { task(ctx) })
 	}
 	n.Logger.Info("leading the root group", "term", term, "epoch", l.GetState().Map.Epoch)
@@ -79,6 +70,27 @@ func (n *controlNode) leadTerm(ctx context.Context, replica *rootReplica, term u
 	tasks.Wait()
 }
 
+func (l *leader) buildTermConfig() TermConfig {
+	n := l.node
+	return TermConfig{
+		Machine: l.replica.machine, Maps: n.Maps, Groups: rangemove.NewRemoteGroups(n.Router), Runtime: pace.SystemRuntime{}, Logger: n.Logger,
+		Propose: func(ctx context.Context, commands ...*root.Command) error {
+			return l.proposer.propose(ctx, 0, commands...)
+		},
+		WaitForBarrier: func(ctx context.Context) error {
+			_, err := n.waitForRootBarrier(ctx)
+			return err
+		},
+		RaiseEpochFloor: func(ctx context.Context, request *wire.RaiseEpochFloorRequest, attemptTimeout time.Duration) error {
+			_, err := routing.CallLeader(ctx, n.Router, request.GroupId, wire.RaiseEpochFloor, request, attemptTimeout)
+			return err
+		},
+		ListMemberships: func(ctx context.Context, nodeID uint32) (*wire.ListMembershipsResponse, error) {
+			return wire.ListMemberships.Call(ctx, n.Client, l.GetState().Map.GetTarget(nodeID), &wire.Empty{})
+		},
+	}
+}
+
 func (l *leader) isCurrent() bool {
 	status := l.replica.Status()
 	return status.IsServingLeader && status.Term == l.term && l.node.root.Load() == l.replica
@@ -91,72 +103,8 @@ func callScheduler[T any](l *leader, method func(*scheduler.Scheduler, *root.Sta
 	return method(l.scheduler, l.GetState(), time.Now())
 }
 
-func (l *leader) executePlans(ctx context.Context) {
-	for pace.Sleep(ctx, scheduler.TickInterval) {
-		commands := callScheduler(l, (*scheduler.Scheduler).Plan)
-		if len(commands) == 0 {
-			continue
-		}
-		l.logPlan(commands)
-		if err := l.proposer.propose(ctx, 0, commands...); err != nil {
-			l.node.Logger.Debug("plan was not fully applied", "error", err)
-		}
-	}
-}
-
-func (l *leader) logPlan(commands []*root.Command) {
-	logger, current := l.node.Logger, l.GetState().Map
-	for _, command := range commands {
-		switch kind := command.Kind.(type) {
-		case *root.Command_SetNodeState:
-			logger.Info("changing a node's state", "name", current.Nodes[kind.SetNodeState.NodeId].GetName(), "state", kind.SetNodeState.State)
-		case *root.Command_PlaceFirst:
-			logger.Info("making the first placement", "placement_group_count", len(kind.PlaceFirst.Assignments))
-		case *root.Command_SetMembers:
-			logger.Info("changing members", "placement_group_count", len(kind.SetMembers.Assignments))
-		case *root.Command_SetVoters:
-			logger.Info("changing voters", "group_id", kind.SetVoters.GroupId, "node_ids", kind.SetVoters.NodeIds)
-		}
-	}
-}
-
-func (l *leader) executeFences(ctx context.Context) {
-	isFailing := false
-	for pace.Sleep(ctx, fencePollInterval) {
-		floor := callScheduler(l, (*scheduler.Scheduler).GetDueFence)
-		if floor == 0 {
-			continue
-		}
-		err := l.publishFloor(ctx, floor)
-		if err != nil && !isFailing && ctx.Err() == nil {
-			l.node.Logger.Warn("fence failed; collection waits for it", "epoch_floor", floor, "error", err)
-		}
-		isFailing = err != nil
-	}
-}
-
-func (l *leader) publishFloor(ctx context.Context, floor uint64) error {
-	current := l.GetState().Map
-	groupIDs := current.ListIndexGroups()
-	_, err := broadcast.Call(ctx, l.node.Router, groupIDs, wire.RaiseEpochFloor, broadcastTimeout, func(groupID uint32) *wire.RaiseEpochFloorRequest {
-		return &wire.RaiseEpochFloorRequest{GroupId: groupID, EpochFloor: floor, RequiredFloor: current.GetRequiredFloor(groupID)}
-	})
-	if err != nil {
-		return err
-	}
-	return l.Propose(ctx, &root.Command{Kind: &root.Command_PublishFloor{PublishFloor: &root.PublishFloor{EpochFloor: floor, GroupIds: groupIDs}}})
-}
-
-func (l *leader) GetState() *root.State { return l.replica.machine.GetState() }
-
-func (l *leader) GetClockMs() int64 { return l.scheduler.GetClockMs(time.Now()) }
-
 func (l *leader) GetMembership() (nodeID uint32, voters []uint64) {
 	return l.node.Identity.NodeID, l.replica.Status().Membership.Voters
-}
-
-func (l *leader) Propose(ctx context.Context, command *root.Command) error {
-	return l.proposer.propose(ctx, 0, command)
 }
 
 func (l *leader) BuildStatus() *adminapi.Status {
@@ -208,9 +156,9 @@ func (l *leader) MoveRange(ctx context.Context, span *wire.Span, groupID uint32,
 		case <-ctx.Done():
 		}
 	}()
-	move := l.mover.Move
+	move := l.Mover.Move
 	if isLossAccepted {
-		move = l.mover.AdoptSpan
+		move = l.Mover.AdoptSpan
 	}
 	err := move(ctx, span, groupID)
 	if errors.Is(err, rangemove.ErrInvalidMove) {
@@ -221,26 +169,4 @@ func (l *leader) MoveRange(ctx context.Context, span *wire.Span, groupID uint32,
 		return errors.New(err.Error())
 	}
 	return nil
-}
-
-// startGeneration leaves a contradicted history to the operator, whose decision the command would replace.
-func (l *leader) startGeneration(ctx context.Context) error {
-	if err := l.GetState().Map.CheckHistory(); err != nil {
-		return err
-	}
-	return l.Propose(ctx, root.NewLossCommand(nil))
-}
-
-func (l *leader) LoadMoveState(ctx context.Context) (revision uint64, state []byte, err error) {
-	if _, err := l.node.waitForRootBarrier(ctx); err != nil {
-		return 0, nil, err
-	}
-	current := l.GetState()
-	l.node.Maps.Publish(current.Map)
-	return current.Moves.Revision, current.Moves.State, nil
-}
-
-func (l *leader) SaveMoveState(ctx context.Context, expectedRevision uint64, state []byte, routes []*wire.Route) error {
-	save := &root.SaveMoveState{ExpectedRevision: expectedRevision, State: state, Routes: routes}
-	return l.Propose(ctx, &root.Command{Kind: &root.Command_SaveMoveState{SaveMoveState: save}})
 }

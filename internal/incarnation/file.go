@@ -21,17 +21,37 @@ import (
 // The file has a CRC-32 of the rest (4 bytes), the cluster id, the node id (4 bytes) and a wire.Greeting.
 const FileName = "incarnations"
 
+// File holds the saved incarnations.
+type File interface {
+	// ReadContent fails with fs.ErrNotExist before the first ReplaceContent.
+	ReadContent() ([]byte, error)
+	// ReplaceContent is atomic and durable.
+	ReplaceContent(content []byte) error
+}
+
+type diskFile string
+
+func (path diskFile) ReadContent() ([]byte, error) { return os.ReadFile(string(path)) }
+
+func (path diskFile) ReplaceContent(content []byte) error {
+	directory := filepath.Dir(string(path))
+	if err := renameio.WriteFile(string(path), content, 0o600, renameio.WithTempDir(directory)); err != nil {
+		return err
+	}
+	return fileutil.SyncDirectory(directory)
+}
+
 func (r *Registry) encodeOwner() []byte {
 	return binary.BigEndian.AppendUint32(r.options.Identity.ClusterID[:], r.options.Identity.NodeID)
 }
 
 // loadVector treats a damaged file as an empty disk. The node learns the vector again while it rejoins.
 func (r *Registry) loadVector() (vector, error) {
-	if r.options.DataDirectory == "" {
+	if r.options.File == nil {
 		return vector{}, nil
 	}
 	path := filepath.Join(r.options.DataDirectory, FileName)
-	content, err := os.ReadFile(path)
+	content, err := r.options.File.ReadContent()
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return vector{}, nil
@@ -58,17 +78,12 @@ func (r *Registry) SaveVector() error {
 	r.saveMutex.Lock()
 	defer r.saveMutex.Unlock()
 	known := r.vector.Load()
-	if r.options.DataDirectory == "" || known == r.saved.Load() {
+	if r.options.File == nil || known == r.saved.Load() {
 		return nil
 	}
-	directory := r.options.DataDirectory
 	content := slices.Concat(make([]byte, crc32.Size), r.encodeOwner(), encodeGreeting(&wire.Greeting{ControlNodes: known.listIncarnations()}))
 	binary.BigEndian.PutUint32(content, crc32.ChecksumIEEE(content[crc32.Size:]))
-	err := renameio.WriteFile(filepath.Join(directory, FileName), content, 0o600, renameio.WithTempDir(directory))
-	if err == nil {
-		err = fileutil.SyncDirectory(directory)
-	}
-	if err != nil {
+	if err := r.options.File.ReplaceContent(content); err != nil {
 		return fmt.Errorf("save the incarnations: %w", err)
 	}
 	r.saved.Store(known)

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -43,6 +44,11 @@ type Options struct {
 	// Probe is rpc.Client.Probe.
 	Probe  func(rpc.Target) ([]byte, error)
 	Logger *slog.Logger
+
+	// A simulation sets the remaining fields. The defaults are a random id, the system clock and a file in DataDirectory.
+	ID   uint64
+	Now  func() time.Time
+	File File
 }
 
 // Registry knows which process holds each identity. It implements rpc.Admission.
@@ -89,8 +95,14 @@ func isNewer(a, b *wire.Incarnation) bool {
 // Open starts an incarnation, before the process listens. It fails with rpc.CodeConflict if another process of the
 // node answers at options.Address, or at the address saved in options.DataDirectory.
 func Open(options Options) (*Registry, error) {
+	if options.Now == nil {
+		options.Now = time.Now
+	}
+	if options.DataDirectory != "" {
+		options.File = diskFile(filepath.Join(options.DataDirectory, FileName))
+	}
 	nodeID := options.Identity.NodeID
-	r := &Registry{options: options, self: &wire.Incarnation{NodeId: nodeID, Id: rand.Uint64(), Address: options.Address}}
+	r := &Registry{options: options, self: &wire.Incarnation{NodeId: nodeID, Id: cmp.Or(options.ID, rand.Uint64()), Address: options.Address}}
 	saved, err := r.loadVector()
 	if err != nil {
 		return nil, err
@@ -179,7 +191,7 @@ func (r *Registry) isControlPair(peer *credentials.Identity) bool {
 }
 
 // RecordHeartbeat notes that the root leader has accepted a heartbeat of this control process.
-func (r *Registry) RecordHeartbeat() { r.heartbeatAt.Store(new(time.Now())) }
+func (r *Registry) RecordHeartbeat() { r.heartbeatAt.Store(new(r.options.Now())) }
 
 // GetHeartbeatTime returns the time of the last RecordHeartbeat, or nil.
 func (r *Registry) GetHeartbeatTime() *time.Time { return r.heartbeatAt.Load() }
@@ -187,7 +199,7 @@ func (r *Registry) GetHeartbeatTime() *time.Time { return r.heartbeatAt.Load() }
 func (r *Registry) wasConfirmed() bool { return r.heartbeatAt.Load() != nil }
 
 func (r *Registry) isConfirmed() bool {
-	return r.wasConfirmed() && time.Since(*r.heartbeatAt.Load()) < confirmationTimeout
+	return r.wasConfirmed() && r.options.Now().Sub(*r.heartbeatAt.Load()) < confirmationTimeout
 }
 
 // explainSuccessor distinguishes a replacement of this process from a start that it has forgotten, or that only a

@@ -107,7 +107,7 @@ func (p *process) scheduleMaintenance(schedule *maintenanceSchedule, stats *segm
 }
 
 func (p *process) compactSegments(ctx context.Context) {
-	limiter := throttle.Limiter{Governor: &p.service.governor, Clock: systemRuntime{}, GetBytesPerSecond: func() float64 { return compactionBytesPerSecond }}
+	limiter := throttle.Limiter{Governor: &p.service.governor, Clock: pace.SystemRuntime{}, GetBytesPerSecond: func() float64 { return compactionBytesPerSecond }}
 	err := p.store.Compact(func(byteCount int) error { return limiter.Wait(ctx, byteCount) })
 	if err != nil && ctx.Err() == nil {
 		p.Logger.Warn("compaction failed", "error", err)

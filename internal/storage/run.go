@@ -101,7 +101,7 @@ func openProcess(base *node.Base, options Options) (*process, error) {
 	remote := peers{base.Client, base.Maps}
 	p.service = NewService(ServiceConfig{
 		NodeID: base.Identity.NodeID, Incarnation: base.Incarnation, ReceiptKey: base.Credentials.ReceiptKey, Maps: base.Maps,
-		Store: p.store, CachedStore: p.store, Lister: remote, Source: remote, Runtime: systemRuntime{}, Logger: base.Logger,
+		Store: p.store, CachedStore: p.store, Lister: remote, Source: remote, Runtime: pace.SystemRuntime{}, Logger: base.Logger,
 		CPUThrottle: cpuThrottle, History: historyfile.Load(vfs.Default, options.DataDirectory, base.Logger),
 	})
 	p.finishRequest = p.requestGate.RUnlock

@@ -41,23 +41,6 @@ type Store interface {
 	SaveMoveState(ctx context.Context, expectedRevision uint64, state []byte, routes []*wire.Route) error
 }
 
-// Clock lets a simulation run ResumeMove and MoveSpan in virtual time.
-type Clock interface {
-	WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc)
-	// Sleep reports false if ctx ended first.
-	Sleep(ctx context.Context, duration time.Duration) bool
-}
-
-type systemClock struct{}
-
-func (systemClock) WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(ctx, timeout)
-}
-
-func (systemClock) Sleep(ctx context.Context, duration time.Duration) bool {
-	return pace.Sleep(ctx, duration)
-}
-
 // Options configures a Mover.
 type Options struct {
 	Store  Store
@@ -73,7 +56,7 @@ type Options struct {
 	AdoptGroups func(ctx context.Context) error
 	Policy      Policy
 	// Clock times the steps of a move. The default is the system's.
-	Clock  Clock
+	Clock  pace.Runtime
 	Logger *slog.Logger
 }
 
@@ -93,7 +76,7 @@ type moveRequest struct {
 // New returns a Mover that is idle until Run.
 func New(options Options) *Mover {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	options.Clock = cmp.Or[Clock](options.Clock, systemClock{})
+	options.Clock = cmp.Or[pace.Runtime](options.Clock, pace.SystemRuntime{})
 	options.Policy = options.Policy.withDefaults()
 	return &Mover{options, make(chan moveRequest)}
 }

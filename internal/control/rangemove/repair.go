@@ -8,9 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/corvane/certkv/internal/keyspan"
+	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -59,7 +58,7 @@ func (d *driver) repairRoutes(ctx context.Context, adoption *moveRequest) error 
 
 func (d *driver) sealGroups(ctx context.Context) ([]*claim, error) {
 	generationStart := d.record.Number >> wire.GenerationNumberShift << wire.GenerationNumberShift
-	number := max(d.record.Number+numberIncrement, generationStart|uint64(uint32(time.Now().Unix()))<<numberTimeShift)
+	number := max(d.record.Number+numberIncrement, generationStart|uint64(uint32(d.options.Clock.Now().Unix()))<<numberTimeShift)
 	d.record = &wire.MoveRecord{Number: number, UnownedSpans: d.record.UnownedSpans}
 	if err := d.saveRecord(ctx, nil); err != nil {
 		return nil, err
@@ -83,21 +82,15 @@ func (d *driver) sealGroups(ctx context.Context) ([]*claim, error) {
 
 // callGroups sends the recorded repair to the groups, and updates their claims from the responses.
 func (d *driver) callGroups(ctx context.Context, claims []*claim, getAssignment func(*claim) *wire.SpanAssignment) error {
-	ctx, cancel := context.WithTimeout(ctx, repairCallTimeout)
-	defer cancel()
-	var calls errgroup.Group
-	for _, group := range claims {
+	return pace.CallAll(ctx, d.options.Clock, repairCallTimeout, claims, func(ctx context.Context, group *claim) (err error) {
 		request := &wire.RepairGroupRequest{
 			GroupId: group.groupID, Number: d.record.Number, EpochFloor: d.options.Maps.Get().Epoch, Assignment: getAssignment(group),
 		}
-		calls.Go(func() (err error) {
-			if group.RepairGroupResponse, err = d.options.Groups.RepairGroup(ctx, request); err != nil {
-				return fmt.Errorf("group %d: %w", group.groupID, err)
-			}
-			return nil
-		})
-	}
-	return calls.Wait()
+		if group.RepairGroupResponse, err = d.options.Groups.RepairGroup(ctx, request); err != nil {
+			return fmt.Errorf("group %d: %w", group.groupID, err)
+		}
+		return nil
+	})
 }
 
 // resolveClaims sorts claims, gives each key to the newest claim on it, and returns the keys without any.
