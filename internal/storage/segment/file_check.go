@@ -71,19 +71,55 @@ func (s *Store) checkSegment(fileID uint32) bool {
 }
 
 // CheckFiles finds the data files that were removed, replaced or truncated, with one stat call each, and returns
-// the number of files. A lost copy of a large body is reported at once, and one in a segment by the next Compact.
+// the number of files. The copies that those files have lost stop counting, and are reported to OnCorrupt.
 func (s *Store) CheckFiles() (fileCount int) {
 	s.mutex.RLock()
 	fileIDs, largeCopies := slices.Collect(maps.Keys(s.segments)), slices.Collect(maps.Values(s.largeCopies))
 	s.mutex.RUnlock()
+	changedSizes := map[uint32]int64{} // by file id
 	for _, fileID := range fileIDs {
-		s.checkSegment(fileID)
-	}
-	for _, stored := range largeCopies {
-		_, end := stored.getExtent()
-		if info, err := s.options.FS.Stat(s.getPath(formatLargeName(stored))); err != nil || info.Size() < end {
-			_, _ = s.Verify(stored.hash) // It reports a failure to OnCorrupt.
+		if !s.checkSegment(fileID) {
+			changedSizes[fileID] = s.getFileSize(formatSegmentName(fileID))
 		}
 	}
+	if len(changedSizes) > 0 {
+		s.checkSegmentCopies(changedSizes)
+	}
+	for _, stored := range largeCopies {
+		s.checkExtent(stored, s.getFileSize(formatLargeName(stored)))
+	}
 	return len(fileIDs) + len(largeCopies)
+}
+
+// checkSegmentCopies takes one chunk of the index at a time, because every segment may have changed.
+func (s *Store) checkSegmentCopies(sizesByFileID map[uint32]int64) {
+	isSelected := func(fileID uint32) bool {
+		_, found := sizesByFileID[fileID]
+		return found
+	}
+	var entries []entry
+	for chunk, more := 0, true; more && s.checkWritable() == nil; chunk++ {
+		s.mutex.RLock()
+		entries, more = s.index.appendEntries(entries[:0], chunk, isSelected)
+		s.mutex.RUnlock()
+		for _, stored := range entries {
+			s.checkExtent(stored, sizesByFileID[stored.fileID])
+		}
+	}
+}
+
+// getFileSize returns 0 if the stat call fails.
+func (s *Store) getFileSize(name string) int64 {
+	info, err := s.options.FS.Stat(s.getPath(name))
+	if err != nil {
+		return 0
+	}
+	return info.Size()
+}
+
+// checkExtent reads a copy that still counts, although it ends beyond fileBytes.
+func (s *Store) checkExtent(stored entry, fileBytes int64) {
+	if _, end := stored.getExtent(); fileBytes < end && s.Has(stored.hash) {
+		_, _ = s.Verify(stored.hash) // It reports a failure to OnCorrupt.
+	}
 }

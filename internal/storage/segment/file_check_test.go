@@ -87,6 +87,7 @@ func TestOnlyIntactCopiesCountAfterChangeOfDataFiles(t *testing.T) {
 				require.NoError(t, change(path))
 			}
 			require.Equal(t, 3, store.CheckFiles())
+			require.Equal(t, name == "replaced", countCopies(store, bodies) > 0, "copies count before compaction")
 			for range 2 {
 				require.NoError(t, store.Compact(nil))
 			}
