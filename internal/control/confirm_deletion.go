@@ -25,8 +25,13 @@ func (n *controlNode) confirmPurge(ctx context.Context, _ *rpc.Incoming, request
 	if err != nil {
 		return nil, err
 	}
-	if replica.machine.GetState().Tenants.FindByID(request.TenantId).GetState() != wire.TenantState_TENANT_STATE_PURGING {
+	state := replica.machine.GetState()
+	if state.Tenants.FindByID(request.TenantId).GetState() != wire.TenantState_TENANT_STATE_PURGING {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "the root replica of node %s is not purging tenant %016x", n.Identity.Name, request.TenantId)
+	}
+	// A restored root group may have lost the restore of the tenant on all replicas.
+	if len(state.Map.PlacementGroups) > 0 && !state.Map.IsTrusted() {
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "the storage nodes have not confirmed the history of epoch %d", state.Map.Epoch)
 	}
 	return &wire.Empty{}, nil
 }
@@ -36,6 +41,9 @@ func (n *controlNode) requestPurgeConfirmation(ctx context.Context, tenantID uin
 	current, request := n.Maps.Get(), &wire.ConfirmPurgeRequest{TenantId: tenantID}
 	nodeIDs := current.OrderReplicaNodes(clustermap.RootGroupID, rand.Uint32(), n.Identity.NodeID)
 	if _, _, err := routing.CallAny(ctx, n.Client, current, nodeIDs, wire.ConfirmPurge, request, readBarrierTimeout); err != nil {
+		if rpc.Classify(err).Code == rpc.CodeInvalid {
+			n.host.RequestScrub() // It decides which replica is damaged.
+		}
 		return fmt.Errorf("confirm the purge with a second replica: %w", err)
 	}
 	return nil

@@ -88,5 +88,11 @@ func TestMapOfDamagedRootReplicaDropsNoPlacementGroup(t *testing.T) {
 		node.maps.Publish(&damaged)
 		node.Reconciler.RunDrops(t.Context())
 		require.True(t, node.store.Has(live.Hash))
+		require.True(t, node.Reconciler.IsPlacementDisputed())
+
+		node.isLagging = false
+		c.fence()
+		node.Reconciler.RunDrops(t.Context())
+		require.False(t, node.Reconciler.IsPlacementDisputed())
 	}
 }

@@ -14,6 +14,8 @@ import (
 // minHeartbeatSpacing bounds the extra heartbeats that finished passes cause.
 const minHeartbeatSpacing = 50 * time.Millisecond
 
+const problemPlacementDisputed = "placement_disputed"
+
 // register records the incarnation in the root group, and pins every copy.
 func (p *process) register(ctx context.Context) error {
 	stats := p.stats.Load()
@@ -64,6 +66,12 @@ func (p *process) exchangeHeartbeat(ctx context.Context, stats *segment.Stats) {
 		RepairedBodies: uint64(counters.RepairedBodies.Load()), RepairedBytes: uint64(counters.RepairedBytes.Load()),
 	}}
 	reconciler.FillHeartbeat(request)
+	if reconciler.IsPlacementDisputed() {
+		p.Router.Problems.Report(problemPlacementDisputed, "its placement differs from that of a root replica "+
+			"(run `certkv reconcile`, which replaces a damaged replica, and restart this node if the problem remains)")
+	} else {
+		p.Router.Problems.Clear(problemPlacementDisputed)
+	}
 	response, err := p.Router.SendHeartbeat(ctx, request)
 	switch {
 	case err != nil:

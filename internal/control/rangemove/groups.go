@@ -47,7 +47,12 @@ func (r remoteGroups) VerifyExport(ctx context.Context, request *wire.VerifyExpo
 		current := r.router.Maps.Get()
 		nodeIDs := current.OrderReplicaNodes(request.GroupId, rand.Uint32(), request.Chunk.ExporterNodeId)
 		_, _, err := routing.CallAny(ctx, r.router.Client, current, nodeIDs, wire.VerifyExport, request, attemptTimeout)
-		if err == nil || rpc.Classify(err).Code == rpc.CodeInvalid || !pace.Sleep(ctx, routing.RetryDelay) {
+		if err != nil && rpc.Classify(err).Code == rpc.CodeInvalid {
+			// A scrub decides which replica is damaged. The next refusal repeats a lost request.
+			_ = wire.RequestScrub.Send(r.router.Client, current.GetTarget(request.Chunk.ExporterNodeId), &wire.Empty{})
+			return err
+		}
+		if err == nil || !pace.Sleep(ctx, routing.RetryDelay) {
 			return err
 		}
 	}

@@ -47,6 +47,9 @@ func (r *Reconciler) RunDrops(ctx context.Context) {
 			progress.settledGroups = nil
 		}
 	}
+	if progress.settledGroups != nil {
+		r.isPlacementDisputed.Store(false)
+	}
 }
 
 // isHolder is also true for a placement group without members, which has no other node to rely on.

@@ -18,6 +18,10 @@ type confirmedHoldings struct {
 	err      error
 }
 
+// IsPlacementDisputed reports whether a root replica has contradicted the node's map of the same epoch, and a drop still
+// waits. One of the two is then damaged.
+func (r *Reconciler) IsPlacementDisputed() bool { return r.isPlacementDisputed.Load() }
+
 // confirmDrop fails unless two replicas agree that the node need not hold prefix. current alone may have come
 // from a damaged replica. One query serves all drops of a RunDrops call under that map.
 func (r *Reconciler) confirmDrop(ctx context.Context, cached *confirmedHoldings, current *clustermap.Map, prefix body.Prefix) error {
@@ -44,6 +48,9 @@ func (r *Reconciler) listHoldings(ctx context.Context, current *clustermap.Map) 
 		}
 		if holdings.Epoch < current.Epoch {
 			return nil, fmt.Errorf("node %d has epoch %d, expected at least %d", nodeID, holdings.Epoch, current.Epoch)
+		}
+		if holdings.Epoch == current.Epoch && !holdings.EqualVT(current.ListHoldings(r.config.NodeID)) {
+			r.isPlacementDisputed.Store(true)
 		}
 		for _, encoded := range holdings.Prefixes {
 			prefix, err := body.DecodePrefix(encoded)

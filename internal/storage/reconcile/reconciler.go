@@ -64,7 +64,8 @@ type Reconciler struct {
 	sources sourceHealth
 	history historyState
 	// rotationCount is the number of drawRotation calls.
-	rotationCount atomic.Uint64
+	rotationCount       atomic.Uint64
+	isPlacementDisputed atomic.Bool
 
 	mutex       sync.Mutex
 	orders      []*order // most urgent first
