@@ -1,0 +1,225 @@
+package index
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/consensus/salvage"
+	"github.com/corvane/certkv/internal/keyspan"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const rebuildBatchHeadCount = 1 << 16
+
+var (
+	journalSpan    = salvage.GetKindSpan(journalPrefix, journalPrefix)
+	headSpan       = salvage.GetKindSpan(headPrefix, headPrefix)
+	secondarySpans = keyspan.Set{
+		salvage.GetKindSpan(referencePrefix, expiryPrefix), salvage.GetKindSpan(elapsedExpiryPrefix, elapsedExpiryPrefix),
+	}
+	// counterSpans have the records that every entry may read and write, such as the journal and the results.
+	counterSpans = keyspan.Set{{Start: []byte{journalPrefix}}}.Remove(headSpan).Subtract(secondarySpans)
+)
+
+// Salvager is the salvage.Machine of an index group.
+type Salvager struct {
+	*machine
+	unknown *salvage.UnknownKeys
+	// isComplete is set while the machine's memory equals that of an undamaged replica, apart from the
+	// tenant table, for which hasUsage says the same.
+	isComplete, hasUsage bool
+	reportLostKey        func(indexKey, hash []byte)
+}
+
+// NewSalvager returns a Salvager that passes each lost key that it can name to reportLostKey. hash is the last one
+// known, or nil. Neither slice may be retained.
+func NewSalvager(reportLostKey func(indexKey, hash []byte)) *Salvager {
+	return &Salvager{machine: newMachine(0, newMetrics(nil)), reportLostKey: reportLostKey}
+}
+
+// LoadState implements salvage.Machine.
+func (s *Salvager) LoadState(database *pebble.DB, unknown *salvage.UnknownKeys) error {
+	s.unknown = unknown
+	hasJournalGap := unknown.GetSpans().Overlaps(journalSpan)
+	if !s.isComplete || !s.hasUsage && !hasJournalGap {
+		if err := s.Restore(&consensus.Store{DB: database}); err != nil {
+			return err
+		}
+		// Only the last journal record has the current counters.
+		earlierRecords := &wire.Span{Start: journalSpan.Start, End: appendNumberedKey(nil, journalPrefix, s.next.appliedIndex)}
+		s.hasUsage = !hasJournalGap
+		s.isComplete = !unknown.Contains([]byte{ownershipPrefix}) &&
+			!slices.ContainsFunc(counterSpans.Remove(earlierRecords), unknown.GetSpans().Overlaps)
+	}
+	return nil
+}
+
+// ReplayEntry implements salvage.Machine.
+func (s *Salvager) ReplayEntry(batch *pebble.Batch, logged consensus.Entry, commitBatch func() error) error {
+	entry, err := decodeEntry(logged.Data)
+	if err != nil {
+		return fmt.Errorf("decode index entry %d: %w", logged.Index, err)
+	}
+	keys := slices.Concat(entry.SweepKeys, entry.MoveStep.GetChunk().GetKeys())
+	for _, write := range entry.Writes {
+		keys = append(keys, write.Key)
+	}
+	if s.isComplete = s.isComplete && s.supplyPreviousHeads(entry, keys); s.isComplete {
+		if _, err := s.Apply(batch, logged); err != nil {
+			return err
+		}
+		err := s.Commit(commitBatch)
+		if !s.hasUsage {
+			s.invalidateJournal()
+		}
+		return err
+	}
+	for _, span := range slices.Concat(counterSpans, secondarySpans) {
+		s.unknown.AddSpan(span)
+	}
+	for _, key := range keys {
+		s.unknown.AddKey(appendHeadKey(nil, key))
+	}
+	mayCancelMove := isServingExports(s.next.ownership.Move)
+	if entry.MoveStep != nil || len(entry.InitialSpans) > 0 || entry.Repair != nil || entry.IsSuspension || mayCancelMove {
+		s.unknown.AddKey([]byte{ownershipPrefix})
+	}
+	return nil
+}
+
+// invalidateJournal follows an entry whose journal record may differ from that of an undamaged replica.
+func (s *Salvager) invalidateJournal() {
+	if !s.unknown.GetSpans().Covers(journalSpan) {
+		s.unknown.AddSpan(journalSpan)
+	}
+	s.unknown.AddKey(appendNumberedKey(nil, journalPrefix, s.next.appliedIndex))
+}
+
+// supplyPreviousHeads substitutes the leader's copies for the unknown heads that entry reads. No entry since
+// Restore has changed such a head, or it would be known.
+func (s *Salvager) supplyPreviousHeads(entry *wire.IndexEntry, keys [][]byte) (hasAll bool) {
+	for position, key := range keys {
+		if !s.unknown.Contains(appendHeadKey(nil, key)) {
+			continue
+		}
+		if entry.BasisIndex == 0 || entry.BasisIndex < s.next.restoredIndex {
+			return false
+		}
+		s.pendingHeads[string(key)] = entry.PreviousHeads[position]
+	}
+	return true
+}
+
+// CompleteState implements salvage.Machine.
+func (s *Salvager) CompleteState() (losses []string, err error) {
+	if s.unknown.Contains([]byte{ownershipPrefix}) {
+		return nil, errors.New("no replica holds the record of the ranges that the group owns")
+	}
+	if losses, err = s.removeUnknownHeads(); err != nil {
+		return nil, err
+	}
+	recorded := s.tenants.getTotalUsage()
+	if err := s.rebuildDerivedRecords(); err != nil {
+		return nil, err
+	}
+	switch counted := s.tenants.getTotalUsage(); {
+	case !s.isComplete:
+		losses = append(losses, "counters or request results are unreadable: a write that is repeated with its Idempotency-Key may take effect again")
+		fallthrough
+	case !s.hasUsage:
+		losses = append(losses, "tenant rows are unreadable: the usage was counted again, and a purged tenant may keep its space")
+	case counted != recorded:
+		losses = append(losses, fmt.Sprintf("the group had %d keys with %d bytes, and the result has %d with %d",
+			recorded.keyCount, recorded.valueBytes, counted.keyCount, counted.valueBytes))
+	}
+	return losses, nil
+}
+
+func (s *Salvager) scanPrefix(prefix byte, visit func(key, value []byte) error) (err error) {
+	iterator, err := s.next.store.DB.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	scanErr := scanBounds(iterator, getPrefixBounds(prefix), func(key, value []byte) bool {
+		err = visit(key, value)
+		return err == nil
+	})
+	return errors.Join(err, scanErr, iterator.Close())
+}
+
+// removeUnknownHeads names the keys from the log and from the reverse index, which other blocks hold.
+func (s *Salvager) removeUnknownHeads() (losses []string, err error) {
+	for _, span := range s.unknown.GetSpans().Clip(headSpan) {
+		losses = append(losses, fmt.Sprintf("no replica can read the keys from %s up to %s",
+			describeBoundary(span.Start[1:], "the first"), describeBoundary(span.End[1:], "the last")))
+	}
+	unreported := map[string]bool{}
+	for _, key := range s.unknown.ListSingleKeys() {
+		unreported[key[1:]] = true
+	}
+	if len(unreported) > 0 {
+		losses = append(losses, fmt.Sprintf("no replica holds the outcome of the last writes to %d keys", len(unreported)))
+	}
+	err = s.scanPrefix(referencePrefix, func(reference, _ []byte) error {
+		if key := reference[referenceKeyOffset:]; s.unknown.Contains(appendHeadKey(nil, key)) {
+			s.reportLostKey(key, reference[1:referenceKeyOffset])
+			delete(unreported, string(key))
+		}
+		return nil
+	})
+	for _, key := range slices.Sorted(maps.Keys(unreported)) {
+		s.reportLostKey([]byte(key), nil)
+	}
+	return losses, errors.Join(err, s.scanPrefix(headPrefix, func(key, _ []byte) error {
+		if s.unknown.Contains(key) {
+			return s.next.store.DB.Delete(key, pebble.NoSync)
+		}
+		return nil
+	}))
+}
+
+func describeBoundary(indexKey []byte, nameIfEmpty string) string {
+	if len(indexKey) == 0 {
+		return nameIfEmpty
+	}
+	split := min(len(indexKey), wire.TenantIDSize)
+	return fmt.Sprintf("%q of tenant id %x", indexKey[split:], indexKey[:split])
+}
+
+// rebuildDerivedRecords computes the secondary indexes and the usage from the heads.
+func (s *Salvager) rebuildDerivedRecords() error {
+	s.batch = s.next.store.DB.NewBatch()
+	defer s.batch.Close()
+	for _, span := range secondarySpans {
+		s.deleteRange(bounds{span.Start, span.End})
+	}
+	commitWrites := func() error {
+		defer s.batch.Reset()
+		s.writes.moveTo(s.batch)
+		return s.batch.Commit(pebble.NoSync)
+	}
+	usages, headCount := map[uint64]usage{}, 0
+	err := s.scanPrefix(headPrefix, func(key, value []byte) error {
+		head, tenantID := parseIdentity(value), getTenantID(key[1:])
+		s.updateSecondaryIndexes(key[1:], identity{}, head)
+		usages[tenantID] = usages[tenantID].add(getHeadUsage(head))
+		if headCount++; headCount%rebuildBatchHeadCount == 0 {
+			return commitWrites()
+		}
+		return nil
+	})
+	tombstones := s.tenants.tombstones
+	s.tenants.reset()
+	s.tenants.tombstones = tombstones
+	for tenantID, counted := range usages {
+		s.tenants.replaceRow(tenantID, tenantRow{}, tenantRow{counted, s.tenants.isDeleted(tenantID)})
+	}
+	s.tenants.journalRowCount = 1 << 40 // The next record replaces the journal.
+	s.writeJournalRecord()
+	return errors.Join(err, commitWrites())
+}
