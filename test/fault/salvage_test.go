@@ -157,6 +157,8 @@ func TestSalvageLosesOnlyKeysThatNoReplicaHolds(t *testing.T) {
 		require.NotEmpty(t, lostKeys)
 		require.Less(t, len(lostKeys), 400, "16 KiB hold fewer than 800 heads")
 		s.StartNodes(controlNodes...)
+		s.waitForService()
+		s.startLoad()
 		s.resumeCollectionAfterSalvage()
 		s.clearGatewayCaches(s.ListNodes(testcluster.Gateway)...)
 		s.waitForService()

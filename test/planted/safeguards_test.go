@@ -72,6 +72,18 @@ var removedSafeguards = []struct {
 		substitution{"control/supervisor/supervisor.go", " || group.IsUnconfirmed", ""},
 	},
 	{
+		"check for unknown fields", "control/index", "TestApplyFailsOnEntryOfLaterRelease",
+		substitution{"wire/known.go", "layout.unknownIndex >= 0 &&", "false &&"},
+	},
+	{
+		"check of requests for unknown fields", "control", "TestClusterRefusesOlderNodeAndNewerRequest",
+		substitution{"control/index/service.go", "wire.CheckRequest(request)", "error(nil)"},
+	},
+	{
+		"gaps that hide older values in a salvage", "consensus/salvage", "TestRandomDamageNeverExposesAnOlderValue",
+		substitution{"consensus/salvage/scan.go", "span.sequence >= r.sequence", "false"},
+	},
+	{
 		"pins after a restart", "storage", "TestRestartedNodeKeepsUnlistedCopiesUntilTheNextFence",
 		substitution{"storage/heartbeat.go", "p.service.PinAll(registered)", "_ = registered"},
 	},

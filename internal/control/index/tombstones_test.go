@@ -123,7 +123,7 @@ func TestTombstonesOfFormatVersion1AreRead(t *testing.T) {
 
 	var tenants tenantTable
 	tenants.reset()
-	tenants.loadRows(rows)
+	require.NoError(t, tenants.loadRows(rows))
 	require.Equal(t, []uint64{2, 5, 7, 8, 9, 10}, tenants.tombstones.boundaries)
 	require.Equal(t, map[uint64]struct{}{0x1234560000000009: {}}, tenants.purging)
 	require.Equal(t, usage{4, 310}, tenants.getTotalUsage())
