@@ -18,6 +18,9 @@ func newTenantsCommand() *cobra.Command {
 		newAdminCommand("show NAME", "Show a tenant's usage, limits and tokens", expectArguments(1, 1), func(call *adminCall) error {
 			return show(call, display.AddTenant)(call.client.GetTenant(call.ctx, call.arguments[0]))
 		}),
+		newAdminCommand("usage", "Show every tenant's storage, and its requests and bytes since its creation", cobra.NoArgs, func(call *adminCall) error {
+			return show(call, display.AddTenantUsage)(call.client.ListUsage(call.ctx))
+		}),
 		newTenantSetCommand(),
 		newAdminCommand("delete NAME", "Disable a tenant, and purge its data after the retention period", expectArguments(1, 1), func(call *adminCall) error {
 			return show(call, display.AddTenant)(call.client.DeleteTenant(call.ctx, call.arguments[0]))

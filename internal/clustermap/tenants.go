@@ -3,6 +3,7 @@ package clustermap
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -49,6 +50,21 @@ func (t *Tenants) FindByID(id uint64) *wire.Tenant {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	return t.table.findTenant(id)
+}
+
+// HasID reports whether FindByID would find the tenant.
+func (t *Tenants) HasID(id uint64) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	_, exists := t.table.byID[id]
+	return exists
+}
+
+// ListIDs returns the ids that FindByID finds, in no particular order.
+func (t *Tenants) ListIDs() []uint64 {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return slices.AppendSeq(make([]uint64, 0, len(t.table.byID)), maps.Keys(t.table.byID))
 }
 
 // CountActive returns the number of active tenants.

@@ -52,6 +52,7 @@ type controlNode struct {
 	isHistoryVerified   atomic.Bool
 	deltas              deltaCache
 	fallback            fallbackGate
+	requestReports      chan receivedReport
 
 	root        atomic.Pointer[rootReplica] // nil if the node runs none
 	rootChanged node.Signal
@@ -100,7 +101,7 @@ func runReplicas(ctx context.Context, base *node.Base, options Options) error {
 	options.CacheBytes = cmp.Or(options.CacheBytes, defaultCacheBytes)
 	n := &controlNode{
 		Base: base, options: options, tenants: clustermap.NewTenants(), rootChanged: node.NewSignal(),
-		admin: admin.NewServer(base.Router, base.Credentials, base.Logger),
+		admin: admin.NewServer(base.Router, base.Credentials, base.Logger), requestReports: make(chan receivedReport),
 	}
 	server, err := base.Listen()
 	if err != nil {
@@ -163,6 +164,7 @@ func (n *controlNode) serve(ctx context.Context, server *rpc.Server) error {
 		tasks.Go(func() { task(ctx) })
 	}
 	tasks.Go(func() { n.monitorIntegrity(ctx) })
+	tasks.Go(func() { n.commitRequestReports(ctx) })
 	tasks.Go(func() { n.logBlockedRejoins(ctx) })
 	select {
 	case <-ctx.Done():
@@ -182,6 +184,7 @@ func (n *controlNode) registerMethods(server *rpc.Server) {
 	wire.WatchTenants.Handle(server, n.watchTenants)
 	wire.Register.Handle(server, n.registerNode)
 	wire.Heartbeat.Handle(server, n.receiveHeartbeat)
+	wire.ReportRequests.Handle(server, n.receiveRequestReport)
 	wire.CallAdmin.Handle(server, n.callAdmin)
 	wire.RecordLoss.Handle(server, n.recordLoss)
 	wire.RequestScrub.Handle(server, n.requestScrub)

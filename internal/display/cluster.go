@@ -34,6 +34,7 @@ func AddStatus(table *Table, status *admin.Status, listsAllNodes bool) {
 	}
 	table.AddRow()
 	AddGroups(table, &status.Groups)
+	addBusiestTenants(table, status.BusiestTenants)
 }
 
 func addSummary(table *Table, status *admin.Status) {

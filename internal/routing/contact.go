@@ -12,7 +12,7 @@ const (
 
 // LeaderlessRemedy tells an operator what to do if control nodes answer but the root group has no leader.
 const LeaderlessRemedy = "start every control node on its data directory, and check that they reach each other; " +
-	"if they do, too many voters have lost their data (they log \"cannot rejoin\"): restore their disks, or run `certkv group declare-lost`"
+	"voters that log \"cannot rejoin\" are empty, and only if their data is gone permanently, run `certkv group declare-lost`"
 
 // contactLog reports a lasting loss of contact with the root leader. Single failures are normal, but
 // a wrong address, an expired certificate or a removal would otherwise leave no trace in the log.

@@ -67,7 +67,7 @@ type Service struct {
 	// Large responses have their own budget, so that they cannot starve small ones.
 	smallResponseMemory, largeResponseMemory *semaphore.Weighted
 
-	storeCounts                                     [wire.StoreStatus_STORE_STATUS_FAILED + 1]atomic.Int64
+	storeCounts                                     [wire.StoreStatus_STORE_STATUS_FULL + 1]atomic.Int64
 	storedBytes, sentBodies, sentBytes, absentCount atomic.Int64
 	lastFailureLogTime                              atomic.Int64 // Unix seconds
 }

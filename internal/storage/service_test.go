@@ -90,7 +90,7 @@ func TestFullDiskRenewsAndFailedDiskIssuesNoReceipt(t *testing.T) {
 	node := c.nodes[1]
 	c.storeCopies(existing, 1, 1)
 	node.store.putErr = segment.ErrFull
-	require.Equal(t, statusFailed, node.storeBody(newBody(2, 10), 1))
+	require.Equal(t, wire.StoreStatus_STORE_STATUS_FULL, node.storeBody(newBody(2, 10), 1))
 	require.Equal(t, statusStored, node.renewReceipt(existing, 1))
 	node.store.putErr = segment.ErrFailed
 	require.Equal(t, statusFailed, node.renewReceipt(existing, 1))

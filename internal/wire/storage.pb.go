@@ -29,8 +29,9 @@ const (
 	// changed_epoch, or the node's map did not reach the epoch in time.
 	StoreStatus_STORE_STATUS_STALE_EPOCH StoreStatus = 1
 	StoreStatus_STORE_STATUS_ABSENT      StoreStatus = 2
-	// The disk is full or out of service, or the bytes do not match the hash.
+	// The disk is out of service, or the bytes do not match the hash.
 	StoreStatus_STORE_STATUS_FAILED StoreStatus = 3
+	StoreStatus_STORE_STATUS_FULL   StoreStatus = 4
 )
 
 // Enum value maps for StoreStatus.
@@ -40,12 +41,14 @@ var (
 		1: "STORE_STATUS_STALE_EPOCH",
 		2: "STORE_STATUS_ABSENT",
 		3: "STORE_STATUS_FAILED",
+		4: "STORE_STATUS_FULL",
 	}
 	StoreStatus_value = map[string]int32{
 		"STORE_STATUS_STORED":      0,
 		"STORE_STATUS_STALE_EPOCH": 1,
 		"STORE_STATUS_ABSENT":      2,
 		"STORE_STATUS_FAILED":      3,
+		"STORE_STATUS_FULL":        4,
 	}
 )
 
@@ -568,12 +571,13 @@ const file_internal_wire_storage_proto_rawDesc = "" +
 	"\x11VerifyBodyRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\"1\n" +
 	"\x12VerifyBodyResponse\x12\x1b\n" +
-	"\tis_intact\x18\x01 \x01(\bR\bisIntact*v\n" +
+	"\tis_intact\x18\x01 \x01(\bR\bisIntact*\x8d\x01\n" +
 	"\vStoreStatus\x12\x17\n" +
 	"\x13STORE_STATUS_STORED\x10\x00\x12\x1c\n" +
 	"\x18STORE_STATUS_STALE_EPOCH\x10\x01\x12\x17\n" +
 	"\x13STORE_STATUS_ABSENT\x10\x02\x12\x17\n" +
-	"\x13STORE_STATUS_FAILED\x10\x03B)Z'github.com/corvane/certkv/internal/wireb\x06proto3"
+	"\x13STORE_STATUS_FAILED\x10\x03\x12\x15\n" +
+	"\x11STORE_STATUS_FULL\x10\x04B)Z'github.com/corvane/certkv/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_storage_proto_rawDescOnce sync.Once

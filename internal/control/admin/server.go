@@ -86,6 +86,7 @@ func NewServer(router *routing.Router, nodeCredentials *credentials.Node, logger
 		"/tenants/{name}/restore":     {http.MethodPost: restoreTenant},
 		"/tenants/{name}/tokens":      {http.MethodPost: createToken},
 		"/tenants/{name}/tokens/{id}": {http.MethodDelete: revokeToken},
+		"/usage":                      {http.MethodGet: listUsage},
 		"/tokens":                     {http.MethodGet: listAdminTokens, http.MethodPost: createToken},
 		"/tokens/{id}":                {http.MethodDelete: revokeToken},
 	} {

@@ -33,6 +33,7 @@ func getStatus(c *call) (int, any, error) {
 	fetch.Wait()
 	if c.leader != nil {
 		status = c.leader.BuildStatus()
+		status.BusiestTenants = c.listBusiestTenants()
 	}
 	groups := c.describeGroups(groupIDs, stats)
 	status.Problems = append(status.Problems, c.listClockProblems(groupIDs, stats)...)

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/metering"
 	"github.com/corvane/certkv/internal/release"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -26,6 +27,8 @@ const (
 	kindRoutes
 	kindMoves
 	kindTenant
+	kindRequestTotals
+	kindLastReport
 )
 
 // Machine is the consensus.StateMachine of the root group. It answers all reads from memory. The
@@ -116,9 +119,15 @@ func (t *transaction) writeChanges(batch *pebble.Batch) (err error) {
 	if t.Moves != t.previous.Moves {
 		write(kindMoves, 0, t.Moves)
 	}
+	for _, row := range t.changedTotals {
+		write(kindRequestTotals, row.TenantID, metering.EncodeRows(row))
+	}
+	for _, report := range t.addedReports {
+		write(kindLastReport, uint64(report.NodeId), report)
+	}
 	for _, tenant := range t.changedTenants {
 		if tenant.State == wire.TenantState_TENANT_STATE_PURGED {
-			err = errors.Join(err, batch.Delete(makeKey(kindTenant, tenant.Id), nil))
+			err = errors.Join(err, batch.Delete(makeKey(kindTenant, tenant.Id), nil), batch.Delete(makeKey(kindRequestTotals, tenant.Id), nil))
 		} else {
 			write(kindTenant, tenant.Id, tenant)
 		}
@@ -176,6 +185,10 @@ func (r *stateReader) readRecord(kind byte, value []byte) error {
 		return wire.DecodeKnown(r.state.Moves, value)
 	case kindTenant:
 		return appendRecord(&r.tenants, value)
+	case kindRequestTotals:
+		return r.state.Requests.restoreTotals(value)
+	case kindLastReport:
+		return r.state.Requests.restoreLastReport(value)
 	}
 	return release.NewUnknownError("state has a record of kind %d", kind)
 }

@@ -13,20 +13,21 @@ import (
 	"github.com/corvane/certkv/internal/wire"
 )
 
-// State is the root group's state after one entry. Except for Tenants, it is immutable.
+// State is the root group's state after one entry. Except for Tenants and Requests, it is immutable.
 type State struct {
 	Header *Header
 	Map    *clustermap.Map
 	// Progress is indexed like Map.PlacementGroups.
 	Progress []*Progress
 	Moves    *MoveState
-	// Tenants is shared with the later states, and so may be ahead of the other fields.
-	Tenants *Tenants
+	// Tenants and Requests are shared with the later states, and so may be ahead of the other fields.
+	Tenants  *Tenants
+	Requests *RequestTotals
 }
 
 // NewState returns the state before the first entry.
 func NewState() *State {
-	return &State{Header: &Header{}, Map: &clustermap.Map{}, Moves: &MoveState{}, Tenants: newTenants()}
+	return &State{Header: &Header{}, Map: &clustermap.Map{}, Moves: &MoveState{}, Tenants: newTenants(), Requests: newRequestTotals()}
 }
 
 // GetRequiredFloor returns the lowest floor with which a report of a member counts. index selects the

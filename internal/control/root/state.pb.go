@@ -395,6 +395,7 @@ type Command struct {
 	//	*Command_SetTenantState
 	//	*Command_AddToken
 	//	*Command_RevokeToken
+	//	*Command_AddRequestCounts
 	//	*Command_CheckHistory
 	//	*Command_ConfirmHistory
 	//	*Command_AddHolder
@@ -673,6 +674,15 @@ func (x *Command) GetRevokeToken() *RevokeToken {
 	return nil
 }
 
+func (x *Command) GetAddRequestCounts() *AddRequestCounts {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AddRequestCounts); ok {
+			return x.AddRequestCounts
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetCheckHistory() *CheckHistory {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_CheckHistory); ok {
@@ -815,6 +825,10 @@ type Command_RevokeToken struct {
 	RevokeToken *RevokeToken `protobuf:"bytes,25,opt,name=revoke_token,json=revokeToken,proto3,oneof"`
 }
 
+type Command_AddRequestCounts struct {
+	AddRequestCounts *AddRequestCounts `protobuf:"bytes,84,opt,name=add_request_counts,json=addRequestCounts,proto3,oneof"`
+}
+
 type Command_CheckHistory struct {
 	CheckHistory *CheckHistory `protobuf:"bytes,40,opt,name=check_history,json=checkHistory,proto3,oneof"`
 }
@@ -881,6 +895,8 @@ func (*Command_SetTenantState) isCommand_Kind() {}
 func (*Command_AddToken) isCommand_Kind() {}
 
 func (*Command_RevokeToken) isCommand_Kind() {}
+
+func (*Command_AddRequestCounts) isCommand_Kind() {}
 
 func (*Command_CheckHistory) isCommand_Kind() {}
 
@@ -2096,11 +2112,125 @@ func (x *RevokeToken) GetTokenId() string {
 	return ""
 }
 
+// Identifies a certkv.RequestReport.
+type ReportID struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportID) Reset() {
+	*x = ReportID{}
+	mi := &file_internal_control_root_state_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportID) ProtoMessage() {}
+
+func (x *ReportID) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_root_state_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportID.ProtoReflect.Descriptor instead.
+func (*ReportID) Descriptor() ([]byte, []int) {
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ReportID) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *ReportID) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *ReportID) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+// The sum of several reports. It is refused if any of them has been added before.
+type AddRequestCounts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReportIds     []*ReportID            `protobuf:"bytes,1,rep,name=report_ids,json=reportIds,proto3" json:"report_ids,omitempty"`
+	Counts        *wire.RequestCounts    `protobuf:"bytes,2,opt,name=counts,proto3" json:"counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddRequestCounts) Reset() {
+	*x = AddRequestCounts{}
+	mi := &file_internal_control_root_state_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddRequestCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddRequestCounts) ProtoMessage() {}
+
+func (x *AddRequestCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_root_state_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddRequestCounts.ProtoReflect.Descriptor instead.
+func (*AddRequestCounts) Descriptor() ([]byte, []int) {
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *AddRequestCounts) GetReportIds() []*ReportID {
+	if x != nil {
+		return x.ReportIds
+	}
+	return nil
+}
+
+func (x *AddRequestCounts) GetCounts() *wire.RequestCounts {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
 var File_internal_control_root_state_proto protoreflect.FileDescriptor
 
 const file_internal_control_root_state_proto_rawDesc = "" +
 	"\n" +
-	"!internal/control/root/state.proto\x12\vcertkv.root\x1a\x17internal/wire/map.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1ainternal/wire/tenant.proto\"\xe2\x04\n" +
+	"!internal/control/root/state.proto\x12\vcertkv.root\x1a\x17internal/wire/map.proto\x1a\x1cinternal/wire/metering.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1ainternal/wire/tenant.proto\"\xe2\x04\n" +
 	"\x06Header\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -2133,7 +2263,7 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x120\n" +
 	"\bcommands\x18\x02 \x03(\v2\x14.certkv.root.CommandR\bcommands\x12\x1b\n" +
 	"\tbranch_id\x18\n" +
-	" \x01(\x06R\bbranchId\"\xb5\x0e\n" +
+	" \x01(\x06R\bbranchId\"\x84\x0f\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x129\n" +
@@ -2171,7 +2301,8 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\rupdate_tenant\x18\x16 \x01(\v2\x19.certkv.root.UpdateTenantH\x00R\fupdateTenant\x12G\n" +
 	"\x10set_tenant_state\x18\x17 \x01(\v2\x1b.certkv.root.SetTenantStateH\x00R\x0esetTenantState\x124\n" +
 	"\tadd_token\x18\x18 \x01(\v2\x15.certkv.root.AddTokenH\x00R\baddToken\x12=\n" +
-	"\frevoke_token\x18\x19 \x01(\v2\x18.certkv.root.RevokeTokenH\x00R\vrevokeToken\x12@\n" +
+	"\frevoke_token\x18\x19 \x01(\v2\x18.certkv.root.RevokeTokenH\x00R\vrevokeToken\x12M\n" +
+	"\x12add_request_counts\x18T \x01(\v2\x1d.certkv.root.AddRequestCountsH\x00R\x10addRequestCounts\x12@\n" +
 	"\rcheck_history\x18( \x01(\v2\x19.certkv.root.CheckHistoryH\x00R\fcheckHistory\x128\n" +
 	"\x0fconfirm_history\x18) \x01(\v2\r.certkv.EmptyH\x00R\x0econfirmHistory\x127\n" +
 	"\n" +
@@ -2274,7 +2405,15 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\x05token\x18\x02 \x01(\v2\r.certkv.TokenR\x05token\"E\n" +
 	"\vRevokeToken\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x06R\btenantId\x12\x19\n" +
-	"\btoken_id\x18\x02 \x01(\tR\atokenIdB1Z/github.com/corvane/certkv/internal/control/rootb\x06proto3"
+	"\btoken_id\x18\x02 \x01(\tR\atokenId\"a\n" +
+	"\bReportID\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"w\n" +
+	"\x10AddRequestCounts\x124\n" +
+	"\n" +
+	"report_ids\x18\x01 \x03(\v2\x15.certkv.root.ReportIDR\treportIds\x12-\n" +
+	"\x06counts\x18\x02 \x01(\v2\x15.certkv.RequestCountsR\x06countsB1Z/github.com/corvane/certkv/internal/control/rootb\x06proto3"
 
 var (
 	file_internal_control_root_state_proto_rawDescOnce sync.Once
@@ -2288,7 +2427,7 @@ func file_internal_control_root_state_proto_rawDescGZIP() []byte {
 	return file_internal_control_root_state_proto_rawDescData
 }
 
-var file_internal_control_root_state_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_control_root_state_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_control_root_state_proto_goTypes = []any{
 	(*Header)(nil),                 // 0: certkv.root.Header
 	(*Progress)(nil),               // 1: certkv.root.Progress
@@ -2316,65 +2455,71 @@ var file_internal_control_root_state_proto_goTypes = []any{
 	(*SetTenantState)(nil),         // 23: certkv.root.SetTenantState
 	(*AddToken)(nil),               // 24: certkv.root.AddToken
 	(*RevokeToken)(nil),            // 25: certkv.root.RevokeToken
-	(*wire.Settings)(nil),          // 26: certkv.Settings
-	(*wire.Token)(nil),             // 27: certkv.Token
-	(*wire.History)(nil),           // 28: certkv.History
-	(*wire.Node)(nil),              // 29: certkv.Node
-	(*wire.Empty)(nil),             // 30: certkv.Empty
-	(*wire.ReplicaMembership)(nil), // 31: certkv.ReplicaMembership
-	(*wire.Tenant)(nil),            // 32: certkv.Tenant
-	(*wire.MapDelta)(nil),          // 33: certkv.MapDelta
-	(wire.NodeState)(0),            // 34: certkv.NodeState
-	(*wire.HistoryPoint)(nil),      // 35: certkv.HistoryPoint
-	(*wire.Route)(nil),             // 36: certkv.Route
-	(wire.TenantState)(0),          // 37: certkv.TenantState
+	(*ReportID)(nil),               // 26: certkv.root.ReportID
+	(*AddRequestCounts)(nil),       // 27: certkv.root.AddRequestCounts
+	(*wire.Settings)(nil),          // 28: certkv.Settings
+	(*wire.Token)(nil),             // 29: certkv.Token
+	(*wire.History)(nil),           // 30: certkv.History
+	(*wire.Node)(nil),              // 31: certkv.Node
+	(*wire.Empty)(nil),             // 32: certkv.Empty
+	(*wire.ReplicaMembership)(nil), // 33: certkv.ReplicaMembership
+	(*wire.Tenant)(nil),            // 34: certkv.Tenant
+	(*wire.MapDelta)(nil),          // 35: certkv.MapDelta
+	(wire.NodeState)(0),            // 36: certkv.NodeState
+	(*wire.HistoryPoint)(nil),      // 37: certkv.HistoryPoint
+	(*wire.Route)(nil),             // 38: certkv.Route
+	(wire.TenantState)(0),          // 39: certkv.TenantState
+	(*wire.RequestCounts)(nil),     // 40: certkv.RequestCounts
 }
 var file_internal_control_root_state_proto_depIdxs = []int32{
-	26, // 0: certkv.root.Header.settings:type_name -> certkv.Settings
-	27, // 1: certkv.root.Header.admin_tokens:type_name -> certkv.Token
-	28, // 2: certkv.root.Header.history:type_name -> certkv.History
+	28, // 0: certkv.root.Header.settings:type_name -> certkv.Settings
+	29, // 1: certkv.root.Header.admin_tokens:type_name -> certkv.Token
+	30, // 2: certkv.root.Header.history:type_name -> certkv.History
 	4,  // 3: certkv.root.Entry.commands:type_name -> certkv.root.Command
 	5,  // 4: certkv.root.Command.initialize:type_name -> certkv.root.Initialize
-	29, // 5: certkv.root.Command.register_node:type_name -> certkv.Node
+	31, // 5: certkv.root.Command.register_node:type_name -> certkv.Node
 	6,  // 6: certkv.root.Command.set_node_state:type_name -> certkv.root.SetNodeState
 	7,  // 7: certkv.root.Command.update_nodes:type_name -> certkv.root.UpdateNodes
 	8,  // 8: certkv.root.Command.remove_node:type_name -> certkv.root.RemoveNode
 	9,  // 9: certkv.root.Command.record_loss:type_name -> certkv.root.RecordLoss
-	30, // 10: certkv.root.Command.advance_epoch:type_name -> certkv.Empty
+	32, // 10: certkv.root.Command.advance_epoch:type_name -> certkv.Empty
 	12, // 11: certkv.root.Command.publish_floor:type_name -> certkv.root.PublishFloor
 	13, // 12: certkv.root.Command.update_settings:type_name -> certkv.root.UpdateSettings
 	15, // 13: certkv.root.Command.place_first:type_name -> certkv.root.Placement
 	15, // 14: certkv.root.Command.set_members:type_name -> certkv.root.Placement
 	16, // 15: certkv.root.Command.report_done:type_name -> certkv.root.ReportDone
 	17, // 16: certkv.root.Command.mark_damaged:type_name -> certkv.root.MarkDamaged
-	30, // 17: certkv.root.Command.double_placement_groups:type_name -> certkv.Empty
+	32, // 17: certkv.root.Command.double_placement_groups:type_name -> certkv.Empty
 	18, // 18: certkv.root.Command.add_group:type_name -> certkv.root.SetVoters
 	18, // 19: certkv.root.Command.set_voters:type_name -> certkv.root.SetVoters
 	19, // 20: certkv.root.Command.settle_group:type_name -> certkv.root.SettleGroup
 	20, // 21: certkv.root.Command.set_preferred_leader:type_name -> certkv.root.SetPreferredLeader
 	21, // 22: certkv.root.Command.save_move_state:type_name -> certkv.root.SaveMoveState
-	31, // 23: certkv.root.Command.adopt_group:type_name -> certkv.ReplicaMembership
-	32, // 24: certkv.root.Command.create_tenant:type_name -> certkv.Tenant
+	33, // 23: certkv.root.Command.adopt_group:type_name -> certkv.ReplicaMembership
+	34, // 24: certkv.root.Command.create_tenant:type_name -> certkv.Tenant
 	22, // 25: certkv.root.Command.update_tenant:type_name -> certkv.root.UpdateTenant
 	23, // 26: certkv.root.Command.set_tenant_state:type_name -> certkv.root.SetTenantState
 	24, // 27: certkv.root.Command.add_token:type_name -> certkv.root.AddToken
 	25, // 28: certkv.root.Command.revoke_token:type_name -> certkv.root.RevokeToken
-	10, // 29: certkv.root.Command.check_history:type_name -> certkv.root.CheckHistory
-	30, // 30: certkv.root.Command.confirm_history:type_name -> certkv.Empty
-	11, // 31: certkv.root.Command.add_holder:type_name -> certkv.root.AddHolder
-	33, // 32: certkv.root.Initialize.map:type_name -> certkv.MapDelta
-	27, // 33: certkv.root.Initialize.admin_token:type_name -> certkv.Token
-	34, // 34: certkv.root.SetNodeState.state:type_name -> certkv.NodeState
-	35, // 35: certkv.root.CheckHistory.point:type_name -> certkv.HistoryPoint
-	14, // 36: certkv.root.Placement.assignments:type_name -> certkv.root.Assignment
-	36, // 37: certkv.root.SaveMoveState.routes:type_name -> certkv.Route
-	37, // 38: certkv.root.SetTenantState.state:type_name -> certkv.TenantState
-	27, // 39: certkv.root.AddToken.token:type_name -> certkv.Token
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	27, // 29: certkv.root.Command.add_request_counts:type_name -> certkv.root.AddRequestCounts
+	10, // 30: certkv.root.Command.check_history:type_name -> certkv.root.CheckHistory
+	32, // 31: certkv.root.Command.confirm_history:type_name -> certkv.Empty
+	11, // 32: certkv.root.Command.add_holder:type_name -> certkv.root.AddHolder
+	35, // 33: certkv.root.Initialize.map:type_name -> certkv.MapDelta
+	29, // 34: certkv.root.Initialize.admin_token:type_name -> certkv.Token
+	36, // 35: certkv.root.SetNodeState.state:type_name -> certkv.NodeState
+	37, // 36: certkv.root.CheckHistory.point:type_name -> certkv.HistoryPoint
+	14, // 37: certkv.root.Placement.assignments:type_name -> certkv.root.Assignment
+	38, // 38: certkv.root.SaveMoveState.routes:type_name -> certkv.Route
+	39, // 39: certkv.root.SetTenantState.state:type_name -> certkv.TenantState
+	29, // 40: certkv.root.AddToken.token:type_name -> certkv.Token
+	26, // 41: certkv.root.AddRequestCounts.report_ids:type_name -> certkv.root.ReportID
+	40, // 42: certkv.root.AddRequestCounts.counts:type_name -> certkv.RequestCounts
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_root_state_proto_init() }
@@ -2408,6 +2553,7 @@ func file_internal_control_root_state_proto_init() {
 		(*Command_SetTenantState)(nil),
 		(*Command_AddToken)(nil),
 		(*Command_RevokeToken)(nil),
+		(*Command_AddRequestCounts)(nil),
 		(*Command_CheckHistory)(nil),
 		(*Command_ConfirmHistory)(nil),
 		(*Command_AddHolder)(nil),
@@ -2422,7 +2568,7 @@ func file_internal_control_root_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_root_state_proto_rawDesc), len(file_internal_control_root_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -143,8 +143,10 @@ func (t *transaction) setTenantState(command *SetTenantState) error {
 	switch tenant.State {
 	case wire.TenantState_TENANT_STATE_DELETED:
 		tenant.DeletedAtMs = t.Header.ClockMs
-	case wire.TenantState_TENANT_STATE_PURGING, wire.TenantState_TENANT_STATE_PURGED:
+	case wire.TenantState_TENANT_STATE_PURGING:
 		tenant.Tokens = nil
+	case wire.TenantState_TENANT_STATE_PURGED:
+		t.Requests.removeTenant(tenant.Id)
 	case wire.TenantState_TENANT_STATE_ACTIVE:
 		tenant.DeletedAtMs = 0
 	}
@@ -214,10 +216,11 @@ func (t *transaction) addToken(command *AddToken) error {
 func (t *transaction) revokeToken(command *RevokeToken) error {
 	return t.editTokens(command.TenantId, func(tokens []*wire.Token) ([]*wire.Token, error) {
 		index := findToken(tokens, command.TokenId)
+		isOtherAdmin := func(token *wire.Token) bool { return !token.IsReadOnly && token.Id != command.TokenId }
 		switch {
 		case index < 0:
 			return nil, Refuse(ReasonNotFound, "no token has id %q", command.TokenId)
-		case command.TenantId == 0 && len(tokens) == 1:
+		case command.TenantId == 0 && !slices.ContainsFunc(tokens, isOtherAdmin):
 			return nil, Refuse(ReasonConflict, "token %q is the last admin token; create another first", command.TokenId)
 		}
 		return slices.Delete(tokens, index, index+1), nil

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/metering"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -19,6 +20,8 @@ type transaction struct {
 	hasOwnNodes, hasOwnGroups, hasOwnPlacement bool
 	changedProgress                            []int
 	changedTenants                             []*wire.Tenant
+	changedTotals                              []metering.Row
+	addedReports                               []*ReportID
 }
 
 // Apply returns the state after entry, and for each command nil or a *RefusalError.
@@ -124,6 +127,8 @@ func (t *transaction) applyTenantCommand(command *Command) error {
 		return t.updateTenant(kind.UpdateTenant)
 	case *Command_SetTenantState:
 		return t.setTenantState(kind.SetTenantState)
+	case *Command_AddRequestCounts:
+		return t.addRequestCounts(kind.AddRequestCounts)
 	case *Command_AddToken:
 		return t.addToken(kind.AddToken)
 	case *Command_RevokeToken:

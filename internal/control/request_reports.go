@@ -1,0 +1,104 @@
+package control
+
+import (
+	"context"
+	"slices"
+
+	"github.com/corvane/certkv/internal/control/root"
+	"github.com/corvane/certkv/internal/metering"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+type receivedReport struct {
+	id       *root.ReportID
+	rows     []metering.Row
+	isUrgent bool
+	result   chan<- error
+}
+
+// reportBatch sums the reports of all gateways, so that the root log has one row per tenant and interval.
+type reportBatch struct {
+	ids     []*root.ReportID
+	sums    metering.Table
+	results []chan<- error
+	isDue   bool
+}
+
+func (n *controlNode) receiveRequestReport(ctx context.Context, call *rpc.Incoming, report *wire.RequestReport) (*wire.Empty, error) {
+	rows, err := metering.DecodeRows(report.Counts)
+	if err != nil {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "%v", err)
+	}
+	id := &root.ReportID{NodeId: call.Peer.NodeID, Incarnation: report.Incarnation, Sequence: report.Sequence}
+	result := make(chan error, 1)
+	select {
+	case n.requestReports <- receivedReport{id, rows, report.IsUrgent, result}:
+		return &wire.Empty{}, <-result
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// commitRequestReports answers every report that it receives.
+func (n *controlNode) commitRequestReports(ctx context.Context) {
+	for {
+		select {
+		case first := <-n.requestReports:
+			if current, err := n.getLeader(); err != nil {
+				first.result <- err
+			} else {
+				n.collectReports(ctx, current, first).commit(ctx, current)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (n *controlNode) collectReports(ctx context.Context, current *leader, first receivedReport) *reportBatch {
+	ctx, cancel := context.WithTimeout(ctx, metering.CommitInterval)
+	defer cancel()
+	batch := &reportBatch{}
+	batch.addReport(current.GetState(), first)
+	for len(batch.ids) > 0 && !batch.isDue {
+		select {
+		case report := <-n.requestReports:
+			batch.addReport(current.GetState(), report)
+		case <-ctx.Done():
+			return batch
+		}
+	}
+	return batch
+}
+
+func (b *reportBatch) addReport(state *root.State, report receivedReport) {
+	switch id := report.id; {
+	case state.Requests.HasReport(id):
+		report.result <- nil
+		return
+	case state.Map.Nodes[id.NodeId].GetIncarnation() != id.Incarnation:
+		// The totals recognize the repeated reports of only one incarnation.
+		report.result <- rpc.Errorf(rpc.CodeUnavailable, "incarnation %x of node %d is not registered", id.Incarnation, id.NodeId)
+		return
+	case !slices.ContainsFunc(b.ids, id.EqualVT):
+		b.ids = append(b.ids, id)
+		b.sums.Add(report.rows...)
+	}
+	b.results = append(b.results, report.result)
+	b.isDue = report.isUrgent || len(b.sums.Rows) >= metering.TargetRowCount
+}
+
+func (b *reportBatch) commit(ctx context.Context, current *leader) {
+	if len(b.ids) == 0 {
+		return
+	}
+	add := &root.AddRequestCounts{ReportIds: b.ids, Counts: metering.EncodeRows(b.sums.Rows...)}
+	err := current.Propose(ctx, &root.Command{Kind: &root.Command_AddRequestCounts{AddRequestCounts: add}})
+	if err != nil {
+		err = rpc.Errorf(rpc.CodeUnknown, "add request counts: %v", err) // Each gateway repeats its report.
+	}
+	for _, result := range b.results {
+		result <- err
+	}
+}

@@ -1,0 +1,112 @@
+package root
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/corvane/certkv/internal/metering"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	busiestWindowMs = 60_000
+	// Of each command, this many rows are kept for ListBusiest.
+	maxRecentRowCount = 200
+)
+
+// RequestTotals has the requests of each tenant since its creation. It is safe for concurrent use.
+type RequestTotals struct {
+	mutex       sync.Mutex
+	totals      map[uint64]metering.Counts
+	lastReports map[uint32]*ReportID // by node id
+	recent      []recentRows         // not stored
+}
+
+type recentRows struct {
+	clockMs int64
+	rows    []metering.Row
+}
+
+func newRequestTotals() *RequestTotals {
+	return &RequestTotals{totals: map[uint64]metering.Counts{}, lastReports: map[uint32]*ReportID{}}
+}
+
+// Get returns a tenant's totals.
+func (r *RequestTotals) Get(tenantID uint64) metering.Counts {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.totals[tenantID]
+}
+
+// HasReport reports whether the totals include a report of a gateway's registered incarnation.
+func (r *RequestTotals) HasReport(report *ReportID) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	last := r.lastReports[report.NodeId]
+	return last.GetIncarnation() == report.Incarnation && last.GetSequence() >= report.Sequence
+}
+
+// ListBusiest returns up to limit of the tenants with the most requests in the minute before clockMs.
+func (r *RequestTotals) ListBusiest(clockMs int64, limit int) []metering.Row {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.expireRecentRows(clockMs)
+	var sums metering.Table
+	for _, recent := range r.recent {
+		sums.Add(recent.rows...)
+	}
+	return metering.SelectBusiest(sums.Rows, limit)
+}
+
+func (r *RequestTotals) expireRecentRows(clockMs int64) {
+	r.recent = slices.DeleteFunc(r.recent, func(recent recentRows) bool { return clockMs-recent.clockMs >= busiestWindowMs })
+}
+
+func (r *RequestTotals) removeTenant(tenantID uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.totals, tenantID)
+}
+
+func (t *transaction) addRequestCounts(command *AddRequestCounts) error {
+	r := t.Requests
+	rows, err := metering.DecodeRows(command.Counts)
+	if err != nil {
+		return Refuse(ReasonInvalid, "%v", err)
+	}
+	if slices.ContainsFunc(command.ReportIds, r.HasReport) {
+		return Refuse(ReasonConflict, "one of %d request reports has been added before", len(command.ReportIds))
+	}
+	rows = slices.DeleteFunc(rows, func(row metering.Row) bool { return !t.Tenants.HasID(row.TenantID) })
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, row := range rows {
+		row.Add(r.totals[row.TenantID])
+		r.totals[row.TenantID], t.changedTotals = row.Counts, append(t.changedTotals, row)
+	}
+	for _, report := range command.ReportIds {
+		r.lastReports[report.NodeId], t.addedReports = report, append(t.addedReports, report)
+	}
+	r.expireRecentRows(t.Header.ClockMs)
+	r.recent = append(r.recent, recentRows{t.Header.ClockMs, metering.SelectBusiest(rows, maxRecentRowCount)})
+	return nil
+}
+
+func (r *RequestTotals) restoreTotals(record []byte) error {
+	counts := &wire.RequestCounts{}
+	if err := wire.DecodeKnown(counts, record); err != nil {
+		return err
+	}
+	rows, err := metering.DecodeRows(counts)
+	for _, row := range rows {
+		r.totals[row.TenantID] = row.Counts
+	}
+	return err
+}
+
+func (r *RequestTotals) restoreLastReport(record []byte) error {
+	report := &ReportID{}
+	err := wire.DecodeKnown(report, record)
+	r.lastReports[report.NodeId] = report
+	return err
+}
