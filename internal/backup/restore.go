@@ -273,7 +273,7 @@ func (r *restoreRun) recordOutcome(put *plannedPut) error {
 		r.meter.countValue(int(put.Size))
 	case errors.Is(put.err, client.ErrPreconditionFailed): // A client has written the key since the listing.
 		r.summary.KeptCount++
-	case hasErrorCode(put.err, "ttl_invalid"): // The cluster's clock decides, not that of this machine.
+	case hasErrorCode(put.err, "expires_at_invalid"): // The cluster's clock decides, not that of this machine.
 		r.summary.ExpiredCount++
 	case errors.Is(put.err, errValueDamaged) || errors.Is(put.err, client.ErrInvalid):
 		r.meter.reportFailure("key %q of tenant %016x was not restored: %v", put.Key, r.targetIDs[put.TenantID], put.err)

@@ -49,6 +49,8 @@ type scannedKey struct {
 
 	value                               []byte
 	hasValue, isAbsent, isTenantDeleted bool
+	// isStored means that the repository had the value at the listing.
+	isStored bool
 }
 
 // Run copies one part of the backup that Start returned. After an interruption, another call lists the keys again
@@ -135,8 +137,8 @@ func (p *partRun) isStored(hash body.Hash) (bool, error) {
 }
 
 func (p *partRun) prepareFetch(ctx context.Context, key *scannedKey) pipeline.Job[*scannedKey] {
-	isStored, err := p.isStored(key.Hash)
-	if err != nil || isStored || key.isTenantDeleted || p.isRequested[key.Hash] {
+	var err error
+	if key.isStored, err = p.isStored(key.Hash); err != nil || key.isStored || key.isTenantDeleted || p.isRequested[key.Hash] {
 		return pipeline.Job[*scannedKey]{Run: func() (*scannedKey, error) { return key, err }}
 	}
 	p.isRequested[key.Hash] = true
@@ -161,6 +163,9 @@ func (k *scannedKey) fetchValue(ctx context.Context) error {
 }
 
 func (p *partRun) saveKey(ctx context.Context, key *scannedKey) error {
+	if key.isStored {
+		return p.addHead(key.head)
+	}
 	delete(p.isRequested, key.listedHash)
 	if key.isTenantDeleted && !slices.Contains(p.manifest.DeletedTenantIDs, key.TenantID) {
 		p.manifest.DeletedTenantIDs = append(p.manifest.DeletedTenantIDs, key.TenantID)

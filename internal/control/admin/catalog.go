@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"encoding/hex"
 	"net/http"
 	"slices"
 	"time"
@@ -104,12 +105,24 @@ func (c *call) importTokens(tenantID uint64, tokens []*wire.Token) error {
 		if err := checkCapacityForToken(c.state.Tenants.GetSize()); err != nil && tenantID != 0 {
 			return err
 		}
+		c.assignFreeID(token, tenantID)
 		add := &root.AddToken{TenantId: tenantID, Token: token}
 		if err := c.propose(&root.Command{Kind: &root.Command_AddToken{AddToken: add}}); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// assignFreeID renames token if another has its id, as the first admin tokens of all clusters do.
+func (c *call) assignFreeID(token *wire.Token, tenantID uint64) {
+	existing := c.state.Header.AdminTokens
+	if tenantID != 0 {
+		existing = c.state.Tenants.FindByID(tenantID).GetTokens()
+	}
+	if slices.ContainsFunc(existing, func(other *wire.Token) bool { return other.Id == token.Id && !bytes.Equal(other.Hash, token.Hash) }) {
+		token.Id = hex.EncodeToString(token.Hash[:tokenIDSize])
+	}
 }
 
 func (c *call) hasOtherOwner(token *wire.Token, tenantID uint64) bool {
