@@ -10,6 +10,8 @@ JOB_COUNT ?= $(shell getconf _NPROCESSORS_ONLN)
 
 GO_BUILD = CGO_ENABLED=0 go build -trimpath -ldflags '-X github.com/corvane/certkv/internal/release.version=$(VERSION)'
 DIST_NAME = certkv-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
+DIST_DIRECTORY = dist
+DIST_PATH = $(DIST_DIRECTORY)/$(DIST_NAME)
 LINTER_VERSION = 2.15.0
 LINTER = .tools/golangci-lint-$(LINTER_VERSION)
 
@@ -69,11 +71,12 @@ generate:
 	scripts/generate.sh
 
 dist:
-	rm -rf 'dist/$(DIST_NAME)'
-	$(GO_BUILD) -o 'dist/$(DIST_NAME)/certkv' ./cmd/certkv
-	cp -R $(wildcard README.md CHANGELOG.md LICENSE api docs deploy workloads) 'dist/$(DIST_NAME)/'
-	tar -C dist --owner=0 --group=0 -czf 'dist/$(DIST_NAME).tar.gz' '$(DIST_NAME)'
-	rm -rf 'dist/$(DIST_NAME)'
+	rm -rf '$(DIST_PATH)'
+	$(GO_BUILD) -o '$(DIST_PATH)/certkv' ./cmd/certkv
+	cp -R --parents $(wildcard CHANGELOG.md LICENSE api docs deploy journal workloads clients/typescript/README.md) '$(DIST_PATH)/'
+	cp scripts/archive-readme.md.in '$(DIST_PATH)/README.md'
+	tar -C '$(DIST_DIRECTORY)' --owner=0 --group=0 -czf '$(DIST_PATH).tar.gz' '$(DIST_NAME)'
+	rm -rf '$(DIST_PATH)'
 
 clean:
 	rm -rf bin dist .tools
