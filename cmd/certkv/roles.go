@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -57,7 +59,7 @@ func newGatewayCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.Var((*byteSize)(&options.CacheBytes), "cache", "memory for caching values (default 1GiB)")
 	flags.Var((*byteSize)(&options.MemoryBudgetBytes), "memory-budget", "memory for uploads and downloads in progress (default: chosen by the gateway)")
-	flags.StringVar(&options.TLSCertificateFile, "tls-certificate", "", "PEM certificate chain with which to serve HTTPS")
+	flags.StringVar(&options.TLSCertificateFile, "tls-certificate", "", "PEM certificate chain with which to serve HTTPS; reloaded when it changes")
 	flags.StringVar(&options.TLSKeyFile, "tls-key", "", "PEM private key of --tls-certificate")
 	flags.DurationVar(&options.ShutdownDelay, "shutdown-delay", 0, "how long to keep serving after SIGTERM while /readyz fails, so that a load balancer notices")
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
@@ -73,6 +75,7 @@ func newRoleCommand(role credentials.Role, summary, defaultListenAddress string,
 		Use: string(role), Short: summary, Args: cobra.NoArgs,
 		Long: summary + ". It logs JSON to standard error, and shuts down gracefully on SIGTERM or Ctrl-C.",
 		RunE: func(command *cobra.Command, _ []string) (err error) {
+			signal.Ignore(syscall.SIGHUP) // Operators send it to reload a certificate, which a gateway does by itself.
 			for _, address := range config.ControlAddresses {
 				if err := deployment.ValidateAddress(address); err != nil {
 					return fmt.Errorf("--control: %w", err)

@@ -142,8 +142,8 @@ groups:
         expr: certkv_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
-          action: "Run certkv credentials renew for the node, copy the file to it and restart it. If the date stays the same, the authority expires: run certkv credentials rotate-authority."
+          summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+          action: "For https, replace the files of --tls-certificate and --tls-key. Otherwise run certkv credentials renew for the node, copy the file to it and restart it. If the date stays the same, the authority expires: run certkv credentials rotate-authority."
 
   - name: certkv-requests
     rules:

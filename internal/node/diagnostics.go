@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/pprof"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -23,13 +24,20 @@ func newRegistry(base *Base) *prometheus.Registry {
 			func() float64 { return float64(base.Maps.Get().Epoch) }),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "certkv_map_received_timestamp_seconds", Help: "When this node received its cluster map."},
 			func() float64 { return float64(base.Maps.GetReceiveTime().UnixMilli()) / 1000 }),
-		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "certkv_certificate_expiry_timestamp_seconds", Help: "When this node's certificate or its authority expires."},
-			func() float64 { return float64(base.Credentials.ExpiresAt.Unix()) }),
+		NewExpiryGauge("node", func() time.Time { return base.Credentials.ExpiresAt }),
 	)
 	return registry
 }
 
-// GetDiagnostics answers a GET of /metrics or of a path under /debug/pprof/. The caller has checked the admin token.
+// NewExpiryGauge returns the metric of the expiry alert for one of a node's certificates.
+func NewExpiryGauge(certificateKind string, getExpiry func() time.Time) prometheus.Collector {
+	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "certkv_certificate_expiry_timestamp_seconds", ConstLabels: prometheus.Labels{"certificate": certificateKind},
+		Help: "When this node's certificate or its authority, or a gateway's HTTPS certificate, expires.",
+	}, func() float64 { return float64(getExpiry().Unix()) })
+}
+
+// GetDiagnostics answers a GET of /metrics or of a path under /debug/pprof/. The caller has checked the token.
 func (b *Base) GetDiagnostics(ctx context.Context, target string) (*wire.DiagnosticsResponse, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target, http.NoBody)
 	if err != nil {
