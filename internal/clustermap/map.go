@@ -197,6 +197,9 @@ func (m *Map) Authorize(peer credentials.Identity) error {
 	switch node := m.Nodes[peer.NodeID]; {
 	case node.GetState() == wire.NodeState_NODE_STATE_REMOVED:
 		return fmt.Errorf("node %s was removed from the cluster", peer.Name)
+	case node.GetName() != "" && (node.Name != peer.Name || node.Domain != peer.Domain):
+		return fmt.Errorf("node %s in domain %s has id %d, which belongs to %s in domain %s; "+
+			"issue its credentials from the newest copy of the authority", peer.Name, peer.Domain, node.Id, node.Name, node.Domain)
 	case peer.CertificateStart < node.GetCertificateStart():
 		return fmt.Errorf("certificate of node %s starts at %d, but one that starts at %d has replaced it", peer.Name, peer.CertificateStart, node.CertificateStart)
 	}
