@@ -68,3 +68,26 @@ func TestConflictHaltsTheGroupUntilOneHistoryIsDeclaredLost(t *testing.T) {
 		})
 	}
 }
+
+// Nodes 2, 3 and 4 are a quorum of the history that the declaration of node 1 was meant to end.
+func TestHaltOutlastsADeclarationThatLeavesAQuorumWithoutTheWitness(t *testing.T) {
+	t.Parallel()
+	s := newSchedule(t, 5, lagNone)
+	s.forkHistory(3, 10)
+	s.requireConvergence(testGroup, 1)
+	s.start(5)
+	s.requireHalt()
+	kept := s.getState(5)
+	s.crash(1)
+	s.crash(5)
+	require.NoError(t, s.getReplica(2).DeclareLost([]uint32{1}))
+	s.requireHalt()
+
+	for _, nodeID := range s.listRunning() {
+		s.crash(nodeID)
+	}
+	s.start(5)
+	require.NoError(t, s.getReplica(5).DeclareLost([]uint32{1, 2, 3, 4}))
+	s.commit(testGroup, 1)
+	require.InDelta(t, kept.count+1, s.getState(5).count, 1)
+}

@@ -3,6 +3,7 @@ package protocol
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -20,7 +21,8 @@ func (n *Node) GetConflict() *Conflict { return n.conflict }
 
 // Halt stops the replica from leading, voting, appending and confirming reads.
 func (n *Node) Halt(conflict Conflict) {
-	if n.isStopped || n.conflict != nil || n.override.isLost(conflict.Witness) || n.override.isLost(conflict.Leader) {
+	isDeclared := n.override.isLost(conflict.Witness) || n.override.isLost(conflict.Leader)
+	if n.isStopped || n.conflict != nil || isDeclared && !n.canOutvoteWitness(conflict) {
 		return
 	}
 	n.config.Logger.Error("halting, because the group has two histories", "index", conflict.Index,
@@ -31,6 +33,13 @@ func (n *Node) Halt(conflict Conflict) {
 	}
 	n.ForgetLeader()
 	n.sendToMembers(Envelope{Conflict: n.conflict})
+}
+
+// canOutvoteWitness reports whether the witness is a surviving voter, without which the other survivors are a quorum.
+func (n *Node) canOutvoteWitness(conflict Conflict) bool {
+	voters := n.getNewestMembership().Voters
+	survivors := slices.DeleteFunc(slices.Clone(voters), n.override.isLost)
+	return slices.Contains(survivors, conflict.Witness) && len(survivors)-1 > len(voters)/2
 }
 
 // receiveConflict ignores other senders than voters, because only voters can be declared lost.

@@ -60,8 +60,9 @@ func (n *Node) addLostVoters(replicaIDs []uint64) {
 	if hasSurvivor && len(lost) > len(n.override.lost) {
 		n.config.Logger.Warn("voters were declared lost", "replica_ids", fmt.Sprintf("%#x", lost))
 		n.override = overrideState{lost: lost, responses: map[responseKey]Position{}}
-		// Every survivor must acknowledge the next commit, so a conflict that remains among them is found again.
-		n.conflict = nil
+		if n.conflict != nil && !n.canOutvoteWitness(*n.conflict) {
+			n.conflict = nil // A surviving witness must acknowledge the next commit, so it finds a remaining conflict.
+		}
 		n.sendToMembers(Envelope{Lost: lost}) // It precedes every vote that the override makes possible.
 	}
 }
