@@ -311,7 +311,7 @@ type AffectedGroup struct {
 	Kind      string   `json:"kind"`
 	Lost      []string `json:"lost"`
 	Survivors []string `json:"survivors"`
-	// MayLoseWrites is set if the lost voters formed a quorum.
+	// MayLoseWrites is set if the lost voters formed a quorum, or the group has no leader.
 	MayLoseWrites bool `json:"may_lose_writes"`
 }
 

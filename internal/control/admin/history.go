@@ -23,6 +23,20 @@ func listIndexRollbacks(groups []api.Group) (rollbacks []string) {
 	return rollbacks
 }
 
+func (c *call) fetchGroups() []api.Group {
+	groupIDs := c.state.Map.ListIndexGroups()
+	return c.describeGroups(groupIDs, c.fetchGroupStats(groupIDs))
+}
+
+// listRollbacks returns the evidence that a root.RecordLoss would erase.
+func (c *call) listRollbacks(groups []api.Group) []string {
+	rollbacks := listIndexRollbacks(groups)
+	if err := c.state.Map.CheckHistory(); err != nil {
+		rollbacks = append(rollbacks, err.Error())
+	}
+	return rollbacks
+}
+
 func (c *call) listHistoryProblems(groups []api.Group) []string {
 	problems := listIndexRollbacks(groups)
 	if current := c.state.Map; current.CheckHistory() == nil && len(current.PlacementGroups) > 0 && !current.IsTrusted() {
@@ -37,11 +51,7 @@ func acceptRollback(c *call) (int, any, error) {
 	if err := c.decodeBody(&request); err != nil {
 		return 0, nil, err
 	}
-	groupIDs := c.state.Map.ListIndexGroups()
-	rollbacks := listIndexRollbacks(c.describeGroups(groupIDs, c.fetchGroupStats(groupIDs)))
-	if err := c.state.Map.CheckHistory(); err != nil {
-		rollbacks = append(rollbacks, err.Error())
-	}
+	rollbacks := c.listRollbacks(c.fetchGroups())
 	if len(rollbacks) == 0 {
 		return http.StatusOK, api.AcceptRollbackResponse{Rollbacks: []string{}, Warning: "No rollback is known, or it is already accepted."}, nil
 	}

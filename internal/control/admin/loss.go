@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,7 +23,7 @@ const (
 	declareTimeout = 6 * time.Second
 
 	lossWarning = "The nodes are removed for good, and exit if they are started again. Each group continues from its most " +
-		"up-to-date survivor, so every survivor must be running. A group whose lost voters formed a quorum may lose acknowledged changes: " +
+		"up-to-date survivor, so every survivor must be running. A group without a leader may lose acknowledged changes: " +
 		"an index group its latest puts and deletes, and the root group its latest tenants, tokens and placements. " +
 		"Garbage collection is paused until an operator resumes it."
 )
@@ -38,7 +39,14 @@ func declareLost(c *call) (int, any, error) {
 		return 0, nil, err
 	}
 	response := api.DeclareLostResponse{Warning: lossWarning, IsApplied: request.Confirm}
-	response.Groups, err = c.listAffectedGroups(nodeIDs)
+	groups := c.fetchGroups()
+	if rollbacks := strings.Join(c.listRollbacks(groups), "; "); rollbacks != "" {
+		if c.leader != nil {
+			return 0, nil, root.Refuse(root.ReasonConflict, "a rollback must be resolved first: %s", rollbacks)
+		}
+		response.Warning += " This also accepts a rollback: " + rollbacks // accept-rollback needs a leader.
+	}
+	response.Groups, err = c.listAffectedGroups(nodeIDs, groups)
 	if err != nil || !request.Confirm {
 		return http.StatusOK, response, err
 	}
@@ -101,7 +109,7 @@ func (c *call) checkUnreachable(nodeIDs []uint32) error {
 	return probes.Wait()
 }
 
-func (c *call) listAffectedGroups(nodeIDs []uint32) ([]api.AffectedGroup, error) {
+func (c *call) listAffectedGroups(nodeIDs []uint32, groups []api.Group) ([]api.AffectedGroup, error) {
 	affected := []api.AffectedGroup{}
 	for _, groupID := range slices.Sorted(maps.Keys(c.state.Map.Groups)) {
 		group := c.state.Map.Groups[groupID]
@@ -119,11 +127,16 @@ func (c *call) listAffectedGroups(nodeIDs []uint32) ([]api.AffectedGroup, error)
 		if len(lost) > 0 {
 			affected = append(affected, api.AffectedGroup{
 				ID: group.Id, Kind: getGroupKind(group.Id), Lost: c.listNodeNames(lost), Survivors: c.listNodeNames(survivors),
-				MayLoseWrites: len(lost) > len(group.Voters)/2,
+				// Only a leader proves that the survivors have every committed entry, since their disks may be old or empty.
+				MayLoseWrites: len(lost) > len(group.Voters)/2 || !hasLeader(groups, groupID),
 			})
 		}
 	}
 	return affected, nil
+}
+
+func hasLeader(groups []api.Group, groupID uint32) bool {
+	return slices.ContainsFunc(groups, func(group api.Group) bool { return group.ID == groupID && group.Leader != "" })
 }
 
 // applyLoss pauses collection before any index group can forget a reference. A group that still has a

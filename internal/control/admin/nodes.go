@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	api "github.com/corvane/certkv/client/admin"
@@ -91,7 +92,22 @@ func (c *call) proposeRemoval(node *wire.Node) error {
 			return err
 		}
 	}
+	if err := c.checkGroupsHaveLeaders(node); err != nil {
+		return err
+	}
 	return c.propose(&root.Command{Kind: &root.Command_RemoveNode{RemoveNode: &root.RemoveNode{NodeId: node.Id}}})
+}
+
+// checkGroupsHaveLeaders refuses a voter of a leaderless group. Voters that are up may be unable to rejoin without it.
+func (c *call) checkGroupsHaveLeaders(node *wire.Node) error {
+	groupIDs := slices.DeleteFunc(c.state.Map.ListIndexGroups(), func(groupID uint32) bool {
+		return root.FindReplica(c.state.Map.Groups[groupID].ReplicaIds, node.Id) == 0
+	})
+	if index := slices.Index(c.fetchGroupStats(groupIDs), nil); index >= 0 {
+		return root.Refuse(root.ReasonConflict, "group %d has no leader, so node %s may have the only log with its latest writes; "+
+			"start the group's voters, or run `certkv group declare-lost`", groupIDs[index], node.Name)
+	}
+	return nil
 }
 
 // waitUntilRemovable refuses a node that is up and holds data, or that may hold the last copy of a body.

@@ -233,7 +233,7 @@ func (m *Mover) resumeMove(ctx context.Context) (*driver, error) {
 		return recorded, recorded.repairRoutes(ctx, nil)
 	}
 	if err = recorded.finishMove(ctx); errors.Is(err, errRepairRequired) {
-		err = errors.Join(err, m.options.StartGeneration(ctx))
+		err = errors.Join(err, m.startGeneration(ctx))
 	}
 	if err != nil && !errors.Is(err, ErrCanceled) {
 		return nil, fmt.Errorf("resume move %d: %w", recorded.record.Number, err)

@@ -82,7 +82,7 @@ func (p Policy) planMoves(groups []groupStats) (plans []plan) {
 func (m *Mover) rebalance(ctx context.Context) (time.Duration, error) {
 	policy, groups := m.options.Policy, m.collectStats(ctx)
 	if slices.ContainsFunc(groups, func(group groupStats) bool { return group.isSuspended }) {
-		return policy.Interval, m.options.StartGeneration(ctx)
+		return policy.Interval, m.startGeneration(ctx)
 	}
 	for _, planned := range policy.planMoves(groups) {
 		suggestCtx, cancel := context.WithTimeout(ctx, suggestionTimeout)

@@ -1,0 +1,64 @@
+package fault
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/client/admin"
+)
+
+func TestDeclareLostAcceptsNoRollback(t *testing.T) {
+	runRollbackScopes(t, func(c rollbackCluster, _ string, names []string) {
+		restoreBackup := c.backUpDisks(names)
+		c.waitForKeys(http.MethodPut, "after")
+		c.Reconcile()
+		restoreNewest := c.replaceDisks(names, restoreBackup)
+		c.waitForRollbackReport()
+		time.Sleep(faultDuration) // All 3 voters must have rejoined before one stops.
+		c.StopNodes(names[0])
+		c.waitForRollbackReport()
+
+		request := admin.DeclareLostRequest{Nodes: names[:1], Confirm: true}
+		require.ErrorContains(c.t, c.Admin.Call(c.t.Context(), http.MethodPost, "/v1/admin/groups/declare-lost", request, nil), "accept-rollback")
+		c.StartNodes(names[0])
+		c.replaceDisks(names, restoreNewest)
+		c.requireValues("before", "after")
+	})
+}
+
+func TestVoterWithTheOnlyCurrentLogIsNotRemoved(t *testing.T) {
+	runRollback(t, func(c rollbackCluster) {
+		voters := c.FindBusiestGroup(admin.GroupIndex).Voters
+		current, wiped, lagging := voters[0], voters[1], voters[2]
+		c.StopNodes(lagging)
+		c.waitForKeys(http.MethodPut, "after")
+		c.KillNodes(current, wiped)
+		c.WipeDirectory(wiped)
+		c.StartNodes(wiped, lagging)
+		c.WaitForStatus("only "+current+" is down", func(status *admin.Status) error {
+			for _, node := range status.Nodes {
+				if (node.State == admin.NodeUp || node.State == admin.NodeRecovering) == (node.Name == current) {
+					return fmt.Errorf("node %s has state %s", node.Name, node.State)
+				}
+			}
+			return nil
+		})
+
+		var preview admin.DeclareLostResponse
+		c.WaitUntil("declare-lost returns a preview", func(ctx context.Context) error {
+			return c.Admin.Call(ctx, http.MethodPost, "/v1/admin/groups/declare-lost", admin.DeclareLostRequest{Nodes: []string{current}}, &preview)
+		})
+		assert.True(c.t, preview.Groups[0].MayLoseWrites)
+		for _, query := range []string{"", "?force=true"} {
+			require.ErrorContains(c.t, c.Admin.Call(c.t.Context(), http.MethodDelete, "/v1/admin/nodes/"+current+query, nil, nil), "has no leader")
+		}
+		c.StartNodes(current)
+		c.requireValues("after")
+	})
+}
