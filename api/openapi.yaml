@@ -811,6 +811,7 @@ components:
         size: {type: integer, format: int64}
         expires_at: {type: integer, format: int64, nullable: true, description: "Unix seconds."}
         metadata: {nullable: true, description: "Any JSON value."}
+        content_type: {type: string, description: Absent if the put had none.}
     KeyPage:
       type: object
       required: [keys, cursor]

@@ -13,6 +13,7 @@ import (
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -73,7 +74,7 @@ func (a *admission) forgetDeletedTenants(tenants *clustermap.Tenants) {
 // while many are in progress, because finding the tenant costs several cache misses.
 func (a *admission) admitRequest(tenant clustermap.Account, now time.Time) (counted *tenantAdmission, err error) {
 	if limit := tenant.RequestsPerSecond; limit > 0 && !a.getTenant(tenant.ID).getLimiter(limit).AllowN(now, 1) {
-		return nil, Errorf(http.StatusTooManyRequests, "rate_limited", "tenant %s is over its requests_per_second of %d", tenant.Name, limit)
+		return nil, apierror.Errorf(http.StatusTooManyRequests, "rate_limited", "tenant %s is over its requests_per_second of %d", tenant.Name, limit)
 	}
 	total := a.requestCount.Add(1)
 	if total <= maxRequests/4 {
@@ -82,7 +83,7 @@ func (a *admission) admitRequest(tenant clustermap.Account, now time.Time) (coun
 	counted = a.getTenant(tenant.ID)
 	if own := counted.requestCount.Add(1); total > maxRequests || total > maxRequests/2 && own > guaranteedTenantRequests {
 		a.finishRequest(counted)
-		return nil, Errorf(http.StatusServiceUnavailable, "overloaded", "the gateway has %d requests in progress, at least %d of them this tenant's", total-1, own-1)
+		return nil, apierror.Errorf(http.StatusServiceUnavailable, "overloaded", "the gateway has %d requests in progress, at least %d of them this tenant's", total-1, own-1)
 	}
 	return counted, nil
 }
@@ -92,34 +93,6 @@ func (a *admission) finishRequest(counted *tenantAdmission) {
 	if counted != nil {
 		counted.requestCount.Add(-1)
 	}
-}
-
-var errTooManyRequests = Errorf(http.StatusServiceUnavailable, "overloaded", "the gateway has %d requests in progress, which is the limit", maxRequests)
-
-// AdmitPrefetches counts prefetches as requests in progress, each until ReleasePrefetch. Those beyond the
-// limit get a Refusal, before they cost a lookup, and must not be sent.
-func (g *Gateway) AdmitPrefetches(prefetches []*Prefetch) (admitted, refused []*Prefetch) {
-	count := int64(len(prefetches))
-	excess := min(max(g.admission.requestCount.Add(count)-maxRequests, 0), count)
-	g.admission.requestCount.Add(-excess)
-	admitted, refused = prefetches[:count-excess], prefetches[count-excess:]
-	for _, prefetch := range refused {
-		prefetch.Refusal = errTooManyRequests
-	}
-	return admitted, refused
-}
-
-// ReleasePrefetch is called for each argument of AdmitPrefetches, before its request's Operation begins.
-func (g *Gateway) ReleasePrefetch(prefetch *Prefetch) {
-	if prefetch.Refusal == nil {
-		g.admission.finishRequest(nil)
-	}
-}
-
-// IsNearRateLimit reports whether the tenant has used half of its burst, so that its next requests may get 429.
-func (g *Gateway) IsNearRateLimit(tenant clustermap.Account, now time.Time) bool {
-	limit := tenant.RequestsPerSecond
-	return limit > 0 && g.admission.getTenant(tenant.ID).getLimiter(limit).TokensAt(now) < float64(limit)/2
 }
 
 // getLimiter returns a limiter that allows bursts of one second's requests.

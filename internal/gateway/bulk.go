@@ -2,11 +2,11 @@ package gateway
 
 import (
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/eventloop"
+	"github.com/corvane/certkv/internal/gateway/apierror"
 )
 
 // A write waits for one commit whatever the load, so the duration of a bulk request depends on this bound.
@@ -22,14 +22,14 @@ func (o *Operation) chargeRequests(count int) {
 }
 
 // runConcurrently calls run for the indexes 0 to count-1, until one fails or the deadline passes. Every
-// worker but the first counts as a request in progress, and starts only while the gateway is under half full.
-func (o *Operation) runConcurrently(count int, run func(worker *Operation, index int) error) error {
+// worker counts as a request in progress, and all but the first start only while the gateway is under half full.
+func (o *Operation) runConcurrently(timed stage, count int, run func(worker *Operation, index int) error) error {
 	var nextIndex atomic.Int64
 	failures := make([]error, count)
 	work := func(worker *Operation) {
 		for index := int(nextIndex.Add(1) - 1); index < count; index = int(nextIndex.Add(1) - 1) {
 			if time.Now().After(o.deadline) {
-				failures[index] = newUnavailableError("key %d of %d was not started within %s", index+1, count, answerTimeout)
+				failures[index] = apierror.Unavailablef("key %d of %d was not started within %s", index+1, count, answerTimeout)
 			} else {
 				failures[index] = run(worker, index)
 			}
@@ -38,26 +38,35 @@ func (o *Operation) runConcurrently(count int, run func(worker *Operation, index
 			}
 		}
 	}
-	var workers sync.WaitGroup
-	unlimited := clustermap.Account{ID: o.tenant.ID, Name: o.tenant.Name}
-	for range min(count, maxBulkConcurrency) - 1 {
-		if o.gateway.admission.requestCount.Load() >= maxRequests/2 {
-			break
-		}
-		worker, err := o.gateway.Begin(unlimited, o.deadline.Add(-answerTimeout))
-		if err != nil {
-			break
-		}
-		worker.tenant = o.tenant
-		workers.Go(func() {
-			defer worker.Close()
+	var runningCount atomic.Int64
+	workers := make([]*Operation, min(count, maxBulkConcurrency, max(maxRequests/2-int(o.gateway.admission.requestCount.Load()), 1)))
+	for index := range workers {
+		runningCount.Add(1)
+		worker, parent := o.beginWorker(), o.task
+		workers[index] = worker
+		o.gateway.Loop.Go(func(task *eventloop.Task) {
+			worker.task = task
 			work(worker)
+			if runningCount.Add(-1) == 0 {
+				parent.Wake()
+			}
 		})
 	}
-	work(o)
-	workers.Wait()
+	o.task.WaitUntil(time.Time{}, func() bool { return runningCount.Load() == 0 })
+	o.timing.endStage(timed)
+	for _, worker := range workers {
+		o.loaded, worker.loaded = append(o.loaded, worker.loaded...), nil
+		worker.Close()
+	}
 	if index := slices.IndexFunc(failures, func(err error) bool { return err != nil }); index >= 0 {
 		return failures[index]
 	}
 	return nil
+}
+
+func (o *Operation) beginWorker() *Operation {
+	worker := o.gateway.Begin(nil, nil, o.timing.startedAt)
+	worker.tenant, worker.deadline, worker.isAdmitted, worker.counted = o.tenant, o.deadline, true, nil
+	o.gateway.admission.requestCount.Add(1)
+	return worker
 }

@@ -1,10 +1,10 @@
 package gateway
 
 import (
-	"bytes"
 	"errors"
 	"net/http"
 
+	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -12,13 +12,11 @@ import (
 type BulkItem struct {
 	Head  *wire.Head
 	Value []byte // must not be modified
-	// IsEncoded is false if the encoding refused the value.
-	IsEncoded bool
 }
 
 // GetMany reads each key linearizably, but not all at one instant. It reserves memory for the values and
 // for a response of the same size.
-func (o *Operation) GetMany(keys [][]byte, maxBytes int, encoding Encoding) ([]BulkItem, error) {
+func (o *Operation) GetMany(keys [][]byte, maxBytes int) ([]BulkItem, error) {
 	o.chargeRequests(len(keys) - 1)
 	if err := o.waitForShare(sizedWork, Cost(len(keys))*ReadCost); err != nil {
 		return nil, err
@@ -30,7 +28,7 @@ func (o *Operation) GetMany(keys [][]byte, maxBytes int, encoding Encoding) ([]B
 			return nil, err
 		}
 		if byteCount > maxBytes {
-			return nil, Errorf(http.StatusRequestEntityTooLarge, "response_too_large", "the values are %d bytes in total; the limit is %d", byteCount, maxBytes)
+			return nil, apierror.Errorf(http.StatusRequestEntityTooLarge, "response_too_large", "the values are %d bytes in total; the limit is %d", byteCount, maxBytes)
 		}
 		if err := o.waitForShare(sizedWork, getBulkDownloadCost(items)); err != nil {
 			return nil, err
@@ -39,7 +37,13 @@ func (o *Operation) GetMany(keys [][]byte, maxBytes int, encoding Encoding) ([]B
 			return nil, err
 		}
 		// After a failure, a body may have moved, or its key was overwritten and the body collected.
-		err = o.loadItems(items, encoding)
+		o.releaseBodies()
+		err = o.runConcurrently(stageFetch, len(items), func(worker *Operation, index int) (err error) {
+			if item := &items[index]; item.Head != nil {
+				item.Value, err = worker.loadBody(item.Head, true)
+			}
+			return err
+		})
 		if err == nil || !o.waitToRefetch(round) {
 			return items, err
 		}
@@ -48,14 +52,15 @@ func (o *Operation) GetMany(keys [][]byte, maxBytes int, encoding Encoding) ([]B
 
 func (o *Operation) readHeads(keys [][]byte, needsBarrier bool) (items []BulkItem, byteCount int, err error) {
 	items = make([]BulkItem, len(keys))
-	err = o.runConcurrently(len(keys), func(worker *Operation, index int) error {
-		if _, err := worker.findHead(keys[index], needsBarrier); errors.Is(err, ErrNotFound) {
+	err = o.runConcurrently(stageIndex, len(keys), func(worker *Operation, index int) error {
+		encoded, err := worker.lookUp(keys[index], needsBarrier)
+		if errors.Is(err, apierror.ErrNotFound) {
 			return nil
 		} else if err != nil {
 			return err
 		}
 		items[index].Head = &wire.Head{}
-		return decodeHead(items[index].Head, bytes.Clone(worker.lookup.encodedHead))
+		return decodeHead(items[index].Head, encoded)
 	})
 	for _, item := range items {
 		byteCount += int(item.Head.GetSize())

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -29,8 +30,7 @@ func (w *BulkWrite) Validate() error {
 // what ReserveMemory reserved. It stops at the first failure, which is a 504 if any write may have taken effect.
 func (o *Operation) WriteMany(writes []BulkWrite) error {
 	o.chargeRequests(len(writes) - 1)
-	o.restartDeadline()
-	if err := o.limitWriteDeadline(); err != nil {
+	if err := o.checkWriteDeadline(); err != nil {
 		return err
 	}
 	if err := o.checkEarliestExpiry(writes); err != nil {
@@ -46,30 +46,27 @@ func (o *Operation) WriteMany(writes []BulkWrite) error {
 	var reservationMutex sync.Mutex
 	var appliedCount atomic.Int64
 	var mayHaveApplied atomic.Bool
-	err = o.runConcurrently(len(writes), func(worker *Operation, index int) (err error) {
-		waitForItem(index)
+	err = o.runConcurrently(stageStore, len(writes), func(worker *Operation, index int) (err error) {
+		waitForItem(worker.task, index)
 		write := &writes[index]
 		if write.IsDelete {
 			err = worker.Delete(write.Key, WriteOptions{})
 		} else {
-			// The slowest storage node may use the value after the response, so it takes its memory along.
-			upload := NewUpload(write.Value)
 			reservationMutex.Lock()
-			upload.reservation = o.upload.reservation.split(int64(len(write.Value)))
+			worker.reservation = o.reservation.split(int64(len(write.Value)))
 			reservationMutex.Unlock()
-			_, err = worker.Put(write.Key, upload, write.Attributes, WriteOptions{})
-			upload.release()
+			_, err = worker.Put(write.Key, worker.NewUpload(write.Value), write.Attributes, WriteOptions{})
 		}
 		write.IsApplied = err == nil
 		if write.IsApplied {
 			appliedCount.Add(1)
-		} else if Classify(err).Status == http.StatusGatewayTimeout {
+		} else if apierror.Classify(err).Status == http.StatusGatewayTimeout {
 			mayHaveApplied.Store(true)
 		}
 		return err
 	})
 	if err != nil && (appliedCount.Load() > 0 || mayHaveApplied.Load()) {
-		return Errorf(http.StatusGatewayTimeout, "bulk_incomplete", "%d of %d writes took effect, and the others may or may not have: %v", appliedCount.Load(), len(writes), err)
+		return apierror.Errorf(http.StatusGatewayTimeout, "bulk_incomplete", "%d of %d writes took effect, and the others may or may not have: %v", appliedCount.Load(), len(writes), err)
 	}
 	return err
 }
@@ -83,7 +80,7 @@ func (o *Operation) chargeBulkQuota(writes []BulkWrite) error {
 	if !hasPut {
 		return nil
 	}
-	err := o.gateway.chargeQuota(o.tenant, byteCount, o.deadline)
+	err := o.chargeQuota(byteCount)
 	o.tenant.QuotaBytes = 0 // exempts the single puts
 	return err
 }
@@ -101,19 +98,19 @@ func (o *Operation) checkEarliestExpiry(writes []BulkWrite) error {
 	if expiresAt == 0 {
 		return nil
 	}
-	leaders, groupID := o.gateway.leaders, o.gateway.Maps.Get().FindIndexGroup(wire.AppendIndexKey(nil, o.tenant.ID, key))
+	index, groupID := o.gateway.index, o.gateway.Maps.Get().FindIndexGroup(wire.AppendIndexKey(nil, o.tenant.ID, key))
 	for attempt := 0; ; attempt++ {
-		err := leaders.fetchGroupTime(groupID, o.deadline)
+		err := index.FetchGroupTime(o.task, groupID, o.deadline)
 		if err == nil {
 			break
 		}
 		if !o.waitToRetry(attempt) {
-			return newUnavailableError("index group %d did not answer: %v", groupID, err)
+			return apierror.Unavailablef("index group %d did not answer: %v", groupID, err)
 		}
 	}
-	if nowMs, _ := leaders.convertToGroupTime(groupID, time.Now()); expiresAt*1000 <= nowMs {
-		failure := Classify(newPastExpiryError(expiresAt))
-		return Errorf(failure.Status, failure.Code, "key %.100q: %s", key, failure.Message)
+	if nowMs, _, _ := index.ConvertTime(groupID, time.Now()); expiresAt*1000 <= nowMs {
+		failure := apierror.Classify(newPastExpiryError(expiresAt))
+		return apierror.Errorf(failure.Status, failure.Code, "key %.100q: %s", key, failure.Message)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -27,15 +28,15 @@ const (
 
 // The refusals after which a client needs a new deadline.
 var (
-	ErrDeadlineRequired = &Error{http.StatusConflict, "deadline_required",
-		"X-Write-Deadline does not cover this key, so no attempt with it takes effect; use the one in this response"}
-	ErrDeadlineExpired = &Error{http.StatusConflict, "deadline_expired",
-		"X-Write-Deadline has passed, or the tenant's ranges have moved; this attempt had no effect, but earlier ones may have had"}
+	ErrDeadlineRequired = &apierror.Error{Status: http.StatusConflict, Code: "deadline_required",
+		Message: "X-Write-Deadline does not cover this key, so no attempt with it takes effect; use the one in this response"}
+	ErrDeadlineExpired = &apierror.Error{Status: http.StatusConflict, Code: "deadline_expired",
+		Message: "X-Write-Deadline has passed, or the tenant's ranges have moved; this attempt had no effect, but earlier ones may have had"}
 )
 
 // clientDeadline is the part of a client's deadline that applies to one key.
 type clientDeadline struct {
-	refusal    *Error // the answer if the deadline does not permit the write; nil without a deadline
+	refusal    *apierror.Error // the answer if the deadline does not permit the write; nil without a deadline
 	groupID    uint32
 	issuedAtMs int64
 	isBinding  bool // it is the limit of the current attempt, because the gateway's own is later
@@ -46,7 +47,7 @@ func (g *Gateway) IssueDeadline(tenantID uint64) []byte {
 	routes, now := g.tenantRoutes.findRoutes(g.Maps.Get(), tenantID), time.Now()
 	text := strconv.AppendUint(nil, routes.digest, 16)
 	for _, groupID := range routes.groupIDs {
-		if elapsedMs, ok := g.leaders.convertToElapsedTime(groupID, now); ok {
+		if _, elapsedMs, ok := g.index.ConvertTime(groupID, now); ok {
 			text = strconv.AppendInt(appendGroupLabel(text, groupID), elapsedMs, 10)
 		}
 	}
@@ -74,7 +75,7 @@ func (g *Gateway) parseClientDeadline(text, indexKey []byte) (clientDeadline, er
 	issuedAtMs, timeErr := strconv.ParseUint(string(timeText), 10, 62)
 	switch tenantID, _ := wire.SplitIndexKey(indexKey); {
 	case digestErr != nil || hasGroup && timeErr != nil:
-		return clientDeadline{}, Invalidf("deadline_invalid", "X-Write-Deadline is %.100q; expected none, or the value from a response", text)
+		return clientDeadline{}, apierror.Invalidf("deadline_invalid", "X-Write-Deadline is %.100q; expected none, or the value from a response", text)
 	case digest != g.tenantRoutes.findRoutes(current, tenantID).digest:
 		return clientDeadline{refusal: ErrDeadlineExpired}, nil
 	case !hasGroup:

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -42,7 +43,7 @@ func TestIndexGetsTheClientsDeadline(t *testing.T) {
 	require.ErrorIs(t, deleteKey(formatDeadline(testGroupID, -90*time.Second)), ErrDeadlineExpired)
 	require.ErrorIs(t, deleteKey(formatDeadline(testGroupID, time.Hour)), ErrDeadlineExpired)
 	require.ErrorIs(t, deleteKey(formatDeadline(testGroupID+1, 0)), ErrDeadlineExpired, "the routes differ")
-	require.Equal(t, "deadline_invalid", Classify(deleteKey("2;2=-1")).Code)
+	require.Equal(t, "deadline_invalid", apierror.Classify(deleteKey("2;2=-1")).Code)
 	require.NoError(t, deleteKey(formatDeadline(testGroupID, 20*time.Second)))
 	require.NoError(t, deleteKey(string(c.gateway.IssueDeadline(1))))
 
@@ -52,7 +53,7 @@ func TestIndexGetsTheClientsDeadline(t *testing.T) {
 	c.mutex.Unlock()
 	require.Len(t, applied, 2)
 	require.Equal(t, nowMs+20_000+89_000, applied[0])
-	require.Equal(t, http.StatusGatewayTimeout, Classify(deleteKey(formatDeadline(testGroupID, -90*time.Second))).Status)
+	require.Equal(t, http.StatusGatewayTimeout, apierror.Classify(deleteKey(formatDeadline(testGroupID, -90*time.Second))).Status)
 }
 
 func TestRouteDigestChangesOnlyWithTheTenantsRoutes(t *testing.T) {

@@ -37,6 +37,7 @@ type fakeCluster struct {
 	terms       map[uint32]uint64
 	bodies      map[uint32]map[body.Hash][]byte
 	stores      []*wire.StoreItem
+	fetchCount  int
 	clockOffset time.Duration
 	onLookup    func(nodeID uint32, request *wire.LookupRequest) (*wire.Head, error)
 	onWrite     func(write *wire.Write) (wire.WriteStatus, error)
@@ -95,7 +96,7 @@ func (c *fakeCluster) registerIndex(server *rpc.Server, nodeID uint32) {
 		defer c.mutex.Unlock()
 		head, err := c.onLookup(nodeID, request)
 		encoded, _ := head.MarshalVT()
-		response := &wire.LookupResponse{Heads: [][]byte{encoded}}
+		response := &wire.LookupResponse{Heads: slices.Repeat([][]byte{encoded}, len(request.Keys))}
 		if request.CallerConfirmsTerm {
 			response.Term, response.Voters = c.terms[nodeID], []uint64{1, 2, 3}
 		}
@@ -154,6 +155,7 @@ func (c *fakeCluster) registerStorage(server *rpc.Server, nodeID uint32) {
 		for hash := range slices.Chunk(request.Hashes, body.HashSize) {
 			data, size := c.bodies[nodeID][body.Hash(hash)], int32(-1)
 			if data != nil {
+				c.fetchCount++
 				size = int32(len(data))
 			}
 			response.Sizes, call.Reply.Parts = append(response.Sizes, size), append(call.Reply.Parts, data)
@@ -164,9 +166,19 @@ func (c *fakeCluster) registerStorage(server *rpc.Server, nodeID uint32) {
 
 func (c *fakeCluster) beginOperation(t *testing.T) *Operation {
 	t.Helper()
-	operation, err := c.gateway.Begin(clustermap.Account{ID: 1}, time.Now())
-	require.NoError(t, err)
+	operation := c.gateway.Begin(c.gateway.Loop.AdoptGoroutine(), fixedArrival(time.Now()), time.Now())
 	t.Cleanup(operation.Close)
+	require.NoError(t, operation.Admit(clustermap.Account{ID: 1}, ReadCost))
+	return operation
+}
+
+type fixedArrival time.Time
+
+func (a fixedArrival) GetArrivalTime() time.Time { return time.Time(a) }
+
+func setTimeout(operation *Operation, timeout time.Duration) *Operation {
+	operation.input = fixedArrival(time.Now().Add(timeout - answerTimeout))
+	operation.updateDeadline()
 	return operation
 }
 
@@ -176,7 +188,7 @@ func (c *fakeCluster) putValue(t *testing.T, value string, timeout time.Duration
 	operation := c.beginOperation(t)
 	upload, err := operation.ReadValue(strings.NewReader(value), len(value))
 	require.NoError(t, err)
-	operation.deadline = time.Now().Add(timeout)
+	setTimeout(operation, timeout)
 	_, err = operation.Put([]byte("key"), upload, Attributes{}, WriteOptions{})
 	return err
 }

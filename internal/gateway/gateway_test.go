@@ -12,6 +12,8 @@ import (
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/indexclient"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -45,9 +47,9 @@ func TestBatchAtItsDeadlineStillWaitsForTheLeader(t *testing.T) {
 	c.mutex.Lock() // keeps every node from answering
 	defer c.mutex.Unlock()
 	startedAt := time.Now()
-	_, err := callLeader(c.gateway.leaders, testGroupID, wire.Lookup, &wire.LookupRequest{GroupId: testGroupID}, startedAt)
+	_, err := c.gateway.index.LookUp(c.gateway.Loop.AdoptGoroutine(), &indexclient.Lookup{}, startedAt)
 	require.Error(t, err)
-	require.GreaterOrEqual(t, time.Since(startedAt), minLeaderCallTimeout)
+	require.GreaterOrEqual(t, time.Since(startedAt), 500*time.Millisecond)
 }
 
 func TestRetryDelaysGrowWithTheOperationsAge(t *testing.T) {
@@ -57,21 +59,6 @@ func TestRetryDelaysGrowWithTheOperationsAge(t *testing.T) {
 	operation.deadline = startedAt.Add(answerTimeout / 2)
 	require.True(t, operation.waitToRetry(100))
 	require.GreaterOrEqual(t, time.Since(startedAt), maxRetryDelay)
-}
-
-func TestQuorumCountsOnlyTheLeadersVotersInItsTerm(t *testing.T) {
-	response := &wire.LookupResponse{Term: 5, Voters: []uint64{1, 2, 3, 4, 5}}
-	second := &wire.ReplicaTerm{GroupId: testGroupID, ReplicaId: 2, Term: 5}
-	require.True(t, hasQuorumInTerm(testGroupID, 1, response, []*wire.ReplicaTerm{second, {GroupId: testGroupID, ReplicaId: 3, Term: 5}}))
-	for name, third := range map[string]*wire.ReplicaTerm{
-		"the same voter again": second,
-		"the leader itself":    {GroupId: testGroupID, ReplicaId: 1, Term: 5},
-		"a newer term":         {GroupId: testGroupID, ReplicaId: 3, Term: 6},
-		"another group":        {GroupId: 9, ReplicaId: 3, Term: 5},
-		"another generation":   {GroupId: testGroupID, ReplicaId: 1<<32 | 3, Term: 5},
-	} {
-		require.False(t, hasQuorumInTerm(testGroupID, 1, response, []*wire.ReplicaTerm{second, third}), name)
-	}
 }
 
 func TestGetSkipsCorruptAndSilentCopies(t *testing.T) {
@@ -106,7 +93,7 @@ func TestGetOfAMissingBodyIsUnavailableAndNotAbsent(t *testing.T) {
 		c.onLookup = func(uint32, *wire.LookupRequest) (*wire.Head, error) { return newHead(1, "lost"), nil }
 	})
 	_, _, err := c.beginOperation(t).Get([]byte("key"), nil)
-	require.Equal(t, http.StatusServiceUnavailable, Classify(err).Status)
+	require.Equal(t, http.StatusServiceUnavailable, apierror.Classify(err).Status)
 }
 
 func TestPutWithOneCopyIsNeverCommitted(t *testing.T) {
@@ -117,9 +104,9 @@ func TestPutWithOneCopyIsNeverCommitted(t *testing.T) {
 			return wire.WriteStatus_WRITE_STATUS_COMMITTED, nil
 		}
 	})
-	require.Equal(t, http.StatusServiceUnavailable, Classify(c.putValue(t, "value", failingTimeout)).Status)
+	require.Equal(t, http.StatusServiceUnavailable, apierror.Classify(c.putValue(t, "value", failingTimeout)).Status)
 	heartbeat := &wire.HeartbeatRequest{}
-	c.gateway.damage.addToHeartbeat(heartbeat)
+	c.gateway.storage.ReportDamage(heartbeat)
 	require.Equal(t, []uint32{body.Prefix{}.Encode()}, heartbeat.DamagedPrefixes)
 }
 
@@ -132,7 +119,7 @@ func TestPutReportsNoDamageForAMemberThatIsNotUp(t *testing.T) {
 	require.NoError(t, c.gateway.Maps.Apply(&wire.MapDelta{BaseEpoch: 1, Epoch: 2, Nodes: []*wire.Node{suspect}}))
 	require.NoError(t, c.putValue(t, "value", answerTimeout))
 	heartbeat := &wire.HeartbeatRequest{}
-	c.gateway.damage.addToHeartbeat(heartbeat)
+	c.gateway.storage.ReportDamage(heartbeat)
 	require.Empty(t, heartbeat.DamagedPrefixes)
 }
 
@@ -146,7 +133,7 @@ func TestRetriesAfterALostReplyAreTheSameWriteAndEndIn504(t *testing.T) {
 			return wire.WriteStatus_WRITE_STATUS_NOT_OWNED, nil
 		}
 	})
-	require.Equal(t, http.StatusGatewayTimeout, Classify(c.putValue(t, "value", failingTimeout)).Status)
+	require.Equal(t, http.StatusGatewayTimeout, apierror.Classify(c.putValue(t, "value", failingTimeout)).Status)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	require.Greater(t, len(writes), 1)
@@ -185,18 +172,8 @@ func TestRepeatedPutGetsItsResultOverQuota(t *testing.T) {
 		if expectedCode == "" {
 			require.NoError(t, err)
 		} else {
-			require.Equal(t, expectedCode, Classify(err).Code)
+			require.Equal(t, expectedCode, apierror.Classify(err).Code)
 		}
-	}
-}
-
-func TestOnlyLargeStaleUploadsAreRenewed(t *testing.T) {
-	for size, expected := range map[int][]uint32{wire.MinKeptStaleUploadSize - 1: nil, wire.MinKeptStaleUploadSize: {4}} {
-		c := &certification{upload: &Upload{Data: make([]byte, size)}}
-		require.Error(t, c.recordResult(storeResult{nodeID: 4, status: wire.StoreStatus_STORE_STATUS_STALE_EPOCH}, 1))
-		require.Equal(t, expected, c.holders)
-		require.Error(t, c.recordResult(storeResult{nodeID: 4, status: wire.StoreStatus_STORE_STATUS_ABSENT}, 1))
-		require.Empty(t, c.holders)
 	}
 }
 
@@ -222,7 +199,7 @@ func TestOneTenantCannotTakeAllMemory(t *testing.T) {
 	held, err := limits.reserveMemory(first, body.MaxSize, now)
 	require.NoError(t, err)
 	_, err = limits.reserveMemory(first, body.MaxSize, now)
-	require.Equal(t, "overloaded", Classify(err).Code)
+	require.Equal(t, "overloaded", apierror.Classify(err).Code)
 	_, err = limits.reserveMemory(second, body.MaxSize, now)
 	require.NoError(t, err)
 	held.release()
@@ -240,7 +217,7 @@ func TestBulkGetOfACollectedBodyWaitsForALeaderWhoseApplyLags(t *testing.T) {
 			return newHead(2, "new"), nil
 		}
 	})
-	items, err := c.beginOperation(t).GetMany([][]byte{[]byte("key")}, body.MaxSize, testEncoding)
+	items, err := c.beginOperation(t).GetMany([][]byte{[]byte("key")}, body.MaxSize)
 	require.NoError(t, err)
 	require.Equal(t, "new", string(items[0].Value))
 }
@@ -271,5 +248,29 @@ func TestListPagesStayInsideTheMemoryBudget(t *testing.T) {
 	operation := c.beginOperation(t)
 	operation.deadline = time.Now().Add(10 * time.Millisecond)
 	_, err := operation.List(ListQuery{Limit: MaxListLimit}, nil)
-	require.Equal(t, "overloaded", Classify(err).Code)
+	require.Equal(t, "overloaded", apierror.Classify(err).Code)
+}
+
+func TestStoreRoundWithSilentMembersEnds(t *testing.T) {
+	c := startFakeCluster(t, func(*fakeCluster) {})
+	require.NoError(t, c.gateway.index.FetchGroupTime(c.gateway.Loop.AdoptGoroutine(), testGroupID, time.Now().Add(time.Minute)))
+	c.mutex.Lock() // blocks every storage node
+	defer c.mutex.Unlock()
+	err := c.putValue(t, "value", failingTimeout)
+	require.Equal(t, http.StatusServiceUnavailable, apierror.Classify(err).Status)
+	require.ErrorContains(t, err, "too few members answered")
+}
+
+func TestRequestsBeyondTheLimitAreRefusedUntilThereIsCapacity(t *testing.T) {
+	limits, err := newAdmission(minMemoryBudget)
+	require.NoError(t, err)
+	for tenantID := range uint64(maxRequests) {
+		_, err := limits.admitRequest(clustermap.Account{ID: tenantID}, time.Now())
+		require.NoError(t, err)
+	}
+	_, err = limits.admitRequest(clustermap.Account{}, time.Now())
+	require.ErrorContains(t, err, "requests in progress")
+	limits.finishRequest(nil)
+	_, err = limits.admitRequest(clustermap.Account{}, time.Now())
+	require.NoError(t, err)
 }

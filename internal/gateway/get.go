@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/bodycache"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -12,45 +14,36 @@ const maxFetchRounds = 5
 func (o *Operation) GetHead(key []byte) (*wire.Head, error) { return o.findHead(key, false) }
 
 func (o *Operation) findHead(key []byte, needsBarrier bool) (*wire.Head, error) {
-	if err := o.setKey(key); err != nil {
+	encoded, err := o.lookUp(key, needsBarrier)
+	if err != nil {
 		return nil, err
 	}
-	o.lookup.needsBarrier = needsBarrier
-	return &o.head, o.readHead()
+	o.resetHead()
+	return &o.head, decodeHead(&o.head, encoded)
 }
 
-func (o *Operation) readHead() error {
-	if !o.takePrefetchedHead() {
-		if err := o.runLookup(); err != nil {
-			return err
-		}
+func (o *Operation) lookUp(key []byte, needsBarrier bool) (encodedHead []byte, err error) {
+	if err := ValidateKey(key); err != nil {
+		return nil, err
 	}
-	if len(o.lookup.encodedHead) == 0 {
-		return ErrNotFound
-	}
-	o.head.Reset()
-	return decodeHead(&o.head, o.lookup.encodedHead)
-}
-
-// runLookup repeats o.lookup until its group answers or the time is used up.
-func (o *Operation) runLookup() error {
+	o.lookup.IndexKey, o.lookup.NeedsBarrier = wire.AppendIndexKey(o.lookup.IndexKey[:0], o.tenant.ID, key), needsBarrier
 	for attempt := 0; ; attempt++ {
-		o.announceWait()
-		o.lookup.groupID, o.lookup.deadline = o.gateway.Maps.Get().FindIndexGroup(o.lookup.indexKey), o.deadline
-		o.gateway.lookups.add(&o.lookup)
-		err := <-o.lookup.finished
-		if err == nil {
-			return nil
-		}
-		if !o.waitToRetry(attempt) {
-			return newUnavailableError("index group %d did not answer: %v", o.lookup.groupID, err)
+		encodedHead, err = o.gateway.index.LookUp(o.task, &o.lookup, o.deadline)
+		o.timing.endStage(stageIndex)
+		switch {
+		case err == nil && len(encodedHead) == 0:
+			return nil, apierror.ErrNotFound
+		case err == nil:
+			return encodedHead, nil
+		case !o.waitToRetry(attempt):
+			return nil, apierror.Unavailablef("%v", err)
 		}
 	}
 }
 
 func decodeHead(head *wire.Head, encoded []byte) error {
 	if err := head.UnmarshalVTUnsafe(encoded); err != nil || len(head.Hash) != body.HashSize {
-		return newUnavailableError("the index returned a malformed head of %d bytes", len(encoded))
+		return apierror.Unavailablef("the index returned a malformed head of %d bytes", len(encoded))
 	}
 	return nil
 }
@@ -63,18 +56,21 @@ func (o *Operation) Get(key []byte, needsValue func(*wire.Head) bool) (*wire.Hea
 		if needsValue != nil && !needsValue(head) {
 			return head, nil, nil
 		}
-		value, loadErr := o.loadBody(head)
+		if head.Size > bodycache.MaxSmallSize {
+			o.gateway.cache.RecordCurrentBody(o.lookup.IndexKey, o.getCacheKey(body.Hash(head.Hash)), int(head.Size))
+		}
+		o.releaseBodies()
+		value, loadErr := o.loadBody(head, false)
 		if loadErr == nil {
 			return head, value, nil
 		}
 		// The body may have moved, or it was collected after an overwrite, which the leader may not have applied yet.
 		failedVersion := head.Version
-		o.lookup.needsBarrier = true
 		if !o.waitToRefetch(round) {
 			return nil, nil, loadErr
 		}
-		err = o.readHead()
-		if head.Version != failedVersion {
+		head, err = o.findHead(key, true)
+		if head.GetVersion() != failedVersion {
 			round = 0
 		}
 	}

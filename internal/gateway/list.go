@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"encoding/base64"
 
+	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/indexclient"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -29,7 +31,7 @@ func encodeCursor(lastKey []byte) string {
 func decodeCursor(cursor []byte) (lastKey []byte, err error) {
 	decoded, err := base64.RawURLEncoding.Strict().AppendDecode(nil, cursor)
 	if err != nil || len(decoded) == 0 || decoded[0] != cursorVersion || ValidateKey(decoded[1:]) != nil {
-		return nil, Invalidf("cursor_invalid", "cursor %.100q is not one that a list returned", cursor)
+		return nil, apierror.Invalidf("cursor_invalid", "cursor %.100q is not one that a list returned", cursor)
 	}
 	return decoded[1:], nil
 }
@@ -37,7 +39,7 @@ func decodeCursor(cursor []byte) (lastKey []byte, err error) {
 // findSpan returns the index keys [start, end) that the query covers.
 func (q *ListQuery) findSpan(tenantID uint64) (start, end []byte, err error) {
 	if q.Limit < 1 || q.Limit > MaxListLimit {
-		return nil, nil, Invalidf("limit_invalid", "limit is %d; expected 1 to %d", q.Limit, MaxListLimit)
+		return nil, nil, apierror.Invalidf("limit_invalid", "limit is %d; expected 1 to %d", q.Limit, MaxListLimit)
 	}
 	if err := cmp.Or(validateKeyText("prefix", q.Prefix), validateKeyText("start_after", q.StartAfter)); err != nil {
 		return nil, nil, err
@@ -85,7 +87,7 @@ func (o *Operation) List(query ListQuery, visit func(key []byte, head *wire.Head
 			if remaining == 0 {
 				return encodeCursor(lastKey), nil
 			}
-			o.head.Reset()
+			o.resetHead()
 			if err := decodeHead(&o.head, response.Heads[index]); err != nil {
 				return "", err
 			}
@@ -105,12 +107,13 @@ func (o *Operation) listSpan(start, end []byte, limit int) (*wire.ListKeysRespon
 	for attempt := 0; ; attempt++ {
 		groupID := o.gateway.Maps.Get().FindIndexGroup(start)
 		request := &wire.ListKeysRequest{GroupId: groupID, Start: start, End: end, Limit: uint32(limit)}
-		response, err := callLeader(o.gateway.leaders, groupID, wire.ListKeys, request, o.deadline)
+		response, err := o.gateway.index.ListKeys(o.task, request, o.deadline)
+		o.timing.endStage(stageIndex)
 		if err == nil && bytes.Compare(response.NextStart, start) > 0 && len(response.Heads) == len(response.Keys) {
 			return response, nil
 		}
 		if !o.waitToRetry(attempt) {
-			return nil, newUnavailableError("index group %d did not answer: %v", groupID, cmp.Or(err, errNotOwned))
+			return nil, apierror.Unavailablef("index group %d did not answer: %v", groupID, cmp.Or(err, indexclient.ErrNotOwned))
 		}
 	}
 }

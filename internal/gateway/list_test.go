@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -18,7 +19,7 @@ func FuzzDecodeCursor(f *testing.F) {
 	f.Fuzz(func(t *testing.T, cursor []byte) {
 		lastKey, err := decodeCursor(cursor)
 		if err != nil {
-			require.Equal(t, "cursor_invalid", Classify(err).Code)
+			require.Equal(t, "cursor_invalid", apierror.Classify(err).Code)
 			return
 		}
 		again, err := decodeCursor([]byte(encodeCursor(lastKey)))

@@ -1,13 +1,15 @@
 package gateway
 
 import (
+	"encoding/binary"
 	"net/http"
+	"slices"
 	"sync"
-	"time"
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/buffer"
-	"github.com/corvane/certkv/internal/gateway/bodycache"
+	"github.com/corvane/certkv/internal/eventloop"
+	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -17,107 +19,75 @@ type loadedBodies struct {
 	loaded map[body.Hash]*loadedBody
 }
 
-// loadedBody lets concurrent gets share one fetch and one reservation.
+// loadedBody lets a tenant's concurrent gets share one fetch and one reservation.
 type loadedBody struct {
-	hash        body.Hash
+	cacheKey    body.Hash
 	userCount   int // guarded by loadedBodies.mutex
-	ready       chan struct{}
+	ready       eventloop.Event
 	data        []byte
 	pooled      []byte // data if it was fetched, which the last user recycles
 	err         error
 	reservation reservation
 }
 
-// loadBody returns the verified body of head, from the cache or a storage node.
-func (o *Operation) loadBody(head *wire.Head) ([]byte, error) {
-	g, hash := o.gateway, body.Hash(head.Hash)
-	o.releaseBody()
-	if head.Size > bodycache.MaxSmallSize {
-		g.cache.RecordCurrentBody(o.lookup.indexKey, hash, int(head.Size))
-	}
-	data, isCached := g.getCachedBody(head)
-	if isCached && len(data) <= maxUnreservedBytes {
+// getCacheKey separates the tenants' cache entries and fetches. The latency of a get would otherwise show whether
+// another tenant uses the same bytes. Equal keys for different bodies are as hard to find as equal hashes.
+func (o *Operation) getCacheKey(hash body.Hash) body.Hash {
+	binary.LittleEndian.PutUint64(hash[8:], binary.LittleEndian.Uint64(hash[8:])^o.tenant.ID)
+	return hash
+}
+
+// loadBody returns the verified body of head, from the cache or a storage node. It is valid until releaseBodies.
+func (o *Operation) loadBody(head *wire.Head, isReserved bool) ([]byte, error) {
+	g, cacheKey, size := o.gateway, o.getCacheKey(body.Hash(head.Hash)), int(head.Size)
+	data, isCached := g.cache.Get(cacheKey, size)
+	if !isCached {
+		g.metrics.cacheMisses.Inc()
+	} else if g.metrics.cacheHits.Inc(); isReserved || size <= maxUnreservedBytes {
 		return data, nil
 	}
-	fetch := o.takeEarlyFetch(hash)
-	if fetch == nil {
-		o.announceWait()
+	if !isReserved {
+		if err := o.waitForBandwidth(size, downloadWeight); err != nil {
+			return nil, err
+		}
 	}
-	if err := o.waitForBandwidth(int(head.Size), downloadWeight); err != nil {
-		return nil, err
-	}
+	defer o.timing.endStage(stageFetch)
 	// A slow download keeps its body alive after eviction, so a large cached body needs a reservation too.
-	loaded, isFirst := g.loads.join(hash)
-	o.loaded = loaded
-	if !isFirst {
-		if fetch != nil {
-			fetch.reservation.takeAll().release() // The first get may be waiting for it.
+	loaded, isFirst := g.loads.join(cacheKey)
+	o.loaded = append(o.loaded, loaded)
+	if isFirst {
+		if !isReserved {
+			loaded.reservation, loaded.err = o.waitForMemory(size)
 		}
-		o.announceWait()
-		return loaded.waitForData(o.deadline)
-	}
-	defer close(loaded.ready)
-	if fetch != nil {
-		loaded.reservation = fetch.reservation.takeAll()
-	} else {
-		loaded.reservation, loaded.err = o.waitForMemory(int(head.Size))
-	}
-	if loaded.err == nil && !isCached {
-		data, loaded.err = o.fetchAndOffer(head, fetch)
-		loaded.pooled = data
-	}
-	if loaded.err != nil {
-		g.loads.forget(loaded)
-		return nil, loaded.err
-	}
-	loaded.data = data
-	return data, nil
-}
-
-// fetchAndOffer continues fetch, or starts one if that is nil, and offers the body to the cache.
-func (o *Operation) fetchAndOffer(head *wire.Head, fetch *bodyFetch) ([]byte, error) {
-	g := o.gateway
-	if fetch == nil {
-		fetch = g.newFetch(head)
-	}
-	data, err := g.fetchBody(fetch, o.deadline, o.announceWait)
-	if err == nil {
-		g.cache.Offer(fetch.hash, data)
-	}
-	return data, err
-}
-
-// waitForData ends at deadline, because the fetch may belong to a request with a later one.
-func (l *loadedBody) waitForData(deadline time.Time) ([]byte, error) {
-	select {
-	case <-l.ready:
-	default:
-		select {
-		case <-l.ready:
-		case <-time.After(time.Until(deadline)):
-			return nil, Errorf(http.StatusServiceUnavailable, "body_unavailable", "no storage node supplied body %s before the request's deadline", l.hash)
+		if loaded.data = data; loaded.err == nil && !isCached {
+			o.fetchBody(loaded, head)
 		}
+		if loaded.err != nil {
+			g.loads.forget(loaded)
+		}
+		loaded.ready.Set()
+	} else if !loaded.ready.WaitUntil(o.task, o.deadline) { // The fetch may belong to a request with a later deadline.
+		return nil, apierror.Errorf(http.StatusServiceUnavailable, "body_unavailable",
+			"no storage node supplied body %x before the request's deadline", head.Hash)
 	}
-	return l.data, l.err
+	return loaded.data, loaded.err
 }
 
-func (g *Gateway) getCachedBody(head *wire.Head) (data []byte, isCached bool) {
-	data, isCached = g.cache.Get(body.Hash(head.Hash), int(head.Size))
-	if isCached {
-		g.metrics.cacheHits.Inc()
-	} else {
-		g.metrics.cacheMisses.Inc()
+func (o *Operation) fetchBody(loaded *loadedBody, head *wire.Head) {
+	loaded.pooled, loaded.err = o.gateway.storage.Fetch(o.task, head, o.deadline)
+	if loaded.data = loaded.pooled; loaded.err == nil {
+		o.PrepareToProcess(len(loaded.data))
+		o.gateway.cache.Offer(loaded.cacheKey, loaded.data)
 	}
-	return data, isCached
 }
 
-func (c *loadedBodies) join(hash body.Hash) (loaded *loadedBody, isFirst bool) {
+func (c *loadedBodies) join(cacheKey body.Hash) (loaded *loadedBody, isFirst bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	loaded, exists := c.loaded[hash]
+	loaded, exists := c.loaded[cacheKey]
 	if !exists {
-		loaded = &loadedBody{hash: hash, ready: make(chan struct{})}
-		c.loaded[hash] = loaded
+		loaded = &loadedBody{cacheKey: cacheKey}
+		c.loaded[cacheKey] = loaded
 	}
 	loaded.userCount++
 	return loaded, !exists
@@ -127,27 +97,26 @@ func (c *loadedBodies) join(hash body.Hash) (loaded *loadedBody, isFirst bool) {
 func (c *loadedBodies) forget(loaded *loadedBody) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	delete(c.loaded, loaded.hash)
+	delete(c.loaded, loaded.cacheKey)
 }
 
-// HoldsBody reports whether Close would invalidate the value that Get returned.
-func (o *Operation) HoldsBody() bool { return o.loaded != nil }
-
-func (o *Operation) releaseBody() {
-	loaded, loads := o.loaded, &o.gateway.loads
-	if loaded == nil {
-		return
-	}
-	o.loaded = nil
-	loads.mutex.Lock()
+func (c *loadedBodies) leave(loaded *loadedBody) {
+	c.mutex.Lock()
 	loaded.userCount--
 	isLast := loaded.userCount == 0
 	if isLast && loaded.err == nil {
-		delete(loads.loaded, loaded.hash)
+		delete(c.loaded, loaded.cacheKey)
 	}
-	loads.mutex.Unlock()
+	c.mutex.Unlock()
 	if isLast {
 		buffer.Put(loaded.pooled)
 		loaded.reservation.release()
 	}
+}
+
+func (o *Operation) releaseBodies() {
+	for _, loaded := range o.loaded {
+		o.gateway.loads.leave(loaded)
+	}
+	o.loaded = slices.Delete(o.loaded, 0, len(o.loaded))
 }

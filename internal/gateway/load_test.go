@@ -2,12 +2,15 @@ package gateway
 
 import (
 	"net/http"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -16,19 +19,39 @@ func TestGetLeavesASharedFetchAtItsOwnDeadline(t *testing.T) {
 	c := startFakeCluster(t, func(c *fakeCluster) {
 		c.onLookup = func(uint32, *wire.LookupRequest) (*wire.Head, error) { return head, nil }
 	})
-	fetcher := c.beginOperation(t)
-	fetcher.loaded, _ = c.gateway.loads.join(body.Hash(head.Hash))
+	loaded, _ := c.gateway.loads.join(c.beginOperation(t).getCacheKey(body.Hash(head.Hash)))
 
 	early := c.beginOperation(t)
 	early.deadline = time.Now().Add(100 * time.Millisecond)
-	_, err := early.loadBody(head)
-	require.Equal(t, http.StatusServiceUnavailable, Classify(err).Status)
-	early.releaseBody()
+	_, err := early.loadBody(head, false)
+	require.Equal(t, http.StatusServiceUnavailable, apierror.Classify(err).Status)
+	early.releaseBodies()
 
 	// The fetch still serves the gets that have time left.
-	fetcher.loaded.data = []byte("value")
-	close(fetcher.loaded.ready)
+	loaded.data = []byte("value")
+	loaded.ready.Set()
 	_, value, err := c.beginOperation(t).Get([]byte("key"), nil)
 	require.NoError(t, err)
 	require.Equal(t, "value", string(value))
+}
+
+func TestCacheAndFetchesAreSharedOnlyWithinATenant(t *testing.T) {
+	for _, size := range []int{10, 100 << 10} {
+		value := strings.Repeat("v", size)
+		c := startFakeCluster(t, func(c *fakeCluster) {
+			c.bodies[4][body.Sum([]byte(value))] = []byte(value)
+			c.onLookup = func(uint32, *wire.LookupRequest) (*wire.Head, error) { return newHead(1, value), nil }
+		})
+		for _, step := range []struct{ tenantID, expectedFetchCount int }{{1, 1}, {1, 1}, {2, 2}, {2, 2}} {
+			operation := c.beginOperation(t)
+			operation.tenant.ID = uint64(step.tenantID)
+			items, err := operation.GetMany(slices.Repeat([][]byte{[]byte("key")}, 16), body.MaxSize)
+			require.NoError(t, err)
+			require.Equal(t, value, string(items[15].Value))
+			c.mutex.Lock()
+			fetchCount := c.fetchCount
+			c.mutex.Unlock()
+			require.Equal(t, step.expectedFetchCount, fetchCount, "size=%d step=%v", size, step)
+		}
+	}
 }

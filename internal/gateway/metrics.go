@@ -29,7 +29,7 @@ var (
 )
 
 type metrics struct {
-	cacheHits, cacheMisses, hedges, retries, readBarriers, shareDelays prometheus.Counter
+	cacheHits, cacheMisses, retries, shareDelays prometheus.Counter
 
 	latencies [kindCount]prometheus.Histogram
 	failures  *prometheus.CounterVec
@@ -44,24 +44,21 @@ type metricsSample struct {
 	errorCount float64
 }
 
-func newMetrics(registry prometheus.Registerer) *metrics {
-	factory := promauto.With(prometheus.WrapRegistererWithPrefix("certkv_gateway_", registry))
+func newMetrics(factory promauto.Factory) *metrics {
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	m := &metrics{
-		cacheHits:    newCounter("body_cache_hits_total", "Gets whose body was cached."),
-		cacheMisses:  newCounter("body_cache_misses_total", "Gets whose body came from a storage node."),
-		hedges:       newCounter("hedges_total", "Body fetches that outlasted the hedge delay."),
-		retries:      newCounter("retries_total", "Attempts repeated inside the cluster."),
-		readBarriers: newCounter("read_barriers_total", "Lookup batches whose term the gateway could not confirm itself."),
-		shareDelays:  newCounter("share_delays_total", "Work that waited because its tenant was over its fair share."),
-		errors:       newCounter("errors_total", "Tenant requests answered with a 5xx status."),
-		failures:     factory.NewCounterVec(prometheus.CounterOpts{Name: "failures_total", Help: "Tenant requests that failed, except with 404."}, []string{"status"}),
+		cacheHits:   newCounter("body_cache_hits_total", "Gets whose body was cached."),
+		cacheMisses: newCounter("body_cache_misses_total", "Gets whose body came from a storage node."),
+		retries:     newCounter("retries_total", "Attempts repeated inside the cluster."),
+		shareDelays: newCounter("share_delays_total", "Work that waited because its tenant was over its fair share."),
+		errors:      newCounter("errors_total", "Tenant requests answered with a 5xx status."),
+		failures:    factory.NewCounterVec(prometheus.CounterOpts{Name: "failures_total", Help: "Tenant requests that failed, except with 404."}, []string{"status"}),
 	}
 	for kind, name := range kindNames {
 		m.latencies[kind] = factory.NewHistogram(prometheus.HistogramOpts{
-			Name: "request_seconds", Help: "Time from a tenant request's headers to its response.",
+			Name: "request_seconds", Help: "Time from a tenant request's arrival to the start of its response.",
 			ConstLabels: prometheus.Labels{"kind": name}, Buckets: latencyBuckets,
 		})
 	}
@@ -69,14 +66,13 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	return m
 }
 
-// RecordRequest counts a tenant request that was answered with status.
-func (g *Gateway) RecordRequest(kind RequestKind, status int, duration time.Duration) {
-	g.metrics.latencies[kind].Observe(duration.Seconds())
+func (m *metrics) recordRequest(kind RequestKind, status int, duration time.Duration) {
+	m.latencies[kind].Observe(duration.Seconds())
 	if status >= http.StatusBadRequest && status != http.StatusNotFound {
-		g.metrics.failures.WithLabelValues(strconv.Itoa(status)).Inc()
+		m.failures.WithLabelValues(strconv.Itoa(status)).Inc()
 	}
 	if status >= http.StatusInternalServerError {
-		g.metrics.errors.Inc()
+		m.errors.Inc()
 	}
 }
 

@@ -1,10 +1,14 @@
 package gateway
 
 import (
+	"net/http"
 	"sync"
 	"time"
 
 	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/eventloop"
+	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/indexclient"
 	"github.com/corvane/certkv/internal/routing"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -12,71 +16,88 @@ import (
 const (
 	ageToRetryDelayRatio = 8
 	maxRetryDelay        = 400 * time.Millisecond
+	// A task leaves the event loop to hash, copy or encode more bytes.
+	maxOnLoopBytes = 128 << 10
 )
 
-// Operation is one admitted request of a tenant. It belongs to one goroutine. Whatever its methods
+// Input is the connection from which a request is read.
+type Input interface {
+	// GetArrivalTime returns a time before the arrival of the bytes read so far. They may have waited in the kernel.
+	GetArrivalTime() time.Time
+}
+
+// Operation is one request on its way through the stages. It belongs to one task. Whatever its methods
 // return is valid until its next method call or Close.
 type Operation struct {
-	gateway  *Gateway
-	tenant   clustermap.Account
-	counted  *tenantAdmission // in which the request is counted, or nil
+	gateway *Gateway
+	task    *eventloop.Task
+	input   Input // nil for a part of a bulk request
+	// deadline is answerTimeout after the arrival of the request's last byte. Every wait ends by then.
 	deadline time.Time
-	// remainingTime is what authentication and the waits for shares and memory have left of answerTimeout.
-	remainingTime time.Duration
-	input         Input // nil after limitWriteDeadline
+	timing   timing
 
-	lookup lookup
-	head   wire.Head
-	loaded *loadedBody
-	upload *Upload
+	tenant     clustermap.Account
+	isAdmitted bool
+	counted    *tenantAdmission // in which the request is counted, or nil
 
-	prefetch      *Prefetch
-	earlyFetch    *bodyFetch
-	beforeWaiting func()
+	lookup      indexclient.Lookup
+	head        wire.Head
+	loaded      []*loadedBody
+	reservation reservation
 }
 
-var operationPool = sync.Pool{New: func() any { return &Operation{lookup: lookup{finished: make(chan error, 1)}} }}
+var operationPool = sync.Pool{New: func() any { return new(Operation) }}
 
-// Begin admits a request that arrived at now, or refuses it with 429 or 503. The caller closes the Operation.
-func (g *Gateway) Begin(tenant clustermap.Account, now time.Time) (*Operation, error) {
-	counted, err := g.admission.admitRequest(tenant, now)
-	if err != nil {
-		return nil, err
+// Begin starts the timer of a request that the gateway noticed at startedAt. The caller closes the Operation.
+func (g *Gateway) Begin(task *eventloop.Task, input Input, startedAt time.Time) *Operation {
+	o := operationPool.Get().(*Operation)
+	o.gateway, o.task, o.input, o.timing, o.tenant = g, task, input, timing{startedAt: startedAt}, clustermap.Account{}
+	o.updateDeadline()
+	g.Loop.Pacing.CountRequests(1)
+	return o
+}
+
+// updateDeadline follows the reading of a request's body, which has its own timeout.
+func (o *Operation) updateDeadline() {
+	if o.input != nil {
+		o.deadline = o.input.GetArrivalTime().Add(answerTimeout)
 	}
-	operation := operationPool.Get().(*Operation)
-	operation.gateway, operation.tenant, operation.counted, operation.deadline = g, tenant, counted, now.Add(answerTimeout)
-	operation.remainingTime = time.Until(operation.deadline)
-	return operation, nil
 }
 
-// restartDeadline follows the reading of a request's body, which does not count against answerTimeout.
-func (o *Operation) restartDeadline() { o.deadline = time.Now().Add(o.remainingTime) }
-
-// countWait keeps restartDeadline from returning the time since start. A request may have arrived whole,
-// in the socket's buffer, before its body is read.
-func (o *Operation) countWait(start time.Time) { o.remainingTime -= time.Since(start) }
+// checkWriteDeadline refuses a write whose client may have given up, repeated it elsewhere and overwritten it.
+func (o *Operation) checkWriteDeadline() error {
+	o.updateDeadline()
+	if excess := time.Since(o.deadline); excess >= 0 {
+		return apierror.Errorf(http.StatusServiceUnavailable, "request_expired",
+			"the request did not take effect: it waited up to %s in the gateway; the limit is %s",
+			(answerTimeout + excess).Round(time.Millisecond), answerTimeout)
+	}
+	return nil
+}
 
 // getMaxWait returns the longest wait for a share or for memory, which leaves as much time for the work.
 func (o *Operation) getMaxWait(now time.Time) time.Duration { return max(o.deadline.Sub(now)/2, 0) }
 
+// PrepareToProcess precedes a pass over byteCount bytes, which must not hold up other requests.
+func (o *Operation) PrepareToProcess(byteCount int) {
+	if byteCount > maxOnLoopBytes {
+		o.task.Detach()
+	}
+}
+
 // Close releases the operation's memory and its admission.
 func (o *Operation) Close() {
-	o.releaseBody()
-	o.releaseUpload()
-	o.gateway.admission.finishRequest(o.counted)
-	o.lookup.encodedHead, o.prefetch, o.earlyFetch, o.beforeWaiting, o.input = nil, nil, nil, nil, nil
-	o.head.Reset()
+	o.releaseBodies()
+	o.reservation.takeAll().release()
+	if o.isAdmitted {
+		o.gateway.admission.finishRequest(o.counted)
+	}
+	o.task, o.input, o.isAdmitted = nil, nil, false
+	o.resetHead()
 	operationPool.Put(o)
 }
 
-// setKey validates key and makes it the operation's index key.
-func (o *Operation) setKey(key []byte) error {
-	if err := ValidateKey(key); err != nil {
-		return err
-	}
-	o.lookup.indexKey = wire.AppendIndexKey(o.lookup.indexKey[:0], o.tenant.ID, key)
-	return nil
-}
+func (o *Operation) resetHead() { o.head = wire.Head{Witnesses: o.head.Witnesses[:0]} }
 
 // waitToRetry reports false if the operation's time is used up. The first retries follow a leader hint at once.
 // Later delays grow with the operation's age, so that retries do not multiply the load of an overloaded leader.
@@ -90,6 +111,7 @@ func (o *Operation) waitToRetry(attempt int) bool {
 		return false
 	}
 	o.gateway.metrics.retries.Inc()
-	time.Sleep(delay)
+	o.task.Sleep(delay)
+	o.timing.endStage(stageRetry)
 	return true
 }

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/gateway/apierror"
 )
 
 const (
@@ -35,7 +36,7 @@ func CheckQuota(tenant clustermap.Account, options WriteOptions) error {
 }
 
 func newQuotaError(tenant clustermap.Account) error {
-	return Errorf(http.StatusForbidden, "quota_exceeded", "tenant %s has reached its quota_bytes of %d; delete keys first", tenant.Name, tenant.QuotaBytes)
+	return apierror.Errorf(http.StatusForbidden, "quota_exceeded", "tenant %s has reached its quota_bytes of %d; delete keys first", tenant.Name, tenant.QuotaBytes)
 }
 
 // tryChargeQuota reports whether the tenant may put byteCount bytes without a measurement. It does not block.
@@ -48,10 +49,13 @@ func (g *Gateway) tryChargeQuota(tenant clustermap.Account, byteCount int) bool 
 }
 
 // chargeQuota admits a put of byteCount bytes, or refuses it with 403 or 503. Concurrent puts share a measurement.
-func (g *Gateway) chargeQuota(tenant clustermap.Account, byteCount int, deadline time.Time) error {
+func (o *Operation) chargeQuota(byteCount int) error {
+	g, tenant := o.gateway, o.tenant
 	if tenant.IsOverQuota || g.tryChargeQuota(tenant, byteCount) {
 		return CheckQuota(tenant, WriteOptions{})
 	}
+	o.task.Detach()
+	defer o.timing.endStage(stageQueue)
 	meter := &g.admission.getTenant(tenant.ID).quota
 	select {
 	case result := <-meter.measurements.DoChan("", func() (any, error) { return nil, g.renewAllowance(tenant, meter) }):
@@ -59,7 +63,7 @@ func (g *Gateway) chargeQuota(tenant clustermap.Account, byteCount int, deadline
 			meter.unmeasuredBytes.Add(uint64(byteCount))
 		}
 		return result.Err
-	case <-time.After(time.Until(deadline)):
+	case <-time.After(time.Until(o.deadline)):
 		return newUnreportedUsageError(tenant)
 	}
 }

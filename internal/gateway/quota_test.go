@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -38,10 +38,16 @@ func (c *fakeCluster) writeBulk(t *testing.T, count int, isDelete bool) error {
 	return operation.WriteMany(writes)
 }
 
+func (c *fakeCluster) chargeQuota(t *testing.T, quotaBytes uint64, byteCount int, timeout time.Duration) error {
+	operation := setTimeout(c.beginOperation(t), timeout)
+	operation.tenant.QuotaBytes = quotaBytes
+	return operation.chargeQuota(byteCount)
+}
+
 func TestQuotaRefusesAllOfABulkPutOrNoneOfIt(t *testing.T) {
 	c := startQuotaCluster(t, testQuotaBytes-1)
 	require.NoError(t, c.writeBulk(t, 2*maxBulkConcurrency, false))
-	require.Equal(t, "quota_exceeded", Classify(c.writeBulk(t, 2, false)).Code)
+	require.Equal(t, "quota_exceeded", apierror.Classify(c.writeBulk(t, 2, false)).Code)
 	require.NoError(t, c.writeBulk(t, 2, true))
 }
 
@@ -54,8 +60,8 @@ func TestUsageIsMeasuredOncePerHundredthOfTheQuota(t *testing.T) {
 		}
 	})
 	for range 1001 {
-		require.NoError(t, c.gateway.chargeQuota(clustermap.Account{ID: 1, QuotaBytes: testQuotaBytes}, 1, time.Now().Add(time.Minute)))
-		require.NoError(t, c.gateway.chargeQuota(clustermap.Account{ID: 2}, testQuotaBytes, time.Now().Add(time.Minute)))
+		require.NoError(t, c.chargeQuota(t, testQuotaBytes, 1, time.Minute))
+		require.NoError(t, c.chargeQuota(t, 0, testQuotaBytes, time.Minute))
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -66,11 +72,11 @@ func TestUnmeasurableUsageRenewsTheAllowanceOnce(t *testing.T) {
 	usageErr := rpc.Errorf(rpc.CodeUnavailable, "no leader")
 	c := startFakeCluster(t, func(c *fakeCluster) { c.onUsage = func() (uint64, error) { return 0, usageErr } })
 	chargeQuota := func(timeout time.Duration) error {
-		return c.gateway.chargeQuota(clustermap.Account{ID: 1, QuotaBytes: testQuotaBytes}, testQuotaBytes/50, time.Now().Add(timeout))
+		return c.chargeQuota(t, testQuotaBytes, testQuotaBytes/50, timeout)
 	}
 	require.NoError(t, chargeQuota(time.Minute))
-	require.Equal(t, http.StatusServiceUnavailable, Classify(chargeQuota(time.Millisecond)).Status)
-	require.Equal(t, http.StatusServiceUnavailable, Classify(chargeQuota(time.Minute)).Status)
+	require.Equal(t, http.StatusServiceUnavailable, apierror.Classify(chargeQuota(time.Millisecond)).Status)
+	require.Equal(t, http.StatusServiceUnavailable, apierror.Classify(chargeQuota(time.Minute)).Status)
 	c.mutex.Lock()
 	usageErr = nil
 	c.mutex.Unlock()

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/corvane/certkv/internal/gateway/apierror"
 )
 
 // GetMaxReservation returns the most memory that one operation can reserve: its tenant's half of the budget.
@@ -14,20 +16,24 @@ func (o *Operation) GetMaxReservation() int { return int(o.gateway.admission.bud
 // ReserveMemory waits for size bytes of the memory budget, at most GetMaxReservation. It first releases
 // what the operation holds: operations that waited while they held memory could deadlock.
 func (o *Operation) ReserveMemory(size int) (err error) {
-	o.resetUpload()
-	o.upload.reservation, err = o.waitForMemory(min(size, o.GetMaxReservation()))
+	o.reservation.takeAll().release()
+	o.reservation, err = o.waitForMemory(min(size, o.GetMaxReservation()))
 	return err
 }
 
 func (o *Operation) waitForMemory(size int) (reservation, error) {
+	if held, err := o.gateway.admission.reserveMemory(o.tenant.ID, size, time.Time{}); err == nil {
+		return held, nil
+	}
+	o.task.Detach()
+	defer o.timing.endStage(stageQueue)
 	now := time.Now()
-	defer o.countWait(now)
 	return o.gateway.admission.reserveMemory(o.tenant.ID, size, now.Add(o.getMaxWait(now)))
 }
 
 // ResizeReservation changes the size of what ReserveMemory reserved. It fails instead of waiting.
 func (o *Operation) ResizeReservation(size int) (err error) {
-	held := &o.upload.reservation
+	held := &o.reservation
 	size = min(size, o.GetMaxReservation())
 	if int64(size) <= held.size {
 		held.split(held.size - int64(size)).release()
@@ -68,7 +74,7 @@ func (a *admission) reserveMemory(tenantID uint64, size int, deadline time.Time)
 	for index, pool := range pools {
 		if !pool.TryAcquire(int64(size)) && !acquireBefore(pool, int64(size), deadline) {
 			reservation{pools[:index], int64(size)}.release()
-			return reservation{}, Errorf(http.StatusServiceUnavailable, "overloaded", "the gateway has no memory for a value of %d bytes", size)
+			return reservation{}, apierror.Errorf(http.StatusServiceUnavailable, "overloaded", "the gateway has no memory for a value of %d bytes", size)
 		}
 	}
 	return reservation{pools, int64(size)}, nil

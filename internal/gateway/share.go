@@ -3,26 +3,10 @@ package gateway
 import (
 	"net/http"
 	"time"
+
+	"github.com/corvane/certkv/internal/eventloop"
+	"github.com/corvane/certkv/internal/gateway/apierror"
 )
-
-// maxRequestDelay bounds a wait that precedes an operation, and so is not a part of its answerTimeout.
-const maxRequestDelay = 500 * time.Millisecond
-
-// ReserveRequest charges a request that has no Operation yet, and returns how long after now it may
-// start. If that would exceed maxRequestDelay, it charges nothing, and the caller uses WaitForRequestShare.
-func (g *Gateway) ReserveRequest(tenantID uint64, cost Cost, now time.Time) (delay time.Duration, isCharged bool) {
-	delay = g.admission.fairShares.reserve(tenantID, requestWork, cost, now, maxRequestDelay).start
-	if delay > maxRequestDelay {
-		return 0, false
-	}
-	if delay > 0 {
-		g.metrics.shareDelays.Inc()
-	}
-	return max(delay, 0), true
-}
-
-// WaitForRequestShare charges a request that ReserveRequest has not charged, and waits until it may start.
-func (o *Operation) WaitForRequestShare(cost Cost) error { return o.waitForShare(requestWork, cost) }
 
 // waitForBandwidth charges the transfer of a value, and waits until it may start.
 func (o *Operation) waitForBandwidth(size int, weight transferWeight) error {
@@ -36,21 +20,20 @@ func (o *Operation) waitForShare(class workClass, cost Cost) error {
 	now := time.Now()
 	reserved, err := o.reserveShare(class, cost, now)
 	if reserved.start > 0 {
-		o.announceWait()
-		time.Sleep(reserved.start)
-		o.countWait(now)
+		o.task.Sleep(reserved.start)
+		o.timing.endStage(stageQueue)
 	}
 	return err
 }
 
 // reserveBatch charges itemCount items together, so that a refusal precedes all of them. waitForItem
 // spreads their starts over the reserved time.
-func (o *Operation) reserveBatch(cost Cost, itemCount int) (waitForItem func(index int), err error) {
+func (o *Operation) reserveBatch(cost Cost, itemCount int) (waitForItem func(task *eventloop.Task, index int), err error) {
 	now := time.Now()
 	reserved, err := o.reserveShare(sizedWork, cost, now)
-	return func(index int) {
+	return func(task *eventloop.Task, index int) {
 		if delay := reserved.start + (reserved.end-reserved.start)*time.Duration(index)/time.Duration(itemCount); delay > 0 {
-			time.Sleep(time.Until(now.Add(delay)))
+			task.Sleep(time.Until(now.Add(delay)))
 		}
 	}, err
 }
@@ -64,9 +47,8 @@ func (o *Operation) reserveShare(class workClass, cost Cost, now time.Time) (sch
 		o.gateway.metrics.shareDelays.Inc()
 	}
 	if reserved.start > maxDelay {
-		o.announceWait()
-		time.Sleep(maxDelay)
-		return schedule{}, Errorf(http.StatusServiceUnavailable, "overloaded", "tenant %s is over its share of the gateway: its earlier requests would delay this one by %s; the limit is %s",
+		o.task.Sleep(maxDelay)
+		return schedule{}, apierror.Errorf(http.StatusServiceUnavailable, "overloaded", "tenant %s is over its share of the gateway: its earlier requests would delay this one by %s; the limit is %s",
 			o.tenant.Name, reserved.start.Round(time.Millisecond), maxDelay.Round(time.Millisecond))
 	}
 	return schedule{reserved.start, min(reserved.end, maxDelay)}, nil

@@ -91,7 +91,7 @@ func TestEveryKindOfSizedWorkIsLimited(t *testing.T) {
 		},
 		"download":   func(o *Operation) error { _, _, err := o.Get(key, nil); return err },
 		"list":       func(o *Operation) error { _, err := o.List(ListQuery{Limit: MaxListLimit}, nil); return err },
-		"bulk get":   func(o *Operation) error { _, err := o.GetMany([][]byte{key}, body.MaxSize, testEncoding); return err },
+		"bulk get":   func(o *Operation) error { _, err := o.GetMany([][]byte{key}, body.MaxSize); return err },
 		"bulk write": func(o *Operation) error { return o.WriteMany([]BulkWrite{{Key: key, IsDelete: true}}) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -118,7 +118,7 @@ func TestBatchIsSpreadOverItsReservedTime(t *testing.T) {
 	setBacklog(operation, sizedWork, 0)
 	waitForItem, err := operation.reserveBatch(Cost(duration/operation.gateway.admission.fairShares.costTime), itemCount)
 	require.NoError(t, err)
-	waitForItem(itemCount - 1)
+	waitForItem(operation.task, itemCount-1)
 	require.Greater(t, time.Since(start), duration*8/10)
 }
 

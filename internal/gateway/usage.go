@@ -6,10 +6,13 @@ import (
 
 	"github.com/corvane/certkv/internal/broadcast"
 	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/gateway/apierror"
 )
 
 // GetUsage returns the number of the tenant's keys and the sum of their values' sizes.
 func (o *Operation) GetUsage() (keyCount, valueBytes uint64, err error) {
+	o.task.Detach()
+	defer o.timing.endStage(stageIndex)
 	usage := o.gateway.measureUsage(o.tenant.ID, time.Until(o.deadline))
 	if !usage.IsComplete {
 		return 0, 0, newUnreportedUsageError(o.tenant)
@@ -22,5 +25,5 @@ func (g *Gateway) measureUsage(tenantID uint64, timeout time.Duration) broadcast
 }
 
 func newUnreportedUsageError(tenant clustermap.Account) error {
-	return newUnavailableError("an index group did not report the usage of tenant %s", tenant.Name)
+	return apierror.Unavailablef("an index group did not report the usage of tenant %s", tenant.Name)
 }

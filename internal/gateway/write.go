@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/storageclient"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -42,68 +45,58 @@ type WriteOptions struct {
 // ConvertExpiry returns an expiry time in Unix seconds, rounded up so that the key is absent from then on.
 func ConvertExpiry(expiresAtMs int64) int64 { return (expiresAtMs + 999) / 1000 }
 
-// Put stores upload, which this operation read, and returns once its head is committed.
+// Put stores upload, and returns once its head is committed.
 func (o *Operation) Put(key []byte, upload *Upload, attributes Attributes, options WriteOptions) (*wire.WriteResult, error) {
-	if err := o.limitWriteDeadline(); err != nil {
+	// The slowest storage node may use the value after the response, so it takes its memory along.
+	if held := o.reservation.split(int64(len(upload.Data))); held.size > 0 {
+		upload.OnUnused = held.release
+	}
+	defer upload.Release()
+	w := &pendingWrite{certification: storageclient.Certification{Upload: upload}}
+	w.Write = wire.Write{
+		Hash: upload.Hash[:], Size: uint32(len(upload.Data)), ContentType: attributes.ContentType, Metadata: bytes.Clone(attributes.Metadata),
+		TtlMs: attributes.TTLSeconds * 1000, ExpiresAtMs: attributes.ExpiresAt * 1000,
+	}
+	if err := cmp.Or(o.checkWriteDeadline(), attributes.Validate(), o.gateway.identifyWrite(w, o.tenant, key, options)); err != nil {
 		return nil, err
 	}
-	w, err := o.gateway.newPut(o.tenant, key, upload, attributes, options, o.deadline)
-	if err != nil {
-		return nil, err
-	}
-	if err := o.gateway.chargeQuota(o.tenant, len(upload.Data), o.deadline); err != nil {
+	if err := o.chargeQuota(len(upload.Data)); err != nil {
 		if len(options.IdempotencyKey) == 0 {
 			return nil, err
 		}
 		// The first request may have taken effect before the quota was reached. Without receipts, the
 		// index can only return that request's result or refuse.
-		w.certification.upload = nil
+		w.certification.Upload = nil
 		result, findErr := o.commitWrite(w)
 		if errors.Is(findErr, errNotCertified) {
 			return nil, err
 		}
 		return result, findErr
 	}
-	o.gateway.runAttempt(w)
-	return o.finishPut(w)
-}
-
-func (g *Gateway) newPut(tenant clustermap.Account, key []byte, upload *Upload, attributes Attributes, options WriteOptions, deadline time.Time) (*pendingWrite, error) {
-	if err := attributes.Validate(); err != nil {
-		return nil, err
-	}
-	w := &pendingWrite{deadline: deadline, certification: certification{upload: upload, epoch: g.settledEpoch.Load()}, write: wire.Write{
-		Hash: upload.Hash[:], Size: uint32(len(upload.Data)), ContentType: attributes.ContentType, Metadata: bytes.Clone(attributes.Metadata),
-		TtlMs: attributes.TTLSeconds * 1000, ExpiresAtMs: attributes.ExpiresAt * 1000,
-	}}
-	return w, g.identifyWrite(w, tenant, key, options)
-}
-
-func (o *Operation) finishPut(w *pendingWrite) (*wire.WriteResult, error) {
-	result, err := o.finishWrite(w)
+	result, err := o.commitWrite(w)
 	if err != nil {
 		return result, err
 	}
-	upload, cache := w.certification.upload, o.gateway.cache
-	cache.RecordCurrentBody(w.write.Key, upload.Hash, len(upload.Data))
+	cache, cacheKey := o.gateway.cache, o.getCacheKey(upload.Hash)
+	cache.RecordCurrentBody(w.Write.Key, cacheKey, len(upload.Data))
 	if len(upload.Data) <= maxWriteThroughBytes {
-		cache.Add(upload.Hash, upload.Data)
+		cache.Add(cacheKey, upload.Data)
 	}
 	return result, nil
 }
 
 // Delete removes the key. An absent key is a success.
 func (o *Operation) Delete(key []byte, options WriteOptions) error {
-	if err := o.limitWriteDeadline(); err != nil {
+	if err := o.checkWriteDeadline(); err != nil {
 		return err
 	}
-	w := &pendingWrite{deadline: o.deadline}
+	w := &pendingWrite{}
 	err := o.gateway.identifyWrite(w, o.tenant, key, options)
 	if err == nil {
 		_, err = o.commitWrite(w)
 	}
 	if err == nil {
-		o.gateway.cache.RecordCurrentBody(w.write.Key, body.Hash{}, 0)
+		o.gateway.cache.RecordCurrentBody(w.Write.Key, body.Hash{}, 0)
 	}
 	return err
 }
@@ -113,14 +106,14 @@ func (g *Gateway) identifyWrite(w *pendingWrite, tenant clustermap.Account, key 
 	if err := ValidateKey(key); err != nil {
 		return err
 	}
-	write := &w.write
+	write := &w.Write
 	write.Key, write.Condition = wire.AppendIndexKey(make([]byte, 0, wire.TenantIDSize+len(key)), tenant.ID, key), options.Condition
 	if w.clientDeadline, err = g.parseClientDeadline(options.Deadline, write.Key); err != nil {
 		return err
 	}
 	switch size := len(options.IdempotencyKey); {
 	case size > MaxIdempotencyKeySize:
-		return Invalidf("idempotency_key_too_long", "Idempotency-Key is %d bytes; the limit is %d", size, MaxIdempotencyKeySize)
+		return apierror.Invalidf("idempotency_key_too_long", "Idempotency-Key is %d bytes; the limit is %d", size, MaxIdempotencyKeySize)
 	case size == 0:
 		write.RequestId = make([]byte, requestIDSize)
 		rand.Read(write.RequestId)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/eventloop"
 	"github.com/corvane/certkv/internal/incarnation"
 	"github.com/corvane/certkv/internal/release"
 	"github.com/corvane/certkv/internal/routing"
@@ -49,6 +50,7 @@ type Base struct {
 	Client       *rpc.Client
 	Router       *routing.Router
 	Registry     *prometheus.Registry
+	Loop         *eventloop.Loop
 
 	server  atomic.Pointer[rpc.Server]
 	ctx     context.Context
@@ -80,6 +82,9 @@ func Start(config Config, role credentials.Role) (*Base, error) {
 		Probe: rpc.NewClient(config.Credentials, config.SourceIP, nil).Probe, Logger: config.Logger,
 	})
 	if err != nil {
+		return nil, err
+	}
+	if base.Loop, err = eventloop.New(); err != nil {
 		return nil, err
 	}
 	base.Incarnation = base.Incarnations.GetID()
@@ -144,4 +149,5 @@ func (b *Base) Close() {
 		server.Close()
 	}
 	b.running.Wait()
+	b.Loop.Close()
 }

@@ -6,17 +6,12 @@ import (
 	"os"
 	"sync/atomic"
 	"time"
+
+	"github.com/corvane/certkv/internal/eventloop"
 )
 
 // An idle Poller and an idle Acceptor look at their queues this often. An arrival time is up to twice that early.
 const idleCheckInterval = 100 * time.Millisecond
-
-// instant is a monotonic time that fits an atomic integer. 0 means none.
-type instant = int64
-
-var processStart = time.Now()
-
-func getInstant() instant { return int64(time.Since(processStart)) + 1 }
 
 // inputAge bounds how long a connection's input waited in the kernel, by the last time at which the process saw
 // that there was none. See journal/write-deadlines.md.
@@ -24,14 +19,14 @@ type inputAge struct {
 	// reportedSince precedes the arrival of the input that the Poller has seen since the last read.
 	reportedSince atomic.Int64
 
-	lastSince  instant // precedes the arrival of the last bytes that were read
-	lastReadAt instant
+	lastSince  eventloop.Instant // precedes the arrival of the last bytes that were read
+	lastReadAt eventloop.Instant
 	mayHaveOld bool  // the last read filled its buffer, so the socket may hold more input of that age
 	maxWait    int64 // among the reads of the current request
 }
 
 // beginRead returns a time before the arrival of all unread input. polledAt is read before the call.
-func (a *inputAge) beginRead(polledAt instant) instant {
+func (a *inputAge) beginRead(polledAt eventloop.Instant) eventloop.Instant {
 	since := polledAt
 	if reported := a.reportedSince.Swap(0); reported != 0 {
 		since = min(since, reported)
@@ -42,10 +37,10 @@ func (a *inputAge) beginRead(polledAt instant) instant {
 	return since
 }
 
-func (a *inputAge) finishRead(since instant, count, capacity int) {
+func (a *inputAge) finishRead(since eventloop.Instant, count, capacity int) {
 	a.mayHaveOld = count == capacity
 	if count > 0 {
-		a.lastSince, a.lastReadAt = since, getInstant()
+		a.lastSince, a.lastReadAt = since, eventloop.GetInstant()
 		a.maxWait = max(a.maxWait, a.lastReadAt-since)
 	}
 }
@@ -59,19 +54,7 @@ func (a *inputAge) forgetInput() {
 // GetArrivalTime returns the earliest time at which the bytes read so far could have been complete, had none of
 // them waited for this process. The longest wait counts, because a full socket buffer also holds back later bytes.
 func (c *PolledConn) GetArrivalTime() time.Time {
-	return processStart.Add(time.Duration(min(c.age.lastSince, c.age.lastReadAt-c.age.maxWait)))
-}
-
-// advancePolledAt follows a poll. A full one leaves events behind, but epoll is first in, first out, and holds at most
-// one event per connection.
-func (p *Poller) advancePolledAt(eventCount int, startedAt instant) {
-	if p.roundEventCount == 0 || eventCount < maxEventsPerPoll {
-		p.roundStartedAt = startedAt
-	}
-	if p.roundEventCount += eventCount; eventCount < maxEventsPerPoll || p.roundEventCount >= len(p.connections) {
-		p.polledAt.Store(p.roundStartedAt)
-		p.roundEventCount = 0
-	}
+	return eventloop.ConvertInstant(min(c.age.lastSince, c.age.lastReadAt-c.age.maxWait))
 }
 
 // Acceptor accepts connections for a Poller, and notes how long each may have waited in the accept queue.
@@ -79,7 +62,7 @@ type Acceptor struct {
 	listener listener
 	// The first pendingCount connections of the queue entered it between pendingSince and countedAt.
 	pendingCount            int
-	pendingSince, countedAt instant
+	pendingSince, countedAt eventloop.Instant
 }
 
 // NewAcceptor takes a listener of Listen. One goroutine may use the result.
@@ -108,7 +91,7 @@ func (a *Acceptor) Accept() (net.Conn, error) {
 
 // countPending lets the bound advance even if the queue is never empty.
 func (a *Acceptor) countPending() {
-	a.pendingSince, a.countedAt = a.countedAt, getInstant()
+	a.pendingSince, a.countedAt = a.countedAt, eventloop.GetInstant()
 	if a.pendingCount = a.listener.countQueued(); a.pendingCount == 0 {
 		a.pendingSince = a.countedAt
 	}

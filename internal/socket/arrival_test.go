@@ -5,17 +5,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/eventloop"
 )
 
 const stallDuration = 3 * idleCheckInterval
-
-func pollOneConnection(t *testing.T, poller *Poller) *PolledConn {
-	t.Helper()
-	ready, err := poller.Poll(nil, true)
-	require.NoError(t, err)
-	require.Len(t, ready, 1)
-	return ready[0]
-}
 
 func requireInput(t *testing.T, connection *PolledConn, capacity int, expected string) {
 	t.Helper()
@@ -32,16 +26,18 @@ func TestWaitInSocketBufferCountsUntilItsRequestEnds(t *testing.T) {
 		require.NoError(t, err)
 		return time.Now()
 	}
+	resumeLoop := poller.stallLoop()
 	sentAt := sendText("onetwo")
 	time.Sleep(stallDuration)
 	resumedAt := time.Now()
-	connection := pollOneConnection(t, poller)
+	resumeLoop()
+	connection := poller.takeConnection(t)
 	defer connection.Close()
 	requireInput(t, connection, 3, "one")
 	require.True(t, connection.GetArrivalTime().Before(sentAt))
 
 	connection.Release(time.Time{})
-	requireInput(t, pollOneConnection(t, poller), 100, "two")
+	requireInput(t, poller.takeConnection(t), 100, "two")
 	require.True(t, connection.GetArrivalTime().Before(sentAt), "a pipelined request is as old as the first")
 
 	sendText("rest")
@@ -50,7 +46,7 @@ func TestWaitInSocketBufferCountsUntilItsRequestEnds(t *testing.T) {
 
 	connection.Release(time.Time{})
 	sendText("next")
-	requireInput(t, pollOneConnection(t, poller), 100, "next")
+	requireInput(t, poller.takeConnection(t), 100, "next")
 	require.True(t, connection.GetArrivalTime().After(resumedAt), "a request that did not wait is not old")
 }
 
@@ -68,12 +64,12 @@ func TestWaitInAcceptQueueCounts(t *testing.T) {
 		require.NoError(t, err)
 		sentAt = time.Now()
 		time.Sleep(queueDuration)
-		_, err = poller.Poll(nil, false)
-		require.NoError(t, err)
+		queuedUntil := eventloop.GetInstant()
+		require.Eventually(t, func() bool { return poller.loop.GetPolledAt() > queuedUntil }, time.Minute, time.Millisecond)
 		accepted, err := acceptor.Accept()
 		require.NoError(t, err)
 		require.NoError(t, poller.Add(accepted, time.Time{}))
-		connection := pollOneConnection(t, poller)
+		connection := poller.takeConnection(t)
 		defer connection.Close()
 		requireInput(t, connection, 100, "request")
 		return connection.GetArrivalTime(), sentAt

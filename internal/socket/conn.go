@@ -5,6 +5,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/corvane/certkv/internal/eventloop"
 )
 
 // Conn is a TCP connection with cheaper system calls than net.TCPConn.
@@ -12,7 +14,7 @@ type Conn struct {
 	net.Conn
 	raw           syscall.RawConn
 	input, output stream
-	queuedSince   instant // set by an Acceptor
+	queuedSince   eventloop.Instant // set by an Acceptor
 }
 
 func (c *Conn) Read(destination []byte) (int, error) {

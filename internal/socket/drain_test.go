@@ -16,13 +16,12 @@ func startDrain(t *testing.T, idleTimeout time.Duration) (net.Conn, <-chan struc
 	client, poller := connectPolled(t, nil, time.Now().Add(time.Minute))
 	_, err := client.Write([]byte{0})
 	require.NoError(t, err)
-	ready, err := poller.Poll(nil, true)
-	require.NoError(t, err)
+	connection := poller.takeConnection(t)
 	drained := make(chan struct{})
 	go func() {
 		defer close(drained)
-		ready[0].drain(idleTimeout)
-		ready[0].Close()
+		connection.drain(idleTimeout)
+		connection.Close()
 	}()
 	return client, drained
 }

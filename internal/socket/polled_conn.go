@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/corvane/certkv/internal/eventloop"
 )
 
 // The bounds of Drain. Many clients read the response only after they have sent their whole request.
@@ -28,6 +30,12 @@ const (
 
 // PolledConn is a connection of a Poller. Only its owner may call its methods.
 type PolledConn struct {
+	// Task is the owner. It is detached whenever it has to wait for the peer.
+	Task *eventloop.Task
+	// ReadyAt is when the loop found the input for which Task was started.
+	ReadyAt time.Time
+
+	serve        func(*eventloop.Task)
 	poller       *Poller
 	descriptor   int
 	state        atomic.Int32
@@ -39,8 +47,8 @@ type PolledConn struct {
 	secure *secureLayer // nil without TLS
 }
 
-func (c *PolledConn) watchEvents(operation int, events uint32) error {
-	return unix.EpollCtl(c.poller.epoll, operation, c.descriptor, &unix.EpollEvent{Events: events, Fd: int32(c.descriptor)})
+func (c *PolledConn) watchEvents(events uint32) error {
+	return c.poller.loop.Watch(c.descriptor, events, c)
 }
 
 // TryRead reads without waiting, and returns 0 and nil if there is no input. destination is not empty.
@@ -52,7 +60,7 @@ func (c *PolledConn) TryRead(destination []byte) (int, error) {
 }
 
 func (c *PolledConn) tryReadSocket(destination []byte) (int, error) {
-	since := c.age.beginRead(c.poller.polledAt.Load())
+	since := c.age.beginRead(c.poller.loop.GetPolledAt())
 	count, err := c.stream.transferOnce(syscall.SYS_RECVFROM, c.descriptor, destination)
 	c.age.finishRead(since, count, len(destination))
 	if count == len(destination) {
@@ -99,21 +107,18 @@ func (c *PolledConn) readSocket(destination []byte, deadline time.Time) (int, er
 	return count, cmp.Or(err, readErr)
 }
 
-// Write writes all of data, which is not empty, by deadline. It calls beforeWaiting, which may be nil, if it has to wait.
-func (c *PolledConn) Write(data []byte, deadline time.Time, beforeWaiting func()) (int, error) {
+// Write writes all of data, which is not empty. Its only timeout is the listener's, for a peer that accepts no bytes.
+func (c *PolledConn) Write(data []byte) (int, error) {
 	if c.secure != nil {
-		return c.secure.write(data, deadline, beforeWaiting)
+		return c.secure.write(data)
 	}
-	return c.writeSocket(data, deadline, beforeWaiting)
+	return c.writeSocket(data, time.Time{})
 }
 
-func (c *PolledConn) writeSocket(data []byte, deadline time.Time, beforeWaiting func()) (int, error) {
+func (c *PolledConn) writeSocket(data []byte, deadline time.Time) (int, error) {
 	count, err := c.tryWriteSocket(data)
 	if count == len(data) || err != nil {
 		return count, err
-	}
-	if beforeWaiting != nil {
-		beforeWaiting()
 	}
 	raw, err := c.prepareToWait(deadline)
 	if err != nil {
@@ -124,6 +129,7 @@ func (c *PolledConn) writeSocket(data []byte, deadline time.Time, beforeWaiting 
 }
 
 func (c *PolledConn) prepareToWait(deadline time.Time) (syscall.RawConn, error) {
+	c.Task.Detach()
 	if c.file == nil {
 		duplicate, err := duplicateDescriptor(c.descriptor)
 		if err != nil {
@@ -161,7 +167,7 @@ func (c *PolledConn) Release(idleDeadline time.Time) {
 		c.age.forgetInput()
 	}
 	c.state.Store(stateIdle)
-	_ = c.watchEvents(unix.EPOLL_CTL_MOD, events) // fails only for invalid arguments
+	_ = c.watchEvents(events) // fails only after the loop has closed
 }
 
 // Drain ends the output and discards input while the peer keeps sending. Closing with unread input resets the
@@ -194,7 +200,8 @@ func (c *PolledConn) Close() {
 	c.notifyClose()
 	c.closeFile()
 	c.poller.mutex.Lock()
-	delete(c.poller.connections, int32(c.descriptor))
+	delete(c.poller.connections, c)
 	c.poller.mutex.Unlock()
+	c.poller.loop.Unwatch(c.descriptor)
 	_ = unix.Close(c.descriptor)
 }

@@ -6,6 +6,8 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"github.com/corvane/certkv/internal/eventloop"
 )
 
 // ioMode is what the TLS library may do to complete a call.
@@ -33,7 +35,9 @@ func newSecureLayer(connection *PolledConn, config *tls.Config) *secureLayer {
 }
 
 // runHandshake releases or closes the connection, which the caller owns.
-func (s *secureLayer) runHandshake(deadline time.Time) {
+func (s *secureLayer) runHandshake(task *eventloop.Task) {
+	s.connection.Task = task
+	deadline := s.connection.idleDeadline
 	s.mode, s.deadline = waitForSocket, deadline
 	if s.tls.Handshake() != nil {
 		s.connection.Close()
@@ -57,11 +61,9 @@ func (s *secureLayer) read(destination []byte, mode ioMode, deadline time.Time) 
 	return 0, ignoreWouldBlock(err)
 }
 
-func (s *secureLayer) write(data []byte, deadline time.Time, beforeWaiting func()) (int, error) {
-	s.mode, s.deadline, s.beforeWaiting = waitForSocket, deadline, beforeWaiting
-	count, err := s.tls.Write(data)
-	s.beforeWaiting = nil
-	return count, err
+func (s *secureLayer) write(data []byte) (int, error) {
+	s.mode, s.deadline = waitForSocket, time.Time{}
+	return s.tls.Write(data)
 }
 
 // notifyClose sends the alert that ends the output, if the socket has room for it.
@@ -72,10 +74,9 @@ func (s *secureLayer) notifyClose() {
 
 // transport is the net.Conn below the TLS library. Its deadline and its closing belong to the PolledConn.
 type transport struct {
-	connection    *PolledConn
-	mode          ioMode
-	deadline      time.Time
-	beforeWaiting func()
+	connection *PolledConn
+	mode       ioMode
+	deadline   time.Time
 }
 
 func (t *transport) Read(destination []byte) (count int, err error) {
@@ -94,7 +95,7 @@ func (t *transport) Read(destination []byte) (count int, err error) {
 // Write fails if the socket is full and mode forbids waiting. Only alerts and key updates are written in such a mode.
 func (t *transport) Write(data []byte) (int, error) {
 	if t.mode == waitForSocket {
-		return t.connection.writeSocket(data, t.deadline, t.beforeWaiting)
+		return t.connection.writeSocket(data, t.deadline)
 	}
 	count, err := t.connection.tryWriteSocket(data)
 	if count < len(data) && err == nil {

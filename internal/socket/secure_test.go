@@ -57,14 +57,11 @@ func TestSecurePollerLosesNoInputAtAnyPacketSize(t *testing.T) {
 			}()
 			var actual []byte
 			for destination := make([]byte, 1000); len(actual) < len(expected); {
-				ready, err := poller.Poll(nil, true)
+				connection := poller.takeConnection(t)
+				count, err := connection.TryRead(destination)
 				require.NoError(t, err)
-				for _, connection := range ready {
-					count, err := connection.TryRead(destination)
-					require.NoError(t, err)
-					actual = append(actual, destination[:count]...)
-					connection.Release(time.Time{})
-				}
+				actual = append(actual, destination[:count]...)
+				connection.Release(time.Time{})
 			}
 			require.True(t, bytes.Equal(expected, actual))
 			poller.CloseIdle(time.Now())

@@ -13,10 +13,37 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/eventloop"
 )
 
-// connectPolled returns a client whose peer is in a new Poller. Poll fails after a minute.
-func connectPolled(t *testing.T, tlsConfig *tls.Config, idleDeadline time.Time) (net.Conn, *Poller) {
+// testPoller hands the connections that have input to the test's goroutine.
+type testPoller struct {
+	*Poller
+	ready chan *PolledConn
+}
+
+func (p testPoller) takeConnection(t *testing.T) *PolledConn {
+	t.Helper()
+	select {
+	case connection := <-p.ready:
+		connection.Task = p.loop.AdoptGoroutine()
+		return connection
+	case <-time.After(time.Minute):
+		require.FailNow(t, "no connection has input")
+		return nil
+	}
+}
+
+func (p testPoller) stallLoop() (resume func()) {
+	stall := make(chan struct{})
+	p.loop.Post(func() { stall <- struct{}{}; <-stall })
+	<-stall
+	return func() { close(stall) }
+}
+
+// connectPolled returns a client whose peer is in a new Poller.
+func connectPolled(t *testing.T, tlsConfig *tls.Config, idleDeadline time.Time) (net.Conn, testPoller) {
 	t.Helper()
 	listener, err := Listen("127.0.0.1:0", time.Minute)
 	require.NoError(t, err)
@@ -25,15 +52,14 @@ func connectPolled(t *testing.T, tlsConfig *tls.Config, idleDeadline time.Time) 
 	require.NoError(t, err)
 	accepted, err := listener.Accept()
 	require.NoError(t, err)
-	poller, err := NewPoller(tlsConfig)
+	loop, err := eventloop.New()
 	require.NoError(t, err)
+	poller := testPoller{ready: make(chan *PolledConn, 16)}
+	poller.Poller = NewPoller(loop, tlsConfig, func(connection *PolledConn) { poller.ready <- connection })
 	require.NoError(t, poller.Add(accepted, idleDeadline))
-	timer := time.AfterFunc(time.Minute, poller.Interrupt)
 	t.Cleanup(func() {
-		timer.Stop()
 		_ = client.Close()
-		poller.Interrupt()
-		poller.Close()
+		loop.Close()
 	})
 	return client, poller
 }
@@ -51,16 +77,13 @@ func TestPollerLosesNeitherInputNorHangup(t *testing.T) {
 	}()
 	var actual []byte
 	for destination := make([]byte, 1000); poller.Count() > 0; {
-		ready, err := poller.Poll(nil, true)
-		require.NoError(t, err)
-		for _, connection := range ready {
-			count, err := connection.TryRead(destination)
-			if actual = append(actual, destination[:count]...); err != nil {
-				require.ErrorIs(t, err, io.EOF)
-				connection.Close()
-			} else {
-				connection.Release(time.Time{})
-			}
+		connection := poller.takeConnection(t)
+		count, err := connection.TryRead(destination)
+		if actual = append(actual, destination[:count]...); err != nil {
+			require.ErrorIs(t, err, io.EOF)
+			connection.Close()
+		} else {
+			connection.Release(time.Time{})
 		}
 	}
 	require.True(t, bytes.Equal(expected, actual))
@@ -71,9 +94,7 @@ func TestOwnerCanWaitAndIsSafeFromIdleTimeout(t *testing.T) {
 	poller.CloseIdle(time.Now())
 	_, err := client.Write([]byte("x"))
 	require.NoError(t, err)
-	ready, err := poller.Poll(nil, true)
-	require.NoError(t, err)
-	connection, farFuture := ready[0], time.Now().Add(2*time.Hour)
+	connection, farFuture := poller.takeConnection(t), time.Now().Add(2*time.Hour)
 	poller.CloseIdle(farFuture)
 
 	_, err = connection.Read(make([]byte, 2), farFuture)
@@ -84,7 +105,7 @@ func TestOwnerCanWaitAndIsSafeFromIdleTimeout(t *testing.T) {
 	expected := make([]byte, 16<<20)
 	rand.Read(expected)
 	go func() {
-		_, err := connection.Write(expected, farFuture, nil)
+		_, err := connection.Write(expected)
 		assert.NoError(t, err)
 		connection.Release(time.Now())
 		poller.CloseIdle(farFuture)

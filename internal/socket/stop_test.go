@@ -68,17 +68,14 @@ func TestRefuseConnectionsCompletesHandshakesInFlight(t *testing.T) {
 
 func TestCloseIdleKeepsAConnectionWithUnreportedInput(t *testing.T) {
 	client, poller := connectPolled(t, nil, time.Time{})
+	resumeLoop := poller.stallLoop()
 	_, err := io.WriteString(client, "x")
 	require.NoError(t, err)
-	require.Eventually(t, func() bool {
-		readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(poller.epoll), Events: unix.POLLIN}}, 0)
-		return readyCount > 0
-	}, time.Minute, time.Millisecond)
-
+	for connection := range poller.connections {
+		require.Eventually(t, func() bool { return hasUnreadInput(connection.descriptor) }, time.Minute, time.Millisecond)
+	}
 	poller.CloseIdle(time.Now())
+	resumeLoop()
 	require.Equal(t, 1, poller.Count())
-	ready, err := poller.Poll(nil, true)
-	require.NoError(t, err)
-	require.Len(t, ready, 1)
-	ready[0].Close()
+	poller.takeConnection(t).Close()
 }

@@ -35,7 +35,7 @@ func checkRoundTrip(c client) {
 	}
 	require.NotEqual(c.t, put.header.Get("X-Request-Id"), c.getKey("key").header.Get("X-Request-Id"))
 	require.JSONEq(c.t,
-		fmt.Sprintf(`{"keys": [{"key": "key", "version": "%d", "hash": %q, "size": 5, "expires_at": null, "metadata": null}], "cursor": null}`, written.Version, helloHash),
+		fmt.Sprintf(`{"keys": [{"key": "key", "version": "%d", "hash": %q, "size": 5, "expires_at": null, "metadata": null, "content_type": "text/html"}], "cursor": null}`, written.Version, helloHash),
 		c.sendRequest(http.MethodGet, "/v1/keys", "").body)
 
 	require.Empty(c.t, c.deleteKey("key").requireStatus(http.StatusNoContent).body)

@@ -30,19 +30,19 @@ var defects = []defect{
 		substitutions: []substitution{
 			{"consensus/protocol/node.go", "CheckQuorum: true", "CheckQuorum: false"},
 			{"consensus/clock.go", "age <= sampleLifetimeTicks*h.options.TickInterval", "age >= 0"},
-			{"gateway/read_round.go", "return confirmedCount > len(response.Voters)/2", "return confirmedCount > 0"},
+			{"gateway/indexclient/read_round.go", "return confirmedCount > len(response.Voters)/2", "return confirmedCount > 0"},
 			{"control/index/lookup.go", "g.replica.ReadBarrier(func(err error) { l.readCache(classifyError(err)) })", "l.readCache(nil)"},
 		},
 	},
 	{
 		name: "unchecked terms", scenario: "TestGatewayRefusesDeposedLeader", expected: []history.Promise{history.PromiseLinearizable},
-		substitutions: []substitution{{"gateway/read_round.go", " && reported.Term == response.Term", ""}},
+		substitutions: []substitution{{"gateway/indexclient/read_round.go", " && reported.Term == response.Term", ""}},
 	},
 	{
 		name: "unverified bytes", scenario: "TestBitFlipsNeverReachClients", expected: []history.Promise{history.PromiseHashes},
 		substitutions: []substitution{
 			{"storage/segment/read.go", "	if !valid {\n", "	if !valid {\ndata = extent[len(extent)-int(stored.size):]\n}\nif false {\n"},
-			{"gateway/fetch.go", "err := body.CompareHashes(result.actualHash, hash, len(result.data))", "var err error"},
+			{"gateway/storageclient/fetch.go", "err := body.CompareHashes(result.actualHash, hash, len(result.data))", "var err error"},
 		},
 	},
 	{

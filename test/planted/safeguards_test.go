@@ -40,8 +40,8 @@ var removedSafeguards = []struct {
 		substitution{"socket/arrival.go", "queuedSince = a.pendingSince", "queuedSince = 0"},
 	},
 	{
-		"confirmation of a tenant's name", "gateway", "TestKnownNameIsConfirmedBeforeUse",
-		substitution{"gateway/names.go", "err := d.confirmNames(); err != nil", "err := error(nil); err != nil"},
+		"confirmation of a tenant's name", "gateway/tenants", "TestKnownNameIsConfirmedBeforeUse",
+		substitution{"gateway/tenants/names.go", "err := d.confirmNames(); err != nil", "err := error(nil); err != nil"},
 	},
 	{
 		"history check before a deletion", "storage", "TestNodeDeletesNothingWhileHistoryIsInDoubt",

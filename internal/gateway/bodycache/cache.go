@@ -49,9 +49,6 @@ func (c *Cache) Get(hash body.Hash, size int) ([]byte, bool) {
 	return c.getClass(size).get(hash)
 }
 
-// MayContain reports false only if the body is not cached. It does not count as a use of the body.
-func (c *Cache) MayContain(hash body.Hash, size int) bool { return c.getClass(size).mayContain(hash) }
-
 // Add caches a body. It may keep data, which must not be modified afterwards.
 func (c *Cache) Add(hash body.Hash, data []byte) { c.getClass(len(data)).add(hash, data) }
 

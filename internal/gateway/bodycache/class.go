@@ -9,7 +9,6 @@ import (
 // classCache caches the bodies of one range of sizes.
 type classCache interface {
 	get(hash body.Hash) ([]byte, bool)
-	mayContain(hash body.Hash) bool
 	// add may keep data, and offer does not.
 	add(hash body.Hash, data []byte)
 	offer(hash body.Hash, data []byte)

@@ -25,11 +25,6 @@ func newLargeBodies() largeBodies {
 
 func (c largeBodies) get(hash body.Hash) ([]byte, bool) { return c.entries.GetIfPresent(hash) }
 
-func (c largeBodies) mayContain(hash body.Hash) bool {
-	_, ok := c.entries.GetEntryQuietly(hash)
-	return ok
-}
-
 func (c largeBodies) add(hash body.Hash, data []byte) { c.entries.SetIfAbsent(hash, data) }
 
 func (c largeBodies) getUsedBytes() uint64 { return c.entries.WeightedSize() }

@@ -43,13 +43,6 @@ func (c *smallBodies) get(hash body.Hash) ([]byte, bool) {
 	return data, true
 }
 
-func (c *smallBodies) mayContain(hash body.Hash) bool {
-	shard := &c[hash[0]%smallShardCount]
-	shard.RLock()
-	defer shard.RUnlock()
-	return shard.MayContain(hash[:])
-}
-
 func (c *smallBodies) add(hash body.Hash, data []byte) {
 	shard := &c[hash[0]%smallShardCount]
 	shard.Lock()

@@ -28,7 +28,7 @@ var Tenants = [...]string{"first", "second"}
 // ValueKey is the only key with a body, which is Value.
 const ValueKey = "with-value"
 
-// Value is large enough for the gateway to reserve memory for it, and small enough for an early fetch.
+// Value is large enough for the gateway to reserve memory for it.
 var Value = bytes.Repeat([]byte("0123456789"), 6_000)
 
 // Start returns a gateway that knows Tenants. Every key exists, and its head has its index key as metadata.
@@ -58,9 +58,18 @@ func Start(t *testing.T) *gateway.Gateway {
 	}))
 	core, err := gateway.Start(base, gateway.Options{})
 	require.NoError(t, err)
-	require.Eventually(t, func() bool { return core.RefreshTenants() == nil }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool {
+		operation := core.Begin(base.Loop.AdoptGoroutine(), promptInput{}, time.Now())
+		defer operation.Close()
+		_, err := operation.ReadTenants()
+		return err == nil
+	}, time.Minute, time.Millisecond)
 	return core
 }
+
+type promptInput struct{}
+
+func (promptInput) GetArrivalTime() time.Time { return time.Now() }
 
 func watchTenants(ctx context.Context, _ *rpc.Incoming, request *wire.WatchTenantsRequest) (*wire.WatchTenantsResponse, error) {
 	if request.KnownVersion > 0 {

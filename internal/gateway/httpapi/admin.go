@@ -6,12 +6,12 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/valyala/fasthttp"
-
 	"github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/httpio"
+	"github.com/corvane/certkv/internal/gateway/httpserver"
+	"github.com/corvane/certkv/internal/gateway/tenants"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -20,21 +20,21 @@ const (
 	diagnosticsTimeout = 2 * time.Minute
 )
 
-func (s *server) authenticateAdmin(ctx *fasthttp.RequestCtx) error {
-	grant, err := s.gateway.AuthenticateOperator(httpio.GetBearerToken(&ctx.Request.Header), ctx.Time())
+func authenticateAdmin(ctx *httpserver.Exchange, operation *gateway.Operation) error {
+	grant, err := operation.AuthenticateOperator(httpio.GetBearerToken(&ctx.Request.Header))
 	if err != nil {
 		return err
 	}
-	return gateway.CheckAdmin(grant)
+	return tenants.CheckAdmin(grant)
 }
 
-func (s *server) serveAdmin(ctx *fasthttp.RequestCtx, path []byte) error {
-	if err := s.authenticateAdmin(ctx); err != nil {
+func (s *server) serveAdmin(ctx *httpserver.Exchange, operation *gateway.Operation, path []byte) error {
+	if err := authenticateAdmin(ctx, operation); err != nil {
 		return err
 	}
 	switch string(path) {
 	case "/v1/admin/locate":
-		return s.serveLocate(ctx)
+		return serveLocate(ctx, operation)
 	case scrapeTargetsPath:
 		return s.serveScrapeTargets(ctx)
 	}
@@ -46,9 +46,9 @@ func (s *server) serveAdmin(ctx *fasthttp.RequestCtx, path []byte) error {
 	if err != nil {
 		return err
 	}
-	response, err := s.gateway.CallAdmin(&wire.AdminRequest{
+	response, err := operation.CallAdmin(&wire.AdminRequest{
 		Method: string(ctx.Method()), Target: string(ctx.RequestURI()), Body: content, Token: string(httpio.GetBearerToken(&ctx.Request.Header)),
-	}, httpio.GetArrivalTime(ctx))
+	})
 	if err != nil {
 		return err
 	}
@@ -57,28 +57,26 @@ func (s *server) serveAdmin(ctx *fasthttp.RequestCtx, path []byte) error {
 	return nil
 }
 
-func (s *server) serveLocate(ctx *fasthttp.RequestCtx) error {
+func serveLocate(ctx *httpserver.Exchange, operation *gateway.Operation) error {
 	if !ctx.IsGet() {
 		return httpio.RefuseMethod(ctx, "GET")
 	}
 	// This route reads a key, so an operator's token needs the same confirmation as a tenant's.
-	if _, err := s.gateway.Authenticate(httpio.GetBearerToken(&ctx.Request.Header), ctx.Time()); err != nil {
+	if _, err := operation.Authenticate(httpio.GetBearerToken(&ctx.Request.Header)); err != nil {
 		return err
 	}
 	query, err := httpio.ParseQuery(ctx)
 	if err != nil {
 		return err
 	}
-	tenant, err := s.gateway.FindTenant(query.Get("tenant"))
+	tenant, err := operation.FindTenant(query.Get("tenant"))
 	if err != nil {
 		return err
 	}
 	// The operator's request is not subject to the tenant's rate limit.
-	operation, err := s.gateway.Begin(clustermap.Account{ID: tenant.ID, Name: tenant.Name}, ctx.Time())
-	if err != nil {
+	if err := operation.Admit(clustermap.Account{ID: tenant.ID, Name: tenant.Name}, gateway.ReadCost); err != nil {
 		return err
 	}
-	defer operation.Close()
 	hash, holders, err := operation.Locate([]byte(query.Get("key")))
 	if err != nil {
 		return err
@@ -91,13 +89,14 @@ func (s *server) serveLocate(ctx *fasthttp.RequestCtx) error {
 }
 
 // serveDiagnostics serves the metrics and profiles of this gateway, or of the node that ?node= names.
-func (s *server) serveDiagnostics(ctx *fasthttp.RequestCtx) error {
-	if err := s.authenticateAdmin(ctx); err != nil {
+func (s *server) serveDiagnostics(ctx *httpserver.Exchange, operation *gateway.Operation) error {
+	if err := authenticateAdmin(ctx, operation); err != nil {
 		return err
 	}
+	ctx.Task.Detach()
 	callCtx, cancel := context.WithTimeout(context.Background(), diagnosticsTimeout)
 	defer cancel()
-	response, err := s.gateway.GetNodeDiagnostics(callCtx, string(ctx.QueryArgs().Peek("node")), string(ctx.RequestURI()))
+	response, err := s.gateway.GetNodeDiagnostics(callCtx, string(ctx.Target.QueryArgs().Peek("node")), string(ctx.RequestURI()))
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/httpio"
+	"github.com/corvane/certkv/internal/gateway/httpserver"
 )
 
 const deadlineHeader = "X-Write-Deadline"
@@ -23,7 +24,7 @@ func isRenewalRequested(headers *fasthttp.RequestHeader) bool {
 }
 
 // renewDeadline adds a new deadline to the response, if the request asks for one or failed for lack of one.
-func (s *server) renewDeadline(ctx *fasthttp.RequestCtx, tenantID uint64, err error) {
+func (s *server) renewDeadline(ctx *httpserver.Exchange, tenantID uint64, err error) {
 	isRefused := errors.Is(err, gateway.ErrDeadlineRequired) || errors.Is(err, gateway.ErrDeadlineExpired)
 	if isRefused || isRenewalRequested(&ctx.Request.Header) {
 		ctx.Response.Header.SetBytesV(deadlineHeader, s.gateway.IssueDeadline(tenantID))

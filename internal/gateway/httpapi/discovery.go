@@ -5,10 +5,9 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/valyala/fasthttp"
-
 	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/gateway/httpio"
+	"github.com/corvane/certkv/internal/gateway/httpserver"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -24,7 +23,7 @@ type targetGroup struct {
 
 // serveScrapeTargets lists every control and storage node as /metrics?node=NAME at the address that the
 // caller used. It reads the gateway's own map, so that discovery works while the root group has no leader.
-func (s *server) serveScrapeTargets(ctx *fasthttp.RequestCtx) error {
+func (s *server) serveScrapeTargets(ctx *httpserver.Exchange) error {
 	if !ctx.IsGet() {
 		return httpio.RefuseMethod(ctx, "GET")
 	}

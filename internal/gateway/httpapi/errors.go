@@ -5,38 +5,42 @@ import (
 	"errors"
 	"net"
 	"os"
+	"strings"
 
 	"github.com/valyala/fasthttp"
 
 	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
+	"github.com/corvane/certkv/internal/gateway/httpserver"
 )
 
-func serveProtocolError(ctx *fasthttp.RequestCtx, err error) {
+// ServeError implements httpserver.Handler.
+func (*server) ServeError(ctx *httpserver.Exchange, err error) {
 	httpio.SetCommonHeaders(ctx)
 	if netErr, ok := errors.AsType[net.Error](err); ok && netErr.Timeout() {
 		writeError(ctx, gateway.NewUploadError(0, os.ErrDeadlineExceeded))
 		return
 	}
-	httpio.DrainOnClose(ctx)
 	if _, ok := errors.AsType[*fasthttp.ErrSmallBuffer](err); ok {
-		writeError(ctx, gateway.Invalidf("headers_too_long", "the request line and headers exceed the limit of %d bytes; the limit of a key is %d", maxHeaderBytes, gateway.MaxKeySize))
+		writeError(ctx, apierror.Invalidf("headers_too_long", "the request line and headers exceed the limit of %d bytes; the limit of a key is %d", httpserver.MaxHeaderBytes, gateway.MaxKeySize))
 		return
 	}
-	writeError(ctx, gateway.Invalidf("request_malformed", "the request cannot be read: %.200v", err.Error()))
+	cause, _, _ := strings.Cut(err.Error(), ": buffer size=") // what follows quotes the request, with its token
+	writeError(ctx, apierror.Invalidf("request_malformed", "the request cannot be read: %.200s", cause))
 }
 
-var notFoundBody = encodeError(gateway.ErrNotFound)
+var notFoundBody = encodeError(apierror.ErrNotFound)
 
-func encodeError(failure *gateway.Error) []byte {
-	encoded, _ := json.Marshal(map[string]*gateway.Error{"error": failure}) // strings always encode
+func encodeError(failure *apierror.Error) []byte {
+	encoded, _ := json.Marshal(map[string]*apierror.Error{"error": failure}) // strings always encode
 	return encoded
 }
 
-func writeError(ctx *fasthttp.RequestCtx, err error) {
-	failure := gateway.Classify(err)
+func writeError(ctx *httpserver.Exchange, err error) {
+	failure := apierror.Classify(err)
 	httpio.SetFailureStatus(ctx, failure.Status)
-	if failure == gateway.ErrNotFound {
+	if failure == apierror.ErrNotFound {
 		ctx.Response.SetBodyRaw(notFoundBody)
 	} else {
 		ctx.Response.SetBodyRaw(encodeError(failure))

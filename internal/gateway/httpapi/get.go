@@ -6,19 +6,19 @@ import (
 	"encoding/hex"
 	"fmt"
 	"net/http"
-	"net/url"
 	"strconv"
 
 	"github.com/valyala/fasthttp"
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
-	"github.com/corvane/certkv/internal/gateway/workerskv"
+	"github.com/corvane/certkv/internal/gateway/httpserver"
 	"github.com/corvane/certkv/internal/wire"
 )
 
-func serveGet(ctx *fasthttp.RequestCtx, operation *gateway.Operation, key []byte) error {
+func serveGet(ctx *httpserver.Exchange, operation *gateway.Operation, key []byte) error {
 	headers := &ctx.Request.Header
 	ifMatch, ifNoneMatch, err := httpio.ParseTagHeaders(headers)
 	if err != nil {
@@ -31,7 +31,7 @@ func serveGet(ctx *fasthttp.RequestCtx, operation *gateway.Operation, key []byte
 		return err
 	}
 	if ifMatch.IsPresent && !ifMatch.Contains(head.Version) {
-		return gateway.Errorf(http.StatusPreconditionFailed, "precondition_failed", "If-Match is %.100s, but the version is %d", headers.Peek("If-Match"), head.Version)
+		return apierror.Errorf(http.StatusPreconditionFailed, "precondition_failed", "If-Match is %.100s, but the version is %d", headers.Peek("If-Match"), head.Version)
 	}
 	if rangeHeader := headers.Peek("Range"); value != nil && len(rangeHeader) > 0 && matchesIfRange(headers, head.Version) {
 		if value, err = selectRange(ctx, rangeHeader, value); err != nil {
@@ -75,37 +75,16 @@ func matchesIfRange(headers *fasthttp.RequestHeader, version uint64) bool {
 }
 
 // selectRange serves a single byte range. As HTTP permits, several ranges or another unit get the whole value.
-func selectRange(ctx *fasthttp.RequestCtx, rangeHeader, value []byte) ([]byte, error) {
+func selectRange(ctx *httpserver.Exchange, rangeHeader, value []byte) ([]byte, error) {
 	if !bytes.HasPrefix(rangeHeader, []byte("bytes=")) || bytes.ContainsRune(rangeHeader, ',') {
 		return value, nil
 	}
 	first, last, err := fasthttp.ParseByteRange(rangeHeader, len(value))
 	if err != nil || first > last {
 		ctx.Response.Header.Set("Content-Range", fmt.Sprintf("bytes */%d", len(value)))
-		return nil, gateway.Errorf(http.StatusRequestedRangeNotSatisfiable, "range_invalid", "Range %.100q selects no bytes of a value of %d bytes", rangeHeader, len(value))
+		return nil, apierror.Errorf(http.StatusRequestedRangeNotSatisfiable, "range_invalid", "Range %.100q selects no bytes of a value of %d bytes", rangeHeader, len(value))
 	}
 	ctx.SetStatusCode(http.StatusPartialContent)
 	ctx.Response.Header.SetContentRange(first, last, len(value))
 	return value[first : last+1], nil
-}
-
-// findReadKey implements dispatch.KeyFinder.
-func findReadKey(header *fasthttp.RequestHeader) (key []byte, needsValue bool) {
-	needsValue = header.IsGet() && len(header.Peek("If-None-Match")) == 0 && len(header.Peek("If-Match")) == 0
-	path, rawQuery, _ := bytes.Cut(header.RequestURI(), []byte("?"))
-	encoded, isKeyPath := bytes.CutPrefix(path, []byte(keyPathPrefix))
-	switch {
-	case isKeyPath:
-	case string(path) == keyQueryPath:
-		query, _ := url.ParseQuery(string(rawQuery))
-		return []byte(query.Get("key")), needsValue
-	case bytes.HasPrefix(path, []byte(workerskv.PathPrefix)):
-		var isValue bool
-		encoded, isValue = workerskv.FindReadKey(path)
-		needsValue = needsValue && isValue
-	default:
-		return nil, false
-	}
-	key, _ = httpio.DecodeKey(header, encoded) // the handler reports an error
-	return key, needsValue
 }

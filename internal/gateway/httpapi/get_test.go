@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"github.com/valyala/fasthttp"
 
 	"github.com/corvane/certkv/internal/gateway/gatewaytest"
 )
@@ -30,24 +29,5 @@ func TestFetchedValueOutlivesItsResponseAndItsBuffer(t *testing.T) {
 			require.NoError(t, response.Body.Close())
 			require.True(t, bytes.Equal(gatewaytest.Value[:length], value), "%d bytes from the %s start with %.100q", length, source, value)
 		}
-	}
-}
-
-func TestOnlyAnUnconditionalGetOfAValueNeedsItEarly(t *testing.T) {
-	const namespacePath = "/client/v4/accounts/a/storage/kv/namespaces/n"
-	for request, expected := range map[string]bool{
-		"GET /v1/keys/k HTTP/1.1":                         true,
-		"GET /v1/key?key=k HTTP/1.1":                      true,
-		"GET " + namespacePath + "/values/k HTTP/1.1":     true,
-		"GET " + namespacePath + "/metadata/k HTTP/1.1":   false,
-		"HEAD /v1/keys/k HTTP/1.1":                        false,
-		"GET /v1/keys/k HTTP/1.1\r\nIf-None-Match: \"1\"": false,
-		"GET /v1/keys/k HTTP/1.1\r\nIf-Match: \"1\"":      false,
-	} {
-		var header fasthttp.RequestHeader
-		require.NoError(t, header.Read(bufio.NewReader(bytes.NewBufferString(request+"\r\nHost: test\r\n\r\n"))))
-		key, needsValue := findReadKey(&header)
-		require.Equal(t, "k", string(key), request)
-		require.Equal(t, expected, needsValue, request)
 	}
 }

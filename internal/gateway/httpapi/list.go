@@ -6,14 +6,13 @@ import (
 	"net/url"
 	"strconv"
 
-	"github.com/valyala/fasthttp"
-
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/httpio"
+	"github.com/corvane/certkv/internal/gateway/httpserver"
 	"github.com/corvane/certkv/internal/wire"
 )
 
-func serveList(ctx *fasthttp.RequestCtx, operation *gateway.Operation, query url.Values) error {
+func serveList(ctx *httpserver.Exchange, operation *gateway.Operation, query url.Values) error {
 	if !ctx.IsGet() {
 		return httpio.RefuseMethod(ctx, "GET")
 	}
@@ -28,6 +27,9 @@ func serveList(ctx *fasthttp.RequestCtx, operation *gateway.Operation, query url
 		entry = append(append(entry[:0], separator...), `{"key":`...)
 		entry = appendHeadFields(append(httpio.AppendJSONString(entry, key), ','), head)
 		entry = httpio.AppendJSONOrNull(append(entry, `,"metadata":`...), head.Metadata)
+		if head.ContentType != "" {
+			entry = httpio.AppendJSONString(append(entry, `,"content_type":`...), []byte(head.ContentType))
+		}
 		ctx.Response.AppendBody(append(entry, '}'))
 		separator = ","
 	})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httputil"
 	"testing"
 	"time"
 
@@ -14,27 +15,95 @@ import (
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/gateway/gatewaytest"
+	"github.com/corvane/certkv/internal/gateway/httpserver"
+	"github.com/corvane/certkv/internal/gateway/workerskv"
 	"github.com/corvane/certkv/internal/socket"
 )
 
-func connectToNewServer(t *testing.T) net.Conn {
+func startServer(t *testing.T) (s *server, address string) {
 	t.Helper()
-	listener, err := socket.Listen("127.0.0.1:0", stallTimeout)
+	listener, err := socket.Listen("127.0.0.1:0", httpserver.StallTimeout)
 	require.NoError(t, err)
-	httpServer, err := (&server{gateway: gatewaytest.Start(t)}).newDispatcher(Options{})
-	require.NoError(t, err)
-	stopped := make(chan error, 1)
-	go func() { stopped <- httpServer.Serve(listener) }()
-	connection, err := net.Dial("tcp", listener.Addr().String())
+	s = &server{gateway: gatewaytest.Start(t)}
+	httpServer := httpserver.Start(s.gateway.Loop, listener, nil, s, s.gateway.Logger)
+	t.Cleanup(func() { assert.NoError(t, httpServer.Shutdown(context.Background())) })
+	return s, listener.Addr().String()
+}
+
+func connect(t *testing.T, address string) net.Conn {
+	t.Helper()
+	connection, err := net.Dial("tcp", address)
 	require.NoError(t, err)
 	require.NoError(t, connection.SetDeadline(time.Now().Add(time.Minute)))
-	t.Cleanup(func() {
-		assert.NoError(t, connection.Close())
-		assert.NoError(t, listener.Close())
-		assert.NoError(t, <-stopped)
-		assert.NoError(t, httpServer.ShutdownWithContext(context.Background()))
-	})
+	t.Cleanup(func() { assert.NoError(t, connection.Close()) })
 	return connection
+}
+
+func connectToNewServer(t *testing.T) net.Conn {
+	_, address := startServer(t)
+	return connect(t, address)
+}
+
+// sendRequest adds the host and a tenant's token between requestLine and rest.
+func sendRequest(t *testing.T, address, requestLine, rest string) net.Conn {
+	connection := connect(t, address)
+	_, err := fmt.Fprintf(connection, "%s HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer %s\r\n%s", requestLine, gatewaytest.Tenants[0], rest)
+	require.NoError(t, err)
+	return connection
+}
+
+func readResponse(t *testing.T, connection net.Conn) string {
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	text, err := httputil.DumpResponse(response, true)
+	require.NoError(t, err)
+	return string(text)
+}
+
+func TestReadinessFailsDuringShutdown(t *testing.T) {
+	s, address := startServer(t)
+	s.isStopping.Store(true)
+	require.Regexp(t, "(?s)^HTTP/1.1 503.*shutting_down", readResponse(t, sendRequest(t, address, "GET /readyz", "\r\n")))
+}
+
+func TestStagesAreReportedOnRequest(t *testing.T) {
+	_, address := startServer(t)
+	const requestLine = "GET /v1/keys/" + gatewaytest.ValueKey
+	require.Regexp(t, `Server-Timing: authenticate;dur=[\d.]+, index;dur=[\d.]+, fetch;dur=[\d.]+, total;dur=`,
+		readResponse(t, sendRequest(t, address, requestLine, "X-Server-Timing: 1\r\n\r\n")))
+	require.NotContains(t, readResponse(t, sendRequest(t, address, requestLine, "\r\n")), "Server-Timing")
+}
+
+func TestMalformedRequestIsNotQuoted(t *testing.T) {
+	_, address := startServer(t)
+	response := readResponse(t, sendRequest(t, address, "PUT /v1/keys/key", "Content-Length: x\r\n\r\n"))
+	require.Contains(t, response, "request_malformed")
+	require.NotContains(t, response, "Bearer")
+}
+
+func TestTimeoutAnywhereInABodyInvitesARetry(t *testing.T) {
+	t.Parallel()
+	const form = "--b\r\nContent-Disposition: form-data; name=\"metadata\"\r\n\r\n{}\r\n" +
+		"--b\r\nContent-Disposition: form-data; name=\"value\"\r\n\r\nvalue\r\n--b--\r\n"
+	_, address := startServer(t)
+	namespacePath := workerskv.PathPrefix + "accounts/any/storage/kv/namespaces/" + gatewaytest.Tenants[0] + "/"
+	stalled := map[string]net.Conn{}
+	for _, test := range []struct{ method, resource, content string }{
+		{http.MethodPut, "values/key", form},
+		{http.MethodPut, "bulk", `[{"key":"a","value":"b"}]`},
+		{http.MethodPost, "bulk/delete", `["a"]`},
+		{http.MethodPost, "bulk/get", `{"keys":["a"]}`},
+	} {
+		headers := fmt.Sprintf("Content-Type: multipart/form-data; boundary=b\r\nContent-Length: %d\r\n\r\n", len(test.content))
+		for offset := range len(test.content) {
+			name := fmt.Sprint(test.resource, " at offset ", offset)
+			stalled[name] = sendRequest(t, address, test.method+" "+namespacePath+test.resource, headers+test.content[:offset])
+		}
+	}
+	for name, connection := range stalled {
+		require.Regexp(t, "(?s)^HTTP/1.1 503.*stalled", readResponse(t, connection), name)
+	}
 }
 
 func TestRefusedExpectationReachesAClientThatDidNotWait(t *testing.T) {

@@ -1,15 +1,19 @@
 package httpapi
 
 import (
+	"cmp"
 	"net/http"
 	"net/url"
-	"time"
+	"strconv"
 
 	"github.com/valyala/fasthttp"
 
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
+	"github.com/corvane/certkv/internal/gateway/httpserver"
+	"github.com/corvane/certkv/internal/gateway/tenants"
 )
 
 const (
@@ -20,40 +24,50 @@ const (
 	usagePath    = "/v1/usage"
 )
 
-func (s *server) authenticateTenant(ctx *fasthttp.RequestCtx, now time.Time) (clustermap.Grant, error) {
-	grant, err := s.gateway.Authenticate(httpio.GetBearerToken(&ctx.Request.Header), now)
-	if err == nil && grant.IsAdmin() {
-		err = gateway.Errorf(http.StatusForbidden, "tenant_token_required", "token %s is an admin token; expected a tenant's token", grant.TokenID)
+// authenticateTenant lets an admin token act for the tenant that X-Tenant-Id names. Backups and restores do that, so
+// the tenant's rate limit and quota do not apply.
+func authenticateTenant(ctx *httpserver.Exchange, operation *gateway.Operation) (clustermap.Grant, error) {
+	grant, err := operation.Authenticate(httpio.GetBearerToken(&ctx.Request.Header))
+	idText := ctx.Request.Header.Peek("X-Tenant-Id")
+	switch {
+	case err != nil || len(idText) == 0 && !grant.IsAdmin():
+		return grant, err
+	case len(idText) == 0:
+		return grant, apierror.Errorf(http.StatusForbidden, "tenant_token_required", "token %s is an admin token; expected a tenant's token", grant.TokenID)
 	}
+	tenantID, parseErr := strconv.ParseUint(string(idText), 16, 64)
+	if err := tenants.CheckAdmin(grant); err != nil || parseErr != nil {
+		return grant, cmp.Or(err, apierror.Invalidf("tenant_id_invalid", "X-Tenant-Id is %.100q; expected 16 hexadecimal digits", idText))
+	}
+	tenant, err := operation.FindTenantByID(tenantID)
+	grant.Tenant = clustermap.Account{ID: tenant.ID, Name: tenant.Name}
 	return grant, err
 }
 
 // serveTenant writes its own errors, so that it can record the status.
-func (s *server) serveTenant(ctx *fasthttp.RequestCtx, path []byte) error {
+func (s *server) serveTenant(ctx *httpserver.Exchange, operation *gateway.Operation, path []byte) error {
 	kind := gateway.KindWrite
 	if string(path) == listPath {
 		kind = gateway.KindList
 	} else if ctx.IsGet() || ctx.IsHead() {
 		kind = gateway.KindRead
 	}
-	grant, err := s.authenticateTenant(ctx, ctx.Time())
+	grant, err := authenticateTenant(ctx, operation)
 	if err == nil {
-		err = s.runOperation(ctx, grant, path)
+		err = runOperation(ctx, operation, grant, path)
 		s.renewDeadline(ctx, grant.Tenant.ID, err)
 	}
 	if err != nil {
 		writeError(ctx, err)
 	}
-	s.gateway.RecordRequest(kind, ctx.Response.StatusCode(), time.Since(ctx.Time()))
+	httpio.RecordOutcome(ctx, operation, kind, err)
 	return nil
 }
 
-func (s *server) runOperation(ctx *fasthttp.RequestCtx, grant clustermap.Grant, path []byte) error {
-	operation, err := httpio.BeginOperation(s.gateway, ctx, grant.Tenant)
-	if err != nil {
+func runOperation(ctx *httpserver.Exchange, operation *gateway.Operation, grant clustermap.Grant, path []byte) error {
+	if err := httpio.AdmitRequest(ctx, operation, grant.Tenant); err != nil {
 		return err
 	}
-	defer httpio.CloseAfterResponse(ctx, operation)
 	query, err := httpio.ParseQuery(ctx)
 	if err != nil {
 		return err
@@ -90,7 +104,7 @@ func parseKey(header *fasthttp.RequestHeader, path []byte, query url.Values) ([]
 	return httpio.DecodeKey(header, path[len(keyPathPrefix):])
 }
 
-func serveUsage(ctx *fasthttp.RequestCtx, operation *gateway.Operation, tenant clustermap.Account) error {
+func serveUsage(ctx *httpserver.Exchange, operation *gateway.Operation, tenant clustermap.Account) error {
 	if !ctx.IsGet() {
 		return httpio.RefuseMethod(ctx, "GET")
 	}

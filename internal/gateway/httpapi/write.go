@@ -13,17 +13,20 @@ import (
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
+	"github.com/corvane/certkv/internal/gateway/httpserver"
+	"github.com/corvane/certkv/internal/gateway/tenants"
 	"github.com/corvane/certkv/internal/wire"
 )
 
-func servePut(ctx *fasthttp.RequestCtx, operation *gateway.Operation, grant clustermap.Grant, key []byte, query url.Values) error {
+func servePut(ctx *httpserver.Exchange, operation *gateway.Operation, grant clustermap.Grant, key []byte, query url.Values) error {
 	// Whatever can be refused without the value is refused before it takes memory.
 	attributes, options, err := parsePut(&ctx.Request.Header, grant, key, query)
 	if err != nil {
 		return err
 	}
-	upload, err := operation.ReadValue(httpio.OpenBody(ctx))
+	upload, err := operation.ReadValue(ctx.GetBody())
 	if err != nil {
 		return err
 	}
@@ -40,14 +43,14 @@ func servePut(ctx *fasthttp.RequestCtx, operation *gateway.Operation, grant clus
 func parsePut(headers *fasthttp.RequestHeader, grant clustermap.Grant, key []byte, query url.Values) (gateway.Attributes, gateway.WriteOptions, error) {
 	attributes, attributesErr := parseAttributes(headers, query)
 	options, optionsErr := parseWriteOptions(headers)
-	return attributes, options, cmp.Or(gateway.CheckWritable(grant), gateway.ValidateKey(key), attributesErr, optionsErr, gateway.CheckQuota(grant.Tenant, options))
+	return attributes, options, cmp.Or(tenants.CheckWritable(grant), gateway.ValidateKey(key), attributesErr, optionsErr, gateway.CheckQuota(grant.Tenant, options))
 }
 
 func checkUpload(headers *fasthttp.RequestHeader, upload *gateway.Upload) error {
 	return cmp.Or(checkContentHash(headers.Peek("X-Content-Hash"), upload.Hash), checkContentDigest(headers, upload.Data))
 }
 
-func writePutResult(ctx *fasthttp.RequestCtx, upload *gateway.Upload, result *wire.WriteResult) {
+func writePutResult(ctx *httpserver.Exchange, upload *gateway.Upload, result *wire.WriteResult) {
 	var scratch [192]byte
 	ctx.Response.Header.SetCanonical([]byte("ETag"), appendETag(scratch[:0], result.Version))
 	head := wire.Head{Version: result.Version, Hash: upload.Hash[:], Size: uint32(len(upload.Data)), ExpiresAtMs: result.ExpiresAtMs}
@@ -55,9 +58,9 @@ func writePutResult(ctx *fasthttp.RequestCtx, upload *gateway.Upload, result *wi
 	ctx.SetBody(append(appendHeadFields(append(scratch[:0], '{'), &head), '}'))
 }
 
-func serveDelete(ctx *fasthttp.RequestCtx, operation *gateway.Operation, grant clustermap.Grant, key []byte) error {
+func serveDelete(ctx *httpserver.Exchange, operation *gateway.Operation, grant clustermap.Grant, key []byte) error {
 	options, err := parseWriteOptions(&ctx.Request.Header)
-	if err := cmp.Or(gateway.CheckWritable(grant), err); err != nil {
+	if err := cmp.Or(tenants.CheckWritable(grant), err); err != nil {
 		return err
 	}
 	ctx.SetStatusCode(http.StatusNoContent)
@@ -76,7 +79,7 @@ func checkContentHash(header []byte, actual body.Hash) error {
 		return nil
 	}
 	if expected, err := body.ParseHash(string(header)); err != nil || expected != actual {
-		return gateway.Invalidf("hash_mismatch", "X-Content-Hash is %.100q, but the value has hash %s", header, actual)
+		return apierror.Invalidf("hash_mismatch", "X-Content-Hash is %.100q, but the value has hash %s", header, actual)
 	}
 	return nil
 }
@@ -91,7 +94,7 @@ func checkContentDigest(headers *fasthttp.RequestHeader, value []byte) error {
 			}
 			digest := sha256.Sum256(value)
 			if actual := base64.StdEncoding.EncodeToString(digest[:]); string(bytes.Trim(claimed, ":")) != actual {
-				return gateway.Invalidf("hash_mismatch", "Content-Digest is %.100q, but the value has sha-256=:%s:", line, actual)
+				return apierror.Invalidf("hash_mismatch", "Content-Digest is %.100q, but the value has sha-256=:%s:", line, actual)
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -51,7 +52,7 @@ func parseTagList(headers *fasthttp.RequestHeader, name string) (list TagList, e
 			}
 			version, parseErr := strconv.ParseUint(string(tag), 10, 64)
 			if parseErr != nil && !isQuoted || len(list.versions) == maxEntityTags {
-				return list, gateway.Invalidf("condition_invalid", `%s is %.100q; expected * or up to %d versions such as "17"`, name, line, maxEntityTags)
+				return list, apierror.Invalidf("condition_invalid", `%s is %.100q; expected * or up to %d versions such as "17"`, name, line, maxEntityTags)
 			}
 			if parseErr != nil || isWeak && name == "If-Match" {
 				version = 0 // versions start at 1
@@ -66,7 +67,7 @@ func parseTagList(headers *fasthttp.RequestHeader, name string) (list TagList, e
 func ParseWriteOptions(headers *fasthttp.RequestHeader) (gateway.WriteOptions, error) {
 	// A resumed upload, as from curl -C, would replace the value with its last part.
 	if partial := headers.Peek(fasthttp.HeaderContentRange); len(partial) > 0 {
-		return gateway.WriteOptions{}, gateway.Invalidf("range_invalid", "Content-Range is %.100q, but a write replaces the whole value", partial)
+		return gateway.WriteOptions{}, apierror.Invalidf("range_invalid", "Content-Range is %.100q, but a write replaces the whole value", partial)
 	}
 	options := gateway.WriteOptions{IdempotencyKey: headers.Peek("Idempotency-Key")}
 	ifMatch, ifNoneMatch, err := ParseTagHeaders(headers)

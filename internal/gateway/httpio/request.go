@@ -10,6 +10,8 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/httpserver"
 )
 
 // GetBearerToken returns the token of the Authorization header, or nil.
@@ -25,23 +27,23 @@ func GetBearerToken(header *fasthttp.RequestHeader) []byte {
 func DecodeKey(header *fasthttp.RequestHeader, encoded []byte) ([]byte, error) {
 	// The parser has cut the path at the #, so the rest would name another key.
 	if bytes.IndexByte(header.RequestURI(), '#') >= 0 {
-		return nil, gateway.Invalidf("key_invalid", "the request target %.200q contains #; write it as %%23", header.RequestURI())
+		return nil, apierror.Invalidf("key_invalid", "the request target %.200q contains #; write it as %%23", header.RequestURI())
 	}
 	if bytes.IndexByte(encoded, '%') < 0 {
 		return encoded, nil
 	}
 	key, err := url.PathUnescape(string(encoded))
 	if err != nil {
-		return nil, gateway.Invalidf("key_invalid", "key %.200q is not percent-encoded: %v", encoded, err)
+		return nil, apierror.Invalidf("key_invalid", "key %.200q is not percent-encoded: %v", encoded, err)
 	}
 	return []byte(key), nil
 }
 
 // ParseQuery returns the request's parameters, or nil if it has none.
-func ParseQuery(ctx *fasthttp.RequestCtx) (query url.Values, err error) {
-	if raw := ctx.URI().QueryString(); len(raw) > 0 {
+func ParseQuery(ctx *httpserver.Exchange) (query url.Values, err error) {
+	if raw := ctx.Target.QueryString(); len(raw) > 0 {
 		if query, err = url.ParseQuery(string(raw)); err != nil {
-			err = gateway.Invalidf("query_invalid", "query %.200q cannot be decoded: %v", raw, err)
+			err = apierror.Invalidf("query_invalid", "query %.200q cannot be decoded: %v", raw, err)
 		}
 	}
 	return query, err
@@ -52,7 +54,7 @@ func ParseQuery(ctx *fasthttp.RequestCtx) (query url.Values, err error) {
 func CheckParameters(query url.Values, names ...string) error {
 	for name, values := range query {
 		if len(values) > 1 || !slices.Contains(names, name) {
-			return gateway.Invalidf("query_invalid", "query parameter %.100q is unknown or repeated; expected any of: %s. In a key, write ? as %%3F and & as %%26", name, strings.Join(names, ", "))
+			return apierror.Invalidf("query_invalid", "query parameter %.100q is unknown or repeated; expected any of: %s. In a key, write ? as %%3F and & as %%26", name, strings.Join(names, ", "))
 		}
 	}
 	return nil
@@ -65,7 +67,7 @@ func ParsePositive(query url.Values, name string, fallback int64) (int64, error)
 	}
 	value, err := strconv.ParseInt(query.Get(name), 10, 64)
 	if err != nil || value < 1 {
-		return 0, gateway.Invalidf(name+"_invalid", "%s is %.100q; expected an integer of 1 or more", name, query.Get(name))
+		return 0, apierror.Invalidf(name+"_invalid", "%s is %.100q; expected an integer of 1 or more", name, query.Get(name))
 	}
 	return value, nil
 }

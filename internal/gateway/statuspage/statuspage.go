@@ -6,9 +6,8 @@ import (
 	"embed"
 	"net/http"
 
-	"github.com/valyala/fasthttp"
-
 	"github.com/corvane/certkv/internal/gateway/httpio"
+	"github.com/corvane/certkv/internal/gateway/httpserver"
 )
 
 // The origin also serves tenants' values, but only to requests with a token, which a script element cannot send.
@@ -31,7 +30,7 @@ func HasPath(path []byte) bool {
 }
 
 // Serve answers a request for a path that HasPath accepts.
-func Serve(ctx *fasthttp.RequestCtx, path []byte) error {
+func Serve(ctx *httpserver.Exchange, path []byte) error {
 	if !ctx.IsGet() && !ctx.IsHead() {
 		return httpio.RefuseMethod(ctx, "GET, HEAD")
 	}

@@ -5,13 +5,12 @@ package workerskv
 import (
 	"bytes"
 	"net/http"
-	"time"
-
-	"github.com/valyala/fasthttp"
 
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
+	"github.com/corvane/certkv/internal/gateway/httpserver"
 )
 
 // PathPrefix starts every path of this API.
@@ -19,24 +18,26 @@ const PathPrefix = "/client/v4/"
 
 // request is an authenticated request. On the routes of a namespace's keys, it is also admitted.
 type request struct {
-	*fasthttp.RequestCtx
-	gateway *gateway.Gateway
-	route   route
-	token   []byte
-	grant   clustermap.Grant
+	*httpserver.Exchange
+	route route
+	token []byte
+	grant clustermap.Grant
 
 	tenant    clustermap.Account
 	operation *gateway.Operation
+	// partialResult accompanies the error of a bulk write.
+	partialResult any
 }
 
 // Serve answers a request whose path, as the client sent it, starts with PathPrefix.
-func Serve(core *gateway.Gateway, ctx *fasthttp.RequestCtx, path []byte) {
-	r := request{RequestCtx: ctx, gateway: core}
-	if err := r.serve(path); err != nil {
-		writeFailure(ctx, err, nil)
+func Serve(ctx *httpserver.Exchange, operation *gateway.Operation, path []byte) {
+	r := request{Exchange: ctx, operation: operation}
+	err := r.serve(path)
+	if err != nil {
+		writeFailure(ctx, err, r.partialResult)
 	}
 	if r.route.isKeyRoute() {
-		core.RecordRequest(r.getKind(), ctx.Response.StatusCode(), time.Since(ctx.Time()))
+		httpio.RecordOutcome(ctx, operation, r.getKind(), err)
 	}
 }
 
@@ -44,8 +45,8 @@ func (r *request) serve(path []byte) (err error) {
 	if r.route, err = parseRoute(path); err != nil {
 		return err
 	}
-	r.token = getToken(r.RequestCtx)
-	if r.grant, err = r.gateway.Authenticate(r.token, r.Time()); err != nil {
+	r.token = getToken(r.Exchange)
+	if r.grant, err = r.operation.Authenticate(r.token); err != nil {
 		return err
 	}
 	switch r.route.resource {
@@ -57,10 +58,9 @@ func (r *request) serve(path []byte) (err error) {
 	if r.tenant, err = r.findTenant(); err != nil {
 		return err
 	}
-	if r.operation, err = httpio.BeginOperation(r.gateway, r.RequestCtx, r.tenant); err != nil {
+	if err := httpio.AdmitRequest(r.Exchange, r.operation, r.tenant); err != nil {
 		return err
 	}
-	defer httpio.CloseAfterResponse(r.RequestCtx, r.operation)
 	return r.serveKeyRoute()
 }
 
@@ -88,7 +88,7 @@ func (r *request) serveKeyRoute() error {
 }
 
 func (r *request) refuseMethod() error {
-	return httpio.RefuseMethod(r.RequestCtx, allowedMethods[r.route.resource])
+	return httpio.RefuseMethod(r.Exchange, allowedMethods[r.route.resource])
 }
 
 func (r *request) getKind() gateway.RequestKind {
@@ -101,14 +101,8 @@ func (r *request) getKind() gateway.RequestKind {
 	return gateway.KindWrite
 }
 
-// FindReadKey returns the encoded key that a GET of path reads, or nil, and whether it reads the key's value.
-func FindReadKey(path []byte) (encodedKey []byte, isValue bool) {
-	parsed, _ := parseRoute(path)
-	return parsed.encodedKey, parsed.resource == resourceValue
-}
-
 // getToken also takes the headers of Cloudflare's older key authentication.
-func getToken(ctx *fasthttp.RequestCtx) []byte {
+func getToken(ctx *httpserver.Exchange) []byte {
 	token := httpio.GetBearerToken(&ctx.Request.Header)
 	for _, name := range [...]string{"X-Auth-Key", "X-Auth-User-Service-Key"} {
 		if len(token) == 0 {
@@ -123,14 +117,14 @@ func (r *request) findTenant() (clustermap.Account, error) {
 	name := r.route.namespace
 	if own := r.grant.Tenant; !r.grant.IsAdmin() {
 		if !bytes.Equal(name, []byte(own.Name)) {
-			return clustermap.Account{}, gateway.Errorf(http.StatusForbidden, "namespace_forbidden", "namespace is %.100q, but token %s belongs to namespace %q", name, r.grant.TokenID, own.Name)
+			return clustermap.Account{}, apierror.Errorf(http.StatusForbidden, "namespace_forbidden", "namespace is %.100q, but token %s belongs to namespace %q", name, r.grant.TokenID, own.Name)
 		}
 		return own, nil
 	}
-	tenant, err := r.gateway.FindTenant(string(name))
+	tenant, err := r.operation.FindTenant(string(name))
 	// Clients take a 404 on a key's route for an absent key.
-	if err != nil && r.route.isKeyRoute() && gateway.Classify(err).Status == http.StatusNotFound {
-		err = gateway.Invalidf("tenant_not_found", "namespace %.100q does not exist", name)
+	if err != nil && r.route.isKeyRoute() && apierror.Classify(err).Status == http.StatusNotFound {
+		err = apierror.Invalidf("tenant_not_found", "namespace %.100q does not exist", name)
 	}
 	return tenant, err
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/gateway"
-	"github.com/corvane/certkv/internal/gateway/httpio"
+	"github.com/corvane/certkv/internal/gateway/apierror"
 )
 
 // bodyReader remembers a failure to receive a request body, which a parser would report as invalid syntax.
@@ -19,7 +19,7 @@ type bodyReader struct {
 }
 
 func (r *request) openBody() (reader *bodyReader, length int) {
-	source, length := httpio.OpenBody(r.RequestCtx)
+	source, length := r.GetBody()
 	return &bodyReader{source: source}, length
 }
 
@@ -57,11 +57,12 @@ func (r *request) decodeBody(maxBytes int, decode func(text []byte) error) error
 		}
 	}
 	if max(length, text.Len()) > maxBytes {
-		return gateway.Errorf(http.StatusRequestEntityTooLarge, "body_too_large", "the request body exceeds the limit of %d bytes", maxBytes)
+		return apierror.Errorf(http.StatusRequestEntityTooLarge, "body_too_large", "the request body exceeds the limit of %d bytes", maxBytes)
 	}
+	r.operation.FinishReceiving()
 	err := decode(text.Bytes())
-	if _, isClassified := errors.AsType[*gateway.Error](err); err != nil && !isClassified {
-		return gateway.Invalidf("body_invalid", "the request body is invalid: %.300s", err.Error())
+	if _, isClassified := errors.AsType[*apierror.Error](err); err != nil && !isClassified {
+		return apierror.Invalidf("body_invalid", "the request body is invalid: %.300s", err.Error())
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/jsonstring"
 )
@@ -35,19 +36,24 @@ func (r *request) getMany() error {
 		return err
 	}
 	encoding := query.getEncoding()
-	items, err := r.operation.GetMany(keys, body.MaxSize, encoding.Encoding)
+	items, err := r.operation.GetMany(keys, body.MaxSize)
 	if err != nil {
 		return err
 	}
+	valueBytes := 0
 	for index, item := range items {
-		if item.Head != nil && !item.IsEncoded {
-			return gateway.Invalidf(encoding.failureCode, encoding.failureFormat, keys[index])
+		valueBytes += len(item.Value)
+		r.operation.PrepareToProcess(valueBytes)
+		encoded, ok := encoding.encode(item.Value)
+		if item.Head != nil && !ok {
+			return apierror.Invalidf(encoding.failureCode, encoding.failureFormat, keys[index])
 		}
+		items[index].Value = encoded
 	}
 	response := query.buildResponse(keys, items)
-	// The response holds all that is still needed of the values. Escapes can make it larger than reserved.
+	// Escapes can make the response larger than reserved.
 	size := response.finish()
-	if err := r.operation.ResizeReservation(size); err != nil {
+	if err := r.operation.ResizeReservation(valueBytes + size); err != nil {
 		return err
 	}
 	r.SetContentType(httpio.JSONContentType)
@@ -58,11 +64,11 @@ func (r *request) getMany() error {
 func (q *bulkGetRequest) listDistinctKeys() (keys [][]byte, err error) {
 	switch {
 	case q.Type != "" && q.Type != "text" && q.Type != "json":
-		return nil, gateway.Invalidf("type_invalid", `type is %.100q; expected "text" or "json"`, q.Type)
+		return nil, apierror.Invalidf("type_invalid", `type is %.100q; expected "text" or "json"`, q.Type)
 	case len(q.Keys) == 0:
-		return nil, gateway.Invalidf("keys_empty", "keys is empty; expected 1 to %d keys", maxBulkGetCount)
+		return nil, apierror.Invalidf("keys_empty", "keys is empty; expected 1 to %d keys", maxBulkGetCount)
 	case len(q.Keys) > maxBulkGetCount:
-		return nil, gateway.Invalidf("too_many_keys", "keys has %d elements; the limit is %d", len(q.Keys), maxBulkGetCount)
+		return nil, apierror.Invalidf("too_many_keys", "keys has %d elements; the limit is %d", len(q.Keys), maxBulkGetCount)
 	}
 	for index, name := range q.Keys {
 		if slices.Contains(q.Keys[:index], name) {
@@ -77,21 +83,22 @@ func (q *bulkGetRequest) listDistinctKeys() (keys [][]byte, err error) {
 }
 
 type valueEncoding struct {
-	gateway.Encoding
+	// encode returns false if the value has no encoding.
+	encode    func(value []byte) (encoded []byte, ok bool)
 	delimiter string
-	// failureCode and failureFormat, which takes the key, describe a value that Encode refuses.
+	// failureCode and failureFormat, which takes the key, describe a value that encode refuses.
 	failureCode, failureFormat string
 }
 
 var (
-	textEncoding = valueEncoding{gateway.Encoding{Derivation: 1, Encode: escapeText}, `"`, "value_not_text", "the value of key %q is not UTF-8; get it by itself"}
-	jsonEncoding = valueEncoding{gateway.Encoding{Derivation: 2, Encode: checkJSON}, "", "value_not_json", `type is "json", but the value of key %q is not JSON`}
+	textEncoding = valueEncoding{escapeText, `"`, "value_not_text", "the value of key %q is not UTF-8; get it by itself"}
+	jsonEncoding = valueEncoding{checkJSON, "", "value_not_json", `type is "json", but the value of key %q is not JSON`}
 )
 
 func escapeText(value []byte) ([]byte, bool) {
 	switch {
 	case jsonstring.IsPlainText(value):
-		return nil, true
+		return value, true
 	case !jsonstring.IsUTF8(value): // replacement characters would return a value that was never stored
 		return nil, false
 	}
@@ -99,7 +106,7 @@ func escapeText(value []byte) ([]byte, bool) {
 }
 
 func checkJSON(value []byte) ([]byte, bool) {
-	return nil, jsontext.Value(value).IsValid(jsontext.AllowDuplicateNames(true))
+	return value, jsontext.Value(value).IsValid(jsontext.AllowDuplicateNames(true))
 }
 
 func (q *bulkGetRequest) getEncoding() *valueEncoding {

@@ -13,6 +13,8 @@ import (
 	"github.com/segmentio/asm/base64"
 
 	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/tenants"
 	"github.com/corvane/certkv/internal/jsonstring"
 )
 
@@ -100,14 +102,14 @@ func decodeDelete(decoder *jsontext.Decoder, _ *jsonstring.Outline) (gateway.Bul
 }
 
 func (r *request) putMany() error {
-	if err := cmp.Or(gateway.CheckWritable(r.grant), gateway.CheckQuota(r.tenant, gateway.WriteOptions{})); err != nil {
+	if err := cmp.Or(tenants.CheckWritable(r.grant), gateway.CheckQuota(r.tenant, gateway.WriteOptions{})); err != nil {
 		return err
 	}
 	return r.writeMany(decodePut)
 }
 
 func (r *request) deleteMany() error {
-	if err := gateway.CheckWritable(r.grant); err != nil {
+	if err := tenants.CheckWritable(r.grant); err != nil {
 		return err
 	}
 	return r.writeMany(decodeDelete)
@@ -133,7 +135,7 @@ func (r *request) writeMany(decode writeDecoder) error {
 		return err
 	}
 	if err = r.operation.WriteMany(writes); err == nil {
-		return writeSuccess(r.RequestCtx, result, nil)
+		return writeSuccess(r.Exchange, result, nil)
 	}
 	for _, write := range writes {
 		if !write.IsApplied {
@@ -141,8 +143,8 @@ func (r *request) writeMany(decode writeDecoder) error {
 		}
 	}
 	result.SuccessfulKeyCount = len(writes) - len(result.UnsuccessfulKeys)
-	writeFailure(r.RequestCtx, err, result)
-	return nil
+	r.partialResult = result
+	return err
 }
 
 func countHeldBytes(writes []gateway.BulkWrite) (byteCount int) {
@@ -170,15 +172,15 @@ func decodeArray(outline *jsonstring.Outline, decode writeDecoder) (writes []gat
 	}
 	for decoder.PeekKind() != ']' {
 		if len(writes) == maxBulkWriteCount {
-			return nil, gateway.Invalidf("too_many_keys", "the request has more than %d keys, which is the limit", maxBulkWriteCount)
+			return nil, apierror.Invalidf("too_many_keys", "the request has more than %d keys, which is the limit", maxBulkWriteCount)
 		}
 		write, err := decode(decoder, outline)
 		if err != nil {
 			return nil, fmt.Errorf("element %d: %w", len(writes), err)
 		}
 		if err := write.Validate(); err != nil {
-			failure := gateway.Classify(err)
-			return nil, gateway.Errorf(failure.Status, failure.Code, "element %d: %s", len(writes), failure.Message)
+			failure := apierror.Classify(err)
+			return nil, apierror.Errorf(failure.Status, failure.Code, "element %d: %s", len(writes), failure.Message)
 		}
 		writes = append(writes, write)
 	}

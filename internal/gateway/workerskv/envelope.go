@@ -3,10 +3,9 @@ package workerskv
 import (
 	"net/http"
 
-	"github.com/valyala/fasthttp"
-
-	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
+	"github.com/corvane/certkv/internal/gateway/httpserver"
 )
 
 // successPrefix is followed by the result and a closing brace.
@@ -49,23 +48,23 @@ type errorInfo struct {
 	Message string `json:"message"`
 }
 
-func writeSuccess(ctx *fasthttp.RequestCtx, result, resultInfo any) error {
+func writeSuccess(ctx *httpserver.Exchange, result, resultInfo any) error {
 	return httpio.WriteJSON(ctx, http.StatusOK, envelope{Success: true, Errors: []errorInfo{}, Result: result, ResultInfo: resultInfo})
 }
 
 // startSuccess starts a response to which the caller appends the result and a closing brace.
-func startSuccess(ctx *fasthttp.RequestCtx) {
+func startSuccess(ctx *httpserver.Exchange) {
 	ctx.SetContentType(httpio.JSONContentType)
 	ctx.SetBodyString(successPrefix)
 }
 
-func writeEmptySuccess(ctx *fasthttp.RequestCtx) {
+func writeEmptySuccess(ctx *httpserver.Exchange) {
 	startSuccess(ctx)
 	ctx.Response.AppendBodyString("{}}")
 }
 
-func writeFailure(ctx *fasthttp.RequestCtx, err error, result any) {
-	failure := gateway.Classify(err)
+func writeFailure(ctx *httpserver.Exchange, err error, result any) {
+	failure := apierror.Classify(err)
 	code, ok := errorCodes[failure.Code]
 	if !ok {
 		code = codeGeneric

@@ -10,6 +10,7 @@ import (
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/apierror"
 )
 
 const (
@@ -25,7 +26,7 @@ const (
 func (r *request) readForm(contentType string) (upload *gateway.Upload, metadata []byte, err error) {
 	_, parameters, err := mime.ParseMediaType(contentType)
 	if err != nil || parameters["boundary"] == "" {
-		return nil, nil, gateway.Invalidf("form_invalid", "Content-Type is %.200q; expected a boundary parameter", contentType)
+		return nil, nil, apierror.Invalidf("form_invalid", "Content-Type is %.200q; expected a boundary parameter", contentType)
 	}
 	received, length := r.openBody()
 	defer func() { err = cmp.Or(received.failure, err) }()
@@ -47,7 +48,7 @@ func (r *request) readForm(contentType string) (upload *gateway.Upload, metadata
 		if err == io.EOF { //nolint:errorlint // A wrapped EOF is a truncated form.
 			break
 		} else if err != nil {
-			return nil, nil, gateway.Invalidf("form_invalid", "the multipart body cannot be read: %.200v", err.Error())
+			return nil, nil, apierror.Invalidf("form_invalid", "the multipart body cannot be read: %.200v", err.Error())
 		}
 		switch name := part.FormName(); {
 		case name == "value" && upload == nil:
@@ -57,7 +58,7 @@ func (r *request) readForm(contentType string) (upload *gateway.Upload, metadata
 		case strings.HasPrefix(name, metadataField):
 			err = fields.read(name, part)
 		default:
-			err = gateway.Invalidf("form_invalid", "form field is %.100q; expected one value and optional metadata", name)
+			err = apierror.Invalidf("form_invalid", "form field is %.100q; expected one value and optional metadata", name)
 		}
 		if err != nil {
 			return nil, nil, err
@@ -65,10 +66,10 @@ func (r *request) readForm(contentType string) (upload *gateway.Upload, metadata
 	}
 	// Bytes left after the last boundary would be taken for the connection's next request.
 	if _, err := io.Copy(io.Discard, source); err != nil || source.N == 0 {
-		return nil, nil, gateway.Invalidf("form_invalid", "the multipart body does not end within %d bytes after the value", maxFormOverheadBytes)
+		return nil, nil, apierror.Invalidf("form_invalid", "the multipart body does not end within %d bytes after the value", maxFormOverheadBytes)
 	}
 	if upload == nil {
-		return nil, nil, gateway.Invalidf("form_invalid", `the multipart body has no field "value"`)
+		return nil, nil, apierror.Invalidf("form_invalid", `the multipart body has no field "value"`)
 	}
 	metadata, err = fields.encode()
 	return upload, metadata, err

@@ -9,6 +9,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/apierror"
 )
 
 const (
@@ -29,13 +30,13 @@ func (m *metadataFields) read(name string, part io.Reader) error {
 	content, err := io.ReadAll(io.LimitReader(part, maxMetadataFieldBytes+1))
 	switch {
 	case err != nil:
-		return gateway.Invalidf("form_invalid", "form field %.100q cannot be read: %v", name, err)
+		return apierror.Invalidf("form_invalid", "form field %.100q cannot be read: %v", name, err)
 	case len(content) > maxMetadataFieldBytes:
-		return gateway.Invalidf("metadata_too_long", "form field %.100q is more than %d bytes; the limit of metadata is %d", name, maxMetadataFieldBytes, gateway.MaxMetadataSize)
+		return apierror.Invalidf("metadata_too_long", "form field %.100q is more than %d bytes; the limit of metadata is %d", name, maxMetadataFieldBytes, gateway.MaxMetadataSize)
 	case name == metadataField && m.document == nil && m.flattened == nil:
 		m.document = content
 	case m.document != nil || !m.addLeaf(name[len(metadataField):], string(content)):
-		return gateway.Invalidf("metadata_invalid", "form field %.100q does not fit into one JSON object with the other fields; send metadata as one JSON string", name)
+		return apierror.Invalidf("metadata_invalid", "form field %.100q does not fit into one JSON object with the other fields; send metadata as one JSON string", name)
 	}
 	return nil
 }
@@ -88,7 +89,7 @@ func (m *metadataFields) encode() ([]byte, error) {
 	}
 	document, err := json.Marshal(m.flattened, json.Deterministic(true))
 	if err != nil {
-		return nil, gateway.Invalidf("metadata_invalid", "the metadata fields are not UTF-8: %v", err)
+		return nil, apierror.Invalidf("metadata_invalid", "the metadata fields are not UTF-8: %v", err)
 	}
 	return document, nil
 }
@@ -99,7 +100,7 @@ func compactMetadata(document jsontext.Value) ([]byte, error) {
 		return nil, nil
 	}
 	if err := document.Compact(); err != nil {
-		return nil, gateway.Invalidf("metadata_invalid", "metadata %.200q is not JSON: %v", []byte(document), err)
+		return nil, apierror.Invalidf("metadata_invalid", "metadata %.200q is not JSON: %v", []byte(document), err)
 	}
 	if bytes.Equal(document, []byte("null")) {
 		return nil, nil

@@ -8,8 +8,9 @@ import (
 	"slices"
 
 	"github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
+	"github.com/corvane/certkv/internal/gateway/tenants"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -49,7 +50,7 @@ func (r *request) serveNamespace() error {
 	}
 	switch {
 	case r.IsGet():
-		return writeSuccess(r.RequestCtx, newNamespace(tenant.Name), nil)
+		return writeSuccess(r.Exchange, newNamespace(tenant.Name), nil)
 	case r.IsPut():
 		return r.renameNamespace(tenant.Name)
 	case r.IsDelete():
@@ -59,14 +60,14 @@ func (r *request) serveNamespace() error {
 }
 
 func (r *request) listNamespaces() error {
-	query, queryErr := httpio.ParseQuery(r.RequestCtx)
+	query, queryErr := httpio.ParseQuery(r.Exchange)
 	page, pageErr := httpio.ParsePositive(query, "page", 1)
 	pageSize, sizeErr := httpio.ParsePositive(query, "per_page", defaultPageSize)
 	if err := cmp.Or(queryErr, pageErr, sizeErr); err != nil {
 		return err
 	}
 	if pageSize > maxPageSize {
-		return gateway.Invalidf("per_page_invalid", "per_page is %d; the limit is %d", pageSize, maxPageSize)
+		return apierror.Invalidf("per_page_invalid", "per_page is %d; the limit is %d", pageSize, maxPageSize)
 	}
 	names, err := r.listVisibleNames()
 	if err != nil {
@@ -81,7 +82,7 @@ func (r *request) listNamespaces() error {
 	for _, name := range names[first:min(first+pageSize, totalCount)] {
 		namespaces = append(namespaces, newNamespace(name))
 	}
-	return writeSuccess(r.RequestCtx, namespaces, map[string]int64{
+	return writeSuccess(r.Exchange, namespaces, map[string]int64{
 		"count": int64(len(namespaces)), "page": page, "per_page": pageSize, "total_count": totalCount, "total_pages": (totalCount + pageSize - 1) / pageSize,
 	})
 }
@@ -91,10 +92,12 @@ func (r *request) listVisibleNames() (names []string, err error) {
 	if !r.grant.IsAdmin() {
 		return []string{r.grant.Tenant.Name}, nil
 	}
-	if err := r.gateway.RefreshTenants(); err != nil {
+	directory, err := r.operation.ReadTenants()
+	if err != nil {
 		return nil, err
 	}
-	for _, tenant := range r.gateway.Tenants().BuildDelta(0).Tenants {
+	r.Task.Detach()
+	for _, tenant := range directory.BuildDelta(0).Tenants {
 		if tenant.State == wire.TenantState_TENANT_STATE_ACTIVE {
 			names = append(names, tenant.Name)
 		}
@@ -104,13 +107,13 @@ func (r *request) listVisibleNames() (names []string, err error) {
 }
 
 func (r *request) readTitle() (string, error) {
-	content, err := httpio.ReadBody(r.RequestCtx, maxNamespaceBodyBytes)
+	content, err := httpio.ReadBody(r.Exchange, maxNamespaceBodyBytes)
 	if err != nil {
 		return "", err
 	}
 	var requested namespace
 	if err := json.Unmarshal(content, &requested); err != nil {
-		return "", gateway.Invalidf("body_invalid", `the request body is %.100q; expected {"title": NAME}`, content)
+		return "", apierror.Invalidf("body_invalid", `the request body is %.100q; expected {"title": NAME}`, content)
 	}
 	return requested.Title, nil
 }
@@ -123,14 +126,14 @@ func (r *request) createNamespace() error {
 	content, _ := json.Marshal(admin.CreateTenantRequest{Name: title}) // strings always encode
 	var tenant admin.CreateTenantResponse
 	if err := r.callAdmin(http.MethodPost, tenantsPath, content, &tenant); err != nil {
-		if failure := gateway.Classify(err); failure.Status == http.StatusConflict {
-			return gateway.Invalidf("tenant_exists", "%s", failure.Message)
+		if failure := apierror.Classify(err); failure.Status == http.StatusConflict {
+			return apierror.Invalidf("tenant_exists", "%s", failure.Message)
 		}
 		return err
 	}
 	created := newNamespace(tenant.Name)
 	created.Token = tenant.Token
-	return writeSuccess(r.RequestCtx, created, nil)
+	return writeSuccess(r.Exchange, created, nil)
 }
 
 func (r *request) renameNamespace(name string) error {
@@ -139,9 +142,9 @@ func (r *request) renameNamespace(name string) error {
 		return err
 	}
 	if title != name {
-		return gateway.Invalidf("title_immutable", "title is %.100q, but namespace %q cannot be renamed: its title is its id", title, name)
+		return apierror.Invalidf("title_immutable", "title is %.100q, but namespace %q cannot be renamed: its title is its id", title, name)
 	}
-	return writeSuccess(r.RequestCtx, newNamespace(name), nil)
+	return writeSuccess(r.Exchange, newNamespace(name), nil)
 }
 
 func (r *request) deleteNamespace(name string) error {
@@ -149,17 +152,17 @@ func (r *request) deleteNamespace(name string) error {
 		return err
 	}
 	// The caller's next request should not find the namespace. After a failure, the directory follows by itself.
-	_ = r.gateway.RefreshTenants()
-	writeEmptySuccess(r.RequestCtx)
+	_, _ = r.operation.ReadTenants()
+	writeEmptySuccess(r.Exchange)
 	return nil
 }
 
 func (r *request) callAdmin(method, target string, content []byte, result any) error {
-	if err := gateway.CheckAdmin(r.grant); err != nil {
+	if err := tenants.CheckAdmin(r.grant); err != nil {
 		return err
 	}
 	forwarded := &wire.AdminRequest{Method: method, Target: target, Body: content, Token: string(r.token)}
-	response, err := r.gateway.CallAdmin(forwarded, httpio.GetArrivalTime(r.RequestCtx))
+	response, err := r.operation.CallAdmin(forwarded)
 	if err != nil {
 		return err
 	}
@@ -170,5 +173,5 @@ func (r *request) callAdmin(method, target string, content []byte, result any) e
 	if err := json.Unmarshal(response.Body, &failure); err != nil {
 		return err
 	}
-	return gateway.Errorf(int(response.Status), failure.Error.Code, "%s", failure.Error.Message)
+	return apierror.Errorf(int(response.Status), failure.Error.Code, "%s", failure.Error.Message)
 }

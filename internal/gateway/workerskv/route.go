@@ -3,7 +3,7 @@ package workerskv
 import (
 	"bytes"
 
-	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/apierror"
 )
 
 type resource int
@@ -50,7 +50,7 @@ func parseRoute(path []byte) (route, error) {
 		parsed = matchNamespacePath(rest)
 	}
 	if parsed.resource == resourceUnknown {
-		return route{}, gateway.Invalidf("path_unknown", `path %.200q is not part of the Workers KV API; note that URL parsers rewrite the keys "." and ".."`, path)
+		return route{}, apierror.Invalidf("path_unknown", `path %.200q is not part of the Workers KV API; note that URL parsers rewrite the keys "." and ".."`, path)
 	}
 	return parsed, nil
 }

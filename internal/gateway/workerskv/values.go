@@ -7,12 +7,13 @@ import (
 
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/httpio"
+	"github.com/corvane/certkv/internal/gateway/tenants"
 	"github.com/corvane/certkv/internal/wire"
 )
 
 func (r *request) decodeKey() ([]byte, error) {
 	key, keyErr := httpio.DecodeKey(&r.Request.Header, r.route.encodedKey)
-	query, queryErr := httpio.ParseQuery(r.RequestCtx)
+	query, queryErr := httpio.ParseQuery(r.Exchange)
 	if err := cmp.Or(keyErr, queryErr, httpio.CheckParameters(query, "expiration", "expiration_ttl")); err != nil {
 		return nil, err
 	}
@@ -46,7 +47,7 @@ func (r *request) getMetadata() error {
 	if err != nil {
 		return err
 	}
-	startSuccess(r.RequestCtx)
+	startSuccess(r.Exchange)
 	r.Response.AppendBody(append(httpio.AppendJSONOrNull(nil, head.Metadata), '}'))
 	return nil
 }
@@ -56,7 +57,7 @@ func (r *request) putValue() error {
 	attributes, expiryErr := r.parseExpiry()
 	options, optionsErr := httpio.ParseWriteOptions(&r.Request.Header)
 	// Whatever can be refused without the value is refused before it takes memory.
-	err := cmp.Or(gateway.CheckWritable(r.grant), keyErr, expiryErr, optionsErr, gateway.CheckQuota(r.tenant, options))
+	err := cmp.Or(tenants.CheckWritable(r.grant), keyErr, expiryErr, optionsErr, gateway.CheckQuota(r.tenant, options))
 	if err != nil {
 		return err
 	}
@@ -64,7 +65,7 @@ func (r *request) putValue() error {
 	if contentType := r.Request.Header.ContentType(); bytes.EqualFold(contentType[:min(len(contentType), len(formType))], []byte(formType)) {
 		upload, attributes.Metadata, err = r.readForm(string(contentType))
 	} else {
-		upload, err = r.operation.ReadValue(httpio.OpenBody(r.RequestCtx))
+		upload, err = r.operation.ReadValue(r.GetBody())
 	}
 	if err != nil {
 		return err
@@ -72,12 +73,12 @@ func (r *request) putValue() error {
 	if _, err := r.operation.Put(key, upload, attributes, options); err != nil {
 		return err
 	}
-	writeEmptySuccess(r.RequestCtx)
+	writeEmptySuccess(r.Exchange)
 	return nil
 }
 
 func (r *request) parseExpiry() (gateway.Attributes, error) {
-	query, queryErr := httpio.ParseQuery(r.RequestCtx)
+	query, queryErr := httpio.ParseQuery(r.Exchange)
 	ttlSeconds, ttlErr := httpio.ParsePositive(query, "expiration_ttl", 0)
 	expiresAt, expiresAtErr := httpio.ParsePositive(query, "expiration", 0)
 	attributes := newAttributes(ttlSeconds, expiresAt)
@@ -95,19 +96,19 @@ func newAttributes(ttlSeconds, expiresAt int64) gateway.Attributes {
 func (r *request) deleteValue() error {
 	key, keyErr := r.decodeKey()
 	options, optionsErr := httpio.ParseWriteOptions(&r.Request.Header)
-	if err := cmp.Or(gateway.CheckWritable(r.grant), keyErr, optionsErr); err != nil {
+	if err := cmp.Or(tenants.CheckWritable(r.grant), keyErr, optionsErr); err != nil {
 		return err
 	}
 	if err := r.operation.Delete(key, options); err != nil {
 		return err
 	}
-	writeEmptySuccess(r.RequestCtx)
+	writeEmptySuccess(r.Exchange)
 	return nil
 }
 
 // listKeys relies on Operation.List never returning an empty page with a cursor, at which the SDKs would stop.
 func (r *request) listKeys() error {
-	query, err := httpio.ParseQuery(r.RequestCtx)
+	query, err := httpio.ParseQuery(r.Exchange)
 	if err != nil {
 		return err
 	}
@@ -115,7 +116,7 @@ func (r *request) listKeys() error {
 	if err != nil {
 		return err
 	}
-	startSuccess(r.RequestCtx)
+	startSuccess(r.Exchange)
 	r.Response.AppendBodyString("[")
 	entry, keyCount := make([]byte, 0, 512), 0
 	cursor, err := r.operation.List(listQuery, func(key []byte, head *wire.Head) {

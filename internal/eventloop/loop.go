@@ -1,0 +1,177 @@
+// Package eventloop runs many short jobs on few threads.
+//
+// The Go scheduler wakes a thread for almost every goroutine that becomes runnable, which costs more than a small
+// request. A Loop queues jobs instead, and adds a thread only for a backlog. Under load it polls its sockets on a
+// tick, so that an arriving packet wakes nobody. See journal/event-loop.md.
+package eventloop
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/corvane/certkv/internal/pace"
+)
+
+const (
+	// A runner takes this many jobs at a time.
+	chunkLength = 16
+	// Another runner starts if each would otherwise have more than this much work ahead.
+	maxRunnerBacklog = 600 * time.Microsecond
+)
+
+// Loop runs jobs, which must not block and should end within about 100 µs. Jobs may run concurrently.
+// Any goroutine may call the methods.
+type Loop struct {
+	// Pacing decides when the loop ticks and its batchers wait. Its requests are counted by the loop's owner.
+	Pacing pace.Controller
+
+	poller         poller
+	maxRunnerCount int
+	idleTasks      taskPool
+	stopped        chan struct{}
+
+	mutex       sync.Mutex
+	jobs        []func()
+	nextJob     int
+	flushes     []func() // run once jobs is empty
+	timers      timerHeap
+	runnerCount int
+	meanJobTime time.Duration
+	tickAt      time.Time // the latest poll, rounded down to a tick
+	// blockedUntil is the timeout of the poll in progress, or zero unless that needs an interruption to end.
+	blockedUntil time.Time
+	isClosed     bool
+}
+
+// New starts a loop.
+func New() (*Loop, error) {
+	l := &Loop{maxRunnerCount: runtime.GOMAXPROCS(0), stopped: make(chan struct{})}
+	if err := l.poller.open(); err != nil {
+		return nil, err
+	}
+	go l.pollContinually()
+	return l, nil
+}
+
+// Close stops the loop. Queued jobs and parked tasks are abandoned. A job must not call it.
+func (l *Loop) Close() {
+	l.mutex.Lock()
+	l.isClosed = true
+	l.interruptPoll()
+	l.mutex.Unlock()
+	<-l.stopped
+	l.idleTasks.close()
+}
+
+// Post queues job.
+func (l *Loop) Post(job func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.jobs = append(l.jobs, job)
+	l.requireRunner()
+}
+
+// PostFlush queues a job that sends what others have collected, and so runs after them.
+func (l *Loop) PostFlush(flush func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.flushes = append(l.flushes, flush)
+	l.requireRunner()
+}
+
+func (l *Loop) requireRunner() {
+	if l.runnerCount == 0 {
+		l.interruptPoll()
+	}
+}
+
+func (l *Loop) interruptPoll() {
+	if !l.blockedUntil.IsZero() {
+		l.blockedUntil = time.Time{}
+		l.poller.interrupt()
+	}
+}
+
+func (l *Loop) pollContinually() {
+	defer close(l.stopped)
+	defer l.poller.close()
+	for {
+		isPaced := l.Pacing.Update(time.Now())
+		if isPaced {
+			l.sleepUntilTick()
+		}
+		timeout, isClosed := l.preparePoll(isPaced)
+		if isClosed {
+			return
+		}
+		l.poller.poll(timeout, l.startRunner)
+		l.runJobs()
+	}
+}
+
+// preparePoll returns how long the next poll may wait.
+func (l *Loop) preparePoll(isPaced bool) (timeout time.Duration, isClosed bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if isPaced || len(l.jobs)+len(l.flushes) > 0 {
+		return 0, l.isClosed
+	}
+	now := time.Now()
+	if !l.isClosed {
+		l.blockedUntil = l.timers.getNextTime(now.Add(time.Hour))
+	}
+	return max(l.blockedUntil.Sub(now), 0), l.isClosed
+}
+
+// startRunner follows a poll, and precedes the handling of its events.
+func (l *Loop) startRunner() {
+	now := time.Now()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.blockedUntil, l.tickAt = time.Time{}, pace.RoundDown(now, pace.Tick)
+	l.runnerCount++
+	l.queueDueTimers(now)
+}
+
+// runJobs ends a runner once nothing is queued.
+func (l *Loop) runJobs() {
+	var chunk [chunkLength]func()
+	count, startedAt := 0, time.Now()
+	for {
+		elapsed := time.Since(startedAt)
+		startedAt = startedAt.Add(elapsed)
+		if count = l.takeJobs(chunk[:], count, elapsed); count == 0 {
+			return
+		}
+		for _, job := range chunk[:count] {
+			job()
+		}
+	}
+}
+
+// takeJobs fills chunk, after the runner has taken elapsed for finishedCount jobs.
+func (l *Loop) takeJobs(chunk []func(), finishedCount int, elapsed time.Duration) (count int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	// A runner that was descheduled must not make all jobs look long.
+	l.meanJobTime += (min(elapsed, 2*maxRunnerBacklog) - time.Duration(finishedCount)*l.meanJobTime) / (32 * chunkLength)
+	if len(l.jobs) == 0 {
+		count = copy(chunk, l.flushes)
+		if l.flushes = slices.Delete(l.flushes, 0, count); count == 0 {
+			l.runnerCount--
+		}
+		return count
+	}
+	count = copy(chunk, l.jobs[l.nextJob:])
+	if l.nextJob += count; 2*l.nextJob >= len(l.jobs) {
+		l.jobs, l.nextJob = slices.Delete(l.jobs, 0, l.nextJob), 0
+	}
+	backlog := time.Duration(len(l.jobs)-l.nextJob) * l.meanJobTime
+	if l.runnerCount < l.maxRunnerCount && backlog > time.Duration(l.runnerCount)*maxRunnerBacklog {
+		l.runnerCount++
+		go l.runJobs()
+	}
+	return count
+}

@@ -1,0 +1,170 @@
+package eventloop
+
+import (
+	"iter"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const maxIdleTasks = 4096
+
+// The states of a Task.
+const (
+	stateRunning int32 = iota
+	stateParked
+	stateWoken
+)
+
+// suspension is why a task's coroutine has yielded.
+type suspension int
+
+const (
+	parking suspension = iota
+	detaching
+	finishing
+)
+
+// Task is a function that runs as jobs of a Loop, and can wait between them. It is a coroutine, so it reads like
+// blocking code, but neither waiting nor waking involves the Go scheduler. It must call Detach before it blocks in any
+// other way or computes for long. Only the function itself calls the methods, except Wake.
+type Task struct {
+	loop       *Loop
+	function   func(*Task)
+	state      atomic.Int32
+	isDetached bool
+	timer      Timer
+
+	job    func() // runOnLoop, bound once
+	resume func() (suspension, bool)
+	yield  func(suspension) bool
+	stop   func()
+}
+
+// Go starts function as a task.
+func (l *Loop) Go(function func(*Task)) {
+	t := l.idleTasks.take()
+	if t == nil {
+		t = &Task{loop: l}
+		t.job, t.timer = t.runOnLoop, Timer{loop: l, job: t.Wake}
+		t.resume, t.stop = iter.Pull(t.runFunctions)
+	}
+	t.function = function
+	l.Post(t.job)
+}
+
+// AdoptGoroutine returns a Task for an ordinary goroutine, whose waits then block it.
+func (l *Loop) AdoptGoroutine() *Task {
+	t, wakeups := &Task{loop: l, isDetached: true}, make(chan struct{}, 1)
+	t.job, t.timer = func() { wakeups <- struct{}{} }, Timer{loop: l, job: t.Wake}
+	t.yield = func(suspension) bool {
+		if t.state.CompareAndSwap(stateRunning, stateParked) {
+			<-wakeups
+		}
+		t.state.Swap(stateRunning)
+		return true
+	}
+	return t
+}
+
+func (t *Task) runFunctions(yield func(suspension) bool) {
+	for t.yield = yield; ; {
+		t.function(t)
+		if t.function = nil; !yield(finishing) {
+			return
+		}
+	}
+}
+
+func (t *Task) runOnLoop() {
+	t.state.Swap(stateRunning)
+	t.isDetached = false
+	t.runUntilSuspended()
+}
+
+func (t *Task) runUntilSuspended() {
+	switch reason, _ := t.resume(); reason {
+	case parking:
+		if !t.state.CompareAndSwap(stateRunning, stateParked) {
+			t.loop.Post(t.job)
+		}
+	case detaching:
+		go t.runUntilSuspended()
+	case finishing:
+		t.loop.idleTasks.add(t)
+	}
+}
+
+// Wake makes a task in WaitUntil check its condition again. A needless call is harmless, also after the task has ended.
+func (t *Task) Wake() {
+	if t.state.Swap(stateWoken) == stateParked {
+		t.loop.Post(t.job)
+	}
+}
+
+// WaitUntil returns true once isDone does, or false at deadline unless that is zero. Whoever changes the result of
+// isDone calls Wake afterwards. A task that has had to wait continues on the loop.
+func (t *Task) WaitUntil(deadline time.Time, isDone func() bool) bool {
+	for !isDone() {
+		switch {
+		case deadline.IsZero():
+			t.yield(parking)
+		case time.Until(deadline) <= 0:
+			return false
+		default:
+			t.timer.Set(deadline)
+			t.yield(parking)
+			t.timer.Stop()
+		}
+	}
+	return true
+}
+
+// Sleep waits for duration.
+func (t *Task) Sleep(duration time.Duration) {
+	t.WaitUntil(time.Now().Add(duration), func() bool { return false })
+}
+
+// Detach continues the task on a goroutine of its own, until its next wait. That costs a thread wakeup.
+func (t *Task) Detach() {
+	if !t.isDetached {
+		t.isDetached = true
+		t.yield(detaching)
+	}
+}
+
+// taskPool keeps finished tasks, whose stacks have grown already. It is last in, first out, for the CPU's cache.
+// A sync.Pool would drop them without ending their goroutines.
+type taskPool struct {
+	mutex    sync.Mutex
+	tasks    []*Task
+	isClosed bool
+}
+
+func (p *taskPool) take() (t *Task) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if count := len(p.tasks); count > 0 {
+		t, p.tasks = p.tasks[count-1], p.tasks[:count-1]
+	}
+	return t
+}
+
+func (p *taskPool) add(t *Task) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isClosed || len(p.tasks) == maxIdleTasks {
+		t.stop()
+	} else {
+		p.tasks = append(p.tasks, t)
+	}
+}
+
+func (p *taskPool) close() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, t := range p.tasks {
+		t.stop()
+	}
+	p.tasks, p.isClosed = nil, true
+}

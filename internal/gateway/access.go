@@ -1,0 +1,41 @@
+package gateway
+
+import "github.com/corvane/certkv/internal/clustermap"
+
+// Authenticate returns what token permits.
+func (o *Operation) Authenticate(token []byte) (clustermap.Grant, error) {
+	defer o.timing.endStage(stageAuthenticate)
+	return o.gateway.directory.Authenticate(o.task, token, o.timing.startedAt, o.deadline)
+}
+
+// AuthenticateOperator is Authenticate for routes that expose no keys.
+func (o *Operation) AuthenticateOperator(token []byte) (clustermap.Grant, error) {
+	return o.gateway.directory.AuthenticateOperator(o.task, token, o.timing.startedAt, o.deadline)
+}
+
+// FindTenant returns the active tenant that had name at some time during the call, or 404.
+func (o *Operation) FindTenant(name string) (clustermap.Account, error) {
+	defer o.timing.endStage(stageAuthenticate)
+	return o.gateway.directory.FindByName(o.task, name, o.deadline)
+}
+
+// FindTenantByID returns the active tenant with tenantID, or 401.
+func (o *Operation) FindTenantByID(tenantID uint64) (clustermap.Account, error) {
+	defer o.timing.endStage(stageAuthenticate)
+	return o.gateway.directory.FindByID(o.task, tenantID, o.deadline)
+}
+
+// ReadTenants returns the tenant directory, with every change that was acknowledged before the call.
+func (o *Operation) ReadTenants() (*clustermap.Tenants, error) {
+	return o.gateway.directory.GetTenants(), o.gateway.directory.Refresh(o.task, o.deadline)
+}
+
+// Admit makes the operation one of tenant, and waits until it may start. It refuses with 429 or 503.
+func (o *Operation) Admit(tenant clustermap.Account, cost Cost) (err error) {
+	o.tenant = tenant
+	if o.counted, err = o.gateway.admission.admitRequest(tenant, o.timing.startedAt); err != nil {
+		return err
+	}
+	o.isAdmitted = true
+	return o.waitForShare(requestWork, cost)
+}

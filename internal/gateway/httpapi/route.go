@@ -1,0 +1,59 @@
+package httpapi
+
+import (
+	"bytes"
+	"net/http"
+
+	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/httpio"
+	"github.com/corvane/certkv/internal/gateway/httpserver"
+	"github.com/corvane/certkv/internal/gateway/statuspage"
+	"github.com/corvane/certkv/internal/gateway/workerskv"
+)
+
+// ServeRequest implements httpserver.Handler.
+func (s *server) ServeRequest(ctx *httpserver.Exchange) {
+	httpio.SetCommonHeaders(ctx)
+	operation := s.gateway.Begin(ctx.Task, ctx, ctx.StartedAt)
+	ctx.Holder = operation
+	// The original path is used throughout, because normalization would merge distinct keys.
+	if err := s.route(ctx, operation, ctx.Target.PathOriginal()); err != nil {
+		writeError(ctx, err)
+	}
+}
+
+func (s *server) route(ctx *httpserver.Exchange, operation *gateway.Operation, path []byte) error {
+	if bytes.HasPrefix(path, []byte(keyPathPrefix)) {
+		return s.serveTenant(ctx, operation, path)
+	}
+	switch string(path) {
+	case listPath, keyQueryPath, usagePath:
+		return s.serveTenant(ctx, operation, path)
+	case "/healthz":
+		return httpio.WriteJSON(ctx, http.StatusOK, map[string]string{"status": "ok"})
+	case "/readyz":
+		if s.isStopping.Load() {
+			return apierror.Errorf(http.StatusServiceUnavailable, "shutting_down", "the gateway is shutting down")
+		}
+		if err := s.gateway.CheckReadiness(); err != nil {
+			return err
+		}
+		return httpio.WriteJSON(ctx, http.StatusOK, map[string]string{"status": "ready"})
+	case "/metrics":
+		return s.serveDiagnostics(ctx, operation)
+	}
+	switch {
+	case bytes.HasPrefix(path, []byte(workerskv.PathPrefix)):
+		workerskv.Serve(ctx, operation, path)
+		return nil
+	case statuspage.HasPath(path):
+		return statuspage.Serve(ctx, path)
+	case bytes.HasPrefix(path, []byte("/v1/admin/")):
+		return s.serveAdmin(ctx, operation, path)
+	case bytes.HasPrefix(path, []byte("/debug/pprof/")):
+		return s.serveDiagnostics(ctx, operation)
+	}
+	// 404 is reserved for absent keys, so that a wrong base URL cannot look like one.
+	return apierror.Invalidf("path_unknown", "path %.200q is not part of the API", path)
+}

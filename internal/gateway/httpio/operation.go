@@ -1,0 +1,41 @@
+// Package httpio holds the HTTP handling that the gateway's APIs share: parameters, conditions and response encoding.
+package httpio
+
+import (
+	"io"
+	"net/http"
+
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/httpserver"
+)
+
+// AdmitRequest admits operation at the fixed cost of its request.
+func AdmitRequest(ctx *httpserver.Exchange, operation *gateway.Operation, tenant clustermap.Account) error {
+	if ctx.IsGet() || ctx.IsHead() {
+		return operation.Admit(tenant, gateway.ReadCost)
+	}
+	return operation.Admit(tenant, gateway.GetWriteCost(ctx.Request.Header.ContentLength()))
+}
+
+// RecordOutcome follows the setting of the response to a tenant's request.
+func RecordOutcome(ctx *httpserver.Exchange, operation *gateway.Operation, kind gateway.RequestKind, failure error) {
+	if len(ctx.Request.Header.Peek("X-Server-Timing")) > 0 {
+		ctx.Response.Header.Set("Server-Timing", operation.FormatTiming())
+	}
+	operation.RecordOutcome(kind, ctx.Response.StatusCode(), ctx.Response.Header.Peek("X-Request-Id"), failure)
+}
+
+// ReadBody returns a small request body.
+func ReadBody(ctx *httpserver.Exchange, maxBytes int) ([]byte, error) {
+	source, _ := ctx.GetBody()
+	content, err := io.ReadAll(io.LimitReader(source, int64(maxBytes)+1))
+	switch {
+	case len(content) > maxBytes:
+		return nil, apierror.Errorf(http.StatusRequestEntityTooLarge, "body_too_large", "the request body exceeds the limit of %d bytes", maxBytes)
+	case err != nil:
+		return nil, gateway.NewUploadError(len(content), err)
+	}
+	return content, nil
+}

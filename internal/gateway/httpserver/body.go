@@ -1,0 +1,123 @@
+package httpserver
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net/http/httputil"
+	"slices"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/corvane/certkv/internal/gateway"
+)
+
+const (
+	// ChunkedLength is the content length of a chunked body.
+	ChunkedLength = -1
+	// To keep its connection, a request whose handler has left at most this much of its body is read to the end.
+	maxDiscardedBytes = 8 << 10
+)
+
+var errUnframedBody = errors.New("its length is unknown; expected Content-Length or Transfer-Encoding: chunked")
+
+// bodyReader returns io.EOF only after a complete body, and fails once the client falls behind gateway.GetUploadTimeout.
+type bodyReader struct {
+	exchange       *Exchange
+	length         int
+	chunks         io.Reader
+	awaitsContinue bool
+	start          time.Time // of the first read, because waiting for memory is not the client's delay
+	byteCount      int
+	err            error
+}
+
+// GetBody returns the request's body and its length, which is negative if it is unknown.
+// A client that expects 100-continue gets it at the first read.
+func (e *Exchange) GetBody() (io.Reader, int) { return &e.body, e.body.length }
+
+func (e *Exchange) openBody() {
+	header := &e.Request.Header
+	e.body = bodyReader{exchange: e, length: header.ContentLength()}
+	switch length := e.body.length; {
+	case length > 0 || length == ChunkedLength:
+		e.body.awaitsContinue = e.Request.MayContinue()
+	case length < 0 && header.IsPut() && mayHaveUnframedBody(header):
+		e.body.length, e.body.err = ChunkedLength, errUnframedBody
+	default:
+		e.body.length, e.body.err = 0, io.EOF
+	}
+}
+
+// mayHaveUnframedBody takes a request without a length. That means an empty body, except in HTTP/1.0 or with
+// Transfer-Encoding: identity, where the client means the rest of the connection. fasthttp drops that header.
+func mayHaveUnframedBody(header *fasthttp.RequestHeader) bool {
+	isTransferEncoding := func(line []byte) bool { return bytes.HasPrefix(line, []byte("transfer-encoding:")) }
+	return !header.IsHTTP11() || slices.ContainsFunc(bytes.Split(bytes.ToLower(header.RawHeaders()), []byte("\n")), isTransferEncoding)
+}
+
+func (r *bodyReader) Read(destination []byte) (count int, err error) {
+	if r.err == nil && r.start.IsZero() {
+		r.err = r.startReading()
+	}
+	if r.err != nil {
+		return 0, r.err
+	}
+	input := &r.exchange.input
+	input.deadline = r.start.Add(gateway.GetUploadTimeout(r.byteCount))
+	if r.chunks != nil {
+		count, r.err = r.readChunked(destination)
+	} else {
+		count, r.err = r.readSized(destination)
+	}
+	if r.byteCount += count; r.err != nil {
+		input.releaseEmptyBuffer()
+	}
+	return count, r.err
+}
+
+func (r *bodyReader) startReading() (err error) {
+	e := r.exchange
+	if r.length == ChunkedLength {
+		r.chunks = httputil.NewChunkedReader(e.input.getReader())
+	}
+	if r.length == ChunkedLength || r.length > maxOnLoopBytes {
+		e.Task.Detach()
+	}
+	if r.start = time.Now(); r.awaitsContinue {
+		r.awaitsContinue = false
+		_, err = e.input.connection.Write([]byte("HTTP/1.1 100 Continue\r\n\r\n"))
+	}
+	return err
+}
+
+func (r *bodyReader) readSized(destination []byte) (int, error) {
+	remainingBytes := r.length - r.byteCount
+	count, err := r.exchange.input.getReader().Read(destination[:min(len(destination), remainingBytes)])
+	if count == remainingBytes {
+		return count, io.EOF
+	} else if err == io.EOF {
+		return count, io.ErrUnexpectedEOF
+	}
+	return count, err
+}
+
+func (r *bodyReader) readChunked(destination []byte) (int, error) {
+	count, err := r.chunks.Read(destination)
+	if err == io.EOF {
+		if trailerErr := new(fasthttp.RequestHeader).ReadTrailer(r.exchange.input.getReader()); trailerErr != nil {
+			return count, fmt.Errorf("read the trailer: %w", trailerErr)
+		}
+	}
+	return count, err
+}
+
+// discardRest reports whether the connection is now at the start of the next request.
+func (r *bodyReader) discardRest() bool {
+	if r.err == nil && !r.awaitsContinue && r.length >= 0 && r.length-r.byteCount <= maxDiscardedBytes {
+		_, _ = io.Copy(io.Discard, r) // Read keeps the error.
+	}
+	return r.err == io.EOF //nolint:errorlint // A wrapped EOF is a truncated trailer.
+}

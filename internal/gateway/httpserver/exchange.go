@@ -1,0 +1,94 @@
+package httpserver
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/valyala/fasthttp"
+	"golang.org/x/net/http/httpguts"
+
+	"github.com/corvane/certkv/internal/eventloop"
+)
+
+const (
+	// A response with a value of 64 KiB takes one system call.
+	writeBufferBytes = 68 << 10
+	// A task leaves the event loop to receive or send a larger body.
+	maxOnLoopBytes = 128 << 10
+)
+
+var (
+	exchangePool = sync.Pool{New: func() any { return new(Exchange) }}
+	writerPool   = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferBytes) }}
+)
+
+// Exchange is a request and its response.
+type Exchange struct {
+	// RequestCtx holds only the request's header and the response.
+	fasthttp.RequestCtx
+	Target fasthttp.URI
+	Task   *eventloop.Task
+	// StartedAt is when the server noticed the request.
+	StartedAt time.Time
+	// Holder, if set, keeps the response's body valid. It is closed once the response has been sent.
+	Holder interface{ Close() }
+
+	input input
+	body  bodyReader
+}
+
+// GetArrivalTime returns a time before the arrival of what has been read of the request.
+func (e *Exchange) GetArrivalTime() time.Time { return e.input.connection.GetArrivalTime() }
+
+// readHeader waits only for a request that has begun.
+func (e *Exchange) readHeader() error {
+	e.input.deadline = time.Time{}
+	reader, header := e.input.getReader(), &e.Request.Header
+	if _, err := reader.Peek(1); err != nil {
+		return err
+	}
+	e.input.deadline = e.StartedAt.Add(headerTimeout)
+	if err := header.Read(reader); err == io.EOF { //nolint:errorlint // A wrapped EOF is a truncated header.
+		return errPeerClosed
+	} else if err != nil {
+		return err
+	}
+	if host := header.Host(); len(host) > 0 && !httpguts.ValidHostHeader(string(host)) {
+		return fmt.Errorf("the Host header %.100q is invalid", host)
+	}
+	e.openBody()
+	e.input.releaseEmptyBuffer()
+	return e.Target.Parse(header.Host(), header.RequestURI())
+}
+
+func (e *Exchange) writeResponse(isReusable bool) error {
+	response := &e.Response
+	response.SkipBody = e.IsHead()
+	response.Header.SetNoDefaultContentType(true)
+	if !isReusable {
+		response.SetConnectionClose()
+	} else if !e.Request.Header.IsHTTP11() {
+		response.Header.Set(fasthttp.HeaderConnection, "keep-alive")
+	}
+	if response.IsBodyStream() || len(response.Body()) > maxOnLoopBytes {
+		e.Task.Detach()
+	}
+	writer := writerPool.Get().(*bufio.Writer)
+	defer writerPool.Put(writer)
+	writer.Reset(e.input.connection)
+	if err := response.Write(writer); err != nil {
+		return err
+	}
+	return writer.Flush()
+}
+
+func (e *Exchange) finish() {
+	e.Response.Reset()
+	if e.Holder != nil {
+		e.Holder.Close()
+		e.Holder = nil
+	}
+}

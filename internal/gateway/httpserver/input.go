@@ -1,0 +1,69 @@
+package httpserver
+
+import (
+	"bufio"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/corvane/certkv/internal/socket"
+)
+
+var (
+	errNoInput    = errors.New("the connection has no input")
+	errPeerClosed = errors.New("the connection ended between requests")
+)
+
+var readerPool = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, MaxHeaderBytes) }}
+
+// input is the read side of a connection. It holds a buffer only while that has bytes, so the requests of a batch
+// share one that stays in the CPU's cache.
+type input struct {
+	connection *socket.PolledConn
+	reader     *bufio.Reader
+	// deadline ends a read that waits. While it is zero, reads do not wait.
+	deadline time.Time
+}
+
+// Read reads past the buffer.
+func (i *input) Read(destination []byte) (int, error) {
+	if !i.deadline.IsZero() {
+		return i.connection.Read(destination, i.deadline)
+	}
+	count, err := i.connection.TryRead(destination)
+	switch {
+	case err != nil:
+		return 0, errPeerClosed
+	case count == 0:
+		return 0, errNoInput
+	}
+	return count, nil
+}
+
+func (i *input) getReader() *bufio.Reader {
+	if i.reader == nil {
+		i.reader = readerPool.Get().(*bufio.Reader)
+		i.reader.Reset(i)
+	}
+	return i.reader
+}
+
+func (i *input) countBuffered() int {
+	if i.reader == nil {
+		return 0
+	}
+	return i.reader.Buffered()
+}
+
+func (i *input) releaseEmptyBuffer() {
+	if i.countBuffered() == 0 {
+		i.releaseBuffer()
+	}
+}
+
+func (i *input) releaseBuffer() {
+	if i.reader != nil {
+		readerPool.Put(i.reader)
+		i.reader = nil
+	}
+}

@@ -1,0 +1,43 @@
+// Package indexclient makes a gateway's calls to the index groups. Each method is one attempt.
+package indexclient
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/corvane/certkv/internal/eventloop"
+	"github.com/corvane/certkv/internal/gateway/nodehealth"
+	"github.com/corvane/certkv/internal/node"
+	"github.com/corvane/certkv/internal/pace"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// Client batches the calls of many tasks. It is safe for concurrent use.
+type Client struct {
+	*node.Base
+	health       *nodehealth.Tracker
+	leaders      *leaderTracker
+	clocks       groupClocks
+	lookups      *eventloop.Batcher[*Lookup]
+	commits      *eventloop.Batcher[*Commit]
+	readBarriers prometheus.Counter
+}
+
+// Start returns a client whose background work runs until base is closed.
+func Start(base *node.Base, metrics promauto.Factory) *Client {
+	c := &Client{Base: base, health: nodehealth.NewTracker(), leaders: startLeaderTracker(base)}
+	c.clocks.byGroup = map[uint32]groupClock{}
+	c.lookups = eventloop.NewBatcher(base.Loop, pace.LookupInterval, c.startReadRound)
+	c.commits = eventloop.NewBatcher(base.Loop, pace.CommitInterval, c.sendCommits)
+	c.readBarriers = metrics.NewCounter(prometheus.CounterOpts{
+		Name: "read_barriers_total", Help: "Lookup batches whose term the gateway could not confirm itself.",
+	})
+	return c
+}
+
+// ListKeys sends request to its group's leader.
+func (c *Client) ListKeys(task *eventloop.Task, request *wire.ListKeysRequest, deadline time.Time) (*wire.ListKeysResponse, error) {
+	return callLeader(c.leaders, task, request.GroupId, wire.ListKeys, request, deadline)
+}

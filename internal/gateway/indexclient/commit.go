@@ -1,0 +1,65 @@
+package indexclient
+
+import (
+	"time"
+
+	"github.com/corvane/certkv/internal/eventloop"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const maxWritesPerRequest = 512
+
+// Commit is a write, and what its attempts have returned.
+type Commit struct {
+	Write   wire.Write
+	GroupID uint32
+	// MayHaveApplied is set by an attempt that got no answer. From then on the write's deadline is
+	// fixed, and its outcome is the group's stored result or unknown.
+	MayHaveApplied bool
+	// Result and the leader's MapEpoch are set by an attempt that succeeds.
+	Result   *wire.WriteResult
+	MapEpoch uint64
+
+	deadline time.Time
+	finished eventloop.Event
+	err      error
+}
+
+// Commit sends the write to its group's leader.
+func (c *Client) Commit(task *eventloop.Task, commit *Commit, deadline time.Time) error {
+	commit.deadline = deadline
+	commit.finished.Reset()
+	c.commits.Add(commit)
+	commit.finished.Wait(task)
+	return commit.err
+}
+
+func (c *Client) sendCommits(commits []*Commit) {
+	describe := func(item *Commit) (uint32, int) { return item.GroupID, 1 }
+	eventloop.SplitBatch(commits, maxWritesPerRequest, describe, c.sendCommitRequest)
+}
+
+func (c *Client) sendCommitRequest(groupID uint32, items []*Commit) {
+	request, deadline := &wire.CommitRequest{GroupId: groupID, Writes: make([]*wire.Write, len(items))}, items[0].deadline
+	for index, item := range items {
+		request.Writes[index] = &item.Write
+		if item.deadline.Before(deadline) {
+			deadline = item.deadline
+		}
+	}
+	startLeaderCall(c.leaders, groupID, c.Router.GetLeader(groupID), wire.Commit, request, deadline, func(response *wire.CommitResponse, err error) {
+		if err == nil && len(response.Results) != len(items) {
+			err = rpc.Errorf(rpc.CodeUnknown, "group %d returned %d results for %d writes", groupID, len(response.Results), len(items))
+		}
+		c.clocks.record(groupID, response, 0)
+		for index, item := range items {
+			if item.err = err; err == nil {
+				item.Result, item.MapEpoch = response.Results[index], response.MapEpoch
+			} else if rpc.Classify(err).Code == rpc.CodeUnknown {
+				item.MayHaveApplied = true
+			}
+			item.finished.Set()
+		}
+	})
+}

@@ -1,0 +1,98 @@
+package indexclient
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/corvane/certkv/internal/eventloop"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const maxLookupsPerRequest = 1024
+
+// ErrNotOwned reports a key for which its group cannot answer now.
+var ErrNotOwned = errors.New("the key's range is moving between index groups, or its group's clocks disagree on its expiry")
+
+// Lookup is one linearizable read of a head.
+type Lookup struct {
+	IndexKey []byte
+	// NeedsBarrier asks for a state that has every committed write, not only the acknowledged ones.
+	NeedsBarrier bool
+
+	groupID     uint32
+	deadline    time.Time
+	finished    eventloop.Event
+	encodedHead []byte
+	err         error
+}
+
+// LookUp returns the key's encoded head, which is empty if the key is absent.
+func (c *Client) LookUp(task *eventloop.Task, lookup *Lookup, deadline time.Time) (encodedHead []byte, err error) {
+	lookup.groupID, lookup.deadline = c.Maps.Get().FindIndexGroup(lookup.IndexKey), deadline
+	lookup.finished.Reset()
+	c.lookups.Add(lookup)
+	lookup.finished.Wait(task)
+	if lookup.err != nil {
+		return nil, fmt.Errorf("index group %d did not answer: %w", lookup.groupID, lookup.err)
+	}
+	encodedHead, lookup.encodedHead = lookup.encodedHead, nil
+	return encodedHead, nil
+}
+
+// lookupBatch is the lookups of one request to one group.
+type lookupBatch struct {
+	clocks   *groupClocks
+	groupID  uint32
+	leader   rpc.Target
+	lookups  []*Lookup
+	deadline time.Time // the earliest of the lookups'; the others then retry
+	request  wire.LookupRequest
+}
+
+func (c *Client) startReadRound(lookups []*Lookup) {
+	round := &readRound{client: c}
+	describe := func(item *Lookup) (uint32, int) { return item.groupID, 1 }
+	eventloop.SplitBatch(lookups, maxLookupsPerRequest, describe, func(groupID uint32, items []*Lookup) {
+		batch := &lookupBatch{clocks: &c.clocks, groupID: groupID, leader: c.Router.GetLeader(groupID), lookups: items, deadline: items[0].deadline}
+		batch.request.GroupId, batch.request.Keys = groupID, make([][]byte, len(items))
+		for index, item := range items {
+			batch.request.Keys[index] = item.IndexKey
+			if item.deadline.Before(batch.deadline) {
+				batch.deadline = item.deadline
+			}
+		}
+		if slices.ContainsFunc(items, func(item *Lookup) bool { return item.NeedsBarrier }) {
+			c.sendWithBarrier(batch)
+		} else {
+			round.batches = append(round.batches, batch)
+		}
+	})
+	round.start()
+}
+
+// sendWithBarrier has the leader confirm its own leadership.
+func (c *Client) sendWithBarrier(batch *lookupBatch) {
+	c.readBarriers.Inc()
+	request := &wire.LookupRequest{GroupId: batch.groupID, Keys: batch.request.Keys}
+	startLeaderCall(c.leaders, batch.groupID, batch.leader, wire.Lookup, request, batch.deadline, batch.finish)
+}
+
+// finish delivers a response that is known to be linearizable, or a failure.
+func (b *lookupBatch) finish(response *wire.LookupResponse, err error) {
+	if err == nil && len(response.Heads) != len(b.lookups) {
+		err = rpc.Errorf(rpc.CodeUnknown, "group %d returned %d heads for %d keys", b.groupID, len(response.Heads), len(b.lookups))
+	}
+	// A recent sample is kept, because this one has aged while its term was confirmed.
+	b.clocks.record(b.groupID, response, time.Second)
+	for index, item := range b.lookups {
+		if item.err = err; err == nil && slices.Contains(response.UnownedIndexes, uint32(index)) {
+			item.err = ErrNotOwned
+		} else if err == nil {
+			item.encodedHead = response.Heads[index]
+		}
+		item.finished.Set()
+	}
+}

@@ -1,0 +1,146 @@
+package indexclient
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// After this long, the batches that still need a node's term fall back to the leader's read barrier.
+const termTimeout = 100 * time.Millisecond
+
+// readRound makes a set of lookups linearizable in one round trip. Each leader reports the term in which
+// it read the heads, and in parallel other control nodes report their terms for all groups at once. If a
+// quorum of a group's voters is still in the leader's term after the lookups arrived, no newer leader can
+// have committed anything before they arrived. This is the check of Raft's ReadIndex, made by the
+// gateway: it uses no clock, and one message per node serves every group.
+type readRound struct {
+	client  *Client
+	batches []*lookupBatch
+
+	mutex            sync.Mutex
+	terms            []*wire.ReplicaTerm
+	pendingTermCount int
+	unconfirmed      []answeredBatch
+}
+
+type answeredBatch struct {
+	*lookupBatch
+	response *wire.LookupResponse
+}
+
+func (r *readRound) start() {
+	c := r.client
+	current := c.Maps.Get()
+	var confirmers []uint32
+	var confirmable []*lookupBatch
+	for _, batch := range r.batches {
+		if extended, ok := r.selectConfirmers(current, batch, confirmers); ok {
+			confirmers, confirmable = extended, append(confirmable, batch)
+		} else {
+			c.sendWithBarrier(batch)
+		}
+	}
+	r.pendingTermCount = len(confirmers)
+	for _, batch := range confirmable {
+		// Consecutive calls to a node share a packet.
+		if position := slices.Index(confirmers, batch.leader.NodeID); position >= 0 {
+			confirmers = slices.Delete(confirmers, position, position+1)
+			c.requestTerms(current, batch.leader.NodeID, r.addTerms)
+		}
+		batch.request.CallerConfirmsTerm = true
+		startLeaderCall(c.leaders, batch.groupID, batch.leader, wire.Lookup, &batch.request, batch.deadline, func(response *wire.LookupResponse, err error) {
+			if err != nil || len(response.Voters) == 0 {
+				batch.finish(response, err)
+				return
+			}
+			r.update(func() { r.unconfirmed = append(r.unconfirmed, answeredBatch{batch, response}) })
+		})
+	}
+	for _, nodeID := range confirmers {
+		c.requestTerms(current, nodeID, r.addTerms)
+	}
+}
+
+// selectConfirmers extends confirmers, the nodes that are asked for their terms, until they and the leader
+// are a quorum of the batch's group. It prefers nodes that this round contacts anyway.
+func (r *readRound) selectConfirmers(current *clustermap.Map, batch *lookupBatch, confirmers []uint32) ([]uint32, bool) {
+	replicaIDs := current.Groups[batch.groupID].GetReplicaIds()
+	missingCount := len(replicaIDs) / 2
+	var candidates []uint32
+	for _, replicaID := range replicaIDs {
+		switch nodeID := clustermap.GetReplicaNodeID(replicaID); {
+		case nodeID == batch.leader.NodeID || !current.IsUp(nodeID):
+		case slices.Contains(confirmers, nodeID):
+			missingCount--
+		case r.client.health.IsSlow(nodeID):
+			if r.client.health.TakeProbe(nodeID) {
+				r.client.requestTerms(current, nodeID, func([]*wire.ReplicaTerm) {})
+			}
+		case slices.ContainsFunc(r.batches, func(other *lookupBatch) bool { return other.leader.NodeID == nodeID }):
+			candidates = slices.Insert(candidates, 0, nodeID)
+		default:
+			candidates = append(candidates, nodeID)
+		}
+	}
+	if len(candidates) < missingCount {
+		return nil, false
+	}
+	return append(confirmers, candidates[:max(missingCount, 0)]...), true
+}
+
+func (c *Client) requestTerms(current *clustermap.Map, nodeID uint32, done func([]*wire.ReplicaTerm)) {
+	wire.GetTerms.Start(c.Router.Client, current.GetTarget(nodeID), &wire.Empty{}, nil, termTimeout, func(response *wire.GetTermsResponse, err error) {
+		c.health.Record(nodeID, len(response.GetReplicas()) > 0 && err == nil)
+		done(response.GetReplicas())
+	})
+}
+
+func (r *readRound) addTerms(terms []*wire.ReplicaTerm) {
+	r.update(func() {
+		r.terms = append(r.terms, terms...)
+		r.pendingTermCount--
+	})
+}
+
+// update applies change and then settles every batch whose outcome it decided.
+func (r *readRound) update(change func()) {
+	var confirmed, refuted []answeredBatch
+	r.mutex.Lock()
+	change()
+	r.unconfirmed = slices.DeleteFunc(r.unconfirmed, func(batch answeredBatch) bool {
+		switch {
+		case hasQuorumInTerm(batch.groupID, batch.leader.NodeID, batch.response, r.terms):
+			confirmed = append(confirmed, batch)
+		case r.pendingTermCount == 0:
+			refuted = append(refuted, batch)
+		default:
+			return false
+		}
+		return true
+	})
+	r.mutex.Unlock()
+	for _, batch := range confirmed {
+		batch.finish(batch.response, nil)
+	}
+	for _, batch := range refuted {
+		r.client.sendWithBarrier(batch.lookupBatch)
+	}
+}
+
+// hasQuorumInTerm reports whether a majority of the voters that the leader named are in its term.
+func hasQuorumInTerm(groupID, leaderNodeID uint32, response *wire.LookupResponse, terms []*wire.ReplicaTerm) bool {
+	confirmedCount := 0
+	for _, voter := range response.Voters {
+		confirmsTerm := func(reported *wire.ReplicaTerm) bool {
+			return reported.GroupId == groupID && reported.ReplicaId == voter && reported.Term == response.Term
+		}
+		if clustermap.GetReplicaNodeID(voter) == leaderNodeID || slices.ContainsFunc(terms, confirmsTerm) {
+			confirmedCount++
+		}
+	}
+	return confirmedCount > len(response.Voters)/2
+}

@@ -1,0 +1,207 @@
+package storageclient
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/eventloop"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	// batchItemOverhead is the weight of an item in a batch beyond its body, which bounds the item count.
+	batchItemOverhead  = 1 << 10
+	storeTimeout       = 9 * time.Second
+	minRoundTimeout    = 250 * time.Millisecond
+	roundCheckInterval = 50 * time.Millisecond
+)
+
+var (
+	errPlacementChanged = errors.New("the body's placement group changed")
+	errTooFewAnswers    = errors.New("too few members answered")
+)
+
+// Upload is a hashed body in memory. The slowest member may need it after its put has been answered.
+type Upload struct {
+	Data []byte // must not be modified
+	Hash body.Hash
+	// OnUnused, unless nil, is called after the creator's Release, once every storage node has answered.
+	OnUnused func()
+
+	otherUserCount atomic.Int32
+}
+
+// Release ends one use of the upload.
+func (u *Upload) Release() {
+	if u.otherUserCount.Add(-1) < 0 && u.OnUnused != nil {
+		u.OnUnused()
+	}
+}
+
+// Certification is what one put remembers from round to round.
+type Certification struct {
+	Upload *Upload
+	// Epoch is that of the last receipts. The next round uses it unless the placement group needs a newer one.
+	Epoch uint64
+	// holders probably stored the body in an earlier round, and are asked only to renew their receipts.
+	holders []uint32
+	// roundCount is the number of rounds that were cut short to ask a failed member again.
+	roundCount int
+}
+
+// storeRound sends a body to its members once.
+type storeRound struct {
+	epoch   uint64
+	upload  *Upload
+	waiter  *eventloop.Task
+	results chan storeResult // has room for every member's result
+}
+
+type storeTask struct {
+	*storeRound
+	nodeID    uint32
+	isRenewal bool
+}
+
+type storeResult struct {
+	nodeID    uint32
+	status    wire.StoreStatus
+	signature []byte
+	mapEpoch  uint64
+	err       error
+}
+
+// Certify runs one round, and returns receipts as soon as enough domains hold the body. The remaining write continues
+// in the background. Members are in distinct domains; the index group checks that again.
+func (c *Client) Certify(task *eventloop.Task, certification *Certification, deadline time.Time) ([]*wire.Receipt, error) {
+	current, upload := c.Maps.Get(), certification.Upload
+	group := current.FindPlacementGroup(upload.Hash)
+	if len(group.GetMembers()) < clustermap.MinDomainCount {
+		return nil, errors.New("the cluster has too few storage nodes")
+	}
+	certification.Epoch = max(cmp.Or(certification.Epoch, c.settledEpoch.Load()), current.EpochFloor, group.ChangedEpoch)
+	round := &storeRound{certification.Epoch, upload, task, make(chan storeResult, len(group.Members))}
+	pendingCount := c.startStores(round, current, group.Members, certification.holders)
+
+	receipts, cause := make([]*wire.Receipt, 0, clustermap.MinDomainCount), errTooFewAnswers
+	for len(receipts) < cap(receipts) && len(receipts)+pendingCount >= cap(receipts) {
+		if !task.WaitUntil(time.Now().Add(roundCheckInterval), func() bool { return len(round.results) > 0 }) {
+			if c.Maps.Get().FindPlacementGroup(upload.Hash).ChangedEpoch > round.epoch {
+				cause = errPlacementChanged
+				break
+			} else if time.Now().After(deadline) {
+				certification.roundCount++
+				break
+			}
+			continue
+		}
+		result := <-round.results
+		pendingCount--
+		err := certification.recordResult(result, c.Maps.Get().Epoch)
+		if err == nil {
+			receipts = append(receipts, &wire.Receipt{NodeId: result.nodeID, Signature: result.signature})
+			continue
+		}
+		cause = fmt.Errorf("node %s: %w", current.Nodes[result.nodeID].GetName(), err)
+		// This member may recover sooner than a silent one answers.
+		retryDelay := (minRoundTimeout + estimateTransferTime(len(upload.Data))) << certification.roundCount
+		deadline = time.Now().Add(min(retryDelay, time.Until(deadline)))
+	}
+	if len(receipts) < cap(receipts) {
+		return nil, fmt.Errorf("body %s was stored in %d failure domains, expected %d: %w", upload.Hash, len(receipts), cap(receipts), cause)
+	}
+	certification.Epoch = round.epoch
+	return receipts, nil
+}
+
+func (c *Client) startStores(round *storeRound, current *clustermap.Map, members, holders []uint32) (startedCount int) {
+	upCount := 0
+	for _, nodeID := range members {
+		if current.IsUp(nodeID) {
+			upCount++
+		}
+	}
+	for _, nodeID := range members {
+		// A skipped member needs no report of damage: its return or replacement has a later epoch, and is reconciled.
+		if upCount >= clustermap.MinDomainCount && !current.IsUp(nodeID) {
+			continue
+		}
+		startedCount++
+		round.upload.otherUserCount.Add(1)
+		task, size := storeTask{round, nodeID, slices.Contains(holders, nodeID)}, len(round.upload.Data)
+		if task.isRenewal || size <= maxBatchedBodySize {
+			c.stores.Add(task)
+		} else {
+			c.sendStoreRequest(selectUnbatchedLane(size), nodeID, []storeTask{task})
+		}
+	}
+	return startedCount
+}
+
+// recordResult returns nil if result holds a receipt, and prepares the next round.
+func (c *Certification) recordResult(result storeResult, newestEpoch uint64) error {
+	if result.err != nil {
+		return result.err
+	}
+	switch result.status {
+	case wire.StoreStatus_STORE_STATUS_STORED:
+		c.addHolder(result.nodeID)
+		return nil
+	case wire.StoreStatus_STORE_STATUS_STALE_EPOCH:
+		c.Epoch = min(result.mapEpoch, newestEpoch)
+		if len(c.Upload.Data) >= wire.MinKeptStaleUploadSize {
+			c.addHolder(result.nodeID)
+		}
+	default:
+		c.holders = slices.DeleteFunc(c.holders, func(nodeID uint32) bool { return nodeID == result.nodeID })
+	}
+	return errors.New(result.status.String())
+}
+
+func (c *Certification) addHolder(nodeID uint32) {
+	if !slices.Contains(c.holders, nodeID) {
+		c.holders = append(c.holders, nodeID)
+	}
+}
+
+func (c *Client) sendStores(tasks []storeTask) {
+	describe := func(task storeTask) (uint32, int) { return task.nodeID, len(task.upload.Data) + batchItemOverhead }
+	eventloop.SplitBatch(tasks, maxBatchBytes, describe, func(nodeID uint32, tasks []storeTask) { c.sendStoreRequest(rpc.LaneData, nodeID, tasks) })
+}
+
+func (c *Client) sendStoreRequest(lane rpc.Lane, nodeID uint32, tasks []storeTask) {
+	items, attachments := make([]wire.StoreItem, len(tasks)), make([][]byte, 0, len(tasks))
+	request := &wire.StoreBodiesRequest{Items: make([]*wire.StoreItem, len(tasks))}
+	for index, task := range tasks {
+		item := &items[index]
+		item.Hash, item.Size, item.Epoch, item.IsRenewal = task.upload.Hash[:], uint32(len(task.upload.Data)), task.epoch, task.isRenewal
+		request.Items[index] = item
+		if !task.isRenewal {
+			attachments = append(attachments, task.upload.Data)
+		}
+	}
+	wire.StoreBodies.On(lane).Start(c.Router.Client, c.Maps.Get().GetTarget(nodeID), request, attachments, storeTimeout, func(response *wire.StoreBodiesResponse, err error) {
+		if err == nil && len(response.Results) != len(tasks) {
+			err = fmt.Errorf("%d results for %d bodies", len(response.Results), len(tasks))
+		}
+		for index, task := range tasks {
+			result := storeResult{nodeID: nodeID, err: err}
+			if err == nil {
+				result.status, result.signature, result.mapEpoch = response.Results[index].Status, response.Results[index].Signature, response.MapEpoch
+			}
+			if err != nil || result.status != wire.StoreStatus_STORE_STATUS_STORED {
+				c.damage.add(c.Maps.Get().FindPlacementGroup(task.upload.Hash).Prefix)
+			}
+			task.upload.Release()
+			task.results <- result
+			task.waiter.Wake()
+		}
+	})
+}

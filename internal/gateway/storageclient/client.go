@@ -1,0 +1,79 @@
+// Package storageclient stores bodies on the storage nodes for their receipts, and fetches them verified.
+package storageclient
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/corvane/certkv/internal/eventloop"
+	"github.com/corvane/certkv/internal/gateway/nodehealth"
+	"github.com/corvane/certkv/internal/node"
+	"github.com/corvane/certkv/internal/pace"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const verifyTimeout = 3 * time.Second
+
+// Client batches the transfers of many tasks. It is safe for concurrent use.
+type Client struct {
+	*node.Base
+	health  *nodehealth.Tracker
+	stores  *eventloop.Batcher[storeTask]
+	fetches *eventloop.Batcher[fetchTask]
+	damage  damageSet
+	hedges  prometheus.Counter
+	// settledEpoch is an epoch that the other nodes have had time to learn.
+	settledEpoch   atomic.Uint64
+	fetchLatencies laneLatencies
+}
+
+// Start returns a client whose background work runs until base is closed.
+func Start(base *node.Base, metrics promauto.Factory) *Client {
+	c := &Client{Base: base, health: nodehealth.NewTracker()}
+	c.stores = eventloop.NewBatcher(base.Loop, pace.StoreInterval, c.sendStores)
+	c.fetches = eventloop.NewBatcher(base.Loop, 0, c.sendFetches) // they follow the paced lookups
+	c.hedges = metrics.NewCounter(prometheus.CounterOpts{Name: "hedges_total", Help: "Body fetches that outlasted the hedge delay."})
+	base.Go(c.trackSettledEpoch)
+	return c
+}
+
+// A put that used a new epoch at once would often wait for a storage node or leader to learn it. The
+// delay must stay well below the time between an epoch and its fence.
+const epochSettleDelay = 250 * time.Millisecond
+
+func (c *Client) trackSettledEpoch(ctx context.Context) {
+	for {
+		current, err := c.Maps.WaitForEpoch(ctx, c.settledEpoch.Load()+1)
+		if err != nil || !pace.Sleep(ctx, epochSettleDelay) {
+			return
+		}
+		c.settledEpoch.Store(current.Epoch)
+	}
+}
+
+// ListHolders returns the nodes that re-hashed their copy of head's body for this call. It blocks.
+func (c *Client) ListHolders(head *wire.Head) []*wire.Node {
+	ctx, cancel := context.WithTimeout(context.Background(), verifyTimeout)
+	defer cancel()
+	current := c.Maps.Get()
+	sources := c.listSources(current, head)
+	slices.Sort(sources)
+	holders := make([]*wire.Node, len(sources))
+	var calls sync.WaitGroup
+	for index, nodeID := range sources {
+		calls.Go(func() {
+			response, err := wire.VerifyBody.Call(ctx, c.Router.Client, current.GetTarget(nodeID), &wire.VerifyBodyRequest{Hash: head.Hash})
+			if err == nil && response.IsIntact {
+				holders[index] = current.Nodes[nodeID]
+			}
+		})
+	}
+	calls.Wait()
+	return slices.DeleteFunc(holders, func(node *wire.Node) bool { return node == nil })
+}

@@ -1,0 +1,51 @@
+package storageclient
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane/certkv/internal/rpc"
+)
+
+const (
+	minHedgeDelay = 3 * time.Millisecond
+	// maxHedgeDelay bounds the effect of an average that an earlier overload left behind.
+	maxHedgeDelay       = time.Second
+	hedgeToLatencyRatio = 4
+	// maxHedgePostponements bounds the wait for a node that answers other fetches, but not this one.
+	maxHedgePostponements = 3
+)
+
+// latencyAverage is a moving average that one slow node cannot raise much. Lost updates are harmless.
+type latencyAverage struct{ nanoseconds atomic.Int64 }
+
+func (a *latencyAverage) get() time.Duration { return time.Duration(a.nanoseconds.Load()) }
+
+func (a *latencyAverage) observe(latency time.Duration) {
+	mean := a.get()
+	a.nanoseconds.Store(int64(mean + (min(latency, hedgeToLatencyRatio*mean+minHedgeDelay)-mean)/64))
+}
+
+// laneLatencies holds the latency of the fetches on each lane. A hedge repeats the transfer, so the
+// queueing that all nodes share must not cause one.
+type laneLatencies [rpc.LaneLong + 1]latencyAverage
+
+// getHedgeDelay returns how long a fetch of size bytes waits for one node before it also asks the next.
+func (l *laneLatencies) getHedgeDelay(size int) time.Duration {
+	mean := l[selectFetchLane(size)].get()
+	return min(max(minHedgeDelay, hedgeToLatencyRatio*mean), maxHedgeDelay) + estimateTransferTime(size)
+}
+
+// waitBeforeHedge waits for a result for firstDelay. It waits again for delay, and not beyond deadline, if isGatewayBehind:
+// the node is not at fault while its responses are unread, and a hedge would add to them. See journal/large-values.md.
+func (f *bodyFetch) waitBeforeHedge(firstDelay, delay time.Duration, deadline time.Time, isGatewayBehind func() bool) (hasResult bool) {
+	for postponementCount, wait := 0, firstDelay; ; postponementCount++ {
+		if f.waiter.WaitUntil(time.Now().Add(wait), func() bool { return len(f.results) > 0 }) {
+			return true
+		}
+		wait = min(delay, time.Until(deadline))
+		if wait <= 0 || postponementCount == maxHedgePostponements || !isGatewayBehind() {
+			return false
+		}
+	}
+}

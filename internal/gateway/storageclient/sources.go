@@ -1,0 +1,55 @@
+package storageclient
+
+import (
+	"slices"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// The penalties of a source, from the least to the most important. They exceed its position among the candidates.
+const (
+	otherDomainPenalty = 1 << (20 + iota)
+	nonMemberPenalty
+	slowPenalty
+)
+
+// listSources returns every node that may hold the body, the most promising first.
+func (c *Client) listSources(current *clustermap.Map, head *wire.Head) []uint32 {
+	group := current.FindPlacementGroup(body.Hash(head.Hash))
+	var ranked []uint64 // each has a rank in its upper half and a node id in its lower half
+	for position, nodeID := range slices.Concat(head.Witnesses, group.GetMembers(), group.GetPreviousMembers()) {
+		node := current.Nodes[nodeID]
+		if node == nil || node.State == wire.NodeState_NODE_STATE_REMOVED || slices.ContainsFunc(ranked, func(entry uint64) bool { return uint32(entry) == nodeID }) {
+			continue
+		}
+		rank := uint64(position)
+		if node.Domain != c.Identity.Domain {
+			rank |= otherDomainPenalty
+		}
+		if !slices.Contains(group.GetMembers(), nodeID) {
+			rank |= nonMemberPenalty
+		}
+		if !current.IsUp(nodeID) || c.isSlowSource(nodeID) {
+			rank |= slowPenalty
+		}
+		ranked = append(ranked, rank<<32|uint64(nodeID))
+	}
+	slices.Sort(ranked)
+	sources := make([]uint32, len(ranked))
+	for index, entry := range ranked {
+		sources[index] = uint32(entry)
+	}
+	return sources
+}
+
+// isSlowSource also probes a slow node, with a fetch of nothing, so that it is used again once it answers.
+func (c *Client) isSlowSource(nodeID uint32) bool {
+	isSlow := c.health.IsSlow(nodeID)
+	if isSlow && c.health.TakeProbe(nodeID) {
+		c.sendFetchRequest(rpc.LaneData, nodeID, nil)
+	}
+	return isSlow
+}

@@ -1,0 +1,62 @@
+package tenants
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/eventloop"
+	"github.com/corvane/certkv/internal/gateway/apierror"
+)
+
+// Authenticate returns what token permits. It answers 401 only if the root group confirms that the token
+// is unknown, so a new token works at once.
+func (d *Directory) Authenticate(task *eventloop.Task, token []byte, now, deadline time.Time) (clustermap.Grant, error) {
+	if len(token) == 0 {
+		return clustermap.Grant{}, apierror.Errorf(http.StatusUnauthorized, "token_missing", "the Authorization header has no Bearer token")
+	}
+	hash, isConfirmed := clustermap.HashToken(token), d.isConfirmed(now)
+	grant, isKnown := d.tenants.FindGrant(hash)
+	var err error
+	switch {
+	case !isKnown:
+		err = d.Refresh(task, deadline)
+	case !isConfirmed:
+		err = d.waitForConfirmation(task, now)
+	default:
+		return grant, nil
+	}
+	if err != nil {
+		return clustermap.Grant{}, err
+	}
+	if grant, ok := d.tenants.FindGrant(hash); ok {
+		return grant, nil
+	}
+	return clustermap.Grant{}, apierror.Errorf(http.StatusUnauthorized, "token_invalid", "the token in the Authorization header is not valid")
+}
+
+// AuthenticateOperator is Authenticate for routes that expose no keys. Any control node may vouch for the
+// token, because diagnosing and repairing a cluster without a majority needs these routes.
+func (d *Directory) AuthenticateOperator(task *eventloop.Task, token []byte, now, deadline time.Time) (clustermap.Grant, error) {
+	grant, isKnown := d.tenants.FindGrant(clustermap.HashToken(token))
+	if isKnown && d.nodeContactAt.isWithin(maxControlSilence, now) {
+		return grant, nil
+	}
+	return d.Authenticate(task, token, now, deadline)
+}
+
+// CheckAdmin refuses a tenant's token.
+func CheckAdmin(grant clustermap.Grant) error {
+	if !grant.IsAdmin() {
+		return apierror.Errorf(http.StatusForbidden, "admin_token_required", "token %s belongs to a tenant; expected an admin token", grant.TokenID)
+	}
+	return nil
+}
+
+// CheckWritable refuses a write with a read-only token.
+func CheckWritable(grant clustermap.Grant) error {
+	if grant.IsReadOnly {
+		return apierror.Errorf(http.StatusForbidden, "token_read_only", "token %s is read-only", grant.TokenID)
+	}
+	return nil
+}

@@ -1,0 +1,188 @@
+// Package tenants authenticates tokens and resolves names, with a gateway's copy of the tenant directory.
+package tenants
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/eventloop"
+	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/node"
+	"github.com/corvane/certkv/internal/pace"
+	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	// maxConfirmationAge leaves slack below the 5 s within which a revocation takes effect.
+	maxConfirmationAge   = 4 * time.Second
+	confirmationInterval = time.Second
+	confirmationTimeout  = 2 * time.Second
+	// A survey that has not finished after this long is joined by a read from the root group.
+	rootReadDelay = 100 * time.Millisecond
+	// maxControlSilence is how long a gateway may miss a revocation that was committed but not acknowledged.
+	maxControlSilence = 60 * time.Second
+
+	refreshTimeout     = 3 * time.Second
+	refreshAttemptTime = time.Second
+)
+
+var errUnconfirmed = apierror.Unavailablef("the gateway may have missed a revocation: too few control nodes have answered within %s", maxConfirmationAge)
+
+// Directory is the gateway's copy of the tenant directory, and the evidence that it is current.
+//
+// A gateway cannot distinguish a root group without a quorum from one that revokes tokens beyond a partition.
+// So a revocation is acknowledged only once a majority of every index group has it, and a majority of any
+// one group can confirm the copy in place of the root group. See journal/token-revocation.md.
+type Directory struct {
+	router  *routing.Router
+	tenants *clustermap.Tenants
+
+	refreshTenants sharedRead // of readFromRoot
+	confirmNames   sharedRead // of readDeletions
+
+	confirmedAt       latestTime // tenants has every revocation that was acknowledged before then
+	majorityContactAt latestTime // the root group, or at least half of the index groups, answered
+	nodeContactAt     latestTime // some control node answered
+	failedAt          latestTime // the start of the last attempt that confirmed nothing
+}
+
+// latestTime is a time that only advances. It is safe for concurrent use.
+type latestTime struct{ value atomic.Pointer[time.Time] }
+
+func (l *latestTime) advance(instant time.Time) {
+	for {
+		if previous := l.value.Load(); previous != nil && previous.After(instant) || l.value.CompareAndSwap(previous, &instant) {
+			return
+		}
+	}
+}
+
+func (l *latestTime) isWithin(maxAge time.Duration, now time.Time) bool {
+	instant := l.value.Load()
+	return instant != nil && now.Sub(*instant) <= maxAge
+}
+
+// Start returns a directory that follows the root group until base is closed.
+func Start(base *node.Base) *Directory {
+	d := &Directory{router: base.Router, tenants: clustermap.NewTenants()}
+	_, firstVersion := d.tenants.Watch()
+	base.Go(func(ctx context.Context) {
+		base.Router.FollowTenants(ctx, base.Logger, d.tenants, func() { d.nodeContactAt.advance(time.Now()) })
+	})
+	base.Go(func(ctx context.Context) {
+		select {
+		case <-firstVersion: // Until then, every surveyed node would send the whole directory.
+			d.confirmContinually(ctx)
+		case <-ctx.Done():
+		}
+	})
+	d.refreshTenants = startSharedReads(base, refreshPacing, d.readFromRoot)
+	d.confirmNames = startSharedReads(base, namePacing, d.readDeletions)
+	return d
+}
+
+// readFromRoot brings the directory up to date with a linearizable read.
+func (d *Directory) readFromRoot(ctx context.Context) error {
+	start := time.Now()
+	version, _ := d.tenants.Watch()
+	request := &wire.WatchTenantsRequest{KnownVersion: version, IsLinearizable: true}
+	response, err := routing.CallLeader(ctx, d.router, clustermap.RootGroupID, wire.WatchTenants, request, refreshAttemptTime)
+	if err == nil {
+		err = d.applyResponse(response)
+	}
+	if err != nil {
+		return apierror.Unavailablef("the tenant directory cannot be read from the root group: %v", err)
+	}
+	d.majorityContactAt.advance(start)
+	d.confirmedAt.advance(start)
+	return nil
+}
+
+func (d *Directory) applyResponse(response *wire.WatchTenantsResponse) error {
+	d.nodeContactAt.advance(time.Now())
+	if response.Delta == nil {
+		return nil
+	}
+	return d.tenants.Apply(response.Delta)
+}
+
+func (d *Directory) confirmContinually(ctx context.Context) {
+	for ctx.Err() == nil {
+		start := time.Now()
+		d.confirmVersion(ctx, start)
+		if !d.confirmedAt.isWithin(0, start) {
+			d.failedAt.advance(start)
+		}
+		pace.Sleep(ctx, confirmationInterval-time.Since(start))
+	}
+}
+
+// confirmVersion returns once half of the index groups or the root group have answered, or after confirmationTimeout.
+func (d *Directory) confirmVersion(ctx context.Context, start time.Time) {
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	rootRead := time.AfterFunc(rootReadDelay, func() {
+		if d.readFromRoot(ctx) == nil {
+			cancel()
+		}
+	})
+	defer rootRead.Stop()
+	for confirmedCount, groupCount := range d.router.ConfirmTenants(ctx, d.tenants, d.applyResponse) {
+		if d.recordSurvey(start, confirmedCount, groupCount) {
+			return
+		}
+	}
+	<-ctx.Done() // A map without index groups leaves only the root group.
+}
+
+// recordSurvey notes that a majority of answeredCount groups has answered since start, and reports whether more can add nothing.
+func (d *Directory) recordSurvey(start time.Time, answeredCount, groupCount int) (isComplete bool) {
+	if answeredCount == 0 {
+		return false
+	}
+	isComplete = 2*answeredCount >= groupCount
+	if isComplete {
+		d.majorityContactAt.advance(start)
+	}
+	// The last confirmation must also expire within maxControlSilence.
+	if d.majorityContactAt.isWithin(maxControlSilence-maxConfirmationAge, start) {
+		d.confirmedAt.advance(start)
+	}
+	return isComplete
+}
+
+func (d *Directory) isConfirmed(now time.Time) bool {
+	return d.confirmedAt.isWithin(maxConfirmationAge, now)
+}
+
+// waitForConfirmation returns nil once the directory is current enough for a request that arrived at now.
+// It waits only if no attempt has just failed, as after a start or a pause of this process.
+func (d *Directory) waitForConfirmation(task *eventloop.Task, now time.Time) error {
+	const pollInterval, maxFailureAge = 5 * time.Millisecond, 2*confirmationTimeout + confirmationInterval
+	for !d.isConfirmed(now) {
+		if d.failedAt.isWithin(maxFailureAge, now) || time.Since(now) > confirmationTimeout+confirmationInterval {
+			return errUnconfirmed
+		}
+		task.Sleep(pollInterval)
+	}
+	return nil
+}
+
+// CheckContact returns nil while the gateway accepts tenants' tokens, so that a load balancer avoids one that refuses them all.
+func (d *Directory) CheckContact(now time.Time) error {
+	if !d.isConfirmed(now) {
+		return errUnconfirmed
+	}
+	return nil
+}
+
+// Refresh returns once GetTenants reflects every change that was acknowledged before the call.
+func (d *Directory) Refresh(task *eventloop.Task, deadline time.Time) error {
+	return d.refreshTenants(task, deadline)
+}
+
+// GetTenants returns the copy, which may be out of date.
+func (d *Directory) GetTenants() *clustermap.Tenants { return d.tenants }

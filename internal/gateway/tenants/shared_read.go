@@ -1,0 +1,62 @@
+package tenants
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/corvane/certkv/internal/eventloop"
+	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/node"
+	"github.com/corvane/certkv/internal/pace"
+)
+
+// Reads are serial and paced, so that a flood of invalid tokens or of names puts a fixed load on the root group.
+var (
+	refreshPacing = pace.Pacer{PerItem: time.Millisecond, Max: 10 * time.Millisecond}
+	namePacing    = pace.Pacer{PerItem: 100 * time.Microsecond, Max: time.Millisecond}
+)
+
+// sharedRead waits for a read that starts after the call. Concurrent callers share one.
+type sharedRead func(task *eventloop.Task, deadline time.Time) error
+
+type readRound struct {
+	waiterCount int
+	finished    eventloop.Event
+	err         error
+}
+
+func startSharedReads(base *node.Base, pacer pace.Pacer, read func(context.Context) error) sharedRead {
+	var mutex sync.Mutex
+	next, requested := &readRound{}, make(chan struct{}, 1)
+	base.Go(func(ctx context.Context) {
+		for pace.Sleep(ctx, pacer.Delay(time.Now())) {
+			select {
+			case <-requested:
+			case <-ctx.Done():
+				return
+			}
+			mutex.Lock()
+			round := next
+			next = &readRound{}
+			mutex.Unlock()
+			pacer.Record(time.Now(), round.waiterCount)
+			readCtx, cancel := context.WithTimeout(ctx, refreshTimeout)
+			round.err = read(readCtx)
+			cancel()
+			round.finished.Set()
+		}
+	})
+	return func(task *eventloop.Task, deadline time.Time) error {
+		mutex.Lock()
+		round := next
+		if round.waiterCount++; round.waiterCount == 1 {
+			requested <- struct{}{}
+		}
+		mutex.Unlock()
+		if !round.finished.WaitUntil(task, deadline) {
+			return apierror.Unavailablef("the tenant directory was not read from the root group before the request's deadline")
+		}
+		return round.err
+	}
+}
