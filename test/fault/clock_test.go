@@ -64,7 +64,8 @@ func TestMostClocksJumpAndReturn(t *testing.T) {
 		s.startRangeMoves()
 		for offset, expected := range map[time.Duration]int{day: http.StatusServiceUnavailable, -day: http.StatusOK} {
 			s.SetClockOffset(offset, controlNodes[:2]...)
-			s.waitForClockProblem("stepped by " + offset.String())
+			// A TTL that starts before its own group has sampled the step expires within it, and gets 503.
+			s.waitForClockProblem("groups [2 3 4] stepped by " + offset.String())
 			s.requirePunctualTTL()
 			require.Equal(t, expected, s.fetchKeyStatus(http.MethodGet, "key"))
 			s.SetClockOffset(0, controlNodes...)
