@@ -43,11 +43,11 @@ func (m *Map) PrecedesHistory(epoch uint64) bool {
 	return len(branches) > 0 && epoch < branches[0].StartEpoch
 }
 
-// Extends reports whether the map is at point or descends from it, or its history started after point.
+// Extends reports whether the map is at point or descends from it, or has discarded the branches of that time.
 func (m *Map) Extends(point *wire.HistoryPoint) bool {
 	branches := m.History.GetBranches()
 	index := findBranch(branches, point.GetEpoch())
-	return point.GetEpoch() == 0 || m.PrecedesHistory(point.Epoch) ||
+	return point.GetEpoch() == 0 || m.PrecedesHistory(point.Epoch) && !branches[0].IsOrigin ||
 		index >= 0 && point.Epoch <= m.Epoch && branches[index].Id == point.BranchId
 }
 

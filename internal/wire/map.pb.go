@@ -502,6 +502,8 @@ type Group struct {
 	TenantVersion uint64 `protobuf:"varint,8,opt,name=tenant_version,json=tenantVersion,proto3" json:"tenant_version,omitempty"`
 	// The root group may have lost changes of the voters, so no replica is added or removed until the group has reported them.
 	IsUnconfirmed bool `protobuf:"varint,9,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	// An index group that may have been restored serves nothing until a route repair of this generation has assigned its spans.
+	RequiredGeneration uint64 `protobuf:"varint,10,opt,name=required_generation,json=requiredGeneration,proto3" json:"required_generation,omitempty"`
 	// An index group has committed every published floor from this epoch on. 0 in a map without a history.
 	HistoryStartEpoch uint64 `protobuf:"varint,14,opt,name=history_start_epoch,json=historyStartEpoch,proto3" json:"history_start_epoch,omitempty"`
 	ModifiedEpoch     uint64 `protobuf:"varint,15,opt,name=modified_epoch,json=modifiedEpoch,proto3" json:"modified_epoch,omitempty"`
@@ -600,6 +602,13 @@ func (x *Group) GetIsUnconfirmed() bool {
 		return x.IsUnconfirmed
 	}
 	return false
+}
+
+func (x *Group) GetRequiredGeneration() uint64 {
+	if x != nil {
+		return x.RequiredGeneration
+	}
+	return 0
 }
 
 func (x *Group) GetHistoryStartEpoch() uint64 {
@@ -759,8 +768,10 @@ func (x *Settings) GetFeatureLevel() uint32 {
 type Branch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen at random by the leader, so a root group that has gone back in time cannot repeat it.
-	Id            uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	StartEpoch    uint64 `protobuf:"varint,2,opt,name=start_epoch,json=startEpoch,proto3" json:"start_epoch,omitempty"`
+	Id         uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	StartEpoch uint64 `protobuf:"varint,2,opt,name=start_epoch,json=startEpoch,proto3" json:"start_epoch,omitempty"`
+	// No history preceded this branch: it follows the genesis, or entries of format 1.
+	IsOrigin      bool `protobuf:"varint,3,opt,name=is_origin,json=isOrigin,proto3" json:"is_origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -807,6 +818,13 @@ func (x *Branch) GetStartEpoch() uint64 {
 		return x.StartEpoch
 	}
 	return 0
+}
+
+func (x *Branch) GetIsOrigin() bool {
+	if x != nil {
+		return x.IsOrigin
+	}
+	return false
 }
 
 type HistoryPoint struct {
@@ -1367,7 +1385,7 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"\amembers\x18\x02 \x03(\rR\amembers\x12)\n" +
 	"\x10previous_members\x18\x03 \x03(\rR\x0fpreviousMembers\x12#\n" +
 	"\rchanged_epoch\x18\x04 \x01(\x04R\fchangedEpoch\x12%\n" +
-	"\x0emodified_epoch\x18\x0f \x01(\x04R\rmodifiedEpoch\"\x94\x03\n" +
+	"\x0emodified_epoch\x18\x0f \x01(\x04R\rmodifiedEpoch\"\xc5\x03\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1f\n" +
 	"\vreplica_ids\x18\x02 \x03(\x04R\n" +
@@ -1378,7 +1396,9 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"\x10preferred_leader\x18\x06 \x01(\rR\x0fpreferredLeader\x12#\n" +
 	"\rstable_voters\x18\a \x03(\x04R\fstableVoters\x12%\n" +
 	"\x0etenant_version\x18\b \x01(\x04R\rtenantVersion\x12%\n" +
-	"\x0eis_unconfirmed\x18\t \x01(\bR\risUnconfirmed\x12.\n" +
+	"\x0eis_unconfirmed\x18\t \x01(\bR\risUnconfirmed\x12/\n" +
+	"\x13required_generation\x18\n" +
+	" \x01(\x04R\x12requiredGeneration\x12.\n" +
 	"\x13history_start_epoch\x18\x0e \x01(\x04R\x11historyStartEpoch\x12%\n" +
 	"\x0emodified_epoch\x18\x0f \x01(\x04R\rmodifiedEpoch\"8\n" +
 	"\x05Route\x12\x14\n" +
@@ -1390,11 +1410,12 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"\x17repair_bytes_per_second\x18\x03 \x01(\x04R\x14repairBytesPerSecond\x120\n" +
 	"\x14is_collection_paused\x18\x04 \x01(\bR\x12isCollectionPaused\x12.\n" +
 	"\x13tenant_retention_ms\x18\x05 \x01(\x04R\x11tenantRetentionMs\x12#\n" +
-	"\rfeature_level\x18\x1e \x01(\rR\ffeatureLevel\"9\n" +
+	"\rfeature_level\x18\x1e \x01(\rR\ffeatureLevel\"V\n" +
 	"\x06Branch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
 	"\vstart_epoch\x18\x02 \x01(\x04R\n" +
-	"startEpoch\"A\n" +
+	"startEpoch\x12\x1b\n" +
+	"\tis_origin\x18\x03 \x01(\bR\bisOrigin\"A\n" +
 	"\fHistoryPoint\x12\x1b\n" +
 	"\tbranch_id\x18\x01 \x01(\x06R\bbranchId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"D\n" +

@@ -111,6 +111,7 @@ func (m *Group) CloneVT() *Group {
 	r.PreferredLeader = m.PreferredLeader
 	r.TenantVersion = m.TenantVersion
 	r.IsUnconfirmed = m.IsUnconfirmed
+	r.RequiredGeneration = m.RequiredGeneration
 	r.HistoryStartEpoch = m.HistoryStartEpoch
 	r.ModifiedEpoch = m.ModifiedEpoch
 	if rhs := m.ReplicaIds; rhs != nil {
@@ -190,6 +191,7 @@ func (m *Branch) CloneVT() *Branch {
 	r := new(Branch)
 	r.Id = m.Id
 	r.StartEpoch = m.StartEpoch
+	r.IsOrigin = m.IsOrigin
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -575,6 +577,9 @@ func (this *Group) EqualVT(that *Group) bool {
 	if this.IsUnconfirmed != that.IsUnconfirmed {
 		return false
 	}
+	if this.RequiredGeneration != that.RequiredGeneration {
+		return false
+	}
 	if this.HistoryStartEpoch != that.HistoryStartEpoch {
 		return false
 	}
@@ -657,6 +662,9 @@ func (this *Branch) EqualVT(that *Branch) bool {
 		return false
 	}
 	if this.StartEpoch != that.StartEpoch {
+		return false
+	}
+	if this.IsOrigin != that.IsOrigin {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1262,6 +1270,11 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
+	if m.RequiredGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredGeneration))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.IsUnconfirmed {
 		i--
 		if m.IsUnconfirmed {
@@ -1504,6 +1517,16 @@ func (m *Branch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsOrigin {
+		i--
+		if m.IsOrigin {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.StartEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartEpoch))
@@ -2161,6 +2184,9 @@ func (m *Group) SizeVT() (n int) {
 	if m.IsUnconfirmed {
 		n += 2
 	}
+	if m.RequiredGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequiredGeneration))
+	}
 	if m.HistoryStartEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryStartEpoch))
 	}
@@ -2227,6 +2253,9 @@ func (m *Branch) SizeVT() (n int) {
 	}
 	if m.StartEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartEpoch))
+	}
+	if m.IsOrigin {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3585,6 +3614,25 @@ func (m *Group) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsUnconfirmed = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredGeneration", wireType)
+			}
+			m.RequiredGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequiredGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistoryStartEpoch", wireType)
@@ -3997,6 +4045,26 @@ func (m *Branch) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOrigin", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOrigin = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6399,6 +6467,25 @@ func (m *Group) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsUnconfirmed = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredGeneration", wireType)
+			}
+			m.RequiredGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequiredGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistoryStartEpoch", wireType)
@@ -6808,6 +6895,26 @@ func (m *Branch) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOrigin", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOrigin = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

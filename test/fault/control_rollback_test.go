@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -30,12 +31,15 @@ type rollbackCluster struct {
 }
 
 // runRollback runs script on a cluster whose root group and only index group share no node.
-func runRollback(t *testing.T, script func(rollbackCluster)) {
+func runRollback(t *testing.T, script func(rollbackCluster)) { runRollbackWithGroups(t, 1, script) }
+
+func runRollbackWithGroups(t *testing.T, indexGroupCount int, script func(rollbackCluster)) {
 	testcluster.RequireFullSuite(t)
 	testcluster.RunIsolated(t, func() {
 		script(rollbackCluster{testcluster.Start(t, func(options *testcluster.Options) {
-			options.DomainCount, options.ControlNodeCount, options.StorageNodeCount, options.GatewayCount = 3, 6, 3, 2
-			options.IndexGroupCount, options.ReconcileInterval = 1, 2*time.Second
+			options.DomainCount, options.StorageNodeCount, options.GatewayCount = 3, 3, 2
+			options.IndexGroupCount, options.ControlNodeCount = indexGroupCount, 3*(indexGroupCount+1)
+			options.ReconcileInterval = 2 * time.Second
 		}), t})
 	})
 }
@@ -123,13 +127,17 @@ func (c rollbackCluster) requireRefusal() {
 	require.NoError(c.t, requests.Wait())
 }
 
+func (c rollbackCluster) restartGateways() {
+	c.KillNodes(c.ListNodes(testcluster.Gateway)...)
+	c.StartNodes(c.ListNodes(testcluster.Gateway)...)
+}
+
 // requireValues reads the keys from the storage nodes after a collection.
 func (c rollbackCluster) requireValues(prefixes ...string) {
 	c.t.Helper()
 	c.waitForKeys(http.MethodPut, "recovered")
 	c.Reconcile()
-	c.KillNodes(c.ListNodes(testcluster.Gateway)...)
-	c.StartNodes(c.ListNodes(testcluster.Gateway)...)
+	c.restartGateways()
 	for _, prefix := range append(prefixes, "recovered") {
 		c.waitForKeys(http.MethodGet, prefix)
 	}
@@ -222,6 +230,43 @@ func TestRepeatedControlInitDeletesNothing(t *testing.T) {
 		c.StartNodes(restarted...)
 		c.requireRefusal()
 		c.replaceDisks(names, restoreOriginal)
+		c.requireValues("after")
+	})
+}
+
+// The restored root group and source have lost a range move, and the intact target owns the range. The route repair
+// discards the source's heads, so the source must not serve them while a stopped node delays that repair.
+func TestAcceptedRollbackServesNoRangeBeforeRouteRepair(t *testing.T) {
+	runRollbackWithGroups(t, 2, func(c rollbackCluster) {
+		var root, source, target admin.Group
+		c.WaitForStatus("the groups share no node", func(status *admin.Status) error {
+			root, source, target = status.Groups[0], status.Groups[1], status.Groups[2]
+			voters := slices.Concat(root.Voters, source.Voters, target.Voters)
+			if unused := testcluster.Subtract(c.ListNodes(testcluster.Control), voters...); len(unused) > 0 || len(voters) > 9 {
+				return fmt.Errorf("voters is %v", voters)
+			}
+			return nil
+		})
+		moveTenant := func(groupID uint32) {
+			c.WaitUntil("the range has moved", func(ctx context.Context) error {
+				move := admin.MoveRangeRequest{Tenant: "default", GroupID: groupID}
+				return c.Admin.Call(ctx, http.MethodPost, "/v1/admin/ranges/move", move, nil)
+			})
+		}
+		moveTenant(source.ID)
+		names := slices.Concat(root.Voters, source.Voters)
+		restoreBackup := c.backUpDisks(names)
+		moveTenant(target.ID)
+		c.waitForKeys(http.MethodPut, "after")
+		c.Reconcile()
+		c.replaceDisks(names, restoreBackup)
+		c.waitForRollbackReport()
+
+		c.StopNodes(target.Voters[0])
+		c.acceptRollback()
+		c.restartGateways() // Until their next map, running gateways still route to the target.
+		c.requireRefusal()
+		c.StartNodes(target.Voters[0])
 		c.requireValues("after")
 	})
 }

@@ -51,7 +51,8 @@ func acceptRollback(c *call) (int, any, error) {
 	if err := c.decodeBody(&request); err != nil {
 		return 0, nil, err
 	}
-	rollbacks := c.listRollbacks(c.fetchGroups())
+	groups := c.fetchGroups()
+	rollbacks := c.listRollbacks(groups)
 	if len(rollbacks) == 0 {
 		return http.StatusOK, api.AcceptRollbackResponse{Rollbacks: []string{}, Warning: "No rollback is known, or it is already accepted."}, nil
 	}
@@ -59,5 +60,11 @@ func acceptRollback(c *call) (int, any, error) {
 	if !request.Confirm {
 		return http.StatusOK, response, nil
 	}
-	return http.StatusOK, response, c.propose(&root.Command{Kind: &root.Command_RecordLoss{RecordLoss: &root.RecordLoss{}}})
+	loss := &root.RecordLoss{}
+	for _, group := range groups {
+		if group.IsRolledBack || group.Leader == "" {
+			loss.RestoredGroupIds = append(loss.RestoredGroupIds, group.ID)
+		}
+	}
+	return http.StatusOK, response, c.propose(&root.Command{Kind: &root.Command_RecordLoss{RecordLoss: loss}})
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/corvane/certkv/internal/consensus"
 	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
 )
 
 // checkControlHistory refuses requests while the node may run on restored or newly initialized disks.
@@ -45,6 +46,21 @@ func (g *group) checkFloor(requiredFloor uint64) error {
 	g.machine.mutex.RUnlock()
 	if floor < requiredFloor {
 		return rpc.Errorf(rpc.CodeUnavailable, "group %d has epoch floor %d, but has committed %d", g.id, floor, requiredFloor)
+	}
+	return nil
+}
+
+// checkOwnership fails between an accepted rollback and its route repair. The group may have lost the release of a span,
+// and the repair would discard the writes that it acknowledged there.
+func (g *group) checkOwnership() error {
+	g.machine.mutex.RLock()
+	floor, moveNumber := g.machine.published.epochFloor, g.machine.published.ownership.GetMove().GetNumber()
+	g.machine.mutex.RUnlock()
+	// The first fence of a generation can arrive before its map.
+	current := g.service.options.Maps.Get()
+	if wire.GetGeneration(floor) > wire.GetGeneration(current.Epoch) ||
+		moveNumber>>wire.GenerationNumberShift < current.Groups[g.id].GetRequiredGeneration() {
+		return rpc.Errorf(rpc.CodeUnavailable, "group %d waits for a route repair", g.id)
 	}
 	return nil
 }

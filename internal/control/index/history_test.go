@@ -40,3 +40,21 @@ func TestUnverifiedNodeRefusesRequests(t *testing.T) {
 	h.service.options.IsHistoryVerified = func() bool { return false }
 	h.requireRequestsRefused("not yet confirmed")
 }
+
+func TestRestoredGroupRefusesRequestsUntilRouteRepair(t *testing.T) {
+	h := newHarness(t)
+	h.putKeys("key")
+	h.raiseFloor(firstGroup, 1<<wire.GenerationEpochShift)
+	h.requireRequestsRefused("waits for a route repair")
+	h.publishMap(func(next *clustermap.Map) {
+		next.Epoch = 1 << wire.GenerationEpochShift
+		next.Groups = map[uint32]*wire.Group{firstGroup: {Id: firstGroup, RequiredGeneration: 1}}
+	})
+	repair := &wire.RepairGroupRequest{GroupId: firstGroup, Number: 1 << wire.GenerationNumberShift}
+	sealed := call(h, h.service.RepairGroup, repair)
+	h.requireRequestsRefused("waits for a route repair")
+
+	repair.Assignment = &wire.SpanAssignment{Spans: sealed.Spans}
+	call(h, h.service.RepairGroup, repair)
+	require.NotNil(t, h.getHead(firstGroup, "key"))
+}

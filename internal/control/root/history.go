@@ -24,6 +24,7 @@ func (t *transaction) enterBranch(branchID uint64) {
 	history.Branches, history.IsConfirmed = append(slices.Clone(kept), &wire.Branch{Id: branchID, StartEpoch: t.Map.Epoch}), false
 	if len(kept) == 0 {
 		t.restartHistory()
+		t.Map.History.Branches[0].IsOrigin = true
 	}
 }
 
@@ -36,6 +37,16 @@ func (t *transaction) restartHistory() {
 	t.Map.History = &wire.History{Branches: []*wire.Branch{branch}}
 	for groupID := range t.Map.Groups {
 		t.editGroup(groupID).HistoryStartEpoch = branch.StartEpoch
+	}
+}
+
+// suspendRestoredGroups does for restored groups what a loss entry does for one without a quorum. After a mismatch
+// that is every group, because a restored root group lacks the floors by which it could tell.
+func (t *transaction) suspendRestoredGroups(groupIDs []uint32) {
+	for _, groupID := range t.Map.ListIndexGroups() {
+		if t.Map.History.GetMismatch() != nil || slices.Contains(groupIDs, groupID) {
+			t.editGroup(groupID).RequiredGeneration = wire.GetGeneration(t.Map.Epoch)
+		}
 	}
 }
 

@@ -49,6 +49,18 @@ func TestHistoryIsContradictedOnlyByPointsThatItLacks(t *testing.T) {
 	}
 }
 
+// Disks from before an upgrade are restored, and the previous release issues further epochs before a second upgrade.
+func TestRepeatedUpgradeIsContradictedByPointsOfTheFirst(t *testing.T) {
+	observed := newBranchedFixture(t, 1, 1).getState().Map.GetPoint()
+	f := newBranchedFixture(t)
+	for f.getState().Map.Epoch <= observed.Epoch {
+		f.apply(&Command_AdvanceEpoch{&wire.Empty{}})
+	}
+	f.branchID = 2
+	require.NoError(t, f.checkPoint(nil))
+	require.Error(t, f.checkPoint(observed))
+}
+
 func TestUnknownNodeWithBodiesContradictsHistory(t *testing.T) {
 	f := newBranchedFixture(t, 1)
 	f.apply(&Command_CheckHistory{&CheckHistory{NodeId: 11, HasBodies: true}})

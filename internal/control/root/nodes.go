@@ -110,7 +110,7 @@ func (t *transaction) removeNode(nodeID uint32) error {
 
 // recordLoss removes control nodes whose logs may have held committed entries. Other nodes may have
 // maps and tenants from those entries, so every record is issued again under a far higher number.
-func (t *transaction) recordLoss(nodeIDs []uint32) error {
+func (t *transaction) recordLoss(nodeIDs, restoredGroupIDs []uint32) error {
 	for _, nodeID := range nodeIDs {
 		if role := t.Map.Nodes[nodeID].GetRole(); role != wire.Role_ROLE_CONTROL {
 			return Refuse(ReasonInvalid, "node %d has role %s, expected control", nodeID, role)
@@ -119,6 +119,7 @@ func (t *transaction) recordLoss(nodeIDs []uint32) error {
 	// The forgotten history may itself contain losses, and its epoch then shows by how much they raised each number.
 	increment := lossIncrement + max(t.Map.History.GetMismatch().GetEpoch(), t.Map.Epoch) - t.Map.Epoch
 	t.editMap().Epoch += increment
+	t.suspendRestoredGroups(restoredGroupIDs)
 	t.restartHistory()
 	t.Map.RoutesEpoch = t.requestFence()
 	t.updateSettings(&UpdateSettings{IsCollectionPaused: new(true)})

@@ -1139,10 +1139,12 @@ func (x *RemoveNode) GetNodeId() uint32 {
 }
 
 type RecordLoss struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeIds       []uint32               `protobuf:"varint,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	NodeIds []uint32               `protobuf:"varint,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	// The index groups whose disks may have been restored.
+	RestoredGroupIds []uint32 `protobuf:"varint,2,rep,packed,name=restored_group_ids,json=restoredGroupIds,proto3" json:"restored_group_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RecordLoss) Reset() {
@@ -1178,6 +1180,13 @@ func (*RecordLoss) Descriptor() ([]byte, []int) {
 func (x *RecordLoss) GetNodeIds() []uint32 {
 	if x != nil {
 		return x.NodeIds
+	}
+	return nil
+}
+
+func (x *RecordLoss) GetRestoredGroupIds() []uint32 {
+	if x != nil {
+		return x.RestoredGroupIds
 	}
 	return nil
 }
@@ -2329,10 +2338,11 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\x12_is_in_maintenance\"%\n" +
 	"\n" +
 	"RemoveNode\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"'\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"U\n" +
 	"\n" +
 	"RecordLoss\x12\x19\n" +
-	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"\x8f\x01\n" +
+	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12,\n" +
+	"\x12restored_group_ids\x18\x02 \x03(\rR\x10restoredGroupIds\"\x8f\x01\n" +
 	"\fCheckHistory\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1b\n" +
 	"\tnode_name\x18\x02 \x01(\tR\bnodeName\x12*\n" +

@@ -76,7 +76,7 @@ func (t *transaction) applyCommand(command *Command) error {
 	case *Command_RemoveNode:
 		return t.removeNode(kind.RemoveNode.NodeId)
 	case *Command_RecordLoss:
-		return t.recordLoss(kind.RecordLoss.NodeIds)
+		return t.recordLoss(kind.RecordLoss.NodeIds, kind.RecordLoss.RestoredGroupIds)
 	case *Command_RaiseGeneration:
 		return t.raiseGeneration(kind.RaiseGeneration)
 	case *Command_AdoptGroup:
