@@ -30,6 +30,16 @@ None of the rejected ones was built; each failed on paper.
   precedes the history names the groups of which it has unassigned copies, and deletes nothing until the map lists it. That also covers a node that was down meanwhile.
 - **`HISTORY` is overwritten in place.** A rename needs free space, and deletion is what frees it.
 
+## Wrong guesses
+
+- **That a restored group could serve once the rollback is accepted.** If it had lost a range move, it answered 404 for the keys of the intact target
+  until the route repair, which one stopped control node delays. It now waits for that repair. Suspending all groups after every loss would be simpler,
+  but would stop intact ones too.
+- **That a point older than the first branch is always from a discarded history.** After an upgrade, a restore of the earlier control disks and 10 starts of
+  0.1.0, the second upgrade's first branch was newer than all points. All 200 later keys got 404, and collection began to delete their bodies. The first branch
+  now records that no history preceded it.
+- **That two root replicas suffice to confirm a purge.** Both may be restored, so a purge also needs a confirmed history.
+
 ## Limits
 
 - A rollback of an index group that loses no fence, so at most about 11 s of writes, is not detected. Nor is one of the root group that loses no epoch.

@@ -93,6 +93,15 @@ func TestMismatchLastsUntilNewHistory(t *testing.T) {
 	require.True(t, replaced.BuildDelta(0).EqualVT(f.getState().Map.BuildDelta(0)), "the map keeps records of the forgotten history")
 }
 
+func TestOnlyRestoredGroupsWaitForRouteRepair(t *testing.T) {
+	f := newBranchedFixture(t, 1)
+	groupID := f.getState().Map.ListIndexGroups()[0]
+	f.apply(NewLossCommand(nil).Kind)
+	require.Zero(t, f.getState().Map.Groups[groupID].RequiredGeneration)
+	f.apply(&Command_RecordLoss{&RecordLoss{RestoredGroupIds: []uint32{groupID}}})
+	require.EqualValues(t, 2, f.getState().Map.Groups[groupID].RequiredGeneration)
+}
+
 func TestContradictedMapIsReplaced(t *testing.T) {
 	newest := newBranchedFixture(t, 1, 2, 2, 2, 2).getState().Map
 	f := newBranchedFixture(t, 1, 3)
