@@ -164,6 +164,7 @@ func (n *controlNode) serve(ctx context.Context, server *rpc.Server) error {
 		tasks.Go(func() { task(ctx) })
 	}
 	tasks.Go(func() { n.monitorIntegrity(ctx) })
+	tasks.Go(func() { n.checkStorageNodes(ctx) })
 	tasks.Go(func() { n.commitRequestReports(ctx) })
 	tasks.Go(func() { n.logBlockedRejoins(ctx) })
 	select {

@@ -19,6 +19,7 @@ import (
 	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/node"
 	"github.com/corvane/certkv/internal/pace"
+	"github.com/corvane/certkv/internal/receipt"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/storage/historyfile"
 	"github.com/corvane/certkv/internal/storage/segment"
@@ -207,6 +208,10 @@ func (p *process) registerHandlers(server *rpc.Server) {
 			return nil, rpc.Attachments{}
 		}
 		return response, p.makeReply(attachments)
+	})
+	wire.SignEmptyClaim.Handle(server, func(context.Context, *rpc.Incoming, *wire.Empty) (*wire.Receipt, error) {
+		signature := p.service.signer.Sign(receipt.Claim{})
+		return &wire.Receipt{NodeId: p.Identity.NodeID, Signature: signature[:]}, nil
 	})
 	wire.VerifyBody.Handle(server, func(ctx context.Context, call *rpc.Incoming, request *wire.VerifyBodyRequest) (*wire.VerifyBodyResponse, error) {
 		if err := p.admitRequest(call); err != nil {

@@ -7,6 +7,8 @@ var (
 	StoreBodies = rpc.NewMethod[StoreBodiesRequest, StoreBodiesResponse](70, "StoreBodies", rpc.LaneData, rpc.FromGateway)
 	FetchBodies = rpc.NewMethod[FetchBodiesRequest, FetchBodiesResponse](71, "FetchBodies", rpc.LaneData, rpc.FromGateway|rpc.FromStorage)
 	VerifyBody  = rpc.NewMethod[VerifyBodyRequest, VerifyBodyResponse](72, "VerifyBody", rpc.LaneData, rpc.FromAny)
+	// SignEmptyClaim shows which key the node has. The zero receipt.Claim certifies no put.
+	SignEmptyClaim = rpc.NewMethod[Empty, Receipt](78, "SignEmptyClaim", rpc.LaneControl, rpc.FromControl)
 )
 
 // Values of FetchBodiesResponse.Sizes for a body that is not attached.

@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/deployment"
+	"github.com/corvane/certkv/test/testcluster"
 )
 
 func TestDeclareLostAcceptsNoRollback(t *testing.T) {
@@ -60,5 +62,31 @@ func TestVoterWithTheOnlyCurrentLogIsNotRemoved(t *testing.T) {
 		}
 		c.StartNodes(current)
 		c.requireValues("after")
+	})
+}
+
+func TestStatusNamesAWrongAddressAndAWrongReceiptKey(t *testing.T) {
+	testcluster.RequireFullSuite(t)
+	runScenario(t, func(s *scenario) {
+		restartNodes := func(names ...string) {
+			s.StopNodes(names...)
+			s.StartNodes(names...)
+		}
+		s.SetFlags("storage-0", "--advertise="+s.GetNode("storage-1").Address)
+		restartNodes("storage-0")
+		s.waitForProblemText("storage node storage-0 does not answer")
+		s.SetFlags("storage-0")
+		restartNodes("storage-0")
+		s.waitForRecovery()
+
+		for range 2 { // The second rotation retires the key that the storage nodes still use.
+			_, err := deployment.Directory(s.GetDirectory()).RotateReceiptKey()
+			require.NoError(t, err)
+		}
+		restartNodes(s.ListNodes(testcluster.Control)...)
+		s.waitForProblemText("signs receipts with a key that this node lacks")
+		restartNodes(s.ListNodes(testcluster.Storage)...)
+		s.startLoad()
+		s.waitForRecovery()
 	})
 }
