@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -87,6 +88,35 @@ func TestStatusNamesAWrongAddressAndAWrongReceiptKey(t *testing.T) {
 		s.waitForProblemText("signs receipts with a key that this node lacks")
 		restartNodes(s.ListNodes(testcluster.Storage)...)
 		s.startLoad()
+		s.waitForRecovery()
+	})
+}
+
+func TestSalvageOfOutdatedCopiesIsNotInstalled(t *testing.T) {
+	testcluster.RequireFullSuite(t)
+	runScenario(t, func(s *scenario) {
+		root, outputDirectory := s.FindBusiestGroup(admin.GroupRoot), filepath.Join(t.TempDir(), "salvaged")
+		node := s.GetNode(root.Voters[0])
+		arguments := []string{"control", "salvage", "--group=1", "--output", outputDirectory, "--credentials", node.CredentialsFile}
+		s.StopNodes(root.Voters...)
+		for _, name := range root.Voters {
+			arguments = append(arguments, s.CopyDirectory(name))
+		}
+		s.StartNodes(root.Voters...)
+		s.startLoad()
+		s.waitForRecovery()
+		s.StopNodes(root.Voters...)
+		s.damageLogStart(node.Name)
+		s.StartNodes(node.Name) // It sets the log aside.
+		s.StopNodes(node.Name)
+
+		output, err := testcluster.RunBinary(t, arguments...)
+		require.NoError(t, err, output)
+		output, err = testcluster.RunBinary(t, "control", "install-salvage",
+			"--data-dir", node.DataDirectory, "--credentials", node.CredentialsFile, outputDirectory)
+		require.Error(t, err)
+		require.Contains(t, output, "must be repeated with this directory")
+		s.StartNodes(root.Voters...)
 		s.waitForRecovery()
 	})
 }

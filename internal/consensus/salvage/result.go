@@ -44,6 +44,9 @@ func InstallResult(options consensus.Options, outputPath string, result *Result)
 	if err != nil {
 		return err
 	}
+	if err := checkLogsIncluded(options, result); err != nil {
+		return err
+	}
 	return consensus.InstallSalvagedGroup(options, result.SalvagedGroup, func(database *pebble.DB) error {
 		for current, err := range scanTables(tables) {
 			if err == nil && current.kind == kindGap {
@@ -57,4 +60,20 @@ func InstallResult(options consensus.Options, outputPath string, result *Result)
 		}
 		return nil
 	})
+}
+
+// checkLogsIncluded refuses a result from outdated copies. The node's newest log may have been set aside as damaged.
+func checkLogsIncluded(options consensus.Options, result *Result) error {
+	inventory, err := consensus.ReadInventory(options, result.GroupID)
+	if err != nil {
+		return err
+	}
+	for _, fragment := range inventory.LogFragments {
+		if lastIndex := fragment.Last().Index; lastIndex >= result.Position.Index {
+			return fmt.Errorf("a log of group %d has entry %d, and the salvage saw none after %d: "+
+				"either it is already installed, or it must be repeated with this directory",
+				result.GroupID, lastIndex, result.Position.Index-1)
+		}
+	}
+	return nil
 }
