@@ -19,7 +19,7 @@ const (
 	// rules out a rolling upgrade. certkv/1 is refused because its replicas skip log commands that they do not know.
 	protocolName = protocolPrefix + "2"
 
-	alertNoApplicationProtocol = tls.AlertError(120)
+	alertNoApplicationProtocol = 120
 	mismatchLogInterval        = 10 * time.Second
 )
 
@@ -29,7 +29,7 @@ var errProtocolMismatch = errors.New("the peer runs a release that does not spea
 // explainHandshakeError replaces the TLS alert of a server that speaks another protocol version.
 func explainHandshakeError(peer net.Addr, err error) error {
 	// crypto/tls does not export the type of a received alert.
-	if remote, ok := errors.AsType[*net.OpError](err); ok && remote.Err.Error() == alertNoApplicationProtocol.Error() {
+	if remote, ok := errors.AsType[*net.OpError](err); ok && remote.Err.Error() == tls.AlertError(alertNoApplicationProtocol).Error() {
 		return fmt.Errorf("handshake with %s: %w", peer, errProtocolMismatch)
 	}
 	return err

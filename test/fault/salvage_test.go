@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -25,6 +26,7 @@ import (
 const salvageKeyCount = 6000
 
 func (s *scenario) flushStores(controlNodes []string) {
+	time.Sleep(time.Second) // Followers apply once per tick. Only equal tables have the same keys at one offset.
 	s.StopNodes(controlNodes...)
 	s.StartNodes(controlNodes...)
 	s.waitForRecovery()
@@ -83,7 +85,13 @@ func (s *scenario) salvageGroup(group admin.Group) (report string, lostKeys map[
 
 func (s *scenario) resumeCollectionAfterSalvage() {
 	s.waitForService()
-	require.True(s.t, s.WaitUntilHealthy().Settings.IsCollectionPaused)
+	status := s.WaitForStatus("the status has no problem", func(status *admin.Status) error {
+		if problems := status.ListProblems(); len(problems) > 0 {
+			return errors.New(problems[0])
+		}
+		return nil
+	})
+	require.True(s.t, status.Settings.IsCollectionPaused)
 	s.WaitUntil("collection resumes", func(ctx context.Context) error {
 		return s.Admin.Call(ctx, http.MethodPatch, "/v1/admin/settings", map[string]any{"is_collection_paused": false}, nil)
 	})
@@ -91,13 +99,21 @@ func (s *scenario) resumeCollectionAfterSalvage() {
 }
 
 func TestSalvageOfEveryGroupAfterCrashLosesNothing(t *testing.T) {
+	runLosslessSalvage(t, func(groups []admin.Group) []admin.Group { return groups })
+}
+
+func TestSalvageOfOneIndexGroupPausesCollection(t *testing.T) {
+	runLosslessSalvage(t, func(groups []admin.Group) []admin.Group { return groups[1:2] })
+}
+
+func runLosslessSalvage(t *testing.T, selectDamaged func([]admin.Group) []admin.Group) {
 	testcluster.RequireFullSuite(t)
 	runScenario(t, func(s *scenario) {
 		groups, controlNodes := s.WaitUntilHealthy().Groups, s.ListNodes(testcluster.Control)
 		s.startLoad()
 		s.flushStores(controlNodes)
 		s.KillNodes(controlNodes...)
-		for _, group := range groups {
+		for _, group := range selectDamaged(groups) {
 			for index, name := range group.Voters {
 				s.damageNewestTable(name, group.ID, 15*index, 16)
 			}

@@ -40,6 +40,7 @@ func getStatus(c *call) (int, any, error) {
 	status.Groups, status.Settings, status.TenantCount = groups, describeSettings(c.state.Map.Settings), c.state.Tenants.CountActive()
 	status.Problems = append(status.Problems, c.listHistoryProblems(groups)...)
 	status.Problems = append(status.Problems, c.listRouteProblems()...)
+	status.Problems = append(status.Problems, listSuspensions(groupIDs, stats)...)
 	status.Health = status.AssessHealth()
 	return http.StatusOK, status, nil
 }
