@@ -470,6 +470,23 @@ paths:
           description: The token is revoked.
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/admin/usage:
+    get:
+      operationId: listUsage
+      summary: List the requests, bytes and storage of the tenants that are not purged, by id
+      tags: [admin]
+      security: [{adminToken: []}]
+      parameters:
+        - {name: cursor, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 10000}}
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/UsagePage"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/admin/tokens:
     get:
       operationId: listAdminTokens
@@ -485,9 +502,13 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: createAdminToken
-      summary: Create an admin token
+      summary: Create an admin token, or with read_only a monitoring token
       tags: [admin]
       security: [{adminToken: []}]
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/CreateTokenRequest"}
       responses:
         "201":
           description: The token, which cannot be read again.
@@ -677,7 +698,7 @@ paths:
 components:
   securitySchemes:
     tenantToken: {type: http, scheme: bearer}
-    adminToken: {type: http, scheme: bearer}
+    adminToken: {type: http, scheme: bearer, description: "For metrics, the status and the scrape targets, a monitoring token is enough."}
 
   parameters:
     Name: {name: name, in: path, required: true, schema: {type: string}}
@@ -852,6 +873,10 @@ components:
           properties:
             level: {type: string, enum: [healthy, degraded, critical]}
             reasons: {type: array, items: {type: string}, description: "Critical ones first. Empty only if healthy."}
+        busiest_tenants:
+          type: array
+          description: The 10 tenants with the most requests in the last minute.
+          items: {type: object, required: [name, requests], properties: {name: {type: string}, requests: {$ref: "#/components/schemas/RequestCounts"}}}
         unknown_fields:
           type: array
           description: The fields that lack the reports of nodes. Their values mean nothing.
@@ -971,6 +996,30 @@ components:
       properties:
         key_count: {type: integer, format: int64}
         value_bytes: {type: integer, format: int64}
+    RequestCounts:
+      type: object
+      required: [read_count, write_count, list_count, received_bytes, sent_bytes]
+      properties:
+        read_count: {type: integer, format: int64}
+        write_count: {type: integer, format: int64}
+        list_count: {type: integer, format: int64}
+        received_bytes: {type: integer, format: int64}
+        sent_bytes: {type: integer, format: int64}
+    TenantUsage:
+      type: object
+      required: [id, name, state, requests, storage]
+      properties:
+        id: {type: string}
+        name: {type: string}
+        state: {type: string, enum: [active, deleted]}
+        requests: {$ref: "#/components/schemas/RequestCounts"}
+        storage: {allOf: [{$ref: "#/components/schemas/Usage"}], nullable: true, description: "Null if an index group did not answer."}
+    UsagePage:
+      type: object
+      required: [tenants, cursor]
+      properties:
+        tenants: {type: array, items: {$ref: "#/components/schemas/TenantUsage"}}
+        cursor: {type: string, nullable: true, description: "Null on the last page."}
     TenantList:
       type: object
       required: [tenants]

@@ -48,7 +48,7 @@ func (c *Client) RevokeTenantToken(ctx context.Context, tenant, tokenID string) 
 	return c.remove(ctx, buildTenantPath(tenant)+"/tokens/"+url.PathEscape(tokenID))
 }
 
-// ListAdminTokens returns the ids of the admin tokens.
+// ListAdminTokens returns the ids of the admin tokens, and with ReadOnly those of the monitoring tokens.
 func (c *Client) ListAdminTokens(ctx context.Context) (*TokenList, error) {
 	return get[TokenList](ctx, c, "/tokens")
 }
@@ -58,7 +58,12 @@ func (c *Client) CreateAdminToken(ctx context.Context) (*Token, error) {
 	return post[Token](ctx, c, "/tokens", nil)
 }
 
-// RevokeAdminToken revokes an admin token.
+// CreateMonitoringToken adds a token that permits only metrics and the status.
+func (c *Client) CreateMonitoringToken(ctx context.Context) (*Token, error) {
+	return post[Token](ctx, c, "/tokens", CreateTokenRequest{ReadOnly: true})
+}
+
+// RevokeAdminToken revokes an admin or monitoring token.
 func (c *Client) RevokeAdminToken(ctx context.Context, tokenID string) error {
 	return c.remove(ctx, "/tokens/"+url.PathEscape(tokenID))
 }

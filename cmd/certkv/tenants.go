@@ -68,10 +68,15 @@ func newTenantTokenCommand() *cobra.Command {
 }
 
 func newAdminTokenCommand() *cobra.Command {
-	return newParentCommand("admin-token", "Manage admin tokens; to rotate, create a new one and revoke the old",
-		newAdminCommand("create", "Add an admin token and show it, once", cobra.NoArgs, func(call *adminCall) error {
-			return show(call, display.AddCreatedToken)(call.client.CreateAdminToken(call.ctx))
-		}),
+	var isMonitoring bool
+	create := newAdminCommand("create", "Add an admin token and show it, once", cobra.NoArgs, func(call *adminCall) error {
+		if isMonitoring {
+			return show(call, display.AddCreatedToken)(call.client.CreateMonitoringToken(call.ctx))
+		}
+		return show(call, display.AddCreatedToken)(call.client.CreateAdminToken(call.ctx))
+	})
+	create.Flags().BoolVar(&isMonitoring, "monitoring", false, "permit only metrics and the status; the token is listed as read-only")
+	return newParentCommand("admin-token", "Manage admin tokens; to rotate, create a new one and revoke the old", create,
 		newAdminCommand("list", "List admin tokens", cobra.NoArgs, func(call *adminCall) error {
 			return show(call, display.AddTokens)(call.client.ListAdminTokens(call.ctx))
 		}),

@@ -137,7 +137,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Gateway {{ $labels.instance }} cannot be scraped."
-          action: "Restart it, or check the admin token that Prometheus uses."
+          action: "Restart it, or check the token that Prometheus uses."
       - alert: CertkvCertificateExpiring
         expr: certkv_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -1,5 +1,6 @@
-# Example scrape configuration. Replace the addresses with those of your gateways, and put an admin token
-# into the file admin-token. For HTTPS, add `scheme: https` to both jobs and change the discovery URL.
+# Example scrape configuration. Replace the addresses with those of your gateways, and put the token of
+# `certkv admin-token create --monitoring` into the file monitoring-token.
+# For HTTPS, add `scheme: https` to both jobs and change the discovery URL.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s
@@ -10,9 +11,9 @@ rule_files:
 scrape_configs:
   # List every gateway by its own address: each has its own metrics.
   - job_name: certkv-gateways
-    authorization: &admin_token
+    authorization: &monitoring_token
       type: Bearer
-      credentials_file: admin-token
+      credentials_file: monitoring-token
     static_configs:
       - targets: ["127.0.0.1:7400"]
         labels:
@@ -21,8 +22,8 @@ scrape_configs:
   # Control and storage nodes have no HTTP port, so a gateway lists them and forwards their metrics.
   # The targets use the URL's host; name a load balancer there, so that no single gateway is needed.
   - job_name: certkv-nodes
-    authorization: *admin_token
+    authorization: *monitoring_token
     http_sd_configs:
       - url: http://127.0.0.1:7400/v1/admin/scrape-targets
-        authorization: *admin_token
+        authorization: *monitoring_token
         refresh_interval: 30s

@@ -44,10 +44,13 @@ func GetAccount(tenant *wire.Tenant) Account {
 
 // Grant is what a token permits.
 type Grant struct {
-	Tenant     Account // zero for an admin token
+	Tenant     Account // zero for an admin or monitoring token
 	TokenID    string
 	IsReadOnly bool
 }
 
 // IsAdmin reports whether the token is an admin token.
-func (g Grant) IsAdmin() bool { return g.Tenant.ID == 0 }
+func (g Grant) IsAdmin() bool { return g.Tenant.ID == 0 && !g.IsReadOnly }
+
+// IsMonitoring reports whether the token permits only metrics and the status. It is stored as a read-only admin token.
+func (g Grant) IsMonitoring() bool { return g.Tenant.ID == 0 && g.IsReadOnly }

@@ -1,14 +1,24 @@
 package gateway
 
-import "github.com/corvane/certkv/internal/clustermap"
+import (
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/gateway/tenants"
+)
 
-// Authenticate returns what token permits.
+// Authenticate returns what a tenant's or an admin token permits, and refuses a monitoring token.
 func (o *Operation) Authenticate(token []byte) (clustermap.Grant, error) {
 	defer o.timing.endStage(stageAuthenticate)
-	return o.gateway.directory.Authenticate(o.task, token, o.timing.startedAt, o.deadline)
+	grant, err := o.gateway.directory.Authenticate(o.task, token, o.timing.startedAt, o.deadline)
+	if grant.IsMonitoring() {
+		return grant, tenants.CheckAdmin(grant)
+	}
+	if grant.IsAdmin() {
+		o.adminTokenID = grant.TokenID
+	}
+	return grant, err
 }
 
-// AuthenticateOperator is Authenticate for routes that expose no keys.
+// AuthenticateOperator is Authenticate for routes that expose no keys. It accepts a monitoring token.
 func (o *Operation) AuthenticateOperator(token []byte) (clustermap.Grant, error) {
 	return o.gateway.directory.AuthenticateOperator(o.task, token, o.timing.startedAt, o.deadline)
 }

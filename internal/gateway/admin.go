@@ -54,6 +54,7 @@ func (o *Operation) CallAdmin(request *wire.AdminRequest) (*wire.AdminResponse, 
 
 // Locate returns the hash of the key's value, and the nodes that re-hashed their copy for this call.
 func (o *Operation) Locate(key []byte) (body.Hash, []*wire.Node, error) {
+	o.logAdminUse(KindRead)
 	head, err := o.GetHead(key)
 	if err != nil {
 		return body.Hash{}, nil, err

@@ -11,7 +11,12 @@ import (
 	"github.com/corvane/certkv/internal/wire"
 )
 
-var errNotCertified = errors.New("the put has no receipts and no stored result")
+var (
+	errNotCertified  = errors.New("the put has no receipts and no stored result")
+	errMapsDiffer    = errors.New("the index leader's cluster map differs from the gateway's; check that both reach the root leader")
+	errCommitTooLate = errors.New("the index group did not commit before the deadline; check the load and disks of its voters")
+	errRangeMoving   = errors.New("the key's range is moving between index groups; if that lasts, see `certkv status`")
+)
 
 // pendingWrite is the state that one write carries from attempt to attempt.
 type pendingWrite struct {
@@ -26,6 +31,9 @@ func (o *Operation) commitWrite(w *pendingWrite) (*wire.WriteResult, error) {
 		err := o.attemptWrite(w)
 		if err == nil {
 			return w.Result, w.convertStatus()
+		}
+		if errors.Is(err, storageclient.ErrFull) && !w.MayHaveApplied {
+			return nil, apierror.Errorf(http.StatusServiceUnavailable, "storage_full", "the request did not take effect: %v", err)
 		}
 		if !o.waitToRetry(attempt) {
 			return nil, apierror.NewWriteFailure(w.MayHaveApplied, err)
@@ -79,15 +87,17 @@ func (g *Gateway) evaluateResult(w *pendingWrite) error {
 			return nil
 		}
 		w.Write.Receipts, w.certification.Epoch = nil, min(w.MapEpoch, g.Maps.Get().Epoch)
+		return errMapsDiffer
 	case wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED:
 		if w.clientDeadline.isBinding {
 			return nil
 		}
+		return errCommitTooLate
 	case wire.WriteStatus_WRITE_STATUS_NOT_OWNED:
+		return errRangeMoving
 	default:
 		return nil
 	}
-	return errors.New(w.Result.Status.String())
 }
 
 func (w *pendingWrite) convertStatus() error {

@@ -21,6 +21,7 @@ import (
 	"github.com/corvane/certkv/internal/gateway/indexclient"
 	"github.com/corvane/certkv/internal/gateway/storageclient"
 	"github.com/corvane/certkv/internal/gateway/tenants"
+	"github.com/corvane/certkv/internal/metering"
 	"github.com/corvane/certkv/internal/node"
 	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/wire"
@@ -50,6 +51,8 @@ type Gateway struct {
 	loads           loadedBodies
 	cache           *bodycache.Cache
 	metrics         *metrics
+	meter           *metering.Meter
+	adminLog        *adminLog
 	requestLogLimit *rate.Limiter
 	tenantRoutes    tenantRouteCache
 }
@@ -69,8 +72,10 @@ func Start(base *node.Base, options Options) (*Gateway, error) {
 		Base: base, directory: tenants.Start(base), admission: admission, cache: cache, metrics: newMetrics(factory),
 		index: indexclient.Start(base, factory), storage: storageclient.Start(base, factory),
 		requestLogLimit: rate.NewLimiter(maxLoggedPerSecond, maxLoggedRequestBurst),
+		meter:           startMeter(base), adminLog: newAdminLog(base.Logger),
 	}
 	g.loads.loaded = map[body.Hash]*loadedBody{}
+	base.Go(g.adminLog.logRepeats)
 	base.Go(cache.RebalanceContinually)
 	base.Go(func(ctx context.Context) {
 		for pace.Sleep(ctx, tenantSweepInterval) {

@@ -35,7 +35,7 @@ type metrics struct {
 	failures  *prometheus.CounterVec
 	errors    prometheus.Counter
 
-	previous metricsSample // used only by takeStats
+	samples []metricsSample // the oldest first; used only by takeStats
 }
 
 type metricsSample struct {
@@ -62,7 +62,7 @@ func newMetrics(factory promauto.Factory) *metrics {
 			ConstLabels: prometheus.Labels{"kind": name}, Buckets: latencyBuckets,
 		})
 	}
-	m.previous = m.takeSample()
+	m.samples = []metricsSample{m.takeSample()}
 	return m
 }
 
@@ -89,10 +89,13 @@ func (m *metrics) takeSample() metricsSample {
 	return sample
 }
 
-// takeStats summarizes the requests since the previous call.
+// Over a single heartbeat interval, a rate under 1/s would mostly be 0.
+const statsIntervalCount = 10
+
+// takeStats summarizes the requests of the last statsIntervalCount intervals between its calls.
 func (m *metrics) takeStats() *wire.GatewayStats {
-	before, after := m.previous, m.takeSample()
-	m.previous = after
+	before, after := m.samples[0], m.takeSample()
+	m.samples = append(m.samples[max(len(m.samples)+1-statsIntervalCount, 0):], after)
 	seconds := after.takenAt.Sub(before.takenAt).Seconds()
 	getRate := func(kind RequestKind) float64 {
 		return float64(after.latencies[kind].GetSampleCount()-before.latencies[kind].GetSampleCount()) / seconds

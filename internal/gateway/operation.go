@@ -36,9 +36,10 @@ type Operation struct {
 	deadline time.Time
 	timing   timing
 
-	tenant     clustermap.Account
-	isAdmitted bool
-	counted    *tenantAdmission // in which the request is counted, or nil
+	tenant       clustermap.Account
+	adminTokenID string // empty for a tenant's own token
+	isAdmitted   bool
+	counted      *tenantAdmission // in which the request is counted, or nil
 
 	lookup      indexclient.Lookup
 	head        wire.Head
@@ -92,7 +93,7 @@ func (o *Operation) Close() {
 	if o.isAdmitted {
 		o.gateway.admission.finishRequest(o.counted)
 	}
-	o.task, o.input, o.isAdmitted = nil, nil, false
+	o.task, o.input, o.isAdmitted, o.adminTokenID = nil, nil, false, ""
 	o.resetHead()
 	operationPool.Put(o)
 }

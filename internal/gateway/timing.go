@@ -54,14 +54,25 @@ func (o *Operation) FormatTiming() string {
 	return fmt.Sprintf("%stotal;dur=%.3f", text, 1000*time.Since(o.timing.startedAt).Seconds())
 }
 
+// Outcome describes an answered request. The sizes are those of its body and its response's body.
+type Outcome struct {
+	Kind                             RequestKind
+	Status, ReceivedBytes, SentBytes int
+}
+
 // RecordOutcome counts a tenant request whose response is about to start, and logs it if it was slow or failed.
-func (o *Operation) RecordOutcome(kind RequestKind, status int, requestID []byte, failure error) {
+func (o *Operation) RecordOutcome(outcome Outcome, requestID []byte, failure error) {
 	g, elapsed := o.gateway, time.Since(o.timing.startedAt)
-	g.metrics.recordRequest(kind, status, elapsed)
+	g.metrics.recordRequest(outcome.Kind, outcome.Status, elapsed)
+	if o.isAdmitted && o.adminTokenID != "" {
+		o.logAdminUse(outcome.Kind)
+	} else if o.isAdmitted {
+		o.meterRequest(outcome)
+	}
 	isSlow := elapsed-o.timing.stages[stageReceive] >= minSlowTime
-	if (isSlow || status >= http.StatusInternalServerError) && g.requestLogLimit.Allow() {
+	if (isSlow || outcome.Status >= http.StatusInternalServerError) && g.requestLogLimit.Allow() {
 		o.task.Detach() // The log may block.
 		g.Logger.Warn("slow or failed request", "request_id", string(requestID), "tenant", o.tenant.Name,
-			"kind", kindNames[kind], "status", status, "timing_ms", o.FormatTiming(), "error", failure)
+			"kind", kindNames[outcome.Kind], "status", outcome.Status, "timing_ms", o.FormatTiming(), "error", failure)
 	}
 }

@@ -106,7 +106,7 @@ func (c *specificationChecker) checkCluster() {
 	for _, path := range []string{"/healthz", "/readyz", "/metrics?node=storage-0"} {
 		c.check(200, description.AdminToken, "GET", path, "")
 	}
-	for _, path := range []string{"/status", "/missing", "/locate?tenant=openapi&key=a", "/scrape-targets", "/settings", "/ranges"} {
+	for _, path := range []string{"/status", "/missing", "/locate?tenant=openapi&key=a", "/scrape-targets", "/settings", "/usage", "/usage?limit=1", "/ranges"} {
 		c.checkAdmin(200, "GET", path, "")
 	}
 	c.checkAdmin(200, "PATCH", "/settings", `{"tenant_retention": "48h"}`)
@@ -135,7 +135,7 @@ func (c *specificationChecker) checkTenants() {
 	c.checkAdmin(200, "GET", "/tenants", "")
 	c.checkAdmin(200, "POST", "/tenants/openapi/restore", "")
 	c.checkAdmin(200, "GET", "/tokens", "")
-	for path, content := range map[string]string{"/tokens": "", "/tenants/openapi/tokens": `{"read_only": true}`} {
+	for path, content := range map[string]string{"/tokens": "{}", "/tenants/openapi/tokens": `{"read_only": true}`} {
 		token := decodeJSON[admin.Token](c.t, c.checkAdmin(201, "POST", path, content))
 		c.checkAdmin(204, "DELETE", path+"/"+token.ID, "")
 	}

@@ -118,8 +118,9 @@ func (s *Server) Serve(ctx context.Context, gatewayID uint32, request *wire.Admi
 	if !isKnown {
 		return encodeFailure(&httpError{http.StatusUnauthorized, "invalid_token", "the token is not an admin token of this cluster"})
 	}
-	if !grant.IsAdmin() {
-		return encodeFailure(&httpError{http.StatusForbidden, "forbidden", "the token is a tenant token; the admin API needs an admin token"})
+	isPermitted := grant.IsAdmin() || grant.IsMonitoring() && request.Target == pathPrefix+statusPath
+	if !isPermitted {
+		return encodeFailure(&httpError{http.StatusForbidden, "forbidden", "the token is a tenant or monitoring token; this route needs an admin token"})
 	}
 	response, err := s.dispatch(ctx, request, &call{
 		router: s.router, credentials: s.credentials, state: state, leader: leader, token: request.Token, seed: request.Seed, body: request.Body, gatewayID: gatewayID,

@@ -53,9 +53,6 @@ func createToken(c *call) (int, any, error) {
 	if err = cmp.Or(err, c.decodeBody(&request)); err != nil {
 		return 0, nil, err
 	}
-	if tenantID == 0 && request.ReadOnly {
-		return 0, nil, root.Refuse(root.ReasonInvalid, "read_only is true, but an admin token cannot be read-only")
-	}
 	if err := checkCapacityForToken(c.state.Tenants.GetSize()); err != nil && tenantID != 0 {
 		return 0, nil, err
 	}

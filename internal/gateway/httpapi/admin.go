@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/corvane/certkv/client/admin"
@@ -20,9 +21,12 @@ const (
 	diagnosticsTimeout = 2 * time.Minute
 )
 
+var monitoringPaths = []string{"/metrics", "/v1/admin/status", scrapeTargetsPath}
+
+// authenticateAdmin also accepts a monitoring token on the paths that it opens.
 func authenticateAdmin(ctx *httpserver.Exchange, operation *gateway.Operation) error {
 	grant, err := operation.AuthenticateOperator(httpio.GetBearerToken(&ctx.Request.Header))
-	if err != nil {
+	if err != nil || grant.IsMonitoring() && slices.Contains(monitoringPaths, string(ctx.Target.PathOriginal())) {
 		return err
 	}
 	return tenants.CheckAdmin(grant)
@@ -32,14 +36,17 @@ func (s *server) serveAdmin(ctx *httpserver.Exchange, operation *gateway.Operati
 	if err := authenticateAdmin(ctx, operation); err != nil {
 		return err
 	}
+	parameters := []string{"force"}
 	switch string(path) {
+	case "/v1/admin/usage":
+		parameters = []string{"cursor", "limit"}
 	case "/v1/admin/locate":
 		return serveLocate(ctx, operation)
 	case scrapeTargetsPath:
 		return s.serveScrapeTargets(ctx)
 	}
 	query, err := httpio.ParseQuery(ctx)
-	if err := cmp.Or(err, httpio.CheckParameters(query, "force")); err != nil {
+	if err := cmp.Or(err, httpio.CheckParameters(query, parameters...)); err != nil {
 		return err
 	}
 	content, err := httpio.ReadBody(ctx, maxAdminBodyBytes)

@@ -5,12 +5,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"fmt"
 	"sync/atomic"
 	"time"
 
 	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/certfile"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
 	"github.com/corvane/certkv/internal/node"
 	"github.com/corvane/certkv/internal/socket"
@@ -34,15 +34,15 @@ type server struct {
 
 // Run serves until ctx ends, and then finishes the requests in progress.
 func Run(ctx context.Context, config node.Config, options Options) error {
-	tlsConfig, err := loadTLSConfig(options)
-	if err != nil {
-		return err
-	}
 	base, err := node.Start(config, credentials.RoleGateway)
 	if err != nil {
 		return err
 	}
 	defer base.Close()
+	tlsConfig, err := loadTLSConfig(base, options)
+	if err != nil {
+		return err
+	}
 	ctx, cancel := base.Incarnations.BindContext(ctx)
 	defer cancel()
 	listener, err := socket.Listen(config.ListenAddress, httpserver.StallTimeout)
@@ -61,17 +61,19 @@ func Run(ctx context.Context, config node.Config, options Options) error {
 	s.isStopping.Store(true)
 	time.Sleep(options.ShutdownDelay)
 	err = httpServer.Shutdown(context.WithoutCancel(ctx))
+	core.FlushRequestCounts(context.WithoutCancel(ctx))
 	return cmp.Or(base.Incarnations.Err(), err)
 }
 
 // loadTLSConfig returns nil for plain HTTP.
-func loadTLSConfig(options Options) (config *tls.Config, err error) {
-	if options.TLSCertificateFile != "" || options.TLSKeyFile != "" {
-		// Each record takes a system call, so the first ones are not kept short.
-		config = &tls.Config{Certificates: make([]tls.Certificate, 1), MinVersion: tls.VersionTLS12, DynamicRecordSizingDisabled: true}
-		if config.Certificates[0], err = tls.LoadX509KeyPair(options.TLSCertificateFile, options.TLSKeyFile); err != nil {
-			return nil, fmt.Errorf("load TLS certificate %q and key %q: %w", options.TLSCertificateFile, options.TLSKeyFile, err)
-		}
+func loadTLSConfig(base *node.Base, options Options) (*tls.Config, error) {
+	if options.TLSCertificateFile == "" && options.TLSKeyFile == "" {
+		return nil, nil
 	}
-	return config, nil
+	reloader, err := certfile.Start(base, options.TLSCertificateFile, options.TLSKeyFile)
+	if err != nil {
+		return nil, err
+	}
+	// Each record takes a system call, so the first ones are not kept short.
+	return &tls.Config{GetCertificate: reloader.GetCertificate, MinVersion: tls.VersionTLS12, DynamicRecordSizingDisabled: true}, nil
 }

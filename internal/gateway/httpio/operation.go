@@ -24,7 +24,9 @@ func RecordOutcome(ctx *httpserver.Exchange, operation *gateway.Operation, kind 
 	if len(ctx.Request.Header.Peek("X-Server-Timing")) > 0 {
 		ctx.Response.Header.Set("Server-Timing", operation.FormatTiming())
 	}
-	operation.RecordOutcome(kind, ctx.Response.StatusCode(), ctx.Response.Header.Peek("X-Request-Id"), failure)
+	outcome := gateway.Outcome{Kind: kind, Status: ctx.Response.StatusCode()}
+	outcome.ReceivedBytes, outcome.SentBytes = ctx.GetBodySizes()
+	operation.RecordOutcome(outcome, ctx.Response.Header.Peek("X-Request-Id"), failure)
 }
 
 // ReadBody returns a small request body.

@@ -25,7 +25,7 @@ const (
 
 var (
 	errPlacementChanged = errors.New("the body's placement group changed")
-	errTooFewAnswers    = errors.New("too few members answered")
+	errTooFewAnswers    = errors.New("too few members answered; see `certkv status`")
 )
 
 // Upload is a hashed body in memory. The slowest member may need it after its put has been answered.
@@ -84,13 +84,14 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 	current, upload := c.Maps.Get(), certification.Upload
 	group := current.FindPlacementGroup(upload.Hash)
 	if len(group.GetMembers()) < clustermap.MinDomainCount {
-		return nil, errors.New("the cluster has too few storage nodes")
+		return nil, errors.New("the cluster has too few storage nodes; start or add some")
 	}
 	certification.Epoch = max(cmp.Or(certification.Epoch, c.settledEpoch.Load()), current.EpochFloor, group.ChangedEpoch)
 	round := &storeRound{certification.Epoch, upload, task, make(chan storeResult, len(group.Members))}
 	pendingCount := c.startStores(round, current, group.Members, certification.holders)
 
 	receipts, cause := make([]*wire.Receipt, 0, clustermap.MinDomainCount), errTooFewAnswers
+	fullCount := 0
 	for len(receipts) < cap(receipts) && len(receipts)+pendingCount >= cap(receipts) {
 		if !task.WaitUntil(time.Now().Add(roundCheckInterval), func() bool { return len(round.results) > 0 }) {
 			if c.Maps.Get().FindPlacementGroup(upload.Hash).ChangedEpoch > round.epoch {
@@ -108,6 +109,11 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 		if err == nil {
 			receipts = append(receipts, &wire.Receipt{NodeId: result.nodeID, Signature: result.signature})
 			continue
+		}
+		if result.status == wire.StoreStatus_STORE_STATUS_FULL && c.fullNodes.recordRefusal(result.nodeID, time.Now()) {
+			if fullCount++; len(group.Members)-fullCount < cap(receipts) {
+				return nil, ErrFull
+			}
 		}
 		cause = fmt.Errorf("node %s: %w", current.Nodes[result.nodeID].GetName(), err)
 		// This member may recover sooner than a silent one answers.
@@ -162,7 +168,7 @@ func (c *Certification) recordResult(result storeResult, newestEpoch uint64) err
 	default:
 		c.holders = slices.DeleteFunc(c.holders, func(nodeID uint32) bool { return nodeID == result.nodeID })
 	}
-	return errors.New(result.status.String())
+	return describeRefusal(result.status)
 }
 
 func (c *Certification) addHolder(nodeID uint32) {

@@ -23,11 +23,12 @@ const verifyTimeout = 3 * time.Second
 // Client batches the transfers of many tasks. It is safe for concurrent use.
 type Client struct {
 	*node.Base
-	health  *nodehealth.Tracker
-	stores  *eventloop.Batcher[storeTask]
-	fetches *eventloop.Batcher[fetchTask]
-	damage  damageSet
-	hedges  prometheus.Counter
+	health    *nodehealth.Tracker
+	stores    *eventloop.Batcher[storeTask]
+	fetches   *eventloop.Batcher[fetchTask]
+	fullNodes fullNodes
+	damage    damageSet
+	hedges    prometheus.Counter
 	// settledEpoch is an epoch that the other nodes have had time to learn.
 	settledEpoch   atomic.Uint64
 	fetchLatencies laneLatencies

@@ -45,8 +45,11 @@ func (d *Directory) AuthenticateOperator(task *eventloop.Task, token []byte, now
 	return d.Authenticate(task, token, now, deadline)
 }
 
-// CheckAdmin refuses a tenant's token.
+// CheckAdmin refuses every other kind of token.
 func CheckAdmin(grant clustermap.Grant) error {
+	if grant.IsMonitoring() {
+		return apierror.Errorf(http.StatusForbidden, "token_monitoring_only", "token %s permits only metrics and the status", grant.TokenID)
+	}
 	if !grant.IsAdmin() {
 		return apierror.Errorf(http.StatusForbidden, "admin_token_required", "token %s belongs to a tenant; expected an admin token", grant.TokenID)
 	}

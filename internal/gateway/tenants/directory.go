@@ -29,7 +29,8 @@ const (
 	refreshAttemptTime = time.Second
 )
 
-var errUnconfirmed = apierror.Unavailablef("the gateway may have missed a revocation: too few control nodes have answered within %s", maxConfirmationAge)
+var errUnconfirmed = apierror.Unavailablef("too few control nodes have answered within %s, so the gateway may have missed a revocation; "+
+	"try another gateway, or see `certkv status`", maxConfirmationAge)
 
 // Directory is the gateway's copy of the tenant directory, and the evidence that it is current.
 //

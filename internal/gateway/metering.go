@@ -1,0 +1,50 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/metering"
+	"github.com/corvane/certkv/internal/node"
+	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const finalReportTimeout = 3 * time.Second
+
+func startMeter(base *node.Base) *metering.Meter {
+	meter := metering.NewMeter(base.Incarnation, func(ctx context.Context, report *wire.RequestReport) error {
+		_, err := routing.CallLeader(ctx, base.Router, clustermap.RootGroupID, wire.ReportRequests, report, 2*metering.CommitInterval)
+		return err
+	})
+	base.Go(meter.ReportContinually)
+	return meter
+}
+
+// FlushRequestCounts reports the remaining counts of a gateway that serves no more requests.
+func (g *Gateway) FlushRequestCounts(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, finalReportTimeout)
+	defer cancel()
+	if err := g.meter.Flush(ctx); err != nil {
+		g.Logger.Warn("the tenants' usage may lack this gateway's latest requests, because the root group did not accept their report", "error", err)
+	}
+}
+
+// meterRequest counts only a request that got an answer about its keys. A client repeats the others.
+func (o *Operation) meterRequest(outcome Outcome) {
+	status := outcome.Status
+	if status >= http.StatusBadRequest && status != http.StatusNotFound && status != http.StatusPreconditionFailed {
+		return
+	}
+	var byKind [kindCount]uint64
+	byKind[outcome.Kind] = 1
+	counts := metering.Counts{
+		ReadCount: byKind[KindRead], WriteCount: byKind[KindWrite], ListCount: byKind[KindList], ReceivedBytes: uint64(outcome.ReceivedBytes),
+	}
+	if status < http.StatusMultipleChoices {
+		counts.SentBytes = uint64(outcome.SentBytes)
+	}
+	o.gateway.meter.Add(metering.Row{TenantID: o.tenant.ID, Counts: counts})
+}

@@ -1,0 +1,60 @@
+package storageclient
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	// Within this time, the root group replaces a full member if another node has space.
+	fullReplacementDelay = 3 * time.Second
+	// A refusal after a longer gap starts the delay again.
+	maxFullRefusalGap = time.Minute
+
+	fullRemedy = "add storage nodes, or delete keys and run `certkv reconcile`"
+)
+
+// ErrFull means that another round would fail too.
+var ErrFull = errors.New("the storage nodes of this value are full; " + fullRemedy)
+
+func describeRefusal(status wire.StoreStatus) error {
+	switch status {
+	case wire.StoreStatus_STORE_STATUS_FULL:
+		return errors.New("its disk is full; " + fullRemedy)
+	case wire.StoreStatus_STORE_STATUS_FAILED:
+		return errors.New("its disk has failed, or the bytes were damaged in transit; read the node's log")
+	case wire.StoreStatus_STORE_STATUS_STALE_EPOCH:
+		return errors.New("its cluster map differs from the gateway's; check that both reach the control nodes")
+	case wire.StoreStatus_STORE_STATUS_ABSENT:
+		return errors.New("it no longer has the copy that it stored for this put; repeat the put")
+	default:
+		return fmt.Errorf("it answered with the unknown status %d", status)
+	}
+}
+
+// fullNodes remembers for how long each node has been refusing bodies for lack of space.
+type fullNodes struct {
+	mutex   sync.Mutex
+	periods map[uint32]refusalPeriod
+}
+
+type refusalPeriod struct{ start, end time.Time }
+
+// recordRefusal reports whether the node has been full for fullReplacementDelay.
+func (f *fullNodes) recordRefusal(nodeID uint32, now time.Time) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.periods == nil {
+		f.periods = map[uint32]refusalPeriod{}
+	}
+	period := f.periods[nodeID]
+	if now.Sub(period.end) > maxFullRefusalGap {
+		period.start = now
+	}
+	f.periods[nodeID] = refusalPeriod{period.start, now}
+	return now.Sub(period.start) >= fullReplacementDelay
+}
