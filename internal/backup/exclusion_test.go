@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/body"
 )
 
 // Each operation stops before each of its requests to the store, while others run to their end or it crashes.
@@ -83,4 +85,26 @@ func (f *fixture) requireBackupsAmong(expected ...map[string]string) {
 		}
 	}
 	require.Positive(f.t, completeCount)
+}
+
+func TestTwoPrunesDoNotDeleteEachOthersCopy(t *testing.T) {
+	for operationIndex, wasInterrupted := 0, true; wasInterrupted; operationIndex++ {
+		wasInterrupted = false
+		ctx, f, values := t.Context(), newFixture(t), map[string]string{"key": "value"}
+		f.createBackup(values)
+		duplicate := f.repository.newUploader(ctx)
+		require.NoError(t, errors.Join(duplicate.addBody(body.Sum([]byte("value")), []byte("value")), duplicate.finish()))
+		packs, _, err := f.repository.listPacks(ctx)
+		require.NoError(t, err)
+		store := &interruptedStore{Store: f.repository.store, remainingCount: operationIndex, interrupt: func() error {
+			wasInterrupted = true
+			// A prune prefers the last pack, so this makes the second prune keep the other one.
+			_, retirementErr := f.repository.retirePacks(ctx, []string{packs[1].Name})
+			_, pruneErr := f.repository.Prune(ctx, 1)
+			return errors.Join(retirementErr, pruneErr)
+		}}
+		_, _ = (&Repository{store, f.repository.options}).Prune(ctx, 1) // It may be refused.
+		require.NoError(t, store.err)
+		f.requireBackupsAmong(values)
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"iter"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -57,16 +56,6 @@ func (r *Repository) buildIndex(ctx context.Context) (_ *bodyIndex, err error) {
 func (x *bodyIndex) close() {
 	_ = x.database.Close() // Its content is discarded.
 	_ = os.RemoveAll(x.directory)
-}
-
-func iterateSlice[Element any](elements []Element) iter.Seq2[Element, error] {
-	return func(yield func(Element, error) bool) {
-		for _, element := range elements {
-			if !yield(element, nil) {
-				return
-			}
-		}
-	}
 }
 
 func (x *bodyIndex) loadTables(ctx context.Context) error {

@@ -110,7 +110,10 @@ func (r *restoreRun) restoreKeys(ctx context.Context, backup *Backup) error {
 		}
 		return job
 	}
-	loaded := flatten(pipeline.MapInOrder(ctx, flatten(r.planChunks(ctx, backup)), storeConcurrency, prepareRead))
+	batches := groupElements(flattenGroups(r.planChunks(ctx, backup)), maxBatchBytes, func(put *plannedPut) int64 {
+		return max(put.Size, maxBatchBytes/maxBatchKeyCount)
+	})
+	loaded := flattenGroups(pipeline.MapInOrder(ctx, batches, storeConcurrency, prepareRead))
 	preparePut := func(put *plannedPut) pipeline.Job[*plannedPut] {
 		r.meter.waitForRate(ctx, 1, put.Size)
 		return pipeline.Job[*plannedPut]{SizeBytes: put.Size, Run: func() (*plannedPut, error) {
@@ -130,25 +133,9 @@ func (r *restoreRun) restoreKeys(ctx context.Context, backup *Backup) error {
 	return nil
 }
 
-func flatten[Element any](groups iter.Seq2[[]Element, error]) iter.Seq2[Element, error] {
-	return func(yield func(Element, error) bool) {
-		for group, err := range groups {
-			if err != nil {
-				yield(*new(Element), err)
-				return
-			}
-			for _, element := range group {
-				if !yield(element, nil) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// planChunks yields the batches of puts of each chunk of this part.
-func (r *restoreRun) planChunks(ctx context.Context, backup *Backup) iter.Seq2[[][]*plannedPut, error] {
-	return func(yield func([][]*plannedPut, error) bool) {
+// planChunks yields the puts of each chunk of this part.
+func (r *restoreRun) planChunks(ctx context.Context, backup *Backup) iter.Seq2[[]*plannedPut, error] {
+	return func(yield func([]*plannedPut, error) bool) {
 		for index, source := range backup.chunks {
 			if index%r.PartCount == r.Part-1 && r.hasSelectedTenant(source) && !yield(r.planChunk(ctx, source)) {
 				return
@@ -166,7 +153,7 @@ func (r *restoreRun) hasSelectedTenant(source chunk) bool {
 	return false
 }
 
-func (r *restoreRun) planChunk(ctx context.Context, source chunk) ([][]*plannedPut, error) {
+func (r *restoreRun) planChunk(ctx context.Context, source chunk) ([]*plannedPut, error) {
 	heads, err := readDocument[[]head](ctx, r.index.repository, source.Name)
 	if err != nil {
 		return nil, err
@@ -191,7 +178,7 @@ func (r *restoreRun) planChunk(ctx context.Context, source chunk) ([][]*plannedP
 		}
 		puts, heads = append(puts, planned...), heads[count:]
 	}
-	return splitBatches(puts), nil
+	return puts, nil
 }
 
 // planTenant compares heads, which are of one tenant, with the cluster's.
@@ -226,16 +213,6 @@ func hasSameContent(saved head, entry *client.Entry) bool {
 		saved.Metadata, err = client.EncodeMetadata([]byte(saved.Metadata)) // as an earlier restore has put it
 	}
 	return err == nil && current == saved
-}
-
-func splitBatches(puts []*plannedPut) (batches [][]*plannedPut) {
-	start, sizeBytes := 0, int64(0)
-	for index, put := range puts {
-		if sizeBytes += put.Size; sizeBytes >= maxBatchBytes || index+1-start == maxBatchKeyCount || index+1 == len(puts) {
-			batches, start, sizeBytes = append(batches, puts[start:index+1]), index+1, 0
-		}
-	}
-	return batches
 }
 
 func (r *restoreRun) loadValues(ctx context.Context, batch []*plannedPut) error {

@@ -19,6 +19,7 @@ import (
 
 const (
 	getConcurrency    = 128
+	lookupBatchSize   = 256
 	maxChunkHeadCount = 1 << 14
 	codeTenantDeleted = "tenant_deleted"
 )
@@ -99,7 +100,7 @@ func (p *partRun) copyKeys(ctx context.Context, tenants []*wire.Tenant) error {
 		}
 	})
 	prepare := func(key *scannedKey) pipeline.Job[*scannedKey] { return p.prepareFetch(ctx, key) }
-	for key, err := range pipeline.MapInOrder(ctx, keys, getConcurrency, prepare) {
+	for key, err := range pipeline.MapInOrder(ctx, p.markStored(ctx, keys), getConcurrency, prepare) {
 		if err == nil {
 			err = p.saveKey(ctx, key)
 		}
@@ -136,9 +137,26 @@ func (p *partRun) isStored(hash body.Hash) (bool, error) {
 	return isFound && !p.index.packs[found.packIndex].isRetired, err
 }
 
+// markStored sets isStored concurrently, because each lookup in a large index reads the disk.
+func (p *partRun) markStored(ctx context.Context, keys iter.Seq2[*scannedKey, error]) iter.Seq2[*scannedKey, error] {
+	prepare := func(batch []*scannedKey) pipeline.Job[[]*scannedKey] {
+		return pipeline.Job[[]*scannedKey]{Run: func() (_ []*scannedKey, err error) {
+			for index := 0; err == nil && index < len(batch); index++ {
+				batch[index].isStored, err = p.isStored(batch[index].Hash)
+			}
+			return batch, err
+		}}
+	}
+	batches := groupElements(keys, lookupBatchSize, func(*scannedKey) int64 { return 1 })
+	return flattenGroups(pipeline.MapInOrder(ctx, batches, storeConcurrency, prepare))
+}
+
 func (p *partRun) prepareFetch(ctx context.Context, key *scannedKey) pipeline.Job[*scannedKey] {
 	var err error
-	if key.isStored, err = p.isStored(key.Hash); err != nil || key.isStored || key.isTenantDeleted || p.isRequested[key.Hash] {
+	if !key.isStored { // This run may have stored the value since markStored.
+		key.isStored, err = p.isStored(key.Hash)
+	}
+	if err != nil || key.isStored || key.isTenantDeleted || p.isRequested[key.Hash] {
 		return pipeline.Job[*scannedKey]{Run: func() (*scannedKey, error) { return key, err }}
 	}
 	p.isRequested[key.Hash] = true
