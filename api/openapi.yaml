@@ -610,6 +610,52 @@ paths:
               schema: {$ref: "#/components/schemas/Group"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/admin/catalog:
+    get:
+      operationId: getCatalog
+      summary: Get what a backup holds besides keys and values
+      tags: [admin]
+      security: [{adminToken: []}]
+      responses:
+        "200":
+          description: The catalog.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Catalog"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/admin/catalog/directory:
+    post:
+      operationId: importDirectory
+      summary: Add tenants and tokens from a catalog
+      tags: [admin]
+      security: [{adminToken: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/ImportDirectoryRequest"}
+      responses:
+        "204":
+          description: The tenants and tokens exist.
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/admin/catalog/generation:
+    post:
+      operationId: raiseGeneration
+      summary: Raise the generation of versions
+      tags: [admin]
+      security: [{adminToken: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/RaiseGenerationRequest"}
+      responses:
+        "204":
+          description: Every new version belongs to this generation or a later one.
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/admin/groups/confirm-time:
     post:
       operationId: confirmTime
@@ -1110,6 +1156,24 @@ components:
         rollbacks: {type: array, items: {type: string}}
         warning: {type: string}
         is_applied: {type: boolean}
+    Catalog:
+      type: object
+      required: [cluster_id, generation, settings, directory]
+      properties:
+        cluster_id: {type: string}
+        generation: {type: integer, description: The high bits of the versions that the cluster issues.}
+        settings: {$ref: "#/components/schemas/Settings"}
+        directory: {type: string, format: byte, description: "The active tenants and the hashes of tokens, as a TenantDelta of tenant.proto."}
+    ImportDirectoryRequest:
+      type: object
+      required: [directory]
+      properties:
+        directory: {type: string, format: byte, description: "As in Catalog. Tenants without an id are created, and all tokens are added."}
+    RaiseGenerationRequest:
+      type: object
+      required: [generation]
+      properties:
+        generation: {type: integer, minimum: 0}
     ConfirmTimeRequest:
       type: object
       required: [time]

@@ -56,6 +56,7 @@ func newRootCommand(arguments []string) *cobra.Command {
 	}
 	addGroup(root, "Administration", newStatusCommand(), newTenantsCommand(), newAdminTokenCommand(), newLocateCommand(), newReconcileCommand(),
 		newMissingCommand(), newNodeCommand(), newMaintenanceCommand(), newSettingsCommand(), newPlacementGroupsCommand(), newGroupCommand(), newRangeCommand())
+	addGroup(root, "Backup", newBackupCommand(), newRestoreCommand())
 	addGroup(root, "Development", newClusterCommand(), newBenchCommand())
 	addGroup(root, "Deployment", newInitCommand(), newCredentialsCommand(), newControlCommand(), newStorageCommand(), newGatewayCommand())
 	return root
