@@ -69,8 +69,8 @@ func startProcess(t *testing.T, executable string, arguments ...string) *os.Proc
 	return command.Process
 }
 
-// runWithEachProxy changes only addresses, paths and users in the files of deploy/. The first gateway refuses connections.
-func runWithEachProxy(t *testing.T, gatewayURL string, check func(*testing.T, httpsEndpoint)) {
+// runWithEachProxy changes only addresses, paths and users in the files of deploy/.
+func runWithEachProxy(t *testing.T, stoppedAddress, gatewayURL string, check func(*testing.T, httpsEndpoint)) {
 	for name, flags := range map[string][]string{"nginx.conf": {"-e", "stderr", "-g", "daemon off;", "-c"}, "haproxy.cfg": {"-db", "-n", "256", "-f"}} {
 		t.Run(name, func(t *testing.T) {
 			executable, err := exec.LookPath("/usr/sbin/" + strings.TrimSuffix(name, filepath.Ext(name)))
@@ -85,7 +85,7 @@ func runWithEachProxy(t *testing.T, gatewayURL string, check func(*testing.T, ht
 			configuration, err := os.ReadFile("../../deploy/" + name)
 			require.NoError(t, err)
 			adapted := strings.NewReplacer(
-				"*:443", proxy.address, "10.0.0.21:7400", findFreeAddress(t), "10.0.0.22:7400", strings.TrimPrefix(gatewayURL, "http://"),
+				"*:443", proxy.address, "10.0.0.21:7400", stoppedAddress, "10.0.0.22:7400", strings.TrimPrefix(gatewayURL, "http://"),
 				"/etc/certkv", directory, "/run", directory, "/var/log/nginx", directory,
 				"user haproxy", "", "group haproxy", "", "worker_processes auto", "worker_processes 2",
 			).Replace(string(configuration))
@@ -99,7 +99,7 @@ func runWithEachProxy(t *testing.T, gatewayURL string, check func(*testing.T, ht
 }
 
 func TestProxiesPreserveTheAPI(t *testing.T) {
-	runWithEachProxy(t, description.Gateways[0], func(t *testing.T, proxy httpsEndpoint) {
+	runWithEachProxy(t, findFreeAddress(t), description.Gateways[0], func(t *testing.T, proxy httpsEndpoint) {
 		token := createNamespace(t).Token
 		keys := []string{"n//b", "n/b", "n/./b", "n/x/../b", "n%252Fb", "n/b/", "a+b%20%3F%23", strings.Repeat("%D0%B6", 512)}
 		metadata := `"` + strings.Repeat("ж", 500) + `"`
@@ -143,7 +143,7 @@ func TestProxiesStreamBothDirections(t *testing.T) {
 		<-request.Context().Done()
 	}))
 	defer gateway.Close()
-	runWithEachProxy(t, gateway.URL, func(t *testing.T, proxy httpsEndpoint) {
+	runWithEachProxy(t, findFreeAddress(t), gateway.URL, func(t *testing.T, proxy httpsEndpoint) {
 		reader, writer := io.Pipe()
 		go func() {
 			_, _ = writer.Write(make([]byte, prefixSize))
@@ -174,7 +174,7 @@ func TestProxiesDoNotRepeatAWriteThatWasSent(t *testing.T) {
 		}
 	}))
 	defer gateway.Close()
-	runWithEachProxy(t, gateway.URL, func(t *testing.T, proxy httpsEndpoint) {
+	runWithEachProxy(t, findFreeAddress(t), gateway.URL, func(t *testing.T, proxy httpsEndpoint) {
 		for _, method := range []string{"PUT", "DELETE"} {
 			proxy.call(200, "", "GET", "/v1/keys/k", "") // A proxy is most likely to retry on a reused connection.
 			if received, err := proxy.startRequest(newRequest(t, "", method, "/v1/keys/k", "")); err == nil {
@@ -183,5 +183,33 @@ func TestProxiesDoNotRepeatAWriteThatWasSent(t *testing.T) {
 			}
 			require.EqualValues(t, 1, writeCount.Swap(0))
 		}
+	})
+}
+
+func TestProxiesUseAGatewayThatHasJustReturned(t *testing.T) {
+	startServer := func(address string) *httptest.Server {
+		listener, err := net.Listen("tcp", address)
+		require.NoError(t, err)
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Connection", "close")
+		}))
+		require.NoError(t, server.Listener.Close())
+		server.Listener = listener
+		server.Start()
+		t.Cleanup(server.Close)
+		return server
+	}
+	firstAddress, second := findFreeAddress(t), startServer("127.0.0.1:0")
+	runWithEachProxy(t, firstAddress, second.URL, func(_ *testing.T, proxy httpsEndpoint) {
+		callRepeatedly := func() {
+			for range 4 {
+				proxy.call(200, "", "PUT", "/v1/keys/k", "")
+			}
+		}
+		callRepeatedly()
+		defer startServer(firstAddress).Close()
+		second.Close()
+		defer func() { second = startServer(second.Listener.Addr().String()) }()
+		callRepeatedly()
 	})
 }

@@ -4,7 +4,7 @@ import { after, test } from "node:test";
 
 import { chromium } from "playwright-core";
 
-import { adminToken, callAdmin, createTenant, origin, signalNode, startNode, waitForHealth } from "./cluster.js";
+import { adminToken, callAdmin, createTenant, getNative, origin, signalNode, startNode, waitForHealth } from "./cluster.js";
 
 const browser = await chromium.launch({
   executablePath: process.env.CHROMIUM_PATH,
@@ -40,7 +40,7 @@ async function saveScreenshot(page, name, fullPage = true) {
 
 const getFigure = (page, name) => page.getByRole("group", { name, exact: true }).locator("strong").textContent();
 
-test("only the admin token shows data", async (context) => {
+test("a wrong token or a tenant's shows no data", async (context) => {
   const page = await openPage(context);
   for (const [token, message] of [["wrong", "is not valid"], [(await createTenant()).token, "expected an admin token"]]) {
     await signIn(page, token);
@@ -104,6 +104,15 @@ test("without a majority of control nodes, nothing unknown is shown as up or 0",
   await saveScreenshot(page, "no-majority");
   await page.setViewportSize({ width: 390, height: 800 });
   await saveScreenshot(page, "no-majority-narrow");
+});
+
+test("a monitoring token shows the status with the busiest tenants", async (context) => {
+  const tenant = await createTenant();
+  await Promise.all(Array.from({ length: 200 }, async () => (await getNative(tenant, "absent")).text()));
+  const page = await openPage(context);
+  await signIn(page, (await callAdmin("POST", "/tokens", { read_only: true })).token);
+  await page.locator("#tenants").getByRole("row", { name: `${tenant.name} 200 0 0` }).waitFor();
+  await saveScreenshot(page, "busiest-tenants");
 });
 
 test("rates under 1/s are not shown as 0", async (context) => {
