@@ -1,0 +1,2 @@
+// Package backup tests backup and restore between clusters of real processes.
+package backup

@@ -1,0 +1,91 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/client"
+	"github.com/corvane/certkv/internal/backup"
+)
+
+func TestRestoreIntoTheRunningCluster(t *testing.T) {
+	ctx, c, repository := t.Context(), startCluster(t), openRepository(t, t.TempDir(), 0)
+	shop := c.connect(c.createTenant("shop"))
+	saved := map[string]string{"a/deleted": "1", "a/changed": "2", "a/equal": "3", "b/deleted": "4"}
+	for key, value := range saved {
+		putValue(t, shop, key, value, nil)
+	}
+	putValue(t, shop, "a/expiring", "5", &client.PutOptions{ExpiresAt: time.Now().Unix() + 8})
+	c.createBackup(repository, 1)
+	require.NoError(t, errors.Join(shop.Delete(ctx, "a/deleted", nil), shop.Delete(ctx, "b/deleted", nil)))
+	putValue(t, shop, "a/added", "new", nil)
+	changedVersion := putValue(t, shop, "a/changed", "new", nil)
+	c.nodes.WaitUntil("the key has expired", func(ctx context.Context) error {
+		if _, err := shop.Head(ctx, "a/expiring"); !errors.Is(err, client.ErrNotFound) {
+			return errors.Join(err, errors.New("the key is not absent"))
+		}
+		return nil
+	})
+
+	summary := c.restoreBackup(repository, backup.RestoreOptions{Tenant: "shop", Prefix: "a/"})
+	require.Equal(t, map[string]string{"a/added": "new", "a/deleted": "1", "a/changed": "new", "a/equal": "3"}, readValues(t, shop))
+	require.Equal(t, []int64{1, 1, 1}, []int64{summary.ValueCount, summary.KeptCount, summary.UnchangedCount})
+
+	c.restoreBackup(repository, backup.RestoreOptions{Tenant: "shop", IsOverwrite: true})
+	require.Equal(t, map[string]string{"a/added": "new", "a/deleted": "1", "a/changed": "2", "a/equal": "3", "b/deleted": "4"}, readValues(t, shop))
+	require.Greater(t, readItems(t, shop)["a/changed"].Version, changedVersion)
+
+	c.restoreBackup(repository, backup.RestoreOptions{Tenant: "shop", TargetTenant: "copy"})
+	require.Equal(t, saved, readValues(t, c.connectWithNewToken("copy")))
+	_, err := c.tryRestore(repository, backup.RestoreOptions{Tenant: "shop", TargetTenant: "copy", RestoresTokens: true})
+	require.ErrorContains(t, err, "belongs to another tenant")
+
+	_, err = c.Admin.DeleteTenant(ctx, "shop")
+	require.NoError(t, err)
+	successor := c.connect(c.createTenant("shop"))
+	_, err = c.tryRestore(repository, backup.RestoreOptions{})
+	require.ErrorContains(t, err, "not the one that was backed up")
+	require.Empty(t, readValues(t, successor))
+}
+
+func TestTokensReturnOnlyOnRequestAndVersionsNever(t *testing.T) {
+	ctx, source, target := t.Context(), startCluster(t), startCluster(t)
+	repository, token := openRepository(t, t.TempDir(), 0), source.createTenant("shop")
+	require.NoError(t, source.Admin.RaiseGeneration(ctx, 3))
+	putValue(t, source.connect(token), "key", "saved", nil)
+	source.createBackup(repository, 1)
+	lastVersion := putValue(t, source.connect(token), "key", "after the backup", nil)
+
+	target.restoreBackup(repository, backup.RestoreOptions{IsMerge: true})
+	for _, revoked := range []string{token, source.nodes.Admin.Token} {
+		_, err := target.connect(revoked).Get(ctx, "key", nil)
+		require.ErrorIs(t, err, client.ErrUnauthorized)
+	}
+	summary := target.restoreBackup(repository, backup.RestoreOptions{IsMerge: true, RestoresTokens: true, RestoresAdminTokens: true})
+	require.Zero(t, summary.ValueCount)
+	require.Greater(t, readItems(t, target.connect(token))["key"].Version, lastVersion)
+	tenant, err := target.Admin.GetTenant(ctx, "shop")
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"key": "saved"}, readValues(t, target.connect(source.nodes.Admin.Token).ForTenant(tenant.ID)))
+}
+
+func TestPrefixIsRestoredAcrossChunks(t *testing.T) {
+	const keyCount = 17000
+	c, repository := startCluster(t), openRepository(t, t.TempDir(), 0)
+	tenant := c.connect(c.nodes.Token)
+	runConcurrently(t, keyCount, func(index int) error {
+		_, err := tenant.Put(t.Context(), fmt.Sprintf("%05d", index), fmt.Append(nil, index), nil)
+		return err
+	})
+	expected := readValues(t, tenant)
+	c.createBackup(repository, 1)
+	runConcurrently(t, 500, func(index int) error { return tenant.Delete(t.Context(), fmt.Sprint(16000+2*index), nil) })
+	summary := c.restoreBackup(repository, backup.RestoreOptions{Tenant: "default", Prefix: "16"})
+	require.Equal(t, []int64{500, 500, 0}, []int64{summary.ValueCount, summary.UnchangedCount, summary.KeptCount})
+	require.Equal(t, expected, readValues(t, tenant))
+}
