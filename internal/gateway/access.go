@@ -39,13 +39,3 @@ func (o *Operation) FindTenantByID(tenantID uint64) (clustermap.Account, error) 
 func (o *Operation) ReadTenants() (*clustermap.Tenants, error) {
 	return o.gateway.directory.GetTenants(), o.gateway.directory.Refresh(o.task, o.deadline)
 }
-
-// Admit makes the operation one of tenant, and waits until it may start. It refuses with 429 or 503.
-func (o *Operation) Admit(tenant clustermap.Account, cost Cost) (err error) {
-	o.tenant = tenant
-	if o.counted, err = o.gateway.admission.admitRequest(tenant, o.timing.startedAt); err != nil {
-		return err
-	}
-	o.isAdmitted = true
-	return o.waitForShare(requestWork, cost)
-}

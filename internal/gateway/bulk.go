@@ -12,17 +12,7 @@ import (
 // A write waits for one commit whatever the load, so the duration of a bulk request depends on this bound.
 const maxBulkConcurrency = 512
 
-// chargeRequests counts further requests against the tenant's rate limit. The limiter goes into debt, and
-// later requests get 429 until it is repaid: otherwise a bulk request above the burst could never be admitted.
-func (o *Operation) chargeRequests(count int) {
-	limit := o.tenant.RequestsPerSecond
-	for now := time.Now(); limit > 0 && count > 0; count -= int(limit) {
-		o.gateway.admission.getTenant(o.tenant.ID).getLimiter(limit).ReserveN(now, min(count, int(limit)))
-	}
-}
-
-// runConcurrently calls run for the indexes 0 to count-1, until one fails or the deadline passes. Every
-// worker counts as a request in progress, and all but the first start only while the gateway is under half full.
+// runConcurrently calls run for the indexes 0 to count-1, until one fails or the deadline passes.
 func (o *Operation) runConcurrently(timed stage, count int, run func(worker *Operation, index int) error) error {
 	var nextIndex atomic.Int64
 	failures := make([]error, count)
@@ -39,7 +29,9 @@ func (o *Operation) runConcurrently(timed stage, count int, run func(worker *Ope
 		}
 	}
 	var runningCount atomic.Int64
-	workers := make([]*Operation, min(count, maxBulkConcurrency, max(maxRequests/2-int(o.gateway.admission.requestCount.Load()), 1)))
+	workerLease := o.gateway.scheduler.AdmitWorkers(o.tenant.ID, min(count, maxBulkConcurrency)-1)
+	defer workerLease.Release()
+	workers := make([]*Operation, 1+workerLease.GetSize())
 	for index := range workers {
 		runningCount.Add(1)
 		worker, parent := o.beginWorker(), o.task
@@ -66,7 +58,6 @@ func (o *Operation) runConcurrently(timed stage, count int, run func(worker *Ope
 
 func (o *Operation) beginWorker() *Operation {
 	worker := o.gateway.Begin(nil, nil, o.timing.startedAt)
-	worker.tenant, worker.deadline, worker.isAdmitted, worker.counted = o.tenant, o.deadline, true, nil
-	o.gateway.admission.requestCount.Add(1)
+	worker.tenant, worker.deadline = o.tenant, o.deadline
 	return worker
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 
+	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -18,7 +19,7 @@ type BulkItem struct {
 // for a response of the same size.
 func (o *Operation) GetMany(keys [][]byte, maxBytes int) ([]BulkItem, error) {
 	o.chargeRequests(len(keys) - 1)
-	if err := o.waitForShare(sizedWork, Cost(len(keys))*ReadCost); err != nil {
+	if err := o.waitForShare(admission.SizedWork, admission.Cost(len(keys))*admission.ReadCost); err != nil {
 		return nil, err
 	}
 	for round := 1; ; round++ {
@@ -30,7 +31,7 @@ func (o *Operation) GetMany(keys [][]byte, maxBytes int) ([]BulkItem, error) {
 		if byteCount > maxBytes {
 			return nil, apierror.Errorf(http.StatusRequestEntityTooLarge, "response_too_large", "the values are %d bytes in total; the limit is %d", byteCount, maxBytes)
 		}
-		if err := o.waitForShare(sizedWork, getBulkDownloadCost(items)); err != nil {
+		if err := o.waitForShare(admission.SizedWork, getBulkDownloadCost(items)); err != nil {
 			return nil, err
 		}
 		if err := o.ReserveMemory(2 * byteCount); err != nil {
@@ -66,4 +67,11 @@ func (o *Operation) readHeads(keys [][]byte, needsBarrier bool) (items []BulkIte
 		byteCount += int(item.Head.GetSize())
 	}
 	return items, byteCount, err
+}
+
+func getBulkDownloadCost(items []BulkItem) (total admission.Cost) {
+	for _, item := range items {
+		total += admission.GetDownloadCost(int(item.Head.GetSize()))
+	}
+	return total
 }

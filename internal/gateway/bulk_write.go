@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -39,21 +40,20 @@ func (o *Operation) WriteMany(writes []BulkWrite) error {
 	if err := o.chargeBulkQuota(writes); err != nil {
 		return err
 	}
-	waitForItem, err := o.reserveBatch(getBulkWriteCost(writes), len(writes))
-	if err != nil {
+	if err := o.waitForShare(admission.SizedWork, 0); err != nil {
 		return err
 	}
 	var reservationMutex sync.Mutex
 	var appliedCount atomic.Int64
 	var mayHaveApplied atomic.Bool
-	err = o.runConcurrently(stageStore, len(writes), func(worker *Operation, index int) (err error) {
-		waitForItem(worker.task, index)
+	err := o.runConcurrently(stageStore, len(writes), func(worker *Operation, index int) (err error) {
 		write := &writes[index]
+		worker.paceBulkWrite(write)
 		if write.IsDelete {
 			err = worker.Delete(write.Key, WriteOptions{})
 		} else {
 			reservationMutex.Lock()
-			worker.reservation = o.reservation.split(int64(len(write.Value)))
+			worker.reservation = o.reservation.Split(int64(len(write.Value)))
 			reservationMutex.Unlock()
 			_, err = worker.Put(write.Key, worker.NewUpload(write.Value), write.Attributes, WriteOptions{})
 		}
@@ -69,6 +69,15 @@ func (o *Operation) WriteMany(writes []BulkWrite) error {
 		return apierror.Errorf(http.StatusGatewayTimeout, "bulk_incomplete", "%d of %d writes took effect, and the others may or may not have: %v", appliedCount.Load(), len(writes), err)
 	}
 	return err
+}
+
+// paceBulkWrite charges one write of a request that has begun. A refusal would leave that incomplete, so
+// the writes wait only in the first half of the request's time.
+func (o *Operation) paceBulkWrite(write *BulkWrite) {
+	if scheduler, request := o.gateway.scheduler, o.describeRequest(); scheduler.IsContended() {
+		request.Deadline = o.deadline.Add(-answerTimeout / 2)
+		_ = scheduler.WaitForShare(request, admission.SizedWork, admission.WriteCost+admission.GetUploadCost(len(write.Value)))
+	}
 }
 
 // chargeBulkQuota admits the puts among writes as one, so that a quota refuses all of a request or none of it.

@@ -16,6 +16,7 @@ import (
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/node"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
@@ -168,11 +169,13 @@ func (c *fakeCluster) beginOperation(t *testing.T) *Operation {
 	t.Helper()
 	operation := c.gateway.Begin(c.gateway.Loop.AdoptGoroutine(), fixedArrival(time.Now()), time.Now())
 	t.Cleanup(operation.Close)
-	require.NoError(t, operation.Admit(clustermap.Account{ID: 1}, ReadCost))
+	require.NoError(t, operation.Admit(clustermap.Account{ID: 1}, admission.ReadCost))
 	return operation
 }
 
 type fixedArrival time.Time
+
+func (fixedArrival) IsDisconnected() bool { return false }
 
 func (a fixedArrival) GetArrivalTime() time.Time { return time.Time(a) }
 

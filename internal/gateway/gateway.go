@@ -9,6 +9,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"runtime"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/bodycache"
 	"github.com/corvane/certkv/internal/gateway/indexclient"
@@ -45,7 +47,8 @@ type Options struct {
 type Gateway struct {
 	*node.Base
 	directory       *tenants.Directory
-	admission       *admission
+	scheduler       *admission.Scheduler
+	limits          tenantLimits
 	index           *indexclient.Client
 	storage         *storageclient.Client
 	loads           loadedBodies
@@ -59,7 +62,9 @@ type Gateway struct {
 
 // Start returns a gateway whose background work runs until base is closed.
 func Start(base *node.Base, options Options) (*Gateway, error) {
-	admission, err := newAdmission(cmp.Or(options.MemoryBudgetBytes, DefaultMemoryBudgetBytes))
+	factory := promauto.With(prometheus.WrapRegistererWithPrefix("certkv_gateway_", base.Registry))
+	metrics, budgetBytes := newMetrics(factory), cmp.Or(options.MemoryBudgetBytes, DefaultMemoryBudgetBytes)
+	scheduler, err := admission.NewScheduler(base.Loop, runtime.GOMAXPROCS(0), budgetBytes, metrics.shareDelays)
 	if err != nil {
 		return nil, err
 	}
@@ -67,9 +72,8 @@ func Start(base *node.Base, options Options) (*Gateway, error) {
 	if err != nil {
 		return nil, err
 	}
-	factory := promauto.With(prometheus.WrapRegistererWithPrefix("certkv_gateway_", base.Registry))
 	g := &Gateway{
-		Base: base, directory: tenants.Start(base), admission: admission, cache: cache, metrics: newMetrics(factory),
+		Base: base, directory: tenants.Start(base), scheduler: scheduler, cache: cache, metrics: metrics,
 		index: indexclient.Start(base, factory), storage: storageclient.Start(base, factory),
 		requestLogLimit: rate.NewLimiter(maxLoggedPerSecond, maxLoggedRequestBurst),
 		meter:           startMeter(base), adminLog: newAdminLog(base.Logger),
@@ -79,7 +83,7 @@ func Start(base *node.Base, options Options) (*Gateway, error) {
 	base.Go(cache.RebalanceContinually)
 	base.Go(func(ctx context.Context) {
 		for pace.Sleep(ctx, tenantSweepInterval) {
-			admission.forgetDeletedTenants(g.directory.GetTenants())
+			g.limits.forgetDeletedTenants(g.directory.GetTenants())
 		}
 	})
 	base.Go(func(ctx context.Context) {

@@ -177,9 +177,8 @@ func TestRepeatedPutGetsItsResultOverQuota(t *testing.T) {
 	}
 }
 
-func TestAdmissionForgetsDeletedTenants(t *testing.T) {
-	limits, err := newAdmission(minMemoryBudget)
-	require.NoError(t, err)
+func TestLimitsOfDeletedTenantsAreForgotten(t *testing.T) {
+	var limits tenantLimits
 	tenants := clustermap.NewTenants()
 	require.NoError(t, tenants.Apply(&wire.TenantDelta{Version: 1, Tenants: []*wire.Tenant{
 		{Id: 1, ModifiedVersion: 1}, {Id: 2, ModifiedVersion: 1, State: wire.TenantState_TENANT_STATE_DELETED},
@@ -189,22 +188,6 @@ func TestAdmissionForgetsDeletedTenants(t *testing.T) {
 	require.Same(t, active, limits.getTenant(1))
 	require.NotSame(t, deleted, limits.getTenant(2))
 	require.NotSame(t, purged, limits.getTenant(3))
-}
-
-func TestOneTenantCannotTakeAllMemory(t *testing.T) {
-	limits, err := newAdmission(minMemoryBudget)
-	require.NoError(t, err)
-	now := time.Now()
-	const first, second = 1, 2
-	held, err := limits.reserveMemory(first, body.MaxSize, now)
-	require.NoError(t, err)
-	_, err = limits.reserveMemory(first, body.MaxSize, now)
-	require.Equal(t, "overloaded", apierror.Classify(err).Code)
-	_, err = limits.reserveMemory(second, body.MaxSize, now)
-	require.NoError(t, err)
-	held.release()
-	_, err = limits.reserveMemory(first, body.MaxSize, now)
-	require.NoError(t, err)
 }
 
 func TestBulkGetOfACollectedBodyWaitsForALeaderWhoseApplyLags(t *testing.T) {
@@ -243,8 +226,11 @@ func TestBulkPutJudgesExpiryByTheGroupsClock(t *testing.T) {
 
 func TestListPagesStayInsideTheMemoryBudget(t *testing.T) {
 	c := startFakeCluster(t, func(*fakeCluster) {})
-	holder := c.beginOperation(t)
-	require.NoError(t, holder.ReserveMemory(holder.GetMaxReservation()))
+	for tenantID := range uint64(2) {
+		holder := c.beginOperation(t)
+		holder.tenant.ID += tenantID
+		require.NoError(t, holder.ReserveMemory(holder.GetMaxReservation()))
+	}
 	operation := c.beginOperation(t)
 	operation.deadline = time.Now().Add(10 * time.Millisecond)
 	_, err := operation.List(ListQuery{Limit: MaxListLimit}, nil)
@@ -259,18 +245,4 @@ func TestStoreRoundWithSilentMembersEnds(t *testing.T) {
 	err := c.putValue(t, "value", failingTimeout)
 	require.Equal(t, http.StatusServiceUnavailable, apierror.Classify(err).Status)
 	require.ErrorContains(t, err, "too few members answered")
-}
-
-func TestRequestsBeyondTheLimitAreRefusedUntilThereIsCapacity(t *testing.T) {
-	limits, err := newAdmission(minMemoryBudget)
-	require.NoError(t, err)
-	for tenantID := range uint64(maxRequests) {
-		_, err := limits.admitRequest(clustermap.Account{ID: tenantID}, time.Now())
-		require.NoError(t, err)
-	}
-	_, err = limits.admitRequest(clustermap.Account{}, time.Now())
-	require.ErrorContains(t, err, "requests in progress")
-	limits.finishRequest(nil)
-	_, err = limits.admitRequest(clustermap.Account{}, time.Now())
-	require.NoError(t, err)
 }

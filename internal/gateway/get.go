@@ -28,8 +28,12 @@ func (o *Operation) lookUp(key []byte, needsBarrier bool) (encodedHead []byte, e
 	}
 	o.lookup.IndexKey, o.lookup.NeedsBarrier = wire.AppendIndexKey(o.lookup.IndexKey[:0], o.tenant.ID, key), needsBarrier
 	for attempt := 0; ; attempt++ {
+		startOffset := o.timing.assigned
 		encodedHead, err = o.gateway.index.LookUp(o.task, &o.lookup, o.deadline)
 		o.timing.endStage(stageIndex)
+		if err == nil && o.input != nil { // The timing of a bulk request's part includes the request's upload.
+			o.gateway.scheduler.RecordLookup(o.timing.assigned-startOffset, o.timing.startedAt.Add(o.timing.assigned))
+		}
 		switch {
 		case err == nil && len(encodedHead) == 0:
 			return nil, apierror.ErrNotFound

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/base64"
 
+	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/indexclient"
 	"github.com/corvane/certkv/internal/wire"
@@ -69,7 +70,7 @@ func (o *Operation) List(query ListQuery, visit func(key []byte, head *wire.Head
 	if err != nil {
 		return "", err
 	}
-	if err := o.waitForShare(sizedWork, getListCost(query.Limit)); err != nil {
+	if err := o.waitForShare(admission.SizedWork, admission.GetListCost(query.Limit)); err != nil {
 		return "", err
 	}
 	if err := o.ReserveMemory(query.Limit * maxListEntryBytes); err != nil {
@@ -98,13 +99,16 @@ func (o *Operation) List(query ListQuery, visit func(key []byte, head *wire.Head
 		// The group's own span decides where to continue, because the map may be out of date.
 		start = response.NextStart
 	}
-	o.refundShare(getListCost(remaining))
+	o.gateway.scheduler.RefundCost(o.tenant.ID, admission.SizedWork, admission.GetListCost(remaining))
 	return "", nil
 }
 
 // listSpan returns a response that makes progress.
 func (o *Operation) listSpan(start, end []byte, limit int) (*wire.ListKeysResponse, error) {
 	for attempt := 0; ; attempt++ {
+		if o.timing.assigned >= minSlowTime && o.describeRequest().IsAbandoned() {
+			return nil, admission.ErrAbandoned
+		}
 		groupID := o.gateway.Maps.Get().FindIndexGroup(start)
 		request := &wire.ListKeysRequest{GroupId: groupID, Start: start, End: end, Limit: uint32(limit)}
 		response, err := o.gateway.index.ListKeys(o.task, request, o.deadline)

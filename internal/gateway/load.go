@@ -9,6 +9,8 @@ import (
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/eventloop"
+	"github.com/corvane/certkv/internal/fairshare"
+	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -27,7 +29,7 @@ type loadedBody struct {
 	data        []byte
 	pooled      []byte // data if it was fetched, which the last user recycles
 	err         error
-	reservation reservation
+	reservation fairshare.Lease
 }
 
 // getCacheKey separates the tenants' cache entries and fetches. The latency of a get would otherwise show whether
@@ -43,11 +45,11 @@ func (o *Operation) loadBody(head *wire.Head, isReserved bool) ([]byte, error) {
 	data, isCached := g.cache.Get(cacheKey, size)
 	if !isCached {
 		g.metrics.cacheMisses.Inc()
-	} else if g.metrics.cacheHits.Inc(); isReserved || size <= maxUnreservedBytes {
+	} else if g.metrics.cacheHits.Inc(); isReserved || size <= admission.MaxUnreservedBytes {
 		return data, nil
 	}
 	if !isReserved {
-		if err := o.waitForBandwidth(size, downloadWeight); err != nil {
+		if err := o.waitForBandwidth(size, admission.GetDownloadCost); err != nil {
 			return nil, err
 		}
 	}
@@ -110,7 +112,7 @@ func (c *loadedBodies) leave(loaded *loadedBody) {
 	c.mutex.Unlock()
 	if isLast {
 		buffer.Put(loaded.pooled)
-		loaded.reservation.release()
+		loaded.reservation.Release()
 	}
 }
 

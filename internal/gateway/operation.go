@@ -7,6 +7,8 @@ import (
 
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/eventloop"
+	"github.com/corvane/certkv/internal/fairshare"
+	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/indexclient"
 	"github.com/corvane/certkv/internal/routing"
@@ -22,6 +24,7 @@ const (
 
 // Input is the connection from which a request is read.
 type Input interface {
+	admission.Client
 	// GetArrivalTime returns a time before the arrival of the bytes read so far. They may have waited in the kernel.
 	GetArrivalTime() time.Time
 }
@@ -38,13 +41,12 @@ type Operation struct {
 
 	tenant       clustermap.Account
 	adminTokenID string // empty for a tenant's own token
-	isAdmitted   bool
-	counted      *tenantAdmission // in which the request is counted, or nil
+	requestLease fairshare.Lease
 
 	lookup      indexclient.Lookup
 	head        wire.Head
 	loaded      []*loadedBody
-	reservation reservation
+	reservation fairshare.Lease
 }
 
 var operationPool = sync.Pool{New: func() any { return new(Operation) }}
@@ -76,9 +78,6 @@ func (o *Operation) checkWriteDeadline() error {
 	return nil
 }
 
-// getMaxWait returns the longest wait for a share or for memory, which leaves as much time for the work.
-func (o *Operation) getMaxWait(now time.Time) time.Duration { return max(o.deadline.Sub(now)/2, 0) }
-
 // PrepareToProcess precedes a pass over byteCount bytes, which must not hold up other requests.
 func (o *Operation) PrepareToProcess(byteCount int) {
 	if byteCount > maxOnLoopBytes {
@@ -89,11 +88,9 @@ func (o *Operation) PrepareToProcess(byteCount int) {
 // Close releases the operation's memory and its admission.
 func (o *Operation) Close() {
 	o.releaseBodies()
-	o.reservation.takeAll().release()
-	if o.isAdmitted {
-		o.gateway.admission.finishRequest(o.counted)
-	}
-	o.task, o.input, o.isAdmitted, o.adminTokenID = nil, nil, false, ""
+	o.reservation.Release()
+	o.requestLease.Release()
+	o.task, o.input, o.adminTokenID = nil, nil, ""
 	o.resetHead()
 	operationPool.Put(o)
 }

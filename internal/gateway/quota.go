@@ -45,7 +45,7 @@ func (g *Gateway) tryChargeQuota(tenant clustermap.Account, byteCount int) bool 
 		return !tenant.IsOverQuota
 	}
 	// The sum includes at least 1 for each put, so that empty values are refused with the others.
-	return g.admission.getTenant(tenant.ID).quota.unmeasuredBytes.Add(uint64(max(byteCount, 1))) <= tenant.QuotaBytes/measurementsPerQuota
+	return g.limits.getTenant(tenant.ID).quota.unmeasuredBytes.Add(uint64(max(byteCount, 1))) <= tenant.QuotaBytes/measurementsPerQuota
 }
 
 // chargeQuota admits a put of byteCount bytes, or refuses it with 403 or 503. Concurrent puts share a measurement.
@@ -56,7 +56,7 @@ func (o *Operation) chargeQuota(byteCount int) error {
 	}
 	o.task.Detach()
 	defer o.timing.endStage(stageQueue)
-	meter := &g.admission.getTenant(tenant.ID).quota
+	meter := &g.limits.getTenant(tenant.ID).quota
 	select {
 	case result := <-meter.measurements.DoChan("", func() (any, error) { return nil, g.renewAllowance(tenant, meter) }):
 		if result.Err == nil {

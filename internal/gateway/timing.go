@@ -64,9 +64,9 @@ type Outcome struct {
 func (o *Operation) RecordOutcome(outcome Outcome, requestID []byte, failure error) {
 	g, elapsed := o.gateway, time.Since(o.timing.startedAt)
 	g.metrics.recordRequest(outcome.Kind, outcome.Status, elapsed)
-	if o.isAdmitted && o.adminTokenID != "" {
+	if o.isAdmitted() && o.adminTokenID != "" {
 		o.logAdminUse(outcome.Kind)
-	} else if o.isAdmitted {
+	} else if o.isAdmitted() {
 		o.meterRequest(outcome)
 	}
 	isSlow := elapsed-o.timing.stages[stageReceive] >= minSlowTime

@@ -11,6 +11,7 @@ import (
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/buffer"
+	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/storageclient"
 )
@@ -56,7 +57,7 @@ func (o *Operation) ReadValue(source io.Reader, size int) (*Upload, error) {
 	if err := ValidateValueSize(size); err != nil {
 		return nil, err
 	}
-	if err := o.waitForBandwidth(size, uploadWeight); err != nil {
+	if err := o.waitForBandwidth(size, admission.GetUploadCost); err != nil {
 		return nil, err
 	}
 	if err := o.ReserveMemory(size); err != nil {
@@ -82,7 +83,7 @@ func (o *Operation) FinishReceiving() {
 func (o *Operation) ReadBoundedValue(source io.Reader, bound int) (*Upload, error) {
 	bound = min(bound, body.MaxSize)
 	var content bytes.Buffer
-	for _, limit := range []int{min(maxUnreservedBytes, bound), bound} {
+	for _, limit := range []int{min(admission.MaxUnreservedBytes, bound), bound} {
 		if err := o.ReserveMemory(limit); err != nil {
 			return nil, err
 		}
@@ -92,7 +93,7 @@ func (o *Operation) ReadBoundedValue(source io.Reader, bound int) (*Upload, erro
 		}
 		if content.Len() <= limit {
 			upload := o.NewUpload(buffer.Clone(content.Bytes())) // drops the spare capacity
-			return upload, cmp.Or(o.ResizeReservation(content.Len()), o.waitForBandwidth(content.Len(), uploadWeight))
+			return upload, cmp.Or(o.ResizeReservation(content.Len()), o.waitForBandwidth(content.Len(), admission.GetUploadCost))
 		}
 	}
 	return nil, newValueTooLargeError(bound)

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/gateway/admission"
 )
 
 func TestDeadlineFollowsTheArrivalOfTheLastByte(t *testing.T) {
@@ -20,12 +22,12 @@ func TestDeadlineFollowsTheArrivalOfTheLastByte(t *testing.T) {
 }
 
 func TestUploadOfUnknownSizeKeepsOnlyItsOwnMemory(t *testing.T) {
-	const size = maxUnreservedBytes + 1
+	const size = admission.MaxUnreservedBytes + 1
 	operation := startFakeCluster(t, func(*fakeCluster) {}).beginOperation(t)
 	upload, err := operation.ReadValue(strings.NewReader(strings.Repeat("v", size)), -1)
 	require.NoError(t, err)
 	require.Len(t, upload.Data, size)
-	require.EqualValues(t, size, operation.reservation.size)
+	require.EqualValues(t, size, operation.reservation.GetSize())
 }
 
 // Each stage used to have a timeout of its own, and they added up to more than the promised 10 s.

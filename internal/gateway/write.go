@@ -48,8 +48,8 @@ func ConvertExpiry(expiresAtMs int64) int64 { return (expiresAtMs + 999) / 1000 
 // Put stores upload, and returns once its head is committed.
 func (o *Operation) Put(key []byte, upload *Upload, attributes Attributes, options WriteOptions) (*wire.WriteResult, error) {
 	// The slowest storage node may use the value after the response, so it takes its memory along.
-	if held := o.reservation.split(int64(len(upload.Data))); held.size > 0 {
-		upload.OnUnused = held.release
+	if o.reservation.GetSize() > 0 {
+		upload.OnUnused = new(o.reservation.Split(int64(len(upload.Data)))).Release
 	}
 	defer upload.Release()
 	w := &pendingWrite{certification: storageclient.Certification{Upload: upload}}

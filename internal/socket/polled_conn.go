@@ -45,6 +45,21 @@ type PolledConn struct {
 	// file is a duplicate that the Go runtime watches, from the owner's first wait until the release.
 	file   *os.File
 	secure *secureLayer // nil without TLS
+
+	tenantID       atomic.Uint64
+	isEvicted      bool // guarded by the Poller's mutex
+	hasHangupEvent atomic.Bool
+	hangupWaiter   atomic.Pointer[eventloop.Task]
+}
+
+// IsDisconnected reports whether the peer has ended its output. If it has not, doing so wakes Task.
+func (c *PolledConn) IsDisconnected() bool {
+	if c.hangupWaiter.Store(c.Task); !c.hasHangupEvent.Load() {
+		return false
+	}
+	// The event may have been meant for an earlier owner of the descriptor.
+	readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(c.descriptor), Events: unix.POLLRDHUP}}, 0)
+	return readyCount > 0
 }
 
 func (c *PolledConn) watchEvents(events uint32) error {
@@ -201,6 +216,9 @@ func (c *PolledConn) Close() {
 	c.closeFile()
 	c.poller.mutex.Lock()
 	delete(c.poller.connections, c)
+	if c.isEvicted {
+		c.poller.evictedCount--
+	}
 	c.poller.mutex.Unlock()
 	c.poller.loop.Unwatch(c.descriptor)
 	_ = unix.Close(c.descriptor)

@@ -22,8 +22,9 @@ type Poller struct {
 	tlsConfig *tls.Config
 	serve     func(*PolledConn)
 
-	mutex       sync.Mutex
-	connections map[*PolledConn]struct{}
+	mutex        sync.Mutex
+	connections  map[*PolledConn]struct{}
+	evictedCount int // of connections
 }
 
 // NewPoller returns an empty Poller. Unless tlsConfig is nil, its connections are TLS servers. An idle connection
@@ -38,7 +39,7 @@ func NewPoller(loop *eventloop.Loop, tlsConfig *tls.Config, serve func(*PolledCo
 // Add takes over a connection from Listen, which is closed if it sends nothing before idleDeadline.
 func (p *Poller) Add(accepted net.Conn, idleDeadline time.Time) error {
 	defer accepted.Close() // which removes the socket from the runtime's poller
-	connection := &PolledConn{poller: p, idleDeadline: idleDeadline}
+	connection := &PolledConn{poller: p, ReadyAt: time.Now(), idleDeadline: idleDeadline}
 	connection.serve = func(task *eventloop.Task) {
 		connection.Task = task
 		p.serve(connection)
@@ -98,6 +99,12 @@ func (c *PolledConn) HandleEvents(events uint32) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	c.age.reportedSince.CompareAndSwap(0, p.loop.GetPolledAt())
+	if events&unix.EPOLLRDHUP != 0 {
+		c.hasHangupEvent.Store(true)
+		if waiter := c.hangupWaiter.Load(); waiter != nil {
+			waiter.Wake()
+		}
+	}
 	if c.state.Swap(stateMayHaveInput) == stateIdle {
 		if events == unix.EPOLLIN { // a hangup behind the input gives no further event
 			c.state.Store(stateOwned)

@@ -69,6 +69,8 @@ func Start(t *testing.T) *gateway.Gateway {
 
 type promptInput struct{}
 
+func (promptInput) IsDisconnected() bool { return false }
+
 func (promptInput) GetArrivalTime() time.Time { return time.Now() }
 
 func watchTenants(ctx context.Context, _ *rpc.Incoming, request *wire.WatchTenantsRequest) (*wire.WatchTenantsResponse, error) {

@@ -10,6 +10,7 @@ import (
 	"github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
 	"github.com/corvane/certkv/internal/gateway/tenants"
@@ -81,7 +82,7 @@ func serveLocate(ctx *httpserver.Exchange, operation *gateway.Operation) error {
 		return err
 	}
 	// The operator's request is not subject to the tenant's rate limit.
-	if err := operation.Admit(clustermap.Account{ID: tenant.ID, Name: tenant.Name}, gateway.ReadCost); err != nil {
+	if err := operation.Admit(clustermap.Account{ID: tenant.ID, Name: tenant.Name}, admission.ReadCost); err != nil {
 		return err
 	}
 	hash, holders, err := operation.Locate([]byte(query.Get("key")))

@@ -7,16 +7,18 @@ import (
 
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
 )
 
 // AdmitRequest admits operation at the fixed cost of its request.
 func AdmitRequest(ctx *httpserver.Exchange, operation *gateway.Operation, tenant clustermap.Account) error {
+	ctx.SetTenantID(tenant.ID)
 	if ctx.IsGet() || ctx.IsHead() {
-		return operation.Admit(tenant, gateway.ReadCost)
+		return operation.Admit(tenant, admission.ReadCost)
 	}
-	return operation.Admit(tenant, gateway.GetWriteCost(ctx.Request.Header.ContentLength()))
+	return operation.Admit(tenant, admission.GetWriteCost(ctx.Request.Header.ContentLength()))
 }
 
 // RecordOutcome follows the setting of the response to a tenant's request.

@@ -43,6 +43,12 @@ type Exchange struct {
 // GetArrivalTime returns a time before the arrival of what has been read of the request.
 func (e *Exchange) GetArrivalTime() time.Time { return e.input.connection.GetArrivalTime() }
 
+// IsDisconnected implements admission.Client.
+func (e *Exchange) IsDisconnected() bool { return e.input.connection.IsDisconnected() }
+
+// SetTenantID counts the connection as one of the tenant's.
+func (e *Exchange) SetTenantID(tenantID uint64) { e.input.connection.SetTenantID(tenantID) }
+
 // readHeader waits only for a request that has begun.
 func (e *Exchange) readHeader() error {
 	e.input.deadline = time.Time{}

@@ -66,10 +66,8 @@ func (s *Server) acceptConnections() {
 		switch {
 		case errors.Is(err, net.ErrClosed):
 			return
-		case err != nil:
-		case s.poller.Count() >= maxConnections:
-			err = errors.Join(errors.New("the connection limit is reached"), connection.Close())
-		default:
+		case err == nil:
+			s.poller.EvictExcess(maxConnections)
 			err = s.poller.Add(connection, time.Now().Add(headerTimeout))
 		}
 		if err != nil {

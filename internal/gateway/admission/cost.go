@@ -1,4 +1,4 @@
-package gateway
+package admission
 
 // Cost is the load that work puts on the store, in gets of a small value. The weights come from how much
 // each kind of work delays other tenants. See journal/tenant-isolation.md.
@@ -7,7 +7,7 @@ type Cost int
 // The costs of requests, apart from their values and listed keys.
 const (
 	ReadCost  Cost = 1
-	writeCost Cost = 12
+	WriteCost Cost = 12
 )
 
 const (
@@ -32,27 +32,20 @@ func getTransferCost(size int, weight transferWeight) Cost {
 	return Cost((weight.first*firstBytes + weight.later*(size-firstBytes)) / weightedBytesPerCost)
 }
 
+// GetUploadCost returns the cost of storing a value of size bytes.
+func GetUploadCost(size int) Cost { return getTransferCost(size, uploadWeight) }
+
+// GetDownloadCost returns the cost of sending a value of size bytes.
+func GetDownloadCost(size int) Cost { return getTransferCost(size, downloadWeight) }
+
 // GetWriteCost returns the cost of a write whose body has size bytes, or an unknown size if that is
 // negative. It leaves out a value that is large enough to be charged when it is read.
 func GetWriteCost(size int) Cost {
-	if size > maxUnreservedBytes {
-		return writeCost
+	if size > MaxUnreservedBytes {
+		return WriteCost
 	}
-	return writeCost + getTransferCost(max(size, 0), uploadWeight)
+	return WriteCost + getTransferCost(max(size, 0), uploadWeight)
 }
 
-func getListCost(keyCount int) Cost { return Cost(keyCount / listedKeysPerCost) }
-
-func getBulkWriteCost(writes []BulkWrite) (total Cost) {
-	for index := range writes {
-		total += writeCost + getTransferCost(len(writes[index].Value), uploadWeight)
-	}
-	return total
-}
-
-func getBulkDownloadCost(items []BulkItem) (total Cost) {
-	for _, item := range items {
-		total += getTransferCost(int(item.Head.GetSize()), downloadWeight)
-	}
-	return total
-}
+// GetListCost returns the cost of listing keyCount keys.
+func GetListCost(keyCount int) Cost { return Cost(keyCount / listedKeysPerCost) }

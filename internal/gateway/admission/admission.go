@@ -1,0 +1,99 @@
+// Package admission divides a gateway among its tenants, and limits none of them while there is spare capacity.
+// Requests in progress and memory are held, so each is a fairshare.Pool. CPU time and bandwidth are consumed, so they
+// pass a fair queue whose rate follows the congestion. See journal/tenant-isolation.md.
+package admission
+
+import (
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/eventloop"
+	"github.com/corvane/certkv/internal/fairshare"
+	"github.com/corvane/certkv/internal/gateway/apierror"
+)
+
+const (
+	// MaxUnreservedBytes is the size up to which a value needs no memory lease, because maxRequests bounds those.
+	MaxUnreservedBytes = 32 << 10
+
+	maxRequests     = 8192
+	minMemoryBudget = 2 * body.MaxSize
+)
+
+// ErrAbandoned ends the work of a client that has closed its connection.
+var ErrAbandoned = apierror.Unavailablef("the client closed its connection while the request waited")
+
+var errTooManyRequests = newOverloadError("the tenant has its share of the gateway's %d requests in progress", maxRequests)
+
+func newOverloadError(format string, arguments ...any) error {
+	return apierror.Errorf(http.StatusServiceUnavailable, "overloaded", format, arguments...)
+}
+
+// Scheduler is safe for concurrent use. Without contention, small requests cost it only atomic operations.
+type Scheduler struct {
+	requests, memory *fairshare.Pool
+	work             workQueue
+	congestion       congestionDetector
+	delayCounter     prometheus.Counter
+}
+
+// NewScheduler returns a scheduler that counts each wait for CPU time or bandwidth in delayCounter.
+func NewScheduler(loop *eventloop.Loop, coreCount int, budgetBytes int64, delayCounter prometheus.Counter) (*Scheduler, error) {
+	if budgetBytes < minMemoryBudget {
+		return nil, fmt.Errorf("memory budget is %d bytes; the minimum is %d", budgetBytes, minMemoryBudget)
+	}
+	s := &Scheduler{requests: fairshare.NewPool(maxRequests), memory: fairshare.NewPool(budgetBytes), delayCounter: delayCounter}
+	s.work.minRate = float64(minCostPerCoreSecond * max(coreCount, minCoreCount))
+	s.work.flows = map[flowKey]flow{}
+	s.work.timer = loop.NewTimer(func() {
+		now := time.Now()
+		s.finishWindowIfDue(now)
+		s.work.dispatchWaiters(now)
+	})
+	s.congestion.baseline.Store(int64(time.Hour))
+	return s, nil
+}
+
+// AdmitRequest counts a request as in progress. It refuses at once, because a waiting request would be one too.
+func (s *Scheduler) AdmitRequest(tenantID uint64) (fairshare.Lease, error) {
+	lease, ok := s.requests.TryAcquire(tenantID, 1)
+	if !ok {
+		return lease, errTooManyRequests
+	}
+	return lease, nil
+}
+
+// AdmitWorkers counts up to count parts of a bulk request as in progress, while the gateway is under half full.
+func (s *Scheduler) AdmitWorkers(tenantID uint64, count int) (lease fairshare.Lease) {
+	if size := min(int64(count), maxRequests/2-s.requests.GetUsed()); size > 0 {
+		lease, _ = s.requests.TryAcquire(tenantID, size)
+	}
+	return lease
+}
+
+// Client is the sender of a request.
+type Client interface {
+	// IsDisconnected reports whether the client has closed its connection. If not, doing so wakes the request's task.
+	IsDisconnected() bool
+}
+
+// Request describes who waits, and for how long.
+type Request struct {
+	TenantID uint64
+	Task     *eventloop.Task
+	Client   Client // may be nil
+	// Deadline is that of the response. A wait takes at most half of the time until then, which leaves as much for the work.
+	Deadline time.Time
+}
+
+// IsAbandoned reports whether nobody waits for the response.
+func (r Request) IsAbandoned() bool { return r.Client != nil && r.Client.IsDisconnected() }
+
+func (r Request) waitUntil(isGranted func() bool) {
+	deadline := r.Deadline.Add(-time.Until(r.Deadline) / 2)
+	r.Task.WaitUntil(deadline, func() bool { return isGranted() || r.IsAbandoned() })
+}

@@ -1,0 +1,145 @@
+package admission
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/eventloop"
+)
+
+var busyFlow, quietFlow = flowKey{1, RequestWork}, flowKey{2, RequestWork}
+
+type fakeClient struct{ isDisconnected atomic.Bool }
+
+func (c *fakeClient) IsDisconnected() bool { return c.isDisconnected.Load() }
+
+func startScheduler(t testing.TB) (*Scheduler, Request) {
+	loop, err := eventloop.New()
+	require.NoError(t, err)
+	t.Cleanup(loop.Close)
+	scheduler, err := NewScheduler(loop, minCoreCount, minMemoryBudget, prometheus.NewCounter(prometheus.CounterOpts{}))
+	require.NoError(t, err)
+	return scheduler, Request{TenantID: busyFlow.tenantID, Task: loop.AdoptGoroutine(), Deadline: time.Now().Add(time.Hour)}
+}
+
+// simulateFlood returns the fraction of capacity, in cost per second, that a flow with unlimited demand gets, and the
+// fraction of the windows that it congests.
+func simulateFlood(t *testing.T, capacity float64, hasOtherTenant bool) (utilization, congestedFraction float64) {
+	const windowCount = 1000
+	scheduler, request := startScheduler(t)
+	queue, now := &scheduler.work, time.Now()
+	for range windowCount {
+		rate := 2 * capacity
+		if queue.rate > 0 {
+			rate = min(rate, queue.rate)
+		}
+		require.Nil(t, queue.submitWork(busyFlow, Cost(rate*windowLength.Seconds()), request.Task, now))
+		if hasOtherTenant {
+			require.Nil(t, queue.submitWork(quietFlow, WriteCost, request.Task, now))
+		}
+		if utilization += min(rate/capacity, 1) / windowCount; rate > capacity {
+			congestedFraction += 1.0 / windowCount
+		}
+		now = now.Add(windowLength)
+		queue.adjustRate(rate > capacity, windowLength, now)
+	}
+	return utilization, congestedFraction
+}
+
+func TestFloodConvergesToTheIdleCapacity(t *testing.T) {
+	for _, capacity := range []float64{1e5, 1e6, 1e7} {
+		utilization, congestedFraction := simulateFlood(t, capacity, true)
+		require.Greater(t, utilization, 0.9)
+		require.Less(t, congestedFraction, 0.15)
+	}
+}
+
+func TestTenantThatIsAloneIsNotLimited(t *testing.T) {
+	utilization, _ := simulateFlood(t, 1e6, false)
+	require.InDelta(t, 1, utilization, 1e-6)
+}
+
+// limitRate congests the scheduler, and keeps its window from ending.
+func limitRate(scheduler *Scheduler) {
+	scheduler.congestion.windowStart.Store(eventloop.GetInstant() + int64(time.Hour))
+	scheduler.work.isActive.Store(true)
+	scheduler.work.rate = scheduler.work.minRate
+}
+
+func TestBacklogDelaysOnlyItsOwnFlowAndRefusedWorkIsNotCharged(t *testing.T) {
+	scheduler, request := startScheduler(t)
+	limitRate(scheduler)
+	require.NoError(t, scheduler.WaitForShare(request, SizedWork, 1e9))
+	require.NoError(t, scheduler.WaitForShare(request, RequestWork, ReadCost))
+	require.NoError(t, scheduler.WaitForShare(Request{TenantID: quietFlow.tenantID}, SizedWork, 1e9))
+	request.Deadline = time.Now().Add(10 * time.Millisecond)
+	require.Equal(t, errOverShare, scheduler.WaitForShare(request, SizedWork, 1e9))
+	scheduler.RefundCost(request.TenantID, SizedWork, 1e9)
+	require.NoError(t, scheduler.WaitForShare(request, SizedWork, ReadCost))
+}
+
+func TestExcessWorkStartsAtTheRateOfTheShare(t *testing.T) {
+	scheduler, request := startScheduler(t)
+	limitRate(scheduler)
+	startedAt := time.Now()
+	require.NoError(t, scheduler.WaitForShare(request, RequestWork, burstCosts[RequestWork]+Cost(scheduler.work.minRate/10)))
+	require.NoError(t, scheduler.WaitForShare(request, RequestWork, ReadCost))
+	require.Greater(t, time.Since(startedAt), 99*time.Millisecond)
+}
+
+func TestWaitsEndWhenTheClientDisconnects(t *testing.T) {
+	for name, wait := range map[string]func(*Scheduler, Request) error{
+		"share":  func(s *Scheduler, r Request) error { return s.WaitForShare(r, SizedWork, 1e9) },
+		"memory": func(s *Scheduler, r Request) error { _, err := s.ReserveMemory(r, body.MaxSize); return err },
+	} {
+		scheduler, request := startScheduler(t)
+		limitRate(scheduler)
+		client := &fakeClient{}
+		request.Client = client
+		require.NoError(t, wait(scheduler, request), name)
+		time.AfterFunc(10*time.Millisecond, func() {
+			client.isDisconnected.Store(true)
+			request.Task.Wake()
+		})
+		require.Equal(t, ErrAbandoned, wait(scheduler, request), name)
+	}
+}
+
+func TestReleasedMemoryEndsAWait(t *testing.T) {
+	scheduler, request := startScheduler(t)
+	first, err := scheduler.ReserveMemory(request, body.MaxSize)
+	require.NoError(t, err)
+	time.AfterFunc(10*time.Millisecond, first.Release)
+	second, err := scheduler.ReserveMemory(request, body.MaxSize)
+	require.NoError(t, err)
+	require.EqualValues(t, body.MaxSize, second.GetSize())
+}
+
+func TestOnlyQueueingDelayCountsAsCongestion(t *testing.T) {
+	const roundTrip = 40 * time.Millisecond
+	scheduler, _ := startScheduler(t)
+	now := time.Now()
+	for _, delay := range []time.Duration{0, 2 * maxQueueingDelay, 0} {
+		for range 2 * deactivationDelay / windowLength {
+			now = now.Add(windowLength)
+			scheduler.RecordLookup(roundTrip+delay, now)
+		}
+		require.Equal(t, delay > 0, scheduler.IsContended())
+	}
+}
+
+func BenchmarkUncontendedGet(b *testing.B) {
+	scheduler, request := startScheduler(b)
+	now := time.Now()
+	for b.Loop() {
+		lease, _ := scheduler.AdmitRequest(request.TenantID)
+		scheduler.IsContended()
+		scheduler.RecordLookup(time.Millisecond, now)
+		lease.Release()
+	}
+}

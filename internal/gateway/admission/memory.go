@@ -1,0 +1,45 @@
+package admission
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane/certkv/internal/fairshare"
+)
+
+// GetMaxReservation returns the most memory that one request can reserve.
+func (s *Scheduler) GetMaxReservation() int { return int(s.memory.GetCapacity() / 2) }
+
+// TryReserveMemory returns size bytes of the memory budget, or 503 if the tenant would have to wait.
+func (s *Scheduler) TryReserveMemory(tenantID uint64, size int) (fairshare.Lease, error) {
+	if size <= MaxUnreservedBytes {
+		return fairshare.Lease{}, nil
+	}
+	lease, ok := s.memory.TryAcquire(tenantID, int64(size))
+	if !ok {
+		return lease, newOverloadError("the gateway has no memory for a value of %d bytes", size)
+	}
+	return lease, nil
+}
+
+// ReserveMemory waits for size bytes of the memory budget. Requests that hold memory meanwhile could deadlock.
+func (s *Scheduler) ReserveMemory(request Request, size int) (fairshare.Lease, error) {
+	lease, refusal := s.TryReserveMemory(request.TenantID, size)
+	if refusal == nil {
+		return lease, nil
+	}
+	var granted atomic.Pointer[fairshare.Lease]
+	waiter := s.memory.Enqueue(request.TenantID, int64(size), func(lease fairshare.Lease) {
+		granted.Store(&lease)
+		request.Task.Wake()
+	})
+	isGranted := func() bool { return granted.Load() != nil }
+	switch request.waitUntil(isGranted); {
+	case isGranted() || !waiter.Cancel():
+		request.Task.WaitUntil(time.Time{}, isGranted)
+		return *granted.Load(), nil
+	case request.IsAbandoned():
+		return lease, ErrAbandoned
+	}
+	return lease, refusal
+}

@@ -1,0 +1,206 @@
+package admission
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/eventloop"
+	"github.com/corvane/certkv/internal/pace"
+)
+
+const (
+	// A flow gets at least this rate, because congestion may have a cause that no tenant can relieve.
+	minCostPerCoreSecond = 10_000
+	minCoreCount         = 4
+
+	// The factors by which a window changes the rate.
+	congestedRateFactor   = 0.85
+	uncongestedRateFactor = 1.02
+	unsharedRateFactor    = 1.5
+	// The peak outlasts a window, because large transfers start in few of them.
+	peakDecayFactor = 0.9
+	// The queue is bypassed after this time without congestion or a flow near the rate.
+	deactivationDelay = time.Second
+)
+
+// Class separates a tenant's flows, so that its large requests do not delay its small ones.
+type Class int
+
+// The classes of work.
+const (
+	RequestWork Class = iota // the fixed cost of each request
+	SizedWork                // values, list pages and the keys of bulk requests
+	classCount
+)
+
+// burstCosts is the work that an idle flow can start at once.
+var burstCosts = [classCount]Cost{RequestWork: 2000, SizedWork: 3 * GetUploadCost(body.MaxSize)}
+
+var errOverShare = newOverloadError("the gateway is congested, and the tenant is over its share of it")
+
+// workQueue is start-time fair queueing. A flow's work has consecutive tags, and starts when the virtual time reaches
+// them. The virtual time advances at the rate that each flow may have: the highest that causes no congestion.
+type workQueue struct {
+	isActive atomic.Bool
+	minRate  float64
+	timer    *eventloop.Timer
+
+	mutex       sync.Mutex
+	rate        float64 // cost per second, or 0 while flows are only measured
+	peakRate    float64 // of the busiest flow
+	virtualTime float64
+	advancedAt  time.Time
+	contendedAt time.Time
+	flows       map[flowKey]flow
+	waiters     []*workWaiter // by startTag
+}
+
+type flowKey struct {
+	tenantID uint64
+	class    Class
+}
+
+type flow struct {
+	finishTag  float64
+	windowCost Cost // submitted in the current window
+}
+
+type workWaiter struct {
+	startTag  float64
+	task      *eventloop.Task
+	isGranted atomic.Bool
+}
+
+// IsContended reports whether WaitForShare has any effect. Otherwise a caller may skip it.
+func (s *Scheduler) IsContended() bool { return s.work.isActive.Load() }
+
+// WaitForShare charges cost to the tenant, and returns once the work may start. Excess work waits, and is refused only
+// at the end of its wait: a refusal costs as much as a get, and brings the next request sooner.
+func (s *Scheduler) WaitForShare(request Request, class Class, cost Cost) error {
+	now := time.Now()
+	s.finishWindowIfDue(now)
+	waiter := s.work.submitWork(flowKey{request.TenantID, class}, cost, request.Task, now)
+	if waiter == nil {
+		return nil
+	}
+	s.delayCounter.Inc()
+	if request.waitUntil(waiter.isGranted.Load); waiter.isGranted.Load() {
+		return nil
+	}
+	s.work.removeWaiter(waiter)
+	s.RefundCost(request.TenantID, class, cost)
+	if request.IsAbandoned() {
+		return ErrAbandoned
+	}
+	return errOverShare
+}
+
+// RefundCost returns work that was charged and not done.
+func (s *Scheduler) RefundCost(tenantID uint64, class Class, cost Cost) {
+	q, key := &s.work, flowKey{tenantID, class}
+	if !q.isActive.Load() {
+		return
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if charged, exists := q.flows[key]; exists {
+		q.flows[key] = flow{charged.finishTag - float64(cost), max(charged.windowCost-cost, 0)}
+	}
+}
+
+// submitWork returns nil if the work may start at once.
+func (q *workQueue) submitWork(key flowKey, cost Cost, task *eventloop.Task, now time.Time) *workWaiter {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !q.isActive.Load() {
+		return nil
+	}
+	q.advanceVirtualTime(now)
+	current := q.flows[key]
+	startTag := max(current.finishTag, q.virtualTime)
+	if current.windowCost += cost; q.rate > 0 {
+		current.finishTag = startTag + float64(cost)
+	}
+	q.flows[key] = current
+	if startTag -= float64(burstCosts[key.class]); startTag <= q.virtualTime {
+		return nil
+	}
+	waiter := &workWaiter{startTag: startTag, task: task}
+	index, _ := slices.BinarySearchFunc(q.waiters, startTag, func(queued *workWaiter, tag float64) int {
+		return cmp.Compare(queued.startTag, tag)
+	})
+	if q.waiters = slices.Insert(q.waiters, index, waiter); len(q.waiters) == 1 {
+		q.timer.Set(now)
+	}
+	return waiter
+}
+
+func (q *workQueue) removeWaiter(waiter *workWaiter) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.waiters = slices.DeleteFunc(q.waiters, func(queued *workWaiter) bool { return queued == waiter })
+}
+
+func (q *workQueue) advanceVirtualTime(now time.Time) {
+	if elapsed := now.Sub(q.advancedAt); elapsed > 0 {
+		q.virtualTime, q.advancedAt = q.virtualTime+q.rate*elapsed.Seconds(), now
+	}
+}
+
+// dispatchWaiters runs on every tick of the loop while there are waiters.
+func (q *workQueue) dispatchWaiters(now time.Time) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.advanceVirtualTime(now)
+	for len(q.waiters) > 0 && q.waiters[0].startTag <= q.virtualTime {
+		q.waiters[0].isGranted.Store(true)
+		q.waiters[0].task.Wake()
+		q.waiters[0], q.waiters = nil, q.waiters[1:]
+	}
+	if len(q.waiters) > 0 {
+		q.timer.Set(now.Add(pace.Tick / 2))
+	}
+}
+
+// adjustRate ends a window of length elapsed. A tenant that is alone delays only itself, so it is not limited.
+func (q *workQueue) adjustRate(isCongested bool, elapsed time.Duration, now time.Time) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.advanceVirtualTime(now)
+	maxCost, isShared := q.sweepFlows()
+	q.peakRate = max(float64(maxCost)/elapsed.Seconds(), peakDecayFactor*q.peakRate)
+	isLimiting := len(q.waiters) > 0 || q.rate > 0 && q.rate < 2*q.peakRate
+	if isCongested || isLimiting {
+		q.contendedAt = now
+	}
+	isActive := now.Sub(q.contendedAt) < deactivationDelay
+	switch q.isActive.Store(isActive); {
+	case !isActive:
+		q.rate, q.peakRate, q.virtualTime = 0, 0, 0
+		clear(q.flows)
+	case isCongested && isShared:
+		q.rate = max(congestedRateFactor*min(cmp.Or(q.rate, q.peakRate), q.peakRate), q.minRate)
+	case !isLimiting: // The rate must stay finite.
+	case isShared:
+		q.rate *= uncongestedRateFactor
+	default:
+		q.rate *= unsharedRateFactor
+	}
+}
+
+// sweepFlows returns the window's highest cost of a flow, and whether several tenants had work. It drops idle flows.
+func (q *workQueue) sweepFlows() (maxCost Cost, isShared bool) {
+	var previousTenantID uint64
+	for key, current := range q.flows {
+		isShared = isShared || previousTenantID != 0 && previousTenantID != key.tenantID
+		maxCost, previousTenantID = max(maxCost, current.windowCost), key.tenantID
+		q.flows[key] = flow{finishTag: current.finishTag}
+	}
+	maps.DeleteFunc(q.flows, func(_ flowKey, current flow) bool { return current.finishTag <= q.virtualTime })
+	return maxCost, isShared
+}

@@ -1,0 +1,71 @@
+package gateway
+
+import (
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const tenantSweepInterval = 10 * time.Minute
+
+// tenantLimits has the state of the tenants for which an operator has set a rate limit or a quota.
+type tenantLimits struct {
+	tenants sync.Map // tenant id to *tenantLimit
+}
+
+type tenantLimit struct {
+	limiter atomic.Pointer[rate.Limiter]
+	quota   quotaMeter
+}
+
+func (l *tenantLimits) getTenant(tenantID uint64) *tenantLimit {
+	stored, ok := l.tenants.Load(tenantID)
+	if !ok {
+		stored, _ = l.tenants.LoadOrStore(tenantID, &tenantLimit{})
+	}
+	return stored.(*tenantLimit)
+}
+
+// forgetDeletedTenants drops the state of the tenants that are not active. Their requests in progress keep theirs.
+func (l *tenantLimits) forgetDeletedTenants(tenants *clustermap.Tenants) {
+	for tenantID := range l.tenants.Range {
+		if tenant := tenants.FindByID(tenantID.(uint64)); tenant == nil || tenant.State != wire.TenantState_TENANT_STATE_ACTIVE {
+			l.tenants.Delete(tenantID)
+		}
+	}
+}
+
+// getLimiter returns a limiter that allows bursts of one second's requests.
+func (l *tenantLimit) getLimiter(requestsPerSecond uint32) *rate.Limiter {
+	limiter := l.limiter.Load()
+	if limiter == nil || limiter.Burst() != int(requestsPerSecond) {
+		limiter = rate.NewLimiter(rate.Limit(requestsPerSecond), int(requestsPerSecond))
+		l.limiter.Store(limiter)
+	}
+	return limiter
+}
+
+func (o *Operation) checkRateLimit() error {
+	limit := o.tenant.RequestsPerSecond
+	if limit > 0 && !o.gateway.limits.getTenant(o.tenant.ID).getLimiter(limit).AllowN(o.timing.startedAt, 1) {
+		return apierror.Errorf(http.StatusTooManyRequests, "rate_limited",
+			"tenant %s is over its requests_per_second of %d", o.tenant.Name, limit)
+	}
+	return nil
+}
+
+// chargeRequests counts further requests against the tenant's rate limit. The limiter goes into debt, and
+// later requests get 429 until it is repaid: otherwise a bulk request above the burst could never be admitted.
+func (o *Operation) chargeRequests(count int) {
+	limit := o.tenant.RequestsPerSecond
+	for now := time.Now(); limit > 0 && count > 0; count -= int(limit) {
+		o.gateway.limits.getTenant(o.tenant.ID).getLimiter(limit).ReserveN(now, min(count, int(limit)))
+	}
+}

@@ -1,0 +1,60 @@
+package socket
+
+import (
+	"cmp"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// One eviction frees 1/evictionDivisor of the limit, so that few accepts pay for a pass over all connections.
+const evictionDivisor = 64
+
+// SetTenantID attributes the connection to the tenant of its latest request.
+func (c *PolledConn) SetTenantID(tenantID uint64) { c.tenantID.Store(tenantID) }
+
+// evictionCandidate is a snapshot of a connection's changing fields.
+type evictionCandidate struct {
+	connection *PolledConn
+	tenantID   uint64
+	// rank is the number of its tenant's connections that are kept in preference to it.
+	rank int
+}
+
+// EvictExcess makes room for a connection if limit are open. It evicts from the tenants that have the most, and counts
+// the connections without a tenant as one. It ends only their input, so a response in progress is still sent.
+func (p *Poller) EvictExcess(limit int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.connections)-p.evictedCount < limit {
+		return
+	}
+	candidates := p.rankConnections()
+	slices.SortFunc(candidates, func(a, b evictionCandidate) int { return cmp.Compare(b.rank, a.rank) })
+	for _, candidate := range candidates[:max(limit/evictionDivisor, 1)] {
+		candidate.connection.isEvicted = true
+		p.evictedCount++
+		_ = unix.Shutdown(candidate.connection.descriptor, unix.SHUT_RD) // fails only if the peer has reset it
+	}
+}
+
+// rankConnections prefers a tenant's connections with a request in progress, and then the most recently used.
+func (p *Poller) rankConnections() []evictionCandidate {
+	var busy, idle []evictionCandidate
+	for connection := range p.connections {
+		switch candidate := (evictionCandidate{connection: connection, tenantID: connection.tenantID.Load()}); {
+		case connection.isEvicted:
+		case candidate.tenantID != 0 && connection.state.Load() != stateIdle:
+			busy = append(busy, candidate)
+		default:
+			idle = append(idle, candidate)
+		}
+	}
+	slices.SortFunc(idle, func(a, b evictionCandidate) int { return b.connection.ReadyAt.Compare(a.connection.ReadyAt) })
+	candidates, counts := slices.Concat(busy, idle), map[uint64]int{}
+	for index, candidate := range candidates {
+		candidates[index].rank = counts[candidate.tenantID]
+		counts[candidate.tenantID]++
+	}
+	return candidates
+}
