@@ -147,7 +147,7 @@ func (s *Store) relocateCopies(copies []loadedCopy) error {
 	records := make([]record, 0, len(copies))
 	for _, loaded := range copies {
 		if !loaded.corrupt {
-			records = append(records, record{Body{Hash: loaded.hash, Data: loaded.data}, true})
+			records = append(records, record{Body: Body{Hash: loaded.hash, Data: loaded.data}, relocated: true})
 		}
 	}
 	if len(records) == 0 {

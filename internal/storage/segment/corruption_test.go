@@ -102,10 +102,12 @@ func TestCorruptCopyIsDroppedAndReplaced(t *testing.T) {
 					return nil
 				}))
 			},
-			func(Body) {}, // Put detects it.
+			func(Body) {}, // Put detects it in a small body, and replaces a large one unread.
 		}
 		bodies := append(makeBodies(0, 3, 500), makeBodies(3, 3, testLargeBodyBytes)...)
 		requireNoError(t, store.Put(bodies))
+		// Each write restores the last block from memory, so a further body keeps the others out of it.
+		requireNoError(t, store.Put(makeBodies(6, 1, blockSize)))
 		for index, value := range bodies {
 			corruptBody(t, store, value)
 			detectors[index%3](value)
@@ -114,8 +116,8 @@ func TestCorruptCopyIsDroppedAndReplaced(t *testing.T) {
 			}
 			requireNoError(t, store.Put([]Body{value}))
 		}
-		if !slices.Equal(reported, getHashes(bodies)) {
-			t.Fatalf("OnCorrupt reported %v, expected each body once", reported)
+		if !slices.Equal(reported, getHashes(bodies[:5])) {
+			t.Fatalf("OnCorrupt reported %v, expected each body but the last once", reported)
 		}
 		closeStore(t, store)
 		store = openStore(t, options)

@@ -237,7 +237,7 @@ func TestFullStoreReadsDeletesAndCompacts(t *testing.T) {
 		t.Fatalf("stats are %+v, expected a nearly full store", stats)
 	}
 	requireErrorIs(t, store.Put(makeBodies(-1, 1, testLargeBodyBytes)), ErrFull)
-	requireNoError(t, store.Put(bodies[:1]))
+	requireErrorIs(t, store.Put(bodies[:1]), ErrFull) // A success would reveal the duplicate.
 	deleted, live := splitBodies(bodies, 4)
 	deleteBodies(t, store, deleted)
 	requireNoError(t, store.Compact(nil))

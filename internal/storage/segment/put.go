@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,7 @@ import (
 type record struct {
 	Body
 	relocated bool // copied by compaction, and so indexed only if the body has not been deleted since
+	isPadding bool // the body has a copy, so as many zeros are written beyond the last record
 }
 
 // commitGroup holds the records of the calls that share one commit. Its size is bounded by those
@@ -38,8 +40,9 @@ type commitQueue struct {
 }
 
 // Put returns nil only when every body is durable. After an error, some may have been stored.
-// An existing copy is compared with the new bytes and replaced if it is corrupt. Concurrent calls
-// share a group commit. Put does not retain bodies or their data.
+// A corrupt copy is replaced. A duplicate causes the same writes and fsyncs as a new body, because the latency
+// would otherwise show what other tenants store. Concurrent calls share a group commit. Put does not retain
+// bodies or their data.
 func (s *Store) Put(bodies []Body) error {
 	for _, value := range bodies {
 		if len(value.Data) > body.MaxSize {
@@ -52,34 +55,57 @@ func (s *Store) Put(bodies []Body) error {
 		return err
 	}
 	records := make([]record, 0, len(bodies))
-	var recordBytes int64
-	hasSmallBody := false
 	for bodyIndex, value := range bodies {
 		if bodyIndex%prefetchCount == 0 {
 			s.prefetchCopies(bodies[bodyIndex:])
 		}
-		isLarge := len(value.Data) >= s.options.LargeBodyBytes
-		hasSmallBody = hasSmallBody || !isLarge
-		switch {
-		case s.hasIntactCopy(value):
-		case isLarge:
-			if err := s.putLargeBody(value); err != nil {
-				return err
-			}
-		default:
-			records = append(records, record{Body: value})
-			recordBytes += int64(len(value.Data)) + recordOverhead
+		if len(value.Data) < s.options.LargeBodyBytes {
+			records = append(records, record{Body: value, isPadding: s.Has(value.Hash)})
+		} else if err := s.putLargeBody(value); err != nil {
+			return err
 		}
 	}
-	if !hasSmallBody {
+	return s.putRecords(records)
+}
+
+// putRecords compares the existing copies while their padding is committed, and then replaces those that are not intact.
+func (s *Store) putRecords(records []record) error {
+	if len(records) == 0 {
 		return nil
+	}
+	var duplicates []record
+	var recordBytes int64
+	for _, next := range records {
+		if recordBytes += int64(len(next.Data)) + recordOverhead; next.isPadding {
+			duplicates = append(duplicates, record{Body: next.Body})
+		}
 	}
 	if err := s.reserveSpace(recordBytes); err != nil {
 		return err
 	}
 	defer s.releaseSpace(recordBytes)
-	// Duplicates wait for a commit too, so that latency reveals less about other tenants' values.
-	return s.commitRecords(records)
+	if len(duplicates) == 0 {
+		return s.commitRecords(records)
+	}
+	var comparison sync.WaitGroup
+	var replacements []record
+	s.runInBackground(&comparison, func() {
+		replacements = slices.DeleteFunc(duplicates, func(next record) bool { return s.hasIntactCopy(next.Body) })
+	})
+	err := s.commitRecords(records)
+	if comparison.Wait(); err != nil || len(replacements) == 0 {
+		return err
+	}
+	return s.commitRecords(replacements)
+}
+
+// runInBackground keeps job out of the caller's latency. An injected file system gets its calls in a reproducible order.
+func (s *Store) runInBackground(group *sync.WaitGroup, job func()) {
+	if s.options.FS == vfs.Default {
+		group.Go(job)
+	} else {
+		job()
+	}
 }
 
 func (s *Store) prefetchCopies(bodies []Body) {

@@ -51,6 +51,7 @@ type Store struct {
 	writeBarrier    sync.RWMutex // shared by whatever changes the directory, exclusive in Close
 	commits         commitQueue
 	space           spaceBudget
+	removals        sync.WaitGroup // of replaced large copies
 
 	writerMutex sync.Mutex
 	active      *segmentWriter // nil until the next append
@@ -162,8 +163,12 @@ func (s *Store) publishCopies(entries []entry, isCurrent func(entryIndex int) bo
 		}
 	}
 	s.mutex.Unlock()
-	if removeErr := s.removeLargeFiles(obsolete); removeErr != nil {
-		s.options.Logger.Warn("cannot remove a replaced copy", "error", removeErr)
+	if len(obsolete) > 0 {
+		s.runInBackground(&s.removals, func() {
+			if err := s.removeLargeFiles(obsolete); err != nil {
+				s.options.Logger.Warn("cannot remove a replaced copy", "error", err)
+			}
+		})
 	}
 	return err
 }
@@ -254,6 +259,7 @@ func (s *Store) Close() error {
 	if s.closed {
 		return ErrClosed
 	}
+	s.removals.Wait()
 	s.writerMutex.Lock()
 	err := s.sealActiveSegment()
 	s.writerMutex.Unlock()

@@ -133,9 +133,37 @@ func TestDuplicateIsNotStoredAgain(t *testing.T) {
 	bodies := append(makeBodies(0, 50, 1000), makeBody(50, testLargeBodyBytes))
 	requireNoError(t, store.Put(bodies))
 	before := store.Stats()
-	requireNoError(t, store.Put(bodies))
-	if after := store.Stats(); after.DiskBytes != before.DiskBytes || after.CommitCount != before.CommitCount+1 {
-		t.Fatalf("stats changed from %+v to %+v, expected only one more commit", before, after)
+	for range 100 {
+		requireNoError(t, store.Put(bodies))
+	}
+	// The padding of one call remains as spare bytes, which later records overwrite.
+	if after := store.Stats(); after.DiskBytes > 2*before.DiskBytes || after.ReclaimableBytes != 0 || after.BodyBytes != before.BodyBytes {
+		t.Fatalf("stats changed from %+v to %+v, expected no further copy", before, after)
+	}
+	requireBodies(t, store, bodies)
+}
+
+func TestDuplicateCausesTheSameWritesAsANewBody(t *testing.T) {
+	t.Parallel()
+	var kinds []errorfs.OpKind
+	store := openStore(t, makeOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpRemove {
+			kinds = append(kinds, operation.Kind)
+		}
+		return nil
+	}))))
+	defer closeStore(t, store)
+	requireNoError(t, store.Put(makeBodies(0, 1, 10)))
+	for _, size := range []int{1000, testLargeBodyBytes} {
+		var traces [2][]errorfs.OpKind
+		for index := range traces {
+			kinds = nil
+			requireNoError(t, store.Put([]Body{makeBody(1, size)}))
+			traces[index] = kinds
+		}
+		if len(traces[0]) == 0 || !slices.Equal(traces[0], traces[1]) {
+			t.Fatalf("size=%d: a duplicate causes the operations %v, expected %v", size, traces[1], traces[0])
+		}
 	}
 }
 

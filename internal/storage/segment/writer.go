@@ -2,6 +2,7 @@ package segment
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -46,9 +47,6 @@ func (s *Store) appendRecords(records []record) error {
 		if err := errors.Join(s.checkDirectory(), s.sealActiveSegment()); err != nil {
 			return err
 		}
-	}
-	if len(records) == 0 && s.active != nil {
-		return s.syncSegment(s.active.buffered)
 	}
 	for len(records) > 0 {
 		if s.active == nil {
@@ -114,6 +112,11 @@ func (s *Store) writeRecords(records []record, byteCount int64) error {
 	staging, pooled := getAlignedBuffer(alignUp(end) - start)
 	defer buffer.Put(pooled)
 	filled := staging[:copy(staging, active.lastBlock)]
+	file := active.buffered
+	if byteCount/int64(len(records)) >= directRecordBytes || records[0].relocated {
+		file = active.direct
+	}
+	records = slices.DeleteFunc(records, func(next record) bool { return next.isPadding })
 	active.entries = active.entries[:0]
 	for _, next := range records {
 		offset := uint32(start) + uint32(len(filled))
@@ -122,10 +125,6 @@ func (s *Store) writeRecords(records []record, byteCount int64) error {
 	}
 	clear(staging[len(filled):])
 
-	file := active.buffered
-	if byteCount/int64(len(records)) >= directRecordBytes || records[0].relocated {
-		file = active.direct
-	}
 	if err := active.writeAt(file, staging, start); err != nil {
 		s.updateSegmentUsage(active, false)
 		return s.classifyWriteError("append to "+formatSegmentName(active.identity.fileID), err)
@@ -137,8 +136,8 @@ func (s *Store) writeRecords(records []record, byteCount int64) error {
 		return err
 	}
 
-	active.end = end
-	active.lastBlock = append(active.lastBlock[:0], filled[alignDown(end)-start:]...)
+	active.end = start + int64(len(filled))
+	active.lastBlock = append(active.lastBlock[:0], filled[alignDown(active.end)-start:]...)
 	for _, stored := range active.entries {
 		active.footer.addEntry(stored)
 	}
