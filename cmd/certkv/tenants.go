@@ -42,7 +42,7 @@ func newTenantSetCommand() *cobra.Command {
 		}))
 	})
 	command.Flags().Uint32Var(&requestsPerSecond, "rate-limit", 0, "requests per second; 0 means unlimited")
-	command.Flags().Var(&quota, "quota", "total size of values, such as 10GiB; 0 means unlimited")
+	command.Flags().Var(&quota, "quota", "total size of keys, values and metadata, such as 10GiB; 0 means unlimited")
 	command.MarkFlagsOneRequired("rate-limit", "quota")
 	return command
 }

@@ -16,14 +16,16 @@ import (
 // Usage is what a tenant stores.
 type Usage struct {
 	KeyCount, ValueBytes uint64
+	// ChargedBytes counts against the quota: the values, keys, content types and metadata.
+	ChargedBytes uint64
 	// IsComplete is false if no group reported some range of the tenant. The counts are then lower bounds.
 	IsComplete bool
 }
 
 // spanUsage is one group's report on one tenant.
 type spanUsage struct {
-	spans                keyspan.Set
-	keyCount, valueBytes uint64
+	spans                                keyspan.Set
+	keyCount, valueBytes, attributeBytes uint64
 }
 
 // MeasureUsage asks the groups that own keys of tenantIDs, until each tenant's usage is complete or timeout has passed.
@@ -36,7 +38,7 @@ func MeasureUsage(ctx context.Context, router *routing.Router, tenantIDs []uint6
 		pending = slices.DeleteFunc(pending, func(tenantID uint64) bool {
 			sum := sumReports(keyspan.ForTenant(tenantID), reports[tenantID])
 			// A round that the timeout cuts short must not replace a better lower bound.
-			if sum.IsComplete || sum.ValueBytes >= usages[tenantID].ValueBytes {
+			if sum.IsComplete || sum.ChargedBytes >= usages[tenantID].ChargedBytes {
 				usages[tenantID] = sum
 			}
 			return sum.IsComplete
@@ -62,12 +64,15 @@ func collectReports(ctx context.Context, router *routing.Router, tenantIDs []uin
 	reports := make(map[uint64][]spanUsage, len(tenantIDs))
 	for index, response := range responses {
 		asked := requested[groupIDs[index]]
-		if len(response.GetKeyCounts()) != len(asked) || len(response.GetValueBytes()) != len(asked) {
+		if len(response.GetKeyCounts()) != len(asked) || len(response.GetValueBytes()) != len(asked) ||
+			len(response.GetAttributeBytes()) != len(asked) {
 			continue
 		}
 		for position, tenantID := range asked {
 			spans := keyspan.Set(response.OwnedSpans).Clip(keyspan.ForTenant(tenantID))
-			reports[tenantID] = append(reports[tenantID], spanUsage{spans, response.KeyCounts[position], response.ValueBytes[position]})
+			reports[tenantID] = append(reports[tenantID], spanUsage{
+				spans, response.KeyCounts[position], response.ValueBytes[position], response.AttributeBytes[position],
+			})
 		}
 	}
 	return reports
@@ -79,6 +84,7 @@ func sumReports(tenantSpan *wire.Span, reports []spanUsage) Usage {
 	var spans []*wire.Span
 	for _, report := range reports {
 		sum.KeyCount, sum.ValueBytes = sum.KeyCount+report.keyCount, sum.ValueBytes+report.valueBytes
+		sum.ChargedBytes += report.valueBytes + report.attributeBytes
 		spans = append(spans, report.spans...)
 	}
 	slices.SortFunc(spans, func(a, b *wire.Span) int { return bytes.Compare(a.Start, b.Start) })

@@ -12,7 +12,7 @@ import (
 func TestReportsAreCompleteOnlyIfTheyPartitionTheTenant(t *testing.T) {
 	// Each pair of letters is a span.
 	makeReport := func(bounds string) spanUsage {
-		report := spanUsage{keyCount: 1, valueBytes: 10}
+		report := spanUsage{keyCount: 1, valueBytes: 10, attributeBytes: 3}
 		for ; bounds != ""; bounds = bounds[2:] {
 			report.spans = append(report.spans, &wire.Span{Start: []byte(bounds[:1]), End: []byte(bounds[1:2])})
 		}
@@ -22,12 +22,12 @@ func TestReportsAreCompleteOnlyIfTheyPartitionTheTenant(t *testing.T) {
 		groups   []string
 		expected Usage
 	}{
-		"one group":      {[]string{"az"}, Usage{1, 10, true}},
-		"interleaved":    {[]string{"cm", "acmz"}, Usage{2, 20, true}},
+		"one group":      {[]string{"az"}, Usage{1, 10, 13, true}},
+		"interleaved":    {[]string{"cm", "acmz"}, Usage{2, 20, 26, true}},
 		"no group":       {nil, Usage{}},
-		"gap at start":   {[]string{"bz"}, Usage{1, 10, false}},
-		"gap in between": {[]string{"ac", "mz"}, Usage{2, 20, false}},
-		"gap at end":     {[]string{"am"}, Usage{1, 10, false}},
+		"gap at start":   {[]string{"bz"}, Usage{1, 10, 13, false}},
+		"gap in between": {[]string{"ac", "mz"}, Usage{2, 20, 26, false}},
+		"gap at end":     {[]string{"am"}, Usage{1, 10, 13, false}},
 		"overlap":        {[]string{"am", "cz"}, Usage{}},
 	} {
 		var reports []spanUsage

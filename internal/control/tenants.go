@@ -29,8 +29,8 @@ func (l *leader) enforceQuotas(ctx context.Context) {
 		}
 		var commands []*root.Command
 		for tenantID, usage := range broadcast.MeasureUsage(ctx, l.node.Router, tenantIDs, broadcastTimeout) {
-			if tenant := tenants.FindByID(tenantID); tenant != nil && usage.IsComplete && tenant.IsOverQuota != root.IsOverQuota(tenant, usage.ValueBytes) {
-				update := &root.UpdateTenant{TenantId: tenantID, ValueBytes: &usage.ValueBytes}
+			if tenant := tenants.FindByID(tenantID); tenant != nil && usage.IsComplete && tenant.IsOverQuota != root.IsOverQuota(tenant, usage.ChargedBytes) {
+				update := &root.UpdateTenant{TenantId: tenantID, ValueBytes: &usage.ChargedBytes}
 				commands = append(commands, &root.Command{Kind: &root.Command_UpdateTenant{UpdateTenant: update}})
 			}
 		}

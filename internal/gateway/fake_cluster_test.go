@@ -107,7 +107,7 @@ func (c *fakeCluster) registerIndex(server *rpc.Server, nodeID uint32) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		valueBytes, err := c.onUsage()
-		reply(&wire.GetUsageResponse{KeyCounts: []uint64{0}, ValueBytes: []uint64{valueBytes}, OwnedSpans: []*wire.Span{{}}}, err)
+		reply(&wire.GetUsageResponse{KeyCounts: []uint64{0}, ValueBytes: []uint64{valueBytes}, AttributeBytes: []uint64{0}, OwnedSpans: []*wire.Span{{}}}, err)
 	})
 	wire.Commit.HandleInline(server, func(_ *credentials.Identity, request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) {
 		c.mutex.Lock()

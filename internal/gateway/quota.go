@@ -36,7 +36,13 @@ func CheckQuota(tenant clustermap.Account, options WriteOptions) error {
 }
 
 func newQuotaError(tenant clustermap.Account) error {
-	return apierror.Errorf(http.StatusForbidden, "quota_exceeded", "tenant %s has reached its quota_bytes of %d; delete keys first", tenant.Name, tenant.QuotaBytes)
+	return apierror.Errorf(http.StatusForbidden, "quota_exceeded",
+		"the keys, values and metadata of tenant %s have reached its quota_bytes of %d; delete keys first", tenant.Name, tenant.QuotaBytes)
+}
+
+// countChargedBytes returns what a put counts against the quota.
+func countChargedBytes(key, value []byte, attributes Attributes) int {
+	return len(key) + len(value) + len(attributes.ContentType) + len(attributes.Metadata)
 }
 
 // tryChargeQuota reports whether the tenant may put byteCount bytes without a measurement. It does not block.
@@ -44,8 +50,7 @@ func (g *Gateway) tryChargeQuota(tenant clustermap.Account, byteCount int) bool 
 	if tenant.QuotaBytes == 0 || tenant.IsOverQuota {
 		return !tenant.IsOverQuota
 	}
-	// The sum includes at least 1 for each put, so that empty values are refused with the others.
-	return g.limits.getTenant(tenant.ID).quota.unmeasuredBytes.Add(uint64(max(byteCount, 1))) <= tenant.QuotaBytes/measurementsPerQuota
+	return g.limits.getTenant(tenant.ID).quota.unmeasuredBytes.Add(uint64(byteCount)) <= tenant.QuotaBytes/measurementsPerQuota
 }
 
 // chargeQuota admits a put of byteCount bytes, or refuses it with 403 or 503. Concurrent puts share a measurement.
@@ -70,7 +75,7 @@ func (o *Operation) chargeQuota(byteCount int) error {
 
 func (g *Gateway) renewAllowance(tenant clustermap.Account, meter *quotaMeter) error {
 	usage := g.measureUsage(tenant.ID, quotaMeasurementTimeout)
-	if usage.ValueBytes >= tenant.QuotaBytes {
+	if usage.ChargedBytes >= tenant.QuotaBytes {
 		return newQuotaError(tenant)
 	}
 	// One incomplete measurement is tolerated, so that a short outage of one group stops no put to the others.

@@ -60,7 +60,7 @@ func (o *Operation) Put(key []byte, upload *Upload, attributes Attributes, optio
 	if err := cmp.Or(o.checkWriteDeadline(), attributes.Validate(), o.gateway.identifyWrite(w, o.tenant, key, options)); err != nil {
 		return nil, err
 	}
-	if err := o.chargeQuota(len(upload.Data)); err != nil {
+	if err := o.chargeQuota(countChargedBytes(key, upload.Data, attributes)); err != nil {
 		if len(options.IdempotencyKey) == 0 {
 			return nil, err
 		}

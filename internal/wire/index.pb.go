@@ -107,8 +107,10 @@ type Head struct {
 	Witnesses   []uint32 `protobuf:"varint,7,rep,packed,name=witnesses,proto3" json:"witnesses,omitempty"`
 	// For a key that was put with a TTL: the group's elapsed time at which that ends.
 	ElapsedExpiryMs int64 `protobuf:"varint,8,opt,name=elapsed_expiry_ms,json=elapsedExpiryMs,proto3" json:"elapsed_expiry_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// What the key, content_type and metadata count against the quota. It is 0 in a head that format 1 wrote.
+	AttributeBytes uint32 `protobuf:"varint,9,opt,name=attribute_bytes,json=attributeBytes,proto3" json:"attribute_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
@@ -193,6 +195,13 @@ func (x *Head) GetWitnesses() []uint32 {
 func (x *Head) GetElapsedExpiryMs() int64 {
 	if x != nil {
 		return x.ElapsedExpiryMs
+	}
+	return 0
+}
+
+func (x *Head) GetAttributeBytes() uint32 {
+	if x != nil {
+		return x.AttributeBytes
 	}
 	return 0
 }
@@ -1468,9 +1477,11 @@ type GetUsageResponse struct {
 	KeyCounts  []uint64 `protobuf:"varint,1,rep,packed,name=key_counts,json=keyCounts,proto3" json:"key_counts,omitempty"`
 	ValueBytes []uint64 `protobuf:"varint,2,rep,packed,name=value_bytes,json=valueBytes,proto3" json:"value_bytes,omitempty"`
 	// What the group owns from the lowest to the highest tenant. It shows whether several responses add up.
-	OwnedSpans    []*Span `protobuf:"bytes,3,rep,name=owned_spans,json=ownedSpans,proto3" json:"owned_spans,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OwnedSpans []*Span `protobuf:"bytes,3,rep,name=owned_spans,json=ownedSpans,proto3" json:"owned_spans,omitempty"`
+	// One per tenant: the sum of Head.attribute_bytes.
+	AttributeBytes []uint64 `protobuf:"varint,4,rep,packed,name=attribute_bytes,json=attributeBytes,proto3" json:"attribute_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetUsageResponse) Reset() {
@@ -1520,6 +1531,13 @@ func (x *GetUsageResponse) GetValueBytes() []uint64 {
 func (x *GetUsageResponse) GetOwnedSpans() []*Span {
 	if x != nil {
 		return x.OwnedSpans
+	}
+	return nil
+}
+
+func (x *GetUsageResponse) GetAttributeBytes() []uint64 {
+	if x != nil {
+		return x.AttributeBytes
 	}
 	return nil
 }
@@ -1842,7 +1860,7 @@ var File_internal_wire_index_proto protoreflect.FileDescriptor
 
 const file_internal_wire_index_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/index.proto\x12\x06certkv\x1a\x1binternal/wire/storage.proto\"\xf5\x01\n" +
+	"\x19internal/wire/index.proto\x12\x06certkv\x1a\x1binternal/wire/storage.proto\"\x9e\x02\n" +
 	"\x04Head\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x12\n" +
@@ -1851,7 +1869,8 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\bmetadata\x18\x05 \x01(\fR\bmetadata\x12\"\n" +
 	"\rexpires_at_ms\x18\x06 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
 	"\twitnesses\x18\a \x03(\rR\twitnesses\x12*\n" +
-	"\x11elapsed_expiry_ms\x18\b \x01(\x03R\x0felapsedExpiryMs\"p\n" +
+	"\x11elapsed_expiry_ms\x18\b \x01(\x03R\x0felapsedExpiryMs\x12'\n" +
+	"\x0fattribute_bytes\x18\t \x01(\rR\x0eattributeBytes\"p\n" +
 	"\rLookupRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x120\n" +
@@ -1952,14 +1971,15 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\x0fGetUsageRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
-	"tenant_ids\x18\x02 \x03(\x06R\ttenantIds\"\x81\x01\n" +
+	"tenant_ids\x18\x02 \x03(\x06R\ttenantIds\"\xaa\x01\n" +
 	"\x10GetUsageResponse\x12\x1d\n" +
 	"\n" +
 	"key_counts\x18\x01 \x03(\x04R\tkeyCounts\x12\x1f\n" +
 	"\vvalue_bytes\x18\x02 \x03(\x04R\n" +
 	"valueBytes\x12-\n" +
 	"\vowned_spans\x18\x03 \x03(\v2\f.certkv.SpanR\n" +
-	"ownedSpans\"1\n" +
+	"ownedSpans\x12'\n" +
+	"\x0fattribute_bytes\x18\x04 \x03(\x04R\x0eattributeBytes\"1\n" +
 	"\x14GetGroupStatsRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\"\xb7\x02\n" +
 	"\x15GetGroupStatsResponse\x12\x1b\n" +

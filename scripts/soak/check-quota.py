@@ -40,7 +40,7 @@ class QuotaCheck:
             key, size = f"{self.generator.getrandbits(64):016x}", int(MAX_VALUE_BYTES * 2 ** self.generator.uniform(-5, 0))
             sent_at = time.monotonic()
             status = self.put_key(key, size)
-            is_near_quota = self.get_possible_bytes() >= QUOTA_BYTES
+            is_near_quota = self.get_possible_bytes() + sum(map(len, self.stored_sizes | self.unknown_sizes)) >= QUOTA_BYTES
             if is_near_quota and (time.monotonic() - sent_at >= MEASUREMENT_TIMEOUT_SECONDS or status in RETRYABLE_STATUSES):
                 limit_bytes += QUOTA_BYTES // 100 + size
                 self.counts["puts that may be unmeasured"] += 1

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,14 +20,15 @@ func checkQuotaOvershoot(c client) {
 	c.sendAdmin(http.MethodPost, "tenants/"+c.tenant+"/tokens", "").requireStatus(http.StatusCreated).decodeJSON(&token)
 	c = c.selectToken(token.Token)
 
-	// The small values take the path of early puts.
+	// The small puts have only a key and metadata.
 	const largeSize, smallSize = 490_000, 2000
+	metadata := `"` + strings.Repeat("m", smallSize/2-2) + `"`
 	c.putKey("first", makeValue(largeSize)).requireHead()
 	c.putKey("second", makeValue(largeSize)).requireHead()
-	for storedBytes := 2 * largeSize; ; storedBytes += smallSize {
+	for storedBytes := 2*largeSize + len("first") + len("second"); ; storedBytes += smallSize {
 		require.LessOrEqual(c.t, storedBytes, quotaBytes+quotaBytes/100+smallSize)
-		key := fmt.Sprint(storedBytes)
-		if reply := c.putKey(key, makeValue(smallSize)); reply.status != http.StatusOK {
+		key := fmt.Sprintf("%0*d", smallSize/2, storedBytes)
+		if reply := c.putKey(key, "", "X-Metadata: "+metadata); reply.status != http.StatusOK {
 			reply.requireError(http.StatusForbidden, "quota_bytes")
 			require.GreaterOrEqual(c.t, storedBytes, quotaBytes)
 			c.getKey(key).requireError(http.StatusNotFound)

@@ -144,8 +144,8 @@ func updateTenant(c *call) (int, any, error) {
 	}
 	update := &root.UpdateTenant{TenantId: tenant.Id, RequestsPerSecond: request.RequestsPerSecond, QuotaBytes: request.QuotaBytes}
 	if request.QuotaBytes != nil {
-		if usage := c.measureUsage(tenant.Id); usage != nil {
-			update.ValueBytes = &usage.ValueBytes
+		if usage := broadcast.MeasureUsage(c.Context(), c.router, []uint64{tenant.Id}, usageTimeout)[tenant.Id]; usage.IsComplete {
+			update.ValueBytes = &usage.ChargedBytes
 		}
 	}
 	return c.changeTenant(tenant.Id, &root.Command{Kind: &root.Command_UpdateTenant{UpdateTenant: update}})

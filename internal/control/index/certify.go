@@ -1,6 +1,7 @@
 package index
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/corvane/certkv/internal/body"
@@ -64,8 +65,11 @@ func (c *certifier) fillLoggedWrite(logged *wire.LoggedWrite, write *wire.Write)
 	logged.Epoch, logged.DomainCount, logged.IsMapBehind = write.Epoch, uint32(len(c.domains)), write.Epoch > c.clusterMap.Epoch
 
 	c.head.Hash, c.head.Size, c.head.ContentType, c.head.Metadata = write.Hash, write.Size, write.ContentType, write.Metadata
+	// attribute_bytes belongs to the identity, so it precedes the fields with lower numbers.
+	attributeBytes := len(write.Key) - wire.TenantIDSize + len(write.ContentType) + len(write.Metadata)
+	c.headBuffer = binary.AppendUvarint(append(c.headBuffer[:0], attributeBytesTag), uint64(attributeBytes))
 	size := c.head.SizeVT()
-	c.headBuffer = slices.Grow(c.headBuffer[:0], size)[:size]
+	c.headBuffer = slices.Grow(c.headBuffer, size)[:len(c.headBuffer)+size]
 	_, _ = c.head.MarshalToSizedBufferVT(c.headBuffer) // It cannot fail for this schema.
 	logged.Head = c.heads.clone(c.headBuffer)
 }

@@ -22,12 +22,13 @@ func TestPutStoresEveryFieldOfTheHead(t *testing.T) {
 	expiresAtMs := h.runtime.now.Add(time.Minute).UnixMilli()
 	require.Equal(t, expiresAtMs, h.requireStatus(committed, firstGroup, write).ExpiresAtMs)
 	expected := &wire.Head{Version: 1, Hash: write.Hash, Size: 1, ContentType: "text/plain", Metadata: write.Metadata, ExpiresAtMs: expiresAtMs, Witnesses: []uint32{3, 1}}
+	expected.AttributeBytes = uint32(len("k") + len(write.ContentType) + len(write.Metadata))
 	expected.ElapsedExpiryMs = h.getElapsedMs() + write.TtlMs
 	require.Equal(t, expected, h.getHead(firstGroup, "k"))
 
 	h.requireStatus(committed, firstGroup, h.newPut("k", ""))
 	emptyHash := body.Sum(nil)
-	require.Equal(t, &wire.Head{Version: 2, Hash: emptyHash[:], Witnesses: []uint32{1, 2}}, h.getHead(firstGroup, "k"))
+	require.Equal(t, &wire.Head{Version: 2, Hash: emptyHash[:], AttributeBytes: 1, Witnesses: []uint32{1, 2}}, h.getHead(firstGroup, "k"))
 }
 
 func TestUncertifiedPutIsRefused(t *testing.T) {
@@ -215,7 +216,7 @@ func TestDeletedTenantIsPurgedAndRefusesPutsInFlight(t *testing.T) {
 	h.restart(firstGroup)
 	h.advanceClock(2 * time.Second)
 	h.requireStatus(tenantDeleted, firstGroup, inFlight)
-	require.Equal(t, &wire.GetUsageResponse{KeyCounts: []uint64{0, 1}, ValueBytes: []uint64{0, 5}, OwnedSpans: before.OwnedSpans}, call(h, h.service.GetUsage, request))
+	require.Equal(t, &wire.GetUsageResponse{KeyCounts: []uint64{0, 1}, ValueBytes: []uint64{0, 5}, AttributeBytes: []uint64{0, 1}, OwnedSpans: before.OwnedSpans}, call(h, h.service.GetUsage, request))
 	require.Equal(t, encodeReferences("other"), h.listReferences(firstGroup).References[0])
 }
 

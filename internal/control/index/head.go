@@ -7,13 +7,14 @@ import (
 )
 
 // A stored head is an encoded wire.Head, so that a lookup returns it as it is. Its fields have a fixed
-// order that starts with those of the identity: version, expires_at_ms, elapsed_expiry_ms, hash and size.
+// order that starts with those of the identity: version, expires_at_ms, elapsed_expiry_ms, attribute_bytes, hash and size.
 const (
-	versionTag       = 1 << 3
-	hashTag          = 2<<3 | 2
-	sizeTag          = 3 << 3
-	expiresAtTag     = 6 << 3
-	elapsedExpiryTag = 8 << 3
+	versionTag        = 1 << 3
+	hashTag           = 2<<3 | 2
+	sizeTag           = 3 << 3
+	expiresAtTag      = 6 << 3
+	elapsedExpiryTag  = 8 << 3
+	attributeBytesTag = 9 << 3
 )
 
 // expiry is the end of a head's life in group time and in elapsed time. 0 stands for never.
@@ -23,22 +24,24 @@ type expiry struct{ expiresAtMs, elapsedExpiryMs int64 }
 // stands for an absent key.
 type identity struct {
 	expiry
-	version uint64
-	hash    []byte
-	size    uint32
-	length  int // of the encoded identity
+	version        uint64
+	hash           []byte
+	size           uint32
+	attributeBytes uint32
+	length         int // of the encoded identity
 }
 
 // parseIdentity decodes the start of a stored head, which is empty for an absent key.
 func parseIdentity(head []byte) identity {
 	version, rest := consumeVarintField(head, versionTag)
 	parsed, rest := consumeExpiry(rest)
+	attributeBytes, rest := consumeVarintField(rest, attributeBytesTag)
 	if len(rest) < 2+body.HashSize || rest[0] != hashTag {
 		return identity{}
 	}
 	hash := rest[2 : 2+body.HashSize]
 	size, rest := consumeVarintField(rest[2+body.HashSize:], sizeTag)
-	return identity{parsed, version, hash, uint32(size), len(head) - len(rest)}
+	return identity{parsed, version, hash, uint32(size), uint32(attributeBytes), len(head) - len(rest)}
 }
 
 func parseExpiry(head []byte) expiry {

@@ -3,6 +3,7 @@ package index
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/corvane/certkv/internal/keyspan"
 	"github.com/corvane/certkv/internal/rpc"
@@ -38,7 +39,8 @@ func (s *Service) ListKeys(request *wire.ListKeysRequest, reply func(*wire.ListK
 		}
 		return s.listKeys(request, clock)
 	}
-	serveAfterBarrier(g, s.listWorkers, read, func(response *wire.ListKeysResponse, err error) {
+	tenantID := getTenantID(slices.Concat(request.Start, make([]byte, wire.TenantIDSize))) // Start may be shorter.
+	finish := func(response *wire.ListKeysResponse, err error) {
 		if !errors.Is(err, errKeyIsDue) {
 			g.load.recordReads(response.GetKeys())
 			reply(response, err)
@@ -49,8 +51,15 @@ func (s *Service) ListKeys(request *wire.ListKeysRequest, reply func(*wire.ListK
 				reply(nil, err)
 				return
 			}
-			serveSnapshot(g, s.listWorkers, read, reply)
+			g.scheduleList(tenantID, read, reply)
 		})
+	}
+	g.replica.ReadBarrier(func(err error) {
+		if err != nil {
+			reply(nil, classifyError(err))
+			return
+		}
+		g.scheduleList(tenantID, read, finish)
 	})
 }
 

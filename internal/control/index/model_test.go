@@ -136,7 +136,7 @@ func (m *model) checkWrite(t *rapid.T, groupID uint32, isFrozen bool, timeMs int
 	default:
 		require.Equal(t, committed, result.Status)
 		require.Greater(t, result.Version, m.lastVersions[name])
-		head := &wire.Head{Version: result.Version, Hash: write.Hash, Size: write.Size, Witnesses: []uint32{1, 2}}
+		head := &wire.Head{Version: result.Version, Hash: write.Hash, Size: write.Size, AttributeBytes: uint32(len(write.Key) - wire.TenantIDSize), Witnesses: []uint32{1, 2}}
 		if write.TtlMs > 0 {
 			head.ExpiresAtMs = timeMs + write.TtlMs
 			head.ElapsedExpiryMs = m.h.getElapsedMs() + write.TtlMs
@@ -245,7 +245,7 @@ func checkDerivedState(t require.TestingT, replica *testReplica) {
 		if head.ElapsedExpiryMs != 0 {
 			expected[string(appendExpiryKey(nil, elapsedExpiryPrefix, head.ElapsedExpiryMs, key))] = ""
 		}
-		total = usage{total.keyCount + 1, total.valueBytes + uint64(head.Size)}
+		total = usage{total.keyCount + 1, total.valueBytes + uint64(head.Size), total.attributeBytes + uint64(head.AttributeBytes)}
 	}
 	require.Equal(t, expected, dumpRecords(t, replica.store, referencePrefix, expiryPrefix, elapsedExpiryPrefix))
 	require.Equal(t, total, replica.machine.tenants.getUsage(testTenant))

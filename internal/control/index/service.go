@@ -14,6 +14,7 @@ import (
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/consensus"
 	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/fairshare"
 	"github.com/corvane/certkv/internal/keyspan"
 	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/receipt"
@@ -58,6 +59,7 @@ type Service struct {
 	metrics *metrics
 	// Separate pools keep slow requests from delaying fast ones.
 	lookupWorkers, commitWorkers, listWorkers, standbyWorkers, scanWorkers *workerPool
+	listShares                                                             *fairshare.Pool // of listWorkers
 
 	mutex  sync.Mutex // serializes changes of groups
 	groups atomic.Pointer[map[uint32]*group]
@@ -78,6 +80,7 @@ func NewService(options Options) *Service {
 		commitWorkers:  newWorkerPool(options.Runtime, "index entry", readWorkerCount, false),
 		standbyWorkers: newWorkerPool(options.Runtime, "index standby", 1, true),
 		listWorkers:    newWorkerPool(options.Runtime, "index list", readWorkerCount, false),
+		listShares:     fairshare.NewPool(int64(readWorkerCount)),
 		scanWorkers:    newWorkerPool(options.Runtime, "index scan", max(1, options.CoreCount/coresPerScanWorker), true),
 	}
 	service.groups.Store(&map[uint32]*group{})

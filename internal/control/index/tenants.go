@@ -21,6 +21,7 @@ const (
 	rowKindUsage      = 0 // tenant id, key count, value bytes
 	rowKindDeleted    = 1 // the same, and the tenant has a tombstone
 	rowKindTombstones = 2 // start and end of an interval of serial numbers, and 0
+	rowKindAttributes = 3 // tenant id, attribute bytes and 0; it completes the preceding row
 )
 
 type tenantRow struct {
@@ -114,10 +115,15 @@ func appendRow(destination []byte, first, second, third uint64, kind byte) []byt
 }
 
 func appendTenantRow(destination []byte, tenantID uint64, row tenantRow) []byte {
+	kind := byte(rowKindUsage)
 	if row.isDeleted {
-		return appendRow(destination, tenantID, row.keyCount, row.valueBytes, rowKindDeleted)
+		kind = rowKindDeleted
 	}
-	return appendRow(destination, tenantID, row.keyCount, row.valueBytes, rowKindUsage)
+	destination = appendRow(destination, tenantID, row.keyCount, row.valueBytes, kind)
+	if row.attributeBytes == 0 {
+		return destination
+	}
+	return appendRow(destination, tenantID, row.attributeBytes, 0, rowKindAttributes)
 }
 
 // appendJournalRows appends the rows that the current entry changed, or all rows for a checkpoint.
@@ -129,13 +135,14 @@ func (t *tenantTable) appendJournalRows(destination []byte) (record []byte, isCh
 	if t.journalRowCount < max(minJournalRowCount, journalGrowthFactor*rowCount) {
 		return append(destination, changed...), false
 	}
+	headerSize := len(destination)
 	for interval := range slices.Chunk(t.tombstones.boundaries, 2) {
 		destination = appendRow(destination, interval[0], interval[1], 0, rowKindTombstones)
 	}
 	for _, tenantID := range slices.Sorted(maps.Keys(t.rows)) {
 		destination = appendTenantRow(destination, tenantID, t.rows[tenantID])
 	}
-	t.journalRowCount = 1 + rowCount
+	t.journalRowCount = 1 + (len(destination)-headerSize)/tenantRowSize
 	return destination, true
 }
 
@@ -147,7 +154,11 @@ func (t *tenantTable) loadRows(packed []byte) error {
 		case rowKindTombstones:
 			t.tombstones.addInterval(first, second)
 		case rowKindUsage, rowKindDeleted:
-			t.replaceRow(first, t.rows[first], tenantRow{usage{second, third}, kind == rowKindDeleted})
+			t.replaceRow(first, t.rows[first], tenantRow{usage{second, third, 0}, kind == rowKindDeleted})
+		case rowKindAttributes:
+			row := t.rows[first]
+			row.attributeBytes = second
+			t.replaceRow(first, t.rows[first], row)
 		default:
 			return release.NewUnknownError("the journal has a tenant row of kind %d", kind)
 		}

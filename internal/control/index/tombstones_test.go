@@ -126,7 +126,7 @@ func TestTombstonesOfFormatVersion1AreRead(t *testing.T) {
 	require.NoError(t, tenants.loadRows(rows))
 	require.Equal(t, []uint64{2, 5, 7, 8, 9, 10}, tenants.tombstones.boundaries)
 	require.Equal(t, map[uint64]struct{}{0x1234560000000009: {}}, tenants.purging)
-	require.Equal(t, usage{4, 310}, tenants.getTotalUsage())
+	require.Equal(t, usage{4, 310, 0}, tenants.getTotalUsage())
 	tenants.mergeTombstones(handover.TombstoneRuns)
 	require.Equal(t, []uint64{1, 5, 7, 8, 9, 310}, tenants.tombstones.boundaries)
 }

@@ -11,21 +11,21 @@ import (
 )
 
 // usage counts heads, including expired ones. Its arithmetic wraps, so it can hold a negative difference.
-type usage struct{ keyCount, valueBytes uint64 }
+type usage struct{ keyCount, valueBytes, attributeBytes uint64 }
 
 func (u usage) add(other usage) usage {
-	return usage{u.keyCount + other.keyCount, u.valueBytes + other.valueBytes}
+	return usage{u.keyCount + other.keyCount, u.valueBytes + other.valueBytes, u.attributeBytes + other.attributeBytes}
 }
 
 func (u usage) subtract(other usage) usage {
-	return usage{u.keyCount - other.keyCount, u.valueBytes - other.valueBytes}
+	return usage{u.keyCount - other.keyCount, u.valueBytes - other.valueBytes, u.attributeBytes - other.attributeBytes}
 }
 
 func getHeadUsage(head identity) usage {
 	if !head.exists() {
 		return usage{}
 	}
-	return usage{1, uint64(head.size)}
+	return usage{1, uint64(head.size), uint64(head.attributeBytes)}
 }
 
 // boundaryUsage belongs to the tenant at one boundary of a move's span. Only these two tenants can have
@@ -111,6 +111,7 @@ func (g *group) measureUsage(read *snapshot, tenantIDs []uint64, canScan bool) (
 			return nil, err
 		}
 		response.KeyCounts, response.ValueBytes = append(response.KeyCounts, owned.keyCount), append(response.ValueBytes, owned.valueBytes)
+		response.AttributeBytes = append(response.AttributeBytes, owned.attributeBytes)
 	}
 	// The tenant table is newer than read. It agrees with read's spans unless an import or a purge has begun since.
 	// A leader publishes the start of either before its first change, but a follower can apply both in one batch.

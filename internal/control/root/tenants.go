@@ -123,9 +123,9 @@ func (t *transaction) updateTenant(command *UpdateTenant) error {
 	return nil
 }
 
-// IsOverQuota reports whether a tenant that stores valueBytes has reached its quota.
-func IsOverQuota(tenant *wire.Tenant, valueBytes uint64) bool {
-	return tenant.QuotaBytes > 0 && valueBytes >= tenant.QuotaBytes
+// IsOverQuota reports whether a tenant with chargedBytes has reached its quota.
+func IsOverQuota(tenant *wire.Tenant, chargedBytes uint64) bool {
+	return tenant.QuotaBytes > 0 && chargedBytes >= tenant.QuotaBytes
 }
 
 func (t *transaction) setTenantState(command *SetTenantState) error {

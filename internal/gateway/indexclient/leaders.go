@@ -69,7 +69,7 @@ func startLeaderCall[Q, R any, PQ rpc.Message[Q], PR rpc.Message[R]](t *leaderTr
 		if !isActive {
 			return
 		}
-		if err != nil {
+		if err != nil && rpc.Classify(err).Code != rpc.CodeBusy { // One tenant's backlog must not redirect the others.
 			t.router.ReportFailure(groupID, target, err)
 		}
 		done(response, err)
