@@ -59,3 +59,12 @@ so it refuses only while no independent voter has its digest. The cost: with one
 
 An open log file stays writable after its removal, so the node kept acknowledging entries that no restart would find. Each sync of the log is now followed by a `stat` that
 compares the inode. A check on a timer alone would leave a window of false acknowledgements.
+
+## A snapshot is not a second opinion
+
+The simulation lost live bodies to one replica without references. That replica led, and sent a snapshot while the intact voter was unavailable.
+The receiver then supplied the second reference list. In another seed the damage fell between the gate's scrub and the snapshot, so the copy even counted as confirmed.
+
+Now every receiver is unconfirmed until a later scrub, which starts as soon as enough voters respond. Until then it lists no references, and confirms no export, drop or purge.
+This costs one more scrub per snapshot, and collection waits while fewer than two independent replicas run. A shorter permit was rejected: the scan itself leaves the same window.
+At first only the sender asked for that scrub, and 1 seed in 300 removed the sender first; the receiver now announces itself.

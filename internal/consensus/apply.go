@@ -182,6 +182,7 @@ func (r *Replica) applyEntries(batch *pebble.Batch, entries []protocol.Committed
 
 // switchMachineStore has the state machine restore store, and takes over one reference to it.
 func (r *Replica) switchMachineStore(store *Store) error {
+	r.scrub.isUnconfirmed.Store(true)
 	err := r.options.Machine.Restore(store)
 	r.host.mutex.Lock()
 	previous := r.machineStore

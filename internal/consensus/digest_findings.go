@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -39,6 +40,15 @@ func (s *Store) writeFindings(findings digestFindings) error {
 // Either state may be the wrong one. It takes no lock.
 func (r *Replica) IsDisputed() bool { return r.scrub.isDisputed.Load() }
 
+// CheckIndependence fails while the replica's state is a copy of another's that no scrub has confirmed. Such a replica
+// must not count toward the two that a deletion needs. It takes no lock, and follows the read that it checks.
+func (r *Replica) CheckIndependence() error {
+	if r.scrub.isUnconfirmed.Load() {
+		return fmt.Errorf("%w: no scrub has confirmed the snapshot that replica %#x of group %d installed", ErrUnavailable, r.ID(), r.GroupID())
+	}
+	return nil
+}
+
 // restoreFindings starts the digest table of r.machineStore. The caller holds Host.mutex.
 func (r *Replica) restoreFindings() {
 	s, saved := &r.scrub, r.machineStore.savedFindings
@@ -48,6 +58,7 @@ func (r *Replica) restoreFindings() {
 		s.digests.isConflicting[id] = id != r.ID()
 	}
 	s.isDisputed.Store(len(saved.conflicts) > 0)
+	s.isUnconfirmed.Store(s.isReplacing || slices.Contains(saved.unconfirmedCopies, r.ID()))
 	if !saved.equals(digestFindings{}) {
 		s.dueTick = 0
 	}
@@ -63,6 +74,7 @@ func (r *Replica) getFindings() digestFindings {
 func (r *Replica) publishFindings() {
 	findings, voters := r.getFindings(), r.Status().Membership.ListVoters()
 	r.scrub.isDisputed.Store(len(findings.conflicts) > 0 && !r.scrub.digests.isConfirmedAfter(0, voters))
+	r.scrub.isUnconfirmed.Store(r.scrub.isReplacing || r.store != r.machineStore || slices.Contains(findings.unconfirmedCopies, r.ID()))
 	if !findings.equals(r.machineStore.savedFindings) {
 		r.snapshotTask.Schedule(0)
 	}

@@ -12,13 +12,15 @@ type digestTable struct {
 	latest map[uint64]protocol.Digest // by replica id
 	// isConflicting has the result of the last comparison with each voter, so it outlasts the start of a scrub.
 	isConflicting map[uint64]bool
-	// unconfirmedCopies has, by sender, the receivers of snapshots that no second voter had confirmed.
+	// unconfirmedCopies has, by sender, the receivers of snapshots that no later scrub has confirmed.
 	// A receiver inherits the list, which names it, and adds nothing to a majority until a scrub confirms it.
 	unconfirmedCopies map[uint64][]uint64
+	// lastCopyIndex is the newest scrub at the start of the last snapshot. Only a later one confirms a copy.
+	lastCopyIndex uint64
 }
 
 func newDigestTable(ownID uint64) digestTable {
-	return digestTable{ownID, map[uint64]protocol.Digest{}, map[uint64]bool{}, map[uint64][]uint64{}}
+	return digestTable{ownID, map[uint64]protocol.Digest{}, map[uint64]bool{}, map[uint64][]uint64{}, 0}
 }
 
 // getOwnDigest returns the zero value before the first scan of the store.
@@ -40,15 +42,29 @@ func (t *digestTable) addDigest(from uint64, digest protocol.Digest, voters []ui
 	}
 	if t.hasMajority(own, voters) {
 		clear(t.isConflicting)
-		isConfirmed := func(id uint64) bool { return t.latest[id] == own }
+		isConfirmed := func(id uint64) bool { return t.latest[id] == own && (id == t.ownID || own.Index > t.lastCopyIndex) }
 		t.unconfirmedCopies[t.ownID] = slices.DeleteFunc(t.unconfirmedCopies[t.ownID], isConfirmed)
 	}
 }
 
-func (t *digestTable) addUnconfirmedCopy(receiverID uint64) {
+func (t *digestTable) addUnconfirmedCopy(receiverID, scannedIndex uint64) {
+	t.lastCopyIndex = max(scannedIndex, t.getOwnDigest().Index)
 	if copies := t.unconfirmedCopies[t.ownID]; !slices.Contains(copies, receiverID) {
 		t.unconfirmedCopies[t.ownID] = append(copies, receiverID)
 	}
+}
+
+// listIndependent returns those of replicaIDs that none of them reports as an unconfirmed copy.
+func (t *digestTable) listIndependent(replicaIDs []uint64) []uint64 {
+	return filterVoters(replicaIDs, func(id uint64) bool {
+		return !slices.ContainsFunc(replicaIDs, func(sender uint64) bool { return slices.Contains(t.unconfirmedCopies[sender], id) })
+	})
+}
+
+// canConfirmCopy reports whether a scrub of the available voters can confirm a copy among them.
+func (t *digestTable) canConfirmCopy(available, voters []uint64) bool {
+	independentCount := len(t.listIndependent(available))
+	return independentCount < len(available) && (independentCount > len(voters)/2 || len(available) == len(voters))
 }
 
 func (t *digestTable) removeReplica(replicaID uint64) {
@@ -76,12 +92,7 @@ func (t *digestTable) hasMajority(digest protocol.Digest, voters []uint64) bool 
 // hasAgreement reports whether all voters have digest, or minVoterCount that are not unconfirmed copies.
 func (t *digestTable) hasAgreement(digest protocol.Digest, voters []uint64, minVoterCount int) bool {
 	agreeing := t.listVotersWith(digest, voters)
-	var copies []uint64
-	for _, id := range agreeing {
-		copies = append(copies, t.unconfirmedCopies[id]...)
-	}
-	independent := filterVoters(agreeing, func(id uint64) bool { return !slices.Contains(copies, id) })
-	return hasHash(digest) && (len(independent) >= minVoterCount || len(agreeing) == len(voters))
+	return hasHash(digest) && (len(t.listIndependent(agreeing)) >= minVoterCount || len(agreeing) == len(voters))
 }
 
 // isConfirmedAfter reports whether a second voter, if the group has one, had this replica's state after index.

@@ -28,17 +28,19 @@ const (
 // See journal/replica-integrity.md.
 type scrubState struct {
 	// Guarded by Host.mutex.
-	tickCount    uint64
-	dueTick      uint64     // when this replica, if it leads, starts the next scrub
-	scannedIndex uint64     // the entry of the scan in progress, or 0
-	pending      *scrubScan // waits for the scrub task
-	digests      digestTable
-	snapshotGate snapshotGate
-	isReplacing  bool // the store was set aside, and no snapshot is installed yet
+	tickCount      uint64
+	dueTick        uint64     // when this replica, if it leads, starts the next scrub
+	scannedIndex   uint64     // the entry of the scan in progress, or 0
+	pending        *scrubScan // waits for the scrub task
+	digests        digestTable
+	canConfirmCopy bool // at the last tick
+	snapshotGate   snapshotGate
+	isReplacing    bool // the store was set aside, and no snapshot is installed yet
 
 	scan *scrubScan // owned by the scrub task
 
-	isDisputed atomic.Bool
+	isDisputed    atomic.Bool
+	isUnconfirmed atomic.Bool
 }
 
 func isScrubEntry(data []byte) bool {
@@ -66,11 +68,24 @@ func (r *Replica) tickScrub() {
 	s.tickCount++
 	r.publishFindings()
 	r.tickSnapshotGate()
+	r.scheduleConfirmation()
 	if s.tickCount >= s.dueTick && s.scannedIndex == 0 && !s.snapshotGate.isWaiting && r.outgoing == nil {
 		r.proposeScrub(scrubEntry)
 	}
 	if s.tickCount%scrubRepeatTicks == 0 {
 		r.sendDigest()
+	}
+}
+
+// scheduleConfirmation makes a scrub due as soon as it can confirm a copy, because deletions may wait for that.
+func (r *Replica) scheduleConfirmation() {
+	s, voters := &r.scrub, r.Status().Membership.ListVoters()
+	couldConfirm := s.canConfirmCopy
+	s.canConfirmCopy = r.node.IsLeader() && r.outgoing == nil && s.digests.canConfirmCopy(filterVoters(voters, r.node.IsResponsive), voters)
+	if s.canConfirmCopy && !couldConfirm {
+		s.dueTick = 0
+	} else if s.canConfirmCopy && s.scannedIndex == 0 {
+		s.scheduleRetry()
 	}
 }
 
@@ -159,7 +174,8 @@ func (r *Replica) resetScrub() {
 
 func (r *Replica) sendDigest() {
 	digest, ok := r.scrub.digests.latest[r.ID()]
-	if !ok {
+	// A copy announces itself before its first scan, because its sender may have left the group.
+	if !ok && len(r.scrub.digests.unconfirmedCopies[r.ID()]) == 0 {
 		return
 	}
 	report := &protocol.DigestReport{Digest: digest, UnconfirmedCopies: r.scrub.digests.unconfirmedCopies[r.ID()]}

@@ -233,11 +233,29 @@ func checkUnconfirmedSnapshot(t *testing.T, shouldRestart bool) {
 			c.restartWithWrongRecord(nodeID)
 		}
 	}
+	require.ErrorIs(t, c.getReplica(lagging).CheckIndependence(), consensus.ErrUnavailable)
+	require.NoError(t, c.getReplica(leader).CheckIndependence())
 
 	isolated = 0
 	c.runScrub()
 	require.Empty(t, c.listReplacedNodes())
+	require.ErrorIs(t, c.getReplica(lagging).CheckIndependence(), consensus.ErrUnavailable)
 	require.ElementsMatch(t, []uint32{leader, lagging}, c.getReplica(intact).GetDamage().ConflictingNodes)
+}
+
+func TestEverySnapshotIsUnconfirmedUntilTheScrubThatFollowsIt(t *testing.T) {
+	t.Parallel()
+	c, simulator := newScrubCluster(t, 3, nil)
+	leader := c.waitForLeader(testGroup)
+	receiver := c.getReplica(c.listOthers(leader)[0])
+	c.overwriteRecord(c.listOthers(leader)[0])
+	c.nodes[leader].host.RequestScrub()
+	for _, isReplacing := range []bool{true, false} {
+		require.True(t, simulator.RunUntil(scrubDuration, func() bool { return receiver.GetDamage().IsReplacing == isReplacing }))
+	}
+	require.ErrorIs(t, receiver.CheckIndependence(), consensus.ErrUnavailable)
+	simulator.RunFor(scrubDuration)
+	require.NoError(t, receiver.CheckIndependence())
 }
 
 func TestFailedTableReadReplacesTheLeader(t *testing.T) {

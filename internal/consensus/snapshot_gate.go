@@ -10,10 +10,10 @@ const (
 
 // snapshotGate keeps a leader from copying a wrong state, which would then have the majority of digests. A snapshot
 // starts after a new scrub in which another voter had the leader's digest. If no other voter can provide one,
-// the snapshot starts unless an earlier digest conflicts, and the copy counts as unconfirmed. Guarded by Host.mutex.
+// the snapshot starts unless an earlier digest conflicts. Damage may also follow the scrub, so every copy counts as
+// unconfirmed until the next one. Guarded by Host.mutex.
 type snapshotGate struct {
 	permitEndTick uint64
-	isConfirmed   bool // the permit follows from a second digest
 
 	isWaiting    bool
 	receiverID   uint64
@@ -28,9 +28,8 @@ func (s *scrubState) admitSnapshot(receiverID uint64, voters []uint64) bool {
 		return false
 	}
 	if s.tickCount < gate.permitEndTick {
-		if !gate.isConfirmed {
-			s.digests.addUnconfirmedCopy(receiverID)
-		}
+		s.digests.addUnconfirmedCopy(receiverID, s.scannedIndex)
+		s.canConfirmCopy = false
 		return true
 	}
 	if !gate.isWaiting {
@@ -54,7 +53,7 @@ func (r *Replica) tickSnapshotGate() {
 	case !r.node.IsLeader():
 		gate.isWaiting = !hasTimedOut // The scrub survives a re-election.
 	case isConfirmed || hasTimedOut || len(available) <= len(voters)/2:
-		*gate = snapshotGate{permitEndTick: s.tickCount + snapshotPermitTicks, isConfirmed: isConfirmed}
+		*gate = snapshotGate{permitEndTick: s.tickCount + snapshotPermitTicks}
 	case gate.appliedIndex == 0 && r.proposeScrub(urgentScrubEntry):
 		gate.appliedIndex = r.Status().AppliedIndex
 	}

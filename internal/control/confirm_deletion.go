@@ -17,7 +17,7 @@ func (n *controlNode) listHoldings(ctx context.Context, call *rpc.Incoming, _ *w
 	if err != nil {
 		return nil, err
 	}
-	return replica.machine.GetState().Map.ListHoldings(call.Peer.NodeID), nil
+	return replica.machine.GetState().Map.ListHoldings(call.Peer.NodeID), replica.CheckIndependence()
 }
 
 func (n *controlNode) confirmPurge(ctx context.Context, _ *rpc.Incoming, request *wire.ConfirmPurgeRequest) (*wire.Empty, error) {
@@ -33,7 +33,7 @@ func (n *controlNode) confirmPurge(ctx context.Context, _ *rpc.Incoming, request
 	if len(state.Map.PlacementGroups) > 0 && !state.Map.IsTrusted() {
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "the storage nodes have not confirmed the history of epoch %d", state.Map.Epoch)
 	}
-	return &wire.Empty{}, nil
+	return &wire.Empty{}, replica.CheckIndependence()
 }
 
 // requestPurgeConfirmation asks a second replica, because a damaged leader may have lost the restore of the tenant.

@@ -62,7 +62,7 @@ type Digest struct {
 // DigestReport announces the sender's last Digest.
 type DigestReport struct {
 	Digest
-	// UnconfirmedCopies are the replicas that got a snapshot of the sender's state before a second voter confirmed it.
+	// UnconfirmedCopies are the replicas that got a snapshot of the sender's state, which no later scrub has confirmed.
 	UnconfirmedCopies []uint64
 }
 

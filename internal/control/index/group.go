@@ -18,6 +18,7 @@ type replica interface {
 	ReadVoterClocks() map[uint32]int64
 	ListSuccessors() []uint64
 	IsDisputed() bool
+	CheckIndependence() error
 }
 
 // group is this node's member of one index group.

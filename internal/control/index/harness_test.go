@@ -98,6 +98,7 @@ type testReplica struct {
 	clockSpread time.Duration // between the two medians
 	// minorityClockOffset is that of the voter whose clock is no median.
 	minorityClockOffset time.Duration
+	independenceErr     error
 	// isApplyPaused keeps proposals in flight.
 	isApplyPaused bool
 	log           []consensus.Entry
@@ -106,6 +107,8 @@ type testReplica struct {
 }
 
 func (r *testReplica) Status() *consensus.Status { return &r.status }
+
+func (r *testReplica) CheckIndependence() error { return r.independenceErr }
 
 func (r *testReplica) IsDisputed() bool { return r.isDisputed }
 

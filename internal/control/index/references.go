@@ -43,7 +43,7 @@ func (s *Service) ListReferences(request *wire.ListReferencesRequest, reply func
 			}
 		}
 		s.metrics.scannedReferences.Add(float64(byteCount / referenceSize))
-		return response, nil
+		return response, s.checkIndependence(request.GroupId)
 	})
 }
 

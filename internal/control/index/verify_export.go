@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -21,9 +22,18 @@ func (s *Service) VerifyExport(request *wire.VerifyExportRequest, reply func(*wi
 		reply(nil, rpc.Errorf(rpc.CodeInvalid, "chunk is absent, or has %d keys and %d heads", len(chunk.GetKeys()), len(chunk.GetHeads())))
 	default:
 		serveAfterBarrier(g, s.listWorkers, func(read *snapshot) (*wire.Empty, error) {
-			return &wire.Empty{}, g.machine.verifyChunk(read, request.Number, chunk)
+			return &wire.Empty{}, cmp.Or(g.machine.verifyChunk(read, request.Number, chunk), s.checkIndependence(request.GroupId))
 		}, reply)
 	}
+}
+
+// checkIndependence follows each read on which a deletion depends.
+func (s *Service) checkIndependence(groupID uint32) error {
+	g := s.getGroup(groupID)
+	if g == nil {
+		return rpc.NewNotLeaderError(groupID, 0)
+	}
+	return classifyError(g.replica.CheckIndependence())
 }
 
 // verifyChunk skips the keys that have changed since the export, which a later chunk has.
