@@ -82,8 +82,20 @@ a real bug that a review found and the simulation did not; a fault aimed at it (
 help in those 96 seeds and was not kept. Each of the three now has a scripted test, and `test/planted/safeguards_test.go` checks that it fails without the safeguard.
 No defect was planted for I9, whose check only bounds the size of root entries and looks for body hashes in them.
 
+## Damage and operator mistakes
+
+Faults that the cluster must survive unattended are mixed with the others. Those that may end in a refusal run as one scenario after convergence, so the
+convergence check keeps its strength and the ordinary history check judges them. `test/planted/simulation_test.go` has a defect for each kind; seeds 1 to 4 caught all nine.
+They found two losses, described in [replica-integrity.md](replica-integrity.md).
+
+Two guesses were wrong. A rolled-back majority cannot fork a group, because rejoin needs a further voter: it takes 4 of 5. And a put that was acknowledged
+5 ms before three of five disks were rolled back is lost without evidence, so the scenarios first let every voter receive the log.
+
+With 3 voters, a wrong replica and one that needs a snapshot leave no majority of digests. Of 300 seeds, 6 needed the operator to empty the wrong replica,
+and in 2 it had already been copied; those runs check the history but not convergence.
+
 ## Not simulated
 
 The real gateway, RPC and HTTP layers; the loops in packages `control`, `storage` and `routing`; the mover's planning policy; tenants and
-idempotency keys; full disks; declaring voters lost. A crash keeps all unsynced data or none, because `MemFS` picks a part in the order of a Go map. A
+idempotency keys; full disks; the checks of the admin API; `accept-rollback`; a second process of a storage node or gateway. A crash keeps all unsynced data or none, because `MemFS` picks a part in the order of a Go map. A
 crash cannot fall between a write and its sync. The log's and the segment store's own tests cover torn writes.

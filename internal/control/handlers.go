@@ -81,11 +81,7 @@ func (n *controlNode) receiveHeartbeat(_ context.Context, call *rpc.Incoming, re
 	if err != nil {
 		return nil, err
 	}
-	leader.mutex.Lock()
-	defer leader.mutex.Unlock()
-	response := leader.scheduler.HandleHeartbeat(leader.GetState(), call.Peer.NodeID, request, time.Now())
-	response.MapEpoch = n.Maps.Get().Epoch
-	return response, nil
+	return leader.HandleHeartbeat(call.Peer.NodeID, request), nil
 }
 
 func (n *controlNode) callAdmin(ctx context.Context, call *rpc.Incoming, request *wire.AdminRequest) (*wire.AdminResponse, error) {

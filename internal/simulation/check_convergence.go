@@ -22,14 +22,23 @@ const (
 
 // checkConvergence heals every fault. Then every key must be readable, every referenced body must have
 // a copy on exactly its members, and the replicas of each group must agree.
-func (w *world) checkConvergence() {
+func (w *world) checkConvergence() (hasConverged bool) {
 	w.healAll()
 	w.faults.clockOffset, w.faults.commitStallRate, w.faults.commitReplyLossRate = 0, 0, 0
 	w.RunFor(settleTime)
+	if !w.resolveDigestConflict() {
+		return false
+	}
+	w.runCheck(Convergence, (*gatewayProcess).verifyCluster)
+	return len(w.result.Violations) == 0
+}
+
+// runCheck runs check on a gateway, and reports its error as a violation of invariant.
+func (w *world) runCheck(invariant Invariant, check func(*gatewayProcess) error) {
 	gateway, isFinished := w.listNodes(wire.Role_ROLE_GATEWAY)[0].process.gateway, false
 	gateway.startCoroutine(func() {
-		if err := gateway.verifyCluster(); err != nil {
-			w.reportViolation(Convergence, "%v\nmap: %v", err, w.oracle.root.Map.BuildDelta(0))
+		if err := check(gateway); err != nil {
+			w.reportViolation(invariant, "%v\nmap: %v", err, w.oracle.root.Map.BuildDelta(0))
 		}
 		isFinished = true
 	})
@@ -44,7 +53,13 @@ func (g *gatewayProcess) verifyCluster() error {
 		return errors.Join(err, g.verifyGroups())
 	}
 	for deadline := g.Now().Add(convergenceTimeout); ; g.sleepFor(time.Second) {
-		if err = errors.Join(g.verifyGroups(), g.verifyPlacement(referenced)); err == nil {
+		if len(g.faults.groupsWithoutReferences) > 0 {
+			g.requestScrubs()
+		}
+		if err = g.verifyGroups(); err == nil {
+			err = g.verifyPlacement(referenced)
+		}
+		if err == nil {
 			err = errors.Join(g.verifyIndexReplicas(referenced), g.verifyReplicaIntegrity())
 		}
 		if err == nil || g.Now().After(deadline) {
@@ -77,8 +92,12 @@ func (g *gatewayProcess) readAllKeys() (map[body.Hash]bool, error) {
 
 // verifyGroups requires every Raft group to run exactly the voters of the map, with equal root states.
 func (w *world) verifyGroups() (err error) {
-	newest, move := w.oracle.root, &wire.MoveRecord{}
-	requireNoError(move.UnmarshalVT(newest.Moves.State))
+	newest, move := w.oracle.root, decodeMoveRecord(w.oracle.root)
+	for _, n := range w.nodes {
+		if n.process == nil || n.duplicate != nil {
+			return fmt.Errorf("%s has no process or two, expected one", n.name)
+		}
+	}
 	if move.Number != 0 && !move.IsFinished {
 		err = fmt.Errorf("range move %v is unfinished", move)
 	}

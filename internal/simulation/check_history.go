@@ -13,6 +13,9 @@ import (
 
 // checkHistory checks each key's operations, the specific invariants first.
 func (w *world) checkHistory() {
+	if w.history.isClosed {
+		return
+	}
 	for _, key := range w.history.keys {
 		operations := slices.DeleteFunc(slices.Clone(w.history.operations), func(o *operation) bool { return !bytes.Equal(o.key, key) })
 		previousCount := len(w.result.Violations)

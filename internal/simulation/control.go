@@ -1,13 +1,16 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/control"
 	"github.com/corvane/certkv/internal/control/index"
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/control/supervisor"
@@ -18,6 +21,7 @@ import (
 
 var (
 	watchMapMethod        = newBlockingMethod(serveWatchMap)
+	membershipsMethod     = newBlockingMethod(serveMemberships)
 	lookupMethod          = newIndexMethod((*index.Service).Lookup)
 	getTermsMethod        = newIndexMethod((*index.Service).GetTerms)
 	listKeysMethod        = newIndexMethod((*index.Service).ListKeys)
@@ -50,18 +54,26 @@ type controlProcess struct {
 	// changeCount counts the new maps and statuses. Each is followed by a notification of changed.
 	changeCount int
 	changed     signal
+
+	admission
+	isHistoryVerified bool
 }
 
 func startControl(p *process) {
 	c := &controlProcess{process: p}
 	p.control = c
 	p.publishMap(p.node.disk.savedMap)
+	if !c.openRegistry() {
+		return
+	}
+	options := p.buildHostOptions(p.node)
+	options.Transport = c
 	var err error
-	c.host, err = consensus.Open(p.buildHostOptions(p.node))
+	c.host, err = consensus.Open(options)
 	requireNoError(err)
-	p.Attach(p.node.id, c.host)
 	c.index = index.NewService(index.Options{
-		Host: c.host, Maps: p.maps, Verifier: receipt.NewVerifier([]byte(receiptKey)), Runtime: p.Runtime(p.node.id), Logger: p.logger, CacheBytes: 1, CoreCount: 1,
+		Host: c.host, Maps: p.maps, Verifier: receipt.NewVerifier([]byte(receiptKey)), Runtime: p.Runtime(p.node.machineID), Logger: p.logger, CacheBytes: 1, CoreCount: 1,
+		IsHistoryVerified: func() bool { return c.isHistoryVerified },
 	})
 	c.supervisor = supervisor.New(supervisor.Config{
 		NodeID: p.node.id, Host: c.host, Maps: p.maps, RefreshMap: c.refreshMap, StartReplica: c.startReplica, StopGroup: c.index.StopGroup, Logger: p.logger,
@@ -69,8 +81,9 @@ func startControl(p *process) {
 	requireNoError(c.supervisor.StartStored())
 	p.startCoroutine(c.superviseGroups)
 	p.startCoroutine(c.keepMapSaved)
+	p.startCoroutine(c.verifyHistory)
 	p.startCoroutine(func() {
-		p.keepRegistered(func() *wire.HeartbeatRequest { return &wire.HeartbeatRequest{Control: c.stats} }, func() {})
+		p.keepRegistered(func() *wire.HeartbeatRequest { return &wire.HeartbeatRequest{Control: c.stats} }, c.registry.RecordHeartbeat)
 	})
 }
 
@@ -81,10 +94,27 @@ func newEndedContext() context.Context {
 	return ctx
 }
 
+// requireExplained accepts only the failure that an injected unknown command causes.
+func (c *controlProcess) requireExplained(err error) {
+	if !c.faults.hasUnknownCommand || !errors.Is(err, errors.ErrUnsupported) {
+		requireNoError(err)
+	}
+}
+
 func (c *controlProcess) closeHost() {
-	requireNoError(c.host.Err())
+	c.requireExplained(c.host.Err())
 	c.index.Close()
-	requireNoError(c.host.Close(newEndedContext()))
+	c.requireExplained(c.host.Close(newEndedContext()))
+}
+
+func (c *controlProcess) verifyHistory() {
+	for ; !c.isHistoryVerified; c.sleepFor(mapRetryDelay) {
+		if current := c.maps.Get(); current.IsTrusted() && current.Nodes[c.node.id].GetIncarnation() == c.incarnation {
+			c.isHistoryVerified = true
+		} else {
+			c.isHistoryVerified = c.fetchMap(pickElement(c.world, c.controlNodeIDs), 0).GetIsHistoryVerified()
+		}
+	}
 }
 
 func (c *controlProcess) notifyChange() {
@@ -94,7 +124,10 @@ func (c *controlProcess) notifyChange() {
 
 func (c *controlProcess) superviseGroups() {
 	for {
-		requireNoError(c.host.Err())
+		if c.host.Err() != nil {
+			c.exitProcess()
+			return
+		}
 		seenCount := c.changeCount
 		c.stats = c.supervisor.SuperviseGroups(context.Background(), c.maps.Get(), c.Now())
 		c.waitUntil(&c.changed, supervisor.Interval, func() bool { return c.changeCount != seenCount })
@@ -116,7 +149,7 @@ func (c *controlProcess) refreshMap(context.Context) error {
 	request := &wire.WatchMapRequest{KnownEpoch: c.maps.Get().Epoch, IsLinearizable: true}
 	response, err := watchMapMethod.callLeaderWithin(c.process, clustermap.RootGroupID, request, rootCallTimeout)
 	if err == nil {
-		c.applyMapDelta(response.Delta)
+		err = c.applyMapDelta(response.Delta)
 	}
 	return err
 }
@@ -146,12 +179,23 @@ func (c *controlProcess) getRootStatus() *consensus.Status {
 	return &consensus.Status{}
 }
 
-func (c *controlProcess) waitForRootBarrier() (err error) {
+func (c *controlProcess) waitForRootBarrier() error {
 	if c.getRootStatus().LeaderNode == 0 {
 		return rpc.NewNotLeaderError(clustermap.RootGroupID, 0)
 	}
+	return c.waitForBarrier(c.host.Replica(clustermap.RootGroupID))
+}
+
+func serveMemberships(server *process, _ *node, _ *wire.Empty) (*wire.ListMembershipsResponse, error) {
+	waitForBarrier := func(replica *consensus.Replica, _ context.Context) error {
+		return server.control.waitForBarrier(replica)
+	}
+	return control.ListMemberships(context.Background(), server, server.control.host, waitForBarrier), nil
+}
+
+func (c *controlProcess) waitForBarrier(replica *consensus.Replica) (err error) {
 	c.waitForCallback(noTimeout, func(wake func()) {
-		c.host.Replica(clustermap.RootGroupID).ReadBarrier(func(failure error) {
+		replica.ReadBarrier(func(failure error) {
 			err = failure
 			wake()
 		})
@@ -172,11 +216,15 @@ func serveWatchMap(server *process, _ *node, request *wire.WatchMapRequest) (*wi
 		server.waitForEpoch(request.KnownEpoch+1, time.Duration(request.WaitMs)*time.Millisecond)
 	}
 	delta, err := server.maps.Get().BuildDelta(request.KnownEpoch).MarshalVT()
-	return &wire.WatchMapResponse{Delta: delta, HasRootContact: hasRootContact()}, err
+	return &wire.WatchMapResponse{Delta: delta, HasRootContact: hasRootContact(), IsHistoryVerified: server.control.isHistoryVerified}, err
 }
 
 // serveCommit shows the oracle every result, including those that never reach the gateway.
 func serveCommit(server *process, _ *node, request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) {
+	for _, write := range request.Writes {
+		o := server.findOperation(write.RequestId)
+		o.arrivalTime = cmp.Or(o.arrivalTime, server.getElapsed())
+	}
 	server.control.index.Commit(request, func(response *wire.CommitResponse, err error) {
 		for position, result := range response.GetResults() {
 			server.observeWriteResult(request.Writes[position], result)

@@ -37,10 +37,19 @@ type faultState struct {
 	clockJumpCount   int
 	wrongClockDomain string
 	clockOffset      time.Duration
+	wasClockAhead    bool
 	// faultyDisks are in one domain, and have not all caught up or been replaced.
 	faultyDisks []*node
-	// corruptedControlNodes have had a corrupt store at some time.
-	corruptedControlNodes []*node
+	// corruptedNodeIDs have had a corrupt store at some time.
+	corruptedNodeIDs []uint32
+	// groupsWithoutReferences may lack references on the first control node, its backups and the receivers of its snapshots.
+	groupsWithoutReferences []uint32
+	duplicateCount          uint32
+
+	// hasLostHistory reports that the control layer may run without entries that it had committed.
+	hasLostHistory      bool
+	mayHaveDivergedMaps bool
+	hasUnknownCommand   bool
 }
 
 func (w *world) initializeFaults() {
@@ -54,7 +63,8 @@ func (w *world) initializeFaults() {
 		(*world).degradeNetwork, (*world).partitionNetwork, (*world).isolateNode, (*world).pauseNode, (*world).slowDownTasks, (*world).shiftClocks,
 		(*world).restartNode, (*world).stopNode, (*world).stopDomain, (*world).restartCluster, (*world).replaceDisks, (*world).replaceDisks,
 		(*world).toggleDraining, (*world).growCluster, (*world).transferLeadership, (*world).corruptCopy, (*world).deposeLeader,
-		(*world).requestScrubs, (*world).corruptManifest,
+		(*world).requestScrubs, (*world).corruptManifest, (*world).removeReferences, (*world).startDuplicate,
+		(*world).failReads, (*world).removeDataFiles,
 	} {
 		for range w.random.IntN(3) {
 			w.faults.enabled = append(w.faults.enabled, inject)
@@ -87,6 +97,7 @@ func (w *world) drawTaskDelay(nodeID uint32, name string) time.Duration {
 
 func (w *world) readWallClock(n *node) time.Time {
 	if w.faults.hasClockJumps || n.domain == w.faults.wrongClockDomain {
+		w.faults.wasClockAhead = w.faults.wasClockAhead || w.faults.clockOffset > 0
 		return w.Now().Add(w.faults.clockOffset)
 	}
 	return w.Now()
@@ -110,7 +121,7 @@ func (w *world) pickGroup() uint32 {
 func (w *world) findLeader(groupID uint32) *node {
 	var leaders []*node
 	for _, n := range w.listNodes(wire.Role_ROLE_CONTROL) {
-		if n.process == nil || w.IsPaused(n.id) {
+		if n.process == nil || w.IsPaused(n.machineID) {
 			continue
 		}
 		if replica := n.process.control.host.Replica(groupID); replica != nil && replica.Status().IsServingLeader {
@@ -154,7 +165,7 @@ func (w *world) isolateNode() {
 func (w *world) deposeLeader() {
 	if n := w.findLeader(w.pickGroup()); n != nil {
 		w.splitNetwork([]*node{n}, w.listNodes(wire.Role_ROLE_CONTROL))
-		w.faults.slowTasks = map[uint32]string{n.id: "tick"}
+		w.faults.slowTasks = map[uint32]string{n.machineID: "tick"}
 	}
 }
 
@@ -167,7 +178,7 @@ func (w *world) splitNetwork(side, others []*node) {
 		names = append(names, inside.name)
 		for _, outside := range others {
 			if !slices.Contains(side, outside) {
-				w.faults.blockedLinks[link{inside.id, outside.id}], w.faults.blockedLinks[link{outside.id, inside.id}] = direction != "inbound", direction != "outbound"
+				w.faults.blockedLinks[link{inside.machineID, outside.machineID}], w.faults.blockedLinks[link{outside.machineID, inside.machineID}] = direction != "inbound", direction != "outbound"
 			}
 		}
 	}
@@ -177,7 +188,7 @@ func (w *world) splitNetwork(side, others []*node) {
 func (w *world) pauseNode() {
 	n, duration := w.pickNode(), w.drawDuration(maxPause)
 	w.recordEvent("fault: pause", "name", n.name, "duration", duration)
-	w.Pause(n.id, duration)
+	w.Pause(n.machineID, duration)
 }
 
 func (w *world) slowDownTasks() {
@@ -187,7 +198,7 @@ func (w *world) slowDownTasks() {
 		if n.role == wire.Role_ROLE_CONTROL {
 			task = pickElement(w, []string{"log", "apply", "apply", "snapshot", "checkpoint", "index commit", "index lookup", "index list", "index scan"})
 		}
-		w.faults.slowTasks[n.id] = task
+		w.faults.slowTasks[n.machineID] = task
 	}
 	w.recordEvent("fault: slow tasks", "tasks", w.faults.slowTasks)
 }

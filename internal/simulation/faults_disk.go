@@ -25,15 +25,15 @@ func (w *world) updateDisks() {
 }
 
 // needsRecovery reports whether a node with a faulty disk has neither caught up nor been replaced.
-func (w *world) needsRecovery(n *node) bool {
-	state := w.oracle.root
+func (w *world) needsRecovery(faulty *node) bool {
+	state, n := w.oracle.root, w.getNode(faulty.id) // A duplicate may have taken over.
 	if n.role == wire.Role_ROLE_CONTROL {
 		for _, group := range state.Map.Groups {
 			if replicaID := root.FindReplica(group.ReplicaIds, n.id); replicaID != 0 && !hasCaughtUp(n, group.Id, replicaID) {
 				return true
 			}
 		}
-		return false
+		return n.duplicate != nil || len(w.faults.groupsWithoutReferences) > 0 && n.id == w.controlNodeIDs[0]
 	}
 	if len(n.corruptCopies) > 0 {
 		return true
@@ -85,13 +85,14 @@ func (w *world) corruptCopy() {
 // isCorruptOnDisk reports whether a bit of the node's copy was flipped and no file has the intact bytes. It
 // reads the files, because an append rewrites the last block of a segment, which can undo a flip.
 func (w *world) isCorruptOnDisk(n *node, hash body.Hash) bool {
-	if !n.corruptCopies[hash] {
-		return false
-	}
+	return n.corruptCopies[hash] && !w.isOnDisk(n, hash)
+}
+
+func (w *world) isOnDisk(n *node, hash body.Hash) bool {
 	value := w.history.operations[slices.IndexFunc(w.history.operations, func(o *operation) bool { return o.hash == hash })].value
 	names, err := n.disk.files.List(dataDirectory)
 	requireNoError(err)
-	return !slices.ContainsFunc(names, func(name string) bool {
+	return slices.ContainsFunc(names, func(name string) bool {
 		file, err := n.disk.files.Open(n.disk.files.PathJoin(dataDirectory, name))
 		requireNoError(err)
 		defer file.Close()

@@ -26,7 +26,7 @@ func (w *world) corruptManifest() {
 	}
 	w.recordEvent("fault: corrupt MANIFEST", "name", n.name, "group_id", groupID)
 	w.faults.faultyDisks = append(w.faults.faultyDisks, n)
-	w.faults.corruptedControlNodes = append(w.faults.corruptedControlNodes, n)
+	w.faults.corruptedNodeIDs = append(w.faults.corruptedNodeIDs, n.id)
 	w.crashNode(n, true)
 	files := n.disk.files
 	stores, err := files.List(files.PathJoin(dataDirectory, "state"))
@@ -51,7 +51,9 @@ func (w *world) verifyReplicaIntegrity() error {
 		for _, store := range stores {
 			// A store without a saved log was only left behind by a crash.
 			_, err := n.disk.files.Stat(n.disk.files.PathJoin(dataDirectory, "damaged", store, "raft-log"))
-			if err == nil && !slices.Contains(w.faults.corruptedControlNodes, n) {
+			groupName, _, _ := strings.Cut(store, ".")
+			mayBeWrongCopy := slices.ContainsFunc(w.faults.groupsWithoutReferences, func(id uint32) bool { return groupName == fmt.Sprint("group-", id) })
+			if err == nil && !mayBeWrongCopy && !slices.Contains(w.faults.corruptedNodeIDs, n.id) {
 				return fmt.Errorf("node %s has set aside the intact store %s", n.name, store)
 			}
 		}

@@ -8,17 +8,16 @@ import (
 
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/control"
 	"github.com/corvane/certkv/internal/control/index"
 	"github.com/corvane/certkv/internal/control/rangemove"
 	"github.com/corvane/certkv/internal/control/root"
-	"github.com/corvane/certkv/internal/control/scheduler"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
 
 const (
 	leaderPollInterval = 100 * time.Millisecond
-	fenceTimeout       = 3 * time.Second
 	moveCallTimeout    = 500 * time.Millisecond
 )
 
@@ -27,16 +26,14 @@ var (
 	heartbeatMethod = newBlockingMethod(serveHeartbeat)
 )
 
-// rootLeader runs the scheduler and the range mover for one term. It implements rangemove.Store and
-// rangemove.Groups.
+// rootLeader connects a control.LeaderTerm to the simulation. It implements rangemove.Groups.
 type rootLeader struct {
 	*controlProcess
-	replica   *consensus.Replica
-	machine   *root.Machine
-	term      uint64
-	scheduler *scheduler.Scheduler
-	cancel    context.CancelFunc
-	branchID  uint64
+	*control.LeaderTerm
+	replica  *consensus.Replica
+	term     uint64
+	cancel   context.CancelFunc
+	branchID uint64
 }
 
 // getRootLeader returns nil unless the node leads the root group.
@@ -59,16 +56,31 @@ func (c *controlProcess) followLeadership() {
 		return
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	l := &rootLeader{c, c.host.Replica(clustermap.RootGroupID), c.rootMachine, status.Term, scheduler.New(c.rootMachine.GetState(), c.Now()), cancel, c.random.Uint64()}
+	l := &rootLeader{controlProcess: c, replica: c.host.Replica(clustermap.RootGroupID), term: status.Term, cancel: cancel, branchID: c.random.Uint64()}
+	l.LeaderTerm = control.NewLeaderTerm(control.TermConfig{
+		Machine: c.rootMachine, Maps: c.maps, Groups: l, Runtime: c.process, Logger: c.logger,
+		Propose:        func(_ context.Context, commands ...*root.Command) error { return l.proposeCommands(commands...) },
+		WaitForBarrier: func(context.Context) error { return c.waitForRootBarrier() },
+		RaiseEpochFloor: func(ctx context.Context, request *wire.RaiseEpochFloorRequest, attemptTimeout time.Duration) error {
+			_, err := raiseEpochFloorMethod.callLeader(ctx, c.process, request.GroupId, request, attemptTimeout)
+			return err
+		},
+		ListMemberships: func(_ context.Context, nodeID uint32) (*wire.ListMembershipsResponse, error) {
+			return membershipsMethod.call(c.process, nodeID, &wire.Empty{}, rootCallTimeout)
+		},
+	})
 	c.leader = l
-	for _, task := range []func(context.Context){l.executePlans, l.executeFences, l.moveRanges} {
+	for _, task := range []func(context.Context){l.ExecutePlans, l.ExecuteFences, l.moveRanges} {
 		c.startCoroutine(func() { task(ctx) })
 	}
 }
 
 // proposeCommands applies commands in one entry, and returns their refusals.
 func (l *rootLeader) proposeCommands(commands ...*root.Command) (err error) {
-	entry := &root.Entry{ClockMs: l.scheduler.GetClockMs(l.Now()), Commands: commands, BranchId: l.branchID}
+	if l.getRootLeader() != l {
+		return l.newNotLeaderError()
+	}
+	entry := &root.Entry{ClockMs: l.GetClockMs(), Commands: commands, BranchId: l.branchID}
 	data, err := entry.MarshalVT()
 	requireNoError(err)
 	l.observeRootEntry(entry, data)
@@ -93,61 +105,27 @@ func isReconfiguration(command *root.Command) bool {
 	return false
 }
 
-func (l *rootLeader) executePlans(ctx context.Context) {
-	for l.Sleep(ctx, scheduler.TickInterval) {
-		if commands := l.scheduler.Plan(l.machine.GetState(), l.Now()); len(commands) > 0 {
-			_ = l.proposeCommands(commands...) // The scheduler plans a failed command again.
-		}
-	}
-}
-
-func (l *rootLeader) executeFences(ctx context.Context) {
-	for l.Sleep(ctx, leaderPollInterval) {
-		floor := l.scheduler.GetDueFence(l.machine.GetState(), l.Now())
-		if floor == 0 {
-			continue
-		}
-		groupIDs := l.machine.GetState().Map.ListIndexGroups()
-		failures := make([]error, len(groupIDs))
-		l.RunAll(len(groupIDs), len(groupIDs), func(index int) {
-			request := &wire.RaiseEpochFloorRequest{GroupId: groupIDs[index], EpochFloor: floor}
-			request.RequiredFloor = l.machine.GetState().Map.GetRequiredFloor(request.GroupId)
-			_, failures[index] = raiseEpochFloorMethod.callLeaderWithin(l.process, request.GroupId, request, fenceTimeout)
-		})
-		if errors.Join(failures...) == nil && ctx.Err() == nil {
-			// The fence stays due if this fails.
-			_ = l.proposeCommands(&root.Command{Kind: &root.Command_PublishFloor{PublishFloor: &root.PublishFloor{EpochFloor: floor, GroupIds: groupIDs}}})
-		}
-	}
+func decodeMoveRecord(state *root.State) *wire.MoveRecord {
+	record := &wire.MoveRecord{}
+	requireNoError(record.UnmarshalVT(state.Moves.State))
+	return record
 }
 
 // moveRanges moves random spans to random groups, in place of the mover's policy.
 func (l *rootLeader) moveRanges(ctx context.Context) {
-	listGroups := func() []uint32 { return l.maps.Get().ListIndexGroups() }
-	mover := rangemove.New(rangemove.Options{Store: l, Groups: l, Maps: l.maps, ListGroups: listGroups, Clock: l.process, Logger: l.logger})
 	for needsResume := true; l.Sleep(ctx, leaderPollInterval); {
-		if needsResume {
-			needsResume = mover.ResumeMove(ctx) != nil
-		} else if l.history.isLoadEnabled && l.drawChance(l.faults.moveRate) {
+		switch {
+		case needsResume || rangemove.IsRepairPending(decodeMoveRecord(l.GetState())):
+			needsResume = l.Mover.ResumeMove(ctx) != nil
+		case l.history.isClosed && l.drawChance(0.1):
+			needsResume = l.Mover.RepairSuspendedGroups(ctx) != nil
+		case l.history.isLoadEnabled && l.drawChance(l.faults.moveRate):
 			keys := l.history.keys
 			first := l.random.IntN(len(keys))
 			span := &wire.Span{Start: keys[first], End: append(slices.Clone(pickElement(l.world, keys[first:])), 0)}
-			needsResume = mover.MoveSpan(ctx, span, pickElement(l.world, listGroups())) != nil
+			needsResume = l.Mover.MoveSpan(ctx, span, pickElement(l.world, l.maps.Get().ListIndexGroups())) != nil
 		}
 	}
-}
-
-func (l *rootLeader) LoadMoveState(context.Context) (revision uint64, state []byte, err error) {
-	if err := l.waitForRootBarrier(); err != nil {
-		return 0, nil, err
-	}
-	moves := l.machine.GetState().Moves
-	return moves.Revision, moves.State, nil
-}
-
-func (l *rootLeader) SaveMoveState(_ context.Context, expectedRevision uint64, state []byte, routes []*wire.Route) error {
-	save := &root.SaveMoveState{ExpectedRevision: expectedRevision, State: state, Routes: routes}
-	return l.proposeCommands(&root.Command{Kind: &root.Command_SaveMoveState{SaveMoveState: save}})
 }
 
 func (l *rootLeader) StepMove(ctx context.Context, request *wire.StepMoveRequest) (*wire.StepMoveResponse, error) {
@@ -198,10 +176,11 @@ func serveRegister(server *process, caller *node, request *wire.RegisterRequest)
 		Id: caller.id, Name: caller.name, Role: caller.role, Domain: caller.domain,
 		Address: request.Address, Incarnation: request.Incarnation, CapacityBytes: request.CapacityBytes,
 	}
-	if err := l.proposeCommands(&root.Command{Kind: &root.Command_RegisterNode{RegisterNode: record}}); err != nil {
+	check := &root.CheckHistory{NodeId: caller.id, NodeName: caller.name, Point: request.HistoryPoint, HasBodies: request.HasBodies}
+	if err := l.proposeCommands(&root.Command{Kind: &root.Command_CheckHistory{CheckHistory: check}}, &root.Command{Kind: &root.Command_RegisterNode{RegisterNode: record}}); err != nil {
 		return nil, err
 	}
-	registered := l.machine.GetState().Map.Nodes[caller.id]
+	registered := l.GetState().Map.Nodes[caller.id]
 	if registered.GetIncarnation() != request.Incarnation {
 		return nil, rpc.Errorf(rpc.CodeUnknown, "node %s has since registered incarnation %x", caller.name, registered.GetIncarnation())
 	}
@@ -213,5 +192,5 @@ func serveHeartbeat(server *process, caller *node, request *wire.HeartbeatReques
 	if l == nil {
 		return nil, server.control.newNotLeaderError()
 	}
-	return l.scheduler.HandleHeartbeat(l.machine.GetState(), caller.id, request, l.Now()), nil
+	return l.HandleHeartbeat(caller.id, request), nil
 }

@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/corvane/certkv/internal/clustermap"
@@ -11,7 +13,7 @@ import (
 
 const (
 	mapPollWait      = time.Second
-	mapPollTimeout   = 1750 * time.Millisecond
+	mapReplyTimeout  = 750 * time.Millisecond
 	mapRetryDelay    = 100 * time.Millisecond
 	rootCallTimeout  = 2 * time.Second
 	storageNodeBytes = 1 << 30
@@ -20,24 +22,46 @@ const (
 // followMap stays with a control node while that node hears from the root leader.
 func (p *process) followMap() {
 	for index := p.random.IntN(len(p.controlNodeIDs)); ; {
-		request := &wire.WatchMapRequest{KnownEpoch: p.maps.Get().Epoch, WaitMs: uint32(mapPollWait.Milliseconds())}
-		response, err := watchMapMethod.call(p, p.controlNodeIDs[index%len(p.controlNodeIDs)], request, mapPollTimeout)
-		if err == nil {
-			p.applyMapDelta(response.Delta)
-		}
-		if !response.GetHasRootContact() {
+		if !p.fetchMap(p.controlNodeIDs[index%len(p.controlNodeIDs)], mapPollWait).GetHasRootContact() {
 			index++
 			p.sleepFor(mapRetryDelay)
 		}
 	}
 }
 
-func (p *process) applyMapDelta(encoded []byte) {
+// fetchMap returns nil if the call fails.
+func (p *process) fetchMap(nodeID uint32, wait time.Duration) *wire.WatchMapResponse {
+	current := p.maps.Get()
+	response, err := p.fetchDelta(nodeID, current.Epoch, wait)
+	if errors.Is(err, clustermap.ErrDiverged) && !current.IsTrusted() {
+		response, _ = p.fetchDelta(nodeID, 0, 0)
+	}
+	return response
+}
+
+func (p *process) fetchDelta(nodeID uint32, knownEpoch uint64, wait time.Duration) (*wire.WatchMapResponse, error) {
+	request := &wire.WatchMapRequest{KnownEpoch: knownEpoch, WaitMs: uint32(wait.Milliseconds())}
+	response, err := watchMapMethod.call(p, nodeID, request, wait+mapReplyTimeout)
+	if err == nil {
+		err = p.applyMapDelta(response.Delta)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+// applyMapDelta fails only with clustermap.ErrDiverged, and only after a rollback.
+func (p *process) applyMapDelta(encoded []byte) error {
 	delta := &wire.MapDelta{}
 	requireNoError(delta.UnmarshalVT(encoded))
 	next, err := p.maps.Get().Apply(delta)
+	if p.faults.mayHaveDivergedMaps && errors.Is(err, clustermap.ErrDiverged) {
+		return err
+	}
 	requireNoError(err)
 	p.publishMap(next)
+	return nil
 }
 
 func (p *process) waitForEpoch(epoch uint64, timeout time.Duration) bool {
@@ -46,14 +70,18 @@ func (p *process) waitForEpoch(epoch uint64, timeout time.Duration) bool {
 
 // registerIncarnation returns once the process has a map that contains its incarnation.
 func (p *process) registerIncarnation() {
-	request := &wire.RegisterRequest{Incarnation: p.incarnation, Address: p.node.name, CapacityBytes: storageNodeBytes}
+	request := &wire.RegisterRequest{Incarnation: p.incarnation, Address: p.node.getAddress(), CapacityBytes: storageNodeBytes}
+	if s := p.storage; s != nil {
+		request.HistoryPoint, request.HasBodies = s.service.Reconciler.GetHistoryPoint(), s.store.Stats().BodyCount > 0
+	}
+	request.HistoryPoint = cmp.Or(request.HistoryPoint, p.maps.Get().GetTrustedPoint())
 	response, err := registerMethod.callLeader(context.Background(), p, clustermap.RootGroupID, request, rootCallTimeout)
 	requireNoError(err)
 	p.waitForEpoch(response.RegisteredEpoch, time.Hour)
 }
 
 func (p *process) sendHeartbeat(request *wire.HeartbeatRequest) (*wire.HeartbeatResponse, error) {
-	request.Incarnation = p.incarnation
+	request.Incarnation, request.HistoryPoint = p.incarnation, cmp.Or(request.HistoryPoint, p.maps.Get().GetTrustedPoint())
 	return heartbeatMethod.callLeaderWithin(p, clustermap.RootGroupID, request, routing.HeartbeatInterval)
 }
 

@@ -61,7 +61,8 @@ func traceMessage[M message[M]](w *world, traced M) M {
 // start calls done exactly once, unless the caller crashes.
 func (m method[Q, R]) start(caller *process, nodeID uint32, request Q, timeout time.Duration, done func(R, error)) {
 	var none R
-	w, target, isFinished := caller.world, caller.getNode(nodeID), false
+	w, target, isFinished := caller.world, caller.resolveNode(nodeID), false
+	from, to := caller.node.machineID, target.machineID
 	finish := func(response R, err error) {
 		if !isFinished {
 			isFinished = true
@@ -73,20 +74,21 @@ func (m method[Q, R]) start(caller *process, nodeID uint32, request Q, timeout t
 		if err == nil {
 			response = traceMessage(w, response)
 		}
-		for _, delay := range w.drawMessageDelays(nodeID, caller.node.id) {
+		for _, delay := range w.drawMessageDelays(to, from) {
 			caller.schedule(delay, func() { finish(response, err) })
 		}
 	}
-	request, server, delays := traceMessage(w, request), target.process, w.drawMessageDelays(caller.node.id, nodeID)
+	request, server, delays := traceMessage(w, request), target.process, w.drawMessageDelays(from, to)
+	admit := caller.prepareMessage(server)
 	if m.isSentOnce {
 		delays = delays[:min(len(delays), 1)]
 	}
 	for _, delay := range delays {
-		w.After(nodeID, delay, func() {
+		w.After(to, delay, func() {
 			switch {
 			case server == nil:
 				sendReply(none, rpc.Errorf(rpc.CodeUnavailable, "node %d refused the connection", nodeID))
-			case server.isDead:
+			case server.isDead || !admit():
 				sendReply(none, rpc.Errorf(rpc.CodeUnknown, "node %d reset the connection", nodeID))
 			default:
 				m.serve(server, caller.node, request.CloneVT(), func(response R, err error) {

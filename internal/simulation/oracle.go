@@ -51,7 +51,7 @@ func newOracle() oracle {
 }
 
 func (w *world) observeReplica(replica *consensus.Replica) {
-	if replica == nil || !replica.Status().IsServingLeader {
+	if replica == nil || w.faults.hasLostHistory || !replica.Status().IsServingLeader {
 		return
 	}
 	key := groupTerm{replica.GroupID(), replica.Status().Term}
@@ -86,6 +86,9 @@ func (w *world) observeAppliedIndexes(groupID uint32) (leaderIndex uint64) {
 
 func (w *world) observeRootState(state *root.State) {
 	current := state.Map
+	if w.faults.hasLostHistory && !current.Extends(w.oracle.root.Map.GetPoint()) {
+		return // The state belongs to a fork, which repeats epochs.
+	}
 	if previous := w.oracle.maps[current.Epoch]; previous == nil {
 		w.oracle.maps[current.Epoch] = current
 	} else if !previous.BuildDelta(0).EqualVT(current.BuildDelta(0)) {
@@ -142,11 +145,13 @@ func (w *world) observeVersion(put *operation, version uint64, expiresAtMs int64
 	if put.version != 0 && put.version != version {
 		w.reportViolation(AtMostOnce, "%s also created version %d", put, version)
 	}
-	put.version = version
-	if expiresAtMs != 0 {
-		// While the clocks disagree, expires_at counts from the later one, and the TTL ends first.
-		put.expiryTime = min(time.UnixMilli(expiresAtMs).Sub(w.startTime), put.callTime+put.ttl)
+	if put.version == 0 && expiresAtMs != 0 {
+		put.expiryTime = time.UnixMilli(expiresAtMs).Sub(w.startTime)
+		if w.faults.wasClockAhead { // expires_at may count from that clock, and then the TTL ends first.
+			put.expiryTime = min(put.expiryTime, (put.arrivalTime + put.ttl).Truncate(time.Millisecond))
+		}
 	}
+	put.version = version
 }
 
 func (w *world) observeHead(key []byte, head *wire.Head, put *operation) {

@@ -12,10 +12,13 @@ import (
 	"github.com/corvane/certkv/internal/clustermap"
 )
 
-const noTimeout time.Duration = -1
+const (
+	noTimeout    time.Duration = -1
+	restartDelay               = time.Second
+)
 
 // process is one incarnation of a node. Its blocking code runs in coroutines, which only the event loop
-// resumes. It implements reconcile.Runtime and rangemove.Clock.
+// resumes. It implements pace.Runtime.
 type process struct {
 	*world
 	node        *node
@@ -45,7 +48,7 @@ type processExit struct{}
 
 // schedule calls run after delay, or after the pause of the process, unless the process has crashed.
 func (p *process) schedule(delay time.Duration, run func()) {
-	p.After(p.node.id, delay, func() {
+	p.After(p.node.machineID, delay, func() {
 		if !p.isDead {
 			run()
 		}
@@ -75,6 +78,15 @@ func (p *process) resumeCoroutine(resumed *coroutine) {
 		p.coroutines = slices.DeleteFunc(p.coroutines, func(other *coroutine) bool { return other == resumed })
 	}
 	p.running = nil
+}
+
+// exitProcess ends the process after the current event, and restarts it as a service manager would.
+func (p *process) exitProcess() {
+	p.schedule(0, func() {
+		p.recordEvent("process exited", "name", p.node.name)
+		p.crashNode(p.node, false)
+		p.After(0, restartDelay, func() { p.startNode(p.node) })
+	})
 }
 
 func (p *process) stopCoroutines() {

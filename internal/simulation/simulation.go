@@ -3,7 +3,7 @@
 // The Raft host, both state machines, the index service, the scheduler, the replica supervisor, the range
 // mover, the storage service, reconciliation and the segment store are the production code. The package
 // supplies their clock, network and disk, the loops that call them, and a small gateway. A run checks
-// the invariants under faults, then heals every fault and checks that the cluster converges.
+// the invariants under faults, then heals every fault and checks that the cluster converges. It ends with a Scenario.
 package simulation
 
 import (
@@ -26,6 +26,8 @@ type Options struct {
 	Seed uint64
 	// FaultDuration is the virtual time under load and faults.
 	FaultDuration time.Duration
+	// Scenario ends the run. If it is empty, the seed selects one.
+	Scenario Scenario
 	// LogOutput receives every fault and operation and the logs of all nodes. It may be nil.
 	LogOutput io.Writer
 }
@@ -44,6 +46,10 @@ const (
 	CompleteScans     Invariant = "I7 complete scans"
 	OldDiskTolerance  Invariant = "I8 old disk tolerance"
 	BoundedRootWork   Invariant = "I9 bounded root work"
+	ReplicaIntegrity  Invariant = "I11 replica integrity"
+	OneProcess        Invariant = "I12 one process per identity"
+	ControlHistory    Invariant = "I13 control history"
+	KnownCommands     Invariant = "I15 known commands"
 	Convergence       Invariant = "convergence"
 	NoInternalFailure Invariant = "no internal failure"
 )
@@ -88,7 +94,7 @@ func Run(options Options) (result Result) {
 		trace: fnv.New64a(), result: Result{EventCounts: map[string]int{}}, oracle: newOracle(),
 	}
 	w.startTime, w.logger = w.Now(), w.newLogger("simulation")
-	w.FrameDelays, w.TaskDelay = w.drawMessageDelays, w.drawTaskDelay
+	w.TaskDelay = w.drawTaskDelay
 	defer func() {
 		// The nodes are not closed after a panic, because it may have left a lock held.
 		if failure := recover(); failure != nil {
@@ -97,7 +103,7 @@ func Run(options Options) (result Result) {
 		result = w.result
 		result.TraceHash = w.trace.Sum64()
 	}()
-	w.runPhases(options.FaultDuration)
+	w.runPhases(options)
 	for _, n := range w.nodes {
 		w.crashNode(n, true)
 	}
@@ -105,20 +111,20 @@ func Run(options Options) (result Result) {
 	return result
 }
 
-func (w *world) runPhases(faultDuration time.Duration) {
+func (w *world) runPhases(options Options) {
 	w.createCluster()
 	if !w.RunUntil(startTimeout, func() bool { return w.oracle.root.Map.EpochFloor > 0 && len(w.oracle.root.Progress) > 0 }) {
 		w.reportViolation(Convergence, "the cluster has no placement after %s", startTimeout)
 		return
 	}
 	w.history.isLoadEnabled = true
-	for end := w.Now().Add(faultDuration); w.Now().Before(end) && len(w.result.Violations) == 0; {
+	for end := w.Now().Add(options.FaultDuration); w.Now().Before(end) && len(w.result.Violations) == 0; {
 		w.injectFault()
 		w.RunFor(w.pickMillis(5, 50, 300, 1000, 1500, 3000))
 	}
 	w.history.isLoadEnabled = false
-	if len(w.result.Violations) == 0 {
-		w.checkConvergence()
+	if len(w.result.Violations) == 0 && w.checkConvergence() {
+		w.runScenario(options.Scenario)
 	}
 }
 

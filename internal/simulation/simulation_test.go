@@ -19,12 +19,13 @@ var (
 	firstSeed     = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
 	seedCount     = flag.Uint64("seed-count", 2, "number of seeds of TestSeeds")
 	faultDuration = flag.Duration("fault-duration", 20*time.Second, "virtual time under load and faults")
+	scenario      = flag.String("scenario", "", "scenario that ends each run; by default the seed selects one")
 	isLogged      = flag.Bool("log", false, "print every fault, operation and log line, in virtual time")
 )
 
 func runSeed(t *testing.T, seed uint64) simulation.Result {
 	cryptotest.SetGlobalRandom(t, seed)
-	options := simulation.Options{Seed: seed, FaultDuration: *faultDuration}
+	options := simulation.Options{Seed: seed, FaultDuration: *faultDuration, Scenario: simulation.Scenario(*scenario)}
 	if *isLogged {
 		options.LogOutput = os.Stdout
 	}
@@ -33,7 +34,7 @@ func runSeed(t *testing.T, seed uint64) simulation.Result {
 		t.Errorf("violated %q: %s", violation.Invariant, violation.Detail)
 	}
 	if t.Failed() {
-		t.Logf("replay with: go test ./internal/simulation -run TestSeeds -v -log -seed-count 1 -first-seed %d -fault-duration %s", seed, *faultDuration)
+		t.Logf("replay with: go test ./internal/simulation -run TestSeeds -v -log -seed-count 1 -first-seed %d -fault-duration %s -scenario=%s", seed, *faultDuration, *scenario)
 	}
 	return result
 }

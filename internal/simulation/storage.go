@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/receipt"
 	"github.com/corvane/certkv/internal/routing"
 	"github.com/corvane/certkv/internal/rpc"
@@ -48,6 +49,8 @@ type storageProcess struct {
 	isServing    bool
 	passDue      signal
 	heartbeatDue signal
+
+	isReadFailing, hasRemovedFiles bool
 }
 
 func startStorage(p *process) {
@@ -55,7 +58,7 @@ func startStorage(p *process) {
 	p.storage = s
 	var err error
 	s.store, err = segment.Open(segment.Options{
-		FS: p.node.disk.files, Directory: dataDirectory, ClusterID: [16]byte{1}, NodeID: p.node.id, CapacityBytes: storageNodeBytes,
+		FS: s.wrapFiles(), Directory: dataDirectory, ClusterID: [16]byte{1}, NodeID: p.node.id, CapacityBytes: storageNodeBytes,
 		SegmentBytes: 8 << 10, LargeBodyBytes: 2 << 10, MaxCommitInterval: -1, OnCorrupt: s.restoreCorruptCopy, Logger: p.logger,
 	})
 	requireNoError(err)
@@ -76,7 +79,9 @@ func startStorage(p *process) {
 
 func (s *storageProcess) restoreCorruptCopy(hash body.Hash) {
 	s.recordEvent("corrupt copy dropped", "name", s.node.name, "hash", hash)
-	delete(s.node.copies, hash)
+	if !s.isReadFailing {
+		delete(s.node.copies, hash)
+	}
 	if s.service != nil {
 		s.service.Reconciler.QueueRestore(hash, maxBodyBytes)
 	}
@@ -90,7 +95,10 @@ func (s *storageProcess) registerAndPin() {
 func (s *storageProcess) sendHeartbeats() {
 	for {
 		next, stats := s.Now().Add(routing.HeartbeatInterval), s.store.Stats()
-		requireNoError(stats.Failure)
+		if s.requireExplained(stats.Failure); stats.Failure != nil {
+			s.exitProcess()
+			return
+		}
 		request := &wire.HeartbeatRequest{Storage: &wire.StorageStats{DiskBytes: uint64(stats.DiskBytes), FreeBytes: uint64(stats.FreeBytes)}}
 		s.service.Reconciler.FillHeartbeat(request)
 		if response, err := s.sendHeartbeat(request); response.GetMustRegister() {
@@ -123,12 +131,15 @@ func (s *storageProcess) runPasses() {
 func (s *storageProcess) runMaintenance() {
 	for ctx := context.Background(); s.Sleep(ctx, routing.HeartbeatInterval); {
 		if s.drawChance(0.05) {
-			requireNoError(s.store.Scrub(0, func(segment.ScrubResult) error { return nil }))
+			s.requireExplained(s.store.Scrub(0, func(segment.ScrubResult) error { return nil }))
+		}
+		if s.drawChance(0.3) {
+			s.store.CheckFiles()
 		}
 		s.service.Reconciler.RunRestores(ctx)
 		s.service.Reconciler.RunDrops(ctx)
 		if s.store.Stats().ReclaimableBytes > 0 && s.drawChance(0.2) {
-			requireNoError(s.store.Compact(func(int) error { return nil }))
+			s.requireExplained(s.store.Compact(func(int) error { return nil }))
 		}
 	}
 }
@@ -156,10 +167,11 @@ func (s *storageProcess) ListHoldings(_ context.Context, nodeIDs []uint32, timeo
 }
 
 func serveHoldings(server *process, caller *node, _ *wire.Empty) (*wire.Holdings, error) {
+	replica := server.control.host.Replica(clustermap.RootGroupID)
 	if err := server.control.waitForRootBarrier(); err != nil {
 		return nil, err
 	}
-	return server.control.rootMachine.GetState().Map.ListHoldings(caller.id), nil
+	return server.control.rootMachine.GetState().Map.ListHoldings(caller.id), replica.CheckIndependence()
 }
 
 func (s *storageProcess) FetchBodies(_ context.Context, nodeID uint32, request *wire.FetchBodiesRequest, timeout time.Duration) (*wire.FetchBodiesResponse, []byte, error) {
@@ -215,10 +227,13 @@ type observedStore struct {
 
 func (s observedStore) Put(bodies []segment.Body) error {
 	s.process.waitForDisk()
-	requireNoError(s.Store.Put(bodies))
+	if err := s.Store.Put(bodies); err != nil {
+		s.process.storage.requireExplained(err)
+		return err
+	}
 	for _, stored := range bodies {
-		if s.process.isCorruptOnDisk(s.process.node, stored.Hash) {
-			s.process.reportViolation(CertifiedHeads, "%s kept its corrupt copy of body %s in place of an upload", s.process.node.name, stored.Hash)
+		if n := s.process.node; (n.corruptCopies[stored.Hash] || s.process.storage.hasRemovedFiles) && !s.process.isOnDisk(n, stored.Hash) {
+			s.process.reportViolation(CertifiedHeads, "%s has no intact copy of body %s after an upload", n.name, stored.Hash)
 		}
 		s.process.node.copies[stored.Hash] = true
 		delete(s.process.node.corruptCopies, stored.Hash)

@@ -30,26 +30,39 @@ type node struct {
 	disk    disk
 	backups []disk
 	process *process // nil while the node is down
+	// machineID names the machine to the network and the event loop. It differs from id for a duplicate.
+	machineID uint32
+	// duplicate is a second machine with the node's identity, or nil.
+	duplicate *node
+	// isRetired prevents further starts.
+	isRetired bool
 	// copies has the bodies that the disk of a storage node holds durably.
 	copies map[body.Hash]bool
-	// corruptCopies have a flipped bit on the disk, and have not been written again.
+	// corruptCopies have a flipped bit or a removed file, and have not been written again.
 	corruptCopies map[body.Hash]bool
 }
 
-type disk struct {
-	files    *vfs.MemFS
-	savedMap *clustermap.Map // of a control node
+func (n *node) getAddress() string { return fmt.Sprintf("machine-%d", n.machineID) }
+
+func (n *node) getControlIdentity() *credentials.Identity {
+	return &credentials.Identity{NodeID: n.id, Name: n.name, Role: credentials.RoleControl, Domain: n.domain}
 }
 
-func newDisk() disk { return disk{vfs.NewCrashableMem(), &clustermap.Map{}} }
+type disk struct {
+	files        *vfs.MemFS
+	savedMap     *clustermap.Map // of a control node
+	incarnations incarnationFile
+}
+
+func newDisk() disk { return disk{vfs.NewCrashableMem(), &clustermap.Map{}, nil} }
 
 // copyDisk returns what a power loss leaves of the disk, or else what a killed process leaves. MemFS
 // can also keep a part of the unsynced data, but chooses that part in the order of a Go map.
 func (d disk) copyDisk(isPowerLoss bool) disk {
 	if isPowerLoss {
-		return disk{d.files.CrashClone(vfs.CrashCloneCfg{}), d.savedMap}
+		return disk{d.files.CrashClone(vfs.CrashCloneCfg{}), d.savedMap, d.incarnations}
 	}
-	return disk{d.files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))}), d.savedMap}
+	return disk{d.files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))}), d.savedMap, d.incarnations}
 }
 
 type topology struct {
@@ -74,7 +87,7 @@ func (t *topology) addNodes(role wire.Role, name string, count int) {
 	for index := range count {
 		id := uint32(len(t.nodes) + 1)
 		t.nodes = append(t.nodes, &node{
-			id: id, name: fmt.Sprintf("%s-%d", name, id), role: role, domain: t.domains[index%len(t.domains)], disk: newDisk(),
+			id: id, machineID: id, name: fmt.Sprintf("%s-%d", name, id), role: role, domain: t.domains[index%len(t.domains)], disk: newDisk(),
 			copies: map[body.Hash]bool{}, corruptCopies: map[body.Hash]bool{},
 		})
 	}
@@ -103,8 +116,7 @@ func (w *world) initializeControlNodes() {
 		StorageNodeCount: len(w.listNodes(wire.Role_ROLE_STORAGE)), RepairDelay: w.pickMillis(1, 1000, 5000), ReconcileInterval: w.pickMillis(1000, 2000, 6000),
 	}
 	for _, n := range w.listNodes(wire.Role_ROLE_CONTROL) {
-		identity := credentials.Identity{NodeID: n.id, Name: n.name, Role: credentials.RoleControl, Domain: n.domain}
-		options.ControlNodes, w.controlNodeIDs = append(options.ControlNodes, control.GenesisNode{Identity: identity, Address: n.name}), append(w.controlNodeIDs, n.id)
+		options.ControlNodes, w.controlNodeIDs = append(options.ControlNodes, control.GenesisNode{Identity: *n.getControlIdentity(), Address: n.getAddress()}), append(w.controlNodeIDs, n.id)
 	}
 	genesis, err := control.NewGenesis(options)
 	requireNoError(err)
@@ -120,7 +132,7 @@ func (w *world) initializeControlNodes() {
 
 func (w *world) buildHostOptions(n *node) consensus.Options {
 	options := consensus.Options{
-		Directory: dataDirectory, ClusterID: "simulation", NodeID: n.id, FS: n.disk.files, Transport: w.Transport(n.id), Runtime: w.Runtime(n.id),
+		Directory: dataDirectory, ClusterID: "simulation", NodeID: n.id, FS: n.disk.files, Transport: w.Transport(n.id), Runtime: w.Runtime(n.machineID),
 		WallClock: func() time.Time { return w.readWallClock(n) }, Logger: w.newLogger(n.name),
 		BlockCacheBytes: 1 << 20, MemTableBytes: 4 << 20, LogFileBytes: 64 << 10,
 	}
@@ -132,7 +144,7 @@ func (w *world) buildHostOptions(n *node) consensus.Options {
 }
 
 func (w *world) startNode(n *node) {
-	if n.process != nil {
+	if n.process != nil || n.isRetired {
 		return
 	}
 	p := &process{world: w, node: n, incarnation: w.random.Uint64(), logger: w.newLogger(n.name), maps: clustermap.NewHolder(), leaders: map[uint32]uint32{}}
@@ -158,7 +170,7 @@ func (w *world) crashNode(n *node, isPowerLoss bool) {
 		w.observeAppliedIndexes(groupID)
 	}
 	n.disk, n.process = n.disk.copyDisk(isPowerLoss), nil
-	w.Attach(n.id, nil)
+	w.Pause(n.machineID, 0)
 	p.stopCoroutines()
 	if p.control != nil {
 		p.control.closeHost()

@@ -64,6 +64,8 @@ type operation struct {
 	// expiryTime is the earliest time at which the head may expire.
 	expiryTime time.Duration
 	ttl        time.Duration
+	// arrivalTime is when the first attempt reached a control node.
+	arrivalTime time.Duration
 	// witnesses gave the receipts of the only attempt that can have committed. It is nil if there are several.
 	witnesses []witness
 }
@@ -98,6 +100,7 @@ func (o *operation) mayHaveEffect() bool {
 // history is the workload and everything that its clients have seen.
 type history struct {
 	isLoadEnabled bool
+	isClosed      bool     // the operations were checked before a declared loss
 	keys          [][]byte // ascending
 	values        [][]byte
 	operations    []*operation // indexed by id

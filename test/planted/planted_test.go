@@ -35,6 +35,9 @@ func TestSubstitutionsMatchTheProduct(t *testing.T) {
 	for _, planted := range defects {
 		writeOverlay(t, moduleDirectory, t.TempDir(), planted.substitutions)
 	}
+	for _, planted := range simulatedDefects {
+		writeOverlay(t, moduleDirectory, t.TempDir(), []substitution{planted.defect})
+	}
 	for _, removed := range removedSafeguards {
 		writeOverlay(t, moduleDirectory, t.TempDir(), []substitution{removed.removal})
 	}

@@ -91,6 +91,18 @@ func TestDisputedTimeRefusesOnlyTheRequestsThatDependOnIt(t *testing.T) {
 	}
 }
 
+func TestSpreadWithinTheSkewLimitIsNoDispute(t *testing.T) {
+	h := newHarness(t)
+	h.commitAll([]*wire.Write{h.newExpiringPut("short", 2*time.Second)})
+	h.replicas[firstGroup].clockSpread = maxClockSkewMs * time.Millisecond
+	h.advanceClock(2*time.Second - time.Millisecond)
+	require.NotNil(t, h.getHead(firstGroup, "short"))
+	h.advanceClock(time.Millisecond)
+	require.Nil(t, h.getHead(firstGroup, "short"))
+	expectedMs := h.runtime.now.Add(time.Minute).UnixMilli()
+	require.Equal(t, expectedMs, h.requireStatus(committed, firstGroup, h.newExpiringPut("new", time.Minute)).ExpiresAtMs)
+}
+
 func TestWrongClocksChangeNeitherRetentionNorTTL(t *testing.T) {
 	for _, clocks := range []struct{ offset, spread time.Duration }{{day, 0}, {-day, 0}, {0, day}, {-day, day}} {
 		h := newHarness(t)

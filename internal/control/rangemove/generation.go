@@ -11,7 +11,7 @@ import (
 // evidence, and only an operator may accept the loss.
 func (m *Mover) startGeneration(ctx context.Context) error {
 	for _, groupID := range m.options.ListGroups() {
-		statsCtx, cancel := context.WithTimeout(ctx, statsTimeout)
+		statsCtx, cancel := m.options.Clock.WithTimeout(ctx, statsTimeout)
 		stats, err := m.options.Groups.GetGroupStats(statsCtx, &wire.GetGroupStatsRequest{GroupId: groupID})
 		cancel()
 		switch {

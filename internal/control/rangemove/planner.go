@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/corvane/certkv/internal/control/index"
@@ -78,10 +77,22 @@ func (p Policy) planMoves(groups []groupStats) (plans []plan) {
 	return plans
 }
 
+func hasSuspendedGroup(groups []groupStats) bool {
+	return slices.ContainsFunc(groups, func(group groupStats) bool { return group.isSuspended })
+}
+
+// RepairSuspendedGroups is the part of Run that requests a route repair for a group that has suspended itself.
+func (m *Mover) RepairSuspendedGroups(ctx context.Context) error {
+	if !hasSuspendedGroup(m.collectStats(ctx)) {
+		return nil
+	}
+	return m.startGeneration(ctx)
+}
+
 // rebalance makes one planned move at most, and returns the delay until the next plan.
 func (m *Mover) rebalance(ctx context.Context) (time.Duration, error) {
 	policy, groups := m.options.Policy, m.collectStats(ctx)
-	if slices.ContainsFunc(groups, func(group groupStats) bool { return group.isSuspended }) {
+	if hasSuspendedGroup(groups) {
 		return policy.Interval, m.startGeneration(ctx)
 	}
 	for _, planned := range policy.planMoves(groups) {
@@ -123,19 +134,16 @@ func planMerge(routes []*wire.Route, groups []groupStats, hasTenant func(uint64)
 
 // collectStats leaves out the groups that do not answer.
 func (m *Mover) collectStats(ctx context.Context) []groupStats {
-	ctx, cancel := context.WithTimeout(ctx, statsTimeout)
+	ctx, cancel := m.options.Clock.WithTimeout(ctx, statsTimeout)
 	defer cancel()
 	groupIDs, routes := m.options.ListGroups(), m.options.Maps.Get().Routes
 	groups := make([]groupStats, len(groupIDs))
-	var calls sync.WaitGroup
-	for position, id := range groupIDs {
-		calls.Go(func() {
-			if stats, err := m.options.Groups.GetGroupStats(ctx, &wire.GetGroupStatsRequest{GroupId: id}); err == nil {
-				hasRoutes := slices.ContainsFunc(routes, func(route *wire.Route) bool { return route.GroupId == id })
-				groups[position] = groupStats{id, stats.KeyCount, stats.ReadsPerSecond + index.WriteCost*stats.WritesPerSecond, hasRoutes, stats.IsSuspended}
-			}
-		})
-	}
-	calls.Wait()
+	m.options.Clock.RunAll(len(groupIDs), len(groupIDs), func(position int) {
+		id := groupIDs[position]
+		if stats, err := m.options.Groups.GetGroupStats(ctx, &wire.GetGroupStatsRequest{GroupId: id}); err == nil {
+			hasRoutes := slices.ContainsFunc(routes, func(route *wire.Route) bool { return route.GroupId == id })
+			groups[position] = groupStats{id, stats.KeyCount, stats.ReadsPerSecond + index.WriteCost*stats.WritesPerSecond, hasRoutes, stats.IsSuspended}
+		}
+	})
 	return slices.DeleteFunc(groups, func(group groupStats) bool { return group.id == 0 })
 }

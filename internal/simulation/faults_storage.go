@@ -1,0 +1,78 @@
+package simulation
+
+import (
+	"errors"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/corvane/certkv/internal/consensus/wal"
+	"github.com/corvane/certkv/internal/storage/segment"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+func (s *storageProcess) wrapFiles() vfs.FS {
+	return errorfs.Wrap(s.node.disk.files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if s.isReadFailing && operation.Kind == errorfs.OpFileReadAt {
+			return syscall.EIO
+		}
+		return nil
+	}))
+}
+
+// requireExplained accepts only the failure that removed files cause.
+func (s *storageProcess) requireExplained(err error) {
+	if !s.hasRemovedFiles || !errors.Is(err, segment.ErrDirectoryChanged) {
+		requireNoError(err)
+	}
+}
+
+// failReads makes the reads of storage nodes in any number of domains fail for a time, which must cost no copy.
+func (w *world) failReads() {
+	for _, n := range w.listNodes(wire.Role_ROLE_STORAGE) {
+		if n.process == nil || n.process.storage.isReadFailing || w.drawChance(0.3) {
+			continue
+		}
+		w.recordEvent("fault: read errors", "name", n.name)
+		s := n.process.storage
+		s.isReadFailing = true
+		s.schedule(w.drawDuration(maxPause), func() {
+			s.isReadFailing = false
+			if w.drawChance(0.5) {
+				return // The check would mark the copies readable, which is the node's own job.
+			}
+			for _, hash := range listSortedHashes(n.copies) {
+				if _, err := s.store.Verify(hash); errors.Is(err, segment.ErrNotFound) {
+					w.reportViolation(SafeDeletion, "%s dropped its intact copy of body %s after a read error", n.name, hash)
+				}
+			}
+		})
+	}
+}
+
+// removeDataFiles removes some or all files of a running storage node.
+func (w *world) removeDataFiles() {
+	n := pickElement(w, w.listNodes(wire.Role_ROLE_STORAGE))
+	if n.process == nil || !w.permitsDiskFault(n.domain) {
+		return
+	}
+	files, removalRate := n.disk.files, pickElement(w, []float64{0.2, 1})
+	w.recordEvent("fault: removed files", "name", n.name, "removal_rate", removalRate)
+	w.faults.faultyDisks, n.process.storage.hasRemovedFiles = append(w.faults.faultyDisks, n), true
+	names, err := files.List(dataDirectory)
+	requireNoError(err)
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if w.drawChance(removalRate) {
+			requireNoError(files.Remove(files.PathJoin(dataDirectory, name)))
+		}
+	}
+	requireNoError(wal.SyncDirectory(files, dataDirectory))
+	for _, hash := range listSortedHashes(n.copies) {
+		if !w.isOnDisk(n, hash) {
+			n.corruptCopies[hash] = true
+			w.recordRemoval(hash, removal{node: n})
+		}
+	}
+}

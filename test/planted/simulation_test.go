@@ -1,0 +1,81 @@
+package planted
+
+import (
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/simulation"
+	"github.com/corvane/certkv/test/testcluster"
+)
+
+// simulatedDefects has a defect for each kind of damage and operator mistake that the simulation injects.
+var simulatedDefects = []struct {
+	name, scenario string
+	expected       simulation.Invariant
+	defect         substitution
+}{
+	{
+		"one list suffices", "", simulation.SafeDeletion,
+		substitution{"storage/reconcile/list.go", "		if list.isComplete {\n			indexes,", "if false && list.isComplete {\nindexes,"},
+	},
+	{
+		"wrong replica is kept", "wrong-heads", simulation.ReplicaIntegrity,
+		substitution{"consensus/scrub.go", "digests.shouldReplaceStore(voters) &&", "false &&"},
+	},
+	{
+		"superseded process is admitted", "", simulation.OneProcess,
+		substitution{"incarnation/registry.go", "newest.GetId() != incarnation {", "false {"},
+	},
+	{
+		"index serves an unverified history", "control-rollback", simulation.NoResurrection,
+		substitution{"control/index/history.go", "&& !s.options.IsHistoryVerified() {", "&& false {"},
+	},
+	{
+		"group with two histories continues", "overlapping-rollbacks", simulation.ControlHistory,
+		substitution{"consensus/protocol/node.go", "if n.contradictsCommittedLog(m) {", "if false {"},
+	},
+	{
+		"route repair reuses versions", "declare-lost", simulation.ControlHistory,
+		substitution{"control/index/recovery.go", "m.next.lastVersion = max(m.next.lastVersion, request.Number)", ""},
+	},
+	{
+		"read error drops a copy", "", simulation.SafeDeletion,
+		substitution{"storage/segment/files.go", "errors.Is(err, errDamaged) || errors.Is(err, io.EOF)", "err != nil || errors.Is(err, io.EOF)"},
+	},
+	{
+		"append to a removed file", "", simulation.CertifiedHeads,
+		substitution{"storage/segment/writer.go", "&& !s.checkSegment(s.active.identity.fileID) {", "&& false {"},
+	},
+	{
+		"unknown index command is skipped", "unknown-command", simulation.KnownCommands,
+		substitution{"control/index/decode.go", "cmp.Or(wire.CheckKnown(entry), ", "cmp.Or("},
+	},
+}
+
+func TestSimulationCatchesPlantedDefects(t *testing.T) {
+	testcluster.RequireFullSuite(t)
+	const maxSeed = 100
+	moduleDirectory := testcluster.FindModuleDirectory(t)
+	for _, planted := range simulatedDefects {
+		t.Run(planted.name, func(t *testing.T) {
+			testcluster.AcquireSlot(t)
+			binary := filepath.Join(t.TempDir(), "simulation.test")
+			overlayPath := writeOverlay(t, moduleDirectory, t.TempDir(), []substitution{planted.defect})
+			output, err := exec.Command("go", "test", "-C", moduleDirectory, "-overlay", overlayPath, "-c", "-o", binary, "./internal/simulation").CombinedOutput()
+			require.NoError(t, err, "%s", output)
+			for seed := 1; seed <= maxSeed; seed++ {
+				output, _ = exec.Command(binary, "-test.run=TestSeeds", "-seed-count=1", fmt.Sprint("-first-seed=", seed), "-scenario="+planted.scenario).CombinedOutput()
+				if report := regexp.MustCompile(fmt.Sprintf("violated %q.*", planted.expected)).Find(output); report != nil {
+					t.Logf("seed=%d: %s", seed, report)
+					return
+				}
+			}
+			t.Fatalf("no seed up to %d violated %q", maxSeed, planted.expected)
+		})
+	}
+}
