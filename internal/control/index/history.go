@@ -50,6 +50,12 @@ func (g *group) checkFloor(requiredFloor uint64) error {
 	return nil
 }
 
+// LacksFence reports whether the local replica of an index group has not applied a fence that the group has committed.
+func (s *Service) LacksFence(groupID uint32) bool {
+	g := s.getGroup(groupID)
+	return g != nil && g.checkFloor(g.getRequiredFloor()) != nil
+}
+
 // checkOwnership fails between an accepted rollback and its route repair. The group may have lost the release of a span,
 // and the repair would discard the writes that it acknowledged there.
 func (g *group) checkOwnership() error {

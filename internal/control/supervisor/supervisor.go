@@ -26,7 +26,7 @@ const (
 	maxTransferDelay = 2 * time.Minute
 )
 
-// Config holds the dependencies of a Supervisor. All are required.
+// Config holds the dependencies of a Supervisor. All but LacksFence are required.
 type Config struct {
 	NodeID uint32
 	Host   *consensus.Host
@@ -38,7 +38,9 @@ type Config struct {
 	StartReplica func(options consensus.ReplicaOptions) (*consensus.Replica, error)
 	// StopGroup stops serving a group whose replica is about to be removed.
 	StopGroup func(groupID uint32)
-	Logger    *slog.Logger
+	// LacksFence reports whether the group's local replica has not applied a fence that the group has committed.
+	LacksFence func(groupID uint32) bool
+	Logger     *slog.Logger
 }
 
 // Supervisor owns the replicas of one node. It is not safe for concurrent use.
@@ -162,6 +164,10 @@ func (s *Supervisor) convergeVoters(replica *supervisedReplica, current *cluster
 	// removed replica again.
 	membership := replica.Status().Membership
 	if root.GetReplicaEpoch(slices.Max(slices.Concat(membership.ListVoters(), membership.Learners))) > group.ChangedEpoch {
+		return 0
+	}
+	// After a rollback, the voter that would leave and delete its replica may be the last one with the lost entries.
+	if s.config.LacksFence != nil && s.config.LacksFence(group.Id) {
 		return 0
 	}
 	isDone, err := replica.ConvergeVoters(group.Voters)

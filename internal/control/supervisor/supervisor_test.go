@@ -27,6 +27,7 @@ func startSupervisor(t *testing.T, simulator *consensustest.Simulator, maps *clu
 	simulator.Attach(nodeID, host)
 	return supervisor.New(supervisor.Config{
 		NodeID: nodeID, Host: host, Maps: maps, RefreshMap: func(context.Context) error { return nil }, StopGroup: func(uint32) {}, Logger: logger,
+		LacksFence: func(uint32) bool { return maps.Get().EpochFloor > 0 }, // These replicas apply no fence.
 		StartReplica: func(options consensus.ReplicaOptions) (*consensus.Replica, error) {
 			options.Machine = root.NewMachine(func(*root.State) {})
 			return host.StartReplica(options)
@@ -72,6 +73,30 @@ func TestCreationWaitsForEveryVoter(t *testing.T) {
 			require.EqualValues(t, changedEpoch, getConvergedEpoch())
 		})
 	}
+}
+
+func TestGroupThatLacksAFenceKeepsItsVoters(t *testing.T) {
+	const groupID = 2
+	simulator, maps := consensustest.NewSimulator(), clustermap.NewHolder()
+	supervisors := []*supervisor.Supervisor{startSupervisor(t, simulator, maps, 1), startSupervisor(t, simulator, maps, 2)}
+	getConvergedEpoch := func(group *wire.Group, epochFloor uint64) (convergedEpoch uint64) {
+		maps.Publish(&clustermap.Map{Epoch: maps.Get().Epoch + 1, EpochFloor: epochFloor, Groups: map[uint32]*wire.Group{groupID: group}})
+		for range 30 {
+			simulator.RunFor(time.Second)
+			for _, running := range supervisors {
+				for _, led := range running.SuperviseGroups(t.Context(), maps.Get(), simulator.Now()).LedGroups {
+					convergedEpoch = led.ConvergedEpoch
+				}
+			}
+		}
+		return convergedEpoch
+	}
+	ids := []uint64{consensus.MakeReplicaID(1, 1), consensus.MakeReplicaID(2, 2)}
+	created := &wire.Group{Id: groupID, Phase: wire.GroupPhase_GROUP_PHASE_CREATING, ChangedEpoch: 1, Voters: ids[:1], ReplicaIds: ids[:1]}
+	require.EqualValues(t, 1, getConvergedEpoch(created, 0))
+	changed := &wire.Group{Id: groupID, Phase: wire.GroupPhase_GROUP_PHASE_CHANGING, ChangedEpoch: 2, Voters: ids[1:], ReplicaIds: ids}
+	require.Zero(t, getConvergedEpoch(changed, 1))
+	require.EqualValues(t, 2, getConvergedEpoch(changed, 0))
 }
 
 func TestReplicaOutlivesAMapThatMayHaveLostIt(t *testing.T) {
