@@ -54,7 +54,7 @@ type Overrides struct {
 	ExcludedStorePaths []string
 	// IgnoresManifests reads all table files of a store whose MANIFEST is damaged.
 	IgnoresManifests bool
-	// AcceptsRollback permits a result that lacks log entries which are known to have existed.
+	// AcceptsRollback permits a result that may lack committed log entries.
 	AcceptsRollback bool
 }
 
@@ -121,7 +121,10 @@ func RebuildGroup(ctx context.Context, options Options) (result *Result, err err
 		Position:  protocol.Position{Term: tree.maxTerm + termIncrement, Index: tree.maxIndex + 1},
 		LossEntry: options.Machine.BuildLossEntry(nil),
 	}
-	result.Losses = slices.Concat(result.Losses, checkLogQuorum(options.Inventories, result.Voters), losses)
+	if err := result.checkLogQuorum(options.Inventories, options.Overrides); err != nil {
+		return result, err
+	}
+	result.Losses = append(result.Losses, losses...)
 	return result, writeResult(database, result)
 }
 
@@ -176,11 +179,16 @@ func (r *Result) selectStores(tree *logTree, log protocol.Log, overrides Overrid
 	if last := log.Last(); !last.IsAtLeast(tree.newest) || last.Index < tree.maxCommitIndex {
 		loss := fmt.Sprintf("no log has entry %d, so the changes up to entry %d are lost: older values and deleted keys may return",
 			last.Index+1, tree.maxIndex)
-		if !overrides.AcceptsRollback {
-			return fmt.Errorf("%s; add the directories of other replicas, or pass --accept-rollback", loss)
-		}
-		r.Losses = append(r.Losses, loss)
+		return r.addRollback(loss, overrides)
 	}
+	return nil
+}
+
+func (r *Result) addRollback(loss string, overrides Overrides) error {
+	if !overrides.AcceptsRollback {
+		return fmt.Errorf("%s; add the directories of other replicas, or pass --accept-rollback", loss)
+	}
+	r.Losses = append(r.Losses, loss)
 	return nil
 }
 
@@ -203,9 +211,9 @@ func replayLog(ctx context.Context, state *partialState, log protocol.Log, store
 	return err
 }
 
-// checkLogQuorum returns a loss unless the intact logs intersect every quorum, and so have every committed entry.
-func checkLogQuorum(inventories []*consensus.Inventory, voters []uint64) []string {
-	isIntact := map[uint64]bool{}
+// checkLogQuorum adds a rollback unless the intact logs intersect every quorum, and so have every committed entry.
+func (r *Result) checkLogQuorum(inventories []*consensus.Inventory, overrides Overrides) error {
+	isIntact, voters := map[uint64]bool{}, r.Voters
 	for _, inventory := range inventories {
 		hasEntries := slices.ContainsFunc(inventory.LogFragments, func(log protocol.Log) bool { return log.Last().Index > 0 })
 		if hasEntries && !inventory.IsLogDamaged && slices.Contains(voters, inventory.ReplicaID) {
@@ -215,5 +223,6 @@ func checkLogQuorum(inventories []*consensus.Inventory, voters []uint64) []strin
 	if 2*len(isIntact) >= len(voters) {
 		return nil
 	}
-	return []string{fmt.Sprintf("only %d of %d voters have an intact log, so the latest changes may be lost", len(isIntact), len(voters))}
+	return r.addRollback(fmt.Sprintf("only %d of %d voters have an intact log, so the latest changes may be lost: "+
+		"older values and deleted keys may return", len(isIntact), len(voters)), overrides)
 }

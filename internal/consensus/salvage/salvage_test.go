@@ -218,6 +218,18 @@ func TestMissingEntryNeedsAcceptanceOfARollback(t *testing.T) {
 	require.Contains(t, result.Losses[0], "up to entry 10")
 }
 
+func TestMinorityOfLogsNeedsAcceptanceOfARollback(t *testing.T) {
+	f := newFixture(t, 1)
+	options := f.makeOptions(true, nil, f.getFragment(1, lastIndex))
+	options.GetVoters = func() []uint64 { return []uint64{1, 2, 3} }
+	_, err := RebuildGroup(t.Context(), options)
+	require.ErrorContains(t, err, "--accept-rollback")
+	options.AcceptsRollback, options.OutputPath = true, t.TempDir()
+	result, err := RebuildGroup(t.Context(), options)
+	require.NoError(t, err)
+	require.Contains(t, result.Losses[0], "only 1 of 3 voters")
+}
+
 func TestOverwrittenEntriesAreNotReplayed(t *testing.T) {
 	f := newFixture(t, 1)
 	overwritten := protocol.Log{Base: protocol.Position{Term: 1, Index: lastIndex - 1}}
@@ -237,7 +249,7 @@ func TestStoreWithDamagedManifestIsUsedOnRequestUnlessContradicted(t *testing.T)
 	options := f.makeOptions(true, []string{storePath})
 	_, err := RebuildGroup(t.Context(), options)
 	require.ErrorContains(t, err, "no store of the group is usable")
-	options.IgnoresManifests = true
+	options.IgnoresManifests, options.AcceptsRollback = true, true
 	result, unknownCount := f.rebuildAndCheck(options)
 	require.Zero(t, unknownCount)
 	require.Contains(t, result.Losses[0], "without its MANIFEST")
@@ -245,7 +257,7 @@ func TestStoreWithDamagedManifestIsUsedOnRequestUnlessContradicted(t *testing.T)
 	require.NoError(t, os.Remove(tablePaths[4]))
 	intactPath, _ := f.writeStore(lastIndex)
 	options = f.makeOptions(true, []string{storePath, intactPath})
-	options.IgnoresManifests = true
+	options.IgnoresManifests, options.AcceptsRollback = true, true
 	_, err = RebuildGroup(t.Context(), options)
 	require.ErrorContains(t, err, "contradicts")
 	options.OutputPath, options.ExcludedStorePaths = t.TempDir(), []string{storePath}
