@@ -152,6 +152,9 @@ func (r *Replica) load(stored *logRecord) (store *Store, recovered protocol.Reco
 	h := r.host
 	switch {
 	case stored != nil && stored.kind == recordCheckpoint:
+		if !hasLengthFile(h.options.FS, h.directory.getStorePath(stored.groupID, stored.storeID)) {
+			r.scrub.dueTick = 0
+		}
 		store, recovered, err = h.recoverStore(stored)
 	case stored == nil && r.options.Genesis != nil:
 		store, recovered, err = h.createGenesis(r.GroupID(), r.ID(), r.options.Genesis)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -34,6 +35,12 @@ type syncedManifest struct {
 func getLengthPath(fs vfs.FS, path string) (lengthPath string, isManifest bool) {
 	number, isManifest := strings.CutPrefix(fs.PathBase(path), manifestPrefix)
 	return fs.PathJoin(fs.PathDir(path), lengthPrefix+number), isManifest
+}
+
+// hasLengthFile is false for a store of format 1, whose MANIFEST may have lost records without a trace.
+func hasLengthFile(fs vfs.FS, storePath string) bool {
+	names, _ := fs.List(storePath)
+	return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, lengthPrefix) })
 }
 
 func prependChecksum(data []byte) []byte {
