@@ -16,7 +16,7 @@ import (
 
 const (
 	defaultBackupBytesPerSecond    = 64 << 20
-	defaultBackupRequestsPerSecond = 2000
+	defaultBackupRequestsPerSecond = 1000
 )
 
 type (

@@ -32,6 +32,8 @@ const (
 	storeConcurrency = 8
 )
 
+var errUndecodable = errors.New("damaged, or from a later release")
+
 // Options apply to every operation on a repository.
 type Options struct {
 	// ScratchDirectory receives the temporary index of bodies. Empty selects the system's.
@@ -151,7 +153,7 @@ func readDocument[Document any](ctx context.Context, r *Repository, name string)
 		err = json.Unmarshal(content, &document, json.RejectUnknownMembers(true))
 	}
 	if err != nil {
-		return document, fmt.Errorf("object %s is damaged, or from a later release: %w", name, err)
+		return document, fmt.Errorf("object %s is %w: %w", name, errUndecodable, err)
 	}
 	return document, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"iter"
 	"slices"
 	"strings"
@@ -97,7 +98,8 @@ func (r *Repository) Restore(ctx context.Context, cluster Cluster, options Resto
 	}
 	run.summary.Summary = run.meter.buildSummary(backup.ID)
 	if count := run.meter.failureCount.Load(); count > 0 {
-		return nil, fmt.Errorf("%d keys could not be restored, and %d were; if a prune ran meanwhile, repeat the restore", count, run.summary.ValueCount)
+		return nil, fmt.Errorf("the restore is incomplete, with %d failures and %d restored keys; if a prune ran meanwhile, repeat it",
+			count, run.summary.ValueCount)
 	}
 	return &run.summary, nil
 }
@@ -155,7 +157,10 @@ func (r *restoreRun) hasSelectedTenant(source chunk) bool {
 
 func (r *restoreRun) planChunk(ctx context.Context, source chunk) ([]*plannedPut, error) {
 	heads, err := readDocument[[]head](ctx, r.index.repository, source.Name)
-	if err != nil {
+	if errors.Is(err, errUndecodable) || errors.Is(err, fs.ErrNotExist) {
+		r.meter.reportFailure("up to %d keys were not restored: %v", maxChunkHeadCount, err)
+		return nil, nil
+	} else if err != nil {
 		return nil, err
 	}
 	heads = slices.DeleteFunc(heads, func(saved head) bool {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -74,9 +76,10 @@ func TestTokensReturnOnlyOnRequestAndVersionsNever(t *testing.T) {
 	require.Equal(t, map[string]string{"key": "saved"}, readValues(t, target.connect(source.nodes.Admin.Token).ForTenant(tenant.ID)))
 }
 
-func TestPrefixIsRestoredAcrossChunks(t *testing.T) {
+func TestRestoreCrossesChunksAndSkipsADamagedOne(t *testing.T) {
 	const keyCount = 17000
-	c, repository := startCluster(t), openRepository(t, t.TempDir(), 0)
+	directory := t.TempDir()
+	c, repository := startCluster(t), openRepository(t, directory, 0)
 	tenant := c.connect(c.nodes.Token)
 	runConcurrently(t, keyCount, func(index int) error {
 		_, err := tenant.Put(t.Context(), fmt.Sprintf("%05d", index), fmt.Append(nil, index), nil)
@@ -88,4 +91,16 @@ func TestPrefixIsRestoredAcrossChunks(t *testing.T) {
 	summary := c.restoreBackup(repository, backup.RestoreOptions{Tenant: "default", Prefix: "16"})
 	require.Equal(t, []int64{500, 500, 0}, []int64{summary.ValueCount, summary.UnchangedCount, summary.KeptCount})
 	require.Equal(t, expected, readValues(t, tenant))
+
+	chunkPaths, err := filepath.Glob(filepath.Join(directory, "data/*/heads-*"))
+	require.NoError(t, err)
+	require.Len(t, chunkPaths, 2)
+	for _, path := range chunkPaths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		// Only the first chunk is this long.
+		require.NoError(t, os.WriteFile(path, content[:min(len(content), 100_000)], 0o600))
+	}
+	_, err = c.tryRestore(repository, backup.RestoreOptions{Tenant: "default", TargetTenant: "partial"})
+	require.ErrorContains(t, err, "incomplete, with 1 failures and 616 restored keys")
 }

@@ -1,0 +1,49 @@
+# Backup and restore
+
+**Problem.** A bad deploy deleted 11,000 keys in 1.6 s, and replicas cannot undo that. `export` covers one tenant and copies everything each time.
+All figures are from a shared machine with a load average of 25 to 100 on 32 cores.
+
+## Through the public API
+
+An admin token with `X-Tenant-Id` lists, gets and puts. That inherits linearizable reads, the second lookup after a collected body, certified puts and retries.
+Reading storage nodes directly would be a second path for all of these, and temporary tenant tokens would outlive a crash; neither was built.
+The price is one request per value. Large values take as long as a plain copy, but values of 1 KiB take 17 to 30 times as long, which misses the goal of 2.
+A batched binary get and put is the way to close that.
+
+## Pruning without a lock
+
+A lock must be broken after a crash, and a process that had only paused then deletes what a new backup needs. Instead, a backup writes its record and then
+reads the retirements; a prune writes its retirement and then reads the records. Names are never reused, so a late delete is harmless. A paused backup whose
+record was deleted can publish only a manifest that belongs to nothing. Manifests are created conditionally, so of two processes with one part the later cannot
+replace the manifest with one whose packs were pruned.
+
+`exclusion_test.go` stops each operation before each of its requests. Removing any of the four safeguards fails it. At first, removing the check of one prune
+against another went unnoticed: a loss needs two copies of a value, and prunes that prefer different ones. That is now a test.
+
+## No checkpoints and no chain
+
+Packs deduplicate a repeated run, so a checkpoint would save only the listing. With the content type in list entries, an increment needs no previous backup.
+Each backup has all heads, at 35 bytes each: an increment of 1% writes 1.0% for values of 1 MiB, and 4.1% for 1 KiB. Content-defined chunks of heads would not
+help, because 1% of random changes touches every chunk of useful size. Deltas would, but make backups depend on each other. Neither was built.
+
+The index from hash to pack is a temporary Pebble store. With 3 million values a lookup took 12 µs of CPU time, so lookups run in 8 concurrent batches.
+`verify` took 26 to 46 s there. With 12 million it had marked 8.3 million keys when it was stopped after 3 minutes, in 970 MB. At billions of values this
+needs many hours; a persistent index or an external merge join would be the next step.
+
+## Versions
+
+A new cluster counts from 1 again. A floor from the backup's highest version is not enough, because the old cluster went on issuing versions, and a later
+`declare-lost` assumes that versions are within the cluster's generation. So a restore raises the generation above the backup's, and the existing route
+repair hands it to the groups. Its number includes the time, which separates two restores of one backup.
+
+Wrong guess: that token ids are unique across clusters. Every first admin token has the id `initial`, so the restored one was dropped as a repetition. It is now renamed.
+
+## Default rate
+
+p99 of small gets in ms, beside 3,000 requests/s of `mixed` with 15,000 keys, on 6 server cores:
+
+| backup's requests/s | run 1 | 2 | 3 | 4 | 5 | median ratio |
+|---|---|---|---|---|---|---|
+| none | 19.8 | 17.7 | 9.3 | 14.9 | 15.0 | |
+| 1,000 (chosen) | 29.1 | 22.5 | 11.6 | 16.6 | 16.4 | 1.24 |
+| 2,000 | 50.9 | 31.7 | 9.2 | 28.9 | 13.1 | 1.80 |
