@@ -3,6 +3,7 @@ package metering
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/corvane/certkv/internal/pace"
@@ -16,39 +17,58 @@ const (
 	TargetRowCount = 50_000
 
 	reportPause = time.Second
-	shardCount  = 64
+	slotCount   = 1 << 16
 )
 
 // Meter holds the counts that a gateway has not yet delivered.
 type Meter struct {
-	shards [shardCount]meterShard
+	// slots is indexed by the low bits of a tenant's serial number, so a request touches one cache line.
+	slots        *[slotCount]meterSlot
+	hasCounts    atomic.Bool
+	evictedMutex sync.Mutex
+	evicted      Table // the rows whose slot another tenant took
 
 	incarnation uint64
 	send        func(context.Context, *wire.RequestReport) error
 
-	reportMutex    sync.Mutex
-	pending        *wire.RequestReport // sent, and not acknowledged
-	lastSequence   uint64
-	nextShardIndex int
+	reportMutex  sync.Mutex
+	pending      *wire.RequestReport // sent, and not acknowledged
+	lastSequence uint64
+	unreported   []Row // taken from the slots, and in no report yet
 }
 
-type meterShard struct {
+type meterSlot struct {
 	mutex sync.Mutex
-	table Table
-	_     [24]byte // fills a cache line
+	row   Row
+	_     [8]byte // fills a cache line
 }
 
 // NewMeter returns an empty meter. send returns nil once a report is committed.
 func NewMeter(incarnation uint64, send func(context.Context, *wire.RequestReport) error) *Meter {
-	return &Meter{incarnation: incarnation, send: send}
+	return &Meter{slots: new([slotCount]meterSlot), incarnation: incarnation, send: send}
 }
 
 // Add counts requests of a tenant. It is safe for concurrent use.
 func (m *Meter) Add(row Row) {
-	shard := &m.shards[row.TenantID%shardCount]
-	shard.mutex.Lock()
-	shard.table.Add(row)
-	shard.mutex.Unlock()
+	slot := &m.slots[row.TenantID%slotCount]
+	slot.mutex.Lock()
+	if slot.row.TenantID != row.TenantID {
+		m.evictRow(slot.row)
+		slot.row = Row{TenantID: row.TenantID}
+	}
+	slot.row.Add(row.Counts)
+	slot.mutex.Unlock()
+	if !m.hasCounts.Load() {
+		m.hasCounts.Store(true)
+	}
+}
+
+func (m *Meter) evictRow(row Row) {
+	if row.Counts != (Counts{}) {
+		m.evictedMutex.Lock()
+		defer m.evictedMutex.Unlock()
+		m.evicted.Add(row)
+	}
 }
 
 // ReportContinually delivers the counts until ctx ends. The leader's CommitInterval paces it.
@@ -85,23 +105,34 @@ func (m *Meter) deliverReport(ctx context.Context, isUrgent bool) (hasReport boo
 func (m *Meter) prepareReport() *wire.RequestReport {
 	m.reportMutex.Lock()
 	defer m.reportMutex.Unlock()
-	if m.pending == nil {
-		if rows := m.takeRows(); len(rows) > 0 {
-			m.lastSequence++
-			m.pending = &wire.RequestReport{Sequence: m.lastSequence, Counts: EncodeRows(rows...)}
-		}
+	if m.pending != nil {
+		return m.pending
+	}
+	if len(m.unreported) == 0 && m.hasCounts.Swap(false) {
+		m.unreported = m.takeRows()
+	}
+	if rowCount := min(len(m.unreported), TargetRowCount); rowCount > 0 {
+		m.lastSequence++
+		m.pending = &wire.RequestReport{Sequence: m.lastSequence, Counts: EncodeRows(m.unreported[:rowCount]...)}
+		m.unreported = m.unreported[rowCount:]
 	}
 	return m.pending
 }
 
+// takeRows may return two rows for a tenant.
 func (m *Meter) takeRows() (rows []Row) {
-	for visitedCount := 0; visitedCount < shardCount && len(rows) < TargetRowCount; visitedCount++ {
-		shard := &m.shards[m.nextShardIndex]
-		m.nextShardIndex = (m.nextShardIndex + 1) % shardCount
-		shard.mutex.Lock()
-		rows = append(rows, shard.table.Rows...)
-		shard.table.removeAll()
-		shard.mutex.Unlock()
+	for index := range m.slots {
+		slot := &m.slots[index]
+		slot.mutex.Lock()
+		row := slot.row
+		slot.row.Counts = Counts{}
+		slot.mutex.Unlock()
+		if row.Counts != (Counts{}) {
+			rows = append(rows, row)
+		}
 	}
+	m.evictedMutex.Lock()
+	defer m.evictedMutex.Unlock()
+	rows, m.evicted = append(rows, m.evicted.Rows...), Table{}
 	return rows
 }

@@ -41,7 +41,7 @@ func TestEachRequestIsReportedUnderOneSequenceDespiteLostAnswers(t *testing.T) {
 	for _, counts := range reports {
 		rows, err := DecodeRows(counts)
 		require.NoError(t, err)
-		require.LessOrEqual(t, len(rows), TargetRowCount+tenantCount/shardCount+1)
+		require.LessOrEqual(t, len(rows), TargetRowCount)
 		totals.Add(rows...)
 	}
 	require.Len(t, totals.Rows, tenantCount)

@@ -51,12 +51,6 @@ func (t *Table) Add(rows ...Row) {
 	}
 }
 
-// removeAll keeps the table's memory.
-func (t *Table) removeAll() {
-	t.Rows = t.Rows[:0]
-	clear(t.indexes)
-}
-
 // SelectBusiest returns up to limit of the rows with the most requests, the busiest first. It reorders rows.
 func SelectBusiest(rows []Row, limit int) []Row {
 	slices.SortFunc(rows, func(a, b Row) int { return cmp.Compare(b.sumRequests(), a.sumRequests()) })

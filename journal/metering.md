@@ -1,0 +1,48 @@
+# Request counts for billing
+
+## Problem
+
+Gateways had only totals over all tenants, in memory. Billing needs each tenant's requests and bytes, durably, with 40,000 tenants and 60 gateways.
+
+## Where the totals are
+
+Only the last option was built. The others' figures are computed for the worst case, in which every gateway serves every tenant in each 5 s.
+
+| option | cost |
+|---|---|
+| a Prometheus label per tenant | 2.4 million series, and a restart loses what was not scraped |
+| a file on each gateway | gateways get state, and a reader needs all 60 |
+| counters in the index groups | range moves must carry them, and they share the log with puts |
+| one root entry per gateway's report | 34 MB of log, and 60 applies on every replica |
+| **the root leader merges reports, and answers them at the commit** | one entry of 560 KB |
+
+A gateway repeats a report until it is answered, and the root group stores each gateway's last sequence number with the totals, so nothing counts twice.
+A killed gateway loses what it had not reported. Preventing that would put a durable write into every get.
+
+`BenchmarkRequestReports` runs the worst case in one process, without the network: merging takes 539, 568 and 611 ms of the leader's time per interval,
+and applying 96, 99 and 106 ms on each replica. Other root commands wait for that apply. An earlier single run gave 310 and 67 ms; the machine was shared.
+
+## Counting a request
+
+`BenchmarkAdd` on one core, alternating, in ns:
+
+| structure | 1 tenant | 40,000 tenants, uniform |
+|---|---|---|
+| 64 shards, each a map into a slice of rows (`b976703`) | 35, 60, 37 | 352, 243, 396 |
+| **65,536 slots of one cache line, indexed by the tenant's serial number** | 37, 46, 49 | 119, 156, 178 |
+
+The guess for the map was 30 to 60 ns, which ignored its dependent cache misses. Tenants that share a slot evict each other into a map.
+
+## On a cluster
+
+Six control nodes and 4 gateways on one machine, with the sharded map, three runs each:
+
+| | 1 tenant | 40,001 tenants |
+|---|---|---|
+| first page of `GET /v1/admin/usage` | 2, 3, 4 ms | 99, 48, 58 ms |
+| `certkv tenant usage --json` | 20, 15, 25 ms | 1.26, 1.15, 0.81 s |
+| `certkv status` | 17, 19, 33 ms | 27, 17, 17 ms |
+
+The sums were exact after 40,000 puts and 1,000,000 gets during which the root leader was killed, and after 50,000 more gets and a restart of every node.
+
+The busiest tenants come from the top 200 rows of each entry of the last minute, so their counts are lower bounds.
