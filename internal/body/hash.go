@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
-	"slices"
 
 	"lukechampine.com/blake3"
 )
@@ -17,9 +16,6 @@ const (
 	MaxSize = 25 << 20
 	// HashSize is the length of a Hash, in bytes.
 	HashSize = 32
-
-	// The library starts goroutines for larger writes, which costs 70% more CPU time.
-	hashWriteSize = 64 << 10
 )
 
 // ErrCorrupt reports bytes that do not match their hash.
@@ -30,27 +26,18 @@ type Hash [HashSize]byte
 
 // Sum returns the hash of data.
 func Sum(data []byte) Hash {
-	if len(data) <= hashWriteSize {
+	if len(data) <= ChunkSize { // The library starts goroutines for more, which costs 70% more CPU time.
 		return blake3.Sum256(data)
 	}
-	hasher := blake3.New(HashSize, nil)
-	writeSerially(hasher, data)
-	var hash Hash
-	hasher.Sum(hash[:0])
+	hash, _ := SumTree(data)
 	return hash
 }
 
-func writeSerially(hasher *blake3.Hasher, data []byte) {
-	for piece := range slices.Chunk(data, hashWriteSize) {
-		_, _ = hasher.Write(piece) // hash.Hash.Write never fails.
-	}
-}
-
 // Verify returns an error that wraps ErrCorrupt unless data has the expected hash.
-func Verify(data []byte, expected Hash) error { return CompareHashes(Sum(data), expected, len(data)) }
+func Verify(data []byte, expected Hash) error { return compareHashes(Sum(data), expected, len(data)) }
 
-// CompareHashes is Verify for a body of size bytes that is hashed already.
-func CompareHashes(actual, expected Hash, size int) error {
+// compareHashes is Verify for a body of size bytes that is hashed already.
+func compareHashes(actual, expected Hash, size int) error {
 	if actual != expected {
 		return fmt.Errorf("%w: %d bytes have hash %s, expected %s", ErrCorrupt, size, actual, expected)
 	}

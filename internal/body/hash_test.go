@@ -11,11 +11,11 @@ import (
 
 func TestSumMatchesBLAKE3AtEveryWriteBoundary(t *testing.T) {
 	require.Equal(t, "af1349b9f5f9a1a6a0404dea36dcc9499bcb25c9adc112b7cc9a93cae41f3262", Sum(nil).String())
-	data := make([]byte, 3*hashWriteSize+1)
+	data := make([]byte, 3*ChunkSize+1)
 	for index := range data {
 		data[index] = byte(index % 251)
 	}
-	for _, size := range []int{1, 64, 65, 1024, 1025, 2048, 3000, 4096, 8193, 16384, 16385, hashWriteSize, hashWriteSize + 1, 2 * hashWriteSize, len(data)} {
+	for _, size := range []int{1, 64, 65, 1024, 1025, 2048, 3000, 4096, 8193, 16384, 16385, ChunkSize, ChunkSize + 1, 2 * ChunkSize, len(data)} {
 		require.Equal(t, Hash(blake3.Sum256(data[:size])), Sum(data[:size]), "size %d", size)
 	}
 	require.ErrorIs(t, Verify(data[1:], Sum(data)), ErrCorrupt)

@@ -1,46 +1,37 @@
 package body
 
-import (
-	"io"
-	"sync"
+import "io"
 
-	"lukechampine.com/blake3"
-)
-
-// readPieceSize fits into the L2 cache together with the buffers below the source.
-const readPieceSize = 128 << 10
-
-var hasherPool = sync.Pool{New: func() any { return blake3.New(HashSize, nil) }}
-
-// ReadAndSum fills destination from source like io.ReadFull, and returns its hash. It hashes each piece,
-// and passes it to observe unless that is nil, while the piece is in the CPU's cache: BLAKE3 reads 16 chunks
-// in parallel, which takes twice as long from memory. See journal/large-values.md.
-func ReadAndSum(source io.Reader, destination []byte, observe func(piece []byte)) (hash Hash, count int, err error) {
-	var hasher *blake3.Hasher
-	if len(destination) > hashWriteSize {
-		hasher = hasherPool.Get().(*blake3.Hasher)
-		defer hasherPool.Put(hasher)
-		hasher.Reset()
-	}
-	for count < len(destination) {
-		piece := destination[count:min(count+readPieceSize, len(destination))]
-		pieceCount, err := io.ReadFull(source, piece)
-		count += pieceCount
-		if err == io.EOF && count > 0 {
-			return Hash{}, count, io.ErrUnexpectedEOF
+// ReadChunks fills destination from source like io.ReadFull, and stops at an error of visit. It passes each chunk to
+// visit while the chunk is in the CPU's cache: BLAKE3 takes twice as long from memory. See journal/large-values.md.
+func ReadChunks(source io.Reader, destination []byte, visit func(chunk []byte, offset int) error) error {
+	for offset := 0; offset < len(destination); offset += ChunkSize {
+		chunk := destination[offset:min(offset+ChunkSize, len(destination))]
+		if _, err := io.ReadFull(source, chunk); err == io.EOF && offset > 0 {
+			return io.ErrUnexpectedEOF
 		} else if err != nil {
-			return Hash{}, count, err
+			return err
 		}
-		if observe != nil {
-			observe(piece)
-		}
-		if hasher != nil {
-			writeSerially(hasher, piece)
+		if err := visit(chunk, offset); err != nil {
+			return err
 		}
 	}
-	if hasher == nil {
-		return Sum(destination), count, nil
+	return nil
+}
+
+// ReadAndVerify fills destination with a whole body, and passes each chunk to observe unless that is nil.
+// The error wraps ErrCorrupt if all bytes were read, but they do not have the expected hash.
+func ReadAndVerify(source io.Reader, destination []byte, expected Hash, observe func(chunk []byte)) (Tree, error) {
+	hasher := Hasher{tree: make(Tree, 0, GetTreeSize(len(destination)))}
+	err := ReadChunks(source, destination, func(chunk []byte, _ int) error {
+		if hasher.AddChunk(chunk); observe != nil {
+			observe(chunk)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
-	hasher.Sum(hash[:0])
-	return hash, count, nil
+	actual, tree := hasher.Finish()
+	return tree, compareHashes(actual, expected, len(destination))
 }

@@ -3,27 +3,28 @@ package body
 import (
 	"bytes"
 	"io"
-	"math/rand/v2"
 	"testing"
 	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestReadAndSumEqualsReadFullAndSum(t *testing.T) {
-	data := make([]byte, 2*readPieceSize+1)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
-	for _, size := range []int{0, 1, hashWriteSize, hashWriteSize + 1, readPieceSize, readPieceSize + 1, len(data)} {
+func TestReadAndVerifyEqualsReadFullAndVerify(t *testing.T) {
+	data := makeRandomBytes(4*ChunkSize + 1)
+	for _, size := range []int{0, 1, ChunkSize, ChunkSize + 1, 2 * ChunkSize, len(data)} {
 		destination, observed := make([]byte, size), []byte{}
-		hash, count, err := ReadAndSum(iotest.HalfReader(bytes.NewReader(data)), destination, func(piece []byte) { observed = append(observed, piece...) })
+		hash, expectedTree := SumTree(data[:size])
+		tree, err := ReadAndVerify(iotest.HalfReader(bytes.NewReader(data)), destination, hash, func(chunk []byte) {
+			observed = append(observed, chunk...)
+		})
 		require.NoError(t, err)
-		require.Equal(t, size, count)
-		require.Equal(t, Sum(data[:size]), hash, "size %d", size)
+		require.Equal(t, expectedTree, tree, "size %d", size)
 		require.True(t, bytes.Equal(data[:size], destination) && bytes.Equal(destination, observed), "size %d", size)
+		_, err = ReadAndVerify(bytes.NewReader(data), destination, Hash{}, nil)
+		require.ErrorIs(t, err, ErrCorrupt)
 	}
-	for _, size := range []int{1, readPieceSize, readPieceSize + 1} {
-		_, count, err := ReadAndSum(bytes.NewReader(data[:size]), make([]byte, len(data)), nil)
+	for _, size := range []int{1, ChunkSize, ChunkSize + 1} {
+		_, err := ReadAndVerify(bytes.NewReader(data[:size]), make([]byte, len(data)), Sum(data), nil)
 		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
-		require.Equal(t, size, count)
 	}
 }

@@ -55,6 +55,27 @@ func Put(data []byte) {
 	}
 }
 
+// PutAll calls Put for each slice.
+func PutAll(parts [][]byte) {
+	for _, data := range parts {
+		Put(data)
+	}
+}
+
+// Join returns the concatenation of parts in a slice from Get, and recycles them.
+func Join(parts [][]byte) []byte {
+	length := 0
+	for _, data := range parts {
+		length += len(data)
+	}
+	joined := Get(length)[:0]
+	for _, data := range parts {
+		joined = append(joined, data...)
+		Put(data)
+	}
+	return joined
+}
+
 // selectClass returns the smallest class that holds length bytes, and its capacity.
 func selectClass(length int) (class, capacity int) {
 	if length <= 1<<minShift {

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"net/http"
 
+	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/bodycache"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -41,7 +43,7 @@ func (o *Operation) GetMany(keys [][]byte, maxBytes int) ([]BulkItem, error) {
 		o.releaseBodies()
 		err = o.runConcurrently(stageFetch, len(items), func(worker *Operation, index int) (err error) {
 			if item := &items[index]; item.Head != nil {
-				item.Value, err = worker.loadBody(item.Head, true)
+				item.Value, err = worker.loadBulkValue(item.Head)
 			}
 			return err
 		})
@@ -49,6 +51,17 @@ func (o *Operation) GetMany(keys [][]byte, maxBytes int) ([]BulkItem, error) {
 			return items, err
 		}
 	}
+}
+
+func (o *Operation) loadBulkValue(head *wire.Head) ([]byte, error) {
+	if head.Size <= bodycache.MaxWholeSize {
+		return o.loadBody(head, true)
+	}
+	download, err := o.openDownload(head, body.Range{End: int(head.Size)}, true)
+	if err != nil {
+		return nil, err
+	}
+	return download.readAll()
 }
 
 func (o *Operation) readHeads(keys [][]byte, needsBarrier bool) (items []BulkItem, byteCount int, err error) {

@@ -84,7 +84,7 @@ func (o *Operation) paceBulkWrite(write *BulkWrite) {
 func (o *Operation) chargeBulkQuota(writes []BulkWrite) error {
 	byteCount, hasPut := 0, false
 	for _, write := range writes {
-		byteCount, hasPut = byteCount+countChargedBytes(write.Key, write.Value, write.Attributes), hasPut || !write.IsDelete
+		byteCount, hasPut = byteCount+countChargedBytes(write.Key, len(write.Value), write.Attributes), hasPut || !write.IsDelete
 	}
 	if !hasPut {
 		return nil

@@ -43,6 +43,8 @@ type fakeCluster struct {
 	onLookup    func(nodeID uint32, request *wire.LookupRequest) (*wire.Head, error)
 	onWrite     func(write *wire.Write) (wire.WriteStatus, error)
 	onUsage     func() (valueBytes uint64, err error)
+	// onChunks, unless nil, may change or fail the answer to a FetchChunks request.
+	onChunks func(answer *chunksAnswer) error
 	// brokenNodes fail every store, and silentNodes never answer a fetch.
 	brokenNodes, silentNodes map[uint32]bool
 }
@@ -69,6 +71,7 @@ func startFakeCluster(t *testing.T, configure func(*fakeCluster)) *fakeCluster {
 		require.NoError(t, err)
 		c.registerIndex(server, nodeID)
 		c.registerStorage(server, nodeID)
+		c.registerChunks(server, nodeID)
 		server.Serve()
 		t.Cleanup(server.Close)
 		delta.Nodes = append(delta.Nodes, &wire.Node{Id: nodeID, Name: issued.Identity.Name, Domain: issued.Identity.Domain, Address: server.Address()})

@@ -16,11 +16,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
-	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/bodycache"
 	"github.com/corvane/certkv/internal/gateway/indexclient"
+	"github.com/corvane/certkv/internal/gateway/spool"
 	"github.com/corvane/certkv/internal/gateway/storageclient"
 	"github.com/corvane/certkv/internal/gateway/tenants"
 	"github.com/corvane/certkv/internal/metering"
@@ -53,6 +53,7 @@ type Gateway struct {
 	storage         *storageclient.Client
 	loads           loadedBodies
 	cache           *bodycache.Cache
+	spools          *spool.Directory
 	metrics         *metrics
 	meter           *metering.Meter
 	adminLog        *adminLog
@@ -62,6 +63,10 @@ type Gateway struct {
 
 // Start returns a gateway whose background work runs until base is closed.
 func Start(base *node.Base, options Options) (*Gateway, error) {
+	spools, err := spool.OpenDefaultDirectory()
+	if err != nil {
+		return nil, err
+	}
 	factory := promauto.With(prometheus.WrapRegistererWithPrefix("certkv_gateway_", base.Registry))
 	metrics, budgetBytes := newMetrics(factory), cmp.Or(options.MemoryBudgetBytes, DefaultMemoryBudgetBytes)
 	scheduler, err := admission.NewScheduler(base.Loop, runtime.GOMAXPROCS(0), budgetBytes, metrics.shareDelays)
@@ -76,9 +81,11 @@ func Start(base *node.Base, options Options) (*Gateway, error) {
 		Base: base, directory: tenants.Start(base), scheduler: scheduler, cache: cache, metrics: metrics,
 		index: indexclient.Start(base, factory), storage: storageclient.Start(base, factory),
 		requestLogLimit: rate.NewLimiter(maxLoggedPerSecond, maxLoggedRequestBurst),
-		meter:           startMeter(base), adminLog: newAdminLog(base.Logger),
+		meter:           startMeter(base), adminLog: newAdminLog(base.Logger), spools: spools,
 	}
-	g.loads.loaded = map[body.Hash]*loadedBody{}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "temporary_free_bytes", Help: "Space that is left for slow uploads."},
+		func() float64 { return float64(spools.GetFreeBytes()) })
+	g.loads.loaded = map[bodycache.Key]*loadedBody{}
 	base.Go(g.adminLog.logRepeats)
 	base.Go(cache.RebalanceContinually)
 	base.Go(func(ctx context.Context) {

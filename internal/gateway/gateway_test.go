@@ -67,9 +67,9 @@ func TestGetSkipsCorruptAndSilentCopies(t *testing.T) {
 		c.bodies[4][hash], c.bodies[6][hash], c.silentNodes = []byte("valuE"), []byte("value"), map[uint32]bool{5: true}
 		c.onLookup = func(uint32, *wire.LookupRequest) (*wire.Head, error) { return newHead(1, "value"), nil }
 	})
-	_, value, err := c.beginOperation(t).Get([]byte("key"), nil)
+	_, value, err := c.beginOperation(t).Get([]byte("key"), SelectWholeValue)
 	require.NoError(t, err)
-	require.Equal(t, "value", string(value))
+	require.Equal(t, "value", string(value.Data))
 }
 
 func TestGetOfACollectedBodyReadsTheHeadAgain(t *testing.T) {
@@ -82,9 +82,9 @@ func TestGetOfACollectedBodyReadsTheHeadAgain(t *testing.T) {
 			return newHead(2, "new"), nil
 		}
 	})
-	head, value, err := c.beginOperation(t).Get([]byte("key"), nil)
+	head, value, err := c.beginOperation(t).Get([]byte("key"), SelectWholeValue)
 	require.NoError(t, err)
-	require.Equal(t, "new", string(value))
+	require.Equal(t, "new", string(value.Data))
 	require.EqualValues(t, 2, head.Version)
 }
 
@@ -92,7 +92,7 @@ func TestGetOfAMissingBodyIsUnavailableAndNotAbsent(t *testing.T) {
 	c := startFakeCluster(t, func(c *fakeCluster) {
 		c.onLookup = func(uint32, *wire.LookupRequest) (*wire.Head, error) { return newHead(1, "lost"), nil }
 	})
-	_, _, err := c.beginOperation(t).Get([]byte("key"), nil)
+	_, _, err := c.beginOperation(t).Get([]byte("key"), SelectWholeValue)
 	require.Equal(t, http.StatusServiceUnavailable, apierror.Classify(err).Status)
 }
 

@@ -52,33 +52,57 @@ func decodeHead(head *wire.Head, encoded []byte) error {
 	return nil
 }
 
-// Get returns the key's head and its verified value, which must not be modified. If needsValue is not
-// nil and returns false for the head, the value is nil and no storage node is contacted.
-func (o *Operation) Get(key []byte, needsValue func(*wire.Head) bool) (*wire.Head, []byte, error) {
+// Value is a range of a verified value: a Download if the value is large, and otherwise Data.
+type Value struct {
+	Data     []byte // must not be modified
+	Download *Download
+}
+
+// SelectWholeValue is an argument for Get.
+func SelectWholeValue(head *wire.Head) (body.Range, bool) {
+	return body.Range{End: int(head.Size)}, true
+}
+
+// Get returns the key's head, and the range of its value that selectRange returns for that head. If selectRange
+// reports false, no storage node is contacted.
+func (o *Operation) Get(key []byte, selectRange func(*wire.Head) (body.Range, bool)) (*wire.Head, Value, error) {
 	head, err := o.GetHead(key)
 	for round := 1; err == nil; round++ {
-		if needsValue != nil && !needsValue(head) {
-			return head, nil, nil
+		selected, needsValue := selectRange(head)
+		if !needsValue {
+			return head, Value{}, nil
 		}
 		if head.Size > bodycache.MaxSmallSize {
 			o.gateway.cache.RecordCurrentBody(o.lookup.IndexKey, o.getCacheKey(body.Hash(head.Hash)), int(head.Size))
 		}
 		o.releaseBodies()
-		value, loadErr := o.loadBody(head, false)
+		value, loadErr := o.loadValue(head, selected)
 		if loadErr == nil {
 			return head, value, nil
 		}
 		// The body may have moved, or it was collected after an overwrite, which the leader may not have applied yet.
 		failedVersion := head.Version
 		if !o.waitToRefetch(round) {
-			return nil, nil, loadErr
+			return nil, Value{}, loadErr
 		}
 		head, err = o.findHead(key, true)
 		if head.GetVersion() != failedVersion {
 			round = 0
 		}
 	}
-	return nil, nil, err
+	return nil, Value{}, err
+}
+
+func (o *Operation) loadValue(head *wire.Head, selected body.Range) (Value, error) {
+	if head.Size > maxUnstreamedBytes {
+		download, err := o.openDownload(head, selected, false)
+		return Value{Download: download}, err
+	}
+	data, err := o.loadBody(head, false)
+	if err != nil {
+		return Value{}, err
+	}
+	return Value{Data: data[selected.Start:selected.End]}, nil
 }
 
 // waitToRefetch reports false if no round may follow failedRound, which counts from 1.

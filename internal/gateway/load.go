@@ -5,32 +5,37 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/eventloop"
-	"github.com/corvane/certkv/internal/fairshare"
 	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/bodycache"
+	"github.com/corvane/certkv/internal/gateway/storageclient"
 	"github.com/corvane/certkv/internal/wire"
 )
 
-// loadedBodies holds the bodies that are being fetched or sent.
+// loadedBodies holds the bodies, and ranges of them, that are being fetched or sent.
 type loadedBodies struct {
 	mutex  sync.Mutex
-	loaded map[body.Hash]*loadedBody
+	loaded map[bodycache.Key]*loadedBody
 }
 
-// loadedBody lets a tenant's concurrent gets share one fetch and one reservation.
+// loadedBody lets a tenant's concurrent gets share one fetch. Its last user recycles the data.
 type loadedBody struct {
-	cacheKey    body.Hash
-	userCount   int // guarded by loadedBodies.mutex
-	ready       eventloop.Event
-	data        []byte
-	pooled      []byte // data if it was fetched, which the last user recycles
-	err         error
-	reservation fairshare.Lease
+	key       bodycache.Key
+	userCount int // guarded by loadedBodies.mutex
+	// Once result is valid, ready is set for the tasks on the event loop, and done is closed for those that have left it.
+	ready  eventloop.Event
+	done   chan struct{}
+	result storageclient.FetchResult
 }
+
+// A shared fetch may belong to a request with a later deadline.
+var errFetchTimeout = apierror.Errorf(http.StatusServiceUnavailable, "body_unavailable",
+	"no storage node supplied the body before the request's deadline")
 
 // getCacheKey separates the tenants' cache entries and fetches. The latency of a get would otherwise show whether
 // another tenant uses the same bytes. Equal keys for different bodies are as hard to find as equal hashes.
@@ -39,80 +44,93 @@ func (o *Operation) getCacheKey(hash body.Hash) body.Hash {
 	return hash
 }
 
-// loadBody returns the verified body of head, from the cache or a storage node. It is valid until releaseBodies.
+// loadBody returns the verified body of head, which is one piece. It is valid until releaseBodies.
 func (o *Operation) loadBody(head *wire.Head, isReserved bool) ([]byte, error) {
-	g, cacheKey, size := o.gateway, o.getCacheKey(body.Hash(head.Hash)), int(head.Size)
-	data, isCached := g.cache.Get(cacheKey, size)
-	if !isCached {
-		g.metrics.cacheMisses.Inc()
-	} else if g.metrics.cacheHits.Inc(); isReserved || size <= admission.MaxUnreservedBytes {
-		return data, nil
-	}
-	if !isReserved {
+	size := int(head.Size)
+	key := bodycache.NewKey(o.getCacheKey(body.Hash(head.Hash)), size)
+	if !isReserved && size > admission.MaxUnreservedBytes {
+		// A slow download keeps its body alive after eviction, so a cached body needs a reservation too.
 		if err := o.waitForBandwidth(size, admission.GetDownloadCost); err != nil {
 			return nil, err
 		}
+		if err := o.ReserveMemory(size); err != nil {
+			return nil, err
+		}
+	}
+	data, isCached := o.gateway.cache.Get(key)
+	if o.gateway.metrics.countCacheLookup(isCached); isCached {
+		return data, nil
 	}
 	defer o.timing.endStage(stageFetch)
-	// A slow download keeps its body alive after eviction, so a large cached body needs a reservation too.
-	loaded, isFirst := g.loads.join(cacheKey)
-	o.loaded = append(o.loaded, loaded)
-	if isFirst {
-		if !isReserved {
-			loaded.reservation, loaded.err = o.waitForMemory(size)
-		}
-		if loaded.data = data; loaded.err == nil && !isCached {
-			o.fetchBody(loaded, head)
-		}
-		if loaded.err != nil {
-			g.loads.forget(loaded)
-		}
-		loaded.ready.Set()
-	} else if !loaded.ready.WaitUntil(o.task, o.deadline) { // The fetch may belong to a request with a later deadline.
-		return nil, apierror.Errorf(http.StatusServiceUnavailable, "body_unavailable",
-			"no storage node supplied body %x before the request's deadline", head.Hash)
+	loaded := o.joinFetch(key, head, nil)
+	if o.loaded = append(o.loaded, loaded); !loaded.ready.WaitUntil(o.task, o.deadline) {
+		return nil, errFetchTimeout
 	}
-	return loaded.data, loaded.err
+	return loaded.result.Data, loaded.result.Err
 }
 
-func (o *Operation) fetchBody(loaded *loadedBody, head *wire.Head) {
-	loaded.pooled, loaded.err = o.gateway.storage.Fetch(o.task, head, o.deadline)
-	if loaded.data = loaded.pooled; loaded.err == nil {
-		o.PrepareToProcess(len(loaded.data))
-		o.gateway.cache.Offer(loaded.cacheKey, loaded.data)
+// joinFetch starts the fetch of key unless it is in progress. The caller passes the result to leave.
+func (o *Operation) joinFetch(key bodycache.Key, head *wire.Head, tree body.Tree) *loadedBody {
+	g := o.gateway
+	loaded, isFirst := g.loads.join(key)
+	if !isFirst {
+		return loaded
+	}
+	request := storageclient.FetchRequest{Head: head, Range: key.Range, Tree: tree, Deadline: o.deadline}
+	g.storage.StartFetch(request, func(result storageclient.FetchResult) {
+		if g.loads.finish(loaded, result); result.Err == nil {
+			g.cache.Offer(key, result.Data)
+		}
+		g.loads.leave(loaded)
+	})
+	return loaded
+}
+
+// blockUntil is for a detached task.
+func (l *loadedBody) blockUntil(deadline time.Time) storageclient.FetchResult {
+	select {
+	case <-l.done:
+		return l.result
+	case <-time.After(time.Until(deadline)):
+		return storageclient.FetchResult{Err: errFetchTimeout}
 	}
 }
 
-func (c *loadedBodies) join(cacheKey body.Hash) (loaded *loadedBody, isFirst bool) {
+// join counts the caller as a user. If isFirst, it counts the fetch as another.
+func (c *loadedBodies) join(key bodycache.Key) (loaded *loadedBody, isFirst bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	loaded, exists := c.loaded[cacheKey]
+	loaded, exists := c.loaded[key]
 	if !exists {
-		loaded = &loadedBody{cacheKey: cacheKey}
-		c.loaded[cacheKey] = loaded
+		loaded = &loadedBody{key: key, userCount: 1, done: make(chan struct{})}
+		c.loaded[key] = loaded
 	}
 	loaded.userCount++
 	return loaded, !exists
 }
 
-// forget makes later gets start a new fetch.
-func (c *loadedBodies) forget(loaded *loadedBody) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	delete(c.loaded, loaded.cacheKey)
+// finish wakes the users. After an error, later gets start a new fetch.
+func (c *loadedBodies) finish(loaded *loadedBody, result storageclient.FetchResult) {
+	if result.Err != nil {
+		c.mutex.Lock()
+		delete(c.loaded, loaded.key)
+		c.mutex.Unlock()
+	}
+	loaded.result = result
+	loaded.ready.Set()
+	close(loaded.done)
 }
 
 func (c *loadedBodies) leave(loaded *loadedBody) {
 	c.mutex.Lock()
 	loaded.userCount--
 	isLast := loaded.userCount == 0
-	if isLast && loaded.err == nil {
-		delete(c.loaded, loaded.cacheKey)
+	if isLast && loaded.result.Err == nil {
+		delete(c.loaded, loaded.key)
 	}
 	c.mutex.Unlock()
 	if isLast {
-		buffer.Put(loaded.pooled)
-		loaded.reservation.Release()
+		buffer.Put(loaded.result.Data)
 	}
 }
 
@@ -121,4 +139,8 @@ func (o *Operation) releaseBodies() {
 		o.gateway.loads.leave(loaded)
 	}
 	o.loaded = slices.Delete(o.loaded, 0, len(o.loaded))
+	if o.download != nil {
+		o.download.releaseWindow()
+		o.download = nil
+	}
 }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/bodycache"
+	"github.com/corvane/certkv/internal/gateway/storageclient"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -19,7 +21,7 @@ func TestGetLeavesASharedFetchAtItsOwnDeadline(t *testing.T) {
 	c := startFakeCluster(t, func(c *fakeCluster) {
 		c.onLookup = func(uint32, *wire.LookupRequest) (*wire.Head, error) { return head, nil }
 	})
-	loaded, _ := c.gateway.loads.join(c.beginOperation(t).getCacheKey(body.Hash(head.Hash)))
+	loaded, _ := c.gateway.loads.join(bodycache.NewKey(c.beginOperation(t).getCacheKey(body.Hash(head.Hash)), int(head.Size)))
 
 	early := c.beginOperation(t)
 	early.deadline = time.Now().Add(100 * time.Millisecond)
@@ -28,11 +30,10 @@ func TestGetLeavesASharedFetchAtItsOwnDeadline(t *testing.T) {
 	early.releaseBodies()
 
 	// The fetch still serves the gets that have time left.
-	loaded.data = []byte("value")
-	loaded.ready.Set()
-	_, value, err := c.beginOperation(t).Get([]byte("key"), nil)
+	c.gateway.loads.finish(loaded, storageclient.FetchResult{Data: []byte("value")})
+	_, value, err := c.beginOperation(t).Get([]byte("key"), SelectWholeValue)
 	require.NoError(t, err)
-	require.Equal(t, "value", string(value))
+	require.Equal(t, "value", string(value.Data))
 }
 
 func TestCacheAndFetchesAreSharedOnlyWithinATenant(t *testing.T) {

@@ -29,7 +29,7 @@ var (
 )
 
 type metrics struct {
-	cacheHits, cacheMisses, retries, shareDelays prometheus.Counter
+	cacheHits, cacheMisses, retries, shareDelays, truncatedDownloads prometheus.Counter
 
 	latencies [kindCount]prometheus.Histogram
 	failures  *prometheus.CounterVec
@@ -56,6 +56,7 @@ func newMetrics(factory promauto.Factory) *metrics {
 		errors:      newCounter("errors_total", "Tenant requests answered with a 5xx status."),
 		failures:    factory.NewCounterVec(prometheus.CounterOpts{Name: "failures_total", Help: "Tenant requests that failed, except with 404."}, []string{"status"}),
 	}
+	m.truncatedDownloads = newCounter("truncated_downloads_total", "Responses that ended early because no storage node supplied the rest.")
 	for kind, name := range kindNames {
 		m.latencies[kind] = factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "request_seconds", Help: "Time from a tenant request's arrival to the start of its response.",
@@ -121,4 +122,12 @@ func findP99(before, after *dto.Histogram) (bound float64) {
 		}
 	}
 	return bound
+}
+
+func (m *metrics) countCacheLookup(isHit bool) {
+	if isHit {
+		m.cacheHits.Inc()
+	} else {
+		m.cacheMisses.Inc()
+	}
 }

@@ -46,6 +46,7 @@ type Operation struct {
 	lookup      indexclient.Lookup
 	head        wire.Head
 	loaded      []*loadedBody
+	download    *Download
 	reservation fairshare.Lease
 }
 

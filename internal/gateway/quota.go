@@ -41,8 +41,8 @@ func newQuotaError(tenant clustermap.Account) error {
 }
 
 // countChargedBytes returns what a put counts against the quota.
-func countChargedBytes(key, value []byte, attributes Attributes) int {
-	return len(key) + len(value) + len(attributes.ContentType) + len(attributes.Metadata)
+func countChargedBytes(key []byte, valueSize int, attributes Attributes) int {
+	return len(key) + valueSize + len(attributes.ContentType) + len(attributes.Metadata)
 }
 
 // tryChargeQuota reports whether the tenant may put byteCount bytes without a measurement. It does not block.

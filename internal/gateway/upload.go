@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"io"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/storageclient"
@@ -18,10 +16,10 @@ import (
 
 const (
 	uploadBaseTimeout       = 10 * time.Second
-	minUploadBytesPerSecond = 256 << 10
+	minUploadBytesPerSecond = 16 << 10
 )
 
-// GetUploadTimeout returns the time within which a client must have sent byteCount bytes of a value.
+// GetUploadTimeout returns the time for byteCount bytes of a value that has an Idempotency-Key.
 func GetUploadTimeout(byteCount int) time.Duration {
 	return uploadBaseTimeout + time.Duration(byteCount)*time.Second/minUploadBytesPerSecond
 }
@@ -30,7 +28,7 @@ func GetUploadTimeout(byteCount int) time.Duration {
 // is not the client's fault if this process was paused, so it gets a status that invites a retry.
 func NewUploadError(byteCount int, cause error) error {
 	if errors.Is(cause, os.ErrDeadlineExceeded) {
-		return apierror.Errorf(http.StatusServiceUnavailable, "upload_timeout", "the request stalled after %d bytes of its body; the timeout for those is %s", byteCount, GetUploadTimeout(byteCount))
+		return apierror.Errorf(http.StatusServiceUnavailable, "upload_timeout", "the request stalled after %d bytes of its body", byteCount)
 	}
 	return apierror.Invalidf("upload_incomplete", "the request body ended after %d bytes: %v", byteCount, cmp.Or(cause, io.ErrUnexpectedEOF))
 }
@@ -46,10 +44,10 @@ type Upload = storageclient.Upload
 // NewUpload hashes a value that is in memory already.
 func (o *Operation) NewUpload(data []byte) *Upload {
 	o.PrepareToProcess(len(data))
-	return &Upload{Data: data, Hash: body.Sum(data)}
+	return &Upload{Parts: [][]byte{data}, Size: len(data), Hash: body.Sum(data)}
 }
 
-// ReadValue reads and hashes a value of size bytes, or up to the end of source if size is negative.
+// ReadValue reads and hashes source, which gives size bytes or an error. size is negative if it is unknown.
 func (o *Operation) ReadValue(source io.Reader, size int) (*Upload, error) {
 	if size < 0 {
 		return o.ReadBoundedValue(source, body.MaxSize)
@@ -60,41 +58,39 @@ func (o *Operation) ReadValue(source io.Reader, size int) (*Upload, error) {
 	if err := o.waitForBandwidth(size, admission.GetUploadCost); err != nil {
 		return nil, err
 	}
+	if size > body.ChunkSize {
+		return o.receiveUpload(source, size)
+	}
+	// The cache keeps this allocation.
 	if err := o.ReserveMemory(size); err != nil {
 		return nil, err
 	}
-	defer o.FinishReceiving()
+	defer o.finishReceiving()
 	data := make([]byte, size)
-	hash, count, err := body.ReadAndSum(source, data, nil)
-	if err != nil {
+	if count, err := io.ReadFull(source, data); err != nil {
 		return nil, NewUploadError(count, err)
 	}
-	return &Upload{Data: data, Hash: hash}, nil
+	return o.NewUpload(data), nil
 }
 
-// FinishReceiving follows the reading of the request's body.
-func (o *Operation) FinishReceiving() {
-	o.timing.endStage(stageReceive)
-	o.updateDeadline()
-}
-
-// ReadBoundedValue is ReadValue for a source whose length is unknown, but at most bound. Unless the value is small, it
-// reserves bound in one step: uploads that grew their reservations could deadlock.
+// ReadBoundedValue is ReadValue for a source whose length is unknown, but at most bound.
 func (o *Operation) ReadBoundedValue(source io.Reader, bound int) (*Upload, error) {
-	bound = min(bound, body.MaxSize)
-	var content bytes.Buffer
-	for _, limit := range []int{min(admission.MaxUnreservedBytes, bound), bound} {
-		if err := o.ReserveMemory(limit); err != nil {
-			return nil, err
-		}
-		_, err := content.ReadFrom(io.LimitReader(source, int64(limit+1-content.Len())))
-		if o.FinishReceiving(); err != nil {
-			return nil, NewUploadError(content.Len(), err)
-		}
-		if content.Len() <= limit {
-			upload := o.NewUpload(buffer.Clone(content.Bytes())) // drops the spare capacity
-			return upload, cmp.Or(o.ResizeReservation(content.Len()), o.waitForBandwidth(content.Len(), admission.GetUploadCost))
-		}
+	upload, err := o.receiveUpload(source, min(bound, body.MaxSize))
+	if err != nil {
+		return nil, err
 	}
-	return nil, newValueTooLargeError(bound)
+	return upload, o.waitForBandwidth(upload.Size, admission.GetUploadCost)
+}
+
+func (o *Operation) receiveUpload(source io.Reader, maxSize int) (*Upload, error) {
+	var hasher body.Hasher
+	receiver := &Receiver{Source: source, MaxSize: maxSize, GetMemorySize: func(size int) int { return size }, observe: hasher.AddChunk}
+	chunks, err := o.ReceiveBody(receiver)
+	if errors.Is(err, ErrBodyTooLarge) {
+		return nil, newValueTooLargeError(maxSize)
+	} else if err != nil {
+		return nil, err
+	}
+	hash, _ := hasher.Finish()
+	return &Upload{Parts: chunks, IsPooled: true, Size: receiver.size, Hash: hash}, nil
 }

@@ -7,12 +7,14 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"net/http"
 	"slices"
 	"time"
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/bodycache"
 	"github.com/corvane/certkv/internal/gateway/storageclient"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -22,7 +24,7 @@ const (
 	idempotencyWindow = 60 * time.Second
 	retentionMargin   = 10 * time.Second
 	// A larger value is cached only once it is read, so that bulk uploads do not churn the cache.
-	maxWriteThroughBytes = 1 << 20
+	maxWriteThroughBytes = bodycache.MaxWholeSize
 )
 
 // Attributes are stored with a value. A put replaces all of them.
@@ -49,18 +51,21 @@ func ConvertExpiry(expiresAtMs int64) int64 { return (expiresAtMs + 999) / 1000 
 func (o *Operation) Put(key []byte, upload *Upload, attributes Attributes, options WriteOptions) (*wire.WriteResult, error) {
 	// The slowest storage node may use the value after the response, so it takes its memory along.
 	if o.reservation.GetSize() > 0 {
-		upload.OnUnused = new(o.reservation.Split(int64(len(upload.Data)))).Release
+		upload.OnUnused = new(o.reservation.Split(int64(upload.Size))).Release
 	}
 	defer upload.Release()
 	w := &pendingWrite{certification: storageclient.Certification{Upload: upload}}
 	w.Write = wire.Write{
-		Hash: upload.Hash[:], Size: uint32(len(upload.Data)), ContentType: attributes.ContentType, Metadata: bytes.Clone(attributes.Metadata),
+		Hash: upload.Hash[:], Size: uint32(upload.Size), ContentType: attributes.ContentType, Metadata: bytes.Clone(attributes.Metadata),
 		TtlMs: attributes.TTLSeconds * 1000, ExpiresAtMs: attributes.ExpiresAt * 1000,
 	}
 	if err := cmp.Or(o.checkWriteDeadline(), attributes.Validate(), o.gateway.identifyWrite(w, o.tenant, key, options)); err != nil {
 		return nil, err
 	}
-	if err := o.chargeQuota(countChargedBytes(key, upload.Data, attributes)); err != nil {
+	if err := o.checkUploadDuration(&w.Write); err != nil {
+		return nil, err
+	}
+	if err := o.chargeQuota(countChargedBytes(key, upload.Size, attributes)); err != nil {
 		if len(options.IdempotencyKey) == 0 {
 			return nil, err
 		}
@@ -78,9 +83,9 @@ func (o *Operation) Put(key []byte, upload *Upload, attributes Attributes, optio
 		return result, err
 	}
 	cache, cacheKey := o.gateway.cache, o.getCacheKey(upload.Hash)
-	cache.RecordCurrentBody(w.Write.Key, cacheKey, len(upload.Data))
-	if len(upload.Data) <= maxWriteThroughBytes {
-		cache.Add(cacheKey, upload.Data)
+	cache.RecordCurrentBody(w.Write.Key, cacheKey, upload.Size)
+	if upload.Size <= maxWriteThroughBytes {
+		cache.Add(cacheKey, upload.JoinParts())
 	}
 	return result, nil
 }
@@ -127,6 +132,16 @@ func (g *Gateway) identifyWrite(w *pendingWrite, tenant clustermap.Account, key 
 	requestID := sha256.Sum256(slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(len(write.Key))), write.Key, options.IdempotencyKey))
 	write.RequestId, write.Fingerprint = requestID[:requestIDSize], binary.BigEndian.Uint64(fingerprint[:])|1
 	write.RetentionMs = uint32(getRetention(write).Milliseconds())
+	return nil
+}
+
+// checkUploadDuration refuses a write that may be a repeat whose first result has expired during its upload.
+func (o *Operation) checkUploadDuration(write *wire.Write) error {
+	limit := retentionMargin + GetUploadTimeout(int(write.Size))
+	if duration := o.deadline.Sub(o.timing.startedAt) - answerTimeout; write.RetentionMs > 0 && duration > limit {
+		return apierror.Errorf(http.StatusServiceUnavailable, "upload_timeout",
+			"the request took %s to arrive; with an Idempotency-Key the limit for its size is %s", duration.Round(time.Second), limit.Round(time.Second))
+	}
 	return nil
 }
 

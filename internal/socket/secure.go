@@ -17,6 +17,7 @@ const (
 	useBufferOnly ioMode = iota
 	useSocket
 	waitForSocket
+	waitThenBuffer // only for writes
 )
 
 // secureLayer is the TLS state of a PolledConn. After the handshake, crypto/tls resumes a read that failed
@@ -77,6 +78,7 @@ type transport struct {
 	connection *PolledConn
 	mode       ioMode
 	deadline   time.Time
+	unsent     []byte // the rest of a record whose write has timed out
 }
 
 func (t *transport) Read(destination []byte) (count int, err error) {
@@ -94,6 +96,9 @@ func (t *transport) Read(destination []byte) (count int, err error) {
 
 // Write fails if the socket is full and mode forbids waiting. Only alerts and key updates are written in such a mode.
 func (t *transport) Write(data []byte) (int, error) {
+	if t.mode == waitThenBuffer {
+		return t.writeOrBuffer(data)
+	}
 	if t.mode == waitForSocket {
 		return t.connection.writeSocket(data, t.deadline)
 	}

@@ -1,9 +1,7 @@
 package storage
 
 import (
-	"bytes"
 	"context"
-	"io"
 	"slices"
 	"time"
 
@@ -13,7 +11,6 @@ import (
 	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/storage/reconcile"
-	"github.com/corvane/certkv/internal/storage/segment"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -33,51 +30,26 @@ const (
 
 // CachedStore gives access to the copies in the page cache. *segment.Store implements it.
 type CachedStore interface {
-	OpenCached(hash body.Hash) *segment.CachedCopy
 	ReadCached(hash body.Hash) []byte
 	SuspendCached()
 }
 
 // Attachments holds the bodies of a response until Release.
 type Attachments struct {
-	// Bodies precede the first body that is sent from the page cache, and streamed holds the rest.
-	Bodies        [][]byte
-	streamed      []io.Reader
-	streamedBytes int
-	releases      []func() // of streamed
+	Bodies [][]byte
+	pooled [][]byte // the buffers that contain Bodies
 
 	memory    *semaphore.Weighted
 	byteCount int
 }
 
-func (a *Attachments) addBody(data []byte) {
-	if len(a.streamed) == 0 {
-		a.Bodies = append(a.Bodies, data)
-	} else {
-		a.addStream(bytes.NewReader(data), len(data), func() { buffer.Put(data) })
-	}
+func (a *Attachments) addBody(data, pooled []byte) {
+	a.Bodies, a.pooled = append(a.Bodies, data), append(a.pooled, pooled)
 }
 
-func (a *Attachments) addStream(source io.Reader, size int, release func()) {
-	a.streamed, a.streamedBytes, a.releases = append(a.streamed, source), a.streamedBytes+size, append(a.releases, release)
-}
-
-// openStream returns the bodies that follow Bodies, or nil.
-func (a *Attachments) openStream() *io.LimitedReader {
-	if len(a.streamed) == 0 {
-		return nil
-	}
-	return &io.LimitedReader{R: io.MultiReader(a.streamed...), N: int64(a.streamedBytes)}
-}
-
-// Release recycles the buffers and closes the files.
+// Release recycles the buffers.
 func (a *Attachments) Release() {
-	for _, data := range a.Bodies {
-		buffer.Put(data)
-	}
-	for _, release := range a.releases {
-		release()
-	}
+	buffer.PutAll(a.pooled)
 	if a.memory != nil {
 		a.memory.Release(int64(a.byteCount))
 	}
@@ -111,7 +83,7 @@ func (s *Service) FetchBodies(ctx context.Context, request *wire.FetchBodiesRequ
 	attachments := Attachments{Bodies: make([][]byte, 0, bodyCount), memory: memory, byteCount: byteCount}
 	for index, size := range sizes {
 		if size >= 0 {
-			sizes[index] = s.attachBody(&attachments, body.Hash(request.Hashes[index*body.HashSize:]), size, request.IsRepair)
+			sizes[index] = s.attachBody(&attachments, body.Hash(request.Hashes[index*body.HashSize:]))
 		}
 	}
 	s.recordFetch(&attachments, request.IsRepair, startTime)
@@ -126,8 +98,7 @@ func (s *Service) FetchCachedBodies(request *wire.FetchBodiesRequest) (*wire.Fet
 	}
 	startTime := s.config.Runtime.Now()
 	sizes, bodyCount, byteCount := s.planResponse(request.Hashes)
-	isAbsentOrLarge := func(size int32) bool { return size < 0 || size >= segment.MinCachedSize }
-	if slices.ContainsFunc(sizes, isAbsentOrLarge) || byteCount > maxCachedResponseBytes || !s.smallResponseMemory.TryAcquire(int64(byteCount)) {
+	if bodyCount < len(sizes) || byteCount > maxCachedResponseBytes || !s.smallResponseMemory.TryAcquire(int64(byteCount)) {
 		return nil, Attachments{}
 	}
 	attachments := Attachments{Bodies: make([][]byte, 0, bodyCount), memory: s.smallResponseMemory, byteCount: byteCount}
@@ -137,14 +108,14 @@ func (s *Service) FetchCachedBodies(request *wire.FetchBodiesRequest) (*wire.Fet
 			attachments.Release()
 			return nil, Attachments{}
 		}
-		attachments.addBody(data)
+		attachments.addBody(data, data)
 	}
 	s.recordFetch(&attachments, false, startTime)
 	return &wire.FetchBodiesResponse{Sizes: sizes}, attachments
 }
 
 func (s *Service) recordFetch(attachments *Attachments, isRepair bool, startTime time.Time) {
-	bodyCount := len(attachments.Bodies) + len(attachments.streamed)
+	bodyCount := len(attachments.Bodies)
 	if !isRepair && bodyCount > 0 && attachments.byteCount <= maxTimedRequestBytes {
 		s.governor.Reads.Record(s.config.Runtime.Now().Sub(startTime))
 	}
@@ -152,20 +123,13 @@ func (s *Service) recordFetch(attachments *Attachments, isRepair bool, startTime
 	s.sentBytes.Add(int64(attachments.byteCount))
 }
 
-// attachBody returns the size of the body that it added, or wire.SizeAbsent. Only a gateway gets a copy without
-// its checksum, because it verifies the hash and reports a mismatch with VerifyBody.
-func (s *Service) attachBody(attachments *Attachments, hash body.Hash, size int32, isRepair bool) int32 {
-	if s.config.CachedStore != nil && !isRepair && size >= segment.MinCachedSize {
-		if cached := s.config.CachedStore.OpenCached(hash); cached != nil {
-			attachments.addStream(cached, int(size), cached.Close)
-			return size
-		}
-	}
+// attachBody returns the size of the body that it added, or wire.SizeAbsent.
+func (s *Service) attachBody(attachments *Attachments, hash body.Hash) int32 {
 	data, err := s.config.Store.Read(hash)
 	if !s.checkRead(err) {
 		return wire.SizeAbsent
 	}
-	attachments.addBody(data)
+	attachments.addBody(data, data)
 	return int32(len(data))
 }
 

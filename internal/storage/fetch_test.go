@@ -6,7 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane/certkv/internal/storage/segment"
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -17,7 +18,7 @@ func TestBatchKeepsItsOrderWhenSomeBodiesAreInThePageCache(t *testing.T) {
 	request, absent := &wire.FetchBodiesRequest{}, newBody(0, 1)
 	var expectedSizes []int32
 	var expected []byte
-	for index, size := range []int{100, segment.MinCachedSize + 1, 200, 3 << 20, 50_000, 0, 300_000} {
+	for index, size := range []int{100, 32<<10 + 1, 200, 3 << 20, 50_000, 0, 300_000} {
 		value := newBody(1+index, size)
 		started.storeBody(value)
 		request.Hashes = append(append(request.Hashes, value.Hash[:]...), absent.Hash[:]...)
@@ -35,32 +36,41 @@ func TestBatchKeepsItsOrderWhenSomeBodiesAreInThePageCache(t *testing.T) {
 }
 
 func TestChecksumOfACachedCopyIsVerified(t *testing.T) {
-	for name, prepareFetch := range map[string]func(*testing.T, *runningNode, *wire.FetchBodiesRequest){
-		"for repair": func(_ *testing.T, _ *runningNode, request *wire.FetchBodiesRequest) {
-			request.IsRepair = true
-		},
-		"after VerifyBody": func(t *testing.T, n *runningNode, request *wire.FetchBodiesRequest) {
-			other := newBody(2, 1)
-			_, err := wire.VerifyBody.Call(t.Context(), n.control.gateway, n.getTarget(), &wire.VerifyBodyRequest{Hash: other.Hash[:]})
-			require.NoError(t, err)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f, value := startFakeControl(t), newBody(1, 2*segment.MinCachedSize)
-			nodes := f.startServingNodes(2)
-			for _, started := range nodes {
-				started.storeBody(value)
-			}
-			nodes[0].corruptCopy(value) // which reads the file into the page cache
-			request := &wire.FetchBodiesRequest{Hashes: value.Hash[:]}
-			prepareFetch(t, nodes[0], request)
-			response, err := wire.FetchBodies.Call(t.Context(), f.gateway, nodes[0].getTarget(), request)
-			require.NoError(t, err)
-			require.Equal(t, []int32{wire.SizeAbsent}, response.Sizes)
-			f.waitForStats(nodes[0].id, func(stats *wire.StorageStats) bool { return stats.RepairedBodies == 1 })
-			require.Equal(t, value.Data, nodes[0].fetchBody(value.Hash))
-		})
+	t.Parallel()
+	f, value := startFakeControl(t), newBody(1, 64<<10)
+	nodes := f.startServingNodes(2)
+	for _, started := range nodes {
+		started.storeBody(value)
+	}
+	nodes[0].corruptCopy(value) // which reads the file into the page cache
+	response, err := wire.FetchBodies.Call(t.Context(), f.gateway, nodes[0].getTarget(), &wire.FetchBodiesRequest{Hashes: value.Hash[:]})
+	require.NoError(t, err)
+	require.Equal(t, []int32{wire.SizeAbsent}, response.Sizes)
+	f.waitForStats(nodes[0].id, func(stats *wire.StorageStats) bool { return stats.RepairedBodies == 1 })
+	require.Equal(t, value.Data, nodes[0].fetchBody(value.Hash))
+}
+
+func TestFetchChunksReturnsARangeWithItsTree(t *testing.T) {
+	t.Parallel()
+	f := startFakeControl(t)
+	started := f.startServingNodes(2)[0]
+	for _, size := range []int{300_000, 3 << 20} {
+		value := newBody(size, size)
+		request := &wire.FetchChunksRequest{Hash: value.Hash[:], Start: body.ChunkSize, End: 3 * body.ChunkSize, NeedsTree: true}
+		response, err := wire.FetchChunks.Call(t.Context(), f.gateway, started.getTarget(), request)
+		require.NoError(t, err)
+		require.False(t, response.IsFound)
+
+		started.storeBody(value)
+		response, attachment, err := wire.FetchChunks.Exchange(t.Context(), f.gateway, started.getTarget(), request, nil)
+		require.NoError(t, err)
+		require.NoError(t, body.Tree(response.Tree).Verify(value.Hash, size))
+		require.True(t, bytes.Equal(value.Data[request.Start:request.End], attachment))
+
+		for _, request.End = range []uint32{0, request.Start, body.MaxSize} {
+			_, err = wire.FetchChunks.Call(t.Context(), f.gateway, started.getTarget(), request)
+			require.Equal(t, rpc.CodeInvalid, rpc.Classify(err).Code)
+		}
 	}
 }
 
@@ -69,7 +79,7 @@ func TestBatchOfSmallBodiesKeepsItsOrder(t *testing.T) {
 	t.Parallel()
 	f := startFakeControl(t)
 	started := f.startServingNodes(2)[0]
-	request, expectedSizes := &wire.FetchBodiesRequest{}, []int32{100, 0, segment.MinCachedSize - 1, 1 << 10}
+	request, expectedSizes := &wire.FetchBodiesRequest{}, []int32{100, 0, 32<<10 - 1, 1 << 10}
 	var expected []byte
 	for index, size := range expectedSizes {
 		value := newBody(index, int(size))

@@ -177,7 +177,7 @@ func (p *process) admitRequest(call *rpc.Incoming) error {
 
 // makeReply finishes the request once attachments are written.
 func (p *process) makeReply(attachments Attachments) rpc.Attachments {
-	return rpc.Attachments{Parts: attachments.Bodies, Stream: attachments.openStream(), Release: func() {
+	return rpc.Attachments{Parts: attachments.Bodies, Release: func() {
 		attachments.Release()
 		p.finishRequest()
 	}}
@@ -208,6 +208,14 @@ func (p *process) registerHandlers(server *rpc.Server) {
 			return nil, rpc.Attachments{}
 		}
 		return response, p.makeReply(attachments)
+	})
+	wire.FetchChunks.Handle(server, func(ctx context.Context, call *rpc.Incoming, request *wire.FetchChunksRequest) (*wire.FetchChunksResponse, error) {
+		if err := p.admitRequest(call); err != nil {
+			return nil, err
+		}
+		response, attachments, err := p.fetchChunks(ctx, request)
+		call.Reply = p.makeReply(attachments)
+		return response, err
 	})
 	wire.SignEmptyClaim.Handle(server, func(context.Context, *rpc.Incoming, *wire.Empty) (*wire.Receipt, error) {
 		signature := p.service.signer.Sign(receipt.Claim{})

@@ -541,6 +541,129 @@ func (x *VerifyBodyResponse) GetIsIntact() bool {
 	return false
 }
 
+// Reads a range of a body of more than one chunk.
+type FetchChunksRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Start         uint32                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	End           uint32                 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	NeedsTree     bool                   `protobuf:"varint,4,opt,name=needs_tree,json=needsTree,proto3" json:"needs_tree,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchChunksRequest) Reset() {
+	*x = FetchChunksRequest{}
+	mi := &file_internal_wire_storage_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchChunksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchChunksRequest) ProtoMessage() {}
+
+func (x *FetchChunksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_storage_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchChunksRequest.ProtoReflect.Descriptor instead.
+func (*FetchChunksRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_storage_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FetchChunksRequest) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *FetchChunksRequest) GetStart() uint32 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *FetchChunksRequest) GetEnd() uint32 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *FetchChunksRequest) GetNeedsTree() bool {
+	if x != nil {
+		return x.NeedsTree
+	}
+	return false
+}
+
+// The attachment is the range, as it is on disk. The caller verifies it, and reports a mismatch with VerifyBody.
+type FetchChunksResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	IsFound bool                   `protobuf:"varint,1,opt,name=is_found,json=isFound,proto3" json:"is_found,omitempty"`
+	// The body.Tree, if it was requested.
+	Tree          []byte `protobuf:"bytes,2,opt,name=tree,proto3" json:"tree,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchChunksResponse) Reset() {
+	*x = FetchChunksResponse{}
+	mi := &file_internal_wire_storage_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchChunksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchChunksResponse) ProtoMessage() {}
+
+func (x *FetchChunksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_storage_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchChunksResponse.ProtoReflect.Descriptor instead.
+func (*FetchChunksResponse) Descriptor() ([]byte, []int) {
+	return file_internal_wire_storage_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *FetchChunksResponse) GetIsFound() bool {
+	if x != nil {
+		return x.IsFound
+	}
+	return false
+}
+
+func (x *FetchChunksResponse) GetTree() []byte {
+	if x != nil {
+		return x.Tree
+	}
+	return nil
+}
+
 var File_internal_wire_storage_proto protoreflect.FileDescriptor
 
 const file_internal_wire_storage_proto_rawDesc = "" +
@@ -571,7 +694,16 @@ const file_internal_wire_storage_proto_rawDesc = "" +
 	"\x11VerifyBodyRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\"1\n" +
 	"\x12VerifyBodyResponse\x12\x1b\n" +
-	"\tis_intact\x18\x01 \x01(\bR\bisIntact*\x8d\x01\n" +
+	"\tis_intact\x18\x01 \x01(\bR\bisIntact\"o\n" +
+	"\x12FetchChunksRequest\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\rR\x05start\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\rR\x03end\x12\x1d\n" +
+	"\n" +
+	"needs_tree\x18\x04 \x01(\bR\tneedsTree\"D\n" +
+	"\x13FetchChunksResponse\x12\x19\n" +
+	"\bis_found\x18\x01 \x01(\bR\aisFound\x12\x12\n" +
+	"\x04tree\x18\x02 \x01(\fR\x04tree*\x8d\x01\n" +
 	"\vStoreStatus\x12\x17\n" +
 	"\x13STORE_STATUS_STORED\x10\x00\x12\x1c\n" +
 	"\x18STORE_STATUS_STALE_EPOCH\x10\x01\x12\x17\n" +
@@ -592,7 +724,7 @@ func file_internal_wire_storage_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_storage_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_wire_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_wire_storage_proto_goTypes = []any{
 	(StoreStatus)(0),            // 0: certkv.StoreStatus
 	(*Receipt)(nil),             // 1: certkv.Receipt
@@ -604,6 +736,8 @@ var file_internal_wire_storage_proto_goTypes = []any{
 	(*FetchBodiesResponse)(nil), // 7: certkv.FetchBodiesResponse
 	(*VerifyBodyRequest)(nil),   // 8: certkv.VerifyBodyRequest
 	(*VerifyBodyResponse)(nil),  // 9: certkv.VerifyBodyResponse
+	(*FetchChunksRequest)(nil),  // 10: certkv.FetchChunksRequest
+	(*FetchChunksResponse)(nil), // 11: certkv.FetchChunksResponse
 }
 var file_internal_wire_storage_proto_depIdxs = []int32{
 	2, // 0: certkv.StoreBodiesRequest.items:type_name -> certkv.StoreItem
@@ -627,7 +761,7 @@ func file_internal_wire_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_storage_proto_rawDesc), len(file_internal_wire_storage_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

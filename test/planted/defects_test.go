@@ -42,7 +42,7 @@ var defects = []defect{
 		name: "unverified bytes", scenario: "TestBitFlipsNeverReachClients", expected: []history.Promise{history.PromiseHashes},
 		substitutions: []substitution{
 			{"storage/segment/read.go", "	if !valid {\n", "	if !valid {\ndata = extent[len(extent)-int(stored.size):]\n}\nif false {\n"},
-			{"gateway/storageclient/fetch.go", "err := body.CompareHashes(result.actualHash, hash, len(result.data))", "var err error"},
+			{"gateway/storageclient/fetch_calls.go", "receivedTree)\n	if err == nil {", "receivedTree)\nif err == nil || errors.Is(err, body.ErrCorrupt) {"},
 		},
 	},
 	{

@@ -132,9 +132,10 @@ func isConditionMet(condition *wire.Condition, liveVersion uint64) bool {
 }
 
 func (m *machine) storeResult(write *wire.LoggedWrite, position int, executed outcome) {
+	timeMs := m.next.getElapsedMs()
 	record := resultRecord{requestID(write.RequestId), getTenantID(write.Key), storedResult{
 		outcome: executed, fingerprint: write.Fingerprint,
-		keepUntilMs: max(write.DeadlineMs, write.KeepUntilMs, m.next.getElapsedMs()+int64(write.RetentionMs)),
+		keepUntilMs: max(write.DeadlineMs, roundRetentionEnd(max(write.KeepUntilMs, timeMs+int64(write.RetentionMs)), timeMs)),
 	}}
 	m.results.add(record)
 	if m.next.isMoving(write.Key, phaseExporting) {

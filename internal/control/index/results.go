@@ -7,6 +7,7 @@ import (
 	"hash/maphash"
 	"iter"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,6 +20,8 @@ const (
 	resultRecordSize = requestIDSize + 5*8 + 1
 	// Results whose retention ends in the same 8.2 s share a bucket, and one range deletion.
 	resultBucketShift = 13
+	// maxExactRetentionMs exceeds every retention in a log of format 1.
+	maxExactRetentionMs = 1 << 18
 )
 
 type requestID [requestIDSize]byte
@@ -86,6 +89,15 @@ type resultTable struct {
 func newResultTable() *resultTable { return &resultTable{seed: maphash.MakeSeed()} }
 
 func getBucketNumber(timeMs int64) uint64 { return uint64(timeMs) >> resultBucketShift }
+
+// roundRetentionEnd extends the retention of a large put by up to a half. Each search probes every bucket, so long
+// retentions must share a few.
+func roundRetentionEnd(keepUntilMs, timeMs int64) int64 {
+	if keepUntilMs-timeMs < maxExactRetentionMs {
+		return keepUntilMs
+	}
+	return keepUntilMs | (1<<(bits.Len64(uint64(keepUntilMs-timeMs))-2) - 1)
+}
 
 func (t *resultTable) hashID(id requestID) uint32 { return uint32(maphash.Bytes(t.seed, id[:])) }
 

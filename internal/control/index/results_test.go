@@ -41,3 +41,17 @@ func TestResultBucketDistinguishesIDsWithOneHash(t *testing.T) {
 		require.Equal(t, number < idCount, found != nil && found.id == makeRequestID(number), "id %d", number)
 	}
 }
+
+func TestLongRetentionsShareFewBuckets(t *testing.T) {
+	const maxRetentionMs, endMs = 1_700_000, 4_000_000
+	buckets := map[uint64]bool{}
+	for timeMs := int64(0); timeMs < endMs; timeMs += 100 {
+		retentionMs := rand.Int64N(maxRetentionMs)
+		keepUntilMs := roundRetentionEnd(timeMs+retentionMs, timeMs)
+		require.True(t, timeMs+retentionMs <= keepUntilMs && keepUntilMs <= timeMs+retentionMs*3/2, "retention %d ms", retentionMs)
+		if keepUntilMs >= endMs {
+			buckets[getBucketNumber(keepUntilMs)] = true
+		}
+	}
+	require.Less(t, len(buckets), 50)
+}

@@ -44,16 +44,8 @@ func (c *Cache) getClass(size int) classCache {
 	return c.classes[index]
 }
 
-// Get returns the body with that hash and size, which must not be modified.
-func (c *Cache) Get(hash body.Hash, size int) ([]byte, bool) {
-	return c.getClass(size).get(hash)
-}
-
-// Add caches a body. It may keep data, which must not be modified afterwards.
+// Add caches a body of at most MaxWholeSize bytes. It may keep data, which must not be modified afterwards.
 func (c *Cache) Add(hash body.Hash, data []byte) { c.getClass(len(data)).add(hash, data) }
-
-// Offer caches a copy of a fetched body, if it is likely to be read again.
-func (c *Cache) Offer(hash body.Hash, data []byte) { c.getClass(len(data)).offer(hash, data) }
 
 // RebalanceContinually divides the capacity among the size classes until ctx ends.
 func (c *Cache) RebalanceContinually(ctx context.Context) {

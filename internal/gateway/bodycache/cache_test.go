@@ -59,7 +59,7 @@ func TestOverwriteAndDeleteEvictOnlyTheKeysOwnBody(t *testing.T) {
 		cache.Add(hash, make([]byte, size))
 	}
 	isCached := func(hash body.Hash) bool {
-		_, ok := cache.Get(hash, size)
+		_, ok := cache.Get(NewKey(hash, size))
 		return ok
 	}
 	first, second, other := body.Hash{1}, body.Hash{2}, body.Hash{3}

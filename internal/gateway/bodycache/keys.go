@@ -42,6 +42,6 @@ func (c *Cache) RecordCurrentBody(indexKey []byte, hash body.Hash, size int) {
 	}
 	keys.mutex.Unlock()
 	if class, isLarge := c.getClass(previous.size).(largeBodies); isLarge && isSameKey && previous.hash != hash {
-		class.entries.Invalidate(previous.hash)
+		class.evictPieces(previous.hash, previous.size)
 	}
 }

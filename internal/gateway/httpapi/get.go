@@ -24,8 +24,13 @@ func serveGet(ctx *httpserver.Exchange, operation *gateway.Operation, key []byte
 	if err != nil {
 		return err
 	}
-	head, value, err := operation.Get(key, func(head *wire.Head) bool {
-		return ctx.IsGet() && !ifNoneMatch.Contains(head.Version) && (!ifMatch.IsPresent || ifMatch.Contains(head.Version))
+	var selected body.Range
+	var isRange bool
+	head, value, err := operation.Get(key, func(head *wire.Head) (body.Range, bool) {
+		needsValue := ctx.IsGet() && !ifNoneMatch.Contains(head.Version) && (!ifMatch.IsPresent || ifMatch.Contains(head.Version))
+		selected, isRange = selectRange(headers, head)
+		isRange = isRange && needsValue
+		return selected, needsValue && (!isRange || selected.Len() > 0)
 	})
 	if err != nil {
 		return err
@@ -33,8 +38,8 @@ func serveGet(ctx *httpserver.Exchange, operation *gateway.Operation, key []byte
 	if ifMatch.IsPresent && !ifMatch.Contains(head.Version) {
 		return apierror.Errorf(http.StatusPreconditionFailed, "precondition_failed", "If-Match is %.100s, but the version is %d", headers.Peek("If-Match"), head.Version)
 	}
-	if rangeHeader := headers.Peek("Range"); value != nil && len(rangeHeader) > 0 && matchesIfRange(headers, head.Version) {
-		if value, err = selectRange(ctx, rangeHeader, value); err != nil {
+	if isRange {
+		if err := setRangeHeaders(ctx, selected, int(head.Size)); err != nil {
 			return err
 		}
 	}
@@ -45,7 +50,7 @@ func serveGet(ctx *httpserver.Exchange, operation *gateway.Operation, key []byte
 	case ctx.IsHead():
 		ctx.Response.Header.SetContentLength(int(head.Size))
 	default:
-		ctx.Response.SetBodyRaw(value)
+		ctx.SetValue(value)
 	}
 	return nil
 }
@@ -74,17 +79,27 @@ func matchesIfRange(headers *fasthttp.RequestHeader, version uint64) bool {
 	return len(ifRange) == 0 || bytes.Equal(ifRange, appendETag(nil, version))
 }
 
-// selectRange serves a single byte range. As HTTP permits, several ranges or another unit get the whole value.
-func selectRange(ctx *httpserver.Exchange, rangeHeader, value []byte) ([]byte, error) {
-	if !bytes.HasPrefix(rangeHeader, []byte("bytes=")) || bytes.ContainsRune(rangeHeader, ',') {
-		return value, nil
+// selectRange returns a single byte range, which is empty if the header is invalid. As HTTP permits, several ranges
+// or another unit get the whole value.
+func selectRange(headers *fasthttp.RequestHeader, head *wire.Head) (selected body.Range, isRange bool) {
+	header, size := headers.Peek("Range"), int(head.Size)
+	if !bytes.HasPrefix(header, []byte("bytes=")) || bytes.ContainsRune(header, ',') || !matchesIfRange(headers, head.Version) {
+		return body.Range{End: size}, false
 	}
-	first, last, err := fasthttp.ParseByteRange(rangeHeader, len(value))
+	first, last, err := fasthttp.ParseByteRange(header, size)
 	if err != nil || first > last {
-		ctx.Response.Header.Set("Content-Range", fmt.Sprintf("bytes */%d", len(value)))
-		return nil, apierror.Errorf(http.StatusRequestedRangeNotSatisfiable, "range_invalid", "Range %.100q selects no bytes of a value of %d bytes", rangeHeader, len(value))
+		return body.Range{}, true
+	}
+	return body.Range{Start: first, End: last + 1}, true
+}
+
+func setRangeHeaders(ctx *httpserver.Exchange, selected body.Range, size int) error {
+	if selected.Len() == 0 {
+		ctx.Response.Header.Set("Content-Range", fmt.Sprintf("bytes */%d", size))
+		return apierror.Errorf(http.StatusRequestedRangeNotSatisfiable, "range_invalid",
+			"Range %.100q selects no bytes of a value of %d bytes", ctx.Request.Header.Peek("Range"), size)
 	}
 	ctx.SetStatusCode(http.StatusPartialContent)
-	ctx.Response.Header.SetContentRange(first, last, len(value))
-	return value[first : last+1], nil
+	ctx.Response.Header.SetContentRange(selected.Start, selected.End-1, size)
+	return nil
 }

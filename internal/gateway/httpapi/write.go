@@ -47,13 +47,13 @@ func parsePut(headers *fasthttp.RequestHeader, grant clustermap.Grant, key []byt
 }
 
 func checkUpload(headers *fasthttp.RequestHeader, upload *gateway.Upload) error {
-	return cmp.Or(checkContentHash(headers.Peek("X-Content-Hash"), upload.Hash), checkContentDigest(headers, upload.Data))
+	return cmp.Or(checkContentHash(headers.Peek("X-Content-Hash"), upload.Hash), checkContentDigest(headers, upload.Parts))
 }
 
 func writePutResult(ctx *httpserver.Exchange, upload *gateway.Upload, result *wire.WriteResult) {
 	var scratch [192]byte
 	ctx.Response.Header.SetCanonical([]byte("ETag"), appendETag(scratch[:0], result.Version))
-	head := wire.Head{Version: result.Version, Hash: upload.Hash[:], Size: uint32(len(upload.Data)), ExpiresAtMs: result.ExpiresAtMs}
+	head := wire.Head{Version: result.Version, Hash: upload.Hash[:], Size: uint32(upload.Size), ExpiresAtMs: result.ExpiresAtMs}
 	ctx.SetContentType(httpio.JSONContentType)
 	ctx.SetBody(append(appendHeadFields(append(scratch[:0], '{'), &head), '}'))
 }
@@ -85,15 +85,18 @@ func checkContentHash(header []byte, actual body.Hash) error {
 }
 
 // checkContentDigest checks the sha-256 member of an RFC 9530 field, which lets a recipient ignore other algorithms.
-func checkContentDigest(headers *fasthttp.RequestHeader, value []byte) error {
+func checkContentDigest(headers *fasthttp.RequestHeader, parts [][]byte) error {
 	for _, line := range headers.PeekAll("Content-Digest") {
 		for member := range bytes.SplitSeq(line, []byte(",")) {
 			algorithm, claimed, _ := bytes.Cut(bytes.TrimSpace(member), []byte("="))
 			if !bytes.EqualFold(algorithm, []byte("sha-256")) {
 				continue
 			}
-			digest := sha256.Sum256(value)
-			if actual := base64.StdEncoding.EncodeToString(digest[:]); string(bytes.Trim(claimed, ":")) != actual {
+			digest := sha256.New()
+			for _, part := range parts {
+				digest.Write(part)
+			}
+			if actual := base64.StdEncoding.EncodeToString(digest.Sum(nil)); string(bytes.Trim(claimed, ":")) != actual {
 				return apierror.Invalidf("hash_mismatch", "Content-Digest is %.100q, but the value has sha-256=:%s:", line, actual)
 			}
 		}

@@ -19,17 +19,21 @@ const (
 	ChunkedLength = -1
 	// To keep its connection, a request whose handler has left at most this much of its body is read to the end.
 	maxDiscardedBytes = 8 << 10
+	// An upload progresses with each progressBytes. Its stall timeout grows with its length, up to maxUploadStall.
+	progressBytes  = 1 << 10
+	maxUploadStall = 30 * time.Second
 )
 
 var errUnframedBody = errors.New("its length is unknown; expected Content-Length or Transfer-Encoding: chunked")
 
-// bodyReader returns io.EOF only after a complete body, and fails once the client falls behind gateway.GetUploadTimeout.
+// bodyReader returns io.EOF only after a complete body, and fails once the client stalls.
 type bodyReader struct {
 	exchange       *Exchange
 	length         int
 	chunks         io.Reader
 	awaitsContinue bool
-	start          time.Time // of the first read, because waiting for memory is not the client's delay
+	deadline       time.Time // zero until the first read, because waiting for memory is not the client's delay
+	renewalOffset  int       // the byteCount from which a read renews the deadline
 	byteCount      int
 	err            error
 }
@@ -59,14 +63,18 @@ func mayHaveUnframedBody(header *fasthttp.RequestHeader) bool {
 }
 
 func (r *bodyReader) Read(destination []byte) (count int, err error) {
-	if r.err == nil && r.start.IsZero() {
+	if r.err == nil && r.deadline.IsZero() {
 		r.err = r.startReading()
 	}
 	if r.err != nil {
 		return 0, r.err
 	}
 	input := &r.exchange.input
-	input.deadline = r.start.Add(gateway.GetUploadTimeout(r.byteCount))
+	if r.byteCount >= r.renewalOffset {
+		r.deadline = time.Now().Add(min(gateway.GetUploadTimeout(r.byteCount), maxUploadStall))
+		r.renewalOffset = r.byteCount + progressBytes
+	}
+	input.deadline = r.deadline
 	if r.chunks != nil {
 		count, r.err = r.readChunked(destination)
 	} else {
@@ -86,7 +94,7 @@ func (r *bodyReader) startReading() (err error) {
 	if r.length == ChunkedLength || r.length > maxOnLoopBytes {
 		e.Task.Detach()
 	}
-	if r.start = time.Now(); r.awaitsContinue {
+	if r.awaitsContinue {
 		r.awaitsContinue = false
 		_, err = e.input.connection.Write([]byte("HTTP/1.1 100 Continue\r\n\r\n"))
 	}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/corvane/certkv/internal/eventloop"
+	"github.com/corvane/certkv/internal/gateway"
 )
 
 const (
@@ -36,8 +37,18 @@ type Exchange struct {
 	// Holder, if set, keeps the response's body valid. It is closed once the response has been sent.
 	Holder interface{ Close() }
 
-	input input
-	body  bodyReader
+	input    input
+	body     bodyReader
+	download *gateway.Download // the response's body, unless it is nil
+}
+
+// SetValue makes value the body of the response.
+func (e *Exchange) SetValue(value gateway.Value) {
+	if e.download = value.Download; e.download == nil {
+		e.Response.SetBodyRaw(value.Data)
+	} else {
+		e.Response.Header.SetContentLength(e.download.Len())
+	}
 }
 
 // GetArrivalTime returns a time before the arrival of what has been read of the request.
@@ -72,13 +83,22 @@ func (e *Exchange) readHeader() error {
 
 func (e *Exchange) writeResponse(isReusable bool) error {
 	response := &e.Response
-	response.SkipBody = e.IsHead()
+	response.SkipBody = e.IsHead() || e.download != nil
 	response.Header.SetNoDefaultContentType(true)
 	if !isReusable {
 		response.SetConnectionClose()
 	} else if !e.Request.Header.IsHTTP11() {
 		response.Header.Set(fasthttp.HeaderConnection, "keep-alive")
 	}
+	if err := e.writeBuffered(); err != nil || e.download == nil || e.IsHead() {
+		return err
+	}
+	return e.download.SendTo(e.input.connection)
+}
+
+// writeBuffered writes the header, and any body but a download.
+func (e *Exchange) writeBuffered() error {
+	response := &e.Response
 	if response.IsBodyStream() || len(response.Body()) > maxOnLoopBytes {
 		e.Task.Detach()
 	}
@@ -93,6 +113,7 @@ func (e *Exchange) writeResponse(isReusable bool) error {
 
 func (e *Exchange) finish() {
 	e.Response.Reset()
+	e.download = nil
 	if e.Holder != nil {
 		e.Holder.Close()
 		e.Holder = nil

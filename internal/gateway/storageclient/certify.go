@@ -1,6 +1,7 @@
 package storageclient
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/eventloop"
 	"github.com/corvane/certkv/internal/rpc"
@@ -30,19 +32,38 @@ var (
 
 // Upload is a hashed body in memory. The slowest member may need it after its put has been answered.
 type Upload struct {
-	Data []byte // must not be modified
-	Hash body.Hash
+	Parts [][]byte // must not be modified
+	// IsPooled is set if Parts go to buffer.Put after their last use.
+	IsPooled bool
+	Size     int
+	Hash     body.Hash
 	// OnUnused, unless nil, is called after the creator's Release, once every storage node has answered.
 	OnUnused func()
 
 	otherUserCount atomic.Int32
+	// mayBeQueued is set after a failed call, whose connection may still read Parts.
+	mayBeQueued atomic.Bool
 }
 
 // Release ends one use of the upload.
 func (u *Upload) Release() {
-	if u.otherUserCount.Add(-1) < 0 && u.OnUnused != nil {
+	if u.otherUserCount.Add(-1) >= 0 {
+		return
+	}
+	if u.IsPooled && !u.mayBeQueued.Load() {
+		buffer.PutAll(u.Parts)
+	}
+	if u.OnUnused != nil {
 		u.OnUnused()
 	}
+}
+
+// JoinParts returns the body in a slice that stays valid after Release.
+func (u *Upload) JoinParts() []byte {
+	if len(u.Parts) == 1 && !u.IsPooled {
+		return u.Parts[0]
+	}
+	return bytes.Join(u.Parts, nil)
 }
 
 // Certification is what one put remembers from round to round.
@@ -117,7 +138,7 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 		}
 		cause = fmt.Errorf("node %s: %w", current.Nodes[result.nodeID].GetName(), err)
 		// This member may recover sooner than a silent one answers.
-		retryDelay := (minRoundTimeout + estimateTransferTime(len(upload.Data))) << certification.roundCount
+		retryDelay := (minRoundTimeout + estimateTransferTime(upload.Size)) << certification.roundCount
 		deadline = time.Now().Add(min(retryDelay, time.Until(deadline)))
 	}
 	if len(receipts) < cap(receipts) {
@@ -141,7 +162,7 @@ func (c *Client) startStores(round *storeRound, current *clustermap.Map, members
 		}
 		startedCount++
 		round.upload.otherUserCount.Add(1)
-		task, size := storeTask{round, nodeID, slices.Contains(holders, nodeID)}, len(round.upload.Data)
+		task, size := storeTask{round, nodeID, slices.Contains(holders, nodeID)}, round.upload.Size
 		if task.isRenewal || size <= maxBatchedBodySize {
 			c.stores.Add(task)
 		} else {
@@ -162,7 +183,7 @@ func (c *Certification) recordResult(result storeResult, newestEpoch uint64) err
 		return nil
 	case wire.StoreStatus_STORE_STATUS_STALE_EPOCH:
 		c.Epoch = min(result.mapEpoch, newestEpoch)
-		if len(c.Upload.Data) >= wire.MinKeptStaleUploadSize {
+		if c.Upload.Size >= wire.MinKeptStaleUploadSize {
 			c.addHolder(result.nodeID)
 		}
 	default:
@@ -178,7 +199,7 @@ func (c *Certification) addHolder(nodeID uint32) {
 }
 
 func (c *Client) sendStores(tasks []storeTask) {
-	describe := func(task storeTask) (uint32, int) { return task.nodeID, len(task.upload.Data) + batchItemOverhead }
+	describe := func(task storeTask) (uint32, int) { return task.nodeID, task.upload.Size + batchItemOverhead }
 	eventloop.SplitBatch(tasks, maxBatchBytes, describe, func(nodeID uint32, tasks []storeTask) { c.sendStoreRequest(rpc.LaneData, nodeID, tasks) })
 }
 
@@ -187,10 +208,10 @@ func (c *Client) sendStoreRequest(lane rpc.Lane, nodeID uint32, tasks []storeTas
 	request := &wire.StoreBodiesRequest{Items: make([]*wire.StoreItem, len(tasks))}
 	for index, task := range tasks {
 		item := &items[index]
-		item.Hash, item.Size, item.Epoch, item.IsRenewal = task.upload.Hash[:], uint32(len(task.upload.Data)), task.epoch, task.isRenewal
+		item.Hash, item.Size, item.Epoch, item.IsRenewal = task.upload.Hash[:], uint32(task.upload.Size), task.epoch, task.isRenewal
 		request.Items[index] = item
 		if !task.isRenewal {
-			attachments = append(attachments, task.upload.Data)
+			attachments = append(attachments, task.upload.Parts...)
 		}
 	}
 	wire.StoreBodies.On(lane).Start(c.Router.Client, c.Maps.Get().GetTarget(nodeID), request, attachments, storeTimeout, func(response *wire.StoreBodiesResponse, err error) {
@@ -204,6 +225,9 @@ func (c *Client) sendStoreRequest(lane rpc.Lane, nodeID uint32, tasks []storeTas
 			}
 			if err != nil || result.status != wire.StoreStatus_STORE_STATUS_STORED {
 				c.damage.add(c.Maps.Get().FindPlacementGroup(task.upload.Hash).Prefix)
+			}
+			if err != nil {
+				task.upload.mayBeQueued.Store(true)
 			}
 			task.upload.Release()
 			task.results <- result

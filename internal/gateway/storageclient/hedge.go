@@ -31,21 +31,14 @@ func (a *latencyAverage) observe(latency time.Duration) {
 type laneLatencies [rpc.LaneLong + 1]latencyAverage
 
 // getHedgeDelay returns how long a fetch of size bytes waits for one node before it also asks the next.
-func (l *laneLatencies) getHedgeDelay(size int) time.Duration {
-	mean := l[selectFetchLane(size)].get()
+func (l *laneLatencies) getHedgeDelay(lane rpc.Lane, size int) time.Duration {
+	mean := l[lane].get()
 	return min(max(minHedgeDelay, hedgeToLatencyRatio*mean), maxHedgeDelay) + estimateTransferTime(size)
 }
 
-// waitBeforeHedge waits for a result for firstDelay. It waits again for delay, and not beyond deadline, if isGatewayBehind:
-// the node is not at fault while its responses are unread, and a hedge would add to them. See journal/large-values.md.
-func (f *bodyFetch) waitBeforeHedge(firstDelay, delay time.Duration, deadline time.Time, isGatewayBehind func() bool) (hasResult bool) {
-	for postponementCount, wait := 0, firstDelay; ; postponementCount++ {
-		if f.waiter.WaitUntil(time.Now().Add(wait), func() bool { return len(f.results) > 0 }) {
-			return true
-		}
-		wait = min(delay, time.Until(deadline))
-		if wait <= 0 || postponementCount == maxHedgePostponements || !isGatewayBehind() {
-			return false
-		}
-	}
+// postponeHedge reports whether to wait for another hedge delay. The node is not at fault while its responses are
+// unread, and a hedge would add to them. See journal/large-values.md.
+func (f *bodyFetch) postponeHedge(isGatewayBehind bool) bool {
+	f.postponementCount++
+	return isGatewayBehind && f.postponementCount <= maxHedgePostponements
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane/certkv/internal/eventloop"
 	"github.com/corvane/certkv/internal/rpc"
 )
 
@@ -14,41 +13,23 @@ func TestHedgeDelayFollowsTheLatencyOfItsOwnLane(t *testing.T) {
 	const largeSize, latency = maxBatchedFetchSize + 1, 50 * time.Millisecond
 	var latencies laneLatencies
 	latencies[rpc.LaneBulk].observe(time.Minute)
-	require.Less(t, latencies.getHedgeDelay(largeSize), latency, "one slow fetch")
+	require.Less(t, latencies.getHedgeDelay(rpc.LaneBulk, largeSize), latency, "one slow fetch")
 	for range 200 {
 		latencies[rpc.LaneBulk].observe(latency)
 	}
-	require.Greater(t, latencies.getHedgeDelay(largeSize), 3*latency)
-	require.Equal(t, minHedgeDelay, latencies.getHedgeDelay(1))
+	require.Greater(t, latencies.getHedgeDelay(rpc.LaneBulk, largeSize), 3*latency)
+	require.Equal(t, minHedgeDelay, latencies.getHedgeDelay(rpc.LaneData, 1))
 	for range 200 {
 		latencies[rpc.LaneBulk].observe(time.Minute)
 	}
-	require.Equal(t, maxHedgeDelay+estimateTransferTime(largeSize), latencies.getHedgeDelay(largeSize))
+	require.Equal(t, maxHedgeDelay+estimateTransferTime(largeSize), latencies.getHedgeDelay(rpc.LaneBulk, largeSize))
 }
 
 func TestHedgeIsPostponedWhileTheGatewayIsBehind(t *testing.T) {
-	loop, err := eventloop.New()
-	require.NoError(t, err)
-	defer loop.Close()
-	const never = 100
-	for name, testCase := range map[string]struct {
-		timeout                                           time.Duration
-		behindCount, resultCheckCount, expectedCheckCount int
-	}{
-		"silent node":           {time.Hour, 0, never, 1},
-		"result behind backlog": {time.Hour, never, 2, 2},
-		"backlog ends":          {time.Hour, 1, never, 2},
-		"backlog never ends":    {time.Hour, never, never, maxHedgePostponements},
-		"deadline":              {0, never, never, 0},
-	} {
-		fetch, checkCount := &bodyFetch{waiter: loop.AdoptGoroutine(), results: make(chan fetchResult, 1)}, 0
-		hasResult := fetch.waitBeforeHedge(time.Millisecond, time.Millisecond, time.Now().Add(testCase.timeout), func() bool {
-			if checkCount++; checkCount == testCase.resultCheckCount {
-				fetch.results <- fetchResult{}
-			}
-			return checkCount <= testCase.behindCount
-		})
-		require.Equal(t, testCase.resultCheckCount != never, hasResult, name)
-		require.Equal(t, testCase.expectedCheckCount, checkCount, name)
+	require.False(t, new(bodyFetch).postponeHedge(false), "silent node")
+	var fetch bodyFetch
+	for range maxHedgePostponements {
+		require.True(t, fetch.postponeHedge(true))
 	}
+	require.False(t, fetch.postponeHedge(true), "backlog never ends")
 }

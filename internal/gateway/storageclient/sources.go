@@ -5,7 +5,6 @@ import (
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/clustermap"
-	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -49,7 +48,7 @@ func (c *Client) listSources(current *clustermap.Map, head *wire.Head) []uint32 
 func (c *Client) isSlowSource(nodeID uint32) bool {
 	isSlow := c.health.IsSlow(nodeID)
 	if isSlow && c.health.TakeProbe(nodeID) {
-		c.sendFetchRequest(rpc.LaneData, nodeID, nil)
+		c.sendFetchBatch(nodeID, nil)
 	}
 	return isSlow
 }

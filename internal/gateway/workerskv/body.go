@@ -1,7 +1,6 @@
 package workerskv
 
 import (
-	"bytes"
 	"errors"
 	"io"
 	"net/http"
@@ -39,28 +38,25 @@ func (b *bodyReader) Read(destination []byte) (int, error) {
 // decodeBody reserves the memory for a JSON request body, and passes it to decode, which must not keep it.
 func (r *request) decodeBody(maxBytes int, decode func(text []byte) error) error {
 	maxBytes = min(maxBytes, r.operation.GetMaxReservation()/bulkMemoryFactor)
-	stream, length := r.openBody()
-	text := bytes.NewBuffer(nil)
+	source, length := r.GetBody()
+	receiver := &gateway.Receiver{Source: source, MaxSize: length, GetMemorySize: func(size int) int {
+		return bulkMemoryFactor*size + writeOverheadBytes*min(size/minElementBytes, maxBulkWriteCount)
+	}}
+	if length < 0 {
+		receiver.MaxSize = maxBytes
+	}
+	chunks, err := [][]byte(nil), gateway.ErrBodyTooLarge
 	if length <= maxBytes {
-		bound := length
-		if length < 0 {
-			bound = maxBytes
-		}
-		if err := r.operation.ReserveMemory(bulkMemoryFactor*bound + writeOverheadBytes*min(bound/minElementBytes, maxBulkWriteCount)); err != nil {
-			return err
-		}
-		pooled := buffer.Get(length + 1 + bytes.MinRead)
-		defer buffer.Put(pooled)
-		text = bytes.NewBuffer(pooled[:0])
-		if _, err := text.ReadFrom(io.LimitReader(stream, int64(maxBytes)+1)); err != nil {
-			return err
-		}
+		chunks, err = r.operation.ReceiveBody(receiver)
 	}
-	if max(length, text.Len()) > maxBytes {
+	if errors.Is(err, gateway.ErrBodyTooLarge) {
 		return apierror.Errorf(http.StatusRequestEntityTooLarge, "body_too_large", "the request body exceeds the limit of %d bytes", maxBytes)
+	} else if err != nil {
+		return err
 	}
-	r.operation.FinishReceiving()
-	err := decode(text.Bytes())
+	text := buffer.Join(chunks)
+	defer buffer.Put(text)
+	err = decode(text)
 	if _, isClassified := errors.AsType[*apierror.Error](err); err != nil && !isClassified {
 		return apierror.Invalidf("body_invalid", "the request body is invalid: %.300s", err.Error())
 	}

@@ -19,7 +19,7 @@ const (
 	maxFormOverheadBytes = 64 << 10
 	maxFormBytes         = body.MaxSize + maxFormOverheadBytes
 	// The multipart reader asks for 4 KiB at a time, which would be a system call each.
-	formBufferBytes = 256 << 10
+	formBufferBytes = 64 << 10
 )
 
 // readForm returns the value and metadata of a multipart put. Its parts may come in any order.

@@ -25,7 +25,7 @@ func (r *request) getValue() error {
 	if err != nil {
 		return err
 	}
-	head, value, err := r.operation.Get(key, nil)
+	head, value, err := r.operation.Get(key, gateway.SelectWholeValue)
 	if err != nil {
 		return err
 	}
@@ -34,7 +34,7 @@ func (r *request) getValue() error {
 	}
 	// Clients would parse a value that came with a stored JSON type.
 	r.SetContentType("application/octet-stream")
-	r.Response.SetBodyRaw(value)
+	r.SetValue(value)
 	return nil
 }
 

@@ -46,7 +46,7 @@ type Options struct {
 	CapacityBytes int64
 	// SegmentBytes is the size at which a segment is sealed. The default is 64 MiB.
 	SegmentBytes int64
-	// LargeBodyBytes is the size from which a body gets its own file. The default is 2 MiB.
+	// LargeBodyBytes is the size from which a body gets its own file. By default, it is any above 1 MiB.
 	LargeBodyBytes int
 	// MaxCommitInterval bounds the spacing of group commits under concurrent load. The default is
 	// 2 ms, and a negative value disables pacing. A sequential caller is never delayed.

@@ -15,20 +15,20 @@ type Body struct {
 
 	checksum    uint32
 	hasChecksum bool
+	tree        body.Tree
 }
 
-// ReadBody fills destination from source, and computes its hash and its checksum in the same pass.
+// ReadBody fills destination from source, and computes its hash, tree and checksum in the same pass.
 // The error wraps body.ErrCorrupt if all bytes were read, but they do not have the expected hash.
 func ReadBody(source io.Reader, destination []byte, expected body.Hash) (Body, error) {
 	checksum := checksumBody(expected, nil)
-	actual, _, err := body.ReadAndSum(source, destination, func(piece []byte) { checksum = crc32.Update(checksum, castagnoli, piece) })
-	if err == nil {
-		err = body.CompareHashes(actual, expected, len(destination))
-	}
+	tree, err := body.ReadAndVerify(source, destination, expected, func(chunk []byte) {
+		checksum = crc32.Update(checksum, castagnoli, chunk)
+	})
 	if err != nil {
 		return Body{}, err
 	}
-	return Body{Hash: expected, Data: destination, checksum: checksum, hasChecksum: true}, nil
+	return Body{Hash: expected, Data: destination, checksum: checksum, hasChecksum: true, tree: tree}, nil
 }
 
 func (b Body) getChecksum() uint32 {
@@ -36,6 +36,13 @@ func (b Body) getChecksum() uint32 {
 		return b.checksum
 	}
 	return checksumBody(b.Hash, b.Data)
+}
+
+func (b Body) getTree() body.Tree {
+	if b.tree == nil {
+		_, b.tree = body.SumTree(b.Data)
+	}
+	return b.tree
 }
 
 // checksumBody is seeded from the hash, so the intact bytes of another body do not match.

@@ -1,22 +1,21 @@
 package segment
 
 import (
-	"io"
 	"os"
 	"testing"
-	"testing/iotest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/fileutil"
 )
 
 // openStoreWithCachedBody returns a store that holds value between two other bodies, and has read it twice.
 func openStoreWithCachedBody(t *testing.T, size int) (store *Store, value Body) {
 	t.Helper()
-	store = openStore(t, Options{Directory: t.TempDir(), LargeBodyBytes: 2 * MinCachedSize})
+	store = openStore(t, Options{Directory: t.TempDir(), LargeBodyBytes: 2 * directReadBytes})
 	t.Cleanup(func() { closeStore(t, store) })
 	bodies := makeBodies(0, 3, size)
 	require.NoError(t, store.Put(bodies))
@@ -31,56 +30,36 @@ func openStoreWithCachedBody(t *testing.T, size int) (store *Store, value Body) 
 		t.Skipf("the test needs cachestat and direct writes: error %v, %d cached pages", err, status.Cache)
 	}
 	for readCount := range 2 {
-		require.Nil(t, store.OpenCached(value.Hash), "after %d reads", readCount)
+		start, end := stored.getExtent()
+		require.False(t, isInPageCache(file.File, start, end), "after %d reads", readCount)
 		_, err = store.Read(value.Hash)
 		require.NoError(t, err)
 	}
 	return store, value
 }
 
-func TestCachedCopyIsAvailableAfterTheSecondReadAndOutlivesDeletion(t *testing.T) {
-	for name, size := range map[string]int{"segment": MinCachedSize + 1, "own file": 2*MinCachedSize + 1} {
-		t.Run(name, func(t *testing.T) {
-			store, value := openStoreWithCachedBody(t, size)
-			cached := store.OpenCached(value.Hash)
-			require.NotNil(t, cached)
-			defer cached.Close()
-			deleteBodies(t, store, []Body{value})
-			require.Nil(t, store.OpenCached(value.Hash))
-			require.NoError(t, iotest.TestReader(cached, value.Data))
-		})
-	}
-}
-
-func TestShortCachedReadSuspendsOpenCached(t *testing.T) {
-	store, value := openStoreWithCachedBody(t, 2*MinCachedSize+100)
+func TestRangeEntersThePageCacheAtItsSecondReadUnlessSuspended(t *testing.T) {
+	store, value := openStoreWithCachedBody(t, 3*body.ChunkSize)
 	stored, err := store.findCopy(value.Hash)
 	require.NoError(t, err)
-	require.NoError(t, os.Truncate(store.getPath(formatLargeName(stored)), int64(stored.size)-1)) // keeps every page
-	cached := store.OpenCached(value.Hash)
-	require.NotNil(t, cached)
-	defer cached.Close()
-	_, err = io.ReadAll(cached)
-	require.ErrorContains(t, err, "cached bytes at offset")
-	require.Nil(t, store.OpenCached(value.Hash))
-
-	store.cachedResumeTime.Add(-int64(cachedSuspension))
-	resumed := store.OpenCached(value.Hash)
-	require.NotNil(t, resumed)
-	resumed.Close()
-}
-
-func TestCachedCopyIsReadFromTheDiskAfterEviction(t *testing.T) {
-	store, value := openStoreWithCachedBody(t, 2*maxUnscheduledReadBytes+1)
-	cached := store.OpenCached(value.Hash)
-	require.NotNil(t, cached)
-	defer cached.Close()
-	fileutil.DropCachedPages(cached.file.File)
-	require.NoError(t, iotest.TestReader(cached, value.Data))
+	file, err := store.acquireCopyFile(stored, false)
+	require.NoError(t, err)
+	defer file.release()
+	isCachedAfterRead := func() bool {
+		fileutil.DropCachedPages(file.File)
+		chunks, err := store.ReadChunks(value.Hash, body.Range{End: body.ChunkSize}, false)
+		require.NoError(t, err)
+		require.Equal(t, value.Data[:body.ChunkSize], chunks.Data)
+		return isInPageCache(file.File, 0, body.ChunkSize)
+	}
+	require.False(t, isCachedAfterRead())
+	require.True(t, isCachedAfterRead())
+	store.SuspendCached()
+	require.False(t, isCachedAfterRead())
 }
 
 func TestReadsDoNotUpdateTheAccessTime(t *testing.T) {
-	store, value := openStoreWithCachedBody(t, MinCachedSize)
+	store, value := openStoreWithCachedBody(t, directReadBytes)
 	stored, err := store.findCopy(value.Hash)
 	require.NoError(t, err)
 	path, accessTime := store.getPath(formatSegmentName(stored.fileID)), time.Unix(1e9, 0)
@@ -94,7 +73,7 @@ func TestReadsDoNotUpdateTheAccessTime(t *testing.T) {
 }
 
 func TestReadCachedReturnsOnlyAnIntactCopyFromThePageCache(t *testing.T) {
-	store, value := openStoreWithCachedBody(t, MinCachedSize+1)
+	store, value := openStoreWithCachedBody(t, directReadBytes+1)
 	require.Equal(t, value.Data, store.ReadCached(value.Hash))
 	require.Nil(t, store.ReadCached(makeBodies(3, 1, 1)[0].Hash), "absent body")
 	stored, err := store.findCopy(value.Hash)
@@ -102,16 +81,16 @@ func TestReadCachedReturnsOnlyAnIntactCopyFromThePageCache(t *testing.T) {
 
 	store.files.evictSegment(stored.fileID)
 	require.Nil(t, store.ReadCached(value.Hash), "closed file")
-	cached := store.OpenCached(value.Hash)
-	require.NotNil(t, cached)
-	defer cached.Close()
-	fileutil.DropCachedPages(cached.file.File)
+	file, err := store.acquireCopyFile(stored, false)
+	require.NoError(t, err)
+	defer file.release()
+	fileutil.DropCachedPages(file.File)
 	require.Nil(t, store.ReadCached(value.Hash), "evicted pages")
 
 	path := store.getPath(formatSegmentName(stored.fileID))
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
-	content[cached.offset] ^= 1
+	content[stored.getDataOffset()] ^= 1
 	require.NoError(t, os.WriteFile(path, content, 0o600))
 	require.Nil(t, store.ReadCached(value.Hash), "damaged copy")
 }

@@ -60,6 +60,27 @@ func (l location) getExtent() (start, end int64) {
 	return int64(l.offset), int64(l.offset) + recordHeaderSize + int64(l.size)
 }
 
+func (l location) getDataOffset() int64 {
+	if l.isLarge() {
+		return 0
+	}
+	return int64(l.offset) + recordHeaderSize
+}
+
+// getTreeExtent returns the byte range of the file that holds the body's tree. It is empty in a segment.
+func (l location) getTreeExtent() (start, end int64) {
+	if !l.isLarge() {
+		return 0, 0
+	}
+	start = alignUp(int64(l.size) + largeTrailerSize)
+	return start, start + int64(body.GetTreeSize(int(l.size)))
+}
+
+func getLargeFileSize(bodySize int) int64 {
+	_, end := location{offset: largeOffset, size: uint32(bodySize)}.getTreeExtent()
+	return alignUp(end)
+}
+
 // entry is one stored copy.
 type entry struct {
 	hash body.Hash

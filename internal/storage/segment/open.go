@@ -22,7 +22,7 @@ const (
 	defaultSegmentBytes      = 64 << 20
 	minSegmentBytes          = 256
 	maxSegmentBytes          = 1 << 30
-	defaultLargeBodyBytes    = 2 << 20
+	defaultLargeBodyBytes    = 1<<20 + 1
 	defaultMaxCommitInterval = 2 * time.Millisecond
 	commitIntervalPerCall    = time.Millisecond
 )
@@ -42,6 +42,7 @@ func Open(options Options) (*Store, error) {
 		largeCopies: make(map[uint32]entry),
 		unreadable:  make(map[body.Hash]bool),
 	}
+	s.treeBuilds.slots = make(chan struct{}, maxTreeBuildCount)
 	s.files.openFile, s.files.files = s.openForRead, make(map[fileKey]*sharedFile)
 	s.commits.pacer = pace.Pacer{PerItem: commitIntervalPerCall, Max: options.MaxCommitInterval}
 	err := options.FS.MkdirAll(options.Directory, 0o700)

@@ -159,14 +159,14 @@ func (s *Store) commitRecords(records []record) error {
 
 // putLargeBody writes a file outside the group commit, so that it delays no small body.
 func (s *Store) putLargeBody(value Body) error {
-	fileBytes := alignUp(int64(len(value.Data)) + largeTrailerSize)
+	fileBytes := getLargeFileSize(len(value.Data))
 	if err := s.reserveSpace(fileBytes); err != nil {
 		return err
 	}
 	defer s.releaseSpace(fileBytes)
 	stored := entry{value.Hash, location{s.allocateFileID(), largeOffset, uint32(len(value.Data))}}
 	err := s.createFileAtomically(formatLargeName(stored), func(file vfs.File) error {
-		return s.writeLargeBody(file, stored.fileID, value)
+		return s.writeLargeBody(file, stored, value)
 	})
 	if err != nil {
 		return err
@@ -174,7 +174,7 @@ func (s *Store) putLargeBody(value Body) error {
 	return s.publishCopies([]entry{stored}, nil)
 }
 
-func (s *Store) writeLargeBody(file vfs.File, fileID uint32, value Body) error {
+func (s *Store) writeLargeBody(file vfs.File, stored entry, value Body) error {
 	if s.directIO {
 		enableDirectIO(file)
 	}
@@ -186,10 +186,12 @@ func (s *Store) writeLargeBody(file vfs.File, fileID uint32, value Body) error {
 			return err
 		}
 	}
-	staging, pooled := getAlignedBuffer(alignUp(int64(len(value.Data))+largeTrailerSize) - offset)
+	staging, pooled := getAlignedBuffer(getLargeFileSize(len(value.Data)) - offset)
 	defer buffer.Put(pooled)
-	filled := s.identity.withFileID(fileID).appendLargeTrailer(append(staging[:0], value.Data[offset:]...), value)
+	filled := s.identity.withFileID(stored.fileID).appendLargeTrailer(append(staging[:0], value.Data[offset:]...), value)
 	clear(staging[len(filled):])
+	treeStart, _ := stored.getTreeExtent()
+	copy(staging[treeStart-offset:], value.getTree())
 	_, err := file.WriteAt(staging, offset)
 	return err
 }

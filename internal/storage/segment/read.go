@@ -31,16 +31,30 @@ func moveToStart(pooled, data []byte) []byte {
 
 // Verify re-hashes a copy and returns its size. Its errors are those of Read.
 func (s *Store) Verify(hash body.Hash) (size int, err error) {
+	size, _, err = s.verifyBody(hash)
+	return size, err
+}
+
+func (s *Store) verifyBody(hash body.Hash) (size int, tree body.Tree, err error) {
 	stored, data, pooled, err := s.readBody(hash, false)
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
 	defer buffer.Put(pooled)
-	if err := body.Verify(data, hash); err != nil {
+	if tree, err = s.verifyData(stored, data); err != nil {
 		s.dropCorruptCopy(stored, err)
-		return 0, err
+		return 0, nil, err
 	}
-	return len(data), nil
+	return len(data), tree, nil
+}
+
+// verifyData compares the data of a copy with its hash, and repairs the copy's tree if they match.
+func (s *Store) verifyData(stored entry, data []byte) (body.Tree, error) {
+	tree, err := body.VerifyWithTree(data, stored.hash)
+	if err == nil {
+		s.repairTree(stored, tree)
+	}
+	return tree, err
 }
 
 // readBody returns the current copy of hash. data is a part of pooled, which goes to buffer.Put.

@@ -85,7 +85,7 @@ func (s *Store) readRun(run []entry, visit func([]loadedCopy) error) error {
 	return visit(copies)
 }
 
-// Scrub re-hashes copies in disk order from cursor (0 is the start), drops the corrupt ones, and
+// Scrub re-hashes copies in disk order from cursor (0 is the start), drops the corrupt ones, repairs trees, and
 // calls visit after each. visit runs without locks and may sleep; its error stops the scan and is returned.
 // Files that are created during the scan are left to the next one.
 func (s *Store) Scrub(cursor uint32, visit func(ScrubResult) error) error {
@@ -136,7 +136,7 @@ func (s *Store) findScrubRangeEnd(cursor uint32) uint32 {
 func (s *Store) verifyHashes(copies []loadedCopy, cursor uint32, visit func(ScrubResult) error) error {
 	for _, loaded := range copies {
 		if !loaded.corrupt {
-			if err := body.Verify(loaded.data, loaded.hash); err != nil {
+			if _, err := s.verifyData(loaded.entry, loaded.data); err != nil {
 				loaded.corrupt = s.dropCorruptCopy(loaded.entry, err)
 			}
 		}

@@ -46,6 +46,7 @@ type Store struct {
 	recentReads   [1 << 14]atomic.Uint32 // a body.RecentSet of the large bodies that were read
 	// cachedResumeTime ends the effect of SuspendCached, in nanoseconds since processStartTime.
 	cachedResumeTime atomic.Int64
+	treeBuilds       treeBuilds
 
 	compactionMutex sync.Mutex
 	writeBarrier    sync.RWMutex // shared by whatever changes the directory, exclusive in Close
@@ -178,7 +179,7 @@ func (s *Store) accountCopyLocked(stored location, sign int64) {
 	s.counters.BodyCount += sign
 	s.counters.BodyBytes += sign * int64(stored.size)
 	if stored.isLarge() {
-		s.counters.DiskBytes += sign * alignUp(int64(stored.size)+largeTrailerSize)
+		s.counters.DiskBytes += sign * getLargeFileSize(int(stored.size))
 		return
 	}
 	usage := s.segments[stored.fileID]

@@ -1,0 +1,231 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/fairshare"
+	"github.com/corvane/certkv/internal/gateway/admission"
+	"github.com/corvane/certkv/internal/gateway/bodycache"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// journal/streaming.md has the reasons for these values.
+const (
+	// A larger value is never in memory whole while the gateway waits for a client.
+	maxUnstreamedBytes = 128 << 10
+	maxWindowBytes     = bodycache.MaxWholeSize
+	maxWindowPieces    = 2
+	// A client is slow if a write takes slowWriteTimeout. It then gets slowByteCount bytes one chunk at a time, which
+	// is more than a socket buffer accepts at once.
+	slowWriteTimeout = 100 * time.Millisecond
+	slowByteCount    = 4 << 20
+)
+
+// Output is the connection to which a Download is written. *socket.PolledConn implements it.
+type Output interface {
+	io.Writer
+	WriteUntil(data []byte, deadline time.Time) (int, error)
+	Flush() error
+}
+
+// Download streams a range of a large body through a window of verified pieces. It holds the memory for one
+// chunk to the end, so it can always finish, and that for a wide window only while its client is fast.
+type Download struct {
+	operation *Operation
+	head      *wire.Head
+	remaining body.Range
+	tree      body.Tree // nil until the first fetch has finished
+	window    []piece   // consecutive, from remaining.Start on
+
+	isWide      bool
+	windowLease fairshare.Lease
+	wideOffset  int // from which the window may be wide
+	// isPrepaid is set if a bulk request has the memory and the share, and isCommitted once the response has begun.
+	isPrepaid, isCommitted bool
+}
+
+// piece is a range of a body, with its data if it was cached.
+type piece struct {
+	body.Range
+	data   []byte
+	loaded *loadedBody
+}
+
+// openDownload returns once the first piece is verified, so that a body that no node supplies gets an error response.
+func (o *Operation) openDownload(head *wire.Head, selected body.Range, isPrepaid bool) (*Download, error) {
+	if !isPrepaid {
+		if err := o.ReserveMemory(body.ChunkSize + body.GetTreeSize(int(head.Size))); err != nil {
+			return nil, err
+		}
+	}
+	d := &Download{operation: o, head: head, remaining: selected, isPrepaid: isPrepaid, isWide: isPrepaid}
+	o.download = d
+	defer o.timing.endStage(stageFetch)
+	if _, err := d.peekBytes(); err != nil {
+		return nil, err
+	}
+	o.gateway.metrics.countCacheLookup(d.window[0].loaded == nil)
+	return d, nil
+}
+
+// Len returns the number of bytes that have not been written.
+func (d *Download) Len() int { return d.remaining.Len() }
+
+// SendTo writes the range, and has no time limit. After an error the caller must close output.
+func (d *Download) SendTo(output Output) error {
+	for d.isCommitted = true; d.Len() > 0; {
+		data, err := d.peekWithRetries()
+		if err == nil {
+			err = d.writeBytes(output, data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Download) writeBytes(output Output, data []byte) (err error) {
+	var count int
+	deadline := time.Now().Add(slowWriteTimeout)
+	if d.isWide {
+		count, err = output.WriteUntil(data, deadline)
+	} else {
+		count, err = output.Write(data)
+	}
+	d.advance(count)
+	isTimeout := errors.Is(err, os.ErrDeadlineExceeded)
+	if isTimeout || time.Now().After(deadline) {
+		d.wideOffset = d.remaining.Start + slowByteCount
+	}
+	if isTimeout {
+		d.releaseWindow()
+		return output.Flush()
+	}
+	return err
+}
+
+// peekWithRetries does not read the head again: the response has named its version, hash and size.
+func (d *Download) peekWithRetries() ([]byte, error) {
+	o := d.operation
+	o.deadline = time.Now().Add(answerTimeout)
+	for round := 1; ; round++ {
+		data, err := d.peekBytes()
+		if err == nil || errors.Is(err, admission.ErrAbandoned) {
+			return data, err
+		}
+		if d.releaseWindow(); !o.waitToRefetch(round) {
+			if o.gateway.metrics.truncatedDownloads.Inc(); o.gateway.requestLogLimit.Allow() {
+				o.gateway.Logger.Warn("ended a download early", "tenant", o.tenant.Name, "missing_bytes", d.Len(), "error", err)
+			}
+			return nil, err
+		}
+	}
+}
+
+// readAll returns the range in one allocation.
+func (d *Download) readAll() ([]byte, error) {
+	content := make([]byte, 0, d.Len())
+	for d.Len() > 0 {
+		data, err := d.peekBytes()
+		if err != nil {
+			return nil, err
+		}
+		content = append(content, data...)
+		d.advance(len(data))
+	}
+	return content, nil
+}
+
+// peekBytes returns the next bytes, which are valid until advance. It leaves the event loop.
+func (d *Download) peekBytes() ([]byte, error) {
+	if err := d.fillWindow(); err != nil {
+		return nil, err
+	}
+	d.operation.task.Detach()
+	first := d.window[0]
+	if first.loaded != nil {
+		result := first.loaded.blockUntil(d.operation.deadline)
+		if result.Err != nil {
+			return nil, result.Err
+		}
+		first.data, d.tree = result.Data, result.Tree
+	}
+	return first.data[d.remaining.Start-first.Start : min(first.End, d.remaining.End)-first.Start], nil
+}
+
+func (d *Download) fillWindow() (err error) {
+	o, size := d.operation, int(d.head.Size)
+	if !d.isWide && d.remaining.Start >= d.wideOffset {
+		d.windowLease, err = o.gateway.scheduler.TryReserveMemory(o.tenant.ID, min(size, maxWindowBytes)-body.ChunkSize)
+		d.isWide = err == nil
+	}
+	for len(d.window) == 0 || d.isWide && len(d.window) < maxWindowPieces {
+		next := d.remaining
+		if len(d.window) > 0 {
+			next.Start = d.window[len(d.window)-1].End
+		}
+		switch {
+		case next.Len() <= 0:
+			return nil
+		case d.isWide:
+			next.End = min(next.End, bodycache.FindPiece(size, next.Start).End)
+		default:
+			next.End = next.Start + 1
+		}
+		if err := d.addPiece(next.AlignToChunks(size)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Download) addPiece(selected body.Range) error {
+	o := d.operation
+	if !d.isPrepaid {
+		cost := admission.GetDownloadCost(selected.End) - admission.GetDownloadCost(selected.Start)
+		// A response that has begun is only delayed.
+		if err := o.waitForShare(admission.SizedWork, cost); err != nil && (!d.isCommitted || errors.Is(err, admission.ErrAbandoned)) {
+			return err
+		}
+	}
+	key := bodycache.Key{Hash: o.getCacheKey(body.Hash(d.head.Hash)), Size: int(d.head.Size), Range: selected}
+	added := piece{Range: selected}
+	switch data, isCached := o.gateway.cache.Get(key); {
+	case !isCached:
+		added.loaded = o.joinFetch(key, d.head, d.tree)
+	case d.isWide:
+		added.data = data
+	default:
+		added.data = bytes.Clone(data) // A slow client must not keep the piece alive after its eviction.
+	}
+	d.window = append(d.window, added)
+	return nil
+}
+
+func (d *Download) advance(count int) {
+	if d.remaining.Start += count; d.remaining.Start >= min(d.window[0].End, d.remaining.End) {
+		d.releaseFirstPiece()
+	}
+}
+
+func (d *Download) releaseFirstPiece() {
+	if loaded := d.window[0].loaded; loaded != nil {
+		d.operation.gateway.loads.leave(loaded)
+	}
+	d.window = slices.Delete(d.window, 0, 1)
+}
+
+func (d *Download) releaseWindow() {
+	for len(d.window) > 0 {
+		d.releaseFirstPiece()
+	}
+	d.windowLease.Release()
+	d.isWide = false
+}

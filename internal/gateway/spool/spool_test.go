@@ -1,0 +1,82 @@
+package spool
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/fairshare"
+)
+
+var content = bytes.Repeat([]byte("0123456"), 30_000)
+
+// fillSpool adds content, and waits for delay after the first chunk.
+func fillSpool(t *testing.T, directory *Directory, memory *fairshare.Pool, delay time.Duration) (spool *Spool, err error) {
+	t.Helper()
+	lease, _ := memory.TryAcquire(1, int64(len(content)))
+	spool = directory.NewSpool(1, len(content), lease)
+	t.Cleanup(func() {
+		spool.Close()
+		require.Zero(t, directory.space.GetUsed())
+	})
+	for chunk := range slices.Chunk(content, body.ChunkSize) {
+		err = spool.AddChunk(bytes.Clone(chunk))
+		time.Sleep(delay)
+		synctest.Wait()
+		delay = 0
+	}
+	return spool, err
+}
+
+func TestBodyIsInMemoryOnlyWhileItIsFast(t *testing.T) {
+	const ample = 1 << 20
+	for name, testCase := range map[string]struct {
+		memoryBytes, diskBytes int64
+		subdirectory           string
+		delay                  time.Duration
+		expected               string
+	}{
+		"fast":                    {ample, ample, "", spillDelay - 1, "memory"},
+		"slow":                    {ample, ample, "", spillDelay, "file"},
+		"no memory":               {1, ample, "", 0, "file"},
+		"no disk space":           {ample, 1, "", retryDelay, "memory"},
+		"no directory":            {ample, ample, "missing", retryDelay, "memory"},
+		"slow without disk space": {ample, 1, "", spillDelay + retryDelay, "error"},
+		"neither":                 {1, 1, "", 0, "error"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			path, memory := t.TempDir(), fairshare.NewPool(testCase.memoryBytes)
+			spool, addErr := fillSpool(t, newDirectory(filepath.Join(path, testCase.subdirectory), testCase.diskBytes), memory, testCase.delay)
+			require.Equal(t, testCase.expected == "memory", memory.GetUsed() > 0, name)
+			chunks, _ := spool.TakeChunks()
+			var readErr error
+			if chunks == nil {
+				chunks, readErr = spool.ReadChunks()
+			}
+			require.Equal(t, addErr, readErr, name)
+			require.Equal(t, testCase.expected == "error", readErr != nil, name)
+			require.True(t, readErr != nil || bytes.Equal(content, bytes.Join(chunks, nil)), name)
+			entries, err := os.ReadDir(path)
+			require.NoError(t, err)
+			require.Empty(t, entries, name)
+		})
+	}
+}
+
+func TestDamagedFileIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		spool, err := fillSpool(t, newDirectory(t.TempDir(), 1<<20), fairshare.NewPool(1), 0)
+		require.NoError(t, err)
+		_, err = spool.file.WriteAt([]byte("x"), body.ChunkSize)
+		require.NoError(t, err)
+		_, err = spool.ReadChunks()
+		require.ErrorContains(t, err, "checksum")
+	})
+}

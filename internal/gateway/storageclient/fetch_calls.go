@@ -1,0 +1,127 @@
+package storageclient
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/buffer"
+	"github.com/corvane/certkv/internal/eventloop"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	// Larger bodies are stored alone, on a lane of selectUnbatchedLane.
+	maxBatchedBodySize = 256 << 10
+	// A batch of fetches is read in order, so a small body must not wait behind long disk reads.
+	maxBatchedFetchSize = 64 << 10
+	// A longer transfer occupies a core for milliseconds.
+	shortTransferBytes = 1 << 20
+	maxBatchBytes      = 1 << 20
+	transferTimeout    = 5 * time.Second
+)
+
+// estimateTransferTime assumes a slow 32 MB/s, because giving up on a transfer repeats it.
+func estimateTransferTime(size int) time.Duration { return time.Duration(size>>15) * time.Millisecond }
+
+// selectUnbatchedLane keeps one tenant's longest transfers from delaying the other bodies that travel alone.
+func selectUnbatchedLane(size int) rpc.Lane {
+	if size > shortTransferBytes {
+		return rpc.LaneLong
+	}
+	return rpc.LaneBulk
+}
+
+// fetchTask is the request of a fetch to one node.
+type fetchTask struct {
+	*bodyFetch
+	nodeID uint32
+}
+
+func (c *Client) sendFetch(task fetchTask) {
+	if task.lane == rpc.LaneData {
+		c.fetches.Add(task)
+		return
+	}
+	request := &wire.FetchChunksRequest{
+		Hash: task.hash[:], Start: uint32(task.selected.Start), End: uint32(task.selected.End),
+		NeedsTree: task.tree == nil && task.selected.Len() < task.size,
+	}
+	start := time.Now()
+	wire.FetchChunks.On(task.lane).StartDownload(c.Router.Client, c.Maps.Get().GetTarget(task.nodeID), request, nil, transferTimeout,
+		func(response *wire.FetchChunksResponse, attachment *rpc.AttachmentReader, err error) {
+			defer c.recordFetchCall(task.lane, task.nodeID, start, err)
+			if response.GetIsFound() {
+				task.receiveData(attachment, task.selected.Len(), response.Tree)
+			} else {
+				task.recordResult(FetchResult{Err: cmp.Or(err, errNoCopy)})
+			}
+		})
+}
+
+func (c *Client) sendFetches(tasks []fetchTask) {
+	describe := func(task fetchTask) (uint32, int) { return task.nodeID, task.size + batchItemOverhead }
+	eventloop.SplitBatch(tasks, maxBatchBytes, describe, c.sendFetchBatch)
+}
+
+func (c *Client) sendFetchBatch(nodeID uint32, tasks []fetchTask) {
+	request := &wire.FetchBodiesRequest{Hashes: make([]byte, 0, len(tasks)*body.HashSize)}
+	for _, task := range tasks {
+		request.Hashes = append(request.Hashes, task.hash[:]...)
+	}
+	start := time.Now()
+	wire.FetchBodies.StartDownload(c.Router.Client, c.Maps.Get().GetTarget(nodeID), request, nil, transferTimeout,
+		func(response *wire.FetchBodiesResponse, attachment *rpc.AttachmentReader, err error) {
+			defer c.recordFetchCall(rpc.LaneData, nodeID, start, err)
+			sizes := response.GetSizes()
+			for index, task := range tasks {
+				if index < len(sizes) && sizes[index] >= 0 && int(sizes[index]) <= attachment.Len() {
+					task.receiveData(attachment, int(sizes[index]), nil)
+				} else {
+					task.recordResult(FetchResult{Err: cmp.Or(err, errNoCopy)})
+				}
+			}
+		})
+}
+
+func (c *Client) recordFetchCall(lane rpc.Lane, nodeID uint32, start time.Time, err error) {
+	if c.health.Record(nodeID, err == nil); err == nil {
+		c.fetchLatencies[lane].observe(time.Since(start))
+	}
+}
+
+// receiveData reads size bytes from source, and passes them on only if they match the body's hash.
+func (t fetchTask) receiveData(source io.Reader, size int, receivedTree body.Tree) {
+	c, data := t.client, buffer.Get(size)
+	tree, err := t.readAndVerify(source, data, receivedTree)
+	if err == nil {
+		t.recordResult(FetchResult{Data: data, Tree: tree})
+		return
+	}
+	if buffer.Put(data); errors.Is(err, body.ErrCorrupt) {
+		c.Logger.Warn("storage node returned a corrupt body", "node_id", t.nodeID, "hash", t.hash.String(), "error", err)
+		// The node re-hashes its copy, which drops it and starts its repair.
+		wire.VerifyBody.Start(c.Router.Client, c.Maps.Get().GetTarget(t.nodeID), &wire.VerifyBodyRequest{Hash: t.hash[:]}, nil,
+			transferTimeout, func(*wire.VerifyBodyResponse, error) {})
+	}
+	t.recordResult(FetchResult{Err: err})
+}
+
+func (f *bodyFetch) readAndVerify(source io.Reader, data []byte, receivedTree body.Tree) (body.Tree, error) {
+	if f.selected.Len() == f.size {
+		return body.ReadAndVerify(source, data, f.hash, nil)
+	}
+	tree := f.tree
+	if tree == nil {
+		if err := receivedTree.Verify(f.hash, f.size); err != nil {
+			return nil, err
+		}
+		tree = receivedTree
+	}
+	return tree, body.ReadChunks(source, data, func(chunk []byte, offset int) error {
+		return tree.VerifyChunk(chunk, f.selected.Start+offset)
+	})
+}

@@ -1,0 +1,49 @@
+package socket
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"time"
+)
+
+const maxRecordBytes = 16 << 10
+
+// WriteUntil is Write that returns os.ErrDeadlineExceeded at deadline. It keeps no reference to data.
+// After that error the caller calls Flush, and may then write the rest.
+func (c *PolledConn) WriteUntil(data []byte, deadline time.Time) (total int, err error) {
+	s := c.secure
+	if s == nil {
+		return c.writeSocket(data, deadline)
+	}
+	s.mode, s.deadline = waitThenBuffer, deadline
+	for record := range slices.Chunk(data, maxRecordBytes) {
+		count, err := s.tls.Write(record)
+		if total += count; err != nil {
+			return total, err
+		} else if len(s.unsent) > 0 {
+			return total, os.ErrDeadlineExceeded
+		}
+	}
+	return total, nil
+}
+
+// Flush waits until the bytes that WriteUntil has counted are written.
+func (c *PolledConn) Flush() (err error) {
+	if s := c.secure; s != nil && len(s.unsent) > 0 {
+		_, err = c.writeSocket(s.unsent, time.Time{})
+		s.unsent = nil
+	}
+	return err
+}
+
+// writeOrBuffer hides a timeout from the TLS library, which would fail all later writes.
+func (t *transport) writeOrBuffer(data []byte) (count int, err error) {
+	if len(t.unsent) == 0 {
+		if count, err = t.connection.writeSocket(data, t.deadline); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return count, err
+		}
+	}
+	t.unsent = append(t.unsent, data[count:]...)
+	return len(data), nil
+}
