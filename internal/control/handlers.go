@@ -97,8 +97,9 @@ func (n *controlNode) callAdmin(ctx context.Context, call *rpc.Incoming, request
 	}
 	leader, err := n.getLeader()
 	if err == nil {
-		// The barrier makes the token check and every read linearizable.
-		if _, err := n.waitForRootBarrier(ctx); err != nil {
+		// The barrier makes the token check and every read linearizable. The status must name a dispute.
+		_, err := n.waitForRootBarrier(ctx)
+		if err != nil && (admin.NeedsLeader(request) || !errors.Is(err, errRootDisputed)) {
 			return nil, err
 		}
 		return serveRequest(leader.GetState(), leader)

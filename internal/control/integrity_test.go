@@ -1,0 +1,59 @@
+package control
+
+import (
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	api "github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// removeTenantRecords damages the root replica of a stopped member, and leaves its checksums valid.
+func removeTenantRecords(t *testing.T, member *testMember) {
+	const tenantKind = 8
+	storePaths, err := filepath.Glob(filepath.Join(member.directory, "replicas/state/1-*"))
+	require.NoError(t, err)
+	database, err := pebble.Open(storePaths[0], &pebble.Options{DisableWAL: true})
+	require.NoError(t, err)
+	require.NoError(t, database.DeleteRange([]byte{tenantKind}, []byte{tenantKind + 1}, pebble.NoSync))
+	require.NoError(t, database.Flush())
+	require.NoError(t, database.Close())
+}
+
+func TestDisputedRootLeaderAnswersOnlyTheStatus(t *testing.T) {
+	c := startCluster(t, 3)
+	c.createTenant("shop")
+	c.waitUntilHealthy()
+	caller := c.startClient("caller", credentials.RoleControl, 0)
+	c.stop(c.members[0])
+	removeTenantRecords(t, c.members[0])
+	c.start(c.members[0])
+	target := c.gateway.Maps.Get().GetTarget(c.members[0].config.Credentials.Identity.NodeID)
+	c.waitUntil(func() bool { // The replica has rejoined once it passes a read barrier.
+		_, err := wire.WatchMap.Call(c.newContext(), c.gateway.Client, target, &wire.WatchMapRequest{IsLinearizable: true})
+		return err == nil
+	})
+	c.stop(c.members[2])
+	current := c.gateway.Maps.Get()
+	c.waitForStatus(func(status api.Status) bool {
+		for _, member := range c.members[:2] {
+			_ = wire.RequestScrub.Send(caller.Client, current.GetTarget(member.config.Credentials.Identity.NodeID), &wire.Empty{})
+		}
+		return strings.Count(strings.Join(status.ListProblems(), "\n"), "no majority decides") >= 2
+	})
+	leader := c.gateway.Router.GetLeader(clustermap.RootGroupID)
+	_, err := wire.CallAdmin.Call(c.newContext(), c.gateway.Client, leader, c.newRequest(http.MethodGet, "/tenants/shop", ""))
+	require.ErrorContains(t, err, "replicas of the root group differ")
+	_, err = wire.WatchTenants.Call(c.newContext(), c.gateway.Client, leader, &wire.WatchTenantsRequest{IsLinearizable: true})
+	require.ErrorContains(t, err, "replicas of the root group differ")
+
+	c.start(c.members[2])
+	c.requireStatus(http.StatusOK, http.MethodGet, "/tenants/shop", "")
+}
