@@ -94,6 +94,8 @@ Two guesses were wrong. A rolled-back majority cannot fork a group, because rejo
 With 3 voters, a wrong replica and one that needs a snapshot leave no majority of digests. Of 300 seeds, 6 needed the operator to empty the wrong replica,
 and in 2 it had already been copied; those runs check the history but not convergence.
 
+Frequent scrubs broke replay in 7 of 30 seeds, because the steps of a scan depend on background compactions. With a whole scan in one event, all 30 replayed.
+
 ## Not simulated
 
 The real gateway, RPC and HTTP layers; the loops in packages `control`, `storage` and `routing`; the mover's planning policy; tenants and

@@ -132,7 +132,7 @@ func (w *world) initializeControlNodes() {
 
 func (w *world) buildHostOptions(n *node) consensus.Options {
 	options := consensus.Options{
-		Directory: dataDirectory, ClusterID: "simulation", NodeID: n.id, FS: n.disk.files, Transport: w.Transport(n.id), Runtime: w.Runtime(n.machineID),
+		Directory: dataDirectory, ClusterID: "simulation", NodeID: n.id, FS: n.disk.files, Transport: w.Transport(n.id), Runtime: hostRuntime{w.Runtime(n.machineID)},
 		WallClock: func() time.Time { return w.readWallClock(n) }, Logger: w.newLogger(n.name),
 		BlockCacheBytes: 1 << 20, MemTableBytes: 4 << 20, LogFileBytes: 64 << 10,
 	}
