@@ -53,9 +53,9 @@ func (s *scenario) damageLogStart(name string) {
 }
 
 // salvageGroup follows docs/operations.md for stopped voters.
-func (s *scenario) salvageGroup(group admin.Group) (report string, lostKeys map[string]bool) {
+func (s *scenario) salvageGroup(group admin.Group, flags ...string) (report string, lostKeys map[string]bool) {
 	outputDirectory := filepath.Join(s.t.TempDir(), "salvaged")
-	arguments := []string{"control", "salvage", "--group", fmt.Sprint(group.ID), "--output", outputDirectory}
+	arguments := append([]string{"control", "salvage", "--group", fmt.Sprint(group.ID), "--output", outputDirectory}, flags...)
 	for _, name := range group.Voters {
 		arguments = append(arguments, s.GetNode(name).DataDirectory)
 	}
@@ -166,7 +166,7 @@ func TestSalvageLosesOnlyKeysThatNoReplicaHolds(t *testing.T) {
 		require.NotEmpty(t, s.listReplicaFiles(group.Voters[0], fmt.Sprintf("damaged/group-%d", group.ID)))
 		var lostKeys map[string]bool
 		for _, salvaged := range groups {
-			if _, keys := s.salvageGroup(salvaged); salvaged.ID == group.ID {
+			if _, keys := s.salvageGroup(salvaged, "--accept-rollback"); salvaged.ID == group.ID {
 				lostKeys = keys
 			}
 		}
