@@ -2,13 +2,15 @@ package transfer
 
 import (
 	"bytes"
+	"slices"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/segmentio/asm/base64"
+	"github.com/segmentio/asm/utf8"
 
 	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/display"
-	"github.com/corvane/certkv/internal/jsonstring"
 )
 
 const valueMember = `,"value":"`
@@ -16,7 +18,7 @@ const valueMember = `,"value":"`
 // EncodeRecord returns the line of item in an export, with the value as text if it is text. The line is from
 // buffer.Get. Pass it through display.EscapeJSON for a terminal.
 func EncodeRecord(item *client.Item) ([]byte, error) {
-	record := &Record{Key: &item.Key, Value: new(""), IsBase64: !jsonstring.IsText(item.Value), Metadata: item.Metadata, ContentType: item.ContentType, Hash: item.Hash, Version: item.Version}
+	record := &Record{Key: &item.Key, Value: new(""), IsBase64: !isText(item.Value), Metadata: item.Metadata, ContentType: item.ContentType, Hash: item.Hash, Version: item.Version}
 	if item.ExpiresAt != 0 {
 		record.Expiration = new(float64(item.ExpiresAt))
 	}
@@ -33,7 +35,15 @@ func EncodeRecord(item *client.Item) ([]byte, error) {
 		line = line[:valueOffset+encodedBytes]
 		base64.StdEncoding.Encode(line[valueOffset:], item.Value)
 	} else {
-		line = jsonstring.AppendEscaped(line, item.Value)
+		line, err = jsontext.AppendQuote(line[:valueOffset-1], item.Value)
+		valueOffset++ // The frame's quotes are replaced.
 	}
-	return append(line, frame[valueOffset:]...), nil
+	return append(line, frame[valueOffset:]...), err
+}
+
+// isText reports whether value is UTF-8 without control characters other than tab, line feed and carriage return.
+func isText(value []byte) bool {
+	return utf8.Valid(value) && !slices.ContainsFunc(value, func(character byte) bool {
+		return character < ' ' && character != '\t' && character != '\n' && character != '\r'
+	})
 }

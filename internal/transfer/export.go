@@ -94,34 +94,27 @@ func seekToResume(file *os.File, options Options) (position exportPosition, err 
 	return position, err
 }
 
-func findResumePosition(partial *os.File, options Options) (position exportPosition, err error) {
-	content, err := mapFile(partial)
-	if err != nil {
-		return position, err
-	}
-	defer content.Close()
-	err = guardMapping(func() error {
-		for line := range bytes.Lines(content) {
-			if !bytes.HasSuffix(line, []byte("\n")) {
-				break
-			}
-			parsed, err := parsePair(bytes.TrimSpace(line), "")
-			switch {
-			case position.sizeBytes == 0:
-				if err != nil || parsed.marker.Source != options.computeFingerprint(nil) {
-					return errors.New("the file was not started with this token and prefix; pass --restart to replace it")
-				}
-			case err != nil || parsed.isMarker():
-				return nil
-			default:
-				position.keyCount, position.lastKey = position.keyCount+1, parsed.key
-				buffer.Put(parsed.value)
-			}
-			position.sizeBytes += int64(len(line))
+func findResumePosition(partial *os.File, options Options) (position exportPosition, _ error) {
+	for input := bufio.NewReaderSize(partial, bufferBytes); ; {
+		line, err := input.ReadBytes('\n')
+		if errors.Is(err, io.EOF) {
+			return position, nil
+		} else if err != nil {
+			return position, err
 		}
-		return nil
-	})
-	return position, err
+		parsed, err := parsePair(bytes.TrimSpace(line), "")
+		switch {
+		case position.sizeBytes == 0:
+			if err != nil || parsed.marker.Source != options.computeFingerprint(nil) {
+				return position, errors.New("the file was not started with this token and prefix; pass --restart to replace it")
+			}
+		case err != nil || parsed.isMarker():
+			return position, nil
+		default:
+			position.keyCount, position.lastKey = position.keyCount+1, parsed.key
+		}
+		position.sizeBytes += int64(len(line))
+	}
 }
 
 // writebackFile starts to write its data to disk early, so that the final fsync has little left to do.

@@ -10,14 +10,14 @@ import (
 
 	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/kvjson"
 )
 
 const (
 	formatVersion       = 1
 	maxContentTypeBytes = 256
-	// maxExpiration is the end of the year 9999. A larger number is probably in milliseconds.
-	maxExpiration = 253402300799
-	maxTTLSeconds = 100 * 365 * 24 * 3600
+	// maxTTLSeconds is the range of client.PutOptions.TTL.
+	maxTTLSeconds = int64(math.MaxInt64 / time.Second)
 )
 
 // Record is one key in a file. It extends the format of `wrangler kv bulk put` by ContentType and Hash.
@@ -52,53 +52,35 @@ type pair struct {
 	// path, if set, is the file that has the value.
 	path      string
 	sizeBytes int64
-	// position and checksum identify the text of the record in its file.
-	position span
+	// checksum identifies the text of the record.
 	checksum uint64
 }
 
 func (p *pair) isMarker() bool { return p.marker != marker{} }
 
-func (r *Record) toPair(keyPrefix string, value []byte) (*pair, error) {
-	result := &pair{key: keyPrefix + *r.Key, value: value}
-	var err error
-	if result.options, err = r.toPutOptions(); err != nil {
-		return nil, err
+func newPair(decoded kvjson.Pair, extended extensions, keyPrefix string) (*pair, error) {
+	if text := extended.contentType; len(text) > maxContentTypeBytes || strings.ContainsFunc(text, unicode.IsControl) {
+		return nil, fmt.Errorf("content_type is %.100q; expected up to %d bytes without control characters", text, maxContentTypeBytes)
 	}
-	if r.IsBase64 {
-		if result.value, err = decodeBase64(value); err != nil {
-			return nil, fmt.Errorf("value: %w", err)
+	if decoded.TTLSeconds > maxTTLSeconds {
+		return nil, fmt.Errorf("expiration_ttl is %d; expected 1 to %d seconds", decoded.TTLSeconds, maxTTLSeconds)
+	}
+	if extended.hash != "" {
+		if actual := body.Sum(decoded.Value).String(); actual != extended.hash {
+			return nil, fmt.Errorf(`value has hash %s, expected %s; if the value was edited, remove "hash"`, actual, extended.hash)
 		}
 	}
-	if r.Hash != "" {
-		if actual := body.Sum(result.value).String(); actual != r.Hash {
-			return nil, fmt.Errorf(`value has hash %s, expected %s; if the value was edited, remove "hash"`, actual, r.Hash)
+	if decoded.Metadata != nil {
+		if _, err := client.EncodeMetadata(decoded.Metadata); err != nil {
+			return nil, err
 		}
 	}
-	result.sizeBytes = int64(len(result.value))
+	result := &pair{key: keyPrefix + string(decoded.Key), value: decoded.Value, sizeBytes: int64(len(decoded.Value))}
+	result.options = client.PutOptions{
+		ContentType: extended.contentType, Metadata: decoded.Metadata,
+		TTL: time.Duration(decoded.TTLSeconds) * time.Second, ExpiresAt: decoded.ExpiresAt,
+	}
 	return result, result.checkLimits()
-}
-
-func (r *Record) toPutOptions() (options client.PutOptions, err error) {
-	options.ContentType = r.ContentType
-	if len(r.ContentType) > maxContentTypeBytes || strings.ContainsFunc(r.ContentType, unicode.IsControl) {
-		return options, fmt.Errorf("content_type is %.100q; expected up to %d bytes without control characters", r.ContentType, maxContentTypeBytes)
-	}
-	switch {
-	case r.TTLSeconds != nil && (*r.TTLSeconds < 1 || *r.TTLSeconds > maxTTLSeconds):
-		return options, fmt.Errorf("expiration_ttl is %.0f; expected 1 to %d seconds", *r.TTLSeconds, maxTTLSeconds)
-	case r.TTLSeconds != nil:
-		options.TTL = time.Duration(math.Ceil(*r.TTLSeconds)) * time.Second
-	case r.Expiration != nil && (*r.Expiration < 1 || *r.Expiration > maxExpiration):
-		return options, fmt.Errorf("expiration is %.0f; expected Unix seconds from 1 to %d", *r.Expiration, maxExpiration)
-	case r.Expiration != nil:
-		options.ExpiresAt = int64(math.Ceil(*r.Expiration))
-	}
-	if len(r.Metadata) > 0 && string(r.Metadata) != "null" {
-		options.Metadata = r.Metadata
-		_, err = client.EncodeMetadata(r.Metadata)
-	}
-	return options, err
 }
 
 func (p *pair) checkLimits() error {

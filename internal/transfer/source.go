@@ -16,11 +16,11 @@ import (
 	"runtime"
 
 	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sys/unix"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"github.com/corvane/certkv/client"
-	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/display"
 	"github.com/corvane/certkv/internal/fileutil"
 	"github.com/corvane/certkv/internal/pipeline"
@@ -28,8 +28,7 @@ import (
 
 // source is an input that can be read more than once, each time in the same order.
 type source interface {
-	// readPairs writes what identifies the content to digest, and notices to messages. The first call is the check, whose
-	// pairs may lack their values.
+	// readPairs writes what identifies the content to digest, and notices to messages.
 	readPairs(ctx context.Context, digest, messages io.Writer) iter.Seq2[*pair, error]
 	io.Closer
 }
@@ -51,10 +50,7 @@ func openSource(ctx context.Context, options ImportOptions) (source, error) {
 		root, err := filepath.EvalSymlinks(options.Path)
 		return &directorySource{root, options.Prefix}, err
 	case information.Mode().IsRegular() && !isUTF16(file):
-		// Some file systems cannot map files.
-		if content, err := mapFile(file); err == nil {
-			return newFileSource(content, options.Path, options.Prefix), nil
-		}
+		return newFileSource(file, options.Path, options.Prefix)
 	}
 	return spoolInput(ctx, file, options.Path, options.Prefix)
 }
@@ -83,42 +79,39 @@ func spoolInput(ctx context.Context, input io.Reader, name, keyPrefix string) (s
 	if err = cmp.Or(err, output.Flush()); err != nil {
 		return nil, fmt.Errorf("copy %s to a temporary file: %w", name, err)
 	}
-	content, err := mapFile(file)
-	return newFileSource(content, name, keyPrefix), err
+	return newFileSource(file, name, keyPrefix)
 }
-
-// checkWindowFactor multiplies pipeline.MaxBytesInFlight for the check, so that large records occupy all cores. Its results wait
-// for no put, so it holds about one record per core.
-const checkWindowFactor = 3
 
 type fileSource struct {
-	content         mappedFile
+	file            *os.File
+	sizeBytes       int64
 	name, keyPrefix string
-	isChecked       bool
-	// retained has the first large pairs of the check by their offsets, so that their puts start without a second parse.
-	retained      map[int]*pair
-	retainedBytes int64
 }
 
-func newFileSource(content mappedFile, name, keyPrefix string) *fileSource {
-	return &fileSource{content: content, name: name, keyPrefix: keyPrefix, retained: map[int]*pair{}}
+// newFileSource returns a source that outlives file.
+func newFileSource(file *os.File, name, keyPrefix string) (source, error) {
+	information, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	descriptor, err := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("duplicate the descriptor of %s: %w", name, err)
+	}
+	return &fileSource{os.NewFile(uintptr(descriptor), name), information.Size(), name, keyPrefix}, nil
 }
 
-func (s *fileSource) Close() error { return s.content.Close() }
+func (s *fileSource) Close() error { return s.file.Close() }
 
 func (s *fileSource) readPairs(ctx context.Context, digest, _ io.Writer) iter.Seq2[*pair, error] {
 	return func(yield func(*pair, error) bool) {
-		defer func() { s.isChecked = true }()
 		isInsideExport := false
-		for parsed, err := range pipeline.MapInOrder(ctx, splitRecords(s.content, s.retained), runtime.GOMAXPROCS(0), s.prepareParse) {
+		for parsed, err := range pipeline.MapInOrder(ctx, s.splitRecords, runtime.GOMAXPROCS(0), s.prepareParse) {
 			if err != nil {
 				yield(nil, fmt.Errorf("%s: %w", s.name, err))
 				return
 			}
 			_, _ = digest.Write(binary.LittleEndian.AppendUint64(nil, parsed.checksum)) // a hash never fails
-			if !s.isChecked {
-				s.retainOrRecycle(parsed)
-			}
 			if parsed.isMarker() {
 				isInsideExport = !parsed.marker.IsComplete
 			} else if !yield(parsed, nil) {
@@ -131,35 +124,14 @@ func (s *fileSource) readPairs(ctx context.Context, digest, _ io.Writer) iter.Se
 	}
 }
 
-func (s *fileSource) retainOrRecycle(checked *pair) {
-	const minRetainedBytes = 64 << 10
-	if checked.sizeBytes >= minRetainedBytes && s.retainedBytes+checked.sizeBytes <= pipeline.MaxBytesInFlight {
-		s.retained[checked.position.start], s.retainedBytes = checked, s.retainedBytes+checked.sizeBytes
-		return
-	}
-	buffer.Put(checked.value)
-	checked.value = nil
-}
-
-func (s *fileSource) prepareParse(record span) pipeline.Job[*pair] {
-	if checked, ok := s.retained[record.start]; ok {
-		delete(s.retained, record.start)
-		return pipeline.Job[*pair]{SizeBytes: checked.sizeBytes, Run: func() (*pair, error) { return checked, nil }}
-	}
-	sizeBytes := int64(record.end - record.start)
-	if !s.isChecked {
-		sizeBytes /= checkWindowFactor
-	}
-	return pipeline.Job[*pair]{SizeBytes: sizeBytes, Run: func() (parsed *pair, err error) {
-		err = guardMapping(func() (err error) {
-			text := s.content[record.start:record.end]
-			if parsed, err = parsePair(text, s.keyPrefix); err != nil {
-				return newRecordError(s.content, record, err)
-			}
-			parsed.position, parsed.checksum = record, xxhash.Sum64(text)
-			return nil
-		})
-		return parsed, err
+func (s *fileSource) prepareParse(record rawRecord) pipeline.Job[*pair] {
+	return pipeline.Job[*pair]{SizeBytes: int64(len(record.text)), Run: func() (*pair, error) {
+		parsed, err := parsePair(record.text, s.keyPrefix)
+		if err != nil {
+			return nil, s.newLineError(record.offset, err)
+		}
+		parsed.checksum = xxhash.Sum64(record.text)
+		return parsed, nil
 	}}
 }
 

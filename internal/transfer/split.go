@@ -1,144 +1,131 @@
 package transfer
 
 import (
+	"bufio"
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"iter"
+	"io"
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/corvane/certkv/client"
-	"github.com/corvane/certkv/internal/jsonstring"
+	"github.com/corvane/certkv/internal/kvjson"
 )
 
 const (
 	// maxRecordBytes has room for the largest value with every byte written as a \u escape.
 	maxRecordBytes = 6*client.MaxValueBytes + 1<<20
-	jsonWhitespace = " \t\r\n"
 	// Files that were concatenated have a byte order mark at the start of each part.
-	linePadding = jsonWhitespace + "\ufeff"
+	linePadding = " \t\r\n\ufeff"
 )
 
-// span is the position of one unchecked JSON value in a file.
-type span struct{ start, end int }
+var (
+	errFileChanged   = errors.New("the file was truncated while it was read")
+	errRecordTooLong = fmt.Errorf("the record exceeds %d bytes, or a quote or brace is missing", maxRecordBytes)
+)
 
-// splitRecords yields the elements of a JSON array, or the lines of JSON Lines that are not blank. It does not scan
-// the records that parsed has by their offsets.
-func splitRecords(content mappedFile, parsed map[int]*pair) iter.Seq2[span, error] {
-	return func(yield func(span, error) bool) {
-		err := guardMapping(func() error {
-			start := skipCharacters(content, 0, linePadding)
-			switch {
-			case start == len(content):
-				return errors.New("the file is empty")
-			case content[start] == '[':
-				return splitArray(content, start+1, parsed, yield)
-			}
-			splitLines(content, start, parsed, yield)
-			return nil
-		})
-		if err != nil {
-			yield(span{}, err)
-		}
+// rawRecord is one unchecked JSON value, and its offset in the file.
+type rawRecord struct {
+	text   []byte
+	offset int64
+}
+
+// ReadAt fails if the file has become shorter, which could otherwise pass for its end.
+func (s *fileSource) ReadAt(destination []byte, offset int64) (int, error) {
+	count, err := s.file.ReadAt(destination, offset)
+	if errors.Is(err, io.EOF) {
+		err = errFileChanged
+	}
+	return count, err
+}
+
+// splitRecords yields the elements of a JSON array, or the lines of JSON Lines that are not blank.
+func (s *fileSource) splitRecords(yield func(rawRecord, error) bool) {
+	input, offset := bufio.NewReaderSize(io.NewSectionReader(s, 0, s.sizeBytes), bufferBytes), int64(0)
+	first, size, err := input.ReadRune()
+	for ; err == nil && strings.ContainsRune(linePadding, first); first, size, err = input.ReadRune() {
+		offset += int64(size)
+	}
+	_ = input.UnreadRune() // fails only after err
+	switch {
+	case errors.Is(err, io.EOF):
+		err = errors.New("the file is empty")
+	case err != nil:
+	case first == '[':
+		err = s.splitArray(input, offset, yield)
+	default:
+		err = s.splitLines(input, offset, yield)
+	}
+	if err != nil {
+		yield(rawRecord{}, err)
 	}
 }
 
-func skipCharacters(content []byte, offset int, characters string) int {
-	return len(content) - len(bytes.TrimLeft(content[offset:], characters))
-}
-
-func splitLines(content []byte, start int, parsed map[int]*pair, yield func(span, error) bool) {
-	for start < len(content) {
-		end := findRecordEnd(content, start, parsed, findLineEnd)
-		if !yield(span{start, end}, nil) {
-			return
-		}
-		start = skipCharacters(content, end, linePadding)
-	}
-}
-
-// findRecordEnd calls findEnd unless parsed has the record.
-func findRecordEnd(content []byte, start int, parsed map[int]*pair, findEnd func(content []byte, start int) int) int {
-	if known, ok := parsed[start]; ok {
-		return known.position.end
-	}
-	return findEnd(content, start)
-}
-
-// findLineEnd excludes the padding at the end of the line.
-func findLineEnd(content []byte, start int) int {
-	line := content[start:]
-	if length := jsonstring.FindLineFeed(line); length >= 0 {
-		line = line[:length]
-	}
-	return start + len(bytes.TrimRight(line, linePadding))
-}
-
-// splitArray starts behind the opening bracket.
-func splitArray(content []byte, offset int, parsed map[int]*pair, yield func(span, error) bool) error {
-	for isFirst := true; ; isFirst = false {
-		offset = skipCharacters(content, offset, jsonWhitespace)
-		switch {
-		case offset == len(content):
-			return newLineError(content, offset, errors.New("the file ends inside the array"))
-		case content[offset] == ']':
-			offset = skipCharacters(content, offset+1, jsonWhitespace)
-			if offset < len(content) {
-				return newLineError(content, offset, errors.New("text follows the end of the array"))
-			}
-			return nil
-		case !isFirst && content[offset] != ',':
-			return newLineError(content, offset, errors.New("expected comma after array element"))
-		case !isFirst:
-			offset = skipCharacters(content, offset+1, jsonWhitespace)
-		}
-		end := findRecordEnd(content, offset, parsed, findValueEnd)
-		if end > offset && !yield(span{offset, end}, nil) {
+func (s *fileSource) splitLines(input io.Reader, offset int64, yield func(rawRecord, error) bool) error {
+	scanner := bufio.NewScanner(input)
+	scanner.Buffer(nil, maxRecordBytes)
+	scanner.Split(func(data []byte, isAtEnd bool) (int, []byte, error) {
+		length, line, err := bufio.ScanLines(data, isAtEnd)
+		offset += int64(length)
+		return length, line, err
+	})
+	for start := offset; scanner.Scan() && scanner.Err() == nil; start = offset {
+		if line := bytes.Trim(scanner.Bytes(), linePadding); len(line) > 0 && !yield(rawRecord{bytes.Clone(line), start}, nil) {
 			return nil
 		}
-		offset = end
 	}
+	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
+		return s.newLineError(offset, errRecordTooLong)
+	}
+	return scanner.Err()
 }
 
-// findValueEnd matches brackets and quotes only, and leaves syntax errors to the parser of the record.
-func findValueEnd(content []byte, start int) int {
-	depth := 0
-	for offset := start; offset < len(content); offset++ {
-		switch content[offset] {
-		case '"':
-			length := jsonstring.FindEnd(content[offset+1:])
-			if length < 0 {
-				return len(content)
-			}
-			offset += 1 + length
-		case '{', '[':
-			depth++
-		case '}', ']':
-			if depth == 0 {
-				return max(offset, start+1)
-			}
-			depth--
-			if depth == 0 {
-				return offset + 1
-			}
-		case ',':
-			if depth == 0 {
-				return max(offset, start+1)
-			}
+func (s *fileSource) splitArray(input io.Reader, start int64, yield func(rawRecord, error) bool) error {
+	limited := &io.LimitedReader{R: input, N: maxRecordBytes}
+	decoder := kvjson.NewDecoder(limited)
+	_, err := decoder.ReadToken()
+	for err == nil && decoder.PeekKind() != ']' {
+		limited.N = maxRecordBytes
+		var text jsontext.Value
+		text, err = decoder.ReadValue()
+		if err == nil && !yield(rawRecord{text.Clone(), start + decoder.InputOffset() - int64(len(text))}, nil) {
+			return nil
 		}
 	}
-	return len(content)
-}
-
-// newRecordError names the line of the syntax error in a record, if it has one, and otherwise the record's first line.
-func newRecordError(content []byte, record span, cause error) error {
-	offset := record.start
-	if syntaxErr, ok := errors.AsType[*json.SyntaxError](cause); ok {
-		offset += max(int(syntaxErr.Offset)-1, 0)
+	if err == nil {
+		_, err = decoder.ReadToken()
 	}
-	return newLineError(content, offset, cause)
+	switch {
+	case err != nil && limited.N == 0:
+		return s.newLineError(start+decoder.InputOffset(), errRecordTooLong)
+	case errors.Is(err, io.ErrUnexpectedEOF):
+		return s.newLineError(s.sizeBytes, errors.New("the file ends inside the array"))
+	case err != nil:
+		return s.newLineError(start, err)
+	}
+	if _, err := decoder.ReadToken(); !errors.Is(err, io.EOF) {
+		return s.newLineError(start+decoder.InputOffset(), errors.New("text follows the end of the array"))
+	}
+	return nil
 }
 
-func newLineError(content []byte, offset int, cause error) error {
-	return fmt.Errorf("line %d: %w", 1+bytes.Count(content[:offset], []byte("\n")), cause)
+// newLineError names the line of offset or, for a syntax error in the text that starts there, the line of that error.
+func (s *fileSource) newLineError(offset int64, cause error) error {
+	if syntaxErr, ok := errors.AsType[*jsontext.SyntacticError](cause); ok {
+		offset, cause = offset+syntaxErr.ByteOffset, syntaxErr.Err
+	}
+	var counter lineFeedCounter
+	if _, err := io.Copy(&counter, io.NewSectionReader(s, 0, min(offset, s.sizeBytes))); err != nil {
+		return err
+	}
+	return fmt.Errorf("line %d: %w", 1+counter, cause)
+}
+
+type lineFeedCounter int
+
+func (c *lineFeedCounter) Write(text []byte) (int, error) {
+	*c += lineFeedCounter(bytes.Count(text, []byte("\n")))
+	return len(text), nil
 }

@@ -1,16 +1,17 @@
 package workerskv
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	"github.com/segmentio/asm/ascii"
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
-	"github.com/corvane/certkv/internal/jsonstring"
 )
 
 const (
@@ -96,13 +97,12 @@ var (
 )
 
 func escapeText(value []byte) ([]byte, bool) {
-	switch {
-	case jsonstring.IsPlainText(value):
+	if ascii.ValidPrint(value) && bytes.IndexByte(value, '"') < 0 && bytes.IndexByte(value, '\\') < 0 {
 		return value, true
-	case !jsonstring.IsUTF8(value): // replacement characters would return a value that was never stored
-		return nil, false
 	}
-	return jsonstring.AppendEscaped(nil, value), true
+	// Replacement characters for invalid UTF-8 would return a value that was never stored.
+	quoted, err := jsontext.AppendQuote(nil, value)
+	return quoted[1 : len(quoted)-1], err == nil
 }
 
 func checkJSON(value []byte) ([]byte, bool) {

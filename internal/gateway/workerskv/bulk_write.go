@@ -8,14 +8,12 @@ import (
 	"io"
 	"slices"
 
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
-	"github.com/segmentio/asm/base64"
 
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/tenants"
-	"github.com/corvane/certkv/internal/jsonstring"
+	"github.com/corvane/certkv/internal/kvjson"
 )
 
 const (
@@ -33,71 +31,20 @@ type bulkWriteResult struct {
 	UnsuccessfulKeys   []string `json:"unsuccessful_keys"`
 }
 
-// jsonString is the content of a JSON string. It is nil if the string is absent or null.
-type jsonString []byte
-
-func (s *jsonString) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
-	quoted, err := decoder.ReadValue()
-	if err != nil || quoted.Kind() == 'n' {
-		return err
+func decodePut(decoder *jsontext.Decoder) (gateway.BulkWrite, error) {
+	pair, err := kvjson.DecodePair(decoder, nil)
+	if errors.Is(err, kvjson.ErrMetadataTooLong) {
+		err = apierror.Invalidf("metadata_too_long", "%v; the limit is %d", err, gateway.MaxMetadataSize)
 	}
-	if quoted.Kind() != '"' {
-		return fmt.Errorf("value is %.40s; expected a string", []byte(quoted))
-	}
-	*s, _ = jsonstring.AppendUnescaped([]byte{}, quoted[1:len(quoted)-1]) // ReadValue has validated it
-	return nil
+	attributes := gateway.Attributes{Metadata: pair.Metadata, TTLSeconds: pair.TTLSeconds, ExpiresAt: pair.ExpiresAt}
+	return gateway.BulkWrite{Key: pair.Key, Value: pair.Value, Attributes: attributes}, err
 }
 
-type bulkPair struct {
-	Key           jsonString     `json:"key"`
-	Value         jsonString     `json:"value"`
-	IsBase64      bool           `json:"base64"`
-	Expiration    int64          `json:"expiration"`
-	ExpirationTTL int64          `json:"expiration_ttl"`
-	Metadata      jsontext.Value `json:"metadata"`
-}
-
-func decodePut(decoder *jsontext.Decoder, outline *jsonstring.Outline) (write gateway.BulkWrite, err error) {
-	var pair bulkPair
-	if err := json.UnmarshalDecode(decoder, &pair); err != nil {
-		return write, err
+func decodeDelete(decoder *jsontext.Decoder) (gateway.BulkWrite, error) {
+	key, err := decoder.ReadValue()
+	if err == nil {
+		key, err = kvjson.DecodeString("key", key)
 	}
-	write = gateway.BulkWrite{Key: pair.Key, Attributes: newAttributes(pair.ExpirationTTL, pair.Expiration)}
-	if pair.Value == nil {
-		return write, errors.New("value is absent; expected a string")
-	}
-	if write.Value, err = pair.decodeValue(outline); err != nil {
-		return write, err
-	}
-	write.Attributes.Metadata, err = compactMetadata(pair.Metadata)
-	return write, err
-}
-
-func (p *bulkPair) decodeValue(outline *jsonstring.Outline) ([]byte, error) {
-	text := []byte(p.Value)
-	if content := outline.TakeContent(text); content != nil {
-		isValid := jsonstring.IsUTF8(content)
-		if text = content; isValid && (!p.IsBase64 || jsonstring.NeedsEscapes(content)) { // base64 without escapes is decoded in place
-			text, isValid = jsonstring.AppendUnescaped(nil, content)
-		}
-		if !isValid {
-			return nil, errors.New("value is not a JSON string")
-		}
-	}
-	if !p.IsBase64 {
-		return text, nil
-	}
-	value := make([]byte, base64.StdEncoding.DecodedLen(len(text)))
-	length, err := base64.StdEncoding.Decode(value, text)
-	if err != nil {
-		return nil, errors.New("value is not padded base64")
-	}
-	return value[:length], nil
-}
-
-func decodeDelete(decoder *jsontext.Decoder, _ *jsonstring.Outline) (gateway.BulkWrite, error) {
-	var key jsonString
-	err := key.UnmarshalJSONFrom(decoder)
 	return gateway.BulkWrite{Key: key, IsDelete: true}, err
 }
 
@@ -115,8 +62,8 @@ func (r *request) deleteMany() error {
 	return r.writeMany(decodeDelete)
 }
 
-// writeDecoder decodes the next element of an outline.
-type writeDecoder func(*jsontext.Decoder, *jsonstring.Outline) (gateway.BulkWrite, error)
+// writeDecoder decodes the next element of an array.
+type writeDecoder func(*jsontext.Decoder) (gateway.BulkWrite, error)
 
 // writeMany answers a partial failure with an error status, because wrangler ignores unsuccessful_keys.
 func (r *request) writeMany(decode writeDecoder) error {
@@ -155,18 +102,8 @@ func countHeldBytes(writes []gateway.BulkWrite) (byteCount int) {
 }
 
 // decodeWrites validates every element, so that an invalid request changes nothing. The result does not refer to text.
-func decodeWrites(text []byte, decode writeDecoder) ([]gateway.BulkWrite, error) {
-	// Large values bypass the general decoder, which is still needed to explain an error or to check other large strings.
-	if outline := jsonstring.NewOutline(text); outline.CountContents() > 0 {
-		if writes, err := decodeArray(outline, decode); err == nil && outline.CountContents() == 0 {
-			return writes, nil
-		}
-	}
-	return decodeArray(&jsonstring.Outline{Text: text}, decode)
-}
-
-func decodeArray(outline *jsonstring.Outline, decode writeDecoder) (writes []gateway.BulkWrite, err error) {
-	decoder := jsontext.NewDecoder(bytes.NewBuffer(outline.Text)) // which it reads in place
+func decodeWrites(text []byte, decode writeDecoder) (writes []gateway.BulkWrite, err error) {
+	decoder := kvjson.NewDecoder(bytes.NewBuffer(text))
 	if token, err := decoder.ReadToken(); err != nil || token.Kind() != '[' {
 		return nil, errors.New("expected a JSON array")
 	}
@@ -174,7 +111,7 @@ func decodeArray(outline *jsonstring.Outline, decode writeDecoder) (writes []gat
 		if len(writes) == maxBulkWriteCount {
 			return nil, apierror.Invalidf("too_many_keys", "the request has more than %d keys, which is the limit", maxBulkWriteCount)
 		}
-		write, err := decode(decoder, outline)
+		write, err := decode(decoder)
 		if err != nil {
 			return nil, fmt.Errorf("element %d: %w", len(writes), err)
 		}

@@ -1,7 +1,6 @@
 package workerskv
 
 import (
-	"bytes"
 	"io"
 	"strings"
 
@@ -10,6 +9,7 @@ import (
 
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/kvjson"
 )
 
 const (
@@ -94,16 +94,13 @@ func (m *metadataFields) encode() ([]byte, error) {
 	return document, nil
 }
 
-// compactMetadata removes the whitespace of a JSON document. It returns nil for null, which means no metadata.
 func compactMetadata(document jsontext.Value) ([]byte, error) {
 	if len(document) == 0 {
 		return nil, nil
 	}
-	if err := document.Compact(); err != nil {
+	compact, err := kvjson.CompactMetadata(document)
+	if err != nil {
 		return nil, apierror.Invalidf("metadata_invalid", "metadata %.200q is not JSON: %v", []byte(document), err)
 	}
-	if bytes.Equal(document, []byte("null")) {
-		return nil, nil
-	}
-	return document, nil
+	return compact, nil
 }
