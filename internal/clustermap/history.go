@@ -54,6 +54,11 @@ func (m *Map) Extends(point *wire.HistoryPoint) bool {
 // IsTrusted reports whether storage nodes have confirmed the newest branch, and no node has contradicted the history.
 func (m *Map) IsTrusted() bool { return m.History.GetIsConfirmed() && m.History.Mismatch == nil }
 
+// AwaitsConfirmation reports whether the cluster has storage nodes that have yet to confirm the newest branch.
+func (m *Map) AwaitsConfirmation() bool {
+	return len(m.PlacementGroups) > 0 && !m.History.GetIsConfirmed()
+}
+
 // CheckHistory returns an error, with cause and remedy, if a node has contradicted the history.
 func (m *Map) CheckHistory() error {
 	mismatch := m.History.GetMismatch()

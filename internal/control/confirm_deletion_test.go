@@ -33,7 +33,6 @@ func TestPurgeWaitsForConfirmedHistory(t *testing.T) {
 	storageNodes := []*node.Base{c.startStorage(0), c.startStorage(1), c.startStorage(2)}
 	c.waitForStatus(func(status api.Status) bool { return status.PlacementGroups.Total > 0 })
 	c.createTenant("shop")
-	tenantID := c.readTenants().FindByName("shop").Id
 	c.requireStatus(http.StatusOK, http.MethodDelete, "/tenants/shop", "")
 	for _, base := range storageNodes {
 		base.Close()
@@ -41,13 +40,6 @@ func TestPurgeWaitsForConfirmedHistory(t *testing.T) {
 	c.stop(c.members...)
 	c.start(c.members...)
 	c.requireStatus(http.StatusOK, http.MethodPatch, "/settings", `{"tenant_retention": "100ms"}`)
-	c.waitUntil(func() bool {
-		return c.readTenants().FindByID(tenantID).GetState() == wire.TenantState_TENANT_STATE_PURGING
-	})
-	caller, request := c.startClient("caller", credentials.RoleControl, 0), &wire.ConfirmPurgeRequest{TenantId: tenantID}
-	current, err := caller.Maps.WaitForEpoch(c.newContext(), 1)
-	require.NoError(t, err)
-	nodeIDs := current.OrderReplicaNodes(clustermap.RootGroupID, 0)
-	_, _, err = routing.CallAny(c.newContext(), caller.Client, current, nodeIDs, wire.ConfirmPurge, request, readBarrierTimeout)
-	require.ErrorContains(t, err, "have not confirmed the history")
+	time.Sleep(3 * tenantCheckInterval)
+	c.requireStatus(http.StatusOK, http.MethodPost, "/tenants/shop/restore", "")
 }

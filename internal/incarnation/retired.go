@@ -16,6 +16,7 @@ const maxRetiredCount = 64
 type retiredSet struct {
 	mutex        sync.Mutex
 	nodes        map[uint32]*wire.Node // of the last map
+	point        *wire.HistoryPoint    // of the last map
 	incarnations map[uint32][]uint64
 }
 
@@ -25,13 +26,16 @@ func (s *retiredSet) observeMap(current *clustermap.Map) {
 	if s.incarnations == nil {
 		s.incarnations = map[uint32][]uint64{}
 	}
+	if s.point.GetBranchId() != 0 && !current.Extends(s.point) {
+		s.nodes = nil // The epochs of different histories do not order registrations.
+	}
 	for nodeID, previous := range s.nodes {
 		if current.Nodes[nodeID].GetRegisteredEpoch() > previous.RegisteredEpoch && previous.Incarnation != 0 {
 			retired := s.incarnations[nodeID]
 			s.incarnations[nodeID] = append(retired[max(0, len(retired)+1-maxRetiredCount):], previous.Incarnation)
 		}
 	}
-	s.nodes = current.Nodes
+	s.nodes, s.point = current.Nodes, current.GetPoint()
 }
 
 // checkIncarnation refuses a retired incarnation of registered, which may be nil.

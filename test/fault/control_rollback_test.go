@@ -270,3 +270,24 @@ func TestAcceptedRollbackServesNoRangeBeforeRouteRepair(t *testing.T) {
 		c.requireValues("after")
 	})
 }
+
+func TestNodesStartedUnderRestoredDisksServeWhenNewestReturn(t *testing.T) {
+	runRollback(t, func(c rollbackCluster) {
+		names := c.ListNodes(testcluster.Control)
+		others := slices.Concat(c.ListNodes(testcluster.Storage), c.ListNodes(testcluster.Gateway))
+		restoreBackup := c.backUpDisks(names)
+		c.waitForKeys(http.MethodPut, "after")
+		for range 8 { // The newest registrations get higher epochs than those of the restored root group.
+			c.Reconcile()
+		}
+		c.StopNodes(others...)
+		c.StartNodes(others...)
+		c.requireValues("after")
+		c.StopNodes(others...)
+		restoreNewest := c.replaceDisks(names, restoreBackup)
+		c.StartNodes(others...)
+		c.waitForRollbackReport()
+		c.replaceDisks(names, restoreNewest)
+		c.requireValues("after")
+	})
+}

@@ -10,7 +10,8 @@ import (
 
 const rollbackWarning = "The control layer continues from its current state. The puts, deletes, tenants and tokens that it lacks are lost: " +
 	"deleted keys and revoked tokens return, and keys whose old values were collected get 503. " +
-	"Garbage collection is paused until an operator resumes it, and then deletes the bodies of the lost puts."
+	"Garbage collection is paused until an operator resumes it, and then deletes the bodies of the lost puts " +
+	"and the tenants whose restore was lost."
 
 // listIndexRollbacks returns the cause and remedy for each index group that has lost committed entries.
 func listIndexRollbacks(groups []api.Group) (rollbacks []string) {
@@ -28,7 +29,7 @@ func (c *call) fetchGroups() []api.Group {
 	return c.describeGroups(groupIDs, c.fetchGroupStats(groupIDs))
 }
 
-// listRollbacks returns the evidence that a root.RecordLoss would erase.
+// listRollbacks returns the cause and remedy of each known rollback.
 func (c *call) listRollbacks(groups []api.Group) []string {
 	rollbacks := listIndexRollbacks(groups)
 	if err := c.state.Map.CheckHistory(); err != nil {
@@ -39,7 +40,7 @@ func (c *call) listRollbacks(groups []api.Group) []string {
 
 func (c *call) listHistoryProblems(groups []api.Group) []string {
 	problems := listIndexRollbacks(groups)
-	if current := c.state.Map; current.CheckHistory() == nil && len(current.PlacementGroups) > 0 && !current.IsTrusted() {
+	if current := c.state.Map; current.CheckHistory() == nil && current.AwaitsConfirmation() {
 		return append(problems, "too few storage nodes have confirmed the history of the root group's leader; start the storage nodes")
 	}
 	return problems
@@ -60,9 +61,9 @@ func acceptRollback(c *call) (int, any, error) {
 	if !request.Confirm {
 		return http.StatusOK, response, nil
 	}
-	loss := &root.RecordLoss{}
+	loss := &root.RecordLoss{IsRootLossAccepted: c.state.Map.CheckHistory() != nil}
 	for _, group := range groups {
-		if group.IsRolledBack || group.Leader == "" {
+		if group.IsRolledBack {
 			loss.RestoredGroupIds = append(loss.RestoredGroupIds, group.ID)
 		}
 	}

@@ -44,7 +44,7 @@ func declareLost(c *call) (int, any, error) {
 		if c.leader != nil {
 			return 0, nil, root.Refuse(root.ReasonConflict, "a rollback must be resolved first: %s", rollbacks)
 		}
-		response.Warning += " This also accepts a rollback: " + rollbacks // accept-rollback needs a leader.
+		response.Warning += " This may also accept a rollback: " + rollbacks // accept-rollback needs a leader.
 	}
 	response.Groups, err = c.listAffectedGroups(nodeIDs, groups)
 	if err != nil || !request.Confirm {

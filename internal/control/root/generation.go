@@ -91,7 +91,9 @@ func (t *transaction) adoptGroup(reported *wire.ReplicaMembership) error {
 		return Refuse(ReasonConflict, "all voters %#x of group %d were removed", reported.Voters, reported.GroupId)
 	}
 	group := t.editGroup(reported.GroupId)
-	group.HistoryStartEpoch = t.requestFence()
+	if epoch := t.requestFence(); group.HistoryStartEpoch == 0 {
+		group.HistoryStartEpoch = epoch
+	}
 	group.Voters, group.ReplicaIds, group.StableVoters = voters, slices.Clone(reported.Voters), slices.Clone(reported.Voters)
 	// The group's leader drops the learners and the removed voters, and then settles.
 	group.Phase, group.ChangedEpoch = wire.GroupPhase_GROUP_PHASE_CHANGING, t.Map.Epoch

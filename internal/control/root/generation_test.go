@@ -20,7 +20,7 @@ func TestGenerationReissuesNoIdentifier(t *testing.T) {
 	lostIdentifiers := issueIdentifiers(lost)
 	// The follower saw the lost entries; applyEntry checks that it drops their group and tenant.
 	survivor.maps, survivor.tenants = lost.maps, lost.tenants
-	survivor.apply(NewLossCommand([]uint32{1}).Kind)
+	survivor.apply(&Command_RecordLoss{&RecordLoss{NodeIds: []uint32{1}, IsRootLossAccepted: true}})
 	for index, identifier := range issueIdentifiers(survivor) {
 		require.Greater(t, identifier, lostIdentifiers[index], "index=%d", index)
 	}

@@ -25,28 +25,44 @@ func (t *transaction) enterBranch(branchID uint64) {
 	if len(kept) == 0 {
 		t.restartHistory()
 		t.Map.History.Branches[0].IsOrigin = true
+		for groupID := range t.Map.Groups {
+			t.restartGroupHistory(groupID)
+		}
 	}
 }
 
-// restartHistory makes the current state of all groups authoritative, whatever nodes remember of earlier epochs.
+// restartHistory makes the current state of the root group authoritative, whatever nodes remember of earlier epochs.
 func (t *transaction) restartHistory() {
 	if t.Map.History == nil {
 		return // The entry has format 1.
 	}
 	branch := &wire.Branch{Id: t.Map.GetPoint().BranchId, StartEpoch: t.requestFence()}
 	t.Map.History = &wire.History{Branches: []*wire.Branch{branch}}
-	for groupID := range t.Map.Groups {
-		t.editGroup(groupID).HistoryStartEpoch = branch.StartEpoch
+}
+
+// restartGroupHistory makes the current state of an index group authoritative, whatever floors it has lost.
+func (t *transaction) restartGroupHistory(groupID uint32) {
+	if t.Map.History != nil { // Otherwise the entry has format 1.
+		t.editGroup(groupID).HistoryStartEpoch = t.requestFence()
 	}
 }
 
-// suspendRestoredGroups does for restored groups what a loss entry does for one without a quorum. After a mismatch
-// that is every group, because a restored root group lacks the floors by which it could tell.
-func (t *transaction) suspendRestoredGroups(groupIDs []uint32) {
+// acceptLostEntries restarts the histories of only those groups whose loss an operator has accepted. A rollback of any
+// other group is still detected, also if its evidence arrives later.
+func (t *transaction) acceptLostEntries(loss *RecordLoss) {
+	isLost := func(nodeID uint32) bool { return slices.Contains(loss.NodeIds, nodeID) }
 	for _, groupID := range t.Map.ListIndexGroups() {
-		if t.Map.History.GetMismatch() != nil || slices.Contains(groupIDs, groupID) {
+		// A restored root group lacks the floors by which it could tell which other groups are restored.
+		isRestored := t.Map.History.GetMismatch() != nil || slices.Contains(loss.RestoredGroupIds, groupID)
+		if isRestored { // No loss entry of its own suspends the group.
 			t.editGroup(groupID).RequiredGeneration = wire.GetGeneration(t.Map.Epoch)
 		}
+		if isRestored || slices.ContainsFunc(ListReplicaNodes(t.Map.Groups[groupID].ReplicaIds), isLost) {
+			t.restartGroupHistory(groupID)
+		}
+	}
+	if loss.IsRootLossAccepted {
+		t.restartHistory()
 	}
 }
 
@@ -62,11 +78,20 @@ func (t *transaction) checkHistory(command *CheckHistory) {
 // checkMismatch keeps a contradicted history from changing anything that outlives it, so that newer disks can still return.
 func (t *transaction) checkMismatch(command *Command) error {
 	switch command.Kind.(type) {
-	case *Command_RegisterNode, *Command_SetNodeState, *Command_CheckHistory, *Command_RecordLoss:
+	case *Command_RegisterNode, *Command_SetNodeState, *Command_CheckHistory:
 		return nil
 	}
-	if err := t.Map.CheckHistory(); err != nil {
+	if err := t.Map.CheckHistory(); err != nil && !command.GetRecordLoss().GetIsRootLossAccepted() {
 		return Refuse(ReasonConflict, "%v", err)
+	}
+	return nil
+}
+
+// checkPurge keeps a deleted tenant restorable while the root group may have lost its restore.
+func (t *transaction) checkPurge(command *Command) error {
+	isPurge := command.GetSetTenantState().GetState() == wire.TenantState_TENANT_STATE_PURGING
+	if isPurge && t.Map.History != nil && (t.Map.AwaitsConfirmation() || t.Map.Settings.GetIsCollectionPaused()) {
+		return Refuse(ReasonConflict, "collection is paused, or the storage nodes have not confirmed the history")
 	}
 	return nil
 }

@@ -80,11 +80,11 @@ func TestMismatchLastsUntilNewHistory(t *testing.T) {
 	f := newBranchedFixture(t, 1, 3)
 	require.Error(t, f.checkPoint(observed.GetPoint()))
 	f.branchID = 4
-	for _, kind := range []isCommand_Kind{&Command_ConfirmHistory{&wire.Empty{}}, &Command_AdvanceEpoch{&wire.Empty{}}} {
+	for _, kind := range []isCommand_Kind{&Command_ConfirmHistory{&wire.Empty{}}, &Command_AdvanceEpoch{&wire.Empty{}}, NewLossCommand(nil).Kind} {
 		require.ErrorContains(t, f.applyEntry(&Command{Kind: kind})[0], "accept-rollback")
 	}
 
-	f.apply(&Command_RecordLoss{&RecordLoss{}})
+	f.apply(&Command_RecordLoss{&RecordLoss{IsRootLossAccepted: true}})
 	require.NoError(t, f.checkPoint(observed.GetPoint()))
 	require.True(t, f.getState().Map.Settings.IsCollectionPaused)
 	require.Greater(t, f.getState().Header.TenantVersion, forgotten.getState().Header.TenantVersion)
@@ -137,4 +137,50 @@ func TestStartOfControlNodeRequestsFence(t *testing.T) {
 	f := newBranchedFixture(t, 1)
 	f.apply(&Command_RegisterNode{&wire.Node{Id: 1, Role: wire.Role_ROLE_CONTROL, Domain: "1", Incarnation: 5}})
 	require.Equal(t, f.getState().Map.Nodes[1].RegisteredEpoch, f.getState().Header.FenceEpoch)
+}
+
+func TestLaterEvidenceOfRootRollbackSurvivesUnacceptedLoss(t *testing.T) {
+	for name, test := range map[string]struct {
+		data       []byte
+		isAccepted bool
+	}{
+		"loss in an index group": {mustMarshal(&Entry{BranchId: 2, Commands: []*Command{NewLossCommand([]uint32{4})}}), false},
+		"salvage":                {new(Machine).BuildLossEntry(nil), false},
+		"lost root voters":       {new(Machine).BuildLossEntry([]uint32{1, 2}), true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			restored, entry := newBranchedFixture(t, 1).getState(), &Entry{}
+			newest := newBranchedFixture(t, 1, 1).getState()
+			require.NoError(t, entry.UnmarshalVT(test.data))
+			next, results := restored.Apply(entry)
+			require.NoError(t, results[0])
+			require.True(t, next.Map.Extends(restored.Map.GetPoint()))
+			require.Equal(t, test.isAccepted, next.Map.Extends(newest.Map.GetPoint()))
+		})
+	}
+}
+
+func TestLossKeepsRequiredFloorOfOtherGroups(t *testing.T) {
+	f := newBranchedFixture(t, 1)
+	floor := f.fence()
+	f.apply(NewLossCommand([]uint32{4}).Kind)
+	f.apply(&Command_AdoptGroup{&wire.ReplicaMembership{GroupId: 2, Voters: f.getState().Map.Groups[2].Voters, IsCurrent: true}})
+	require.Equal(t, floor, f.getState().Map.GetRequiredFloor(2))
+	f.apply(NewLossCommand([]uint32{1}).Kind)
+	require.Zero(t, f.getState().Map.GetRequiredFloor(2))
+}
+
+func TestTenantStaysRestorableUntilCollectionResumes(t *testing.T) {
+	f := newBranchedFixture(t, 1)
+	f.createTenant(7, "shop")
+	f.apply(&Command_SetTenantState{&SetTenantState{TenantId: 7, State: wire.TenantState_TENANT_STATE_DELETED}})
+	purge := &Command_SetTenantState{&SetTenantState{TenantId: 7, State: wire.TenantState_TENANT_STATE_PURGING}}
+	f.clockMs, f.branchID = testRetentionMs, 2
+	f.applyEntry()
+	f.requireRefused(ReasonConflict, purge)
+	f.apply(&Command_RecordLoss{&RecordLoss{IsRootLossAccepted: true}})
+	f.apply(&Command_ConfirmHistory{&wire.Empty{}})
+	f.requireRefused(ReasonConflict, purge)
+	f.apply(&Command_UpdateSettings{&UpdateSettings{IsCollectionPaused: new(false)}})
+	f.apply(purge)
 }

@@ -110,8 +110,8 @@ func (t *transaction) removeNode(nodeID uint32) error {
 
 // recordLoss removes control nodes whose logs may have held committed entries. Other nodes may have
 // maps and tenants from those entries, so every record is issued again under a far higher number.
-func (t *transaction) recordLoss(nodeIDs, restoredGroupIDs []uint32) error {
-	for _, nodeID := range nodeIDs {
+func (t *transaction) recordLoss(loss *RecordLoss) error {
+	for _, nodeID := range loss.NodeIds {
 		if role := t.Map.Nodes[nodeID].GetRole(); role != wire.Role_ROLE_CONTROL {
 			return Refuse(ReasonInvalid, "node %d has role %s, expected control", nodeID, role)
 		}
@@ -119,12 +119,11 @@ func (t *transaction) recordLoss(nodeIDs, restoredGroupIDs []uint32) error {
 	// The forgotten history may itself contain losses, and its epoch then shows by how much they raised each number.
 	increment := lossIncrement + max(t.Map.History.GetMismatch().GetEpoch(), t.Map.Epoch) - t.Map.Epoch
 	t.editMap().Epoch += increment
-	t.suspendRestoredGroups(restoredGroupIDs)
-	t.restartHistory()
+	t.acceptLostEntries(loss)
 	t.Map.RoutesEpoch = t.requestFence()
 	t.updateSettings(&UpdateSettings{IsCollectionPaused: new(true)})
 	for nodeID := range t.Map.Nodes {
-		if node := t.editNode(nodeID); slices.Contains(nodeIDs, nodeID) {
+		if node := t.editNode(nodeID); slices.Contains(loss.NodeIds, nodeID) {
 			node.State = wire.NodeState_NODE_STATE_REMOVED
 		}
 	}

@@ -1143,8 +1143,10 @@ type RecordLoss struct {
 	NodeIds []uint32               `protobuf:"varint,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
 	// The index groups whose disks may have been restored.
 	RestoredGroupIds []uint32 `protobuf:"varint,2,rep,packed,name=restored_group_ids,json=restoredGroupIds,proto3" json:"restored_group_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// An operator has accepted that the root group itself may have lost entries.
+	IsRootLossAccepted bool `protobuf:"varint,3,opt,name=is_root_loss_accepted,json=isRootLossAccepted,proto3" json:"is_root_loss_accepted,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RecordLoss) Reset() {
@@ -1189,6 +1191,13 @@ func (x *RecordLoss) GetRestoredGroupIds() []uint32 {
 		return x.RestoredGroupIds
 	}
 	return nil
+}
+
+func (x *RecordLoss) GetIsRootLossAccepted() bool {
+	if x != nil {
+		return x.IsRootLossAccepted
+	}
+	return false
 }
 
 // Records a mismatch unless the history contains the node's point.
@@ -2338,11 +2347,12 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\x12_is_in_maintenance\"%\n" +
 	"\n" +
 	"RemoveNode\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"U\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"\x88\x01\n" +
 	"\n" +
 	"RecordLoss\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12,\n" +
-	"\x12restored_group_ids\x18\x02 \x03(\rR\x10restoredGroupIds\"\x8f\x01\n" +
+	"\x12restored_group_ids\x18\x02 \x03(\rR\x10restoredGroupIds\x121\n" +
+	"\x15is_root_loss_accepted\x18\x03 \x01(\bR\x12isRootLossAccepted\"\x8f\x01\n" +
 	"\fCheckHistory\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1b\n" +
 	"\tnode_name\x18\x02 \x01(\tR\bnodeName\x12*\n" +

@@ -583,6 +583,7 @@ func (m *RecordLoss) CloneVT() *RecordLoss {
 		return (*RecordLoss)(nil)
 	}
 	r := new(RecordLoss)
+	r.IsRootLossAccepted = m.IsRootLossAccepted
 	if rhs := m.NodeIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2162,6 +2163,9 @@ func (this *RecordLoss) EqualVT(that *RecordLoss) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IsRootLossAccepted != that.IsRootLossAccepted {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4201,6 +4205,16 @@ func (m *RecordLoss) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRootLossAccepted {
+		i--
+		if m.IsRootLossAccepted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.RestoredGroupIds) > 0 {
 		var pksize2 int
 		for _, num := range m.RestoredGroupIds {
@@ -6025,6 +6039,9 @@ func (m *RecordLoss) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.IsRootLossAccepted {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9449,6 +9466,26 @@ func (m *RecordLoss) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RestoredGroupIds", wireType)
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRootLossAccepted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRootLossAccepted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15047,6 +15084,26 @@ func (m *RecordLoss) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RestoredGroupIds", wireType)
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRootLossAccepted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRootLossAccepted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

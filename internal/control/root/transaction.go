@@ -1,6 +1,7 @@
 package root
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -52,6 +53,9 @@ func (t *transaction) applyOnce(command *Command) error {
 	if slices.Contains(t.Header.RequestIds, command.RequestId) {
 		return nil
 	}
+	if err := cmp.Or(t.checkMismatch(command), t.checkPurge(command)); err != nil {
+		return err
+	}
 	err := t.applyCommand(command)
 	if err == nil && command.RequestId != 0 {
 		recent := t.Header.RequestIds[max(0, len(t.Header.RequestIds)-maxRequestIDs+1):]
@@ -61,9 +65,6 @@ func (t *transaction) applyOnce(command *Command) error {
 }
 
 func (t *transaction) applyCommand(command *Command) error {
-	if err := t.checkMismatch(command); err != nil {
-		return err
-	}
 	switch kind := command.Kind.(type) {
 	case *Command_Initialize:
 		return t.initialize(kind.Initialize)
@@ -76,7 +77,7 @@ func (t *transaction) applyCommand(command *Command) error {
 	case *Command_RemoveNode:
 		return t.removeNode(kind.RemoveNode.NodeId)
 	case *Command_RecordLoss:
-		return t.recordLoss(kind.RecordLoss.NodeIds, kind.RecordLoss.RestoredGroupIds)
+		return t.recordLoss(kind.RecordLoss)
 	case *Command_RaiseGeneration:
 		return t.raiseGeneration(kind.RaiseGeneration)
 	case *Command_AdoptGroup:
