@@ -36,12 +36,28 @@ func runRollback(t *testing.T, script func(rollbackCluster)) { runRollbackWithGr
 func runRollbackWithGroups(t *testing.T, indexGroupCount int, script func(rollbackCluster)) {
 	testcluster.RequireFullSuite(t)
 	testcluster.RunIsolated(t, func() {
-		script(rollbackCluster{testcluster.Start(t, func(options *testcluster.Options) {
+		c := rollbackCluster{testcluster.Start(t, func(options *testcluster.Options) {
 			options.DomainCount, options.StorageNodeCount, options.GatewayCount = 3, 3, 2
 			options.IndexGroupCount, options.ControlNodeCount = indexGroupCount, 3*(indexGroupCount+1)
 			options.ReconcileInterval = 2 * time.Second
-		}), t})
+		}), t}
+		c.waitForDisjointGroups()
+		script(c)
 	})
+}
+
+// waitForDisjointGroups returns the groups once the scheduler has spread their voters over all control nodes.
+func (c rollbackCluster) waitForDisjointGroups() []admin.Group {
+	return c.WaitForStatus("the groups share no node", func(status *admin.Status) error {
+		var voters []string
+		for _, group := range status.Groups {
+			voters = append(voters, group.Voters...)
+		}
+		if names := c.ListNodes(testcluster.Control); len(testcluster.Subtract(names, voters...)) > 0 || len(voters) > len(names) {
+			return fmt.Errorf("voters is %v", voters)
+		}
+		return nil
+	}).Groups
 }
 
 // checkKeys sends one request per key and gateway. A value is its key.
@@ -238,15 +254,8 @@ func TestRepeatedControlInitDeletesNothing(t *testing.T) {
 // discards the source's heads, so the source must not serve them while a stopped node delays that repair.
 func TestAcceptedRollbackServesNoRangeBeforeRouteRepair(t *testing.T) {
 	runRollbackWithGroups(t, 2, func(c rollbackCluster) {
-		var root, source, target admin.Group
-		c.WaitForStatus("the groups share no node", func(status *admin.Status) error {
-			root, source, target = status.Groups[0], status.Groups[1], status.Groups[2]
-			voters := slices.Concat(root.Voters, source.Voters, target.Voters)
-			if unused := testcluster.Subtract(c.ListNodes(testcluster.Control), voters...); len(unused) > 0 || len(voters) > 9 {
-				return fmt.Errorf("voters is %v", voters)
-			}
-			return nil
-		})
+		groups := c.waitForDisjointGroups()
+		root, source, target := groups[0], groups[1], groups[2]
 		moveTenant := func(groupID uint32) {
 			c.WaitUntil("the range has moved", func(ctx context.Context) error {
 				move := admin.MoveRangeRequest{Tenant: "default", GroupID: groupID}
