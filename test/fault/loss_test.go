@@ -120,10 +120,7 @@ func TestDeclareLostReissuesNothing(t *testing.T) {
 
 		// The lost voters return, and are a quorum of the old history.
 		s.KillNodes(s.ListNodes(testcluster.Gateway)[0])
-		s.StartNodes(lost...)
-		for _, name := range lost {
-			s.WaitUntilExited(name, "removed")
-		}
+		s.StartRefusedNodes(lost, "removed")
 		s.StartNodes(s.ListNodes(testcluster.Gateway)[0])
 		s.requireUnrecordedValue("key", "later")
 

@@ -54,9 +54,17 @@ func (c *Cluster) SetFlags(name string, flags ...string) {
 // StartRefusedNode starts the named node, which must exit with expectedText in its log.
 func (c *Cluster) StartRefusedNode(name, expectedText string) {
 	c.t.Helper()
-	c.reportEvent("start", []string{name})
-	_ = c.launcher.StartNodes(c.t.Context(), name) // It fails only if the node exits early.
-	c.WaitUntilExited(name, expectedText)
+	c.StartRefusedNodes([]string{name}, expectedText)
+}
+
+// StartRefusedNodes is StartRefusedNode for nodes that start together.
+func (c *Cluster) StartRefusedNodes(names []string, expectedText string) {
+	c.t.Helper()
+	c.reportEvent("start", names)
+	_ = c.launcher.StartNodes(c.t.Context(), names...) // It fails only if a node exits early.
+	for _, name := range names {
+		c.WaitUntilExited(name, expectedText)
+	}
 }
 
 // WaitUntilExited waits until the named node has exited by itself, with expectedText in its log.
