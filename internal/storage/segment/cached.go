@@ -47,7 +47,7 @@ func (s *Store) prefersPageCache(stored entry, start, end int64) bool {
 	if int64(time.Since(processStartTime)) < s.cachedResumeTime.Load() {
 		return false
 	}
-	if body.RecentSet(s.recentReads[:]).Add(stored.hash.DeriveRangeKey(body.Range{Start: int(start), End: int(end)})) {
+	if s.recordRead(stored, stored.hash.DeriveRangeKey(body.Range{Start: int(start), End: int(end)})) {
 		return true
 	}
 	file, err := s.acquireCopyFile(stored, false)

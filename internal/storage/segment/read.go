@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -68,7 +69,7 @@ func (s *Store) readBody(hash body.Hash, mayCache bool) (stored entry, data, poo
 		if !mayCache {
 			s.checkSegment(stored.fileID)
 		}
-		data, pooled, err = s.readCopy(stored, stored.size >= directReadBytes && (!mayCache || !body.RecentSet(s.recentReads[:]).Add(hash)))
+		data, pooled, err = s.readCopy(stored, stored.size >= directReadBytes && (!mayCache || !s.recordRead(stored, hash)))
 		if err != nil {
 			// Only the disk's content condemns a copy, not a cached page or one failed read.
 			data, pooled, err = s.readCopy(stored, true)
@@ -147,4 +148,11 @@ func (s *Store) dropCorruptCopy(stored entry, cause error) bool {
 	s.options.Logger.Warn("dropped a corrupt copy", "hash", stored.hash.String(), "file_id", stored.fileID, "error", cause)
 	s.options.OnCorrupt(stored.hash)
 	return true
+}
+
+// recordRead reports whether key was read recently from the file of stored. A duplicate put gives a large body a
+// new file, whose first read must not show that another tenant has read the old one.
+func (s *Store) recordRead(stored entry, key body.Hash) (isRepeated bool) {
+	binary.LittleEndian.PutUint32(key[8:], binary.LittleEndian.Uint32(key[8:])^stored.fileID)
+	return body.RecentSet(s.recentReads[:]).Add(key)
 }
