@@ -58,3 +58,14 @@ At first it counted as empty after 500 ms, so a tenant in two groups could store
 | **Chosen:** renew the 1% once after an incomplete measurement, and then answer 503 | The overshoot is bounded, at 2% per gateway. Only large tenants span groups, and 1% of a 1 TB quota on each of 50 gateways outlasts most outages. |
 
 The timeout rose to 3 s, so that a failover does not use up the renewal. A put that needs a measurement waits that long during an outage.
+
+## Keys and metadata
+
+Only values counted, so empty values with 1,000-byte keys and metadata passed any quota. A quota of 1 KiB now admits 8 such puts from 8 writers.
+
+| option | outcome |
+|---|---|
+| A fixed charge per key | Not built. It is either 2.3 KiB, which is 10 times a typical small pair, or no bound. |
+| Compute the size from the stored head | Not built. Format 1 never added it, so a delete would subtract too much, and a log entry has only the start of the previous head. |
+| Count again at the upgrade | Not built. It is a scan of every head inside one apply. |
+| Each head records what it was charged | Chosen. It costs 2 or 3 bytes per head and a second journal row. Old heads are charged from their next put. |

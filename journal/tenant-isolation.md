@@ -186,3 +186,33 @@ The prepared response was not kept: it bypasses authentication, the fair share a
 A value above 32 KiB waited up to 4.5 s for its share and 4.5 s for memory, and then got a new deadline of 9 s. A value that fits into the socket buffers has arrived by then,
 so its answer could take 18 s. Both waits now count, and each may take half of the remaining time, which leaves a put at least 2.25 s. The price is that a put which has waited
 outlasts a shorter fault. Counting only values that have arrived whole was not built: the gateway cannot see the client's buffer.
+
+## A work-conserving scheduler
+
+This replaces the fixed share of the sections above; `gateway/admission` keeps only its weights.
+
+**Problem.** The fixed share applied beside 2 gets per second, on an idle store. Half of the memory per tenant let three slow tenants take all of it.
+17,000 idle connections locked every tenant out, and the list workers were one queue.
+
+- **Held resources** (requests, memory, list workers) are a `fairshare.Pool`. A lease cannot be revoked, so a tenant leaves as much free as it holds, up to 10%.
+- **Consumed resources** pass start-time fair queueing, whose virtual time slows down while lookups are late. Its lowest rate is the old share, so a slow machine cannot throttle anyone further than before.
+- **Connections** are evicted by `shutdown(SHUT_RD)`, which treats idle, stalled and busy ones alike and loses no response.
+
+| option | outcome |
+|---|---|
+| Limit the requests in flight | Not built. An election or a slow client fills the window without using a core. |
+| The event loop's lag as the signal | Not built. An unpaced loop has none, and it does not see the control nodes. |
+| One rate for the whole gateway | Not built. Congestion that no tenant causes would throttle all of them. |
+| Sleep until a reserved time | The old design. A sleeper does not follow a rising rate. |
+
+12 puts of 25 MB took 0.8 s beside 2 gets per second, and 1.4 s alone (medians of 3, on 8 cores). Beside 2,000 concurrent lists of a million expired keys, another tenant's slowest list took 0.08 s.
+A tenant that sends a few requests per second is in few windows, so it slows a flood little. That is the price of the first figure.
+
+## The latency of a duplicate
+
+A storage node skipped the write of a body that it had. Appending it again would hide that, but leaves garbage until a compaction. A delay would have to imitate the disk.
+So a small duplicate writes as many zeros beyond the last record, while another goroutine compares the old copy. A large one replaces its file, and the old file is removed in the background.
+
+A latency threshold then identified duplicate puts of 1 KiB, 256 KiB and 2 MiB in 49.3, 54.0 and 48.5% of the probes, but the following get of 2 MiB in 59.7%.
+The set of recent reads, which selects the page cache, was keyed by hash; it is now keyed by file too.
+Two channels remain: a small body's pages that another tenant's get has cached, and the cheaper fsync of the write that follows padding.
