@@ -8,6 +8,9 @@ import (
 // Authenticate returns what a tenant's or an admin token permits, and refuses a monitoring token.
 func (o *Operation) Authenticate(token []byte) (clustermap.Grant, error) {
 	defer o.timing.endStage(stageAuthenticate)
+	if err := o.checkDeadline(); err != nil {
+		return clustermap.Grant{}, err
+	}
 	grant, err := o.gateway.directory.Authenticate(o.task, token, o.timing.startedAt, o.deadline)
 	if grant.IsMonitoring() {
 		return grant, tenants.CheckAdmin(grant)
@@ -20,6 +23,9 @@ func (o *Operation) Authenticate(token []byte) (clustermap.Grant, error) {
 
 // AuthenticateOperator is Authenticate for routes that expose no keys. It accepts a monitoring token.
 func (o *Operation) AuthenticateOperator(token []byte) (clustermap.Grant, error) {
+	if err := o.checkDeadline(); err != nil {
+		return clustermap.Grant{}, err
+	}
 	return o.gateway.directory.AuthenticateOperator(o.task, token, o.timing.startedAt, o.deadline)
 }
 

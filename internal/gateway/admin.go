@@ -26,7 +26,7 @@ func (o *Operation) CallAdmin(request *wire.AdminRequest) (*wire.AdminResponse, 
 	// The root group derives new ids and tokens from the seed, which makes every request repeatable.
 	request.Seed = make([]byte, adminSeedSize)
 	rand.Read(request.Seed)
-	if err := o.checkWriteDeadline(); err != nil {
+	if err := o.checkDeadline(); err != nil {
 		return nil, err
 	}
 	call, deadline, mayHaveApplied := o.gateway.Router.NewAdminCall(), o.deadline, false

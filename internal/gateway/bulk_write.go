@@ -31,7 +31,7 @@ func (w *BulkWrite) Validate() error {
 // what ReserveMemory reserved. It stops at the first failure, which is a 504 if any write may have taken effect.
 func (o *Operation) WriteMany(writes []BulkWrite) error {
 	o.chargeRequests(len(writes) - 1)
-	if err := o.checkWriteDeadline(); err != nil {
+	if err := o.checkDeadline(); err != nil {
 		return err
 	}
 	if err := o.checkEarliestExpiry(writes); err != nil {

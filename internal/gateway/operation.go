@@ -68,8 +68,8 @@ func (o *Operation) updateDeadline() {
 	}
 }
 
-// checkWriteDeadline refuses a write whose client may have given up, repeated it elsewhere and overwritten it.
-func (o *Operation) checkWriteDeadline() error {
+// checkDeadline refuses a request whose client may have given up. A write may have been repeated and overwritten since.
+func (o *Operation) checkDeadline() error {
 	o.updateDeadline()
 	if excess := time.Since(o.deadline); excess >= 0 {
 		return apierror.Errorf(http.StatusServiceUnavailable, "request_expired",

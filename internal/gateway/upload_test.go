@@ -40,6 +40,8 @@ func TestUploadOfUnknownSizeKeepsOnlyItsOwnMemory(t *testing.T) {
 func TestAuthenticationEndsAtTheRequestsDeadline(t *testing.T) {
 	operation := setTimeout(startFakeCluster(t, func(*fakeCluster) {}).beginOperation(t), 0)
 	_, err := operation.Authenticate([]byte("unknown"))
+	require.ErrorContains(t, err, "waited up to")
+	_, err = operation.ReadTenants()
 	require.ErrorContains(t, err, "before the request's deadline")
 }
 

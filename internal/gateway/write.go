@@ -59,7 +59,7 @@ func (o *Operation) Put(key []byte, upload *Upload, attributes Attributes, optio
 		Hash: upload.Hash[:], Size: uint32(upload.Size), ContentType: attributes.ContentType, Metadata: bytes.Clone(attributes.Metadata),
 		TtlMs: attributes.TTLSeconds * 1000, ExpiresAtMs: attributes.ExpiresAt * 1000,
 	}
-	if err := cmp.Or(o.checkWriteDeadline(), attributes.Validate(), o.gateway.identifyWrite(w, o.tenant, key, options)); err != nil {
+	if err := cmp.Or(o.checkDeadline(), attributes.Validate(), o.gateway.identifyWrite(w, o.tenant, key, options)); err != nil {
 		return nil, err
 	}
 	if err := o.checkUploadDuration(&w.Write); err != nil {
@@ -92,7 +92,7 @@ func (o *Operation) Put(key []byte, upload *Upload, attributes Attributes, optio
 
 // Delete removes the key. An absent key is a success.
 func (o *Operation) Delete(key []byte, options WriteOptions) error {
-	if err := o.checkWriteDeadline(); err != nil {
+	if err := o.checkDeadline(); err != nil {
 		return err
 	}
 	w := &pendingWrite{}

@@ -112,6 +112,7 @@ func (e *Exchange) writeBuffered() error {
 }
 
 func (e *Exchange) finish() {
+	e.Request.Reset()
 	e.Response.Reset()
 	e.download = nil
 	if e.Holder != nil {
