@@ -24,8 +24,8 @@ type Item struct {
 type GetOptions struct {
 	// IfNotVersion, unless 0, makes the get fail with ErrNotModified if the key has this version.
 	IfNotVersion uint64
-	// Offset and Length select a range of bytes; a Length of 0 means the rest. The gateway verifies the whole value
-	// before it sends a range, but the client cannot verify a part.
+	// Offset and Length select a range of bytes; a Length of 0 means the rest. The gateway verifies a range
+	// against the value's hash, but the client cannot.
 	Offset, Length int64
 }
 

@@ -82,6 +82,7 @@ func (t *Transport) exchange(ctx context.Context, baseURL string, request *Reque
 	maps.Copy(outgoing.Header, request.Header)
 	outgoing.Header["Authorization"] = t.authorization
 	t.deadlines.addRequestHeaders(outgoing.Header, request)
+	request.resumption.addRequestHeaders(outgoing.Header)
 	if len(request.Body) > 0 {
 		outgoing.ContentLength, outgoing.Body = int64(len(request.Body)), newRequestBody(request.Body, onProgress)
 	}
@@ -94,6 +95,9 @@ func (t *Transport) exchange(ctx context.Context, baseURL string, request *Reque
 	response := &Response{StatusCode: incoming.StatusCode, Header: incoming.Header}
 	if request.Method != http.MethodHead {
 		response.Body, err = readBody(progressReader{incoming.Body, onProgress}, incoming.ContentLength, request.MaxResponseBytes)
+	}
+	if request.Method == http.MethodGet {
+		return request.resumption.joinResponse(response, err)
 	}
 	return response, err
 }
@@ -110,14 +114,16 @@ func newRequestBody(content []byte, onProgress func()) io.ReadCloser {
 func readBody(source io.Reader, declaredBytes, maxBytes int64) ([]byte, error) {
 	if declaredBytes >= 0 && declaredBytes <= maxBytes {
 		content := make([]byte, declaredBytes)
-		_, err := io.ReadFull(source, content)
-		return content, err
+		count, err := io.ReadFull(source, content)
+		return content[:count], err
 	}
 	content, err := io.ReadAll(io.LimitReader(source, maxBytes+1))
-	if int64(len(content)) > maxBytes {
+	if err != nil {
+		return nil, err
+	} else if int64(len(content)) > maxBytes {
 		return nil, fmt.Errorf("response exceeds the limit of %d bytes", maxBytes)
 	}
-	return content, err
+	return content, nil
 }
 
 type progressReader struct {

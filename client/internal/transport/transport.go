@@ -63,7 +63,8 @@ type Request struct {
 	// Decode, if set, receives a response with a status below 400. An error fails the attempt.
 	Decode func(*Response) error
 
-	deadline string
+	deadline   string
+	resumption resumption
 }
 
 func (r *Request) isWrite() bool { return r.Method != http.MethodGet && r.Method != http.MethodHead }
@@ -137,10 +138,13 @@ func (t *Transport) Send(ctx context.Context, request *Request) error {
 	}
 	mayHaveApplied := false
 	for attemptCount := 1; ; attemptCount++ {
-		gateway := t.chooseEndpoint()
+		gateway, receivedLength := t.chooseEndpoint(), request.resumption.maxLength
 		result := t.attemptWithDeadline(ctx, gateway.baseURL, request, mayHaveApplied)
 		if result.err == nil || errors.Is(result.err, ErrPreconditionFailed) {
 			return result.err
+		}
+		if request.resumption.maxLength > receivedLength {
+			deadline = time.Now().Add(t.config.RetryTimeout) // A download has no time limit while it progresses.
 		}
 		mayHaveApplied = mayHaveApplied || request.isWrite() && result.mayHaveApplied
 		if result.isGatewayFault && ctx.Err() == nil {

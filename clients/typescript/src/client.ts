@@ -1,6 +1,7 @@
 import { NotModifiedError } from "./errors.js";
 import { computeHash } from "./hash.js";
 import { buildGetHeaders, MAX_VALUE_BYTES, parseExpiry, parseHead, readEntry } from "./read.js";
+import { Resumption } from "./resume.js";
 import { Transport } from "./transport.js";
 import type { ClientOptions, Entry, GetOptions, Head, KeyInfo, ListOptions, ListPage, PutOptions, PutResult, RequestOptions, Usage, Value, WriteOptions } from "./types.js";
 
@@ -35,14 +36,16 @@ export class Client {
 
   /** Returns the value after checking it against its hash, or a range of it, or null if the key is absent. */
   async get<Metadata = unknown>(key: string, options: GetOptions = {}): Promise<Entry<Metadata> | null> {
+    const resumption = new Resumption();
     const result = await this.#transport.sendCall<Entry<Metadata> | null | NotModifiedError>({
       method: "GET",
       target: buildKeyTarget(key),
       headers: buildGetHeaders(options),
+      resumption,
       signal: options.signal,
       handleAbsent: () => null,
       readResponse: async (response, reportProgress) =>
-        response.status === 304 ? new NotModifiedError(`key ${JSON.stringify(key)} has version ${options.ifNotVersion}`) : readEntry(key, response, options, reportProgress),
+        response.status === 304 ? new NotModifiedError(`key ${JSON.stringify(key)} has version ${options.ifNotVersion}`) : readEntry(key, response, options, resumption, reportProgress),
     });
     if (result instanceof NotModifiedError) {
       throw result;

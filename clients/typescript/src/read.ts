@@ -1,6 +1,7 @@
 import { CertkvError, HashMismatchError } from "./errors.js";
 import { createHasher } from "./hash.js";
 import type { Hasher } from "./hash.js";
+import type { Resumption } from "./resume.js";
 import { checkRange } from "./transport.js";
 import type { Entry, GetOptions, Head } from "./types.js";
 
@@ -26,15 +27,21 @@ export function buildGetHeaders({ ifNotVersion, offset = 0, length }: GetOptions
   return headers;
 }
 
-/** Checks a whole value against its hash. The gateway has checked the value of which it sends a range. */
-export async function readEntry<Metadata>(key: string, response: Response, options: GetOptions, reportProgress: () => void): Promise<Entry<Metadata>> {
+/** Checks a whole value against its hash. Only the gateway can check a range. */
+export async function readEntry<Metadata>(key: string, response: Response, options: GetOptions, resumption: Resumption, reportProgress: () => void): Promise<Entry<Metadata>> {
   const { offset = 0, length = Infinity } = options;
   const head = parseHead<Metadata>(key, response.headers);
   const [, start, size] = (response.headers.get("Content-Range")?.match(/^bytes (\d+)-\d+\/(\d+)$/) ?? []).map(Number);
-  const isPartial = response.status === 206 && size !== undefined && Math.min(length, size - offset) < size;
+  const prefix = resumption.takePrefix(response);
+  const isRange = response.status === 206 && prefix.length === 0;
+  const isPartial = isRange && size !== undefined && Math.min(length, size - offset) < size;
   const hasher = isPartial ? null : await createHasher();
-  const value = await readBody(response, hasher, reportProgress);
-  if (response.status === 206 && (size === undefined || start !== offset || value.length !== Math.min(length, size - offset))) {
+  const value = await readBody(response, prefix, hasher, reportProgress, (received) => {
+    if (!isRange && offset === 0 && length === Infinity) {
+      resumption.keepPrefix(response, received);
+    }
+  });
+  if (isRange && (size === undefined || start !== offset || value.length !== Math.min(length, size - offset))) {
     throw new CertkvError(`got ${value.length} bytes with Content-Range ${response.headers.get("Content-Range")}; expected offset ${offset} and length ${length}`);
   }
   if (isPartial) {
@@ -48,15 +55,20 @@ export async function readEntry<Metadata>(key: string, response: Response, optio
   return { ...head, size: value.length, value: value.subarray(offset, offset + length) };
 }
 
-/** Passes the body to hasher while it arrives, so that hashing overlaps the wait for the network. */
-async function readBody(response: Response, hasher: Hasher | null, reportProgress: () => void): Promise<Uint8Array> {
+/** Returns prefix and the body. Passes them to hasher while the body arrives, so that hashing overlaps the wait for the network. */
+async function readBody(response: Response, prefix: Uint8Array, hasher: Hasher | null, reportProgress: () => void, onTruncated: (received: Uint8Array) => void): Promise<Uint8Array> {
   // Content-Length is only a hint: a proxy may omit it, or state the compressed length.
-  const contentLength = Number(response.headers.get("Content-Length"));
-  let body: Uint8Array = new Uint8Array(contentLength > 0 && contentLength <= MAX_VALUE_BYTES ? contentLength : 0);
-  let byteCount = 0;
+  const contentLength = prefix.length + Number(response.headers.get("Content-Length"));
+  let body: Uint8Array = new Uint8Array(contentLength > prefix.length && contentLength <= MAX_VALUE_BYTES ? contentLength : prefix.length);
+  body.set(prefix);
+  let byteCount = prefix.length;
+  const reportTruncation = (error: unknown): never => {
+    onTruncated(body.subarray(0, byteCount));
+    throw error;
+  };
   let hashedByteCount = 0;
   const reader = response.body?.getReader();
-  for (let chunkIndex = 0, result; (result = await reader?.read()) && !result.done; chunkIndex++) {
+  for (let chunkIndex = 0, result; (result = await reader?.read().catch(reportTruncation)) && !result.done; chunkIndex++) {
     const chunkOffset = byteCount;
     if ((byteCount += result.value.length) > MAX_VALUE_BYTES) {
       await reader?.cancel();

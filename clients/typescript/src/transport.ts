@@ -1,5 +1,6 @@
 import { DEADLINE_HEADER, DeadlineCache, mayReplaceDeadline, NO_DEADLINE } from "./deadline.js";
 import { ApiError, OutcomeUnknownError, PreconditionFailedError, UnavailableError } from "./errors.js";
+import type { Resumption } from "./resume.js";
 import type { ClientOptions } from "./types.js";
 
 const DEFAULT_ATTEMPT_TIMEOUT_MS = 15_000;
@@ -22,6 +23,7 @@ export interface Call<Result> {
   headers?: Record<string, string>;
   body?: Uint8Array<ArrayBuffer>;
   signal?: AbortSignal | undefined;
+  resumption?: Resumption;
   /** Returns the result for a 404 of the store. Without it, 404 is an error. */
   handleAbsent?: () => Result;
   /** Reads a response with status 2xx or 304. An exception fails the attempt, and reportProgress restarts its timeout. */
@@ -57,7 +59,7 @@ export class Transport {
   }
 
   async sendCall<Result>(call: Call<Result>): Promise<Result> {
-    const deadline = performance.now() + this.#retryTimeoutMs;
+    let deadline = performance.now() + this.#retryTimeoutMs;
     const idempotencyKey = call.headers?.["Idempotency-Key"] ?? null;
     // An invalid header value throws here, and not inside an attempt.
     const headers = new Headers({ ...call.headers, Authorization: this.#authorization });
@@ -69,10 +71,16 @@ export class Transport {
     for (let attemptCount = 1; ; attemptCount++) {
       call.signal?.throwIfAborted();
       const attempt = { retryAfterMs: 0 };
+      const receivedLength = call.resumption?.maxLength;
+      call.resumption?.setRequestHeaders(headers);
       try {
         return await this.#sendWithDeadline(() => this.#sendAttempt(call, headers, endpointIndex, attempt), headers, mayHaveTakenEffect);
       } catch (error) {
         call.signal?.throwIfAborted();
+        // A download has no time limit while it progresses.
+        if (call.resumption?.maxLength !== receivedLength) {
+          deadline = performance.now() + this.#retryTimeoutMs;
+        }
         mayHaveTakenEffect ||= !isRefusal(error);
         const isRetryable = isTransient(error) || mayReplaceDeadline(error, mayHaveTakenEffect);
         if (isRetryable) {

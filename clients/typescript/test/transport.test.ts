@@ -214,3 +214,34 @@ test("a large value is sent only with a deadline", async () => {
   assert.deepEqual([requests[0]!.method, requests[0]!.headers.get("X-Renew-Deadline")], ["HEAD", "1"]);
   assert.deepEqual(listDeadlines(requests), [null, "first"]);
 });
+
+/** Serves value, whose version is its length, and fails the body after 4 bytes. */
+function replyWithFourBytes(value: string, checksIfRange = true): Reply {
+  return async (request) => {
+    const bytes = new TextEncoder().encode(value);
+    const headers = new Headers({ ETag: `"${value.length}"`, "X-Content-Size": `${value.length}`, "X-Content-Hash": await computeHash(bytes) });
+    const isSameVersion = !checksIfRange || request.headers.get("If-Range") === headers.get("ETag");
+    const offset = isSameVersion ? Number(request.headers.get("Range")?.match(/\d+/)) : 0;
+    if (offset > 0) {
+      headers.set("Content-Range", `bytes ${offset}-${value.length - 1}/${value.length}`);
+    }
+    const body = new ReadableStream({
+      start: (controller) => controller.enqueue(bytes.subarray(offset, offset + 4)),
+      pull: (controller) => (offset + 4 < value.length ? controller.error(new TypeError("terminated")) : controller.close()),
+    });
+    return new Response(body, { status: offset > 0 ? 206 : 200, headers });
+  };
+}
+
+test("a get resumes only the same version", async () => {
+  const [older, newer] = ["0123456789", "abcdefg"];
+  for (const [laterReplies, expectedValue, expectedRanges] of [
+    [[replyWithFourBytes(older)], older, [null, "bytes=4-", "bytes=8-"]],
+    [[replyWithFourBytes(newer)], newer, [null, "bytes=4-", "bytes=4-"]],
+    [[replyWithFourBytes(newer, false), replyWithFourBytes(newer)], newer, [null, "bytes=4-", null, "bytes=4-"]],
+  ] as const) {
+    const { client, requests } = createMockClient([replyWithFourBytes(older), ...laterReplies]);
+    assert.equal(await client.getText("k"), expectedValue);
+    assert.deepEqual(requests.map((request) => request.headers.get("Range")), expectedRanges);
+  }
+});
