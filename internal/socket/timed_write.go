@@ -5,13 +5,20 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
-const maxRecordBytes = 16 << 10
+const (
+	maxRecordBytes = 16 << 10
+	// Without maxUnsentBytes, each slow peer would hold 4 MiB of the kernel's memory, which all sockets share.
+	maxUnsentBytes = 256 << 10
+)
 
 // WriteUntil is Write that returns os.ErrDeadlineExceeded at deadline. It keeps no reference to data.
 // After that error the caller calls Flush, and may then write the rest.
 func (c *PolledConn) WriteUntil(data []byte, deadline time.Time) (total int, err error) {
+	_ = unix.SetsockoptInt(c.descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes) // The write reports a bad socket.
 	s := c.secure
 	if s == nil {
 		return c.writeSocket(data, deadline)
