@@ -15,7 +15,7 @@ import (
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/consensus"
 	"github.com/corvane/certkv/internal/consensus/salvage"
-	"github.com/corvane/certkv/internal/control/index"
+	"github.com/corvane/certkv/internal/control/index/state"
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/wire"
@@ -68,7 +68,7 @@ func SalvageGroup(ctx context.Context, clusterID credentials.ClusterID, options 
 		return nil, err
 	}
 	err = writeLostKeys(filepath.Join(options.OutputDirectory, LostKeysName), func(addKey func(indexKey, hash []byte)) (err error) {
-		rebuild.Machine, rebuild.GetVoters = index.NewSalvager(addKey), group.GetVoters
+		rebuild.Machine, rebuild.GetVoters = state.NewSalvager(addKey), group.GetVoters
 		if isRoot {
 			machine := root.NewSalvager()
 			rebuild.Machine, rebuild.GetVoters = machine, func() []uint64 { return machine.GetState().Map.Groups[options.GroupID].GetVoters() }

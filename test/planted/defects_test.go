@@ -23,7 +23,7 @@ var defects = []defect{
 	},
 	{
 		name: "stale read from the head cache", scenario: "TestKillEverything", expected: []history.Promise{history.PromiseLinearizable},
-		substitutions: []substitution{{"control/index/cache.go", "c.MayContain(key) {", "c.MayContain(key) && len(head) > 0 {"}},
+		substitutions: []substitution{{"control/index/store/cache.go", "c.MayContain(key) {", "c.MayContain(key) && len(head) > 0 {"}},
 	},
 	{
 		name: "stale read from a deposed leader", scenario: "TestLeaderCutOffFromVoters", expected: []history.Promise{history.PromiseLinearizable},
@@ -60,7 +60,7 @@ var defects = []defect{
 		// Only the gateway's own retries are applied twice: results under an Idempotency-Key are still stored.
 		name: "double apply", scenario: "TestLostCommitReplies", expected: []history.Promise{history.PromiseAtMostOnce},
 		substitutions: []substitution{{
-			"control/index/apply.go", "m.storeResult(write, position, outcomes[position])",
+			"control/index/state/apply.go", "m.storeResult(write, position, outcomes[position])",
 			"if write.RetentionMs > 0 {\nm.storeResult(write, position, outcomes[position])\n}",
 		}},
 	},
@@ -82,7 +82,7 @@ var defects = []defect{
 	},
 	{
 		name: "commit below the epoch floor", scenario: "TestCollectionBetweenStoreAndCommit", expected: lostBody,
-		substitutions: []substitution{{"control/index/apply.go", " || write.Epoch < m.next.epochFloor)", ")"}},
+		substitutions: []substitution{{"control/index/state/apply.go", " || write.Epoch < m.next.EpochFloor)", ")"}},
 	},
 	{
 		name: "collection with an incomplete list", scenario: "TestUnreachableIndexGroupStopsCollectionOnly", expected: lostBody,

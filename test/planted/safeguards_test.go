@@ -61,11 +61,11 @@ var removedSafeguards = []struct {
 	},
 	{
 		"suspension after a loss", "control/rangemove", "TestGroupServesNoKeyBetweenALossAndTheRepair",
-		substitution{"control/index/loss_entry.go", "IsSuspension: true", ""},
+		substitution{"control/index/state/loss_entry.go", "IsSuspension: true", ""},
 	},
 	{
 		"new versions after a loss", "control/rangemove", "TestGroupServesNoKeyBetweenALossAndTheRepair",
-		substitution{"control/index/recovery.go", "m.next.lastVersion = max(m.next.lastVersion, request.Number)", ""},
+		substitution{"control/index/state/recovery.go", "m.next.lastVersion = max(m.next.lastVersion, request.Number)", ""},
 	},
 	{
 		"replicas of unconfirmed groups", "control/supervisor", "TestReplicaOutlivesAMapThatMayHaveLostIt",
@@ -97,11 +97,11 @@ var removedSafeguards = []struct {
 	},
 	{
 		"comparison of exported heads", "control/index", "TestFollowerRefusesOnlyTheExportOfADamagedLeader",
-		substitution{"control/index/verify_export.go", "!bytes.Equal(head, heads[index])", "false"},
+		substitution{"control/index/state/verify_export.go", "!bytes.Equal(head, heads[index])", "false"},
 	},
 	{
 		"check of the leader's previous heads", "control/index", "TestOldHeadOfLeaderExpiresNoLiveHead",
-		substitution{"control/index/apply.go", "; isTrusted(copied) {", "; true {"},
+		substitution{"control/index/state/apply.go", "; isTrusted(copied) {", "; true {"},
 	},
 	{
 		"retention of unreadable copies", "storage/segment", "TestCopiesOutlastReadErrors",
@@ -125,11 +125,11 @@ var removedSafeguards = []struct {
 	},
 	{
 		"retention by elapsed time", "control/index", "TestWrongClocksChangeNeitherRetentionNorTTL",
-		substitution{"control/index/apply.go", "removeExpired(batch, m.next.getElapsedMs())", "removeExpired(batch, m.next.timeMs)"},
+		substitution{"control/index/state/apply.go", "removeExpired(batch, m.next.GetElapsedMs())", "removeExpired(batch, m.next.TimeMs)"},
 	},
 	{
 		"sweep before a rewind of group time", "control/index", "TestRewindRevivesNoExpiredKey",
-		substitution{"control/index/maintain.go", "len(b.keys) == 0 && s.timeMs >", "s.timeMs >"},
+		substitution{"control/index/state/sweep.go", "len(b.Keys) == 0 && s.TimeMs >", "s.TimeMs >"},
 	},
 	{
 		"time check of moved chunks", "control/index", "TestMoveBetweenGroupsWithDifferentTimesIsRefused",
@@ -137,7 +137,7 @@ var removedSafeguards = []struct {
 	},
 	{
 		"cancellation of a move by a clock step", "control/index", "TestJumpAfterTheLastChunkDoesNotReachTheTarget",
-		substitution{"control/index/apply_time.go", "isStep && isServingExports(move)", "isStep && isRewind && isServingExports(move)"},
+		substitution{"control/index/state/apply_time.go", "isStep && IsServingExports(move)", "isStep && isRewind && IsServingExports(move)"},
 	},
 	{
 		"round trip of clock samples", "consensus", "TestLastingDelayDoesNotSetMedianTimeBack",

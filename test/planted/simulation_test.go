@@ -41,7 +41,7 @@ var simulatedDefects = []struct {
 	},
 	{
 		"route repair reuses versions", "declare-lost", simulation.ControlHistory,
-		substitution{"control/index/recovery.go", "m.next.lastVersion = max(m.next.lastVersion, request.Number)", ""},
+		substitution{"control/index/state/recovery.go", "m.next.lastVersion = max(m.next.lastVersion, request.Number)", ""},
 	},
 	{
 		"read error drops a copy", "", simulation.SafeDeletion,
@@ -53,7 +53,7 @@ var simulatedDefects = []struct {
 	},
 	{
 		"unknown index command is skipped", "unknown-command", simulation.KnownCommands,
-		substitution{"control/index/decode.go", "cmp.Or(wire.CheckKnown(entry), ", "cmp.Or("},
+		substitution{"control/index/state/decode.go", "cmp.Or(wire.CheckKnown(entry), ", "cmp.Or("},
 	},
 }
 

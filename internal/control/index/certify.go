@@ -6,6 +6,8 @@ import (
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/control/index/state"
+	"github.com/corvane/certkv/internal/control/index/store"
 	"github.com/corvane/certkv/internal/receipt"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
@@ -22,8 +24,8 @@ const (
 
 func checkWriteFields(write *wire.Write) error {
 	switch {
-	case len(write.RequestId) != requestIDSize:
-		return rpc.Errorf(rpc.CodeInvalid, "request_id is %d bytes, expected %d", len(write.RequestId), requestIDSize)
+	case len(write.RequestId) != state.RequestIDSize:
+		return rpc.Errorf(rpc.CodeInvalid, "request_id is %d bytes, expected %d", len(write.RequestId), state.RequestIDSize)
 	case len(write.Hash) != 0 && len(write.Hash) != body.HashSize:
 		return rpc.Errorf(rpc.CodeInvalid, "hash is %d bytes, expected 0 or %d", len(write.Hash), body.HashSize)
 	case len(write.ContentType) > maxContentTypeSize:
@@ -48,7 +50,7 @@ type certifier struct {
 	head       wire.Head
 	domains    []string
 	headBuffer []byte
-	heads      arena
+	heads      store.Arena
 }
 
 func (c *certifier) fillLoggedWrite(logged *wire.LoggedWrite, write *wire.Write) {
@@ -67,11 +69,11 @@ func (c *certifier) fillLoggedWrite(logged *wire.LoggedWrite, write *wire.Write)
 	c.head.Hash, c.head.Size, c.head.ContentType, c.head.Metadata = write.Hash, write.Size, write.ContentType, write.Metadata
 	// attribute_bytes belongs to the identity, so it precedes the fields with lower numbers.
 	attributeBytes := len(write.Key) - wire.TenantIDSize + len(write.ContentType) + len(write.Metadata)
-	c.headBuffer = binary.AppendUvarint(append(c.headBuffer[:0], attributeBytesTag), uint64(attributeBytes))
+	c.headBuffer = binary.AppendUvarint(append(c.headBuffer[:0], store.AttributeBytesTag), uint64(attributeBytes))
 	size := c.head.SizeVT()
 	c.headBuffer = slices.Grow(c.headBuffer, size)[:len(c.headBuffer)+size]
 	_, _ = c.head.MarshalToSizedBufferVT(c.headBuffer) // It cannot fail for this schema.
-	logged.Head = c.heads.clone(c.headBuffer)
+	logged.Head = c.heads.Clone(c.headBuffer)
 }
 
 // findWitnesses sets head.Witnesses to the nodes with valid receipts, and domains to their distinct domains.

@@ -4,33 +4,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/corvane/certkv/internal/control/index/state"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
-
-// See journal/clock-steps.md.
-const (
-	// maxClockSkewMs is the uncertainty of the time that expiry tolerates.
-	maxClockSkewMs = 1000
-	// A step of the median clock against elapsed time counts at once up to maxImmediateStepMs. A new leader allows
-	// maxFailoverStepMs forward, because elapsed time stood still without a leader.
-	maxImmediateStepMs = 5000
-	maxFailoverStepMs  = 60_000
-)
-
-// clockReading is a leader's knowledge of the time: the true time is between nowMs and latestMs. They differ while
-// a step is pending, or while half of the sampled clocks contradict the other half.
-type clockReading struct {
-	nowMs, latestMs int64
-	elapsedMs       int64
-}
-
-// isUndecided reports whether a head can be reported neither as live nor as expired. Its elapsed expiry takes effect
-// only through a sweep, because elapsed time does not carry over exactly to the target of a range move.
-func (c clockReading) isUndecided(head expiry) bool {
-	return !isExpired(head.expiresAtMs, c.nowMs) && (isExpired(head.expiresAtMs, c.latestMs-maxClockSkewMs) ||
-		isExpired(head.elapsedExpiryMs, c.elapsedMs-maxClockSkewMs))
-}
 
 // leaderClock continues the group's elapsed time and accepted clock with this node's monotonic clock, for one term.
 // Elapsed time never runs faster than real time, because each term starts at the last committed value.
@@ -45,47 +22,47 @@ type leaderClock struct {
 	isSynchronized bool
 }
 
-// readClock sets elapsedMs even if it fails.
-func (g *group) readClock() (clockReading, error) {
+// readClock sets ElapsedMs even if it fails.
+func (g *group) readClock() (state.ClockReading, error) {
 	g.clock.mutex.Lock()
 	defer g.clock.mutex.Unlock()
 	return g.updateClock()
 }
 
 // updateClock is readClock for a caller that holds g.clock.mutex.
-func (g *group) updateClock() (clockReading, error) {
+func (g *group) updateClock() (state.ClockReading, error) {
 	// The samples are read first, so that a pause of the process cannot put the accepted clock ahead.
 	lowerMs, upperMs, hasSamples := g.replica.MedianTime()
 	status, err := g.checkLeadership()
-	c, current, now := &g.clock, g.machine.getState(), g.service.options.Runtime.Now()
-	committedMs := max(1, current.getElapsedMs())
+	c, current, now := &g.clock, g.machine.GetSummary(), g.service.options.Runtime.Now()
+	committedMs := max(1, current.GetElapsedMs())
 	if err != nil {
-		return clockReading{elapsedMs: committedMs}, err
+		return state.ClockReading{ElapsedMs: committedMs}, err
 	}
 	elapsedMs := c.startElapsedMs + now.Sub(c.startedAt).Milliseconds()
 	if c.term != status.Term || elapsedMs < committedMs {
 		c.term, c.startedAt, c.startElapsedMs, elapsedMs = status.Term, now, committedMs, committedMs
-		c.accepted, c.isSynchronized = current.acceptedClock.CloneVT(), false
+		c.accepted, c.isSynchronized = current.AcceptedClock.CloneVT(), false
 	}
 	if !hasSamples {
-		return clockReading{elapsedMs: elapsedMs},
+		return state.ClockReading{ElapsedMs: elapsedMs},
 			rpc.Errorf(rpc.CodeUnavailable, "leader of group %d has no recent clock samples from a quorum", g.id)
 	}
 	if c.accepted == nil {
 		c.accepted = &wire.AcceptedClock{OffsetMs: lowerMs - elapsedMs}
-		if current.timeMs != 0 { // Format 1 followed every jump, so its time is no evidence against earlier clocks.
-			c.accepted.OffsetMs = min(current.timeMs, upperMs) - elapsedMs
+		if current.TimeMs != 0 { // Format 1 followed every jump, so its time is no evidence against earlier clocks.
+			c.accepted.OffsetMs = min(current.TimeMs, upperMs) - elapsedMs
 		}
 	}
 	c.followMedian(lowerMs, upperMs, elapsedMs)
 	acceptedMs := elapsedMs + c.accepted.OffsetMs
-	nowMs := min(acceptedMs, upperMs, max(lowerMs, acceptedMs-maxClockSkewMs))
-	return clockReading{nowMs, max(acceptedMs, upperMs, current.timeMs), elapsedMs}, nil
+	nowMs := min(acceptedMs, upperMs, max(lowerMs, acceptedMs-state.MaxClockSkewMs))
+	return state.ClockReading{NowMs: nowMs, LatestMs: max(acceptedMs, upperMs, current.TimeMs), ElapsedMs: elapsedMs}, nil
 }
 
 // followMedian accepts a small step of the median clock, and records a large one as pending.
 func (c *leaderClock) followMedian(lowerMs, upperMs, elapsedMs int64) {
-	accepted, isSplit := c.accepted, upperMs-lowerMs > maxClockSkewMs
+	accepted, isSplit := c.accepted, upperMs-lowerMs > state.MaxClockSkewMs
 	acceptedMs := elapsedMs + accepted.OffsetMs
 	stepMs := lowerMs - acceptedMs
 	if isSplit { // Only the part on which both halves agree is a step.
@@ -109,7 +86,7 @@ func (c *leaderClock) followMedian(lowerMs, upperMs, elapsedMs int64) {
 }
 
 func (c *leaderClock) isSmallStep(stepMs int64) bool {
-	return isWithin(stepMs, maxImmediateStepMs) || !c.isSynchronized && stepMs > 0 && stepMs <= maxFailoverStepMs
+	return isWithin(stepMs, state.MaxImmediateStepMs) || !c.isSynchronized && stepMs > 0 && stepMs <= state.MaxFailoverStepMs
 }
 
 func isWithin(differenceMs, limitMs int64) bool { return max(differenceMs, -differenceMs) <= limitMs }
@@ -119,11 +96,11 @@ func (g *group) stampEntry(entry *wire.IndexEntry) error {
 	g.clock.mutex.Lock()
 	defer g.clock.mutex.Unlock()
 	clock, err := g.updateClock()
-	entry.TimeMs, entry.ElapsedMs = clock.nowMs, clock.elapsedMs
-	if clock.latestMs-clock.nowMs > maxClockSkewMs {
-		entry.LatestTimeMs = clock.latestMs
+	entry.TimeMs, entry.ElapsedMs = clock.NowMs, clock.ElapsedMs
+	if clock.LatestMs-clock.NowMs > state.MaxClockSkewMs {
+		entry.LatestTimeMs = clock.LatestMs
 	}
-	if err == nil && g.clock.differsFrom(g.machine.getState().acceptedClock) {
+	if err == nil && g.clock.differsFrom(g.machine.GetSummary().AcceptedClock) {
 		entry.AcceptedClock = g.clock.accepted.CloneVT()
 	}
 	return err
@@ -132,7 +109,7 @@ func (g *group) stampEntry(entry *wire.IndexEntry) error {
 // differsFrom ignores the jitter of samples, so that few entries carry the accepted clock.
 func (c *leaderClock) differsFrom(committed *wire.AcceptedClock) bool {
 	step, committedStep := c.accepted.PendingStep, committed.GetPendingStep()
-	return committed == nil || !isWithin(c.accepted.OffsetMs-committed.OffsetMs, maxClockSkewMs) ||
-		!isWithin(step.GetSizeMs()-committedStep.GetSizeMs(), maxClockSkewMs) ||
+	return committed == nil || !isWithin(c.accepted.OffsetMs-committed.OffsetMs, state.MaxClockSkewMs) ||
+		!isWithin(step.GetSizeMs()-committedStep.GetSizeMs(), state.MaxClockSkewMs) ||
 		step.GetStartElapsedMs() != committedStep.GetStartElapsedMs()
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane/certkv/internal/control/index/state"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -25,13 +26,13 @@ const (
 func (g *group) maintainClock() {
 	g.clock.mutex.Lock()
 	clock, err := g.updateClock()
-	current := g.machine.getState()
+	current := g.machine.GetSummary()
 	// A group without a range has no key to protect, and may have been created under wrong clocks.
-	isUnused := len(current.getOwnedSpans()) == 0 && isSettled(current.ownership.Move)
-	if err == nil && g.clock.accepted.PendingStep != nil && (isUnused || clock.elapsedMs >= g.getStepDeadlineMs(clock)) {
+	isUnused := len(current.GetOwnedSpans()) == 0 && state.IsSettled(current.Ownership.Move)
+	if err == nil && g.clock.accepted.PendingStep != nil && (isUnused || clock.ElapsedMs >= g.getStepDeadlineMs(clock)) {
 		g.acceptStep()
 	}
-	isDue := clock.elapsedMs-current.getElapsedMs() >= maxIdleMs || err == nil && g.clock.differsFrom(current.acceptedClock)
+	isDue := clock.ElapsedMs-current.GetElapsedMs() >= maxIdleMs || err == nil && g.clock.differsFrom(current.AcceptedClock)
 	g.clock.mutex.Unlock()
 	if isDue {
 		g.propose(&wire.IndexEntry{}, func(any, error) {})
@@ -39,7 +40,7 @@ func (g *group) maintainClock() {
 }
 
 // getStepDeadlineMs returns the elapsed time at which the pending step counts. It requires g.clock.mutex.
-func (g *group) getStepDeadlineMs(clock clockReading) int64 {
+func (g *group) getStepDeadlineMs(clock state.ClockReading) int64 {
 	step := g.clock.accepted.PendingStep
 	if g.isStepDowntime(clock) {
 		return step.StartElapsedMs + downtimeDelayMs
@@ -50,13 +51,13 @@ func (g *group) getStepDeadlineMs(clock clockReading) int64 {
 
 // isStepDowntime reports a pending step that no leader saw happen, and for which no voter's clock shows a shorter
 // downtime. It requires g.clock.mutex.
-func (g *group) isStepDowntime(clock clockReading) bool {
+func (g *group) isStepDowntime(clock state.ClockReading) bool {
 	step := g.clock.accepted.PendingStep
 	if !step.GetMayBeDowntime() {
 		return false
 	}
 	for _, timeMs := range g.replica.ReadVoterClocks() {
-		if downtimeMs := timeMs - clock.nowMs; downtimeMs > -maxImmediateStepMs && downtimeMs < step.SizeMs-maxImmediateStepMs {
+		if downtimeMs := timeMs - clock.NowMs; downtimeMs > -state.MaxImmediateStepMs && downtimeMs < step.SizeMs-state.MaxImmediateStepMs {
 			return false
 		}
 	}
@@ -91,7 +92,7 @@ func (g *group) confirmTime(timeMs int64) error {
 		return err
 	}
 	accepted := g.clock.accepted
-	medianMs := clock.elapsedMs + accepted.OffsetMs + accepted.PendingStep.GetSizeMs()
+	medianMs := clock.ElapsedMs + accepted.OffsetMs + accepted.PendingStep.GetSizeMs()
 	if !isWithin(medianMs-timeMs, maxConfirmationErrorMs) {
 		return rpc.Errorf(rpc.CodeInvalid, "time is %s, but the median clock of group %d shows %s; expected at most %d s between them",
 			formatTime(timeMs), g.id, formatTime(medianMs), maxConfirmationErrorMs/1000)
@@ -114,9 +115,9 @@ func (g *group) reportClocks() *wire.ClockReport {
 	}
 	report, step, isDowntime := &wire.ClockReport{}, g.clock.accepted.PendingStep, g.isStepDowntime(clock)
 	if step != nil && (!isDowntime || g.maintainer.hasUndecidedKey.Load()) {
-		report.StepMs, report.RemainingMs = step.SizeMs, max(0, g.getStepDeadlineMs(clock)-clock.elapsedMs)
+		report.StepMs, report.RemainingMs = step.SizeMs, max(0, g.getStepDeadlineMs(clock)-clock.ElapsedMs)
 	}
-	expectedMs := clock.elapsedMs + g.clock.accepted.OffsetMs
+	expectedMs := clock.ElapsedMs + g.clock.accepted.OffsetMs
 	if step.GetMayBeDowntime() {
 		expectedMs += step.SizeMs
 	}

@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/control/index/state"
+	"github.com/corvane/certkv/internal/control/index/store"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -94,7 +96,7 @@ func TestDisputedTimeRefusesOnlyTheRequestsThatDependOnIt(t *testing.T) {
 func TestSpreadWithinTheSkewLimitIsNoDispute(t *testing.T) {
 	h := newHarness(t)
 	h.commitAll([]*wire.Write{h.newExpiringPut("short", 2*time.Second)})
-	h.replicas[firstGroup].clockSpread = maxClockSkewMs * time.Millisecond
+	h.replicas[firstGroup].clockSpread = state.MaxClockSkewMs * time.Millisecond
 	h.advanceClock(2*time.Second - time.Millisecond)
 	require.NotNil(t, h.getHead(firstGroup, "short"))
 	h.advanceClock(time.Millisecond)
@@ -117,7 +119,7 @@ func TestWrongClocksChangeNeitherRetentionNorTTL(t *testing.T) {
 		require.NotNil(t, h.getHead(firstGroup, "during"))
 		require.EqualValues(t, 2, h.getKeyCount(firstGroup))
 		h.advanceClock(20 * time.Second)
-		require.Zero(t, replica.machine.getState().resultCount)
+		require.Zero(t, replica.machine.GetSummary().ResultCount)
 		require.Empty(t, h.listNames("", 10))
 		h.requireStatus(deadlineExceeded, firstGroup, write)
 	}
@@ -206,7 +208,7 @@ func TestConfirmationMustMatchTheClocks(t *testing.T) {
 func TestRewindRevivesNoExpiredKey(t *testing.T) {
 	h := newHarness(t)
 	var writes []*wire.Write
-	for _, name := range makeKeyNames(3 * maxSweepKeyCount) {
+	for _, name := range makeKeyNames(3 * state.MaxSweepKeyCount) {
 		writes = append(writes, h.newExpiringPut(name, time.Hour))
 	}
 	h.commitAll(writes)
@@ -214,24 +216,24 @@ func TestRewindRevivesNoExpiredKey(t *testing.T) {
 	require.Empty(t, h.listNames("", 1000))
 	require.EqualValues(t, len(writes), h.getKeyCount(firstGroup))
 	h.setClocks(firstGroup, 0)
-	require.LessOrEqual(t, h.replicas[firstGroup].machine.getState().timeMs, h.runtime.now.UnixMilli())
+	require.LessOrEqual(t, h.replicas[firstGroup].machine.GetSummary().TimeMs, h.runtime.now.UnixMilli())
 	require.Empty(t, h.listNames("", 1000))
 }
 
 func TestFormat1StoreThatIsADayAheadRecovers(t *testing.T) {
-	store, previous := newMemoryStore(t), newMachine(0, newMetrics(nil))
-	require.NoError(t, previous.Restore(store))
-	timeMs, id := startTimeMs+day.Milliseconds(), make([]byte, requestIDSize)
+	database, previous := newMemoryStore(t), state.NewMachine(0, newMetrics(nil).applyReads)
+	require.NoError(t, previous.Restore(database))
+	timeMs, id := startTimeMs+day.Milliseconds(), make([]byte, state.RequestIDSize)
 	entry := &wire.IndexEntry{TimeMs: timeMs, Writes: []*wire.LoggedWrite{{Key: makeKey("key"), RequestId: id, DeadlineMs: timeMs + 10_000}}}
 	log := []consensus.Entry{
-		{Index: 1, Data: BuildGenesisEntries(firstGroup, []*wire.Route{{GroupId: firstGroup}})[0]}, {Index: 2, Data: encodeEntry(entry)},
+		{Index: 1, Data: BuildGenesisEntries(firstGroup, []*wire.Route{{GroupId: firstGroup}})[0]}, {Index: 2, Data: state.EncodeEntry(entry)},
 	}
-	applyEntries(t, previous, store, log)
-	for _, record := range dumpRecords(t, store, journalPrefix) {
-		require.Len(t, record, countersSize)
+	applyEntries(t, previous, database, log)
+	for _, record := range dumpRecords(t, database, store.JournalPrefix) {
+		require.Len(t, record, state.CountersSize)
 	}
 
-	h := newHarnessWithStores(t, store)
+	h := newHarnessWithStores(t, database)
 	h.advanceClock(2 * maintenanceInterval)
 	put := h.newAbsolutePut("key", time.Minute)
 	put.DeadlineMs = h.startCommit(firstGroup).waitForResponse().ElapsedMs + 10_000
@@ -240,7 +242,7 @@ func TestFormat1StoreThatIsADayAheadRecovers(t *testing.T) {
 	require.NotNil(t, h.getHead(firstGroup, "key"), "the delete with a stored result was executed again")
 	h.advanceClock(time.Minute + 2*time.Second)
 	require.Zero(t, h.getKeyCount(firstGroup))
-	require.Zero(t, h.replicas[firstGroup].machine.getState().resultCount)
+	require.Zero(t, h.replicas[firstGroup].machine.GetSummary().ResultCount)
 }
 
 func TestMoveBetweenGroupsWithDifferentTimesIsRefused(t *testing.T) {
@@ -249,7 +251,7 @@ func TestMoveBetweenGroupsWithDifferentTimesIsRefused(t *testing.T) {
 		h.acceptJump(groupID, day)
 		move := h.beginMove(1, firstGroup, secondGroup, "a", "z")
 		chunk := call(h, h.service.ExportMove, &wire.ExportMoveRequest{GroupId: firstGroup, Number: 1})
-		step := &wire.StepMoveRequest{GroupId: secondGroup, Number: 1, Span: move.span, Phase: phaseImporting, Chunk: chunk}
+		step := &wire.StepMoveRequest{GroupId: secondGroup, Number: 1, Span: move.span, Phase: state.PhaseImporting, Chunk: chunk}
 		require.ErrorContains(t, startCall(h, h.service.StepMove, step).waitForError(), "time differs")
 	}
 }
@@ -259,14 +261,14 @@ func TestJumpAfterTheLastChunkDoesNotReachTheTarget(t *testing.T) {
 	move := h.beginMove(1, firstGroup, secondGroup, "a", "z")
 	move.freezeAndCopy()
 	h.acceptJump(firstGroup, day)
-	require.Equal(t, phaseCanceled, move.sendStep(firstGroup, phaseReleased, nil).Phase)
+	require.Equal(t, state.PhaseCanceled, move.sendStep(firstGroup, state.PhaseReleased, nil).Phase)
 
 	h = newHarness(t)
 	move = h.beginMove(1, firstGroup, secondGroup, "a", "z")
 	move.freezeAndCopy()
-	move.requirePhase(firstGroup, phaseReleased)
+	move.requirePhase(firstGroup, state.PhaseReleased)
 	h.acceptJump(firstGroup, day)
-	move.sendStep(firstGroup, phaseReleased, nil)
+	move.sendStep(firstGroup, state.PhaseReleased, nil)
 	require.LessOrEqual(t, move.handover.TimeMs, h.runtime.now.UnixMilli())
 }
 

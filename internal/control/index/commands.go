@@ -43,9 +43,9 @@ func (s *Service) GetGroupStats(request *wire.GetGroupStatsRequest, reply func(*
 		reply(nil, err)
 		return
 	}
-	total := g.machine.tenants.getTotalUsage()
-	response := &wire.GetGroupStatsResponse{KeyCount: total.keyCount, ValueBytes: total.valueBytes, Voters: status.Membership.ListVoters()}
-	response.IsSuspended = g.machine.getState().ownership.Recovery.GetIsSuspended()
+	total := g.machine.Tenants.GetTotalUsage()
+	response := &wire.GetGroupStatsResponse{KeyCount: total.KeyCount, ValueBytes: total.ValueBytes, Voters: status.Membership.ListVoters()}
+	response.IsSuspended = g.machine.GetSummary().Ownership.Recovery.GetIsSuspended()
 	response.ReadsPerSecond, response.WritesPerSecond = g.load.getRates()
 	response.Clock = g.reportClocks()
 	g.detectRollback(func(isRolledBack bool, err error) {

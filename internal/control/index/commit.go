@@ -3,6 +3,7 @@ package index
 import (
 	"time"
 
+	"github.com/corvane/certkv/internal/control/index/state"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -32,14 +33,14 @@ func (s *Service) Commit(request *wire.CommitRequest, reply func(*wire.CommitRes
 		reply(nil, err)
 		return
 	}
-	pending.done = func(outcomes []outcome, err error) {
+	pending.done = func(outcomes []state.Outcome, err error) {
 		if err != nil {
 			reply(nil, err)
 			return
 		}
 		reply(g.buildCommitResponse(outcomes), nil)
 	}
-	switch resultCount := g.machine.getState().resultCount; {
+	switch resultCount := g.machine.GetSummary().ResultCount; {
 	case len(request.Writes) == 0:
 		pending.done(nil, nil)
 	case resultCount >= maxResultCount:
@@ -49,19 +50,19 @@ func (s *Service) Commit(request *wire.CommitRequest, reply func(*wire.CommitRes
 	}
 }
 
-func (g *group) buildCommitResponse(outcomes []outcome) *wire.CommitResponse {
+func (g *group) buildCommitResponse(outcomes []state.Outcome) *wire.CommitResponse {
 	response := &wire.CommitResponse{Results: make([]*wire.WriteResult, len(outcomes)), MapEpoch: g.service.options.Maps.Get().Epoch}
 	clock, err := g.readClock()
 	if err != nil {
-		clock.nowMs = g.machine.getState().timeMs
+		clock.NowMs = g.machine.GetSummary().TimeMs
 	}
-	response.TimeMs, response.ElapsedMs = clock.nowMs, clock.elapsedMs
+	response.TimeMs, response.ElapsedMs = clock.NowMs, clock.ElapsedMs
 	results := make([]wire.WriteResult, len(outcomes))
 	for index, executed := range outcomes {
 		result := &results[index]
-		result.Status, result.Version, result.ExpiresAtMs = executed.status, executed.version, executed.expiresAtMs
+		result.Status, result.Version, result.ExpiresAtMs = executed.Status, executed.Version, executed.ExpiresAtMs
 		response.Results[index] = result
-		g.service.metrics.writes[executed.status].Inc()
+		g.service.metrics.writes[executed.Status].Inc()
 	}
 	return response
 }
@@ -73,7 +74,7 @@ type pendingCommit struct {
 	maxEpoch  uint64
 	// mapDeadline is set once the request has started to wait for maxEpoch.
 	mapDeadline time.Time
-	done        func([]outcome, error)
+	done        func([]state.Outcome, error)
 }
 
 func newPendingCommit(request *wire.CommitRequest) (*pendingCommit, error) {

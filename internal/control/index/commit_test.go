@@ -11,6 +11,8 @@ import (
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/control/index/state"
+	"github.com/corvane/certkv/internal/control/index/store"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -115,8 +117,8 @@ func TestRetryGetsTheStoredResultBeforeAnyOtherCheck(t *testing.T) {
 
 	h.advanceClock(20 * time.Second)
 	h.requireStatus(deadlineExceeded, firstGroup, first)
-	require.Zero(t, h.replicas[firstGroup].machine.getState().resultCount)
-	require.Empty(t, dumpRecords(t, h.replicas[firstGroup].store, resultPrefix))
+	require.Zero(t, h.replicas[firstGroup].machine.GetSummary().ResultCount)
+	require.Empty(t, dumpRecords(t, h.replicas[firstGroup].store, store.ResultPrefix))
 }
 
 func TestFailedPreconditionIsNotEvaluatedAgain(t *testing.T) {
@@ -143,8 +145,8 @@ func TestConditions(t *testing.T) {
 		{&wire.Condition{ExcludeVersions: []uint64{0, 5}}, true, false},
 		{&wire.Condition{MustExist: true, ExcludeVersions: []uint64{4}}, false, true},
 	} {
-		require.Equal(t, test.isMetIfAbsent, isConditionMet(test.condition, 0), test.condition)
-		require.Equal(t, test.isMetForVersion5, isConditionMet(test.condition, 5), test.condition)
+		require.Equal(t, test.isMetIfAbsent, state.IsConditionMet(test.condition, 0), test.condition)
+		require.Equal(t, test.isMetForVersion5, state.IsConditionMet(test.condition, 5), test.condition)
 	}
 }
 
@@ -202,7 +204,7 @@ func TestFullQueueRefusesCommits(t *testing.T) {
 
 func TestDeletedTenantIsPurgedAndRefusesPutsInFlight(t *testing.T) {
 	h := newHarness(t)
-	names := makeKeyNames(3 * maxSweepKeyCount)
+	names := makeKeyNames(3 * state.MaxSweepKeyCount)
 	h.putKeys(names...)
 	neighbor, inFlight := h.newPut("k", "other"), h.newPut("late", "v")
 	neighbor.Key = wire.AppendIndexKey(nil, testTenant+1, []byte("k"))
@@ -222,19 +224,19 @@ func TestDeletedTenantIsPurgedAndRefusesPutsInFlight(t *testing.T) {
 
 func TestUsageSurvivesAJournalCheckpoint(t *testing.T) {
 	h := newHarness(t)
-	h.putKeys(makeKeyNames(minJournalRowCount)...)
+	h.putKeys(makeKeyNames(state.MinJournalRowCount)...)
 	h.putKeys("last")
-	require.Len(t, dumpRecords(t, h.replicas[firstGroup].store, journalPrefix), 2)
+	require.Len(t, dumpRecords(t, h.replicas[firstGroup].store, store.JournalPrefix), 2)
 	h.restart(firstGroup)
-	require.Equal(t, uint64(minJournalRowCount+1), h.getKeyCount(firstGroup))
+	require.Equal(t, uint64(state.MinJournalRowCount+1), h.getKeyCount(firstGroup))
 }
 
 func TestNewerFormatIsRefused(t *testing.T) {
-	store := newMemoryStore(t)
-	encoded, err := (&wire.Ownership{FormatVersion: formatVersion + 1}).MarshalVT()
+	database := newMemoryStore(t)
+	encoded, err := (&wire.Ownership{FormatVersion: state.FormatVersion + 1}).MarshalVT()
 	require.NoError(t, err)
-	require.NoError(t, store.DB.Set([]byte{ownershipPrefix}, encoded, pebble.NoSync))
-	require.ErrorContains(t, newMachine(0, newMetrics(nil)).Restore(store), "format_version 2")
+	require.NoError(t, database.DB.Set([]byte{store.OwnershipPrefix}, encoded, pebble.NoSync))
+	require.ErrorContains(t, state.NewMachine(0, newMetrics(nil).applyReads).Restore(database), "format_version 2")
 }
 
 func TestOnlyConcurrentWritersArePaced(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/control/index/state"
 	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
@@ -44,10 +45,10 @@ func newCommitter(g *group) *committer {
 	return c
 }
 
-// advanceTime commits the current time, and lowers clock.nowMs to group time if the clocks went back meanwhile.
-func (c *committer) advanceTime(clock *clockReading, done func(error)) {
-	c.enqueue(&pendingCommit{byteCount: requestOverhead, done: func(_ []outcome, err error) {
-		clock.nowMs = min(clock.nowMs, c.group.machine.getState().timeMs)
+// advanceTime commits the current time, and lowers clock.NowMs to group time if the clocks went back meanwhile.
+func (c *committer) advanceTime(clock *state.ClockReading, done func(error)) {
+	c.enqueue(&pendingCommit{byteCount: requestOverhead, done: func(_ []state.Outcome, err error) {
+		clock.NowMs = min(clock.NowMs, c.group.machine.GetSummary().TimeMs)
 		done(err)
 	}})
 }
@@ -154,7 +155,7 @@ func (b *entryBatch) finish(result any, err error) {
 	b.committer.mutex.Lock()
 	b.committer.pendingBytes -= b.byteCount
 	b.committer.mutex.Unlock()
-	outcomes, _ := result.([]outcome)
+	outcomes, _ := result.([]state.Outcome)
 	for _, pending := range b.requests {
 		if err != nil {
 			pending.done(nil, err)

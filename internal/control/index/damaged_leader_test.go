@@ -9,32 +9,34 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/control/index/state"
+	"github.com/corvane/certkv/internal/control/index/store"
 	"github.com/corvane/certkv/internal/wire"
 )
 
 // overwriteLeaderHead damages the leader of firstGroup. An empty head removes the record.
 func (h *harness) overwriteLeaderHead(name string, head []byte) {
-	leader, key := h.replicas[firstGroup], appendHeadKey(nil, makeKey(name))
+	leader, key := h.replicas[firstGroup], store.AppendHeadKey(nil, makeKey(name))
 	require.NoError(h.t, leader.store.DB.Delete(key, pebble.NoSync))
 	if len(head) > 0 {
 		require.NoError(h.t, leader.store.DB.Set(key, head, pebble.NoSync))
 	}
-	leader.machine.clearCache()
+	leader.machine.ClearCache()
 }
 
 // buildFollower returns an intact replica that has applied the log of firstGroup.
-func (h *harness) buildFollower() *machine {
-	follower, store := newGroup(h.service, firstGroup).machine, newMemoryStore(h.t)
-	require.NoError(h.t, follower.Restore(store))
+func (h *harness) buildFollower() *state.Machine {
+	follower, database := newGroup(h.service, firstGroup).machine, newMemoryStore(h.t)
+	require.NoError(h.t, follower.Restore(database))
 	log := h.replicas[firstGroup].log
 	for index := range log {
-		applyEntries(h.t, follower, store, log[index:index+1])
+		applyEntries(h.t, follower, database, log[index:index+1])
 	}
 	return follower
 }
 
-func readStoredHead(t *testing.T, m *machine, name string) []byte {
-	heads, _, err := m.readHeads([][]byte{makeKey(name)}, false)
+func readStoredHead(t *testing.T, m *state.Machine, name string) []byte {
+	heads, _, err := m.ReadHeads([][]byte{makeKey(name)}, false)
 	require.NoError(t, err)
 	return bytes.Clone(heads[0])
 }
@@ -54,7 +56,7 @@ func TestOldHeadOfLeaderExpiresNoLiveHead(t *testing.T) {
 	old := readStoredHead(t, h.replicas[firstGroup].machine, "key")
 	h.requireStatus(committed, firstGroup, h.newPut("key", "permanent"))
 	h.overwriteLeaderHead("key", old)
-	require.NoError(t, h.replicas[firstGroup].store.DB.Set(appendExpiryKey(nil, expiryPrefix, parseExpiry(old).expiresAtMs, makeKey("key")), nil, pebble.NoSync))
+	require.NoError(t, h.replicas[firstGroup].store.DB.Set(store.AppendExpiryKey(nil, store.ExpiryPrefix, store.ParseExpiry(old).ExpiresAtMs, makeKey("key")), nil, pebble.NoSync))
 	h.advanceClock(10 * time.Second)
 	require.Empty(t, readStoredHead(t, h.replicas[firstGroup].machine, "key"), "the leader has swept its old head")
 	require.NotEmpty(t, readStoredHead(t, h.buildFollower(), "key"))
@@ -71,8 +73,8 @@ func TestWrongHeadOfLeaderOmitsNoChange(t *testing.T) {
 
 	follower := h.buildFollower()
 	require.Empty(t, readStoredHead(t, follower, "deleted"))
-	require.NoError(t, follower.readSnapshot(func(read *snapshot) error {
-		references, err := read.appendReferences(nil, body.Prefix{})
+	require.NoError(t, follower.ReadSnapshot(func(read *state.Snapshot) error {
+		references, err := read.AppendReferences(nil, body.Prefix{})
 		require.Equal(t, encodeReferences("first"), references)
 		return err
 	}))
@@ -85,12 +87,12 @@ func TestFollowerRefusesOnlyTheExportOfADamagedLeader(t *testing.T) {
 		"old head":     func(h *harness, old []byte) { h.overwriteLeaderHead("z", old) },
 		"deleted head": func(h *harness, old []byte) { h.overwriteLeaderHead("y", old) },
 		"missing change record": func(h *harness, _ []byte) {
-			changes := getPrefixBounds(changePrefix)
-			require.NoError(h.t, h.replicas[firstGroup].store.DB.DeleteRange(changes.lower, changes.upper, pebble.NoSync))
+			changes := store.GetPrefixBounds(store.ChangePrefix)
+			require.NoError(h.t, h.replicas[firstGroup].store.DB.DeleteRange(changes.Lower, changes.Upper, pebble.NoSync))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			h, names := newHarness(t), makeKeyNames(maxChunkHeadCount)
+			h, names := newHarness(t), makeKeyNames(state.MaxChunkHeadCount)
 			h.putKeys(append(names, "z")...)
 			old := readStoredHead(t, h.replicas[firstGroup].machine, "z")
 			h.putKeys("z")
@@ -103,7 +105,7 @@ func TestFollowerRefusesOnlyTheExportOfADamagedLeader(t *testing.T) {
 			}
 
 			follower := h.buildFollower()
-			err := follower.readSnapshot(func(read *snapshot) error { return follower.verifyChunk(read, 1, chunk) })
+			err := follower.ReadSnapshot(func(read *state.Snapshot) error { return follower.VerifyChunk(read, 1, chunk) })
 			if name == "intact" {
 				require.NoError(t, err)
 			} else {

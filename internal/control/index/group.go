@@ -2,9 +2,10 @@ package index
 
 import (
 	"errors"
-	"sync/atomic"
 
 	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/control/index/state"
+	"github.com/corvane/certkv/internal/control/index/store"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -25,19 +26,17 @@ type replica interface {
 type group struct {
 	id         uint32
 	service    *Service
-	machine    *machine
+	machine    *state.Machine
 	replica    replica
 	committer  *committer
 	maintainer *maintainer
 	clock      leaderClock
 	load       loadSampler
 	sample     keySample
-	// unownedOrigins has one entry for each of state.boundaries.
-	unownedOrigins [2]atomic.Pointer[unownedOrigin]
 }
 
 func newGroup(service *Service, id uint32) *group {
-	g := &group{id: id, service: service, machine: newMachine(service.options.CacheBytes, service.metrics)}
+	g := &group{id: id, service: service, machine: state.NewMachine(service.options.CacheBytes, service.metrics.applyReads)}
 	g.committer, g.maintainer = newCommitter(g), newMaintainer(g)
 	return g
 }
@@ -65,31 +64,31 @@ func (g *group) propose(entry *wire.IndexEntry, done func(result any, err error)
 		done(nil, err)
 		return
 	}
-	g.replica.Propose(encodeEntry(entry), func(result any, err error) { done(result, classifyError(err)) })
+	g.replica.Propose(state.EncodeEntry(entry), func(result any, err error) { done(result, classifyError(err)) })
 }
 
 // attachPreviousHeads reads the heads of the entry's keys once, so that the replicas need not read them
 // again. After a failure it attaches nothing, which is correct too. It may wait for I/O.
 func (g *group) attachPreviousHeads(entry *wire.IndexEntry, keys [][]byte, shouldFillCache bool) {
 	// A head that is newer than basis was modified after basis, so apply ignores it.
-	heads, basis, err := g.machine.readHeads(keys, shouldFillCache)
+	heads, basis, err := g.machine.ReadHeads(keys, shouldFillCache)
 	if err != nil {
 		return
 	}
 	for index, head := range heads {
-		heads[index] = head[:parseIdentity(head).length]
+		heads[index] = head[:store.ParseHeadSummary(head).Length]
 	}
-	entry.BasisIndex, entry.PreviousHeads = basis.appliedIndex, heads
+	entry.BasisIndex, entry.PreviousHeads = basis.AppliedIndex, heads
 }
 
 // serveSnapshot answers a request from a snapshot that one of workers opens.
-func serveSnapshot[R any](g *group, workers *workerPool, read func(*snapshot) (*R, error), reply func(*R, error)) {
+func serveSnapshot[R any](g *group, workers *workerPool, read func(*state.Snapshot) (*R, error), reply func(*R, error)) {
 	workers.submit(job{fail: func(err error) { reply(nil, err) }, run: func() {
 		var response *R
-		err := g.machine.readSnapshot(func(s *snapshot) (err error) {
+		err := g.machine.ReadSnapshot(func(s *state.Snapshot) (err error) {
 			if workers.isThrottled {
-				s.work = g.service.options.Throttle.StartWork()
-				defer s.work.Pause()
+				s.Work = g.service.options.Throttle.StartWork()
+				defer s.Work.Pause()
 			}
 			response, err = read(s)
 			return err
@@ -99,7 +98,7 @@ func serveSnapshot[R any](g *group, workers *workerPool, read func(*snapshot) (*
 }
 
 // serveAfterBarrier is serveSnapshot after a read barrier.
-func serveAfterBarrier[R any](g *group, workers *workerPool, read func(*snapshot) (*R, error), reply func(*R, error)) {
+func serveAfterBarrier[R any](g *group, workers *workerPool, read func(*state.Snapshot) (*R, error), reply func(*R, error)) {
 	g.replica.ReadBarrier(func(err error) {
 		if err != nil {
 			reply(nil, classifyError(err))
@@ -125,8 +124,8 @@ func classifyError(err error) error {
 
 func checkKeys(keys ...[]byte) error {
 	for _, key := range keys {
-		if len(key) < minKeySize || len(key) > maxKeySize {
-			return rpc.Errorf(rpc.CodeInvalid, "index key is %d bytes, expected %d to %d", len(key), minKeySize, maxKeySize)
+		if len(key) < store.MinKeySize || len(key) > store.MaxKeySize {
+			return rpc.Errorf(rpc.CodeInvalid, "index key is %d bytes, expected %d to %d", len(key), store.MinKeySize, store.MaxKeySize)
 		}
 	}
 	return nil

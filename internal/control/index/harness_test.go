@@ -13,6 +13,7 @@ import (
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/control/index/state"
 	"github.com/corvane/certkv/internal/receipt"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -91,7 +92,7 @@ type testReplica struct {
 	isDisputed  bool
 	t           testingT
 	runtime     *manualRuntime
-	machine     *machine
+	machine     *state.Machine
 	store       *consensus.Store
 	status      consensus.Status
 	clockOffset time.Duration
@@ -148,8 +149,8 @@ func (r *testReplica) applyLog() (hasApplied bool) {
 	return true
 }
 
-func applyEntries(t require.TestingT, m *machine, store *consensus.Store, entries []consensus.Entry) (results []any) {
-	batch := store.DB.NewBatch()
+func applyEntries(t require.TestingT, m *state.Machine, database *consensus.Store, entries []consensus.Entry) (results []any) {
+	batch := database.DB.NewBatch()
 	for _, entry := range entries {
 		result, err := m.Apply(batch, entry)
 		require.NoError(t, err)
@@ -161,10 +162,10 @@ func applyEntries(t require.TestingT, m *machine, store *consensus.Store, entrie
 }
 
 func newMemoryStore(t testingT) *consensus.Store {
-	store, err := consensus.NewMemoryStore()
+	database, err := consensus.NewMemoryStore()
 	require.NoError(t, err)
-	t.Cleanup(store.Release)
-	return store
+	t.Cleanup(database.Release)
+	return database
 }
 
 // harness is one node that leads two groups. Storage nodes 1 to 4 are members of the only placement
@@ -198,12 +199,12 @@ func newHarnessWithStores(t testingT, stores ...*consensus.Store) *harness {
 		Maps: h.maps, Verifier: receipt.NewVerifier([]byte(masterKey)), Runtime: h.runtime, CoreCount: 1, Logger: slog.New(slog.DiscardHandler),
 	})
 	t.Cleanup(h.service.Close)
-	for index, store := range stores {
+	for index, database := range stores {
 		g := newGroup(h.service, uint32(firstGroup+index))
-		replica := &testReplica{t: t, runtime: h.runtime, machine: g.machine, store: store}
+		replica := &testReplica{t: t, runtime: h.runtime, machine: g.machine, store: database}
 		replica.status = consensus.Status{Term: 1, IsServingLeader: true, Membership: consensus.Membership{Voters: []uint64{1, 2, 3}}}
-		require.NoError(t, g.machine.Restore(store))
-		replica.log = make([]consensus.Entry, g.machine.getState().appliedIndex)
+		require.NoError(t, g.machine.Restore(database))
+		replica.log = make([]consensus.Entry, g.machine.GetSummary().AppliedIndex)
 		for _, data := range BuildGenesisEntries(g.id, []*wire.Route{{GroupId: firstGroup}}) {
 			replica.Propose(data, func(any, error) {})
 		}
@@ -296,11 +297,11 @@ func makeKeyNames(count int) (names []string) {
 
 func (h *harness) newDelete(name string) *wire.Write {
 	h.requestCount++
-	id := binary.BigEndian.AppendUint64(make([]byte, 8, requestIDSize), h.requestCount)
+	id := binary.BigEndian.AppendUint64(make([]byte, 8, state.RequestIDSize), h.requestCount)
 	return &wire.Write{Key: makeKey(name), RequestId: id, DeadlineMs: h.getElapsedMs() + 10_000}
 }
 
-// getElapsedMs returns the elapsed time of a group that has had one leader.
+// GetElapsedMs returns the elapsed time of a group that has had one leader.
 func (h *harness) getElapsedMs() int64 { return h.runtime.now.UnixMilli() - startTimeMs + 1 }
 
 func (h *harness) newPut(name, value string) *wire.Write {
@@ -436,8 +437,8 @@ type testMove struct {
 
 func (h *harness) beginMove(number uint64, source, target uint32, start, end string) *testMove {
 	move := &testMove{h: h, number: number, span: &wire.Span{Start: makeKey(start), End: makeKey(end)}, source: source, target: target}
-	move.requirePhase(source, phaseExporting)
-	move.requirePhase(target, phaseImporting)
+	move.requirePhase(source, state.PhaseExporting)
+	move.requirePhase(target, state.PhaseImporting)
 	return move
 }
 
@@ -456,21 +457,21 @@ func (m *testMove) requirePhase(groupID uint32, phase wire.MovePhase) {
 }
 
 func (m *testMove) copyChunk() *wire.MoveChunk {
-	cursor := m.sendStep(m.target, phaseImporting, nil).Cursor
+	cursor := m.sendStep(m.target, state.PhaseImporting, nil).Cursor
 	chunk := call(m.h, m.h.service.ExportMove, &wire.ExportMoveRequest{GroupId: m.source, Number: m.number, Cursor: cursor})
-	m.sendStep(m.target, phaseImporting, chunk)
+	m.sendStep(m.target, state.PhaseImporting, chunk)
 	return chunk
 }
 
 func (m *testMove) freezeAndCopy() {
-	m.requirePhase(m.source, phaseFrozen)
+	m.requirePhase(m.source, state.PhaseFrozen)
 	for isFinal := false; !isFinal; {
 		isFinal = m.copyChunk().IsFinal
 	}
 }
 
 func (m *testMove) waitUntilSettled() {
-	for attempt := 0; !isSettled(m.h.getMove(m.source)) || !isSettled(m.h.getMove(m.target)); attempt++ {
+	for attempt := 0; !state.IsSettled(m.h.getMove(m.source)) || !state.IsSettled(m.h.getMove(m.target)); attempt++ {
 		require.Less(m.h.t, attempt, 1000, "the move does not settle")
 		m.h.advanceClock(10 * time.Millisecond)
 	}
@@ -478,11 +479,11 @@ func (m *testMove) waitUntilSettled() {
 
 func (m *testMove) finish() {
 	m.freezeAndCopy()
-	m.requirePhase(m.source, phaseReleased)
-	m.requirePhase(m.target, phaseActive)
+	m.requirePhase(m.source, state.PhaseReleased)
+	m.requirePhase(m.target, state.PhaseActive)
 	m.waitUntilSettled()
 }
 
 func (h *harness) getMove(groupID uint32) *wire.MoveProgress {
-	return h.replicas[groupID].machine.getState().ownership.Move
+	return h.replicas[groupID].machine.GetSummary().Ownership.Move
 }

@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/control/index/state"
+	"github.com/corvane/certkv/internal/control/index/store"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -13,7 +15,7 @@ import (
 func TestHeadOfFormat1HasNoAttributeUsage(t *testing.T) {
 	logged, err := (&wire.Head{Hash: make([]byte, body.HashSize), Size: 5, Metadata: []byte("{}")}).MarshalVT()
 	require.NoError(t, err)
-	require.Equal(t, usage{keyCount: 1, valueBytes: 5}, getHeadUsage(parseIdentity(appendHead(nil, 1, expiry{}, logged))))
+	require.Equal(t, state.Usage{KeyCount: 1, ValueBytes: 5}, state.GetHeadUsage(store.ParseHeadSummary(store.AppendHead(nil, 1, store.Expiry{}, logged))))
 }
 
 func TestUsageCountsKeysAndMetadataAcrossRestartsAndMoves(t *testing.T) {

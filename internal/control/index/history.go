@@ -41,10 +41,7 @@ func (g *group) getRequiredFloor() uint64 { return g.service.options.Maps.Get().
 // checkFloor fails unless the replica has applied requiredFloor, which the group is known to have committed. Each fence
 // makes this check for its predecessor, so a group that has lost entries on all voters never reaches a later floor.
 func (g *group) checkFloor(requiredFloor uint64) error {
-	g.machine.mutex.RLock()
-	floor := g.machine.published.epochFloor
-	g.machine.mutex.RUnlock()
-	if floor < requiredFloor {
+	if floor := g.machine.GetSummary().EpochFloor; floor < requiredFloor {
 		return rpc.Errorf(rpc.CodeUnavailable, "group %d has epoch floor %d, but has committed %d", g.id, floor, requiredFloor)
 	}
 	return nil
@@ -59,9 +56,8 @@ func (s *Service) LacksFence(groupID uint32) bool {
 // checkOwnership fails between an accepted rollback and its route repair. The group may have lost the release of a span,
 // and the repair would discard the writes that it acknowledged there.
 func (g *group) checkOwnership() error {
-	g.machine.mutex.RLock()
-	floor, moveNumber := g.machine.published.epochFloor, g.machine.published.ownership.GetMove().GetNumber()
-	g.machine.mutex.RUnlock()
+	summary := g.machine.GetSummary()
+	floor, moveNumber := summary.EpochFloor, summary.Ownership.GetMove().GetNumber()
 	// The first fence of a generation can arrive before its map.
 	current := g.service.options.Maps.Get()
 	if wire.GetGeneration(floor) > wire.GetGeneration(current.Epoch) ||

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/control/index/state"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -20,9 +21,9 @@ func TestApplyFailsOnEntryOfLaterRelease(t *testing.T) {
 	require.NoError(t, condition.UnmarshalVT(laterField))
 	for expectedText, data := range map[string][]byte{
 		"IndexEntry has field 900": laterField,
-		"Condition has field 900":  encodeEntry(&wire.IndexEntry{Writes: []*wire.LoggedWrite{{Condition: condition}}}),
-		"Head has field 900":       encodeEntry(&wire.IndexEntry{Writes: []*wire.LoggedWrite{{Head: laterField}}}),
-		"MovePhase has value 900":  encodeEntry(&wire.IndexEntry{MoveStep: &wire.StepMoveRequest{Phase: 900}}),
+		"Condition has field 900":  state.EncodeEntry(&wire.IndexEntry{Writes: []*wire.LoggedWrite{{Condition: condition}}}),
+		"Head has field 900":       state.EncodeEntry(&wire.IndexEntry{Writes: []*wire.LoggedWrite{{Head: laterField}}}),
+		"MovePhase has value 900":  state.EncodeEntry(&wire.IndexEntry{MoveStep: &wire.StepMoveRequest{Phase: 900}}),
 	} {
 		batch := &pebble.Batch{}
 		_, err := newHarness(t).replicas[firstGroup].machine.Apply(batch, consensus.Entry{Index: 100, Data: data})
@@ -32,23 +33,9 @@ func TestApplyFailsOnEntryOfLaterRelease(t *testing.T) {
 	}
 }
 
-func TestRestoreFailsOnRecordOfLaterRelease(t *testing.T) {
-	for expectedText, record := range map[string][2][]byte{
-		"Ownership has field 900": {{ownershipPrefix}, laterField},
-		"record of kind 255":      {{255, 1}, nil},
-		"tenant row of kind 9":    {appendNumberedKey(nil, journalPrefix, 1), appendRow(make([]byte, countersSize), 1, 2, 3, 9)},
-	} {
-		store := newMemoryStore(t)
-		require.NoError(t, store.DB.Set(record[0], record[1], pebble.NoSync))
-		err := newMachine(0, newMetrics(nil)).Restore(store)
-		require.ErrorIs(t, err, errors.ErrUnsupported)
-		require.ErrorContains(t, err, expectedText)
-	}
-}
-
 func TestLeaderRefusesChunkWithHeadOfLaterRelease(t *testing.T) {
 	h := newHarness(t)
 	chunk := &wire.MoveChunk{Keys: [][]byte{makeKey("a")}, Heads: [][]byte{laterField}}
-	request := &wire.StepMoveRequest{GroupId: secondGroup, Number: 1, Span: &wire.Span{}, Phase: phaseImporting, Chunk: chunk}
+	request := &wire.StepMoveRequest{GroupId: secondGroup, Number: 1, Span: &wire.Span{}, Phase: state.PhaseImporting, Chunk: chunk}
 	require.Equal(t, rpc.CodeInvalid, rpc.Classify(startCall(h, h.service.StepMove, request).waitForError()).Code)
 }

@@ -1,22 +1,14 @@
 package index
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 
-	"github.com/corvane/certkv/internal/keyspan"
+	"github.com/corvane/certkv/internal/control/index/state"
+	"github.com/corvane/certkv/internal/control/index/store"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
-
-const (
-	maxListBytes = 1 << 20
-	// maxListScanCount bounds the work for a page that consists mostly of expired heads.
-	maxListScanCount = 20_000
-)
-
-var errKeyIsDue = errors.New("a key has expired by the median clock, but not by group time")
 
 // ListKeys serves wire.ListKeys.
 func (s *Service) ListKeys(request *wire.ListKeysRequest, reply func(*wire.ListKeysResponse, error)) {
@@ -25,7 +17,7 @@ func (s *Service) ListKeys(request *wire.ListKeysRequest, reply func(*wire.ListK
 		return
 	}
 	g, _, err := s.getVerifiedGroup(request.GroupId)
-	var clock clockReading
+	var clock state.ClockReading
 	if err == nil {
 		clock, err = g.readClock()
 	}
@@ -33,15 +25,15 @@ func (s *Service) ListKeys(request *wire.ListKeysRequest, reply func(*wire.ListK
 		reply(nil, err)
 		return
 	}
-	read := func(s *snapshot) (*wire.ListKeysResponse, error) {
+	read := func(s *state.Snapshot) (*wire.ListKeysResponse, error) {
 		if _, err := g.checkLeadership(); err != nil { // The snapshot is already open.
 			return nil, err
 		}
-		return s.listKeys(request, clock)
+		return s.ListKeys(request, clock)
 	}
-	tenantID := getTenantID(slices.Concat(request.Start, make([]byte, wire.TenantIDSize))) // Start may be shorter.
+	tenantID := store.GetTenantID(slices.Concat(request.Start, make([]byte, wire.TenantIDSize))) // Start may be shorter.
 	finish := func(response *wire.ListKeysResponse, err error) {
-		if !errors.Is(err, errKeyIsDue) {
+		if !errors.Is(err, state.ErrKeyIsDue) {
 			g.load.recordReads(response.GetKeys())
 			reply(response, err)
 			return
@@ -61,39 +53,4 @@ func (s *Service) ListKeys(request *wire.ListKeysRequest, reply func(*wire.ListK
 		}
 		g.scheduleList(tenantID, read, finish)
 	})
-}
-
-// listKeys fails with errKeyIsDue only while group time is before clock.nowMs.
-func (s *snapshot) listKeys(request *wire.ListKeysRequest, clock clockReading) (*wire.ListKeysResponse, error) {
-	owned := s.getOwnedSpans().Find(request.Start)
-	if owned == nil {
-		return &wire.ListKeysResponse{NextStart: request.Start}, nil
-	}
-	response := &wire.ListKeysResponse{NextStart: keyspan.MinEnd(request.End, owned.End)}
-	var copies arena
-	var dueErr error
-	byteCount, scanCount := 0, 0
-	err := s.scan(getHeadBounds(&wire.Span{Start: request.Start, End: response.NextStart}), func(databaseKey, head []byte) bool {
-		scanCount++
-		switch key, end := databaseKey[1:], parseExpiry(head); {
-		case scanCount <= maxListScanCount && isExpired(end.expiresAtMs, s.timeMs):
-		case scanCount > maxListScanCount || len(response.Keys) >= int(request.Limit) || byteCount >= maxListBytes:
-			response.NextStart = bytes.Clone(key)
-			return false
-		case clock.isUndecided(end):
-			dueErr = rpc.Errorf(rpc.CodeUnavailable, "the group cannot tell yet whether expires_at_ms=%d has passed", end.expiresAtMs)
-			return false
-		case isExpired(end.expiresAtMs, clock.nowMs):
-			dueErr = errKeyIsDue
-			return false
-		default:
-			response.Keys, response.Heads = append(response.Keys, copies.clone(key)), append(response.Heads, copies.clone(head))
-			byteCount += len(key) + len(head)
-		}
-		return true
-	})
-	if err = errors.Join(err, dueErr); err != nil {
-		return nil, err // The page would claim to cover keys that it has not read.
-	}
-	return response, nil
 }

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"github.com/corvane/certkv/internal/control/index/state"
 	"github.com/corvane/certkv/internal/fairshare"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
@@ -11,7 +12,7 @@ const maxQueuedListsPerWorker = 64
 
 // scheduleList runs read on a list worker in the tenant's turn. The pool's own queue thus holds at most one list per
 // worker, and a tenant whose lists scan many keys delays only itself.
-func (g *group) scheduleList(tenantID uint64, read func(*snapshot) (*wire.ListKeysResponse, error),
+func (g *group) scheduleList(tenantID uint64, read func(*state.Snapshot) (*wire.ListKeysResponse, error),
 	reply func(*wire.ListKeysResponse, error),
 ) {
 	s := g.service

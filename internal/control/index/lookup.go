@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/control/index/state"
+	"github.com/corvane/certkv/internal/control/index/store"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -55,8 +57,8 @@ type lookup struct {
 	keys     [][]byte
 	reply    func(*wire.LookupResponse, error)
 	response wire.LookupResponse
-	clock    clockReading
-	// hasDueKey reports a head that has expired by clock.nowMs, but not by its state's group time.
+	clock    state.ClockReading
+	// hasDueKey reports a head that has expired by clock.NowMs, but not by its state's group time.
 	hasDueKey bool
 }
 
@@ -69,7 +71,7 @@ func (l *lookup) readCache(err error) {
 		return
 	}
 	l.hasDueKey, l.response.UnownedIndexes = false, nil
-	current, missingIndexes, err := l.group.machine.readCachedHeads(l.keys, l.response.Heads)
+	current, missingIndexes, err := l.group.machine.ReadCachedHeads(l.keys, l.response.Heads)
 	if err != nil {
 		l.fail(err)
 		return
@@ -93,12 +95,12 @@ func (l *lookup) readDatabase(indexes []int) {
 	service, machine := l.group.service, l.group.machine
 	service.metrics.lookupMisses.Add(float64(len(indexes)))
 	service.lookupWorkers.submit(job{fail: l.fail, run: func() {
-		read, err := machine.loadHeads(l.keys, l.response.Heads, indexes)
+		read, err := machine.LoadHeads(l.keys, l.response.Heads, indexes)
 		if err != nil {
 			l.fail(err)
 			return
 		}
-		machine.fillCache(&read, l.keys, l.response.Heads, indexes)
+		machine.FillCache(&read, l.keys, l.response.Heads, indexes)
 		for _, index := range indexes {
 			l.resolveKey(&read, index)
 		}
@@ -107,14 +109,14 @@ func (l *lookup) readDatabase(indexes []int) {
 }
 
 // resolveKey turns the stored head at index into the answer.
-func (l *lookup) resolveKey(read *state, index int) {
-	switch end := parseExpiry(l.response.Heads[index]); {
-	case !read.owns(l.keys[index]) || l.clock.isUndecided(end) && !isExpired(end.expiresAtMs, read.timeMs):
+func (l *lookup) resolveKey(read *state.Summary, index int) {
+	switch end := store.ParseExpiry(l.response.Heads[index]); {
+	case !read.Owns(l.keys[index]) || l.clock.IsUndecided(end) && !store.IsExpired(end.ExpiresAtMs, read.TimeMs):
 		l.response.Heads[index] = nil
 		l.response.UnownedIndexes = append(l.response.UnownedIndexes, uint32(index))
-	case isExpired(end.expiresAtMs, read.timeMs):
+	case store.IsExpired(end.ExpiresAtMs, read.TimeMs):
 		l.response.Heads[index] = nil
-	case isExpired(end.expiresAtMs, l.clock.nowMs):
+	case store.IsExpired(end.ExpiresAtMs, l.clock.NowMs):
 		l.hasDueKey = true
 	}
 }
@@ -129,7 +131,7 @@ func (l *lookup) finish() {
 		l.group.committer.advanceTime(&l.clock, l.readCache)
 		return
 	}
-	l.response.TimeMs, l.response.ElapsedMs = l.clock.nowMs, l.clock.elapsedMs
+	l.response.TimeMs, l.response.ElapsedMs = l.clock.NowMs, l.clock.ElapsedMs
 	slices.Sort(l.response.UnownedIndexes)
 	l.reply(&l.response, nil)
 }

@@ -11,6 +11,8 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/control/index/state"
+	"github.com/corvane/certkv/internal/control/index/store"
 	"github.com/corvane/certkv/internal/keyspan"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -44,7 +46,7 @@ func TestRandomHistoriesMatchAModelOnEveryReplica(t *testing.T) {
 			"move": m.stepMove, "move again": m.stepMove, "duplicate step": m.repeatStep,
 			"restart": func(t *rapid.T) { m.h.restart(drawGroup(t)) },
 			"flush":   m.flushStore,
-			"evict":   func(t *rapid.T) { m.h.service.getGroup(drawGroup(t)).machine.clearCache() },
+			"evict":   func(t *rapid.T) { m.h.service.getGroup(drawGroup(t)).machine.ClearCache() },
 			"wait": func(t *rapid.T) {
 				m.h.advanceClock(time.Duration(rapid.IntRange(0, 4000).Draw(t, "ms")) * time.Millisecond)
 			},
@@ -60,8 +62,8 @@ func (m *model) flushStore(t *rapid.T) {
 	groupID := drawGroup(t)
 	require.NoError(t, m.h.replicas[groupID].store.DB.Flush())
 	machine := m.h.service.getGroup(groupID).machine
-	require.NoError(t, machine.updateFlushedIndex())
-	require.Equal(t, machine.getState().appliedIndex, machine.flushedIndex.Load())
+	require.NoError(t, machine.UpdateFlushedIndex())
+	require.Equal(t, machine.GetSummary().AppliedIndex, machine.FlushedIndex.Load())
 }
 
 func drawGroup(t *rapid.T) uint32 { return rapid.Uint32Range(firstGroup, secondGroup).Draw(t, "group") }
@@ -99,7 +101,7 @@ func (m *model) drawWrite(t *rapid.T) *sentWrite {
 func (m *model) commitWrites(t *rapid.T) {
 	groupID := drawGroup(t)
 	replica, g := m.h.replicas[groupID], m.h.service.getGroup(groupID)
-	isFrozen, timeMs := m.h.getMove(groupID).GetPhase() == phaseFrozen, m.h.runtime.now.UnixMilli()
+	isFrozen, timeMs := m.h.getMove(groupID).GetPhase() == state.PhaseFrozen, m.h.runtime.now.UnixMilli()
 	var checks []func()
 	for range rapid.IntRange(1, 6).Draw(t, "count") {
 		sent := m.drawWrite(t)
@@ -127,7 +129,7 @@ func (m *model) checkWrite(t *rapid.T, groupID uint32, isFrozen bool, timeMs int
 		require.Equal(t, notOwned, result.Status)
 	case isLate:
 		require.Equal(t, deadlineExceeded, result.Status)
-	case !isConditionMet(write.Condition, m.getLiveHead(name, timeMs).GetVersion()):
+	case !state.IsConditionMet(write.Condition, m.getLiveHead(name, timeMs).GetVersion()):
 		require.Equal(t, preconditionFailed, result.Status)
 		sent.result = result
 	case len(write.Hash) == 0:
@@ -182,20 +184,20 @@ func (m *model) stepMove(t *rapid.T) {
 	}
 	move := m.move
 	switch m.h.getMove(move.source).Phase {
-	case phaseExporting:
+	case state.PhaseExporting:
 		if move.copyChunk(); rapid.Bool().Draw(t, "freeze") {
-			move.requirePhase(move.source, phaseFrozen)
+			move.requirePhase(move.source, state.PhaseFrozen)
 		}
 		return
-	case phaseFrozen:
+	case state.PhaseFrozen:
 		move.freezeAndCopy()
-		move.requirePhase(move.source, phaseReleased)
+		move.requirePhase(move.source, state.PhaseReleased)
 		m.owner = 0
 		return
-	case phaseCanceled:
-		move.sendStep(move.target, phaseDiscarding, nil)
+	case state.PhaseCanceled:
+		move.sendStep(move.target, state.PhaseDiscarding, nil)
 	default:
-		move.requirePhase(move.target, phaseActive)
+		move.requirePhase(move.target, state.PhaseActive)
 		m.owner = move.target
 	}
 	move.waitUntilSettled()
@@ -218,12 +220,12 @@ func (m *model) repeatStep(t *rapid.T) {
 }
 
 // dumpRecords returns the records with one of prefixes.
-func dumpRecords(t require.TestingT, store *consensus.Store, prefixes ...byte) map[string]string {
-	iterator, err := store.DB.NewIter(nil)
+func dumpRecords(t require.TestingT, database *consensus.Store, prefixes ...byte) map[string]string {
+	iterator, err := database.DB.NewIter(nil)
 	require.NoError(t, err)
 	records := map[string]string{}
 	for _, prefix := range prefixes {
-		require.NoError(t, scanBounds(iterator, getPrefixBounds(prefix), func(key, value []byte) bool {
+		require.NoError(t, store.ScanBounds(iterator, store.GetPrefixBounds(prefix), func(key, value []byte) bool {
 			records[string(key)] = string(value)
 			return true
 		}))
@@ -234,41 +236,41 @@ func dumpRecords(t require.TestingT, store *consensus.Store, prefixes ...byte) m
 
 // checkDerivedState recomputes the secondary indexes and the usage from the heads.
 func checkDerivedState(t require.TestingT, replica *testReplica) {
-	expected, total, current := map[string]string{}, usage{}, replica.machine.getState()
-	for databaseKey, encoded := range dumpRecords(t, replica.store, headPrefix) {
+	expected, total, current := map[string]string{}, state.Usage{}, replica.machine.GetSummary()
+	for databaseKey, encoded := range dumpRecords(t, replica.store, store.HeadPrefix) {
 		key, head := []byte(databaseKey[1:]), decodeHead(t, []byte(encoded))
-		require.True(t, current.owns(key) || !isSettled(current.ownership.Move) && keyspan.Contains(current.ownership.Move.Span, key))
-		expected[string(appendReferenceKey(nil, head.Hash, key))] = string(binary.BigEndian.AppendUint32(nil, head.Size))
+		require.True(t, current.Owns(key) || !state.IsSettled(current.Ownership.Move) && keyspan.Contains(current.Ownership.Move.Span, key))
+		expected[string(store.AppendReferenceKey(nil, head.Hash, key))] = string(binary.BigEndian.AppendUint32(nil, head.Size))
 		if head.ExpiresAtMs != 0 {
-			expected[string(appendExpiryKey(nil, expiryPrefix, head.ExpiresAtMs, key))] = ""
+			expected[string(store.AppendExpiryKey(nil, store.ExpiryPrefix, head.ExpiresAtMs, key))] = ""
 		}
 		if head.ElapsedExpiryMs != 0 {
-			expected[string(appendExpiryKey(nil, elapsedExpiryPrefix, head.ElapsedExpiryMs, key))] = ""
+			expected[string(store.AppendExpiryKey(nil, store.ElapsedExpiryPrefix, head.ElapsedExpiryMs, key))] = ""
 		}
-		total = usage{total.keyCount + 1, total.valueBytes + uint64(head.Size), total.attributeBytes + uint64(head.AttributeBytes)}
+		total = state.Usage{KeyCount: total.KeyCount + 1, ValueBytes: total.ValueBytes + uint64(head.Size), AttributeBytes: total.AttributeBytes + uint64(head.AttributeBytes)}
 	}
-	require.Equal(t, expected, dumpRecords(t, replica.store, referencePrefix, expiryPrefix, elapsedExpiryPrefix))
-	require.Equal(t, total, replica.machine.tenants.getUsage(testTenant))
-	require.Equal(t, total, replica.machine.tenants.getTotalUsage())
+	require.Equal(t, expected, dumpRecords(t, replica.store, store.ReferencePrefix, store.ExpiryPrefix, store.ElapsedExpiryPrefix))
+	require.Equal(t, total, replica.machine.Tenants.GetUsage(testTenant))
+	require.Equal(t, total, replica.machine.Tenants.GetTotalUsage())
 }
 
 // checkFollower applies the leader's log in other batches, with restarts at other indexes.
 func checkFollower(t *rapid.T, leader *testReplica) {
-	store, follower := newMemoryStore(t), newMachine(0, newMetrics(nil))
-	require.NoError(t, follower.Restore(store))
+	database, follower := newMemoryStore(t), state.NewMachine(0, newMetrics(nil).applyReads)
+	require.NoError(t, follower.Restore(database))
 	for log := leader.log; len(log) > 0; {
 		count := rapid.IntRange(1, min(len(log), 8)).Draw(t, "batch")
-		applyEntries(t, follower, store, log[:count])
+		applyEntries(t, follower, database, log[:count])
 		if log = log[count:]; rapid.Bool().Draw(t, "restart") {
-			follower = newMachine(0, newMetrics(nil))
-			require.NoError(t, follower.Restore(store))
+			follower = state.NewMachine(0, newMetrics(nil).applyReads)
+			require.NoError(t, follower.Restore(database))
 		}
 	}
 	prefixes := []byte{
-		ownershipPrefix, journalPrefix, headPrefix, referencePrefix, expiryPrefix, resultPrefix, changePrefix,
-		acceptedClockPrefix, elapsedExpiryPrefix,
+		store.OwnershipPrefix, store.JournalPrefix, store.HeadPrefix, store.ReferencePrefix, store.ExpiryPrefix, store.ResultPrefix, store.ChangePrefix,
+		store.AcceptedClockPrefix, store.ElapsedExpiryPrefix,
 	}
-	require.Equal(t, dumpRecords(t, leader.store, prefixes...), dumpRecords(t, store, prefixes...))
-	require.True(t, maps.Equal(leader.machine.tenants.rows, follower.tenants.rows))
-	require.Equal(t, leader.machine.tenants.tombstones.encodeRuns(), follower.tenants.tombstones.encodeRuns())
+	require.Equal(t, dumpRecords(t, leader.store, prefixes...), dumpRecords(t, database, prefixes...))
+	require.True(t, maps.Equal(leader.machine.Tenants.Rows, follower.Tenants.Rows))
+	require.Equal(t, leader.machine.Tenants.Tombstones.EncodeRuns(), follower.Tenants.Tombstones.EncodeRuns())
 }

@@ -8,13 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/control/index/state"
 	"github.com/corvane/certkv/internal/keyspan"
 	"github.com/corvane/certkv/internal/wire"
 )
 
 func TestMoveCarriesWritesMadeDuringTheCopy(t *testing.T) {
 	h := newHarness(t)
-	names := makeKeyNames(3 * maxChunkKeyCount)
+	names := makeKeyNames(3 * state.MaxChunkKeyCount)
 	h.putKeys(names...)
 	early := h.newPut(names[2], "early")
 	earlyVersion := h.requireStatus(committed, firstGroup, early).Version
@@ -59,9 +60,9 @@ func TestSpanIsOwnedOnlyFromActivationToRelease(t *testing.T) {
 	h.requireStatus(notOwned, secondGroup, h.newPut("k", "imported"))
 	h.putKeys("m")
 	h.requireStatus(committed, firstGroup, h.newDelete("m"))
-	move.requirePhase(firstGroup, phaseReleased)
+	move.requirePhase(firstGroup, state.PhaseReleased)
 	requireOwner(0)
-	move.requirePhase(secondGroup, phaseActive)
+	move.requirePhase(secondGroup, state.PhaseActive)
 	requireOwner(secondGroup)
 }
 
@@ -77,8 +78,8 @@ func TestActivationCarriesTheFloorAndTheTime(t *testing.T) {
 	h.raiseFloor(firstGroup, testEpoch+1)
 	h.advanceClock(time.Second)
 	require.Nil(t, h.getHead(firstGroup, "k"))
-	move.requirePhase(firstGroup, phaseReleased)
-	move.requirePhase(secondGroup, phaseActive)
+	move.requirePhase(firstGroup, state.PhaseReleased)
+	move.requirePhase(secondGroup, state.PhaseActive)
 
 	require.Nil(t, h.getHead(secondGroup, "k"))
 	h.requireStatus(staleEpoch, secondGroup, stale)
@@ -113,9 +114,9 @@ func TestIncompleteImportIsNotActivated(t *testing.T) {
 	h := newHarness(t)
 	move := h.beginMove(1, firstGroup, secondGroup, "a", "m")
 	move.copyChunk()
-	require.Equal(t, phaseExporting, move.sendStep(firstGroup, phaseReleased, nil).Phase)
+	require.Equal(t, state.PhaseExporting, move.sendStep(firstGroup, state.PhaseReleased, nil).Phase)
 	move.handover = &wire.Handover{}
-	require.Equal(t, phaseImporting, move.sendStep(secondGroup, phaseActive, nil).Phase)
+	require.Equal(t, state.PhaseImporting, move.sendStep(secondGroup, state.PhaseActive, nil).Phase)
 }
 
 func TestSourceCancelsAMoveWithoutADriver(t *testing.T) {
@@ -125,9 +126,9 @@ func TestSourceCancelsAMoveWithoutADriver(t *testing.T) {
 	move.freezeAndCopy()
 	h.advanceClock(frozenTimeout + maintenanceInterval)
 	h.requireStatus(committed, firstGroup, h.newDelete("k"))
-	require.Equal(t, phaseCanceled, move.sendStep(firstGroup, phaseReleased, nil).Phase)
+	require.Equal(t, state.PhaseCanceled, move.sendStep(firstGroup, state.PhaseReleased, nil).Phase)
 
-	move.requirePhase(secondGroup, phaseDiscarding)
+	move.requirePhase(secondGroup, state.PhaseDiscarding)
 	move.waitUntilSettled()
 	h.beginMove(2, firstGroup, secondGroup, "a", "m").finish()
 	require.Nil(t, h.getHead(secondGroup, "k"))
@@ -201,27 +202,27 @@ func TestDelayedChunkOfTheSameMoveIsIgnored(t *testing.T) {
 	first := move.copyChunk()
 	h.requireStatus(committed, firstGroup, h.newDelete("k"))
 	cursor := move.copyChunk().NextCursor
-	move.requirePhase(firstGroup, phaseFrozen)
+	move.requirePhase(firstGroup, state.PhaseFrozen)
 	final := call(h, h.service.ExportMove, &wire.ExportMoveRequest{GroupId: firstGroup, Number: 1, Cursor: cursor})
 
-	move.sendStep(secondGroup, phaseImporting, first)
-	require.Equal(t, phaseImported, move.sendStep(secondGroup, phaseImporting, final).Phase)
-	move.requirePhase(firstGroup, phaseReleased)
-	move.requirePhase(secondGroup, phaseActive)
+	move.sendStep(secondGroup, state.PhaseImporting, first)
+	require.Equal(t, state.PhaseImported, move.sendStep(secondGroup, state.PhaseImporting, final).Phase)
+	move.requirePhase(firstGroup, state.PhaseReleased)
+	move.requirePhase(secondGroup, state.PhaseActive)
 	require.Nil(t, h.getHead(secondGroup, "k"))
 }
 
 func TestOnlyTheHeadsAreCopiedInSmallChunks(t *testing.T) {
 	h := newHarness(t)
-	names := makeKeyNames(2*maxChunkKeyCount + 1)
+	names := makeKeyNames(2*state.MaxChunkKeyCount + 1)
 	move := h.beginMove(1, firstGroup, secondGroup, "key", "kez")
 	h.putKeys(names...)
-	for range len(names) / maxChunkHeadCount {
+	for range len(names) / state.MaxChunkHeadCount {
 		chunk := move.copyChunk()
-		require.Len(t, chunk.Keys, maxChunkHeadCount)
+		require.Len(t, chunk.Keys, state.MaxChunkHeadCount)
 		require.True(t, HasMoreHeads(chunk))
 	}
 	chunk := move.copyChunk()
-	require.Len(t, chunk.Keys, maxChunkKeyCount)
+	require.Len(t, chunk.Keys, state.MaxChunkKeyCount)
 	require.False(t, chunk.IsCaughtUp || HasMoreHeads(chunk))
 }

@@ -1,6 +1,8 @@
 package index
 
-import "sync"
+import (
+	"sync"
+)
 
 // closableQueue holds requests that must each be run or failed. Its owner may guard further fields with mutex.
 type closableQueue[T any] struct {

@@ -2,7 +2,6 @@ package index
 
 import (
 	"fmt"
-	"hash/maphash"
 	"slices"
 	"strings"
 	"testing"
@@ -12,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/chunkcache"
+	"github.com/corvane/certkv/internal/control/index/state"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -26,9 +25,11 @@ func TestCachedLookupRepliesInline(t *testing.T) {
 	require.Empty(t, absent.response.Heads[0])
 
 	h.putKeys("k")
-	h.replicas[firstGroup].machine.commitMutex.Lock() // as during a stalled write
-	present := h.startLookup(firstGroup, "k")
-	h.replicas[firstGroup].machine.commitMutex.Unlock()
+	var present *future[wire.LookupResponse]
+	require.NoError(t, h.replicas[firstGroup].machine.Commit(func() error { // as during a stalled write
+		present = h.startLookup(firstGroup, "k")
+		return nil
+	}))
 	require.True(t, present.isDone)
 	require.Equal(t, uint64(1), decodeHead(t, present.response.Heads[0]).Version)
 }
@@ -57,13 +58,13 @@ func TestHeadReadBeforeAnOverwriteIsNotCached(t *testing.T) {
 	h.putKeys("k")
 	m, keys, heads := h.replicas[firstGroup].machine, [][]byte{makeKey("k")}, make([][]byte, 1)
 	for _, shouldRestart := range []bool{false, true} {
-		read, err := m.loadHeads(keys, heads, []int{0})
+		read, err := m.LoadHeads(keys, heads, []int{0})
 		require.NoError(t, err)
 		version := h.requireStatus(committed, firstGroup, h.newPut("k", "new")).Version
 		if shouldRestart {
 			h.restart(firstGroup)
 		}
-		m.fillCache(&read, keys, heads, []int{0})
+		m.FillCache(&read, keys, heads, []int{0})
 		require.Equal(t, version, h.getHead(firstGroup, "k").Version)
 	}
 }
@@ -73,21 +74,6 @@ func TestOlderDatabaseIsNotRead(t *testing.T) {
 	h.putKeys("k")
 	require.NoError(t, h.replicas[firstGroup].machine.Restore(newMemoryStore(t)))
 	require.Equal(t, rpc.CodeUnavailable, rpc.Classify(h.startLookup(firstGroup, "k").waitForError()).Code)
-}
-
-func TestCacheEvictsTheOldestHeads(t *testing.T) {
-	cache := newHeadCache(3*cacheChunkCost, maphash.MakeSeed())
-	names := makeKeyNames(50_000)
-	for _, name := range names {
-		cache.Put([]byte(name), []byte("head of "+name))
-		cache.replaceAll(map[string][]byte{names[0]: []byte(name), "uncached": nil})
-	}
-	require.Less(t, cache.Len(), 3*chunkcache.ChunkSize/30)
-	for name, expected := range map[string]string{names[0]: names[49_999], names[49_000]: "head of " + names[49_000], names[1]: "", "uncached": ""} {
-		head, ok := cache.Get([]byte(name))
-		require.Equal(t, expected != "", ok, name)
-		require.Equal(t, expected, string(head))
-	}
 }
 
 func TestExpiredKeyStaysAbsentUnderASlowerClock(t *testing.T) {
@@ -149,7 +135,7 @@ func TestDelayedSweepKeepsAnOverwrittenKey(t *testing.T) {
 func TestSweepRemovesExpiredHeadsAndThenLogsOnlyTheTime(t *testing.T) {
 	h := newHarness(t)
 	writes := []*wire.Write{h.newExpiringPut("later", time.Hour)}
-	for _, name := range makeKeyNames(3*maxSweepKeyCount + 1) {
+	for _, name := range makeKeyNames(3*state.MaxSweepKeyCount + 1) {
 		writes = append(writes, h.newExpiringPut(name, time.Second))
 	}
 	h.commitAll(writes)
@@ -183,7 +169,7 @@ func TestListSkipsManyExpiredKeys(t *testing.T) {
 	h := newHarness(t)
 	h.runtime.setPaused("index maintenance", true)
 	writes := []*wire.Write{h.newPut("a", ""), h.newPut("z", "")}
-	for _, name := range makeKeyNames(maxListScanCount + 100) {
+	for _, name := range makeKeyNames(state.MaxListScanCount + 100) {
 		writes = append(writes, h.newExpiringPut(name, time.Second))
 	}
 	h.commitAll(writes)
@@ -229,23 +215,6 @@ func TestReferencesAreDistinctAndSplitByPrefix(t *testing.T) {
 	require.Equal(t, [][]byte{found[:]}, call(h, h.service.FindKeys, findRequest).Hashes)
 }
 
-func TestHeadCacheShrinksToItsShareAndGrowsAgain(t *testing.T) {
-	cache, head, keyCount := newHeadCache(8*cacheChunkCost, maphash.MakeSeed()), make([]byte, chunkcache.ChunkSize/4-chunkcache.HeaderSize-1), 0
-	for _, divisor := range []int{1, 4, 2, 1} {
-		cache.divideCapacity(divisor)
-		for range 40 {
-			cache.Put([]byte{byte(keyCount)}, head)
-			keyCount++
-		}
-		expectedCount := 4 * 8 / divisor
-		require.Equal(t, expectedCount, cache.Len())
-		for number := range keyCount {
-			_, ok := cache.Get([]byte{byte(number)})
-			require.Equal(t, number >= keyCount-expectedCount, ok, "divisor=%d, number=%d", divisor, number)
-		}
-	}
-}
-
 func TestReferenceScanSeeksPastTheKeysThatShareAHash(t *testing.T) {
 	h := newHarness(t)
 	h.runtime.setPaused("index maintenance", true)
@@ -255,10 +224,10 @@ func TestReferenceScanSeeksPastTheKeysThatShareAHash(t *testing.T) {
 	}
 	h.commitAll(writes)
 	requireReferences := func(values ...string) {
-		require.NoError(t, h.service.getGroup(firstGroup).machine.readSnapshot(func(s *snapshot) error {
-			references, err := s.appendReferences(nil, body.Prefix{})
+		require.NoError(t, h.service.getGroup(firstGroup).machine.ReadSnapshot(func(s *state.Snapshot) error {
+			references, err := s.AppendReferences(nil, body.Prefix{})
 			require.Equal(t, encodeReferences(values...), references)
-			require.Less(t, s.iterator.Stats().ForwardStepCount[pebble.InterfaceCall], 100)
+			require.Less(t, s.Iterator.Stats().ForwardStepCount[pebble.InterfaceCall], 100)
 			return err
 		}))
 	}
@@ -266,6 +235,6 @@ func TestReferenceScanSeeksPastTheKeysThatShareAHash(t *testing.T) {
 
 	move := h.beginMove(1, firstGroup, secondGroup, "key", "kez")
 	move.freezeAndCopy()
-	move.requirePhase(firstGroup, phaseReleased)
+	move.requirePhase(firstGroup, state.PhaseReleased)
 	requireReferences("shared", "single", "moved and kept")
 }

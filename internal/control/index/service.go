@@ -13,6 +13,7 @@ import (
 
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/control/index/state"
 	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/fairshare"
 	"github.com/corvane/certkv/internal/keyspan"
@@ -220,13 +221,5 @@ func BuildGenesisEntries(groupID uint32, routes []*wire.Route) [][]byte {
 	if len(spans) == 0 {
 		return nil
 	}
-	return [][]byte{encodeEntry(&wire.IndexEntry{InitialSpans: spans})}
-}
-
-func encodeEntry(entry *wire.IndexEntry) []byte {
-	encoded, err := entry.MarshalVT()
-	if err != nil {
-		panic(err) // The generated encoder has no failing path for this schema.
-	}
-	return encoded
+	return [][]byte{state.EncodeEntry(&wire.IndexEntry{InitialSpans: spans})}
 }

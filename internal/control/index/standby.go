@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/control/index/store"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -31,7 +32,7 @@ type keySample struct {
 	isFull atomic.Bool
 	mutex  sync.Mutex
 	keys   [][]byte
-	copies arena
+	copies store.Arena
 }
 
 func (s *keySample) addKeys(keys [][]byte) {
@@ -41,7 +42,7 @@ func (s *keySample) addKeys(keys [][]byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, key := range keys[:min(len(keys), maxStandbyKeyCount-len(s.keys))] {
-		s.keys = append(s.keys, s.copies.clone(key))
+		s.keys = append(s.keys, s.copies.Clone(key))
 	}
 	s.isFull.Store(len(s.keys) == maxStandbyKeyCount)
 }
@@ -49,7 +50,7 @@ func (s *keySample) addKeys(keys [][]byte) {
 func (s *keySample) takeKeys() (keys [][]byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	keys, s.keys, s.copies = s.keys, nil, arena{}
+	keys, s.keys, s.copies = s.keys, nil, store.Arena{}
 	s.isFull.Store(false)
 	return keys
 }
@@ -88,7 +89,7 @@ func (g *group) warmHeads(keys [][]byte) {
 	slices.SortFunc(keys, bytes.Compare) // Neighboring keys share their tables.
 	work := g.service.options.Throttle.StartWork()
 	for slice := range slices.Chunk(keys, standbySliceKeyCount) {
-		if _, _, err := g.machine.readHeads(slice, true); err != nil {
+		if _, _, err := g.machine.ReadHeads(slice, true); err != nil {
 			return
 		}
 		work.Pause()
@@ -110,11 +111,11 @@ func (m *maintainer) maintainStandbyCache() {
 		return
 	}
 	if m.runtime.Now().Sub(*activeAt) >= cacheRetention && m.lastStandbyActivity.CompareAndSwap(activeAt, nil) {
-		machine.clearCache()
+		machine.ClearCache()
 		return
 	}
 	m.task.Schedule(maintenanceInterval)
 	_, standbyCount := m.group.service.countCachingGroups()
-	machine.divideCache(standbyCacheDivisor * max(1, standbyCount))
-	_ = machine.updateFlushedIndex() // After a failure, reads only search more.
+	machine.DivideCache(standbyCacheDivisor * max(1, standbyCount))
+	_ = machine.UpdateFlushedIndex() // After a failure, reads only search more.
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/control/index/state"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -44,7 +45,7 @@ func TestStandbyCachesForwardedKeysAndFollowsTheirWrites(t *testing.T) {
 	call(h, h.service.WarmHeads, &wire.LookupRequest{GroupId: firstGroup, Keys: [][]byte{makeKey("k")}})
 	h.runUntilIdle()
 	deletion := &wire.LoggedWrite{Key: makeKey("k"), RequestId: h.newDelete("k").RequestId, DeadlineMs: h.newDelete("k").DeadlineMs}
-	h.replicas[firstGroup].Propose(encodeEntry(&wire.IndexEntry{Writes: []*wire.LoggedWrite{deletion}}), func(any, error) {})
+	h.replicas[firstGroup].Propose(state.EncodeEntry(&wire.IndexEntry{Writes: []*wire.LoggedWrite{deletion}}), func(any, error) {})
 	h.setLeading(true)
 
 	cached := h.startLookup(firstGroup, "k")
@@ -55,7 +56,7 @@ func TestStandbyCachesForwardedKeysAndFollowsTheirWrites(t *testing.T) {
 func TestFormerLeaderKeepsItsCacheForTheRetention(t *testing.T) {
 	h := newHarness(t)
 	h.putKeys("k")
-	cache := &h.replicas[firstGroup].machine.cache
+	cache := &h.replicas[firstGroup].machine.Cache
 	h.setLeading(false)
 	h.advanceClock(cacheRetention - maintenanceInterval)
 	require.Equal(t, 1, cache.Len())

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/corvane/certkv/internal/control/index/state"
+	"github.com/corvane/certkv/internal/control/index/store"
 	"github.com/corvane/certkv/internal/keyspan"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
@@ -25,13 +27,13 @@ func (s *Service) SuggestSpan(request *wire.SuggestSpanRequest, reply func(*wire
 		reply(nil, err)
 		return
 	}
-	serveSnapshot(g, s.scanWorkers, func(read *snapshot) (*wire.SuggestSpanResponse, error) {
-		loadKeys := predictLoadKeys(g.load.listSamples(), read.getOwnedSpans())
-		candidates := read.getOwnedSpans()
+	serveSnapshot(g, s.scanWorkers, func(read *state.Snapshot) (*wire.SuggestSpanResponse, error) {
+		loadKeys := predictLoadKeys(g.load.listSamples(), read.GetOwnedSpans())
+		candidates := read.GetOwnedSpans()
 		if request.LoadShare > 0 {
 			candidates = selectLoadSpan(loadKeys, candidates, int(request.LoadShare*float64(len(loadKeys))))
 		}
-		response, err := read.selectLargestSpan(candidates, request.MaxKeyCount)
+		response, err := read.SelectLargestSpan(candidates, request.MaxKeyCount)
 		if err == nil && response.Span != nil && len(loadKeys) > 0 {
 			totalCount := len(loadKeys)
 			loadKeys = slices.DeleteFunc(loadKeys, func(key []byte) bool { return !keyspan.Contains(response.Span, key) })
@@ -39,31 +41,6 @@ func (s *Service) SuggestSpan(request *wire.SuggestSpanRequest, reply func(*wire
 		}
 		return response, err
 	}, reply)
-}
-
-// selectLargestSpan cuts each candidate after maxKeyCount keys, and returns the one with the most keys.
-// Successive cuts are adjacent, so their routes coalesce; and a tenant that appends gives up its oldest keys.
-func (s *snapshot) selectLargestSpan(candidates keyspan.Set, maxKeyCount uint64) (*wire.SuggestSpanResponse, error) {
-	largest := &wire.SuggestSpanResponse{}
-	for _, candidate := range candidates {
-		span, keyCount := candidate.CloneVT(), uint64(0)
-		err := s.scan(getHeadBounds(candidate), func(key, _ []byte) bool {
-			if keyCount == maxKeyCount {
-				span.End = bytes.Clone(key[1:])
-				return false
-			}
-			keyCount++
-			s.work.CountStep()
-			return true
-		})
-		if largest.Span == nil || keyCount > largest.KeyCount {
-			largest.Span, largest.KeyCount = span, keyCount
-		}
-		if err != nil || keyCount == maxKeyCount {
-			return largest, err
-		}
-	}
-	return largest, nil
 }
 
 // predictLoadKeys returns the owned keys of samples, sorted. The writes of a tenant that appends all
@@ -79,7 +56,7 @@ func predictLoadKeys(samples []loadSample, owned keyspan.Set) (keys [][]byte) {
 		if !sample.isWrite {
 			continue
 		}
-		order := orders[getTenantID(sample.key)]
+		order := orders[store.GetTenantID(sample.key)]
 		if bytes.Compare(sample.key, order.last) > 0 {
 			order.ascendingCount++
 		}
@@ -87,10 +64,10 @@ func predictLoadKeys(samples []loadSample, owned keyspan.Set) (keys [][]byte) {
 			order.highest = sample.key
 		}
 		order.last, order.count = sample.key, order.count+1
-		orders[getTenantID(sample.key)] = order
+		orders[store.GetTenantID(sample.key)] = order
 	}
 	for _, sample := range samples {
-		order := orders[getTenantID(sample.key)]
+		order := orders[store.GetTenantID(sample.key)]
 		if sample.isWrite && order.count >= minAppendSampleCount && float64(order.ascendingCount) >= minAscendingShare*float64(order.count) {
 			sample.key = order.highest
 		}

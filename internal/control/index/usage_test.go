@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane/certkv/internal/control/index/state"
+	"github.com/corvane/certkv/internal/control/index/store"
 	"github.com/corvane/certkv/internal/keyspan"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -43,7 +45,7 @@ func (m *usageModel) writeKeys(count int) {
 		}
 		write.Key = key
 		for _, groupID := range []uint32{firstGroup, secondGroup} {
-			if current := m.h.replicas[groupID].machine.getState(); !current.owns(key) || current.isMoving(key, phaseFrozen) {
+			if current := m.h.replicas[groupID].machine.GetSummary(); !current.Owns(key) || current.IsMoving(key, state.PhaseFrozen) {
 				continue
 			}
 			m.h.requireStatus(committed, groupID, write)
@@ -64,7 +66,7 @@ func (m *usageModel) checkStep() {
 		response := call(m.h, m.h.service.GetUsage, &wire.GetUsageRequest{GroupId: groupID, TenantIds: m.tenantIDs})
 		keyCounts, valueBytes := make([]uint64, len(m.tenantIDs)), make([]uint64, len(m.tenantIDs))
 		for key, size := range m.sizes {
-			if index := getTenantID([]byte(key)) - testTenant; keyspan.Set(response.OwnedSpans).Find([]byte(key)) != nil {
+			if index := store.GetTenantID([]byte(key)) - testTenant; keyspan.Set(response.OwnedSpans).Find([]byte(key)) != nil {
 				keyCounts[index]++
 				valueBytes[index] += uint64(size)
 			}
@@ -76,20 +78,20 @@ func (m *usageModel) checkStep() {
 
 func (m *usageModel) checkMove(number uint64, source, target uint32, isCanceled bool) {
 	move := &testMove{h: m.h, number: number, span: m.span, source: source, target: target}
-	move.requirePhase(source, phaseExporting)
+	move.requirePhase(source, state.PhaseExporting)
 	for !move.copyChunk().IsCaughtUp {
 		m.checkStep()
 	}
 	move.freezeAndCopy()
 	m.checkStep()
-	sourcePhase, targetPhase := phaseReleased, phaseActive
+	sourcePhase, targetPhase := state.PhaseReleased, state.PhaseActive
 	if isCanceled {
-		sourcePhase, targetPhase = phaseCanceled, phaseDiscarding
+		sourcePhase, targetPhase = state.PhaseCanceled, state.PhaseDiscarding
 	}
 	move.requirePhase(source, sourcePhase)
 	m.checkStep()
 	move.requirePhase(target, targetPhase)
-	for stepCount := 0; !isSettled(m.h.getMove(source)) || !isSettled(m.h.getMove(target)); stepCount++ {
+	for stepCount := 0; !state.IsSettled(m.h.getMove(source)) || !state.IsSettled(m.h.getMove(target)); stepCount++ {
 		require.Less(m.h.t, stepCount, 1000, "the move does not settle")
 		m.checkStep()
 		m.h.advanceClock(10 * time.Millisecond)

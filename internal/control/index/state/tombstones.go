@@ -1,4 +1,4 @@
-package index
+package state
 
 import (
 	"iter"
@@ -10,14 +10,14 @@ import (
 // tombstoneSet has the serial numbers of purged tenants as merged half-open intervals, so its size
 // follows the tenants between them, and not the number of purges. See journal/permanent-records.md.
 type tombstoneSet struct {
-	boundaries []uint64 // strictly ascending: start, end, start, end, ...
+	Boundaries []uint64 // strictly ascending: start, end, start, end, ...
 }
 
-func (s *tombstoneSet) countIntervals() int { return len(s.boundaries) / 2 }
+func (s *tombstoneSet) CountIntervals() int { return len(s.Boundaries) / 2 }
 
 // countBoundariesBelow is odd if the set contains serial-1.
 func (s *tombstoneSet) countBoundariesBelow(serial uint64) int {
-	count, _ := slices.BinarySearch(s.boundaries, serial)
+	count, _ := slices.BinarySearch(s.Boundaries, serial)
 	return count
 }
 
@@ -40,24 +40,24 @@ func (s *tombstoneSet) addInterval(start, end uint64) (isChanged bool) {
 	if to%2 == 0 {
 		replacement = append(replacement, end)
 	}
-	if slices.Equal(s.boundaries[from:to], replacement) {
+	if slices.Equal(s.Boundaries[from:to], replacement) {
 		return false
 	}
-	s.boundaries = slices.Replace(s.boundaries, from, to, replacement...)
+	s.Boundaries = slices.Replace(s.Boundaries, from, to, replacement...)
 	return true
 }
 
-// encodeRuns returns the differences of the boundaries. As varints they take 2 to 4 bytes per interval,
+// EncodeRuns returns the differences of the boundaries. As varints they take 2 to 4 bytes per interval,
 // so the set of a full tenant directory fits into one log entry.
-func (s *tombstoneSet) encodeRuns() []uint64 {
-	runs, previous := make([]uint64, len(s.boundaries)), uint64(0)
-	for index, boundary := range s.boundaries {
+func (s *tombstoneSet) EncodeRuns() []uint64 {
+	runs, previous := make([]uint64, len(s.Boundaries)), uint64(0)
+	for index, boundary := range s.Boundaries {
 		runs[index], previous = boundary-previous, boundary
 	}
 	return runs
 }
 
-// decodeRuns yields the start and end of each interval in the result of encodeRuns.
+// decodeRuns yields the start and end of each interval in the result of EncodeRuns.
 func decodeRuns(runs []uint64) iter.Seq2[uint64, uint64] {
 	return func(yield func(start, end uint64) bool) {
 		for index, end := 0, uint64(0); index+1 < len(runs); index += 2 {

@@ -1,4 +1,4 @@
-package index
+package store
 
 import (
 	"bytes"
@@ -11,39 +11,39 @@ import (
 
 const maxReusedWriteBytes = 16 << 20
 
-// sortedWrites collects point writes and adds them to a batch in key order, in which an insertion into
+// SortedWrites collects point writes and adds them to a batch in key order, in which an insertion into
 // the memtable finds most of its search path in the CPU cache. Writes of one key keep their order. No
 // range deletion may cover their keys, since it would not be ordered with them. See journal/index-cpu.md.
-type sortedWrites struct {
+type SortedWrites struct {
 	data   []byte
 	writes []pointWrite
 	// handles has, per write, the first 4 bytes of its key << 32 | its index in writes.
 	handles []uint64
 }
 
-// pointWrite locates a key and its value in sortedWrites.data.
+// pointWrite locates a key and its value in SortedWrites.data.
 type pointWrite struct {
 	offset                 int
 	keyLength, valueLength uint16
 	kind                   pebble.InternalKeyKind
 }
 
-// add copies key, which must have at least 4 bytes, and value. Each must be shorter than 64 KiB.
-func (s *sortedWrites) add(kind pebble.InternalKeyKind, key, value []byte) {
+// Add copies key, which must have at least 4 bytes, and value. Each must be shorter than 64 KiB.
+func (s *SortedWrites) Add(kind pebble.InternalKeyKind, key, value []byte) {
 	s.handles = append(s.handles, uint64(binary.BigEndian.Uint32(key))<<32|uint64(len(s.writes)))
 	s.writes = append(s.writes, pointWrite{len(s.data), uint16(len(key)), uint16(len(value)), kind})
 	s.data = append(append(s.data, key...), value...)
 }
 
-func (s *sortedWrites) getWrite(handle uint64) *pointWrite { return &s.writes[uint32(handle)] }
+func (s *SortedWrites) getWrite(handle uint64) *pointWrite { return &s.writes[uint32(handle)] }
 
-func (s *sortedWrites) getKey(handle uint64) []byte {
+func (s *SortedWrites) getKey(handle uint64) []byte {
 	write := s.getWrite(handle)
 	return s.data[write.offset:][:write.keyLength]
 }
 
-// moveTo empties s into batch. It sorts integers first, and compares keys only within a run of equal first bytes.
-func (s *sortedWrites) moveTo(batch *pebble.Batch) {
+// MoveTo empties s into batch. It sorts integers first, and compares keys only within a run of equal first bytes.
+func (s *SortedWrites) MoveTo(batch *pebble.Batch) {
 	slices.Sort(s.handles)
 	for rest := s.handles; len(rest) > 0; {
 		runLength := 1
@@ -55,12 +55,12 @@ func (s *sortedWrites) moveTo(batch *pebble.Batch) {
 	}
 	s.data, s.writes, s.handles = s.data[:0], s.writes[:0], s.handles[:0]
 	if cap(s.data) > maxReusedWriteBytes {
-		*s = sortedWrites{}
+		*s = SortedWrites{}
 	}
 }
 
 // moveRun omits a Set that the next write of its key replaces. A SingleDelete needs its Set.
-func (s *sortedWrites) moveRun(batch *pebble.Batch, handles []uint64) {
+func (s *SortedWrites) moveRun(batch *pebble.Batch, handles []uint64) {
 	slices.SortFunc(handles, func(a, b uint64) int { return cmp.Or(bytes.Compare(s.getKey(a), s.getKey(b)), cmp.Compare(a, b)) })
 	for index, handle := range handles {
 		write, key := s.getWrite(handle), s.getKey(handle)

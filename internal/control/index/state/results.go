@@ -1,4 +1,4 @@
-package index
+package state
 
 import (
 	"cmp"
@@ -12,38 +12,40 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/corvane/certkv/internal/control/index/store"
 	"github.com/corvane/certkv/internal/wire"
 )
 
+// The layout of stored results.
 const (
-	requestIDSize    = 16
-	resultRecordSize = requestIDSize + 5*8 + 1
+	RequestIDSize    = 16
+	ResultRecordSize = RequestIDSize + 5*8 + 1
 	// Results whose retention ends in the same 8.2 s share a bucket, and one range deletion.
 	resultBucketShift = 13
 	// maxExactRetentionMs exceeds every retention in a log of format 1.
 	maxExactRetentionMs = 1 << 18
 )
 
-type requestID [requestIDSize]byte
+type requestID [RequestIDSize]byte
 
-// outcome is a wire.WriteResult without pointers.
-type outcome struct {
-	version     uint64
-	expiresAtMs int64
-	status      wire.WriteStatus
+// Outcome is a wire.WriteResult without pointers.
+type Outcome struct {
+	Version     uint64
+	ExpiresAtMs int64
+	Status      wire.WriteStatus
 }
 
 type storedResult struct {
-	outcome
+	Outcome
 	fingerprint uint64
 	keepUntilMs int64
 }
 
-func (r storedResult) getOutcome(fingerprint uint64) outcome {
+func (r storedResult) getOutcome(fingerprint uint64) Outcome {
 	if fingerprint != r.fingerprint {
-		return outcome{status: wire.WriteStatus_WRITE_STATUS_FINGERPRINT_MISMATCH}
+		return Outcome{Status: wire.WriteStatus_WRITE_STATUS_FINGERPRINT_MISMATCH}
 	}
-	return r.outcome
+	return r.Outcome
 }
 
 // resultRecord is the stored form of a result. A range move selects records by tenantID.
@@ -55,18 +57,18 @@ type resultRecord struct {
 
 func (r resultRecord) appendTo(destination []byte) []byte {
 	destination = append(destination, r.id[:]...)
-	for _, field := range [...]uint64{r.tenantID, r.version, uint64(r.expiresAtMs), r.fingerprint, uint64(r.keepUntilMs)} {
+	for _, field := range [...]uint64{r.tenantID, r.Version, uint64(r.ExpiresAtMs), r.fingerprint, uint64(r.keepUntilMs)} {
 		destination = binary.LittleEndian.AppendUint64(destination, field)
 	}
-	return append(destination, byte(r.status))
+	return append(destination, byte(r.Status))
 }
 
-// parseResultRecords requires a multiple of resultRecordSize bytes.
+// parseResultRecords requires a multiple of ResultRecordSize bytes.
 func parseResultRecords(packed []byte) iter.Seq[resultRecord] {
 	return func(yield func(resultRecord) bool) {
-		for encoded := range slices.Chunk(packed, resultRecordSize) {
-			getField := func(index int) uint64 { return binary.LittleEndian.Uint64(encoded[requestIDSize+8*index:]) }
-			executed := outcome{getField(1), int64(getField(2)), wire.WriteStatus(encoded[resultRecordSize-1])}
+		for encoded := range slices.Chunk(packed, ResultRecordSize) {
+			getField := func(index int) uint64 { return binary.LittleEndian.Uint64(encoded[RequestIDSize+8*index:]) }
+			executed := Outcome{getField(1), int64(getField(2)), wire.WriteStatus(encoded[ResultRecordSize-1])}
 			if !yield(resultRecord{requestID(encoded), getField(0), storedResult{executed, getField(3), int64(getField(4))}}) {
 				return
 			}
@@ -148,7 +150,7 @@ func (t *resultTable) insert(record resultRecord) *resultBucket {
 }
 
 func (t *resultTable) loadRecord(key, packed []byte) error {
-	if len(packed)%resultRecordSize != 0 {
+	if len(packed)%ResultRecordSize != 0 {
 		return fmt.Errorf("result record %x has invalid length %d", key, len(packed))
 	}
 	for record := range parseResultRecords(packed) {
@@ -160,7 +162,7 @@ func (t *resultTable) loadRecord(key, packed []byte) error {
 func (t *resultTable) writeRecords(batch *pebble.Batch, logIndex uint64) {
 	var key [1 + 2*8]byte
 	for _, bucket := range t.unsaved {
-		_ = batch.Set(appendNumberedKey(key[:0], resultPrefix, bucket.number, logIndex), bucket.packed, nil)
+		_ = batch.Set(store.AppendNumberedKey(key[:0], store.ResultPrefix, bucket.number, logIndex), bucket.packed, nil)
 		bucket.packed = bucket.packed[:0]
 	}
 	clear(t.unsaved)
@@ -170,7 +172,7 @@ func (t *resultTable) writeRecords(batch *pebble.Batch, logIndex uint64) {
 func (t *resultTable) removeExpired(batch *pebble.Batch, timeMs int64) {
 	for len(t.buckets) > 0 && t.buckets[0].number < getBucketNumber(timeMs) {
 		number := t.buckets[0].number
-		_ = batch.DeleteRange(appendNumberedKey(nil, resultPrefix, number), appendNumberedKey(nil, resultPrefix, number, math.MaxUint64), nil)
+		_ = batch.DeleteRange(store.AppendNumberedKey(nil, store.ResultPrefix, number), store.AppendNumberedKey(nil, store.ResultPrefix, number, math.MaxUint64), nil)
 		t.buckets = slices.Delete(t.buckets, 0, 1)
 	}
 }

@@ -1,4 +1,4 @@
-package index
+package state
 
 import (
 	"errors"
@@ -7,9 +7,11 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/corvane/certkv/internal/consensus"
 	"github.com/corvane/certkv/internal/consensus/salvage"
+	"github.com/corvane/certkv/internal/control/index/store"
 	"github.com/corvane/certkv/internal/keyspan"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -17,18 +19,18 @@ import (
 const rebuildBatchHeadCount = 1 << 16
 
 var (
-	journalSpan    = salvage.GetKindSpan(journalPrefix, journalPrefix)
-	headSpan       = salvage.GetKindSpan(headPrefix, headPrefix)
+	journalSpan    = salvage.GetKindSpan(store.JournalPrefix, store.JournalPrefix)
+	headSpan       = salvage.GetKindSpan(store.HeadPrefix, store.HeadPrefix)
 	secondarySpans = keyspan.Set{
-		salvage.GetKindSpan(referencePrefix, expiryPrefix), salvage.GetKindSpan(elapsedExpiryPrefix, elapsedExpiryPrefix),
+		salvage.GetKindSpan(store.ReferencePrefix, store.ExpiryPrefix), salvage.GetKindSpan(store.ElapsedExpiryPrefix, store.ElapsedExpiryPrefix),
 	}
 	// counterSpans have the records that every entry may read and write, such as the journal and the results.
-	counterSpans = keyspan.Set{{Start: []byte{journalPrefix}}}.Remove(headSpan).Subtract(secondarySpans)
+	counterSpans = keyspan.Set{{Start: []byte{store.JournalPrefix}}}.Remove(headSpan).Subtract(secondarySpans)
 )
 
 // Salvager is the salvage.Machine of an index group.
 type Salvager struct {
-	*machine
+	*Machine
 	unknown *salvage.UnknownKeys
 	// isComplete is set while the machine's memory equals that of an undamaged replica, apart from the
 	// tenant table, for which hasUsage says the same.
@@ -39,7 +41,7 @@ type Salvager struct {
 // NewSalvager returns a Salvager that passes each lost key that it can name to reportLostKey. hash is the last one
 // known, or nil. Neither slice may be retained.
 func NewSalvager(reportLostKey func(indexKey, hash []byte)) *Salvager {
-	return &Salvager{machine: newMachine(0, newMetrics(nil)), reportLostKey: reportLostKey}
+	return &Salvager{Machine: NewMachine(0, prometheus.NewCounter(prometheus.CounterOpts{})), reportLostKey: reportLostKey}
 }
 
 // LoadState implements salvage.Machine.
@@ -51,9 +53,9 @@ func (s *Salvager) LoadState(database *pebble.DB, unknown *salvage.UnknownKeys) 
 			return err
 		}
 		// Only the last journal record has the current counters.
-		earlierRecords := &wire.Span{Start: journalSpan.Start, End: appendNumberedKey(nil, journalPrefix, s.next.appliedIndex)}
+		earlierRecords := &wire.Span{Start: journalSpan.Start, End: store.AppendNumberedKey(nil, store.JournalPrefix, s.next.AppliedIndex)}
 		s.hasUsage = !hasJournalGap
-		s.isComplete = !unknown.Contains([]byte{ownershipPrefix}) &&
+		s.isComplete = !unknown.Contains([]byte{store.OwnershipPrefix}) &&
 			!slices.ContainsFunc(counterSpans.Remove(earlierRecords), unknown.GetSpans().Overlaps)
 	}
 	return nil
@@ -83,11 +85,11 @@ func (s *Salvager) ReplayEntry(batch *pebble.Batch, logged consensus.Entry, comm
 		s.unknown.AddSpan(span)
 	}
 	for _, key := range keys {
-		s.unknown.AddKey(appendHeadKey(nil, key))
+		s.unknown.AddKey(store.AppendHeadKey(nil, key))
 	}
-	mayCancelMove := isServingExports(s.next.ownership.Move)
+	mayCancelMove := IsServingExports(s.next.Ownership.Move)
 	if entry.MoveStep != nil || len(entry.InitialSpans) > 0 || entry.Repair != nil || entry.IsSuspension || mayCancelMove {
-		s.unknown.AddKey([]byte{ownershipPrefix})
+		s.unknown.AddKey([]byte{store.OwnershipPrefix})
 	}
 	return nil
 }
@@ -97,14 +99,14 @@ func (s *Salvager) invalidateJournal() {
 	if !s.unknown.GetSpans().Covers(journalSpan) {
 		s.unknown.AddSpan(journalSpan)
 	}
-	s.unknown.AddKey(appendNumberedKey(nil, journalPrefix, s.next.appliedIndex))
+	s.unknown.AddKey(store.AppendNumberedKey(nil, store.JournalPrefix, s.next.AppliedIndex))
 }
 
 // supplyPreviousHeads substitutes the leader's copies for the unknown heads that entry reads. No entry since
 // Restore has changed such a head, or it would be known.
 func (s *Salvager) supplyPreviousHeads(entry *wire.IndexEntry, keys [][]byte) (hasAll bool) {
 	for position, key := range keys {
-		if !s.unknown.Contains(appendHeadKey(nil, key)) {
+		if !s.unknown.Contains(store.AppendHeadKey(nil, key)) {
 			continue
 		}
 		if entry.BasisIndex == 0 || entry.BasisIndex < s.next.restoredIndex {
@@ -117,17 +119,17 @@ func (s *Salvager) supplyPreviousHeads(entry *wire.IndexEntry, keys [][]byte) (h
 
 // CompleteState implements salvage.Machine.
 func (s *Salvager) CompleteState() (losses []string, err error) {
-	if s.unknown.Contains([]byte{ownershipPrefix}) {
+	if s.unknown.Contains([]byte{store.OwnershipPrefix}) {
 		return nil, errors.New("no replica holds the record of the ranges that the group owns")
 	}
 	if losses, err = s.removeUnknownHeads(); err != nil {
 		return nil, err
 	}
-	recorded := s.tenants.getTotalUsage()
+	recorded := s.Tenants.GetTotalUsage()
 	if err := s.rebuildDerivedRecords(); err != nil {
 		return nil, err
 	}
-	switch counted := s.tenants.getTotalUsage(); {
+	switch counted := s.Tenants.GetTotalUsage(); {
 	case !s.isComplete:
 		losses = append(losses, "counters or request results are unreadable: a write that is repeated with its Idempotency-Key may take effect again")
 		fallthrough
@@ -135,7 +137,7 @@ func (s *Salvager) CompleteState() (losses []string, err error) {
 		losses = append(losses, "tenant rows are unreadable: the usage was counted again, and a purged tenant may keep its space")
 	case counted != recorded:
 		losses = append(losses, fmt.Sprintf("the group had %d keys with %d bytes, and the result has %d with %d",
-			recorded.keyCount, recorded.valueBytes, counted.keyCount, counted.valueBytes))
+			recorded.KeyCount, recorded.ValueBytes, counted.KeyCount, counted.ValueBytes))
 	}
 	return losses, nil
 }
@@ -145,7 +147,7 @@ func (s *Salvager) scanPrefix(prefix byte, visit func(key, value []byte) error) 
 	if err != nil {
 		return err
 	}
-	scanErr := scanBounds(iterator, getPrefixBounds(prefix), func(key, value []byte) bool {
+	scanErr := store.ScanBounds(iterator, store.GetPrefixBounds(prefix), func(key, value []byte) bool {
 		err = visit(key, value)
 		return err == nil
 	})
@@ -165,9 +167,9 @@ func (s *Salvager) removeUnknownHeads() (losses []string, err error) {
 	if len(unreported) > 0 {
 		losses = append(losses, fmt.Sprintf("no replica holds the outcome of the last writes to %d keys", len(unreported)))
 	}
-	err = s.scanPrefix(referencePrefix, func(reference, _ []byte) error {
-		if key := reference[referenceKeyOffset:]; s.unknown.Contains(appendHeadKey(nil, key)) {
-			s.reportLostKey(key, reference[1:referenceKeyOffset])
+	err = s.scanPrefix(store.ReferencePrefix, func(reference, _ []byte) error {
+		if key := reference[store.ReferenceKeyOffset:]; s.unknown.Contains(store.AppendHeadKey(nil, key)) {
+			s.reportLostKey(key, reference[1:store.ReferenceKeyOffset])
 			delete(unreported, string(key))
 		}
 		return nil
@@ -175,7 +177,7 @@ func (s *Salvager) removeUnknownHeads() (losses []string, err error) {
 	for _, key := range slices.Sorted(maps.Keys(unreported)) {
 		s.reportLostKey([]byte(key), nil)
 	}
-	return losses, errors.Join(err, s.scanPrefix(headPrefix, func(key, _ []byte) error {
+	return losses, errors.Join(err, s.scanPrefix(store.HeadPrefix, func(key, _ []byte) error {
 		if s.unknown.Contains(key) {
 			return s.next.store.DB.Delete(key, pebble.NoSync)
 		}
@@ -196,30 +198,30 @@ func (s *Salvager) rebuildDerivedRecords() error {
 	s.batch = s.next.store.DB.NewBatch()
 	defer s.batch.Close()
 	for _, span := range secondarySpans {
-		s.deleteRange(bounds{span.Start, span.End})
+		s.deleteRange(store.Bounds{Lower: span.Start, Upper: span.End})
 	}
 	commitWrites := func() error {
 		defer s.batch.Reset()
-		s.writes.moveTo(s.batch)
+		s.writes.MoveTo(s.batch)
 		return s.batch.Commit(pebble.NoSync)
 	}
-	usages, headCount := map[uint64]usage{}, 0
-	err := s.scanPrefix(headPrefix, func(key, value []byte) error {
-		head, tenantID := parseIdentity(value), getTenantID(key[1:])
-		s.updateSecondaryIndexes(key[1:], identity{}, head)
-		usages[tenantID] = usages[tenantID].add(getHeadUsage(head))
+	usages, headCount := map[uint64]Usage{}, 0
+	err := s.scanPrefix(store.HeadPrefix, func(key, value []byte) error {
+		head, tenantID := store.ParseHeadSummary(value), store.GetTenantID(key[1:])
+		s.updateSecondaryIndexes(key[1:], store.HeadSummary{}, head)
+		usages[tenantID] = usages[tenantID].add(GetHeadUsage(head))
 		if headCount++; headCount%rebuildBatchHeadCount == 0 {
 			return commitWrites()
 		}
 		return nil
 	})
-	tombstones := s.tenants.tombstones
-	s.tenants.reset()
-	s.tenants.tombstones = tombstones
+	tombstones := s.Tenants.Tombstones
+	s.Tenants.reset()
+	s.Tenants.Tombstones = tombstones
 	for tenantID, counted := range usages {
-		s.tenants.replaceRow(tenantID, tenantRow{}, tenantRow{counted, s.tenants.isDeleted(tenantID)})
+		s.Tenants.replaceRow(tenantID, tenantRow{}, tenantRow{counted, s.Tenants.IsDeleted(tenantID)})
 	}
-	s.tenants.journalRowCount = 1 << 40 // The next record replaces the journal.
+	s.Tenants.journalRowCount = 1 << 40 // The next record replaces the journal.
 	s.writeJournalRecord()
 	return errors.Join(err, commitWrites())
 }

@@ -1,4 +1,4 @@
-package index
+package store
 
 import (
 	"fmt"
@@ -10,7 +10,7 @@ import (
 
 func TestSortedWritesKeepTheOrderOfOneKeyAndOmitReplacedValues(t *testing.T) {
 	const set, remove, removeSingle = pebble.InternalKeyKindSet, pebble.InternalKeyKindDelete, pebble.InternalKeyKindSingleDelete
-	var writes sortedWrites
+	var writes SortedWrites
 	for number, write := range []struct {
 		kind pebble.InternalKeyKind
 		key  string
@@ -18,11 +18,11 @@ func TestSortedWritesKeepTheOrderOfOneKeyAndOmitReplacedValues(t *testing.T) {
 		{set, "refs-b"}, {set, "head-b"}, {removeSingle, "refs-b"}, {set, "head-a"}, {set, "head-b"},
 		{set, "refs-b"}, {remove, "head-a"}, {set, "head"}, {removeSingle, "refs-a"}, {set, "head-a"},
 	} {
-		writes.add(write.kind, []byte(write.key), fmt.Append(nil, number))
+		writes.Add(write.kind, []byte(write.key), fmt.Append(nil, number))
 	}
 	batch := &pebble.Batch{}
-	writes.moveTo(batch)
-	writes.moveTo(batch)
+	writes.MoveTo(batch)
+	writes.MoveTo(batch)
 
 	var actual []string
 	for reader := batch.Reader(); len(reader) > 0; {

@@ -1,4 +1,4 @@
-package index
+package state
 
 const (
 	resultChunkLength  = 1024

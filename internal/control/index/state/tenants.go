@@ -1,4 +1,4 @@
-package index
+package state
 
 import (
 	"encoding/binary"
@@ -9,11 +9,12 @@ import (
 	"github.com/corvane/certkv/internal/release"
 )
 
+// Sizes of the journal.
 const (
 	tenantRowSize = 3*8 + 1
 	// A checkpoint replaces the journal when that has this many times the rows of the table.
 	journalGrowthFactor = 4
-	minJournalRowCount  = 1 << 14
+	MinJournalRowCount  = 1 << 14
 )
 
 // A journal row is three integers and one of these kinds.
@@ -25,7 +26,7 @@ const (
 )
 
 type tenantRow struct {
-	usage
+	Usage
 	isDeleted bool
 }
 
@@ -35,11 +36,11 @@ type tenantRow struct {
 type tenantTable struct {
 	changedRows     []byte // by the current entry
 	journalRowCount int
-	tombstones      tombstoneSet
+	Tombstones      tombstoneSet
 
 	mutex sync.Mutex
-	rows  map[uint64]tenantRow // of the tenants that have heads
-	total usage
+	Rows  map[uint64]tenantRow // of the tenants that have heads
+	total Usage
 	// purging has the deleted tenants that still have heads.
 	purging map[uint64]struct{}
 }
@@ -47,26 +48,26 @@ type tenantTable struct {
 func (t *tenantTable) reset() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.rows, t.purging, t.total = map[uint64]tenantRow{}, map[uint64]struct{}{}, usage{}
-	t.changedRows, t.journalRowCount, t.tombstones = nil, 0, tombstoneSet{}
+	t.Rows, t.purging, t.total = map[uint64]tenantRow{}, map[uint64]struct{}{}, Usage{}
+	t.changedRows, t.journalRowCount, t.Tombstones = nil, 0, tombstoneSet{}
 }
 
-func (t *tenantTable) isDeleted(tenantID uint64) bool { return t.tombstones.containsTenant(tenantID) }
+func (t *tenantTable) IsDeleted(tenantID uint64) bool { return t.Tombstones.containsTenant(tenantID) }
 
 // replaceRow requires previous to be the current row.
 func (t *tenantTable) replaceRow(tenantID uint64, previous, row tenantRow) {
 	if row.isDeleted {
-		t.tombstones.addTenant(tenantID)
+		t.Tombstones.addTenant(tenantID)
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.total = t.total.add(row.subtract(previous.usage))
-	if row.keyCount == 0 {
-		delete(t.rows, tenantID)
+	t.total = t.total.add(row.subtract(previous.Usage))
+	if row.KeyCount == 0 {
+		delete(t.Rows, tenantID)
 	} else {
-		t.rows[tenantID] = row
+		t.Rows[tenantID] = row
 	}
-	if row.isDeleted && row.keyCount > 0 {
+	if row.isDeleted && row.KeyCount > 0 {
 		t.purging[tenantID] = struct{}{}
 	} else if row.isDeleted {
 		delete(t.purging, tenantID)
@@ -74,33 +75,33 @@ func (t *tenantTable) replaceRow(tenantID uint64, previous, row tenantRow) {
 }
 
 func (t *tenantTable) updateRow(tenantID uint64, update func(tenantRow) tenantRow) {
-	previous := t.rows[tenantID]
+	previous := t.Rows[tenantID]
 	if row := update(previous); row != previous {
 		t.replaceRow(tenantID, previous, row)
 		t.changedRows = appendTenantRow(t.changedRows, tenantID, row)
 	}
 }
 
-func (t *tenantTable) addUsage(tenantID uint64, change usage) {
+func (t *tenantTable) addUsage(tenantID uint64, change Usage) {
 	t.updateRow(tenantID, func(row tenantRow) tenantRow { return tenantRow{row.add(change), row.isDeleted} })
 }
 
 func (t *tenantTable) markDeleted(tenantIDs []uint64) {
 	for _, tenantID := range tenantIDs {
-		t.updateRow(tenantID, func(row tenantRow) tenantRow { return tenantRow{row.usage, true} })
+		t.updateRow(tenantID, func(row tenantRow) tenantRow { return tenantRow{row.Usage, true} })
 	}
 }
 
 // mergeTombstones adds the tombstones of another group, and starts the purge of their imported heads.
 func (t *tenantTable) mergeTombstones(runs []uint64) {
 	for start, end := range decodeRuns(runs) {
-		if t.tombstones.addInterval(start, end) {
+		if t.Tombstones.addInterval(start, end) {
 			t.changedRows = appendRow(t.changedRows, start, end, 0, rowKindTombstones)
 		}
 	}
 	var tenantIDs []uint64
-	for tenantID := range t.rows {
-		if t.isDeleted(tenantID) {
+	for tenantID := range t.Rows {
+		if t.IsDeleted(tenantID) {
 			tenantIDs = append(tenantIDs, tenantID)
 		}
 	}
@@ -119,11 +120,11 @@ func appendTenantRow(destination []byte, tenantID uint64, row tenantRow) []byte 
 	if row.isDeleted {
 		kind = rowKindDeleted
 	}
-	destination = appendRow(destination, tenantID, row.keyCount, row.valueBytes, kind)
-	if row.attributeBytes == 0 {
+	destination = appendRow(destination, tenantID, row.KeyCount, row.ValueBytes, kind)
+	if row.AttributeBytes == 0 {
 		return destination
 	}
-	return appendRow(destination, tenantID, row.attributeBytes, 0, rowKindAttributes)
+	return appendRow(destination, tenantID, row.AttributeBytes, 0, rowKindAttributes)
 }
 
 // appendJournalRows appends the rows that the current entry changed, or all rows for a checkpoint.
@@ -131,16 +132,16 @@ func (t *tenantTable) appendJournalRows(destination []byte) (record []byte, isCh
 	changed := t.changedRows
 	t.changedRows = t.changedRows[:0]
 	t.journalRowCount += 1 + len(changed)/tenantRowSize
-	rowCount := len(t.rows) + t.tombstones.countIntervals()
-	if t.journalRowCount < max(minJournalRowCount, journalGrowthFactor*rowCount) {
+	rowCount := len(t.Rows) + t.Tombstones.CountIntervals()
+	if t.journalRowCount < max(MinJournalRowCount, journalGrowthFactor*rowCount) {
 		return append(destination, changed...), false
 	}
 	headerSize := len(destination)
-	for interval := range slices.Chunk(t.tombstones.boundaries, 2) {
+	for interval := range slices.Chunk(t.Tombstones.Boundaries, 2) {
 		destination = appendRow(destination, interval[0], interval[1], 0, rowKindTombstones)
 	}
-	for _, tenantID := range slices.Sorted(maps.Keys(t.rows)) {
-		destination = appendTenantRow(destination, tenantID, t.rows[tenantID])
+	for _, tenantID := range slices.Sorted(maps.Keys(t.Rows)) {
+		destination = appendTenantRow(destination, tenantID, t.Rows[tenantID])
 	}
 	t.journalRowCount = 1 + (len(destination)-headerSize)/tenantRowSize
 	return destination, true
@@ -152,13 +153,13 @@ func (t *tenantTable) loadRows(packed []byte) error {
 		first, second, third := binary.LittleEndian.Uint64(encoded), binary.LittleEndian.Uint64(encoded[8:]), binary.LittleEndian.Uint64(encoded[16:])
 		switch kind := encoded[24]; kind {
 		case rowKindTombstones:
-			t.tombstones.addInterval(first, second)
+			t.Tombstones.addInterval(first, second)
 		case rowKindUsage, rowKindDeleted:
-			t.replaceRow(first, t.rows[first], tenantRow{usage{second, third, 0}, kind == rowKindDeleted})
+			t.replaceRow(first, t.Rows[first], tenantRow{Usage{second, third, 0}, kind == rowKindDeleted})
 		case rowKindAttributes:
-			row := t.rows[first]
-			row.attributeBytes = second
-			t.replaceRow(first, t.rows[first], row)
+			row := t.Rows[first]
+			row.AttributeBytes = second
+			t.replaceRow(first, t.Rows[first], row)
 		default:
 			return release.NewUnknownError("the journal has a tenant row of kind %d", kind)
 		}
@@ -166,13 +167,13 @@ func (t *tenantTable) loadRows(packed []byte) error {
 	return nil
 }
 
-func (t *tenantTable) getUsage(tenantID uint64) usage {
+func (t *tenantTable) GetUsage(tenantID uint64) Usage {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.rows[tenantID].usage
+	return t.Rows[tenantID].Usage
 }
 
-func (t *tenantTable) getTotalUsage() usage {
+func (t *tenantTable) GetTotalUsage() Usage {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.total

@@ -1,4 +1,4 @@
-package index
+package state
 
 import (
 	"encoding/binary"
@@ -17,7 +17,7 @@ func TestResultTableKeepsTheLongestRetainedResultOfEachID(t *testing.T) {
 	const idCount, timeMs = 8 * resultChunkLength, 1 << resultBucketShift
 	table, expected := newResultTable(), map[requestID]storedResult{}
 	for version, keepUntilMs := range rand.Perm(3 << resultBucketShift) {
-		record := resultRecord{id: makeRequestID(rand.IntN(idCount)), storedResult: storedResult{outcome: outcome{version: uint64(version)}, keepUntilMs: int64(keepUntilMs)}}
+		record := resultRecord{id: makeRequestID(rand.IntN(idCount)), storedResult: storedResult{Outcome: Outcome{Version: uint64(version)}, keepUntilMs: int64(keepUntilMs)}}
 		if table.insert(record); record.keepUntilMs >= max(timeMs, expected[record.id].keepUntilMs) {
 			expected[record.id] = record.storedResult
 		}

@@ -1,0 +1,180 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/corvane/certkv/internal/control/index/store"
+	"github.com/corvane/certkv/internal/keyspan"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// The phases of a range move.
+const (
+	phaseNone       = wire.MovePhase_MOVE_PHASE_NONE
+	PhaseExporting  = wire.MovePhase_MOVE_PHASE_EXPORTING
+	PhaseFrozen     = wire.MovePhase_MOVE_PHASE_FROZEN
+	PhaseReleased   = wire.MovePhase_MOVE_PHASE_RELEASED
+	PhasePurged     = wire.MovePhase_MOVE_PHASE_PURGED
+	PhaseCanceled   = wire.MovePhase_MOVE_PHASE_CANCELED
+	PhaseImporting  = wire.MovePhase_MOVE_PHASE_IMPORTING
+	PhaseImported   = wire.MovePhase_MOVE_PHASE_IMPORTED
+	PhaseActive     = wire.MovePhase_MOVE_PHASE_ACTIVE
+	PhaseDiscarding = wire.MovePhase_MOVE_PHASE_DISCARDING
+	PhaseDiscarded  = wire.MovePhase_MOVE_PHASE_DISCARDED
+)
+
+// isTransitionAllowed takes phaseNone for a move that the group has not seen. Release and cancellation
+// exclude each other, so the source's log decides the outcome of a move.
+func isTransitionAllowed(from, to wire.MovePhase) bool {
+	switch from {
+	case phaseNone:
+		return to == PhaseExporting || to == PhaseCanceled || to == PhaseImporting || to == PhaseDiscarding
+	case PhaseExporting:
+		return to == PhaseFrozen || to == PhaseCanceled
+	case PhaseFrozen:
+		return to == PhaseReleased || to == PhaseCanceled
+	case PhaseReleased:
+		return to == PhasePurged
+	case PhaseImporting:
+		return to == PhaseImporting || to == PhaseDiscarding
+	case PhaseImported:
+		return to == PhaseActive || to == PhaseDiscarding
+	case PhaseDiscarding:
+		return to == PhaseDiscarded
+	default:
+		return false
+	}
+}
+
+// IsSettled reports whether the group can start another move.
+func IsSettled(move *wire.MoveProgress) bool {
+	phase := move.GetPhase()
+	return phase == phaseNone || phase == PhasePurged || phase == PhaseCanceled || phase == PhaseActive || phase == PhaseDiscarded
+}
+
+// IsPurging reports whether the heads of the move's span are garbage.
+func IsPurging(move *wire.MoveProgress) bool {
+	return move.GetPhase() == PhaseReleased || move.GetPhase() == PhaseDiscarding
+}
+
+// IsServingExports reports whether the group is the source of a move that it has not decided.
+func IsServingExports(move *wire.MoveProgress) bool {
+	return move.GetPhase() == PhaseExporting || move.GetPhase() == PhaseFrozen
+}
+
+func (m *Machine) applyMoveStep(entry *wire.IndexEntry) (*wire.StepMoveResponse, error) {
+	step, move := entry.MoveStep, m.next.Ownership.Move.CloneVT()
+	if !m.next.admitsMoveStep(step) {
+		return &wire.StepMoveResponse{}, nil
+	}
+	if step.Number > move.GetNumber() && IsSettled(move) {
+		move = &wire.MoveProgress{Number: step.Number, Span: step.Span}
+	}
+	if step.Number == move.GetNumber() && isTransitionAllowed(move.GetPhase(), step.Phase) {
+		if err := m.enterPhase(entry, move); err != nil {
+			return nil, err
+		}
+	}
+	response := &wire.StepMoveResponse{Progress: m.next.Ownership.Move}
+	if phase := response.Progress.GetPhase(); phase == PhaseReleased || phase == PhasePurged {
+		response.Handover = m.buildHandover()
+	}
+	return response, nil
+}
+
+func (m *Machine) buildHandover() *wire.Handover {
+	return &wire.Handover{
+		TimeMs:      cmp.Or(m.next.Ownership.Move.GetReleasedAtMs(), m.next.TimeMs),
+		LastVersion: m.next.lastVersion, EpochFloor: m.next.EpochFloor,
+		TombstoneRuns: m.Tenants.Tombstones.EncodeRuns(),
+	}
+}
+
+func (m *Machine) acceptHandover(handover *wire.Handover) {
+	m.next.TimeMs = max(m.next.TimeMs, handover.TimeMs)
+	m.next.lastVersion = max(m.next.lastVersion, handover.LastVersion)
+	m.next.EpochFloor = max(m.next.EpochFloor, handover.EpochFloor)
+	m.Tenants.mergeTombstones(handover.TombstoneRuns)
+}
+
+func (m *Machine) enterPhase(entry *wire.IndexEntry, move *wire.MoveProgress) error {
+	step, spans := entry.MoveStep, m.next.GetOwnedSpans()
+	move.Phase = step.Phase
+	switch step.Phase {
+	case PhaseExporting:
+		if !spans.Covers(move.Span) {
+			move.Phase = PhaseCanceled
+		}
+	case PhaseReleased:
+		spans = spans.Remove(move.Span)
+		if entry.ElapsedMs != 0 {
+			move.ReleasedAtMs = m.next.TimeMs
+		}
+		m.deleteRange(store.GetPrefixBounds(store.ChangePrefix))
+	case PhaseCanceled:
+		m.next.rescanIndex = m.next.AppliedIndex
+		m.deleteRange(store.GetPrefixBounds(store.ChangePrefix))
+	case PhaseImporting:
+		if spans.Overlaps(move.Span) {
+			move.Phase = PhaseDiscarded
+		} else if step.Chunk != nil && bytes.Equal(step.Chunk.Cursor, move.Cursor) {
+			if err := m.importChunk(entry, move); err != nil {
+				return err
+			}
+		}
+	case PhaseDiscarding:
+		if spans.Overlaps(move.Span) {
+			move.Phase = PhaseDiscarded // It imported nothing.
+		}
+	case PhaseActive:
+		spans = spans.Add(move.Span)
+		m.acceptHandover(step.Handover)
+	default:
+	}
+	return m.saveOwnership(spans, move)
+}
+
+func (m *Machine) importChunk(entry *wire.IndexEntry, move *wire.MoveProgress) error {
+	chunk, elapsedMs := entry.MoveStep.Chunk, m.next.GetElapsedMs()
+	shiftMs := elapsedMs - cmp.Or(chunk.ElapsedMs, elapsedMs) // from the source's elapsed time to this group's
+	for position, key := range chunk.Keys {
+		if !keyspan.Contains(move.Span, key) {
+			continue
+		}
+		previous, err := m.readReplaced(entry, position, key, chunk.Heads[position])
+		if err != nil {
+			return err
+		}
+		head := store.ShiftElapsedExpiry(chunk.Heads[position], shiftMs)
+		// The sweeper relies on every new expiry being in the future.
+		if m.next.hasExpired(key, store.ParseExpiry(head)) || m.Tenants.IsDeleted(store.GetTenantID(key)) {
+			head = nil
+		}
+		m.replaceHead(key, previous, head)
+	}
+	for record := range parseResultRecords(chunk.Results) {
+		// Results would otherwise multiply when ranges move back and forth. Format 1 stored the duplicates.
+		stored, isFound := m.results.find(record.id, elapsedMs)
+		isDuplicate := isFound && stored.Outcome == record.Outcome && stored.fingerprint == record.fingerprint && chunk.ElapsedMs != 0
+		if record.keepUntilMs += shiftMs; record.keepUntilMs >= elapsedMs && (!isDuplicate || record.keepUntilMs > stored.keepUntilMs) {
+			m.results.add(record)
+		}
+	}
+	move.Cursor = chunk.NextCursor
+	if chunk.IsFinal {
+		move.Phase = PhaseImported
+	}
+	return nil
+}
+
+func (m *Machine) saveOwnership(spans keyspan.Set, move *wire.MoveProgress) error {
+	// The copy keeps the state from retaining a whole log entry.
+	m.next.Ownership = (&wire.Ownership{FormatVersion: FormatVersion, Spans: spans, Move: move, Recovery: m.next.Ownership.Recovery}).CloneVT()
+	discardNextSpan(m.next.Ownership)
+	encoded, err := m.next.Ownership.MarshalVT()
+	if err == nil {
+		m.set([]byte{store.OwnershipPrefix}, encoded)
+	}
+	return err
+}

@@ -1,0 +1,63 @@
+package state
+
+import (
+	"github.com/corvane/certkv/internal/control/index/store"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// applyTime precedes the entry's command.
+func (m *Machine) applyTime(entry *wire.IndexEntry) error {
+	previousOffsetMs := m.next.TimeMs - m.next.GetElapsedMs()
+	// While group time stays at rewind_from_ms, no head that has expired by then can be added. So none returns.
+	isRewind := entry.TimeMs != 0 && entry.TimeMs < m.next.TimeMs && entry.RewindFromMs == m.next.TimeMs
+	if isRewind {
+		m.next.TimeMs, m.next.rescanIndex = entry.TimeMs, m.next.AppliedIndex
+	}
+	m.next.TimeMs = max(m.next.TimeMs, entry.TimeMs)
+	m.next.stampedElapsedMs = max(m.next.stampedElapsedMs, entry.ElapsedMs)
+	if entry.AcceptedClock != nil {
+		m.next.AcceptedClock = entry.AcceptedClock
+		encoded, err := entry.AcceptedClock.MarshalVT()
+		if err != nil {
+			return err
+		}
+		m.set([]byte{store.AcceptedClockPrefix}, encoded)
+	}
+	// The target compared its time with that of each chunk, and will take over the time of the release.
+	isStep := isRewind || m.next.TimeMs-m.next.GetElapsedMs() > previousOffsetMs+MaxImmediateStepMs
+	if move := m.next.Ownership.Move; isStep && IsServingExports(move) {
+		return m.enterPhase(&wire.IndexEntry{MoveStep: &wire.StepMoveRequest{Phase: PhaseCanceled}}, move.CloneVT())
+	}
+	return nil
+}
+
+func (m *Machine) loadAcceptedClock(_, value []byte) error {
+	m.next.AcceptedClock = &wire.AcceptedClock{}
+	return wire.DecodeKnown(m.next.AcceptedClock, value)
+}
+
+// isWriteUndecided reports whether the result of write depends on which of the entry's times is true.
+func (m *Machine) isWriteUndecided(entry *wire.IndexEntry, write *wire.LoggedWrite, previous store.HeadSummary) bool {
+	clock := ClockReading{m.next.TimeMs, entry.LatestTimeMs, entry.ElapsedMs}
+	needsRewind := entry.LatestTimeMs != 0 && write.ExpiresAtMs > entry.TimeMs && write.ExpiresAtMs <= m.next.TimeMs
+	return needsRewind || write.Condition != nil && clock.IsUndecided(previous.Expiry)
+}
+
+// computeExpiry counts a TTL from the latest time that may be true, so that it cannot end early, and from elapsed
+// time, so that it also ends if the clocks were ahead.
+func (m *Machine) computeExpiry(entry *wire.IndexEntry, write *wire.LoggedWrite) store.Expiry {
+	if write.TtlMs == 0 {
+		return store.Expiry{ExpiresAtMs: write.ExpiresAtMs}
+	}
+	computed := store.Expiry{ExpiresAtMs: max(m.next.TimeMs, entry.LatestTimeMs) + write.TtlMs}
+	if entry.ElapsedMs != 0 {
+		computed.ElapsedExpiryMs = m.next.GetElapsedMs() + write.TtlMs
+	}
+	return computed
+}
+
+// hasExpired is the sweeper's test. The elapsed expiry of an exported key waits, because its copy would outlive it.
+func (s *Summary) hasExpired(key []byte, head store.Expiry) bool {
+	return store.IsExpired(head.ExpiresAtMs, s.TimeMs) ||
+		store.IsExpired(head.ElapsedExpiryMs, s.GetElapsedMs()) && !s.IsMoving(key, PhaseExporting) && !s.IsMoving(key, PhaseFrozen)
+}

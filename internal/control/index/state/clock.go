@@ -1,0 +1,29 @@
+package state
+
+import (
+	"github.com/corvane/certkv/internal/control/index/store"
+)
+
+// See journal/clock-steps.md.
+const (
+	// MaxClockSkewMs is the uncertainty of the time that expiry tolerates.
+	MaxClockSkewMs = 1000
+	// A step of the median clock against elapsed time counts at once up to MaxImmediateStepMs. A new leader allows
+	// MaxFailoverStepMs forward, because elapsed time stood still without a leader.
+	MaxImmediateStepMs = 5000
+	MaxFailoverStepMs  = 60_000
+)
+
+// ClockReading is a leader's knowledge of the time: the true time is between NowMs and LatestMs. They differ while
+// a step is pending, or while half of the sampled clocks contradict the other half.
+type ClockReading struct {
+	NowMs, LatestMs int64
+	ElapsedMs       int64
+}
+
+// IsUndecided reports whether a head can be reported neither as live nor as expired. Its elapsed expiry takes effect
+// only through a sweep, because elapsed time does not carry over exactly to the target of a range move.
+func (c ClockReading) IsUndecided(head store.Expiry) bool {
+	return !store.IsExpired(head.ExpiresAtMs, c.NowMs) && (store.IsExpired(head.ExpiresAtMs, c.LatestMs-MaxClockSkewMs) ||
+		store.IsExpired(head.ElapsedExpiryMs, c.ElapsedMs-MaxClockSkewMs))
+}

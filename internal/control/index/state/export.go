@@ -1,0 +1,97 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/corvane/certkv/internal/control/index/store"
+	"github.com/corvane/certkv/internal/keyspan"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// These keep the import of one chunk from delaying the target's writes by more than a few milliseconds.
+const (
+	MaxChunkKeyCount = 1024
+	maxChunkBytes    = 512 << 10
+	// The change log must be copied faster than it grows, but the heads need not.
+	MaxChunkHeadCount = 256
+)
+
+func (s *Snapshot) getExportedMove(number uint64) (*wire.MoveProgress, error) {
+	move := s.Ownership.Move
+	if move.GetNumber() != number || !IsServingExports(move) {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "cannot export move %d: the group has move %d in phase %s", number, move.GetNumber(), move.GetPhase())
+	}
+	return move, nil
+}
+
+// ExportChunk continues a scan of the span's heads, then of the stored results, and then of the change
+// log. Every write since the move began is in the change log, so the chunks need not share a snapshot.
+func (s *Snapshot) ExportChunk(request *wire.ExportMoveRequest, nodeID uint32, clock ClockReading) (*wire.MoveChunk, error) {
+	move, err := s.getExportedMove(request.Number)
+	if err != nil {
+		return nil, err
+	}
+	chunk := &wire.MoveChunk{Cursor: request.Cursor, NextCursor: request.Cursor, IsCaughtUp: true}
+	chunk.TimeMs, chunk.ElapsedMs = max(clock.NowMs, s.TimeMs), clock.ElapsedMs
+	chunk.AppliedIndex, chunk.ExporterNodeId = s.AppliedIndex, nodeID
+	e := &exporter{snapshot: s, span: move.Span, chunk: chunk}
+	e.scanSection(store.GetHeadBounds(move.Span), MaxChunkHeadCount, e.addHead)
+	e.scanSection(store.GetPrefixBounds(store.ResultPrefix), MaxChunkKeyCount, e.addResults)
+	e.scanSection(store.GetPrefixBounds(store.ChangePrefix), MaxChunkKeyCount, e.addChange)
+	if e.err != nil {
+		return nil, e.err
+	}
+	chunk.IsFinal = chunk.IsCaughtUp && move.Phase == PhaseFrozen
+	return chunk, s.readHeads(chunk.Keys, chunk.Heads, e.changedIndexes)
+}
+
+type exporter struct {
+	snapshot *Snapshot
+	span     *wire.Span
+	chunk    *wire.MoveChunk
+	copies   store.Arena
+	// changedIndexes are the positions in chunk.Keys whose heads must still be read.
+	changedIndexes []int
+	scannedBytes   int
+	err            error
+}
+
+func (e *exporter) scanSection(section store.Bounds, maxKeyCount int, add func(key, value []byte)) {
+	if e.err != nil || !e.chunk.IsCaughtUp {
+		return
+	}
+	section.Lower = slices.MaxFunc([][]byte{section.Lower, e.chunk.NextCursor}, bytes.Compare)
+	cursor := bytes.Clone(section.Lower)
+	e.err = e.snapshot.scan(section, func(key, value []byte) bool {
+		if len(e.chunk.Keys) >= maxKeyCount || e.scannedBytes >= maxChunkBytes {
+			e.chunk.IsCaughtUp = false
+			return false
+		}
+		add(key, value)
+		e.scannedBytes += len(key) + len(value)
+		cursor = append(append(cursor[:0], key...), 0)
+		return true
+	})
+	e.chunk.NextCursor = cursor
+}
+
+func (e *exporter) addHead(key, head []byte) {
+	e.chunk.Keys, e.chunk.Heads = append(e.chunk.Keys, e.copies.Clone(key[1:])), append(e.chunk.Heads, e.copies.Clone(head))
+}
+
+// addResults selects by tenant, because results do not store their keys. A result is true in any group.
+func (e *exporter) addResults(_, packed []byte) {
+	for record := range parseResultRecords(packed) {
+		if record.keepUntilMs >= e.chunk.ElapsedMs && keyspan.Overlaps(e.span, keyspan.ForTenant(record.tenantID)) {
+			e.chunk.Results = record.appendTo(e.chunk.Results)
+		}
+	}
+}
+
+func (e *exporter) addChange(_, change []byte) {
+	e.chunk.Results = append(e.chunk.Results, change[:ResultRecordSize]...)
+	e.changedIndexes = append(e.changedIndexes, len(e.chunk.Keys))
+	e.chunk.Keys, e.chunk.Heads = append(e.chunk.Keys, e.copies.Clone(change[ResultRecordSize:])), append(e.chunk.Heads, nil)
+}

@@ -1,0 +1,74 @@
+package state
+
+import (
+	"bytes"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/control/index/store"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// Sizes and limits of reference scans.
+const (
+	ReferenceSize = body.HashSize + 4
+	// A reply ends with the prefix that reaches this size.
+	MaxReferenceBytes = 4 << 20
+	MaxFoundKeyCount  = 10_000
+	// A seek costs about as much as this many steps.
+	maxSkippedSteps = 16
+)
+
+// EstimateReplyBytes sizes one buffer for all lists, whose growth would otherwise be a quarter of a scan's garbage.
+func EstimateReplyBytes(keyCount uint64, prefix body.Prefix, prefixCount int) uint64 {
+	listBytes := min((keyCount+keyCount/16)>>prefix.Length*ReferenceSize, 2*MaxReferenceBytes)
+	return min(listBytes*uint64(prefixCount), MaxReferenceBytes+listBytes)
+}
+
+// AppendReferences appends each hash with prefix that an owned key refers to, once. Its work is bounded by
+// the number of hashes, however many keys share one.
+func (s *Snapshot) AppendReferences(references []byte, prefix body.Prefix) ([]byte, error) {
+	keys, iterator := store.GetReferenceBounds(prefix), s.Iterator
+	iterator.SetBounds(keys.Lower, keys.Upper)
+	skippedCount := 0
+	for ok := iterator.First(); ok; s.Work.CountStep() {
+		hash, key := iterator.Key()[1:store.ReferenceKeyOffset], iterator.Key()[store.ReferenceKeyOffset:]
+		isListed := len(references) > 0 && bytes.HasPrefix(references[len(references)-ReferenceSize:], hash)
+		skippedCount++
+		if !isListed && s.Owns(key) {
+			size, err := iterator.ValueAndErr()
+			if err != nil {
+				return nil, err
+			}
+			references, skippedCount = append(append(references, hash...), size...), 0
+		}
+		if skippedCount < maxSkippedSteps {
+			ok = iterator.Next()
+		} else {
+			ok, skippedCount = iterator.SeekGE(s.findNextReference(hash, key, isListed)), 0
+		}
+	}
+	return references, iterator.Error()
+}
+
+// findNextReference returns a database key below which no reference after that of hash and key adds to the list.
+func (s *Snapshot) findNextReference(hash, key []byte, isListed bool) []byte {
+	if span := s.GetOwnedSpans().FindAfter(key); span != nil && !isListed {
+		return store.AppendReferenceKey(nil, hash, span.Start)
+	}
+	return store.AppendReferenceKey(nil, hash, store.KeyAfterAll)
+}
+
+// FindKeys adds the owned keys that refer to hash, until response has limit keys.
+func (s *Snapshot) FindKeys(hash []byte, limit int, response *wire.FindKeysResponse) error {
+	keys := store.Bounds{Lower: store.AppendReferenceKey(nil, hash, nil), Upper: []byte{store.ReferencePrefix + 1}}
+	return s.scan(keys, func(databaseKey, _ []byte) bool {
+		key, hasHash := bytes.CutPrefix(databaseKey, keys.Lower)
+		if !hasHash || len(response.Keys) >= limit {
+			return false
+		}
+		if s.Owns(key) {
+			response.Keys, response.Hashes = append(response.Keys, bytes.Clone(key)), append(response.Hashes, hash)
+		}
+		return true
+	})
+}

@@ -1,0 +1,201 @@
+package state
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/corvane/certkv/internal/control/index/store"
+	"github.com/corvane/certkv/internal/pace"
+	"github.com/corvane/certkv/internal/rpc"
+)
+
+// Snapshot reads the database and the state at one log index.
+type Snapshot struct {
+	Summary
+	Iterator *pebble.Iterator
+	Work     pace.Work
+}
+
+// checkReadable requires one of the machine's mutexes.
+func (m *Machine) checkReadable() error {
+	if m.published.store == nil || m.published.AppliedIndex < m.highestIndex {
+		return rpc.Errorf(rpc.CodeUnavailable, "index is closed or recovering: applied_index=%d, highest_index=%d", m.published.AppliedIndex, m.highestIndex)
+	}
+	return nil
+}
+
+// GetSummary returns the published state. It does not wait for I/O.
+func (m *Machine) GetSummary() Summary {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.published
+}
+
+// ReadSnapshot calls read with the published state. It may wait for I/O.
+func (m *Machine) ReadSnapshot(read func(*Snapshot) error) error {
+	return m.readSnapshotWith(func() bool { return false }, read)
+}
+
+// readSnapshotWith omits the memtables if shouldSkipMemtables, which runs under commitMutex, says so.
+func (m *Machine) readSnapshotWith(shouldSkipMemtables func() bool, read func(*Snapshot) error) error {
+	opened, err := m.openSnapshot(shouldSkipMemtables)
+	if err != nil {
+		return err
+	}
+	defer opened.store.Release()
+	return errors.Join(read(&opened), opened.Iterator.Close())
+}
+
+func (m *Machine) openSnapshot(shouldSkipMemtables func() bool) (Snapshot, error) {
+	m.commitMutex.RLock()
+	defer m.commitMutex.RUnlock()
+	if err := m.checkReadable(); err != nil {
+		return Snapshot{}, err
+	}
+	iterator, err := m.published.store.DB.NewIter(makeIteratorOptions(shouldSkipMemtables()))
+	if err != nil {
+		return Snapshot{}, err
+	}
+	m.published.store.Retain()
+	return Snapshot{Summary: m.published, Iterator: iterator}, nil
+}
+
+func makeIteratorOptions(shouldSkipMemtables bool) *pebble.IterOptions {
+	// Lookups of absent keys and puts of new keys are common, so the last level's filters pay off.
+	return &pebble.IterOptions{UseL6Filters: true, OnlyReadGuaranteedDurable: shouldSkipMemtables}
+}
+
+func (s *Snapshot) scan(keys store.Bounds, visit func(key, value []byte) bool) error {
+	return store.ScanBounds(s.Iterator, keys, visit)
+}
+
+// ReadHeads sets heads[index] to the stored head of keys[index] for each of indexes, which it reorders.
+func (s *Snapshot) readHeads(keys, heads [][]byte, indexes []int) error {
+	slices.SortFunc(indexes, func(a, b int) int { return bytes.Compare(keys[a], keys[b]) })
+	s.Iterator.SetBounds(nil, nil)
+	var copies store.Arena
+	databaseKey := make([]byte, 0, 128)
+	for _, index := range indexes {
+		heads[index], databaseKey = nil, store.AppendHeadKey(databaseKey[:0], keys[index])
+		// The default comparer's prefix is the whole key.
+		if s.Iterator.SeekPrefixGE(databaseKey) {
+			head, err := s.Iterator.ValueAndErr()
+			if err != nil {
+				return err
+			}
+			heads[index] = copies.Clone(head)
+		} else if err := s.Iterator.Error(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReadCachedHeads sets heads[index] to the stored head of keys[index] for every cached key, and returns
+// the indexes of the others. It does not wait for I/O.
+func (m *Machine) ReadCachedHeads(keys, heads [][]byte) (current Summary, missingIndexes []int, err error) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	if err := m.checkReadable(); err != nil {
+		return Summary{}, nil, err
+	}
+	for index, key := range keys {
+		var ok bool
+		heads[index], ok = m.Cache.Get(key)
+		if !ok {
+			missingIndexes = append(missingIndexes, index)
+		}
+	}
+	return m.published, missingIndexes, nil
+}
+
+// ReadHeads returns the stored heads of keys, as of basis or a later state. It may wait for I/O.
+func (m *Machine) ReadHeads(keys [][]byte, shouldFillCache bool) (heads [][]byte, basis Summary, err error) {
+	heads = make([][]byte, len(keys))
+	basis, missingIndexes, err := m.ReadCachedHeads(keys, heads)
+	if err != nil || len(missingIndexes) == 0 {
+		return heads, basis, err
+	}
+	read, err := m.LoadHeads(keys, heads, missingIndexes)
+	if err == nil && shouldFillCache {
+		m.FillCache(&read, keys, heads, missingIndexes)
+	}
+	return heads, basis, err
+}
+
+// LoadHeads is snapshot.ReadHeads on a new snapshot, whose state it returns. It searches the memtables,
+// which costs a dozen CPU cache misses, only for the keys that may have changed since the last flush.
+func (m *Machine) LoadHeads(keys, heads [][]byte, indexes []int) (read Summary, err error) {
+	flushedCount := 0
+	partitionIndexes := func() bool {
+		flushedIndex := m.FlushedIndex.Load()
+		for position, index := range indexes {
+			if max(m.published.restoredIndex, m.getModifiedIndex(keys[index]).Load()) <= flushedIndex {
+				indexes[position], indexes[flushedCount] = indexes[flushedCount], index
+				flushedCount++
+			}
+		}
+		return flushedCount > 0
+	}
+	err = m.readSnapshotWith(partitionIndexes, func(s *Snapshot) error {
+		read = s.Summary
+		if flushedCount > 0 {
+			if err := s.readHeads(keys, heads, indexes[:flushedCount]); err != nil || flushedCount == len(indexes) {
+				return err
+			}
+			s.Iterator.SetOptions(makeIteratorOptions(false))
+		}
+		return s.readHeads(keys, heads, indexes[flushedCount:])
+	})
+	return read, err
+}
+
+// UpdateFlushedIndex reads the index of the last journal record in the tables.
+func (m *Machine) UpdateFlushedIndex() error {
+	return m.readSnapshotWith(func() bool { return true }, func(s *Snapshot) error {
+		journal := store.GetPrefixBounds(store.JournalPrefix)
+		s.Iterator.SetBounds(journal.Lower, journal.Upper)
+		if !s.Iterator.Last() {
+			return s.Iterator.Error()
+		}
+		m.commitMutex.RLock()
+		defer m.commitMutex.RUnlock()
+		if index := binary.BigEndian.Uint64(s.Iterator.Key()[1:]); s.generation == m.published.generation && index >= s.restoredIndex {
+			m.FlushedIndex.Store(index)
+		}
+		return nil
+	})
+}
+
+// FillCache adds heads that were read in the given state, except those that an entry may have changed
+// since. An entry that is applied later finds them in the cache when it is published.
+func (m *Machine) FillCache(read *Summary, keys, heads [][]byte, indexes []int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if read.generation != m.published.generation {
+		return
+	}
+	for _, index := range indexes {
+		if m.getModifiedIndex(keys[index]).Load() <= read.AppliedIndex {
+			m.Cache.Put(keys[index], heads[index])
+		}
+	}
+}
+
+// ClearCache empties the head cache.
+func (m *Machine) ClearCache() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.Cache.Clear()
+}
+
+// DivideCache limits the head cache to one of groupCount equal shares.
+func (m *Machine) DivideCache(groupCount int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.Cache.DivideCapacity(groupCount)
+}

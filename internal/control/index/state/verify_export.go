@@ -1,0 +1,66 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/corvane/certkv/internal/control/index/store"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// VerifyChunk skips the keys that have changed since the export, which a later chunk has.
+func (m *Machine) VerifyChunk(read *Snapshot, number uint64, chunk *wire.MoveChunk) error {
+	move, err := read.getExportedMove(number)
+	if err != nil {
+		return err
+	}
+	if read.restoredIndex > chunk.AppliedIndex {
+		return rpc.Errorf(rpc.CodeUnavailable, "chunk has applied index %d, and the replica was restored at %d", chunk.AppliedIndex, read.restoredIndex)
+	}
+	exported := map[string][]byte{}
+	if err := read.visitCoveredKeys(move.Span, chunk, func(key []byte) { exported[string(key)] = nil }); err != nil {
+		return err
+	}
+	for position, key := range chunk.Keys {
+		exported[string(key)] = chunk.Heads[position]
+	}
+	var keys [][]byte
+	var indexes []int
+	for index, key := range slices.Sorted(maps.Keys(exported)) {
+		keys, indexes = append(keys, []byte(key)), append(indexes, index)
+	}
+	heads := make([][]byte, len(keys))
+	if err := read.readHeads(keys, heads, indexes); err != nil {
+		return err
+	}
+	for index, key := range keys {
+		if head := exported[string(key)]; !bytes.Equal(head, heads[index]) && m.getModifiedIndex(key).Load() <= chunk.AppliedIndex {
+			return rpc.Errorf(rpc.CodeInvalid, "a replica is damaged: node %d exported version %d of index key %x, and another has a different head of version %d",
+				chunk.ExporterNodeId, store.ParseHeadSummary(head).Version, key, store.ParseHeadSummary(heads[index]).Version)
+		}
+	}
+	return nil
+}
+
+// visitCoveredKeys visits the keys of the heads and change records that lie between the chunk's cursors.
+func (s *Snapshot) visitCoveredKeys(span *wire.Span, chunk *wire.MoveChunk, visit func(key []byte)) error {
+	end := chunk.NextCursor
+	if chunk.IsCaughtUp {
+		end = store.AppendNumberedKey(nil, store.ChangePrefix, chunk.AppliedIndex+1, 0)
+	}
+	scanCovered := func(section store.Bounds, getKey func(key, value []byte) []byte) error {
+		section.Lower = slices.MaxFunc([][]byte{section.Lower, chunk.Cursor}, bytes.Compare)
+		section.Upper = slices.MinFunc([][]byte{section.Upper, end}, bytes.Compare)
+		return s.scan(section, func(key, value []byte) bool {
+			visit(getKey(key, value))
+			return true
+		})
+	}
+	return errors.Join(
+		scanCovered(store.GetHeadBounds(span), func(key, _ []byte) []byte { return key[1:] }),
+		scanCovered(store.GetPrefixBounds(store.ChangePrefix), func(_, change []byte) []byte { return change[ResultRecordSize:] }),
+	)
+}

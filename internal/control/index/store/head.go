@@ -1,0 +1,96 @@
+package store
+
+import (
+	"encoding/binary"
+
+	"github.com/corvane/certkv/internal/body"
+)
+
+// A stored head is an encoded wire.Head, so that a lookup returns it as it is. Its fields have a fixed
+// order that starts with those of its summary: version, expires_at_ms, elapsed_expiry_ms, attribute_bytes, hash and size.
+const (
+	versionTag        = 1 << 3
+	hashTag           = 2<<3 | 2
+	sizeTag           = 3 << 3
+	expiresAtTag      = 6 << 3
+	elapsedExpiryTag  = 8 << 3
+	AttributeBytesTag = 9 << 3
+)
+
+// Expiry is the end of a head's life in group time and in elapsed time. 0 stands for never.
+type Expiry struct{ ExpiresAtMs, ElapsedExpiryMs int64 }
+
+// HeadSummary is the part of a head that conditions and secondary indexes depend on. The zero value
+// stands for an absent key.
+type HeadSummary struct {
+	Expiry
+	Version        uint64
+	Hash           []byte
+	Size           uint32
+	AttributeBytes uint32
+	Length         int // of the encoded summary
+}
+
+// ParseHeadSummary decodes the start of a stored head, which is empty for an absent key.
+func ParseHeadSummary(head []byte) HeadSummary {
+	version, rest := consumeVarintField(head, versionTag)
+	parsed, rest := consumeExpiry(rest)
+	attributeBytes, rest := consumeVarintField(rest, AttributeBytesTag)
+	if len(rest) < 2+body.HashSize || rest[0] != hashTag {
+		return HeadSummary{}
+	}
+	hash := rest[2 : 2+body.HashSize]
+	size, rest := consumeVarintField(rest[2+body.HashSize:], sizeTag)
+	return HeadSummary{parsed, version, hash, uint32(size), uint32(attributeBytes), len(head) - len(rest)}
+}
+
+// ParseExpiry decodes only the expiry of a stored head.
+func ParseExpiry(head []byte) Expiry {
+	_, rest := consumeVarintField(head, versionTag)
+	parsed, _ := consumeExpiry(rest)
+	return parsed
+}
+
+func consumeExpiry(data []byte) (parsed Expiry, rest []byte) {
+	expiresAtMs, rest := consumeVarintField(data, expiresAtTag)
+	elapsedExpiryMs, rest := consumeVarintField(rest, elapsedExpiryTag)
+	return Expiry{int64(expiresAtMs), int64(elapsedExpiryMs)}, rest
+}
+
+// ShiftElapsedExpiry converts a stored head to the elapsed time of another group.
+func ShiftElapsedExpiry(head []byte, shiftMs int64) []byte {
+	version, rest := consumeVarintField(head, versionTag)
+	parsed, rest := consumeExpiry(rest)
+	if parsed.ElapsedExpiryMs == 0 {
+		return head
+	}
+	parsed.ElapsedExpiryMs = max(1, parsed.ElapsedExpiryMs+shiftMs)
+	return AppendHead(nil, version, parsed, rest)
+}
+
+// consumeVarintField returns 0 and data if data does not start with a field that has the tag.
+func consumeVarintField(data []byte, tag byte) (value uint64, rest []byte) {
+	if len(data) == 0 || data[0] != tag {
+		return 0, data
+	}
+	value, length := binary.Uvarint(data[1:])
+	return value, data[1+max(length, 0):]
+}
+
+// AppendHead completes loggedHead, the head of a wire.LoggedWrite.
+func AppendHead(destination []byte, version uint64, end Expiry, loggedHead []byte) []byte {
+	destination = binary.AppendUvarint(append(destination, versionTag), version)
+	if end.ExpiresAtMs != 0 {
+		destination = binary.AppendUvarint(append(destination, expiresAtTag), uint64(end.ExpiresAtMs))
+	}
+	if end.ElapsedExpiryMs != 0 {
+		destination = binary.AppendUvarint(append(destination, elapsedExpiryTag), uint64(end.ElapsedExpiryMs))
+	}
+	return append(destination, loggedHead...)
+}
+
+// Exists is false for an absent key.
+func (i HeadSummary) Exists() bool { return i.Version != 0 }
+
+// IsExpired takes expiresAtMs 0 for never.
+func IsExpired(expiresAtMs, timeMs int64) bool { return expiresAtMs != 0 && expiresAtMs <= timeMs }

@@ -1,0 +1,36 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/corvane/certkv/internal/release"
+)
+
+// CheckPrefixes fails on a record kind of a later release. It costs one seek per kind.
+func CheckPrefixes(iterator *pebble.Iterator) error {
+	iterator.SetBounds(nil, nil)
+	for isValid := iterator.SeekGE([]byte{OwnershipPrefix}); isValid; isValid = iterator.SeekGE([]byte{iterator.Key()[0] + 1}) {
+		if prefix := iterator.Key()[0]; !slices.Contains(knownPrefixes, prefix) {
+			return release.NewUnknownError("the index has a record of kind %d", prefix)
+		}
+	}
+	return iterator.Error()
+}
+
+// ScanBounds visits records in order until visit returns false. key and value are valid during the call.
+func ScanBounds(iterator *pebble.Iterator, keys Bounds, visit func(key, value []byte) bool) error {
+	if bytes.Compare(keys.Lower, keys.Upper) >= 0 {
+		return nil
+	}
+	iterator.SetBounds(keys.Lower, keys.Upper)
+	for ok := iterator.First(); ok; ok = iterator.Next() {
+		value, err := iterator.ValueAndErr()
+		if err != nil || !visit(iterator.Key(), value) {
+			return err
+		}
+	}
+	return iterator.Error()
+}
