@@ -54,7 +54,12 @@ func (n *controlNode) leadTerm(ctx context.Context, replica *rootReplica, term u
 	l.LeaderTerm = NewLeaderTerm(l.buildTermConfig())
 	l.proposer = &proposer{replica.Replica, l.GetClockMs, make(chan *proposal, maxQueuedProposals), ctx.Done(), rand.Uint64()}
 	var tasks sync.WaitGroup
-	for _, task := range []func(context.Context){l.proposer.run, l.ExecutePlans, l.ExecuteFences, l.enforceQuotas, l.purgeTenants, l.Mover.Run} {
+	tasks.Go(func() { l.proposer.run(ctx) })
+	// The term's branch starts with its first entry. Until then, a restored state appears to be confirmed.
+	for l.proposer.propose(ctx, 0) != nil && l.isCurrent() && ctx.Err() == nil {
+		pace.Sleep(ctx, fencePollInterval)
+	}
+	for _, task := range []func(context.Context){l.ExecutePlans, l.ExecuteFences, l.enforceQuotas, l.purgeTenants, l.Mover.Run} {
 		tasks.Go(func() { task(ctx) })
 	}
 	n.Logger.Info("leading the root group", "term", term, "epoch", l.GetState().Map.Epoch)

@@ -142,9 +142,6 @@ func (l *LeaderTerm) publishFloor(ctx context.Context, floor uint64) error {
 
 // startGeneration waits for a confirmed history, because a restored root group must not overtake the newest disks.
 func (l *LeaderTerm) startGeneration(ctx context.Context) error {
-	if err := l.config.Propose(ctx); err != nil { // The term's branch starts with its first entry.
-		return err
-	}
 	if current := l.GetState().Map; current.AwaitsConfirmation() {
 		return fmt.Errorf("the storage nodes have not confirmed the history of epoch %d", current.Epoch)
 	}

@@ -47,6 +47,9 @@ func (l *leader) enforceQuotas(ctx context.Context) {
 func (l *leader) purgeTenants(ctx context.Context) {
 	for pace.Sleep(ctx, tenantCheckInterval) {
 		state := l.GetState()
+		if state.Map.Settings.GetIsCollectionPaused() {
+			continue // The state machine would refuse each attempt.
+		}
 		for _, tenant := range state.Tenants.ListMonitored() {
 			isDue := tenant.State == wire.TenantState_TENANT_STATE_DELETED && state.GetRetentionRemainingMs(tenant, l.GetClockMs()) == 0
 			if !isDue && tenant.State != wire.TenantState_TENANT_STATE_PURGING {
