@@ -39,6 +39,8 @@ None of the rejected ones was built; each failed on paper.
   0.1.0, the second upgrade's first branch was newer than all points. All 200 later keys got 404, and collection began to delete their bodies. The first branch
   now records that no history preceded it.
 - **That two root replicas suffice to confirm a purge.** Both may be restored, so a purge also needs a confirmed history.
+- **That every loss may restart every history, after a check for known rollbacks.** A witness can report later. A loss now restarts only the histories that the
+  operator's decision covers. So `accept-rollback` first waits for the witnesses, and a leader starts its branch before it serves; without the latter, one run needed a second acceptance.
 
 ## Limits
 
