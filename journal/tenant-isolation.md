@@ -208,11 +208,23 @@ This replaces the fixed share of the sections above; `gateway/admission` keeps o
 12 puts of 25 MB took 0.8 s beside 2 gets per second, and 1.4 s alone (medians of 3, on 8 cores). Beside 2,000 concurrent lists of a million expired keys, another tenant's slowest list took 0.08 s.
 A tenant that sends a few requests per second is in few windows, so it slows a flood little. That is the price of the first figure.
 
+**Floods miss the limits.** One run of `measure.py floods --key-divisor 8 --quiet-rate 4000`, with all servers on 5 cores and a busy, shared disk:
+
+| flood | its rate | others' get / put p99, ms |
+|---|--:|--:|
+| none | | 7.7 / 58 |
+| `small` | 23,600/s | 19.7 / 67 |
+| 25 MiB gets | 8/s | 17.7 / 78 |
+| 25 MiB puts | 6/s | 74 / 235 |
+
+The first two rates are near the lowest share, so that is probably too high where all roles share the cores. The uploads are probably those admitted before the first congested window,
+because a transfer is charged only at its start. Neither guess was tested, and there is no run of the fixed share on these cores.
+
 ## The latency of a duplicate
 
 A storage node skipped the write of a body that it had. Appending it again would hide that, but leaves garbage until a compaction. A delay would have to imitate the disk.
 So a small duplicate writes as many zeros beyond the last record, while another goroutine compares the old copy. A large one replaces its file, and the old file is removed in the background.
 
 A latency threshold then identified duplicate puts of 1 KiB, 256 KiB and 2 MiB in 49.3, 54.0 and 48.5% of the probes, but the following get of 2 MiB in 59.7%.
-The set of recent reads, which selects the page cache, was keyed by hash; it is now keyed by file too.
+The set of recent reads, which selects the page cache, was keyed by hash; it is now keyed by file too. One further run on busy cores gave 47.0% for that get, and an unexplained 56.7% for its put.
 Two channels remain: a small body's pages that another tenant's get has cached, and the cheaper fsync of the write that follows padding.
