@@ -32,6 +32,9 @@ func (o *Operation) AuthenticateOperator(token []byte) (clustermap.Grant, error)
 // FindTenant returns the active tenant that had name at some time during the call, or 404.
 func (o *Operation) FindTenant(name string) (clustermap.Account, error) {
 	defer o.timing.endStage(stageAuthenticate)
+	if err := o.checkDeadline(); err != nil { // The root group is not the cause of this timeout.
+		return clustermap.Account{}, err
+	}
 	return o.gateway.directory.FindByName(o.task, name, o.deadline)
 }
 
