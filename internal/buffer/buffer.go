@@ -62,13 +62,17 @@ func PutAll(parts [][]byte) {
 	}
 }
 
-// Join returns the concatenation of parts in a slice from Get, and recycles them.
-func Join(parts [][]byte) []byte {
-	length := 0
+// CountBytes returns the total length of parts.
+func CountBytes(parts [][]byte) (length int) {
 	for _, data := range parts {
 		length += len(data)
 	}
-	joined := Get(length)[:0]
+	return length
+}
+
+// Join returns the concatenation of parts in a slice from Get, and recycles them.
+func Join(parts [][]byte) []byte {
+	joined := Get(CountBytes(parts))[:0]
 	for _, data := range parts {
 		joined = append(joined, data...)
 		Put(data)

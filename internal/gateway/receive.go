@@ -66,7 +66,11 @@ func (o *Operation) loadChunks(received *spool.Spool, memorySize int) ([][]byte,
 		return nil, err
 	}
 	o.task.Detach()
-	chunks, err := received.ReadChunks()
+	var chunks [][]byte
+	err := received.ReadChunks(func(chunk []byte) error {
+		chunks = append(chunks, chunk)
+		return nil
+	})
 	return chunks, o.convertSpoolError(err)
 }
 
@@ -75,7 +79,7 @@ func (o *Operation) convertSpoolError(err error) error {
 		return nil
 	}
 	if o.gateway.requestLogLimit.Allow() {
-		o.gateway.Logger.Warn("cannot keep an upload in a temporary file", "tenant", o.tenant.Name, "error", err)
+		o.gateway.Logger.Warn("cannot keep a body in a temporary file", "tenant", o.tenant.Name, "error", err)
 	}
 	return apierror.Errorf(http.StatusServiceUnavailable, "overloaded", "the gateway has no temporary space for the request body")
 }

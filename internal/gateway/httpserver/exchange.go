@@ -10,6 +10,7 @@ import (
 	"github.com/valyala/fasthttp"
 	"golang.org/x/net/http/httpguts"
 
+	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/eventloop"
 	"github.com/corvane/certkv/internal/gateway"
 )
@@ -35,11 +36,16 @@ type Exchange struct {
 	// StartedAt is when the server noticed the request.
 	StartedAt time.Time
 	// Holder, if set, keeps the response's body valid. It is closed once the response has been sent.
-	Holder interface{ Close() }
+	Holder interface {
+		SendParts(output gateway.Output, parts [][]byte, onSpilled func()) error
+		Close()
+	}
 
-	input    input
-	body     bodyReader
-	download *gateway.Download // the response's body, unless it is nil
+	input input
+	body  bodyReader
+	// One of these, unless both are nil, is the response's body.
+	download *gateway.Download
+	parts    [][]byte
 }
 
 // SetValue makes value the body of the response.
@@ -50,6 +56,20 @@ func (e *Exchange) SetValue(value gateway.Value) {
 		e.Response.Header.SetContentLength(e.download.Len())
 	}
 }
+
+// SetBodyParts makes parts the body of the response, which needs a Holder.
+func (e *Exchange) SetBodyParts(parts [][]byte) {
+	if size := buffer.CountBytes(parts); size > maxOnLoopBytes {
+		e.Response.Header.SetContentLength(size)
+		e.parts = parts
+		return
+	}
+	for _, part := range parts {
+		e.Response.AppendBody(part)
+	}
+}
+
+func (e *Exchange) isBodySeparate() bool { return e.download != nil || e.parts != nil }
 
 // GetArrivalTime returns a time before the arrival of what has been read of the request.
 func (e *Exchange) GetArrivalTime() time.Time { return e.input.connection.GetArrivalTime() }
@@ -83,29 +103,31 @@ func (e *Exchange) readHeader() error {
 
 func (e *Exchange) writeResponse(isReusable bool) error {
 	response := &e.Response
-	response.SkipBody = e.IsHead() || e.download != nil
+	if len(response.Body()) > maxOnLoopBytes && e.Holder != nil {
+		e.SetBodyParts([][]byte{response.Body()})
+	}
+	response.SkipBody = e.IsHead() || e.isBodySeparate()
 	response.Header.SetNoDefaultContentType(true)
 	if !isReusable {
 		response.SetConnectionClose()
 	} else if !e.Request.Header.IsHTTP11() {
 		response.Header.Set(fasthttp.HeaderConnection, "keep-alive")
 	}
-	if err := e.writeBuffered(); err != nil || e.download == nil || e.IsHead() {
+	switch err := e.writeBuffered(); {
+	case err != nil || e.IsHead() || !e.isBodySeparate():
 		return err
+	case e.download != nil:
+		return e.download.SendTo(e.input.connection)
 	}
-	return e.download.SendTo(e.input.connection)
+	return e.Holder.SendParts(e.input.connection, e.parts, func() { response.ReleaseBody(0) })
 }
 
-// writeBuffered writes the header, and any body but a download.
+// writeBuffered writes the header, and the body unless that is separate.
 func (e *Exchange) writeBuffered() error {
-	response := &e.Response
-	if response.IsBodyStream() || len(response.Body()) > maxOnLoopBytes {
-		e.Task.Detach()
-	}
 	writer := writerPool.Get().(*bufio.Writer)
 	defer writerPool.Put(writer)
 	writer.Reset(e.input.connection)
-	if err := response.Write(writer); err != nil {
+	if err := e.Response.Write(writer); err != nil {
 		return err
 	}
 	return writer.Flush()
@@ -114,7 +136,7 @@ func (e *Exchange) writeBuffered() error {
 func (e *Exchange) finish() {
 	e.Request.Reset()
 	e.Response.Reset()
-	e.download = nil
+	e.download, e.parts = nil, nil
 	if e.Holder != nil {
 		e.Holder.Close()
 		e.Holder = nil

@@ -4,7 +4,7 @@ package httpserver
 func (e *Exchange) GetBodySizes() (requestBytes, responseBytes int) {
 	switch {
 	case e.IsHead():
-	case e.Response.IsBodyStream() || e.download != nil:
+	case e.isBodySeparate():
 		responseBytes = max(e.Response.Header.ContentLength(), 0)
 	default:
 		responseBytes = len(e.Response.Body())

@@ -1,4 +1,4 @@
-// Package spool holds request bodies while they arrive: in memory if that is fast, and otherwise in temporary files.
+// Package spool holds bodies during their transfer: in memory if that is fast, and otherwise in temporary files.
 package spool
 
 import (

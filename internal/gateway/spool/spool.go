@@ -8,15 +8,14 @@ import (
 	"sync"
 	"time"
 
-	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/fairshare"
 )
 
+// A body whose transfer takes SpillDelay moves to a file. If that fails, it gets RetryDelay more to finish.
 const (
-	// A body that is incomplete after spillDelay moves to a file. If that fails, it gets retryDelay more to finish.
-	spillDelay = 500 * time.Millisecond
-	retryDelay = 10 * time.Second
+	SpillDelay = 500 * time.Millisecond
+	RetryDelay = 10 * time.Second
 )
 
 var errNoSpace = errors.New("the tenant has its share of the space for temporary files")
@@ -32,9 +31,13 @@ type Spool struct {
 	chunks       [][]byte // those that are not in file
 	memory, disk fairshare.Lease
 	file         *os.File
-	fileSize     int
-	checksum     uint32 // of the file
+	fileChunks   []fileChunk
 	err          error
+}
+
+type fileChunk struct {
+	size     int
+	checksum uint32
 }
 
 // NewSpool returns a spool for at most maxSize bytes, which the caller closes. It takes over memory, which covers
@@ -46,7 +49,7 @@ func (d *Directory) NewSpool(tenantID uint64, maxSize int, memory fairshare.Leas
 	if memory.GetSize() == 0 {
 		s.err = s.spillChunks()
 	}
-	s.timer = time.AfterFunc(spillDelay, func() { s.releaseMemory(true) })
+	s.timer = time.AfterFunc(SpillDelay, func() { s.releaseMemory(true) })
 	return s
 }
 
@@ -58,7 +61,7 @@ func (s *Spool) releaseMemory(mayRetry bool) {
 	}
 	err := s.spillChunks()
 	if err != nil && mayRetry {
-		s.timer = time.AfterFunc(retryDelay, func() { s.releaseMemory(false) })
+		s.timer = time.AfterFunc(RetryDelay, func() { s.releaseMemory(false) })
 		return
 	}
 	s.err = err
@@ -82,7 +85,7 @@ func (s *Spool) spillChunks() (err error) {
 }
 
 func (s *Spool) writeChunk(chunk []byte) error {
-	s.fileSize, s.checksum = s.fileSize+len(chunk), crc32.Update(s.checksum, crc32.IEEETable, chunk)
+	s.fileChunks = append(s.fileChunks, fileChunk{len(chunk), crc32.ChecksumIEEE(chunk)})
 	_, err := s.file.Write(chunk)
 	return err
 }
@@ -110,25 +113,27 @@ func (s *Spool) TakeChunks() (chunks [][]byte, memory fairshare.Lease) {
 	return chunks, s.memory.Split(s.memory.GetSize())
 }
 
-// ReadChunks returns the content of the file in slices from buffer.Get.
-func (s *Spool) ReadChunks() (chunks [][]byte, err error) {
+// ReadChunks passes each chunk of the file to visit, in a slice from buffer.Get, once its checksum has matched.
+func (s *Spool) ReadChunks(visit func(chunk []byte) error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.err != nil {
-		return nil, s.err
+	if s.timer.Stop(); s.err != nil {
+		return s.err
 	}
-	var checksum uint32
-	for offset := 0; offset < s.fileSize; offset += body.ChunkSize {
-		chunk := buffer.Get(min(body.ChunkSize, s.fileSize-offset))
-		if _, err := s.file.ReadAt(chunk, int64(offset)); err != nil {
-			return nil, err
+	var offset int64
+	for _, expected := range s.fileChunks {
+		chunk := buffer.Get(expected.size)
+		if _, err := s.file.ReadAt(chunk, offset); err != nil {
+			return err
+		} else if crc32.ChecksumIEEE(chunk) != expected.checksum {
+			return fmt.Errorf("the chunk at offset %d of a temporary file does not match its checksum", offset)
 		}
-		chunks, checksum = append(chunks, chunk), crc32.Update(checksum, crc32.IEEETable, chunk)
+		offset += int64(expected.size)
+		if err := visit(chunk); err != nil {
+			return err
+		}
 	}
-	if checksum != s.checksum {
-		return nil, fmt.Errorf("a temporary file of %d bytes has checksum %#x, expected %#x", s.fileSize, checksum, s.checksum)
-	}
-	return chunks, nil
+	return nil
 }
 
 // Close releases whatever the spool still holds.
@@ -148,6 +153,6 @@ func (s *Spool) recycleChunks() {
 
 func (s *Spool) closeFile() {
 	_ = s.file.Close() // It fails for a nil file, and nothing reads the file afterwards.
-	s.file, s.fileSize, s.checksum = nil, 0, 0
+	s.file, s.fileChunks = nil, nil
 	s.disk.Release()
 }

@@ -43,12 +43,12 @@ func TestBodyIsInMemoryOnlyWhileItIsFast(t *testing.T) {
 		delay                  time.Duration
 		expected               string
 	}{
-		"fast":                    {ample, ample, "", spillDelay - 1, "memory"},
-		"slow":                    {ample, ample, "", spillDelay, "file"},
+		"fast":                    {ample, ample, "", SpillDelay - 1, "memory"},
+		"slow":                    {ample, ample, "", SpillDelay, "file"},
 		"no memory":               {1, ample, "", 0, "file"},
-		"no disk space":           {ample, 1, "", retryDelay, "memory"},
-		"no directory":            {ample, ample, "missing", retryDelay, "memory"},
-		"slow without disk space": {ample, 1, "", spillDelay + retryDelay, "error"},
+		"no disk space":           {ample, 1, "", RetryDelay, "memory"},
+		"no directory":            {ample, ample, "missing", RetryDelay, "memory"},
+		"slow without disk space": {ample, 1, "", SpillDelay + RetryDelay, "error"},
 		"neither":                 {1, 1, "", 0, "error"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -58,7 +58,10 @@ func TestBodyIsInMemoryOnlyWhileItIsFast(t *testing.T) {
 			chunks, _ := spool.TakeChunks()
 			var readErr error
 			if chunks == nil {
-				chunks, readErr = spool.ReadChunks()
+				readErr = spool.ReadChunks(func(chunk []byte) error {
+					chunks = append(chunks, chunk)
+					return nil
+				})
 			}
 			require.Equal(t, addErr, readErr, name)
 			require.Equal(t, testCase.expected == "error", readErr != nil, name)
@@ -76,7 +79,10 @@ func TestDamagedFileIsRefused(t *testing.T) {
 		require.NoError(t, err)
 		_, err = spool.file.WriteAt([]byte("x"), body.ChunkSize)
 		require.NoError(t, err)
-		_, err = spool.ReadChunks()
+		err = spool.ReadChunks(func(chunk []byte) error {
+			require.Equal(t, content[:body.ChunkSize], chunk)
+			return nil
+		})
 		require.ErrorContains(t, err, "checksum")
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/segmentio/asm/ascii"
 
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
@@ -51,14 +52,13 @@ func (r *request) getMany() error {
 		}
 		items[index].Value = encoded
 	}
-	response := query.buildResponse(keys, items)
+	parts := query.buildResponse(keys, items).finish()
 	// Escapes can make the response larger than reserved.
-	size := response.finish()
-	if err := r.operation.ResizeReservation(valueBytes + size); err != nil {
+	if err := r.operation.ResizeReservation(valueBytes + buffer.CountBytes(parts)); err != nil {
 		return err
 	}
 	r.SetContentType(httpio.JSONContentType)
-	r.Response.SetBodyStream(response, size)
+	r.SetBodyParts(parts)
 	return nil
 }
 
