@@ -68,7 +68,7 @@ func (s *scenario) downloadAcrossFault(value []byte, isComplete bool, injectFaul
 			request, err := http.NewRequestWithContext(s.t.Context(), http.MethodGet, endpoint+prefix+streamedKey, nil)
 			require.NoError(s.t, err)
 			request.Header.Set("Authorization", "Bearer "+s.Token)
-			response, err := transport.RoundTrip(request)
+			response, err := transport.RoundTrip(request) //nolint:bodyclose // The deferred call closes it.
 			require.NoError(s.t, err)
 			defer response.Body.Close()
 			require.EqualValues(s.t, len(value), response.ContentLength)

@@ -1,0 +1,42 @@
+# Streamed gets and spooled uploads
+
+**Problem.** A transfer held its whole value for as long as its client took. Three tenants with 12 connections each at 320 KiB/s used up the 512 MiB budget,
+and a fourth tenant's requests failed. A download at 130 KiB/s was cut off, and a range of 1 KiB moved 25 MiB between nodes.
+
+The options in these tables were reasoned, and only the chosen ones were built.
+
+## Verification
+
+| option | verdict |
+|---|---|
+| The library's `bao` encoding | Twice the hashes, and it copies all input once more. |
+| A second hash list in the head | Changes the index and the receipts, and old heads have none. |
+| **Chosen:** the chaining values of 64 KiB subtrees, sent whole with the first range | 12.5 KiB for 25 MiB. They merge to the hash that heads have, so they need no checksum, and a put computes them at no cost. |
+
+- They have blocks of their own behind a large body, so writing them again cannot damage data. Bodies get their own file above 1 MiB, not from 2 MiB, so that whatever
+  exceeds one piece has them. A segment's record is unchanged, and a range of such a body costs its node a whole read.
+- Pieces, not bodies, are cached and shared. A slow client would keep a whole cached body alive after its eviction, and filling the cache would need 25 MiB per download.
+- Responses and a timer drive a fetch. If its first task did, a slow client's read-ahead would not be hedged, and the other gets of that piece would wait for that client.
+
+## Slow clients
+
+- A blocked write cannot give its buffer back, and `crypto/tls` fails for good after a write timeout. So the socket keeps the rest of one record and hides the timeout.
+- A slow client looks fast whenever its socket has drained. Reading ahead at each such burst would discard up to 1 MiB each time, so it stays at one chunk for 4 MiB.
+- The kernel held 3.5 MB of unsent bytes for one slow download. `TCP_NOTSENT_LOWAT` limits that to 256 KiB.
+- An upload arrives in chunks, so a timer can move it to a file while the reader is blocked. It reserves disk space for its whole size, and can then always arrive.
+- The first version forgot bulk gets: of 30 slow ones of 24 MiB, some got 503. They and list pages now spill too, and all 30 finish.
+
+`scripts/soak/check-slow-clients.py`, one run with default settings and the temporary files in a memory file system: 2,000 downloads and 500 uploads of 25 MiB all finished.
+The gateway's resident memory peaked at 1.18 GiB, its 1 GiB cache included, and the files at about 7 GiB. The first client had a thread per transfer, and timed out by itself.
+
+## Slow uploads and stored results
+
+A repeat must find the first attempt's result when its last byte arrives, so the retention bounds the upload time of a write with an `Idempotency-Key`.
+
+| option | verdict |
+|---|---|
+| Poll for the result during the upload | No time limit, but a new protocol that must survive range moves. |
+| Commit only if the key's version is unchanged | A put and a delete restore the absent state, so the repeat would apply. |
+| **Chosen:** retain for 16 KiB/s, not 256, and refuse a slower write that has a key | About 80,000 more results, of 57 bytes, per GB/s of such puts (computed). |
+
+Every write probes each 8 s bucket of results, and 28 minutes would be 200 buckets. So long retentions are rounded up, which keeps them under 50.
