@@ -5,17 +5,17 @@ import (
 	"time"
 )
 
-// groupHealth lets only one call at a time wait for an index group that has failed, so that the other
+// groupHealth lets only one call at a time wait for an unresponsive index group, so that the other
 // passes go on pulling the remaining groups' references.
 type groupHealth struct {
 	mutex      sync.Mutex
-	retryTimes map[uint32]time.Time // of the groups whose last call failed
+	retryTimes map[uint32]time.Time // of the unresponsive groups
 }
 
 func (h *groupHealth) tryStartCall(groupID uint32, now time.Time, timeout time.Duration) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if retryTime, hasFailed := h.retryTimes[groupID]; hasFailed {
+	if retryTime, isUnresponsive := h.retryTimes[groupID]; isUnresponsive {
 		if now.Before(retryTime) {
 			return false
 		}
@@ -24,10 +24,10 @@ func (h *groupHealth) tryStartCall(groupID uint32, now time.Time, timeout time.D
 	return true
 }
 
-func (h *groupHealth) finishCall(groupID uint32, now time.Time, hasSucceeded bool) {
+func (h *groupHealth) finishCall(groupID uint32, now time.Time, isUnresponsive bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if hasSucceeded {
+	if !isUnresponsive {
 		delete(h.retryTimes, groupID)
 		return
 	}

@@ -20,7 +20,8 @@ const (
 	// A new order starts with the shortest, so that a long outage does not delay its pulls.
 	minListTimeout   = 4 * time.Second
 	maxListDoublings = 3
-	// After a failure, passes skip the group for this long.
+	// After a call that took this long to fail, passes skip the group for as long. A faster refusal, as from a
+	// control node that is starting, blocks no pass, whereas each skip fails one and doubles its retry delay.
 	groupRetryDelay = time.Second
 	// The wait for a busy group doubles from minBusyDelay, up to maxBusyDoublings times.
 	minBusyDelay     = 50 * time.Millisecond
@@ -175,11 +176,13 @@ func (r *Reconciler) queryGroup(ctx context.Context, groupID uint32, nodeIDs []u
 		for _, prefix := range prefixes {
 			request.Prefixes = append(request.Prefixes, prefix.Encode())
 		}
+		startedAt := r.config.Runtime.Now()
 		response, err := r.listWhenAdmitted(ctx, nodeIDs, request, timeout)
 		if err == nil {
 			err = validateReferences(response.ListReferencesResponse, prefixes)
 		}
-		r.groups.finishCall(groupID, r.config.Runtime.Now(), err == nil)
+		now := r.config.Runtime.Now()
+		r.groups.finishCall(groupID, now, err != nil && now.Sub(startedAt) >= groupRetryDelay)
 		if err != nil {
 			r.Counters.FailedListings.Add(1)
 			r.config.Logger.Debug("cannot list references", "group_id", groupID, "error", err)
