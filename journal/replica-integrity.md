@@ -68,3 +68,9 @@ The receiver then supplied the second reference list. In another seed the damage
 Now every receiver is unconfirmed until a later scrub, which starts as soon as enough voters respond. Until then it lists no references, and confirms no export, drop or purge.
 This costs one more scrub per snapshot, and collection waits while fewer than two independent replicas run. A shorter permit was rejected: the scan itself leaves the same window.
 At first only the sender asked for that scrub, and 1 seed in 300 removed the sender first; the receiver now announces itself.
+
+## Equal copies of a wrong store
+
+In simulation seed 187 (1 of 400), a leader without references sent snapshots to both other voters in turn. Three equal digests then confirmed the copies, and
+collection deleted live bodies. Refusing unanimity would leave a group unconfirmed for good after two ordinary replacements. So the scrub now has evidence of its own:
+heads and references cancel in one sum, and a store with another sum mixes its replica id into its digest. It then conflicts with every voter, and the existing rules apply.

@@ -100,6 +100,7 @@ func (r *Replica) proposeScrub(entry string) (isAppended bool) {
 // startScrub follows the commit of a scrub entry on the apply task. It supersedes a scan in progress.
 func (r *Replica) startScrub(entry protocol.Committed) {
 	scan := newScrubScan(r.machineStore, r.host.options.FS, entry.Index, string(entry.Data) == urgentScrubEntry)
+	scan.getBalance = r.options.GetRecordBalance
 	s := &r.scrub
 	r.host.mutex.Lock()
 	superseded := s.pending
@@ -144,6 +145,9 @@ func (r *Replica) completeScan(scan *scrubScan, err error) {
 	if err != nil {
 		r.logger.Error("the scrub cannot read the store", "index", scan.index, "error", err)
 		digest = protocol.Digest{Index: scan.index, IsUnreadable: true}
+	} else if scan.balance != 0 {
+		r.logger.Error("the records of the store contradict each other", "index", scan.index)
+		digest.Hash ^= r.ID() // so that copies of the store conflict, and never confirm each other
 	}
 	r.lock()
 	defer r.host.unlock()

@@ -30,12 +30,14 @@ type scrubScan struct {
 	store    *Store // holds one reference
 	view     *pebble.Snapshot
 	fs       vfs.FS
+	getBalance func(key, value []byte) uint64 // may be nil
 
 	hasListedTables bool
 	tablePaths      []string // not yet verified
 	nextKey         []byte
 	hash            *xxhash.Digest
 	buffer          []byte
+	balance uint64
 }
 
 // newScrubScan requires that index is the last entry applied to store.
@@ -114,6 +116,9 @@ func (s *scrubScan) hashRecords(work *pace.Work) (byteCount int64, isDone bool, 
 	iterator.First()
 	s.buffer, err = appendRecords(s.buffer[:0], iterator, scanStepBytes, work)
 	_, _ = s.hash.Write(s.buffer) // It never fails.
+	for records := protocol.NewDecoder(s.buffer); s.getBalance != nil && records.HasMore(); {
+		s.balance += s.getBalance(records.ReadBytes(), records.ReadBytes())
+	}
 	if isDone = !iterator.Valid(); !isDone {
 		s.nextKey = slices.Clone(iterator.Key())
 	}

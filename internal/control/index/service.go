@@ -14,6 +14,7 @@ import (
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/consensus"
 	"github.com/corvane/certkv/internal/control/index/state"
+	"github.com/corvane/certkv/internal/control/index/store"
 	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/fairshare"
 	"github.com/corvane/certkv/internal/keyspan"
@@ -124,11 +125,12 @@ func handle[Q, R any, PQ requestMessage[Q], PR rpc.Message[R]](server *rpc.Serve
 	})
 }
 
-// StartReplica starts the host's replica of an index group. It sets options.Machine and options.IsBatchUnindexed.
+// StartReplica starts the host's replica of an index group. It sets the options that describe the machine.
 func (s *Service) StartReplica(options consensus.ReplicaOptions) (*consensus.Replica, error) {
 	started := newGroup(s, options.GroupID)
 	notifyCaller := options.OnStatusChange
 	options.Machine, options.IsBatchUnindexed = started.machine, true
+	options.GetRecordBalance = store.GetRecordBalance
 	options.OnStatusChange = func() {
 		if s.getGroup(options.GroupID) == started {
 			started.maintainer.task.Schedule(0)
