@@ -129,7 +129,7 @@ func TestConfirmedClockStepAndItsCorrection(t *testing.T) {
 		}
 		require.Equal(t, http.StatusOK, s.fetchKeyStatus(http.MethodPut, "before?ttl=3600"))
 		s.SetClockOffset(day, controlNodes...)
-		s.waitForClockProblem("stepped by")
+		s.waitForClockProblem("groups [2 3 4] stepped by " + day.String())
 		require.ErrorContains(t, confirmTime(0), "the median clock")
 		require.Equal(t, http.StatusServiceUnavailable, s.fetchKeyStatus(http.MethodGet, "before"))
 		require.NoError(t, confirmTime(day))
