@@ -41,7 +41,7 @@ var removedSafeguards = []struct {
 	},
 	{
 		"confirmation of a tenant's name", "gateway/tenants", "TestKnownNameIsConfirmedBeforeUse",
-		substitution{"gateway/tenants/names.go", "err := d.confirmNames(); err != nil", "err := error(nil); err != nil"},
+		substitution{"gateway/tenants/names.go", "err := d.confirmNames(task, deadline); err != nil", "err := error(nil); err != nil"},
 	},
 	{
 		"history check before a deletion", "storage", "TestNodeDeletesNothingWhileHistoryIsInDoubt",
