@@ -165,7 +165,7 @@ var removedSafeguards = []struct {
 	},
 	{
 		"mark of unconfirmed snapshots", "consensus", "TestUnconfirmedSnapshotDoesNotOutvoteAnIntactReplica",
-		substitution{"consensus/snapshot_gate.go", "s.digests.addUnconfirmedCopy(receiverID)", ""},
+		substitution{"consensus/snapshot_gate.go", "s.digests.addUnconfirmedCopy(receiverID, s.scannedIndex)", ""},
 	},
 	{
 		"check of the log file after a sync", "consensus", "TestHostWithoutItsDirectoryAcknowledgesNothing",
