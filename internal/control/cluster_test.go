@@ -62,7 +62,7 @@ func newStoppedCluster(t *testing.T, controlCount int) *testCluster {
 	authority, err := credentials.NewAuthority(addresses)
 	require.NoError(t, err)
 	c := &testCluster{t: t, authority: authority, token: testAdminToken}
-	options := GenesisOptions{AdminTokenHash: clustermap.HashToken([]byte(testAdminToken)), IndexGroupCount: 2, StorageNodeCount: 3}
+	options := GenesisOptions{AdminTokenHash: clustermap.HashToken([]byte(testAdminToken)), IndexGroupCount: max(2, controlCount/3), StorageNodeCount: 3}
 	for domain, address := range addresses {
 		options.ControlNodes = append(options.ControlNodes, GenesisNode{c.addMember(domain, address).config.Credentials.Identity, address})
 	}

@@ -31,6 +31,8 @@ const (
 	minDefaultPlacementGroups = 256
 	// With 3 members each, a node then belongs to 48 to 96 placement groups.
 	placementGroupsPerNode = 16
+	// One leader for each node of a quorum. Each further group costs its own log entries whatever the load.
+	indexGroupsPerCell = 3
 )
 
 // GenesisNode is a control node of a new cluster.
@@ -61,7 +63,7 @@ type Genesis struct {
 
 // NewGenesis checks options and fills in the defaults.
 func NewGenesis(options GenesisOptions) (*Genesis, error) {
-	options.IndexGroupCount = cmp.Or(options.IndexGroupCount, chooseIndexGroupCount(len(options.ControlNodes)))
+	options.IndexGroupCount = cmp.Or(options.IndexGroupCount, chooseIndexGroupCount(options.ControlNodes))
 	options.PlacementGroupCount = cmp.Or(options.PlacementGroupCount, selectPlacementGroupCount(options.StorageNodeCount))
 	options.RepairDelay = cmp.Or(options.RepairDelay, defaultRepairDelay)
 	options.ReconcileInterval = cmp.Or(options.ReconcileInterval, defaultReconcileInterval)
@@ -143,20 +145,22 @@ func (g *Genesis) BuildMap() *clustermap.Map {
 			Id: identity.NodeID, Name: identity.Name, Role: wire.Role_ROLE_CONTROL, Domain: identity.Domain, Address: member.Address, ModifiedEpoch: 1,
 		}
 	}
+	for nodeID, cellID := range scheduler.AssignCells(first) {
+		first.Nodes[nodeID].CellId = cellID
+	}
 	for position := range uint32(g.IndexGroupCount) {
 		route := &wire.Route{GroupId: clustermap.RootGroupID + 1 + position}
 		if position > 0 {
 			route.Start = wire.AppendIndexKey(nil, math.MaxUint64/uint64(g.IndexGroupCount)*uint64(position), nil)
 		}
 		first.Routes = append(first.Routes, route)
-		addFirstGroup(first, route.GroupId)
+		addFirstGroup(first, route.GroupId, scheduler.SelectVoters(first))
 	}
-	addFirstGroup(first, clustermap.RootGroupID).PreferredLeader = 0
+	addFirstGroup(first, clustermap.RootGroupID, scheduler.SelectRootVoters(first)).PreferredLeader = 0
 	return first
 }
 
-func addFirstGroup(first *clustermap.Map, groupID uint32) *wire.Group {
-	nodeIDs := scheduler.SelectVoters(first)
+func addFirstGroup(first *clustermap.Map, groupID uint32, nodeIDs []uint32) *wire.Group {
 	group := &wire.Group{Id: groupID, PreferredLeader: nodeIDs[0], ChangedEpoch: 1, ModifiedEpoch: 1}
 	for _, nodeID := range slices.Sorted(slices.Values(nodeIDs)) {
 		group.Voters = append(group.Voters, consensus.MakeReplicaID(1, nodeID))
@@ -180,11 +184,10 @@ func (g *Genesis) BuildGroups(first *clustermap.Map) (map[uint32]consensus.Genes
 	return groups, err
 }
 
-// chooseIndexGroupCount gives a large cluster one group per node, to spread its keys. A small one gets
-// three, because each group costs its own log entries and read rounds whatever the load.
-func chooseIndexGroupCount(controlNodeCount int) int {
-	if controlNodeCount <= 6 {
-		return 3
+func chooseIndexGroupCount(controlNodes []GenesisNode) int {
+	domains := make([]string, len(controlNodes))
+	for index, member := range controlNodes {
+		domains[index] = member.Identity.Domain
 	}
-	return min(controlNodeCount, root.MaxIndexGroups)
+	return min(scheduler.CountCells(domains)*indexGroupsPerCell, root.MaxIndexGroups)
 }

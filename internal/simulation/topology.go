@@ -98,7 +98,8 @@ func (w *world) createCluster() {
 	for index := range pickElement(w, []int{3, 4, 5, 6}) {
 		w.domains = append(w.domains, fmt.Sprintf("domain-%d", index))
 	}
-	w.addNodes(wire.Role_ROLE_CONTROL, "control", len(w.domains)+w.random.IntN(3))
+	// Two nodes in each domain form two cells, between which ranges and voters move.
+	w.addNodes(wire.Role_ROLE_CONTROL, "control", len(w.domains)+pickElement(w, []int{0, 1, len(w.domains)}))
 	w.addNodes(wire.Role_ROLE_STORAGE, "storage", len(w.domains)+1+w.random.IntN(4))
 	w.addNodes(wire.Role_ROLE_GATEWAY, "gateway", gatewayCount)
 	w.hasSmallLog = w.drawChance(0.7)

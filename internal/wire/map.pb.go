@@ -242,9 +242,11 @@ type Node struct {
 	MountPoint      string `protobuf:"bytes,20,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
 	Release         string `protobuf:"bytes,30,opt,name=release,proto3" json:"release,omitempty"`
 	MaxFeatureLevel uint32 `protobuf:"varint,31,opt,name=max_feature_level,json=maxFeatureLevel,proto3" json:"max_feature_level,omitempty"`
-	ModifiedEpoch   uint64 `protobuf:"varint,15,opt,name=modified_epoch,json=modifiedEpoch,proto3" json:"modified_epoch,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The cell of a control node, from 1 on, or 0 until it has one.
+	CellId        uint32 `protobuf:"varint,32,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	ModifiedEpoch uint64 `protobuf:"varint,15,opt,name=modified_epoch,json=modifiedEpoch,proto3" json:"modified_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -392,6 +394,13 @@ func (x *Node) GetRelease() string {
 func (x *Node) GetMaxFeatureLevel() uint32 {
 	if x != nil {
 		return x.MaxFeatureLevel
+	}
+	return 0
+}
+
+func (x *Node) GetCellId() uint32 {
+	if x != nil {
+		return x.CellId
 	}
 	return 0
 }
@@ -1357,7 +1366,7 @@ var File_internal_wire_map_proto protoreflect.FileDescriptor
 const file_internal_wire_map_proto_rawDesc = "" +
 	"\n" +
 	"\x17internal/wire/map.proto\x12\x06certkv\"\a\n" +
-	"\x05Empty\"\xf4\x04\n" +
+	"\x05Empty\"\x8d\x05\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -1378,7 +1387,8 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"\vmount_point\x18\x14 \x01(\tR\n" +
 	"mountPoint\x12\x18\n" +
 	"\arelease\x18\x1e \x01(\tR\arelease\x12*\n" +
-	"\x11max_feature_level\x18\x1f \x01(\rR\x0fmaxFeatureLevel\x12%\n" +
+	"\x11max_feature_level\x18\x1f \x01(\rR\x0fmaxFeatureLevel\x12\x17\n" +
+	"\acell_id\x18  \x01(\rR\x06cellId\x12%\n" +
 	"\x0emodified_epoch\x18\x0f \x01(\x04R\rmodifiedEpoch\"\xb9\x01\n" +
 	"\x0ePlacementGroup\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\rR\x06prefix\x12\x18\n" +

@@ -59,6 +59,7 @@ func (m *Node) CloneVT() *Node {
 	r.MountPoint = m.MountPoint
 	r.Release = m.Release
 	r.MaxFeatureLevel = m.MaxFeatureLevel
+	r.CellId = m.CellId
 	r.ModifiedEpoch = m.ModifiedEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -471,6 +472,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.MaxFeatureLevel != that.MaxFeatureLevel {
+		return false
+	}
+	if this.CellId != that.CellId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1021,6 +1025,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CellId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CellId))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.MaxFeatureLevel != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxFeatureLevel))
@@ -2102,6 +2113,9 @@ func (m *Node) SizeVT() (n int) {
 	if m.MaxFeatureLevel != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxFeatureLevel))
 	}
+	if m.CellId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CellId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2940,6 +2954,25 @@ func (m *Node) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxFeatureLevel |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CellId", wireType)
+			}
+			m.CellId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CellId |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5793,6 +5826,25 @@ func (m *Node) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxFeatureLevel |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CellId", wireType)
+			}
+			m.CellId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CellId |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

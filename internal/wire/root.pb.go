@@ -567,7 +567,8 @@ type HeartbeatRequest struct {
 	// Placement groups of which a storage node has copies from before the history, and is no member or previous member.
 	UnassignedPrefixes []uint32 `protobuf:"varint,14,rep,packed,name=unassigned_prefixes,json=unassignedPrefixes,proto3" json:"unassigned_prefixes,omitempty"`
 	// The messages of the node's problem.Set.
-	Problems      []string `protobuf:"bytes,7,rep,name=problems,proto3" json:"problems,omitempty"`
+	Problems      []string       `protobuf:"bytes,7,rep,name=problems,proto3" json:"problems,omitempty"`
+	StoreCounts   []*StoreCounts `protobuf:"bytes,15,rep,name=store_counts,json=storeCounts,proto3" json:"store_counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,6 +666,75 @@ func (x *HeartbeatRequest) GetProblems() []string {
 	return nil
 }
 
+func (x *HeartbeatRequest) GetStoreCounts() []*StoreCounts {
+	if x != nil {
+		return x.StoreCounts
+	}
+	return nil
+}
+
+// A gateway's writes to one storage node since its previous heartbeat.
+type StoreCounts struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// Writes that took far longer than that of the same body to another member.
+	LateCount     uint32 `protobuf:"varint,2,opt,name=late_count,json=lateCount,proto3" json:"late_count,omitempty"`
+	TimelyCount   uint32 `protobuf:"varint,3,opt,name=timely_count,json=timelyCount,proto3" json:"timely_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreCounts) Reset() {
+	*x = StoreCounts{}
+	mi := &file_internal_wire_root_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreCounts) ProtoMessage() {}
+
+func (x *StoreCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_root_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreCounts.ProtoReflect.Descriptor instead.
+func (*StoreCounts) Descriptor() ([]byte, []int) {
+	return file_internal_wire_root_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *StoreCounts) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *StoreCounts) GetLateCount() uint32 {
+	if x != nil {
+		return x.LateCount
+	}
+	return 0
+}
+
+func (x *StoreCounts) GetTimelyCount() uint32 {
+	if x != nil {
+		return x.TimelyCount
+	}
+	return 0
+}
+
 type ReconcileOrder struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Prefix uint32                 `protobuf:"varint,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
@@ -679,7 +749,7 @@ type ReconcileOrder struct {
 
 func (x *ReconcileOrder) Reset() {
 	*x = ReconcileOrder{}
-	mi := &file_internal_wire_root_proto_msgTypes[8]
+	mi := &file_internal_wire_root_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +761,7 @@ func (x *ReconcileOrder) String() string {
 func (*ReconcileOrder) ProtoMessage() {}
 
 func (x *ReconcileOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_root_proto_msgTypes[8]
+	mi := &file_internal_wire_root_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +774,7 @@ func (x *ReconcileOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconcileOrder.ProtoReflect.Descriptor instead.
 func (*ReconcileOrder) Descriptor() ([]byte, []int) {
-	return file_internal_wire_root_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_root_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReconcileOrder) GetPrefix() uint32 {
@@ -742,7 +812,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_internal_wire_root_proto_msgTypes[9]
+	mi := &file_internal_wire_root_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +824,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_root_proto_msgTypes[9]
+	mi := &file_internal_wire_root_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +837,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_root_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_root_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HeartbeatResponse) GetOrders() []*ReconcileOrder {
@@ -812,7 +882,7 @@ type AdminRequest struct {
 
 func (x *AdminRequest) Reset() {
 	*x = AdminRequest{}
-	mi := &file_internal_wire_root_proto_msgTypes[10]
+	mi := &file_internal_wire_root_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +894,7 @@ func (x *AdminRequest) String() string {
 func (*AdminRequest) ProtoMessage() {}
 
 func (x *AdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_root_proto_msgTypes[10]
+	mi := &file_internal_wire_root_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +907,7 @@ func (x *AdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminRequest.ProtoReflect.Descriptor instead.
 func (*AdminRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_root_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_root_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AdminRequest) GetMethod() string {
@@ -901,7 +971,7 @@ type ProcessTime struct {
 
 func (x *ProcessTime) Reset() {
 	*x = ProcessTime{}
-	mi := &file_internal_wire_root_proto_msgTypes[11]
+	mi := &file_internal_wire_root_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +983,7 @@ func (x *ProcessTime) String() string {
 func (*ProcessTime) ProtoMessage() {}
 
 func (x *ProcessTime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_root_proto_msgTypes[11]
+	mi := &file_internal_wire_root_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +996,7 @@ func (x *ProcessTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessTime.ProtoReflect.Descriptor instead.
 func (*ProcessTime) Descriptor() ([]byte, []int) {
-	return file_internal_wire_root_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_root_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ProcessTime) GetProcessId() uint64 {
@@ -955,7 +1025,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_internal_wire_root_proto_msgTypes[12]
+	mi := &file_internal_wire_root_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1037,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_root_proto_msgTypes[12]
+	mi := &file_internal_wire_root_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1050,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_root_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_root_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AdminResponse) GetStatus() uint32 {
@@ -1015,7 +1085,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_internal_wire_root_proto_msgTypes[13]
+	mi := &file_internal_wire_root_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1097,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_root_proto_msgTypes[13]
+	mi := &file_internal_wire_root_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1110,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_root_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_root_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DeclareLostRequest) GetGroupId() uint32 {
@@ -1111,7 +1181,7 @@ const file_internal_wire_root_proto_rawDesc = "" +
 	"\fControlStats\x12/\n" +
 	"\n" +
 	"led_groups\x18\x01 \x03(\v2\x10.certkv.LedGroupR\tledGroups\x12#\n" +
-	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\xaa\x03\n" +
+	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\xe2\x03\n" +
 	"\x10HeartbeatRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12.\n" +
 	"\astorage\x18\x02 \x01(\v2\x14.certkv.StorageStatsR\astorage\x12.\n" +
@@ -1121,7 +1191,13 @@ const file_internal_wire_root_proto_rawDesc = "" +
 	"\acontrol\x18\x06 \x01(\v2\x14.certkv.ControlStatsR\acontrol\x129\n" +
 	"\rhistory_point\x18\r \x01(\v2\x14.certkv.HistoryPointR\fhistoryPoint\x12/\n" +
 	"\x13unassigned_prefixes\x18\x0e \x03(\rR\x12unassignedPrefixes\x12\x1a\n" +
-	"\bproblems\x18\a \x03(\tR\bproblems\"m\n" +
+	"\bproblems\x18\a \x03(\tR\bproblems\x126\n" +
+	"\fstore_counts\x18\x0f \x03(\v2\x13.certkv.StoreCountsR\vstoreCounts\"h\n" +
+	"\vStoreCounts\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1d\n" +
+	"\n" +
+	"late_count\x18\x02 \x01(\rR\tlateCount\x12!\n" +
+	"\ftimely_count\x18\x03 \x01(\rR\vtimelyCount\"m\n" +
 	"\x0eReconcileOrder\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\rR\x06prefix\x12&\n" +
 	"\x0fmin_epoch_floor\x18\x02 \x01(\x04R\rminEpochFloor\x12\x1b\n" +
@@ -1162,7 +1238,7 @@ func file_internal_wire_root_proto_rawDescGZIP() []byte {
 	return file_internal_wire_root_proto_rawDescData
 }
 
-var file_internal_wire_root_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_wire_root_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_wire_root_proto_goTypes = []any{
 	(*RegisterRequest)(nil),    // 0: certkv.RegisterRequest
 	(*RegisterResponse)(nil),   // 1: certkv.RegisterResponse
@@ -1172,30 +1248,32 @@ var file_internal_wire_root_proto_goTypes = []any{
 	(*LedGroup)(nil),           // 5: certkv.LedGroup
 	(*ControlStats)(nil),       // 6: certkv.ControlStats
 	(*HeartbeatRequest)(nil),   // 7: certkv.HeartbeatRequest
-	(*ReconcileOrder)(nil),     // 8: certkv.ReconcileOrder
-	(*HeartbeatResponse)(nil),  // 9: certkv.HeartbeatResponse
-	(*AdminRequest)(nil),       // 10: certkv.AdminRequest
-	(*ProcessTime)(nil),        // 11: certkv.ProcessTime
-	(*AdminResponse)(nil),      // 12: certkv.AdminResponse
-	(*DeclareLostRequest)(nil), // 13: certkv.DeclareLostRequest
-	(*HistoryPoint)(nil),       // 14: certkv.HistoryPoint
+	(*StoreCounts)(nil),        // 8: certkv.StoreCounts
+	(*ReconcileOrder)(nil),     // 9: certkv.ReconcileOrder
+	(*HeartbeatResponse)(nil),  // 10: certkv.HeartbeatResponse
+	(*AdminRequest)(nil),       // 11: certkv.AdminRequest
+	(*ProcessTime)(nil),        // 12: certkv.ProcessTime
+	(*AdminResponse)(nil),      // 13: certkv.AdminResponse
+	(*DeclareLostRequest)(nil), // 14: certkv.DeclareLostRequest
+	(*HistoryPoint)(nil),       // 15: certkv.HistoryPoint
 }
 var file_internal_wire_root_proto_depIdxs = []int32{
-	14, // 0: certkv.RegisterRequest.history_point:type_name -> certkv.HistoryPoint
+	15, // 0: certkv.RegisterRequest.history_point:type_name -> certkv.HistoryPoint
 	5,  // 1: certkv.ControlStats.led_groups:type_name -> certkv.LedGroup
 	3,  // 2: certkv.HeartbeatRequest.storage:type_name -> certkv.StorageStats
 	4,  // 3: certkv.HeartbeatRequest.gateway:type_name -> certkv.GatewayStats
 	2,  // 4: certkv.HeartbeatRequest.reports:type_name -> certkv.ReconcileReport
 	6,  // 5: certkv.HeartbeatRequest.control:type_name -> certkv.ControlStats
-	14, // 6: certkv.HeartbeatRequest.history_point:type_name -> certkv.HistoryPoint
-	8,  // 7: certkv.HeartbeatResponse.orders:type_name -> certkv.ReconcileOrder
-	11, // 8: certkv.AdminRequest.deadline:type_name -> certkv.ProcessTime
-	11, // 9: certkv.AdminResponse.time:type_name -> certkv.ProcessTime
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	15, // 6: certkv.HeartbeatRequest.history_point:type_name -> certkv.HistoryPoint
+	8,  // 7: certkv.HeartbeatRequest.store_counts:type_name -> certkv.StoreCounts
+	9,  // 8: certkv.HeartbeatResponse.orders:type_name -> certkv.ReconcileOrder
+	12, // 9: certkv.AdminRequest.deadline:type_name -> certkv.ProcessTime
+	12, // 10: certkv.AdminResponse.time:type_name -> certkv.ProcessTime
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_root_proto_init() }
@@ -1210,7 +1288,7 @@ func file_internal_wire_root_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_root_proto_rawDesc), len(file_internal_wire_root_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -95,10 +95,14 @@ func (m *Mover) rebalance(ctx context.Context) (time.Duration, error) {
 	if hasSuspendedGroup(groups) {
 		return policy.Interval, m.startGeneration(ctx)
 	}
-	for _, planned := range policy.planMoves(groups) {
+	current := m.options.Maps.Get()
+	for _, planned := range policy.planCellMoves(current, groups) {
 		suggestCtx, cancel := context.WithTimeout(ctx, suggestionTimeout)
 		suggestion, err := m.options.Groups.SuggestSpan(suggestCtx, planned.request)
 		cancel()
+		if suggestion.GetSpan() != nil && getCellID(current, planned.request.GroupId) != getCellID(current, planned.targetGroupID) {
+			suggestion.Span = trimToTenants(suggestion.Span, current.Routes)
+		}
 		switch isByLoad := planned.request.LoadShare > 0; {
 		case err != nil:
 			return 0, err

@@ -81,6 +81,7 @@ func (t *transaction) updateNodes(command *UpdateNodes) error {
 		node := t.editNode(nodeID)
 		assignIfSet(&node.IsDraining, command.IsDraining)
 		assignIfSet(&node.IsInMaintenance, command.IsInMaintenance)
+		assignIfSet(&node.CellId, command.CellId)
 	}
 	return nil
 }

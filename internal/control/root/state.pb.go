@@ -1039,6 +1039,7 @@ type UpdateNodes struct {
 	NodeIds         []uint32               `protobuf:"varint,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
 	IsDraining      *bool                  `protobuf:"varint,2,opt,name=is_draining,json=isDraining,proto3,oneof" json:"is_draining,omitempty"`
 	IsInMaintenance *bool                  `protobuf:"varint,3,opt,name=is_in_maintenance,json=isInMaintenance,proto3,oneof" json:"is_in_maintenance,omitempty"`
+	CellId          *uint32                `protobuf:"varint,4,opt,name=cell_id,json=cellId,proto3,oneof" json:"cell_id,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1092,6 +1093,13 @@ func (x *UpdateNodes) GetIsInMaintenance() bool {
 		return *x.IsInMaintenance
 	}
 	return false
+}
+
+func (x *UpdateNodes) GetCellId() uint32 {
+	if x != nil && x.CellId != nil {
+		return *x.CellId
+	}
+	return 0
 }
 
 type RemoveNode struct {
@@ -2337,14 +2345,17 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\fSetNodeState\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12'\n" +
-	"\x05state\x18\x03 \x01(\x0e2\x11.certkv.NodeStateR\x05state\"\xa5\x01\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x11.certkv.NodeStateR\x05state\"\xcf\x01\n" +
 	"\vUpdateNodes\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12$\n" +
 	"\vis_draining\x18\x02 \x01(\bH\x00R\n" +
 	"isDraining\x88\x01\x01\x12/\n" +
-	"\x11is_in_maintenance\x18\x03 \x01(\bH\x01R\x0fisInMaintenance\x88\x01\x01B\x0e\n" +
+	"\x11is_in_maintenance\x18\x03 \x01(\bH\x01R\x0fisInMaintenance\x88\x01\x01\x12\x1c\n" +
+	"\acell_id\x18\x04 \x01(\rH\x02R\x06cellId\x88\x01\x01B\x0e\n" +
 	"\f_is_drainingB\x14\n" +
-	"\x12_is_in_maintenance\"%\n" +
+	"\x12_is_in_maintenanceB\n" +
+	"\n" +
+	"\b_cell_id\"%\n" +
 	"\n" +
 	"RemoveNode\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"\x88\x01\n" +

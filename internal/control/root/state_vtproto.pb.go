@@ -550,6 +550,10 @@ func (m *UpdateNodes) CloneVT() *UpdateNodes {
 		tmpVal := *rhs
 		r.IsInMaintenance = &tmpVal
 	}
+	if rhs := m.CellId; rhs != nil {
+		tmpVal := *rhs
+		r.CellId = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2111,6 +2115,9 @@ func (this *UpdateNodes) EqualVT(that *UpdateNodes) bool {
 	if p, q := this.IsInMaintenance, that.IsInMaintenance; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if p, q := this.CellId, that.CellId; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2189,9 +2196,7 @@ func (this *CheckHistory) EqualVT(that *CheckHistory) bool {
 	if this.NodeName != that.NodeName {
 		return false
 	}
-	if equal, ok := interface{}(this.Point).(interface {
-		EqualVT(*wirepb.HistoryPoint) bool
-	}); ok {
+	if equal, ok := interface{}(this.Point).(interface{ EqualVT(*wirepb.HistoryPoint) bool }); ok {
 		if !equal.EqualVT(that.Point) {
 			return false
 		}
@@ -4093,6 +4098,11 @@ func (m *UpdateNodes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CellId != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.CellId))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.IsInMaintenance != nil {
 		i--
@@ -6002,6 +6012,9 @@ func (m *UpdateNodes) SizeVT() (n int) {
 	}
 	if m.IsInMaintenance != nil {
 		n += 2
+	}
+	if m.CellId != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.CellId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9177,6 +9190,26 @@ func (m *UpdateNodes) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			b := bool(v != 0)
 			m.IsInMaintenance = &b
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CellId", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CellId = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14795,6 +14828,26 @@ func (m *UpdateNodes) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 			b := bool(v != 0)
 			m.IsInMaintenance = &b
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CellId", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CellId = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

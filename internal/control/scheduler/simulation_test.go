@@ -68,11 +68,14 @@ func newUnplacedSimulation(t testing.TB, shape clusterShape) *simulation {
 		record := &wire.Node{Id: id, Name: fmt.Sprint("control-", id), Role: wire.Role_ROLE_CONTROL, Domain: getDomainName(index % shape.domainCount), Incarnation: 1}
 		first.Nodes, s.nodes = append(first.Nodes, record), append(s.nodes, &simulatedNode{record: record.CloneVT()})
 	}
-	for groupID := range uint32(shape.controlCount + 1) {
+	for index := range shape.controlCount + 1 {
 		current, err := s.state.Map.Apply(first)
 		require.NoError(t, err)
 		nodeIDs := SelectVoters(current)
-		group := &wire.Group{Id: groupID + 1, ChangedEpoch: 1, PreferredLeader: nodeIDs[0] * min(groupID, 1)}
+		group := &wire.Group{Id: uint32(index + 2), ChangedEpoch: 1, PreferredLeader: nodeIDs[0]}
+		if index == shape.controlCount {
+			nodeIDs, group = SelectRootVoters(current), &wire.Group{Id: 1, ChangedEpoch: 1}
+		}
 		for _, nodeID := range slices.Sorted(slices.Values(nodeIDs)) {
 			group.Voters = append(group.Voters, consensus.MakeReplicaID(1, nodeID))
 		}

@@ -22,13 +22,14 @@ const (
 
 // voterLoads counts the replicas and the preferred leaderships of each control node.
 type voterLoads struct {
+	cellLayout
 	current  *clustermap.Map
 	replicas map[uint32]int
 	leaders  map[uint32]int
 }
 
 func countVoterLoads(current *clustermap.Map) *voterLoads {
-	loads := &voterLoads{current, map[uint32]int{}, map[uint32]int{}}
+	loads := &voterLoads{buildCellLayout(current), current, map[uint32]int{}, map[uint32]int{}}
 	for _, group := range current.Groups {
 		for _, nodeID := range root.ListReplicaNodes(group.Voters) {
 			loads.replicas[nodeID]++
@@ -38,12 +39,15 @@ func countVoterLoads(current *clustermap.Map) *voterLoads {
 	return loads
 }
 
-// selectVoter returns the candidate with the fewest replicas in a domain that voters do not use, or 0.
-func (l *voterLoads) selectVoter(candidates, voters []uint32) (best uint32) {
+// compareNodes orders nodes by their rank for a group of c, and then by their counts.
+func (c *cell) compareNodes(counts map[uint32]int, a, b uint32) int {
+	return cmp.Or(cmp.Compare(c.rankNode(a), c.rankNode(b)), cmp.Compare(counts[a], counts[b]))
+}
+
+// selectVoter returns the best candidate for a group of c in a domain that voters do not use, or 0.
+func (l *voterLoads) selectVoter(c *cell, candidates, voters []uint32) (best uint32) {
 	for _, candidate := range candidates {
-		domain := l.current.Nodes[candidate].Domain
-		isUsed := slices.ContainsFunc(voters, func(voter uint32) bool { return l.current.Nodes[voter].Domain == domain })
-		if !isUsed && (best == 0 || l.replicas[candidate] < l.replicas[best]) {
+		if !sharesDomain(l.current, candidate, voters) && (best == 0 || c.compareNodes(l.replicas, candidate, best) < 0) {
 			best = candidate
 		}
 	}
@@ -51,10 +55,10 @@ func (l *voterLoads) selectVoter(candidates, voters []uint32) (best uint32) {
 }
 
 // completeVoters adds candidates until there are 5 voters, or 3 if the domains do not suffice for 5.
-func (l *voterLoads) completeVoters(candidates, voters []uint32) []uint32 {
+func (l *voterLoads) completeVoters(c *cell, candidates, voters []uint32) []uint32 {
 	completed := slices.Clone(voters)
 	for len(completed) < maxVoterCount {
-		added := l.selectVoter(candidates, completed)
+		added := l.selectVoter(c, candidates, completed)
 		if added == 0 {
 			return completed[:min(len(completed), max(len(voters), minVoterCount))]
 		}
@@ -63,12 +67,12 @@ func (l *voterLoads) completeVoters(candidates, voters []uint32) []uint32 {
 	return completed
 }
 
-func (l *voterLoads) selectLeader(nodeIDs []uint32) uint32 {
-	return slices.MinFunc(nodeIDs, func(a, b uint32) int { return cmp.Compare(l.leaders[a], l.leaders[b]) })
+func (l *voterLoads) selectLeader(c *cell, nodeIDs []uint32) uint32 {
+	return slices.MinFunc(nodeIDs, func(a, b uint32) int { return c.compareNodes(l.leaders, a, b) })
 }
 
-// SelectVoters returns the control nodes for a new group, its preferred leader first. It returns nil if
-// fewer than 3 domains have a control node that is up.
+// SelectVoters returns the control nodes for a new index group, in the cell with the fewest groups, its preferred
+// leader first. It returns nil if fewer than 3 domains have a control node that is up.
 func SelectVoters(current *clustermap.Map) []uint32 {
 	candidates := slices.DeleteFunc(slices.Sorted(maps.Keys(current.Nodes)), func(nodeID uint32) bool {
 		node := current.Nodes[nodeID]
@@ -78,18 +82,17 @@ func SelectVoters(current *clustermap.Map) []uint32 {
 		return nil
 	}
 	loads := countVoterLoads(current)
-	leader := loads.selectLeader(candidates)
-	// Every node gets its turn as a leader, so only the other replicas need balancing.
-	for nodeID, count := range loads.leaders {
-		loads.replicas[nodeID] -= count
-	}
-	// Starting after the leader varies the nodes that groups share.
-	position := slices.Index(candidates, leader)
-	voters := loads.completeVoters(slices.Concat(candidates[position:], candidates[:position]), []uint32{leader})
+	c := slices.MinFunc(loads.cells, func(a, b *cell) int { return cmp.Compare(len(a.groupIDs), len(b.groupIDs)) })
+	voters := loads.completeVoters(c, candidates, []uint32{loads.selectLeader(c, candidates)})
 	if len(voters) < minVoterCount {
 		return nil
 	}
 	return voters
+}
+
+// SelectRootVoters returns the control nodes with the fewest replicas in first, the map of a new cluster.
+func SelectRootVoters(first *clustermap.Map) []uint32 {
+	return countVoterLoads(first).completeVoters(nil, slices.Sorted(maps.Keys(first.Nodes)), nil)
 }
 
 // groupPlan collects the changes of Raft groups of one scan.
@@ -102,7 +105,7 @@ type groupPlan struct {
 
 func (s *Scheduler) planGroups(now time.Time) []*root.Command {
 	plan := &groupPlan{voterLoads: countVoterLoads(s.state.Map), nodes: s.nodesByID}
-	var commands []*root.Command
+	commands := planCells(s.state.Map)
 	for _, node := range s.nodes {
 		if node.control == nil || !node.isUp() {
 			continue
@@ -124,7 +127,7 @@ func (s *Scheduler) planGroups(now time.Time) []*root.Command {
 			planned = plan.repairVoters(group, voters)
 		}
 		if changeCount == 0 && group.Phase == wire.GroupPhase_GROUP_PHASE_STABLE && slices.Equal(planned, voters) {
-			planned = plan.balanceVoters(voters)
+			planned = plan.balanceVoters(plan.groupCells[group.Id], voters)
 		}
 		if !slices.Equal(planned, voters) {
 			changeCount++
@@ -170,32 +173,35 @@ func excludeNodes(nodeIDs, excluded []uint32) []uint32 {
 // for which none does, and grows the group when there are enough domains.
 func (p *groupPlan) repairVoters(group *wire.Group, voters []uint32) []uint32 {
 	candidates := excludeNodes(p.candidates, root.ListReplicaNodes(group.ReplicaIds))
-	planned := voters
+	planned, c := voters, p.groupCells[group.Id]
 	for _, nodeID := range voters {
 		voter := p.nodes[nodeID]
 		if !voter.isLost() && !voter.IsDraining {
 			continue
 		}
 		others := excludeNodes(planned, []uint32{nodeID})
-		if added := p.selectVoter(candidates, others); added != 0 {
+		if added := p.selectVoter(c, candidates, others); added != 0 {
 			planned = slices.Concat(others, []uint32{added})
 		} else if voter.isRemoved() && len(others) > 0 {
 			planned = others
 		}
 	}
-	return p.completeVoters(candidates, planned)
+	return p.completeVoters(c, candidates, planned)
 }
 
-// balanceVoters moves one replica of a healthy group to a node that has at least 2 fewer.
-func (p *groupPlan) balanceVoters(voters []uint32) []uint32 {
+// balanceVoters moves one replica of a healthy group of c to a node of a better rank, or of the same rank with
+// at least 2 replicas fewer.
+func (p *groupPlan) balanceVoters(c *cell, voters []uint32) []uint32 {
 	if slices.ContainsFunc(voters, func(nodeID uint32) bool { return !p.nodes[nodeID].isUp() || p.nodes[nodeID].control.GetIsRecovering() }) {
 		return voters
 	}
-	planned, bestGain, candidates := voters, 1, excludeNodes(p.stableNodes, voters)
+	planned, bestGain, candidates := voters, []int{0, 1}, excludeNodes(p.stableNodes, voters)
 	for _, nodeID := range voters {
 		others := excludeNodes(voters, []uint32{nodeID})
-		if added := p.selectVoter(candidates, others); added != 0 && p.replicas[nodeID]-p.replicas[added] > bestGain {
-			planned, bestGain = slices.Concat(others, []uint32{added}), p.replicas[nodeID]-p.replicas[added]
+		added := p.selectVoter(c, candidates, others)
+		gain := []int{c.rankNode(nodeID) - c.rankNode(added), p.replicas[nodeID] - p.replicas[added]}
+		if added != 0 && slices.Compare(gain, bestGain) > 0 {
+			planned, bestGain = slices.Concat(others, []uint32{added}), gain
 		}
 	}
 	return planned
@@ -208,11 +214,13 @@ func (p *groupPlan) balanceLeader(group *wire.Group, voters []uint32, isSettled 
 	if group.Id == clustermap.RootGroupID || len(eligible) == 0 {
 		return group.PreferredLeader
 	}
-	best, preferred := p.selectLeader(eligible), p.nodes[group.PreferredLeader]
+	c := p.groupCells[group.Id]
+	best, preferred := p.selectLeader(c, eligible), p.nodes[group.PreferredLeader]
 	if !slices.Contains(voters, group.PreferredLeader) || preferred.isLost() || preferred.IsDraining || preferred.IsInMaintenance {
 		return cmp.Or(p.findLeader(group.Id, eligible), best)
 	}
-	if isSettled && p.leaders[preferred.Id]-p.leaders[best] > 1 {
+	rankGain := c.rankNode(preferred.Id) - c.rankNode(best)
+	if isSettled && (rankGain > 0 || rankGain == 0 && p.leaders[preferred.Id]-p.leaders[best] > 1) {
 		return best
 	}
 	return preferred.Id

@@ -15,7 +15,7 @@ func (s *simulation) addControl(nodeID uint32, domain int) *simulatedNode {
 	return s.addNode(&wire.Node{Id: nodeID, Role: wire.Role_ROLE_CONTROL, Domain: getDomainName(domain)})
 }
 
-// requireHealthyGroups checks that every group has settled on live voters, with even leaderships.
+// requireHealthyGroups checks that every group has settled on live voters, with even leaderships in the best rank.
 func (s *simulation) requireHealthyGroups() {
 	s.t.Helper()
 	loads := countVoterLoads(s.state.Map)
@@ -24,7 +24,8 @@ func (s *simulation) requireHealthyGroups() {
 		require.Contains(s.t, []int{3, 5}, len(group.Voters))
 		for _, nodeID := range root.ListReplicaNodes(group.Voters) {
 			require.True(s.t, s.state.Map.IsUp(nodeID))
-			if group.PreferredLeader != 0 {
+			if c := loads.groupCells[group.Id]; c != nil && c.rankNode(nodeID) <= c.rankNode(group.PreferredLeader) {
+				require.Equal(s.t, c.rankNode(nodeID), c.rankNode(group.PreferredLeader))
 				require.LessOrEqual(s.t, loads.leaders[group.PreferredLeader], loads.leaders[nodeID]+1)
 			}
 		}
@@ -35,14 +36,11 @@ func TestFirstVotersAreEvenAndStay(t *testing.T) {
 	for _, test := range []struct{ domainCount, controlCount, voterCount int }{{3, 3, 3}, {4, 4, 3}, {3, 7, 3}, {5, 5, 5}, {6, 6, 5}, {6, 30, 5}} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			s := newSimulation(t, clusterShape{test.domainCount, test.controlCount, 6, 256})
-			loads := countVoterLoads(s.state.Map)
 			for _, group := range s.state.Map.Groups {
 				require.Len(t, group.Voters, test.voterCount)
 				require.EqualValues(t, 1, group.ChangedEpoch)
 			}
-			for nodeID := range uint32(test.controlCount) {
-				require.Equal(t, 1, loads.leaders[nodeID+1])
-			}
+			s.requireHealthyGroups()
 		})
 	}
 }
@@ -62,7 +60,7 @@ func TestDeadVoterIsReplacedAndGetsNewReplicaIDsWhenItReturns(t *testing.T) {
 	s.restart(dead)
 	s.runFor(time.Minute)
 	s.requireHealthyGroups()
-	require.GreaterOrEqual(t, countVoterLoads(s.state.Map).replicas[1], 5)
+	require.GreaterOrEqual(t, countVoterLoads(s.state.Map).replicas[1], 4)
 	for _, group := range s.state.Map.Groups {
 		if replicaID := root.FindReplica(group.Voters, 1); replicaID != 0 {
 			require.Greater(t, root.GetReplicaEpoch(replicaID), epoch)

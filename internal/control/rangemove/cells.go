@@ -1,0 +1,57 @@
+package rangemove
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/keyspan"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+func getCellID(current *clustermap.Map, groupID uint32) uint32 {
+	return current.Nodes[current.Groups[groupID].GetPreferredLeader()].GetCellId()
+}
+
+// planCellMoves balances each cell before it moves anything between cells, first by load and then by size. So a
+// tenant spreads over the groups of its cell before it leaves the cell.
+func (p Policy) planCellMoves(current *clustermap.Map, groups []groupStats) (plans []plan) {
+	cells := map[uint32][]groupStats{}
+	for _, group := range groups {
+		cellID := getCellID(current, group.id)
+		cells[cellID] = append(cells[cellID], group)
+	}
+	for _, cellID := range slices.Sorted(maps.Keys(cells)) {
+		plans = append(plans, p.planMoves(cells[cellID])...)
+	}
+	if len(cells) > 1 {
+		plans = append(plans, p.planMoves(groups)...)
+	}
+	getUrgency := func(planned plan) float64 { return math.Ceil(planned.request.LoadShare) }
+	slices.SortStableFunc(plans, func(a, b plan) int { return cmp.Compare(getUrgency(b), getUrgency(a)) })
+	return plans
+}
+
+// trimToTenants drops the partial tenants at the ends of span, unless that leaves nothing. An end at which a route
+// starts stays, because moving it splits no further tenant.
+func trimToTenants(span *wire.Span, routes []*wire.Route) *wire.Span {
+	findSplitTenant := func(key []byte) *wire.Span {
+		isRouteStart := slices.ContainsFunc(routes, func(route *wire.Route) bool { return bytes.Equal(route.Start, key) })
+		if len(key) <= wire.TenantIDSize || isRouteStart {
+			return nil
+		}
+		tenantID, _ := wire.SplitIndexKey(key)
+		return keyspan.ForTenant(tenantID)
+	}
+	trimmed := span.CloneVT()
+	if last := findSplitTenant(span.End); last != nil && bytes.Compare(span.Start, last.Start) < 0 {
+		trimmed.End = last.Start
+	}
+	if first := findSplitTenant(span.Start); len(first.GetEnd()) > 0 && keyspan.IsBeforeEnd(first.End, trimmed.End) {
+		trimmed.Start = first.End
+	}
+	return trimmed
+}
