@@ -120,7 +120,7 @@ func TestDownloadOfACollectedBodyEndsEarly(t *testing.T) {
 		value, _ := s.putStreamedValue()
 		s.downloadAcrossFault(value, false, func() {
 			s.putStreamedValue()
-			s.startCollection()
+			s.Reconcile()
 			s.waitForBodyFiles(value, 0)
 		})
 	})
