@@ -86,7 +86,7 @@ func (t *Transport) exchange(ctx context.Context, baseURL string, request *Reque
 	if len(request.Body) > 0 {
 		outgoing.ContentLength, outgoing.Body = int64(len(request.Body)), newRequestBody(request.Body, onProgress)
 	}
-	incoming, err := t.connections.RoundTrip(outgoing)
+	incoming, err := t.batches.RoundTrip(outgoing)
 	if err != nil {
 		return nil, err
 	}

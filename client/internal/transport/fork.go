@@ -2,7 +2,7 @@ package transport
 
 // Fork returns a transport for another tenant. It shares everything but the write deadline, which is per tenant.
 func (t *Transport) Fork() *Transport {
-	fork := &Transport{config: t.config, authorization: t.authorization, connections: t.connections, endpoints: t.endpoints}
+	fork := &Transport{config: t.config, authorization: t.authorization, connections: t.connections, batches: t.batches, endpoints: t.endpoints}
 	fork.nextIndex.Store(t.nextIndex.Add(1))
 	return fork
 }

@@ -14,6 +14,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/corvane/certkv/internal/batch"
 )
 
 const (
@@ -27,6 +29,8 @@ const (
 	maxBackoff          = time.Second
 	avoidanceDuration   = 10 * time.Second
 	maxIdleConnections  = 256
+	// With maxDirectRequests in flight to a gateway, further operations on keys share batches.
+	maxDirectRequests = 2
 )
 
 // Config says how to reach a cluster. Only Endpoints and Token are required.
@@ -86,6 +90,7 @@ type Transport struct {
 	config        Config
 	authorization []string
 	connections   *http.Transport
+	batches       *batch.Transport // sends through connections
 	endpoints     []endpoint
 	nextIndex     atomic.Uint64
 	deadlines     deadlineCache
@@ -119,6 +124,7 @@ func New(config Config) (*Transport, error) {
 		TLSClientConfig: config.TLSConfig, TLSHandshakeTimeout: config.StallTimeout,
 		MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: 30 * time.Second, DisableCompression: true,
 	}
+	t.batches = batch.NewTransport(t.connections, maxDirectRequests)
 	return t, nil
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/corvane/certkv/internal/batch"
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
@@ -25,15 +26,19 @@ func serveGet(ctx *httpserver.Exchange, operation *gateway.Operation, key []byte
 		return err
 	}
 	var selected body.Range
-	var isRange bool
+	var isRange, exceedsFrame bool
 	head, value, err := operation.Get(key, func(head *wire.Head) (body.Range, bool) {
 		needsValue := ctx.IsGet() && !ifNoneMatch.Contains(head.Version) && (!ifMatch.IsPresent || ifMatch.Contains(head.Version))
 		selected, isRange = selectRange(headers, head)
 		isRange = isRange && needsValue
-		return selected, needsValue && (!isRange || selected.Len() > 0)
+		exceedsFrame = needsValue && ctx.IsBatched() && head.Size > batch.MaxValueBytes
+		return selected, needsValue && !exceedsFrame && (!isRange || selected.Len() > 0)
 	})
 	if err != nil {
 		return err
+	}
+	if exceedsFrame {
+		return errValueNotBatched
 	}
 	if ifMatch.IsPresent && !ifMatch.Contains(head.Version) {
 		return apierror.Errorf(http.StatusPreconditionFailed, "precondition_failed", "If-Match is %.100s, but the version is %d", headers.Peek("If-Match"), head.Version)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net/http"
 
+	"github.com/corvane/certkv/internal/batch"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
@@ -30,6 +31,9 @@ func (s *server) route(ctx *httpserver.Exchange, operation *gateway.Operation, p
 	switch string(path) {
 	case listPath, keyQueryPath, usagePath:
 		return s.serveTenant(ctx, operation, path)
+	case batch.Path:
+		serveBatch(ctx, operation)
+		return nil
 	case "/healthz":
 		return httpio.WriteJSON(ctx, http.StatusOK, map[string]string{"status": "ok"})
 	case "/readyz":

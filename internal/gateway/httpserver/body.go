@@ -31,6 +31,7 @@ type bodyReader struct {
 	exchange       *Exchange
 	length         int
 	chunks         io.Reader
+	frameBody      []byte // the whole body of an operation of a batch
 	awaitsContinue bool
 	deadline       time.Time // zero until the first read, because waiting for memory is not the client's delay
 	renewalOffset  int       // the byteCount from which a read renews the deadline
@@ -63,6 +64,11 @@ func mayHaveUnframedBody(header *fasthttp.RequestHeader) bool {
 }
 
 func (r *bodyReader) Read(destination []byte) (count int, err error) {
+	if r.byteCount < len(r.frameBody) {
+		count = copy(destination, r.frameBody[r.byteCount:])
+		r.byteCount += count
+		return count, nil
+	}
 	if r.err == nil && r.deadline.IsZero() {
 		r.err = r.startReading()
 	}

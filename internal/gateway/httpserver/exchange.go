@@ -10,6 +10,7 @@ import (
 	"github.com/valyala/fasthttp"
 	"golang.org/x/net/http/httpguts"
 
+	"github.com/corvane/certkv/internal/batch"
 	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/eventloop"
 	"github.com/corvane/certkv/internal/gateway"
@@ -46,6 +47,9 @@ type Exchange struct {
 	// One of these, unless both are nil, is the response's body.
 	download *gateway.Download
 	parts    [][]byte
+
+	frames []batch.Frame // of a request that is a batch
+	batch  *runningBatch // of a request that is an operation of one
 }
 
 // SetValue makes value the body of the response.
@@ -72,10 +76,20 @@ func (e *Exchange) SetBodyParts(parts [][]byte) {
 func (e *Exchange) isBodySeparate() bool { return e.download != nil || e.parts != nil }
 
 // GetArrivalTime returns a time before the arrival of what has been read of the request.
-func (e *Exchange) GetArrivalTime() time.Time { return e.input.connection.GetArrivalTime() }
+func (e *Exchange) GetArrivalTime() time.Time {
+	if e.IsBatched() {
+		return e.batch.arrivalTime
+	}
+	return e.input.connection.GetArrivalTime()
+}
 
 // IsDisconnected implements admission.Client.
-func (e *Exchange) IsDisconnected() bool { return e.input.connection.IsDisconnected() }
+func (e *Exchange) IsDisconnected() bool {
+	if e.IsBatched() {
+		return e.batch.isDisconnected(e.Task)
+	}
+	return e.input.connection.IsDisconnected()
+}
 
 // SetTenantID counts the connection as one of the tenant's.
 func (e *Exchange) SetTenantID(tenantID uint64) { e.input.connection.SetTenantID(tenantID) }
@@ -136,7 +150,7 @@ func (e *Exchange) writeBuffered() error {
 func (e *Exchange) finish() {
 	e.Request.Reset()
 	e.Response.Reset()
-	e.download, e.parts = nil, nil
+	e.download, e.parts, e.frames, e.batch = nil, nil, nil, nil
 	if e.Holder != nil {
 		e.Holder.Close()
 		e.Holder = nil

@@ -38,6 +38,7 @@ type Handler interface {
 
 // Server serves the connections of one listener.
 type Server struct {
+	loop     *eventloop.Loop
 	handler  Handler
 	listener net.Listener
 	logger   *slog.Logger
@@ -51,7 +52,7 @@ type Server struct {
 
 // Start serves a listener of socket.Listen until Shutdown. It serves HTTPS unless tlsConfig is nil.
 func Start(loop *eventloop.Loop, listener net.Listener, tlsConfig *tls.Config, handler Handler, logger *slog.Logger) *Server {
-	s := &Server{handler: handler, listener: listener, logger: logger, stopped: make(chan struct{})}
+	s := &Server{loop: loop, handler: handler, listener: listener, logger: logger, stopped: make(chan struct{})}
 	s.poller = socket.NewPoller(loop, tlsConfig, s.serveConnection)
 	go s.acceptConnections()
 	go s.closeIdleConnections()
@@ -109,20 +110,27 @@ func (s *Server) serveConnection(connection *socket.PolledConn) {
 	}
 }
 
-// answerRequest reports whether the connection can carry another request.
-func (s *Server) answerRequest(exchange *Exchange, headerErr error) (isReusable bool) {
-	defer exchange.finish()
+func (s *Server) callHandler(exchange *Exchange, headerErr error) {
 	if headerErr == nil {
 		s.handler.ServeRequest(exchange)
 	} else {
 		s.handler.ServeError(exchange, headerErr)
 	}
+}
+
+// answerRequest reports whether the connection can carry another request.
+func (s *Server) answerRequest(exchange *Exchange, headerErr error) (isReusable bool) {
+	defer exchange.finish()
+	s.callHandler(exchange, headerErr)
 	// The rest of a body must never be taken for the next request.
 	isConsumed := headerErr == nil && exchange.body.discardRest()
 	isReusable = isConsumed && !exchange.Request.Header.ConnectionClose()
 	if s.isDraining.Load() {
 		isReusable = false
 		s.drainedCount.Add(1)
+	}
+	if exchange.frames != nil {
+		return s.answerBatch(exchange, isReusable) == nil && isReusable
 	}
 	if exchange.writeResponse(isReusable) != nil {
 		return false

@@ -1,0 +1,44 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+
+	"github.com/corvane/certkv/internal/batch"
+	"github.com/corvane/certkv/internal/buffer"
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/gateway/apierror"
+)
+
+// Refused operations keep their responses until those are sent, so this many frames count as one request in progress.
+const framesPerRequestLease = 8
+
+// ReceiveBatch returns the frames of a batch only if all of it has arrived. size is negative if it is unknown.
+// The batch itself takes nothing of the tenant's rate limit, because each of its operations is admitted.
+func (o *Operation) ReceiveBatch(tenant clustermap.Account, source io.Reader, size int) (frames []batch.Frame, err error) {
+	o.tenant = tenant
+	if o.requestLease, err = o.gateway.scheduler.AdmitRequest(tenant.ID); err != nil {
+		return nil, err
+	}
+	if size < 0 || size > batch.MaxRequestBytes {
+		size = batch.MaxRequestBytes
+	}
+	// Each operation copies its header and its value.
+	chunks, err := o.ReceiveBody(&Receiver{Source: source, MaxSize: size, GetMemorySize: func(size int) int { return 2 * size }})
+	if errors.Is(err, ErrBodyTooLarge) {
+		return nil, apierror.Errorf(http.StatusRequestEntityTooLarge, "body_too_large", "the batch exceeds the limit of %d bytes", size)
+	} else if err != nil {
+		return nil, err
+	}
+	content := bytes.Join(chunks, nil)
+	buffer.PutAll(chunks)
+	if frames, err = batch.SplitFrames(content); err != nil {
+		return nil, apierror.Invalidf("batch_malformed", "no operation was started: %v", err)
+	}
+	if leaseCount := int64(1 + len(frames)/framesPerRequestLease); leaseCount > 1 && !o.requestLease.TryGrow(leaseCount) {
+		return nil, apierror.Errorf(http.StatusServiceUnavailable, "overloaded", "the tenant has too many requests in progress to add %d", len(frames))
+	}
+	return frames, nil
+}

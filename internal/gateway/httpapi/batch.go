@@ -1,0 +1,38 @@
+package httpapi
+
+import (
+	"net/http"
+
+	"github.com/corvane/certkv/internal/batch"
+	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/httpio"
+	"github.com/corvane/certkv/internal/gateway/httpserver"
+)
+
+var errValueNotBatched = apierror.Errorf(http.StatusMisdirectedRequest, "value_not_batched",
+	"the value exceeds the %d bytes that a batch carries; get it with a request of its own", batch.MaxValueBytes)
+
+// serveBatch only receives the frames. The server then passes each of them to ServeRequest.
+func serveBatch(ctx *httpserver.Exchange, operation *gateway.Operation) {
+	frames, err := receiveBatch(ctx, operation)
+	if err != nil {
+		writeError(ctx, err)
+		httpio.RecordOutcome(ctx, operation, gateway.KindWrite, err)
+		return
+	}
+	ctx.SetBatch(frames)
+}
+
+func receiveBatch(ctx *httpserver.Exchange, operation *gateway.Operation) ([]batch.Frame, error) {
+	grant, err := authenticateTenant(ctx, operation)
+	if err != nil {
+		return nil, err
+	}
+	if !ctx.IsPost() {
+		return nil, httpio.RefuseMethod(ctx, http.MethodPost)
+	}
+	ctx.SetTenantID(grant.Tenant.ID)
+	source, size := ctx.GetBody()
+	return operation.ReceiveBatch(grant.Tenant, source, size)
+}
