@@ -12,9 +12,6 @@ import (
 	"github.com/corvane/certkv/internal/gateway/apierror"
 )
 
-// Refused operations keep their responses until those are sent, so this many frames count as one request in progress.
-const framesPerRequestLease = 8
-
 // ReceiveBatch returns the frames of a batch only if all of it has arrived. size is negative if it is unknown.
 // The batch itself takes nothing of the tenant's rate limit, because each of its operations is admitted.
 func (o *Operation) ReceiveBatch(tenant clustermap.Account, source io.Reader, size int) (frames []batch.Frame, err error) {
@@ -37,8 +34,7 @@ func (o *Operation) ReceiveBatch(tenant clustermap.Account, source io.Reader, si
 	if frames, err = batch.SplitFrames(content); err != nil {
 		return nil, apierror.Invalidf("batch_malformed", "no operation was started: %v", err)
 	}
-	if leaseCount := int64(1 + len(frames)/framesPerRequestLease); leaseCount > 1 && !o.requestLease.TryGrow(leaseCount) {
-		return nil, apierror.Errorf(http.StatusServiceUnavailable, "overloaded", "the tenant has too many requests in progress to add %d", len(frames))
-	}
-	return frames, nil
+	o.requestLease.Release()
+	o.requestLease, err = o.gateway.scheduler.AdmitBatch(tenant.ID, len(frames))
+	return frames, err
 }

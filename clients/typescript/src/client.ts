@@ -1,4 +1,5 @@
 import { NotModifiedError } from "./errors.js";
+import { MAX_OPERATIONS } from "./frame.js";
 import { computeHash } from "./hash.js";
 import { buildGetHeaders, MAX_VALUE_BYTES, parseExpiry, parseHead, readEntry } from "./read.js";
 import { Resumption } from "./resume.js";
@@ -51,6 +52,15 @@ export class Client {
       throw result;
     }
     return result;
+  }
+
+  /** Returns the entries of keys in their order, with null for an absent key. They are not of one instant. Fails if any get does. */
+  async getMany<Metadata = unknown>(keys: readonly string[], options: RequestOptions = {}): Promise<(Entry<Metadata> | null)[]> {
+    const entries: (Entry<Metadata> | null)[] = [];
+    for (let start = 0; start < keys.length; start += MAX_OPERATIONS) {
+      entries.push(...(await Promise.all(keys.slice(start, start + MAX_OPERATIONS).map((key) => this.get<Metadata>(key, options)))));
+    }
+    return entries;
   }
 
   /** Returns the value as UTF-8 text, or null if the key is absent. Invalid UTF-8 throws TypeError. */

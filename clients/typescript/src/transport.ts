@@ -1,5 +1,7 @@
+import { Batcher } from "./batch.js";
 import { DEADLINE_HEADER, DeadlineCache, mayReplaceDeadline, NO_DEADLINE } from "./deadline.js";
 import { ApiError, OutcomeUnknownError, PreconditionFailedError, UnavailableError } from "./errors.js";
+import type { Attempt } from "./frame.js";
 import type { Resumption } from "./resume.js";
 import type { ClientOptions } from "./types.js";
 
@@ -36,7 +38,7 @@ export class Transport {
   readonly #authorization: string;
   readonly #attemptTimeoutMs: number;
   readonly #retryTimeoutMs: number;
-  readonly #fetch: typeof fetch;
+  readonly #batchers: Batcher[];
   readonly #onRetry: ClientOptions["onRetry"];
   readonly #deadlines = new DeadlineCache();
   #endpointIndex: number;
@@ -52,7 +54,7 @@ export class Transport {
     this.#attemptTimeoutMs = checkRange("attemptTimeoutMs", options.attemptTimeoutMs ?? DEFAULT_ATTEMPT_TIMEOUT_MS, 1, MAX_TIMER_MS);
     this.#retryTimeoutMs = checkRange("retryTimeoutMs", options.retryTimeoutMs ?? DEFAULT_RETRY_TIMEOUT_MS, 0, MAX_RETRY_TIMEOUT_MS);
     // Edge runtimes refuse a fetch that is called as a method of another object.
-    this.#fetch = (input, init) => (options.fetch ?? fetch)(input, init);
+    this.#batchers = this.#endpoints.map((endpoint) => new Batcher(endpoint, this.#authorization, (input, init) => (options.fetch ?? fetch)(input, init)));
     this.#onRetry = options.onRetry;
     // The random start spreads clients over the gateways.
     this.#endpointIndex = Math.floor(Math.random() * this.#endpoints.length);
@@ -154,8 +156,8 @@ export class Transport {
     };
     call.signal?.addEventListener("abort", abortAttempt);
     try {
-      const init: RequestInit = { method: call.method, headers: this.#deadlines.requestRenewal(headers), body: call.body ?? null, redirect: "manual", signal: controller.signal };
-      const response = await this.#fetch(this.#endpoints[endpointIndex] + call.target, init);
+      const init: Attempt = { method: call.method, headers: this.#deadlines.requestRenewal(headers), body: call.body ?? null, redirect: "manual", signal: controller.signal };
+      const response = await this.#batchers[endpointIndex]!.sendAttempt(call.target, init);
       this.#deadlines.recordResponse(response.headers);
       if (response.ok || response.status === 304) {
         return await call.readResponse(response, reportProgress);

@@ -58,6 +58,27 @@ async function collectKeys(client: Client, options: ListOptions): Promise<string
   return keys;
 }
 
+test("concurrent calls share batches and keep their own results", async () => {
+  let batchCount = 0;
+  const client = await createTenantClient(async (input, init) => {
+    const response = await fetch(input, init);
+    // Every other response to a batch ends inside a frame.
+    const isTruncated = String(input).endsWith("/v1/batch") && batchCount++ % 2 === 0;
+    return isTruncated ? new Response((await response.arrayBuffer()).slice(0, -3)) : response;
+  });
+  const values = Array.from({ length: 300 }, (_, index) => new Uint8Array(randomBytes(index % 50 === 49 ? 40_000 : index)));
+  const keys = values.map((_, index) => `ж/../${index}`);
+  const results = await Promise.all(values.map((value, index) => client.put(keys[index]!, value, { ifAbsent: true, metadata: { index } })));
+  const entries = await client.getMany([...keys, "absent"]);
+  assert.equal(entries.pop(), null);
+  const expected = values.map((value, index) => [value, results[index]?.version, { index }]);
+  assert.deepEqual(entries.map((entry) => [entry?.value, entry?.version, entry?.metadata]), expected);
+  await Promise.all(keys.map((key) => assert.rejects(client.put(key, "", { ifAbsent: true }), PreconditionFailedError)));
+  await Promise.all(keys.map((key) => client.delete(key)));
+  assert.deepEqual(new Set(await Promise.all(keys.map((key) => client.head(key)))), new Set([null]));
+  assert.ok(batchCount > 0);
+});
+
 test("values and their attributes round-trip", async () => {
   const client = await createTenantClient();
   const metadata = { title: "café 🙂", tags: [1, 2] };
