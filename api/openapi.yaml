@@ -171,6 +171,27 @@ paths:
               schema: {$ref: "#/components/schemas/KeyPage"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/batch:
+    post:
+      operationId: sendBatch
+      summary: Send up to 128 independent gets, heads, puts and deletes
+      description: >-
+        Both bodies are frames: a 16-bit id, a 16-bit header size and a 32-bit body size, all big-endian, then the header and the body.
+        A request's header is `METHOD TARGET` and header fields, each ended by CRLF. A frame's body is up to 32 KiB, and the request up to 256 KiB.
+      tags: [tenant]
+      requestBody:
+        required: true
+        content:
+          application/vnd.certkv.batch:
+            schema: {type: string, format: binary}
+      responses:
+        "200":
+          description: One frame per operation, in the order of completion. Its header is an HTTP/1.1 status line and header fields.
+          content:
+            application/vnd.certkv.batch:
+              schema: {type: string, format: binary}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/usage:
     get:
       operationId: getUsage

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/batch"
 	"github.com/corvane/certkv/internal/credentials"
 )
 
@@ -97,6 +98,8 @@ func (c *specificationChecker) checkKeys(token string) {
 	}
 	c.check(200, token, "GET", "/v1/keys?limit=1", "")
 	c.check(200, token, "GET", "/v1/keys?prefix=absent", "")
+	openapi3filter.RegisterBodyDecoder(batch.ContentType, openapi3filter.FileBodyDecoder)
+	c.check(200, token, "POST", batch.Path, encodeFrames("GET /v1/keys/a"), "Content-Type", batch.ContentType)
 	c.check(200, token, "GET", "/v1/usage", "")
 	c.check(401, "unknown", "GET", "/v1/usage", "")
 	c.check(403, token, "GET", "/v1/admin/scrape-targets", "")

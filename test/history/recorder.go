@@ -28,6 +28,7 @@ type Recorder struct {
 // NewRecorder creates tenantCount tenants with random names, so that the history starts from empty
 // key spaces and several recorders can share a cluster.
 func NewRecorder(ctx context.Context, admin Admin, driver Driver, tenantCount int) (*Recorder, error) {
+	admin.HTTPClient = selectHTTPClient(driver, admin.HTTPClient)
 	recorder := &Recorder{driver: driver, admin: admin, endpoints: admin.Endpoints, tokens: map[string]string{}, entries: entryTable{}}
 	for len(recorder.tenants) < tenantCount {
 		name := fmt.Sprintf("history-%08x", rand.Uint32())

@@ -71,10 +71,10 @@ func obtainHistory(s settings) (*history.History, error) {
 	if s.inputPath != "" {
 		return history.Load(s.inputPath)
 	}
-	driver := map[string]history.Driver{"native": history.NativeDriver{}, "workers": history.WorkersDriver{}}[s.protocol]
+	driver := map[string]history.Driver{"native": history.NativeDriver{}, "batch": history.BatchDriver{}, "workers": history.WorkersDriver{}}[s.protocol]
 	switch {
 	case driver == nil:
-		return nil, fmt.Errorf("-protocol is %q, expected native or workers", s.protocol)
+		return nil, fmt.Errorf("-protocol is %q, expected native, batch or workers", s.protocol)
 	case s.endpoints == "" || s.adminToken == "":
 		return nil, errors.New("-endpoints and -admin-token are required")
 	case s.tenantCount < 1 || s.tasksPerSecond < 1:
