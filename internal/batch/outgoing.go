@@ -130,7 +130,7 @@ func (o *outgoing) exchangeFrames(base http.RoundTripper, target destination) er
 	failure, err := io.ReadAll(io.LimitReader(response.Body, MaxValueBytes))
 	if err == nil {
 		o.answerRemaining(func() result {
-			return result{response: newResponse(response.StatusCode, response.Header.Clone(), failure)}
+			return result{response: newResponse(response.StatusCode, response.Header.Clone(), failure)} //nolint:bodyclose // The caller closes it.
 		})
 	}
 	return err
@@ -145,7 +145,7 @@ func (o *outgoing) readResults(source io.Reader, frameCount int) error {
 		if int(frame.ID) >= len(o.calls) || o.calls[frame.ID] == nil {
 			return fmt.Errorf("the response to a batch has the unknown or repeated id %d", frame.ID)
 		}
-		response, err := DecodeResponse(frame)
+		response, err := DecodeResponse(frame) //nolint:bodyclose // The caller closes it.
 		if err == nil && response.StatusCode == http.StatusMisdirectedRequest {
 			response, err = nil, errNotBatched
 		}

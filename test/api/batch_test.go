@@ -90,7 +90,12 @@ func TestBatchedOperationsHaveTheirOwnResults(t *testing.T) {
 }
 
 func TestRateLimitCountsEachBatchedOperation(t *testing.T) {
-	tenant := decodeJSON[admin.CreateTenantResponse](t, callAdmin(t, 201, "POST", "/tenants", `{"name": "batch-rate", "requests_per_second": 5}`))
+	tenant := decodeJSON[admin.CreateTenantResponse](t, callAdmin(t, 201, "POST", "/tenants", `{"name": "batch-rate"}`))
+	callAdmin(t, 200, "PATCH", "/tenants/batch-rate", `{"requests_per_second": 5}`)
+	require.Eventually(t, func() bool {
+		received, err := fetchResponse(newRequest(t, tenant.Token, "GET", "/v1/usage", ""))
+		return err == nil && strings.Contains(string(received.body), `"requests_per_second":5`)
+	}, waitTimeout, pollInterval)
 	_, statuses := sendBatch(t, tenant.Token, slices.Repeat([]string{"GET /v1/keys/absent"}, batch.MaxOperations)...)
 	slices.Sort(statuses)
 	require.Equal(t, []int{404, 429}, slices.Compact(statuses))

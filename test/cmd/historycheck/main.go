@@ -31,7 +31,7 @@ func parseFlags() settings {
 	s := settings{options: history.GetDefaultOptions()}
 	flag.StringVar(&s.endpoints, "endpoints", "", "comma-separated gateway URLs")
 	flag.StringVar(&s.adminToken, "admin-token", "", "admin token (default $CERTKV_ADMIN_TOKEN)")
-	flag.StringVar(&s.protocol, "protocol", "native", "tenant API to use: native or workers")
+	flag.StringVar(&s.protocol, "protocol", "native", "tenant API to use: native, batch or workers")
 	flag.StringVar(&s.outputPath, "output", "", "file that receives the history as gzip-compressed JSON lines")
 	flag.StringVar(&s.inputPath, "input", "", "check this saved history and send no request")
 	flag.DurationVar(&s.duration, "duration", time.Minute, "duration of the load; SIGINT ends it early")
