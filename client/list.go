@@ -3,12 +3,16 @@ package client
 import (
 	"context"
 	"iter"
+	"slices"
 	"strconv"
+	"strings"
 )
 
 // ListOptions select keys. The zero value selects all.
 type ListOptions struct {
 	Prefix string
+	// Delimiter groups the keys that contain it after Prefix by their text up to and including it.
+	Delimiter string
 	// StartAfter skips keys up to and including this one. It is ignored once Cursor is set.
 	StartAfter string
 	// Cursor continues the scan that returned it.
@@ -20,6 +24,8 @@ type ListOptions struct {
 // Page is one page of a scan.
 type Page struct {
 	Entries []Entry `json:"keys"`
+	// Prefixes are the groups that ListOptions.Delimiter formed.
+	Prefixes []string `json:"prefixes,omitempty"`
 	// Cursor is empty when the scan is complete.
 	Cursor string `json:"cursor"`
 }
@@ -31,6 +37,9 @@ func (c *Client) ListPage(ctx context.Context, options ListOptions) (*Page, erro
 		target += "&cursor=" + escapeQuery(options.Cursor)
 	} else if options.StartAfter != "" {
 		target += "&start_after=" + escapeQuery(options.StartAfter)
+	}
+	if options.Delimiter != "" {
+		target += "&delimiter=" + escapeQuery(options.Delimiter)
 	}
 	if options.PageSize != 0 {
 		target += "&limit=" + strconv.Itoa(options.PageSize)
@@ -48,7 +57,7 @@ func (c *Client) ListPage(ctx context.Context, options ListOptions) (*Page, erro
 }
 
 // List iterates over the selected keys in byte order, and ends after the first error.
-// It yields each key that exists for the whole scan exactly once.
+// It yields each key that exists for the whole scan exactly once. A common prefix is an Entry with only a Key.
 func (c *Client) List(ctx context.Context, options ListOptions) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		for next := options; ; {
@@ -57,6 +66,10 @@ func (c *Client) List(ctx context.Context, options ListOptions) iter.Seq2[Entry,
 				yield(Entry{}, err)
 				return
 			}
+			for _, prefix := range page.Prefixes {
+				page.Entries = append(page.Entries, Entry{Key: prefix})
+			}
+			slices.SortFunc(page.Entries, func(a, b Entry) int { return strings.Compare(a.Key, b.Key) })
 			for _, entry := range page.Entries {
 				if !yield(entry, nil) {
 					return

@@ -8,16 +8,15 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"regexp"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 	"unicode"
 	"unicode/utf8"
 
 	"github.com/corvane/certkv/client/internal/transport"
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/jsonescape"
 )
 
 // PutOptions modify a put. A put replaces the content type, metadata and expiry along with the value.
@@ -131,10 +130,6 @@ func (o *PutOptions) buildHeader() (http.Header, error) {
 	return header, nil
 }
 
-var getEscapePattern = sync.OnceValue(func() *regexp.Regexp {
-	return regexp.MustCompile(`\\u[dD][89abAB][[:xdigit:]]{2}\\u[dD][c-fC-F][[:xdigit:]]{2}|\\u[[:xdigit:]]{4}|\\.`)
-})
-
 // EncodeMetadata returns metadata as Put sends it, or ErrInvalid if it is not JSON or is too long.
 // The gateway returns non-ASCII characters as \u escapes, which can take metadata past the limit;
 // they are then turned back into UTF-8, so that whatever Get returned can be put again.
@@ -146,22 +141,10 @@ func EncodeMetadata(metadata json.RawMessage) (string, error) {
 	// DEL is the one character that a JSON string permits and an HTTP header does not.
 	encoded := strings.ReplaceAll(compact.String(), "\x7f", `\u007f`)
 	if len(encoded) > MaxMetadataBytes {
-		encoded = getEscapePattern().ReplaceAllStringFunc(encoded, unescapeCharacter)
+		encoded = jsonescape.DecodeEscapes(encoded, utf8.RuneSelf)
 	}
 	if len(encoded) > MaxMetadataBytes {
 		return "", fmt.Errorf("%w: metadata is %d bytes; the limit is %d", ErrInvalid, len(encoded), MaxMetadataBytes)
 	}
 	return encoded, nil
-}
-
-// unescapeCharacter decodes the escape of a non-ASCII character. It keeps other escapes and unpaired surrogates.
-func unescapeCharacter(escape string) string {
-	var decoded string
-	if json.Unmarshal([]byte(`"`+escape+`"`), &decoded) != nil || decoded[0] < utf8.RuneSelf {
-		return escape
-	}
-	if decoded == string(utf8.RuneError) && !strings.EqualFold(escape, `\ufffd`) {
-		return escape
-	}
-	return decoded
 }

@@ -14,6 +14,8 @@ import (
 )
 
 const (
+	ttlUsage            = "time until the key expires, such as 90 (seconds) or 12h"
+	expiresAtUsage      = "when the key expires, in RFC 3339 or Unix seconds"
 	ifVersionUsage      = "fail unless the key has this version"
 	idempotencyKeyUsage = "makes a repetition within 60 s take effect once (default: random)"
 )
@@ -30,17 +32,21 @@ func newPutCommand() *cobra.Command {
 		return show(call, display.AddEntry)(call.client.Put(call.ctx, call.arguments[0], value, &options))
 	})
 	command.Example = "  certkv put greeting 'hello, world' --ttl 1h\n  certkv put logo.png --file logo.png --content-type image/png\n  date | certkv put now"
+	command.Flags().StringVarP(&path, "file", "f", "", "file with the value")
+	addPutFlags(command, &options, &metadata)
+	return command
+}
+
+func addPutFlags(command *cobra.Command, options *client.PutOptions, metadata *string) {
 	flags := command.Flags()
-	flags.StringVarP(&path, "file", "f", "", "file with the value")
 	flags.StringVar(&options.ContentType, "content-type", "", "Content-Type to return with the value")
-	flags.StringVar(&metadata, "metadata", "", "JSON of up to 1024 bytes to keep with the key")
-	flags.Var((*timeToLive)(&options.TTL), "ttl", "time until the key expires, such as 90 (seconds) or 12h")
-	flags.Var((*unixTime)(&options.ExpiresAt), "expires-at", "when the key expires, in RFC 3339 or Unix seconds")
+	flags.StringVar(metadata, "metadata", "", "JSON of up to 1024 bytes to keep with the key")
+	flags.Var((*timeToLive)(&options.TTL), "ttl", ttlUsage)
+	flags.Var((*unixTime)(&options.ExpiresAt), "expires-at", expiresAtUsage)
 	flags.Var(keyVersion{&options.IfVersion}, "if-version", ifVersionUsage)
 	flags.BoolVar(&options.IfAbsent, "if-absent", false, "fail if the key exists")
 	flags.StringVar(&options.IdempotencyKey, "idempotency-key", "", idempotencyKeyUsage)
 	command.MarkFlagsMutuallyExclusive("if-version", "if-absent")
-	return command
 }
 
 func readValue(call *tenantCall, path string) ([]byte, error) {
@@ -124,6 +130,7 @@ func newListCommand() *cobra.Command {
 	})
 	flags := command.Flags()
 	flags.StringVar(&options.Prefix, "prefix", "", "list only keys with this prefix")
+	flags.StringVar(&options.Delimiter, "delimiter", "", "list keys that contain this after the prefix as one entry, with version 0")
 	flags.StringVar(&options.StartAfter, "start-after", "", "skip keys up to and including this one")
 	flags.Uint64Var(&limit, "limit", 0, "stop after this many keys (default: all)")
 	flags.BoolVarP(&isKeysOnly, "keys-only", "q", false, "write one key per line")

@@ -49,7 +49,8 @@ func newRootCommand(arguments []string) *cobra.Command {
 		Use: "certkv", Short: "A replicated key-value store with certified writes", Version: release.GetVersion(),
 		SilenceUsage: true, SilenceErrors: true,
 	}
-	addGroup(root, "Keys", newPutCommand(), newGetCommand(), newHeadCommand(), newDeleteCommand(), newListCommand(),
+	addGroup(root, "Keys", newPutCommand(), newGetCommand(), newHeadCommand(), newCopyKeyCommand(), newRenewExpiryCommand(), newDeleteCommand(), newDeletePrefixCommand(),
+		newListCommand(),
 		newUsageCommand(), newImportCommand(), newExportCommand())
 	if selected, _, _ := root.Find(arguments); selected != root {
 		return root

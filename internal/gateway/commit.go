@@ -35,6 +35,9 @@ func (o *Operation) commitWrite(w *pendingWrite) (*wire.WriteResult, error) {
 		if errors.Is(err, storageclient.ErrFull) && !w.MayHaveApplied {
 			return nil, apierror.Errorf(http.StatusServiceUnavailable, "storage_full", "the request did not take effect: %v", err)
 		}
+		if errors.Is(err, storageclient.ErrTooFewCopies) && !w.MayHaveApplied {
+			return nil, err
+		}
 		if !o.waitToRetry(attempt) {
 			return nil, apierror.NewWriteFailure(w.MayHaveApplied, err)
 		}

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"net/http"
 	"slices"
 	"time"
@@ -36,6 +35,11 @@ type Attributes struct {
 	ExpiresAt  int64 // Unix seconds
 }
 
+func (a *Attributes) fillWrite(write *wire.Write, hash []byte, size int) {
+	write.Hash, write.Size, write.ContentType, write.Metadata = hash, uint32(size), a.ContentType, bytes.Clone(a.Metadata)
+	write.TtlMs, write.ExpiresAtMs = a.TTLSeconds*1000, a.ExpiresAt*1000
+}
+
 // WriteOptions apply to puts and deletes.
 type WriteOptions struct {
 	Condition      *wire.Condition
@@ -55,10 +59,7 @@ func (o *Operation) Put(key []byte, upload *Upload, attributes Attributes, optio
 	}
 	defer upload.Release()
 	w := &pendingWrite{certification: storageclient.Certification{Upload: upload}}
-	w.Write = wire.Write{
-		Hash: upload.Hash[:], Size: uint32(upload.Size), ContentType: attributes.ContentType, Metadata: bytes.Clone(attributes.Metadata),
-		TtlMs: attributes.TTLSeconds * 1000, ExpiresAtMs: attributes.ExpiresAt * 1000,
-	}
+	attributes.fillWrite(&w.Write, upload.Hash[:], upload.Size)
 	if err := cmp.Or(o.checkDeadline(), attributes.Validate(), o.gateway.identifyWrite(w, o.tenant, key, options)); err != nil {
 		return nil, err
 	}
@@ -66,18 +67,9 @@ func (o *Operation) Put(key []byte, upload *Upload, attributes Attributes, optio
 		return nil, err
 	}
 	if err := o.chargeQuota(countChargedBytes(key, upload.Size, attributes)); err != nil {
-		if len(options.IdempotencyKey) == 0 {
-			return nil, err
-		}
-		// The first request may have taken effect before the quota was reached. Without receipts, the
-		// index can only return that request's result or refuse.
-		w.certification.Upload = nil
-		result, findErr := o.commitWrite(w)
-		if errors.Is(findErr, errNotCertified) {
-			return nil, err
-		}
-		return result, findErr
+		return o.findStoredResult(w, err) // The first request may have taken effect before the quota was reached.
 	}
+	w.certification.IsDuplicate = o.isDuplicate(upload)
 	result, err := o.commitWrite(w)
 	if err != nil {
 		return result, err
@@ -147,5 +139,8 @@ func (o *Operation) checkUploadDuration(write *wire.Write) error {
 
 // getRetention lets a repeat that starts at the end of idempotencyWindow send its headers, upload and commit.
 func getRetention(write *wire.Write) time.Duration {
+	if write.RetentionMs > 0 { // The size of a copy is set later, and may differ between its attempts.
+		return time.Duration(write.RetentionMs) * time.Millisecond
+	}
 	return idempotencyWindow + retentionMargin + GetUploadTimeout(int(write.Size)) + answerTimeout
 }

@@ -70,6 +70,7 @@ type importRun struct {
 	tenant     *client.Client
 	checkpoint *checkpoint
 	summary    Summary
+	uploader   uploader
 	// lastPuts has the newest unfinished put of each key.
 	lastPuts map[string]*putResult
 }
@@ -148,7 +149,7 @@ func (r *importRun) putPair(ctx context.Context, next *pair) (isExpired bool, er
 		value, err = ReadValueFile(next.path)
 	}
 	if err == nil {
-		_, err = r.tenant.Put(ctx, next.key, value, &next.options)
+		err = r.uploader.putValue(ctx, r.tenant, next.key, value, &next.options)
 	}
 	switch {
 	case errors.Is(err, client.ErrInvalid) && expiresWithin(clockAllowance):

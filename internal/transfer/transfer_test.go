@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 	"unicode/utf8"
@@ -31,6 +32,7 @@ type fakeGateway struct {
 	mutex      sync.Mutex
 	values     map[string]string
 	refusedKey string
+	putCount   atomic.Int64
 }
 
 func startGateway(t *testing.T) (*fakeGateway, *client.Client) {
@@ -59,7 +61,17 @@ func (g *fakeGateway) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 		_ = json.NewEncoder(writer).Encode(page)
 	case key == g.refusedKey:
 		writer.WriteHeader(http.StatusForbidden)
+	case request.Method == http.MethodPost:
+		for _, stored := range g.values {
+			if body.Sum([]byte(stored)).String() == request.URL.Query().Get("from_hash") {
+				g.values[key] = stored
+				fmt.Fprint(writer, "{}")
+				return
+			}
+		}
+		http.Error(writer, `{"error": {"code": "hash_unknown"}}`, http.StatusNotFound)
 	case request.Method == http.MethodPut:
+		g.putCount.Add(1)
 		g.values[key] = string(value)
 		fmt.Fprint(writer, "{}")
 	default:
@@ -94,6 +106,17 @@ func newOptions(path string) Options {
 
 func importText(t *testing.T, tenant *client.Client, checkpointDirectory, text string) (*Summary, error) {
 	return Import(t.Context(), tenant, ImportOptions{Options: newOptions("-"), Input: strings.NewReader(text), CheckpointDirectory: checkpointDirectory})
+}
+
+func TestImportUploadsOnlyNewValues(t *testing.T) {
+	gateway, tenant := startGateway(t)
+	stored, changed := strings.Repeat("s", minPutByHashSize), strings.Repeat("c", minPutByHashSize)
+	for _, record := range [][2]string{{"a", stored}, {"a", stored}, {"b", stored}, {"a", changed}} {
+		_, err := importText(t, tenant, t.TempDir(), fmt.Sprintf(`{"key": %q, "value": %q}`, record[0], record[1]))
+		require.NoError(t, err)
+	}
+	require.Equal(t, map[string]string{"a": changed, "b": stored}, gateway.getValues())
+	require.EqualValues(t, 2, gateway.putCount.Load())
 }
 
 func buildNumberedRecords(recordCount int) string {

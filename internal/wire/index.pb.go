@@ -535,7 +535,7 @@ func (x *Condition) GetExcludeVersions() []uint64 {
 	return nil
 }
 
-// A put if hash is set, otherwise a delete.
+// A put if hash is set, otherwise a renewal or a delete.
 type Write struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -557,10 +557,12 @@ type Write struct {
 	ContentType string     `protobuf:"bytes,9,opt,name=content_type,json=contentType,proto3" json:"content_type,omitempty"`
 	Metadata    []byte     `protobuf:"bytes,10,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	// At most one of these two. ttl_ms counts from group time at apply.
-	TtlMs         int64      `protobuf:"varint,11,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
-	ExpiresAtMs   int64      `protobuf:"varint,12,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
-	Epoch         uint64     `protobuf:"varint,13,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Receipts      []*Receipt `protobuf:"bytes,14,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	TtlMs       int64      `protobuf:"varint,11,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	ExpiresAtMs int64      `protobuf:"varint,12,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	Epoch       uint64     `protobuf:"varint,13,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Receipts    []*Receipt `protobuf:"bytes,14,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	// Gives a live head a new expiry and version. An absent key fails the precondition.
+	IsRenewal     bool `protobuf:"varint,30,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -705,6 +707,13 @@ func (x *Write) GetReceipts() []*Receipt {
 		return x.Receipts
 	}
 	return nil
+}
+
+func (x *Write) GetIsRenewal() bool {
+	if x != nil {
+		return x.IsRenewal
+	}
+	return false
 }
 
 // An empty request is answered at once, and reports the time.
@@ -893,11 +902,13 @@ func (x *CommitResponse) GetElapsedMs() int64 {
 
 // A linearizable scan of the live keys in [start, end), as far as this group owns them without a gap.
 type ListKeysRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GroupId       uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	Start         []byte                 `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
-	End           []byte                 `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
-	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Start   []byte                 `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	End     []byte                 `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	Limit   uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// If set, the response has only matching_head.
+	Hash          []byte `protobuf:"bytes,14,opt,name=hash,proto3" json:"hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -960,6 +971,13 @@ func (x *ListKeysRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListKeysRequest) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
 type ListKeysResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Keys  [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
@@ -967,7 +985,9 @@ type ListKeysResponse struct {
 	Heads [][]byte `protobuf:"bytes,2,rep,name=heads,proto3" json:"heads,omitempty"`
 	// Every live key in [start, next_start) is in keys. It equals start if the group does not own start,
 	// and end if the scan is complete.
-	NextStart     []byte `protobuf:"bytes,3,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
+	NextStart []byte `protobuf:"bytes,3,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
+	// The encoded Head of a live, owned key in [start, end) with the hash, if a bounded search finds one.
+	MatchingHead  []byte `protobuf:"bytes,14,opt,name=matching_head,json=matchingHead,proto3" json:"matching_head,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1019,6 +1039,13 @@ func (x *ListKeysResponse) GetHeads() [][]byte {
 func (x *ListKeysResponse) GetNextStart() []byte {
 	if x != nil {
 		return x.NextStart
+	}
+	return nil
+}
+
+func (x *ListKeysResponse) GetMatchingHead() []byte {
+	if x != nil {
+		return x.MatchingHead
 	}
 	return nil
 }
@@ -1895,7 +1922,7 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"must_exist\x18\x01 \x01(\bR\tmustExist\x12$\n" +
 	"\x0emust_not_exist\x18\x02 \x01(\bR\fmustNotExist\x12%\n" +
 	"\x0ematch_versions\x18\x03 \x03(\x04R\rmatchVersions\x12)\n" +
-	"\x10exclude_versions\x18\x04 \x03(\x04R\x0fexcludeVersions\"\x84\x04\n" +
+	"\x10exclude_versions\x18\x04 \x03(\x04R\x0fexcludeVersions\"\xa3\x04\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
@@ -1915,7 +1942,9 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\v \x01(\x03R\x05ttlMs\x12\"\n" +
 	"\rexpires_at_ms\x18\f \x01(\x03R\vexpiresAtMs\x12\x14\n" +
 	"\x05epoch\x18\r \x01(\x04R\x05epoch\x12+\n" +
-	"\breceipts\x18\x0e \x03(\v2\x0f.certkv.ReceiptR\breceipts\"Q\n" +
+	"\breceipts\x18\x0e \x03(\v2\x0f.certkv.ReceiptR\breceipts\x12\x1d\n" +
+	"\n" +
+	"is_renewal\x18\x1e \x01(\bR\tisRenewal\"Q\n" +
 	"\rCommitRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12%\n" +
 	"\x06writes\x18\x02 \x03(\v2\r.certkv.WriteR\x06writes\"x\n" +
@@ -1928,17 +1957,19 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1b\n" +
 	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x04 \x01(\x03R\telapsedMs\"j\n" +
+	"elapsed_ms\x18\x04 \x01(\x03R\telapsedMs\"~\n" +
 	"\x0fListKeysRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"[\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x12\n" +
+	"\x04hash\x18\x0e \x01(\fR\x04hash\"\x80\x01\n" +
 	"\x10ListKeysResponse\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x14\n" +
 	"\x05heads\x18\x02 \x03(\fR\x05heads\x12\x1d\n" +
 	"\n" +
-	"next_start\x18\x03 \x01(\fR\tnextStart\".\n" +
+	"next_start\x18\x03 \x01(\fR\tnextStart\x12#\n" +
+	"\rmatching_head\x18\x0e \x01(\fR\fmatchingHead\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"N\n" +

@@ -31,7 +31,7 @@ type LoggedWrite struct {
 	Fingerprint uint64     `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	RetentionMs uint32     `protobuf:"varint,5,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
 	Condition   *Condition `protobuf:"bytes,6,opt,name=condition,proto3" json:"condition,omitempty"`
-	// An encoded Head without version and expires_at_ms; empty for a delete.
+	// An encoded Head without version and expires_at_ms; empty for a delete or a renewal.
 	Head        []byte `protobuf:"bytes,7,opt,name=head,proto3" json:"head,omitempty"`
 	TtlMs       int64  `protobuf:"varint,8,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	ExpiresAtMs int64  `protobuf:"varint,9,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
@@ -40,6 +40,7 @@ type LoggedWrite struct {
 	DomainCount   uint32 `protobuf:"varint,11,opt,name=domain_count,json=domainCount,proto3" json:"domain_count,omitempty"`
 	IsMapBehind   bool   `protobuf:"varint,12,opt,name=is_map_behind,json=isMapBehind,proto3" json:"is_map_behind,omitempty"`
 	KeepUntilMs   int64  `protobuf:"varint,13,opt,name=keep_until_ms,json=keepUntilMs,proto3" json:"keep_until_ms,omitempty"`
+	IsRenewal     bool   `protobuf:"varint,30,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +164,13 @@ func (x *LoggedWrite) GetKeepUntilMs() int64 {
 		return x.KeepUntilMs
 	}
 	return 0
+}
+
+func (x *LoggedWrite) GetIsRenewal() bool {
+	if x != nil {
+		return x.IsRenewal
+	}
+	return false
 }
 
 // A log entry of an index group. It has one kind of command at most.
@@ -528,7 +536,7 @@ var File_internal_wire_index_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_index_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/index_log.proto\x12\x06certkv\x1a\x19internal/wire/index.proto\x1a\x18internal/wire/move.proto\x1a\x1cinternal/wire/recovery.proto\"\xa5\x03\n" +
+	"\x1dinternal/wire/index_log.proto\x12\x06certkv\x1a\x19internal/wire/index.proto\x1a\x18internal/wire/move.proto\x1a\x1cinternal/wire/recovery.proto\"\xc4\x03\n" +
 	"\vLoggedWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
@@ -545,7 +553,9 @@ const file_internal_wire_index_log_proto_rawDesc = "" +
 	" \x01(\x04R\x05epoch\x12!\n" +
 	"\fdomain_count\x18\v \x01(\rR\vdomainCount\x12\"\n" +
 	"\ris_map_behind\x18\f \x01(\bR\visMapBehind\x12\"\n" +
-	"\rkeep_until_ms\x18\r \x01(\x03R\vkeepUntilMs\"\xf3\x04\n" +
+	"\rkeep_until_ms\x18\r \x01(\x03R\vkeepUntilMs\x12\x1d\n" +
+	"\n" +
+	"is_renewal\x18\x1e \x01(\bR\tisRenewal\"\xf3\x04\n" +
 	"\n" +
 	"IndexEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +

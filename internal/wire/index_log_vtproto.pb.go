@@ -35,6 +35,7 @@ func (m *LoggedWrite) CloneVT() *LoggedWrite {
 	r.DomainCount = m.DomainCount
 	r.IsMapBehind = m.IsMapBehind
 	r.KeepUntilMs = m.KeepUntilMs
+	r.IsRenewal = m.IsRenewal
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -231,6 +232,9 @@ func (this *LoggedWrite) EqualVT(that *LoggedWrite) bool {
 		return false
 	}
 	if this.KeepUntilMs != that.KeepUntilMs {
+		return false
+	}
+	if this.IsRenewal != that.IsRenewal {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -471,6 +475,18 @@ func (m *LoggedWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRenewal {
+		i--
+		if m.IsRenewal {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.KeepUntilMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepUntilMs))
@@ -943,6 +959,9 @@ func (m *LoggedWrite) SizeVT() (n int) {
 	}
 	if m.KeepUntilMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeepUntilMs))
+	}
+	if m.IsRenewal {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1422,6 +1441,26 @@ func (m *LoggedWrite) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRenewal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRenewal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2692,6 +2731,26 @@ func (m *LoggedWrite) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRenewal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRenewal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

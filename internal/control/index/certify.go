@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -58,6 +59,12 @@ func (c *certifier) fillLoggedWrite(logged *wire.LoggedWrite, write *wire.Write)
 	logged.KeepUntilMs, logged.Fingerprint, logged.RetentionMs = write.KeepUntilMs, write.Fingerprint, write.RetentionMs
 	if write.DeadlineGroupId == 0 || write.DeadlineGroupId == c.groupID {
 		logged.DeadlineMs = write.DeadlineMs
+	}
+	if write.IsRenewal {
+		// Its result depends on whether the key is live, like that of any write with a condition.
+		logged.IsRenewal, logged.Condition = true, cmp.Or(write.Condition, &wire.Condition{MustExist: true})
+		logged.TtlMs, logged.ExpiresAtMs = write.TtlMs, write.ExpiresAtMs
+		return
 	}
 	if len(write.Hash) == 0 {
 		return

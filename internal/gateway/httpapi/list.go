@@ -13,17 +13,14 @@ import (
 )
 
 func serveList(ctx *httpserver.Exchange, operation *gateway.Operation, query url.Values) error {
-	if !ctx.IsGet() {
-		return httpio.RefuseMethod(ctx, "GET")
-	}
 	listQuery, err := httpio.ParseListQuery(query)
-	if err := cmp.Or(httpio.CheckParameters(query, "prefix", "start_after", "limit", "cursor"), err); err != nil {
+	if err := cmp.Or(httpio.CheckParameters(query, "prefix", "start_after", "limit", "cursor", "delimiter"), err); err != nil {
 		return err
 	}
 	entry, separator := make([]byte, 0, 512), ""
 	ctx.SetContentType(httpio.JSONContentType)
 	ctx.SetBodyString(`{"keys":[`)
-	cursor, err := operation.List(listQuery, func(key []byte, head *wire.Head) {
+	visit := func(key []byte, head *wire.Head) {
 		entry = append(append(entry[:0], separator...), `{"key":`...)
 		entry = appendHeadFields(append(httpio.AppendJSONString(entry, key), ','), head)
 		entry = httpio.AppendJSONOrNull(append(entry, `,"metadata":`...), head.Metadata)
@@ -32,13 +29,31 @@ func serveList(ctx *httpserver.Exchange, operation *gateway.Operation, query url
 		}
 		ctx.Response.AppendBody(append(entry, '}'))
 		separator = ","
-	})
+	}
+	var cursor string
+	if delimiter := query.Get("delimiter"); delimiter == "" {
+		cursor, err = operation.List(listQuery, visit)
+	} else {
+		var prefixes []string
+		prefixes, cursor, err = operation.ListDelimited(listQuery, []byte(delimiter), visit)
+		ctx.Response.AppendBody(appendJSONStrings([]byte(`],"prefixes":[`), prefixes))
+	}
 	if cursor == "" {
 		ctx.Response.AppendBodyString(`],"cursor":null}`)
 	} else {
 		ctx.Response.AppendBodyString(`],"cursor":"` + cursor + `"}`)
 	}
 	return err
+}
+
+func appendJSONStrings(destination []byte, texts []string) []byte {
+	for index, text := range texts {
+		if index > 0 {
+			destination = append(destination, ',')
+		}
+		destination = httpio.AppendJSONString(destination, []byte(text))
+	}
+	return destination
 }
 
 // appendHeadFields appends the JSON members that a put response and a list entry share.

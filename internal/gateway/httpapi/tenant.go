@@ -47,7 +47,7 @@ func authenticateTenant(ctx *httpserver.Exchange, operation *gateway.Operation) 
 // serveTenant writes its own errors, so that it can record the status.
 func (s *server) serveTenant(ctx *httpserver.Exchange, operation *gateway.Operation, path []byte) error {
 	kind := gateway.KindWrite
-	if string(path) == listPath {
+	if string(path) == listPath && ctx.IsGet() {
 		kind = gateway.KindList
 	} else if ctx.IsGet() || ctx.IsHead() {
 		kind = gateway.KindRead
@@ -74,7 +74,7 @@ func runOperation(ctx *httpserver.Exchange, operation *gateway.Operation, grant 
 	}
 	switch string(path) {
 	case listPath:
-		return serveList(ctx, operation, query)
+		return serveKeys(ctx, operation, grant, query)
 	case usagePath:
 		return serveUsage(ctx, operation, grant.Tenant)
 	}
@@ -89,16 +89,34 @@ func runOperation(ctx *httpserver.Exchange, operation *gateway.Operation, grant 
 		return servePut(ctx, operation, grant, key, query)
 	case ctx.IsDelete():
 		return serveDelete(ctx, operation, grant, key)
+	case ctx.IsPost() && (query.Has("from_key") || query.Has("from_hash")) || ctx.Request.Header.IsPatch():
+		return serveWriteWithoutValue(ctx, operation, grant, key, query)
 	}
-	return httpio.RefuseMethod(ctx, "GET, HEAD, PUT, DELETE")
+	return httpio.RefuseMethod(ctx, "GET, HEAD, PUT, PATCH, DELETE")
+}
+
+func serveKeys(ctx *httpserver.Exchange, operation *gateway.Operation, grant clustermap.Grant, query url.Values) error {
+	switch {
+	case ctx.IsGet():
+		return serveList(ctx, operation, query)
+	case ctx.IsPost():
+		return serveDeleteVersions(ctx, operation, grant, query)
+	case ctx.IsDelete():
+		return serveDeletePrefix(ctx, operation, grant, query)
+	}
+	return httpio.RefuseMethod(ctx, "GET, POST, DELETE")
 }
 
 // parseKey takes keyQueryPath or a path with keyPathPrefix.
 func parseKey(header *fasthttp.RequestHeader, path []byte, query url.Values) ([]byte, error) {
-	if string(path) == keyQueryPath {
-		return []byte(query.Get("key")), httpio.CheckParameters(query, "key", "ttl", "expires_at")
+	names := []string{"key", "ttl", "expires_at", "from_key", "from_hash"}
+	if !header.IsPost() {
+		names = names[:3]
 	}
-	if err := httpio.CheckParameters(query, "ttl", "expires_at"); err != nil {
+	if string(path) == keyQueryPath {
+		return []byte(query.Get("key")), httpio.CheckParameters(query, names...)
+	}
+	if err := httpio.CheckParameters(query, names[1:]...); err != nil {
 		return nil, err
 	}
 	return httpio.DecodeKey(header, path[len(keyPathPrefix):])

@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"net/http"
 	"net/url"
+	"unicode"
 
 	"github.com/valyala/fasthttp"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
 	"github.com/corvane/certkv/internal/gateway/tenants"
+	"github.com/corvane/certkv/internal/jsonescape"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -71,6 +73,9 @@ func parseAttributes(headers *fasthttp.RequestHeader, query url.Values) (gateway
 	ttl, ttlErr := httpio.ParsePositive(query, "ttl", 0)
 	expiresAt, expiresErr := httpio.ParsePositive(query, "expires_at", 0)
 	attributes := gateway.Attributes{ContentType: string(headers.ContentType()), Metadata: headers.Peek("X-Metadata"), TTLSeconds: ttl, ExpiresAt: expiresAt}
+	if len(attributes.Metadata) > gateway.MaxMetadataSize { // A get returns X-Metadata with escapes.
+		attributes.Metadata = []byte(jsonescape.DecodeEscapes(string(attributes.Metadata), unicode.MaxASCII))
+	}
 	return attributes, cmp.Or(ttlErr, expiresErr, attributes.Validate())
 }
 

@@ -25,6 +25,9 @@ const (
 	roundCheckInterval = 50 * time.Millisecond
 )
 
+// ErrTooFewCopies reports that a Certification with IsRenewalOnly needs the body's bytes or a repair.
+var ErrTooFewCopies = errors.New("too few members of its placement group have the value; retry, or upload it")
+
 var (
 	errPlacementChanged = errors.New("the body's placement group changed")
 	errTooFewAnswers    = errors.New("too few members answered; see `certkv status`")
@@ -69,6 +72,10 @@ func (u *Upload) JoinParts() []byte {
 // Certification is what one put remembers from round to round.
 type Certification struct {
 	Upload *Upload
+	// IsDuplicate makes the next round ask all members for renewals. It must follow from the tenant's own keys.
+	IsDuplicate bool
+	// IsRenewalOnly is set if Upload has no bytes.
+	IsRenewalOnly bool
 	// Epoch is that of the last receipts. The next round uses it unless the placement group needs a newer one.
 	Epoch uint64
 	// holders probably stored the body in an earlier round, and are asked only to renew their receipts.
@@ -109,6 +116,9 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 	}
 	certification.Epoch = max(cmp.Or(certification.Epoch, c.settledEpoch.Load()), current.EpochFloor, group.ChangedEpoch)
 	round := &storeRound{certification.Epoch, upload, task, make(chan storeResult, len(group.Members))}
+	if certification.IsDuplicate || certification.IsRenewalOnly {
+		certification.holders, certification.IsDuplicate = slices.Clone(group.Members), false
+	}
 	pendingCount := c.startStores(round, current, group.Members, certification.holders)
 
 	receipts, cause := make([]*wire.Receipt, 0, clustermap.MinDomainCount), errTooFewAnswers
@@ -135,6 +145,9 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 			if fullCount++; len(group.Members)-fullCount < cap(receipts) {
 				return nil, ErrFull
 			}
+		}
+		if certification.IsRenewalOnly && result.status == wire.StoreStatus_STORE_STATUS_ABSENT && len(receipts)+pendingCount < cap(receipts) {
+			return nil, ErrTooFewCopies
 		}
 		cause = fmt.Errorf("node %s: %w", current.Nodes[result.nodeID].GetName(), err)
 		// This member may recover sooner than a silent one answers.

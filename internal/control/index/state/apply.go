@@ -68,6 +68,11 @@ func (m *Machine) applyWrites(entry *wire.IndexEntry) ([]Outcome, error) {
 			outcomes[position] = Outcome{Status: status}
 			continue
 		}
+		if write.IsRenewal {
+			if err := m.fillRenewedHead(write); err != nil {
+				return nil, err
+			}
+		}
 		previous, err := m.readReplaced(entry, position, write.Key, write.Head)
 		if err != nil {
 			return nil, err
@@ -109,6 +114,8 @@ func (m *Machine) executeWrite(write *wire.LoggedWrite, previous store.HeadSumma
 	case store.IsExpired(next.ExpiresAtMs, m.next.TimeMs):
 		return Outcome{Status: wire.WriteStatus_WRITE_STATUS_EXPIRY_IN_PAST}
 	case !IsConditionMet(write.Condition, liveVersion):
+		return Outcome{Status: wire.WriteStatus_WRITE_STATUS_PRECONDITION_FAILED}
+	case write.IsRenewal && (liveVersion == 0 || len(write.Head) == 0):
 		return Outcome{Status: wire.WriteStatus_WRITE_STATUS_PRECONDITION_FAILED}
 	case len(write.Head) == 0:
 		m.replaceHead(write.Key, previous, nil)
@@ -190,19 +197,31 @@ func (m *Machine) readPrevious(entry *wire.IndexEntry, position int, key []byte,
 			return copied, nil
 		}
 	}
+	head, err := m.readHead(key)
+	return store.ParseHeadSummary(head), err
+}
+
+// fillRenewedHead makes a renewal a put of the key's stored head, if it has one.
+func (m *Machine) fillRenewedHead(write *wire.LoggedWrite) error {
+	head, err := m.readHead(write.Key)
+	write.Head = store.GetLoggedHead(head)
+	return err
+}
+
+// readHead returns the stored head of key, which is valid until Commit, or nil.
+func (m *Machine) readHead(key []byte) ([]byte, error) {
 	if head, ok := m.pendingHeads[string(key)]; ok {
-		return store.ParseHeadSummary(head), nil
+		return head, nil
 	}
 	m.applyReads.Inc()
 	m.keyBuffer = store.AppendHeadKey(m.keyBuffer[:0], key)
 	head, closer, err := m.next.store.DB.Get(m.keyBuffer)
 	if errors.Is(err, pebble.ErrNotFound) {
-		return store.HeadSummary{}, nil
+		return nil, nil
 	} else if err != nil {
-		return store.HeadSummary{}, err
+		return nil, err
 	}
-	previous := store.ParseHeadSummary(m.pendingBytes.Clone(head))
-	return previous, closer.Close()
+	return m.pendingBytes.Clone(head), closer.Close()
 }
 
 // replaceHead is the only function that changes a head. An empty head deletes the key. key and head

@@ -21,6 +21,9 @@ var ErrKeyIsDue = errors.New("a key has expired by the median clock, but not by 
 
 // ListKeys fails with ErrKeyIsDue only while group time is before clock.NowMs.
 func (s *Snapshot) ListKeys(request *wire.ListKeysRequest, clock ClockReading) (*wire.ListKeysResponse, error) {
+	if len(request.Hash) > 0 {
+		return s.findLiveKey(request, clock)
+	}
 	owned := s.GetOwnedSpans().Find(request.Start)
 	if owned == nil {
 		return &wire.ListKeysResponse{NextStart: request.Start}, nil

@@ -89,6 +89,13 @@ func AppendHead(destination []byte, version uint64, end Expiry, loggedHead []byt
 	return append(destination, loggedHead...)
 }
 
+// GetLoggedHead is the inverse of AppendHead.
+func GetLoggedHead(head []byte) []byte {
+	_, rest := consumeVarintField(head, versionTag)
+	_, rest = consumeExpiry(rest)
+	return rest
+}
+
 // Exists is false for an absent key.
 func (i HeadSummary) Exists() bool { return i.Version != 0 }
 

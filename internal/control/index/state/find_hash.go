@@ -1,0 +1,49 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/control/index/store"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// maxCandidateCount bounds the heads read for a hash whose keys have expired but are not swept yet.
+const maxCandidateCount = 16
+
+// findLiveKey serves a ListKeysRequest with a hash. It reads no reference outside the request's span, so its work
+// does not depend on other tenants' keys.
+func (s *Snapshot) findLiveKey(request *wire.ListKeysRequest, clock ClockReading) (*wire.ListKeysResponse, error) {
+	if _, err := body.HashFromBytes(request.Hash); err != nil {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "%v", err)
+	}
+	references := store.Bounds{
+		Lower: store.AppendReferenceKey(nil, request.Hash, request.Start),
+		Upper: store.AppendReferenceKey(nil, request.Hash, request.End),
+	}
+	var candidates [][]byte
+	scanCount := 0
+	err := s.scan(references, func(databaseKey, _ []byte) bool {
+		if key := databaseKey[store.ReferenceKeyOffset:]; s.Owns(key) {
+			candidates = append(candidates, bytes.Clone(key))
+		}
+		scanCount++
+		return len(candidates) < maxCandidateCount && scanCount < MaxListScanCount
+	})
+	response := &wire.ListKeysResponse{}
+	for _, key := range candidates {
+		bounds := store.GetHeadBounds(&wire.Span{Start: key, End: append(bytes.Clone(key), 0)})
+		err = cmp.Or(err, s.scan(bounds, func(_, head []byte) bool {
+			if end := store.ParseExpiry(head); !clock.IsUndecided(end) && !store.IsExpired(end.ExpiresAtMs, max(s.TimeMs, clock.NowMs)) {
+				response.MatchingHead = bytes.Clone(head)
+			}
+			return false
+		}))
+		if response.MatchingHead != nil {
+			break
+		}
+	}
+	return response, err
+}

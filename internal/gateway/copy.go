@@ -1,0 +1,121 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/gateway/admission"
+	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/storageclient"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	// Below this size, storing a value again costs less than a search for its hash. See journal/duplicate-puts.md.
+	minDuplicateSearchSize = 1 << 20
+	duplicateSearchTimeout = 500 * time.Millisecond
+)
+
+var errHashUnknown = apierror.Errorf(http.StatusNotFound, "hash_unknown", "the tenant has no available value with from_hash; upload the value")
+
+// CopySource names a value of the tenant: by Key, or by Hash if Key is nil.
+type CopySource struct {
+	Key  []byte
+	Hash body.Hash
+}
+
+// isDuplicate reports whether the tenant is known to store upload already.
+func (o *Operation) isDuplicate(upload *Upload) bool {
+	if upload.Size < minDuplicateSearchSize {
+		return false
+	}
+	defer o.timing.endStage(stageIndex)
+	// After a failure the value is sent, which is always correct.
+	head, _ := o.gateway.index.FindHash(o.task, o.tenant.ID, upload.Hash, time.Now().Add(duplicateSearchTimeout))
+	return head != nil
+}
+
+// Copy puts a value that the tenant stores, without moving its bytes. It gets new receipts, because the source's
+// witnesses may collect the body before the commit. A source key supplies the content type and metadata that attributes lack.
+func (o *Operation) Copy(key []byte, source CopySource, attributes Attributes, options WriteOptions) (*wire.WriteResult, error) {
+	// The fingerprint and the retention depend on the request alone, since the source may change between attempts.
+	w := &pendingWrite{}
+	sourceDigest := body.Sum(append(source.Hash[:], source.Key...))
+	attributes.fillWrite(&w.Write, sourceDigest[:], 0)
+	if err := cmp.Or(o.checkDeadline(), attributes.Validate(), o.gateway.identifyWrite(w, o.tenant, key, options)); err != nil {
+		return nil, err
+	}
+	if err := o.prepareCopy(w, key, source); err != nil {
+		return o.findStoredResult(w, err)
+	}
+	upload := w.certification.Upload
+	result, err := o.commitWrite(w)
+	switch {
+	case err == nil:
+		o.gateway.cache.RecordCurrentBody(w.Write.Key, o.getCacheKey(upload.Hash), upload.Size)
+	case errors.Is(err, storageclient.ErrTooFewCopies) && source.Key == nil:
+		return o.findStoredResult(w, errHashUnknown)
+	}
+	return result, err
+}
+
+func (o *Operation) prepareCopy(w *pendingWrite, key []byte, source CopySource) error {
+	head, err := o.findSource(source)
+	if err != nil {
+		return err
+	}
+	upload, write := &Upload{Hash: body.Hash(head.Hash), Size: int(head.Size)}, &w.Write
+	w.certification = storageclient.Certification{Upload: upload, IsRenewalOnly: true}
+	write.Hash, write.Size = upload.Hash[:], head.Size
+	if source.Key != nil {
+		if write.ContentType == "" {
+			write.ContentType = strings.Clone(head.ContentType)
+		}
+		if len(write.Metadata) == 0 {
+			write.Metadata = bytes.Clone(head.Metadata)
+		}
+	}
+	// Storage nodes read and hash their copies.
+	if err := o.waitForBandwidth(upload.Size, admission.GetUploadCost); err != nil {
+		return err
+	}
+	return o.chargeQuota(countChargedBytes(key, upload.Size, Attributes{ContentType: write.ContentType, Metadata: write.Metadata}))
+}
+
+func (o *Operation) findSource(source CopySource) (*wire.Head, error) {
+	if source.Key != nil {
+		return o.GetHead(source.Key)
+	}
+	for attempt := 0; ; attempt++ {
+		encoded, err := o.gateway.index.FindHash(o.task, o.tenant.ID, source.Hash, o.deadline)
+		o.timing.endStage(stageIndex)
+		switch {
+		case encoded != nil:
+			o.resetHead()
+			return &o.head, decodeHead(&o.head, encoded)
+		case err == nil:
+			return nil, errHashUnknown
+		case !o.waitToRetry(attempt):
+			return nil, apierror.Unavailablef("%v", err)
+		}
+	}
+}
+
+// findStoredResult returns refusal, unless w repeats a put that has a result. Without receipts, the index can only
+// return that result or refuse.
+func (o *Operation) findStoredResult(w *pendingWrite, refusal error) (*wire.WriteResult, error) {
+	if w.Write.Fingerprint == 0 {
+		return nil, refusal
+	}
+	w.certification.Upload = nil
+	result, err := o.commitWrite(w)
+	if errors.Is(err, errNotCertified) {
+		return nil, refusal
+	}
+	return result, err
+}

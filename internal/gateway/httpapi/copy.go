@@ -1,0 +1,65 @@
+package httpapi
+
+import (
+	"cmp"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/httpio"
+	"github.com/corvane/certkv/internal/gateway/httpserver"
+	"github.com/corvane/certkv/internal/gateway/tenants"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// serveWriteWithoutValue serves a copy (POST) or the renewal of an expiry (PATCH).
+func serveWriteWithoutValue(ctx *httpserver.Exchange, operation *gateway.Operation, grant clustermap.Grant, key []byte, query url.Values) error {
+	attributes, attributesErr := parseAttributes(&ctx.Request.Header, query)
+	options, err := parseWriteOptions(&ctx.Request.Header)
+	if err := cmp.Or(tenants.CheckWritable(grant), attributesErr, err); err != nil {
+		return err
+	}
+	var source gateway.CopySource
+	if ctx.IsPost() {
+		if source, err = parseCopySource(query); err != nil {
+			return err
+		}
+	}
+	if _, err := httpio.ReadBody(ctx, 0); err != nil {
+		return apierror.Invalidf("body_invalid", "the %s request has a body; expected none, or PUT to store a value", ctx.Method())
+	}
+	var result *wire.WriteResult
+	if ctx.IsPost() {
+		result, err = operation.Copy(key, source, attributes, options)
+	} else {
+		result, err = operation.RenewExpiry(key, attributes, options)
+	}
+	if err != nil {
+		return err
+	}
+	// The stored result of a repeated request has no hash or size.
+	content := map[string]any{"version": strconv.FormatUint(result.Version, 10), "expires_at": nil}
+	if result.ExpiresAtMs != 0 {
+		content["expires_at"] = gateway.ConvertExpiry(result.ExpiresAtMs)
+	}
+	ctx.Response.Header.SetCanonical([]byte("ETag"), appendETag(nil, result.Version))
+	return httpio.WriteJSON(ctx, http.StatusOK, content)
+}
+
+func parseCopySource(query url.Values) (source gateway.CopySource, err error) {
+	if query.Has("from_key") == query.Has("from_hash") {
+		return source, apierror.Invalidf("query_invalid", "POST needs exactly one of from_key and from_hash; use PUT to store a value")
+	}
+	if query.Has("from_key") {
+		source.Key = []byte(query.Get("from_key"))
+		return source, gateway.ValidateKey(source.Key)
+	}
+	if source.Hash, err = body.ParseHash(query.Get("from_hash")); err != nil {
+		return source, apierror.Invalidf("from_hash_invalid", "from_hash is %.100q; expected 64 hexadecimal digits", query.Get("from_hash"))
+	}
+	return source, nil
+}

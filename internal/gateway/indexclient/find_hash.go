@@ -1,0 +1,36 @@
+package indexclient
+
+import (
+	"time"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/eventloop"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// FindHash asks all of the tenant's groups for the encoded head of a live key with hash. It returns nil if none has one.
+func (c *Client) FindHash(task *eventloop.Task, tenantID uint64, hash body.Hash, deadline time.Time) (head []byte, err error) {
+	type result struct {
+		head []byte
+		err  error
+	}
+	groupIDs := c.Maps.Get().ListTenantGroups(tenantID)
+	results := make(chan result, len(groupIDs))
+	start, end := wire.AppendIndexKey(nil, tenantID, nil), wire.AppendIndexKey(nil, tenantID, []byte{0xff})
+	for _, groupID := range groupIDs {
+		request := &wire.ListKeysRequest{GroupId: groupID, Start: start, End: end, Limit: 1, Hash: hash[:]}
+		startLeaderCall(c.leaders, groupID, c.Router.GetLeader(groupID), wire.ListKeys, request, deadline, func(response *wire.ListKeysResponse, err error) {
+			results <- result{response.GetMatchingHead(), err}
+			task.Wake()
+		})
+	}
+	for range groupIDs {
+		task.WaitUntil(time.Time{}, func() bool { return len(results) > 0 })
+		if next := <-results; next.err != nil {
+			err = next.err
+		} else if len(next.head) > 0 {
+			return next.head, nil
+		}
+	}
+	return nil, err
+}

@@ -1,0 +1,77 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"time"
+
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	// minDelimitedBatchSize is the number of keys read after a seek. Small groups then share a call.
+	minDelimitedBatchSize = 64
+	maxDelimitedPageTime  = time.Second
+)
+
+// ListDelimited is List, except that keys with delimiter after the query's prefix are grouped: their common prefix, up
+// to and including the delimiter, counts as one entry. It seeks past large groups. A page that needs many seeks ends early.
+func (o *Operation) ListDelimited(query ListQuery, delimiter []byte, visit func(key []byte, head *wire.Head)) (prefixes []string, cursor string, err error) {
+	_, _, err = query.findSpan(o.tenant.ID)
+	if err := cmp.Or(err, validateKeyText("delimiter", delimiter)); err != nil {
+		return nil, "", err
+	}
+	findEntry := func(key []byte) (entry []byte, isGroup bool) {
+		rest, hasPrefix := bytes.CutPrefix(key, query.Prefix)
+		if index := bytes.Index(rest, delimiter); hasPrefix && index >= 0 {
+			return key[:len(query.Prefix)+index+len(delimiter)], true
+		}
+		return key, false
+	}
+	lastEntry := bytes.Clone(query.StartAfter)
+	if lastKey, _ := decodeCursor(query.Cursor); bytes.Compare(lastKey, lastEntry) > 0 {
+		lastEntry = lastKey
+	}
+	prefixes = []string{}
+	batch := ListQuery{Prefix: query.Prefix, Limit: minDelimitedBatchSize}
+	for startTime, entryCount := time.Now(), 0; ; {
+		batch.StartAfter = bytes.Clone(lastEntry)
+		if _, isGroup := findEntry(lastEntry); isGroup {
+			batch.StartAfter = appendLargestSuffix(batch.StartAfter)
+		}
+		previousCount := entryCount
+		next, err := o.List(batch, func(key []byte, head *wire.Head) {
+			entry, isGroup := findEntry(key)
+			if bytes.Equal(entry, lastEntry) {
+				return
+			}
+			if entryCount++; entryCount > query.Limit {
+				return
+			}
+			if lastEntry = append(lastEntry[:0], entry...); isGroup {
+				prefixes = append(prefixes, string(entry))
+			} else {
+				visit(key, head)
+			}
+		})
+		switch {
+		case err != nil || next == "" && entryCount <= query.Limit:
+			return prefixes, "", err
+		case entryCount > query.Limit || time.Since(startTime) > maxDelimitedPageTime:
+			return prefixes, encodeCursor(lastEntry), nil
+		case entryCount-previousCount > max(1, batch.Limit/minDelimitedBatchSize):
+			batch.Limit = min(4*batch.Limit, MaxListLimit)
+		default:
+			batch.Limit = minDelimitedBatchSize
+		}
+	}
+}
+
+// appendLargestSuffix returns the largest valid key that starts with prefix.
+func appendLargestSuffix(prefix []byte) []byte {
+	largestByLength := [...]string{1: "\x7f", 2: "\u07ff", 3: "\uffff", 4: "\U0010ffff"}
+	for len(prefix) < MaxKeySize {
+		prefix = append(prefix, largestByLength[min(MaxKeySize-len(prefix), len(largestByLength)-1)]...)
+	}
+	return prefix
+}

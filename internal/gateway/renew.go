@@ -1,0 +1,28 @@
+package gateway
+
+import (
+	"cmp"
+
+	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// RenewExpiry gives a live key a new version with the expiry of attributes, in one log command.
+func (o *Operation) RenewExpiry(key []byte, attributes Attributes, options WriteOptions) (*wire.WriteResult, error) {
+	switch {
+	case attributes.TTLSeconds == 0 && attributes.ExpiresAt == 0:
+		return nil, apierror.Invalidf("expiry_required", "the request has neither ttl nor expires_at; expected one of them")
+	case len(attributes.Metadata) > 0:
+		return nil, apierror.Invalidf("metadata_invalid", "X-Metadata is %.100q, but a renewal changes only the expiry", attributes.Metadata)
+	}
+	w := &pendingWrite{}
+	w.Write = wire.Write{IsRenewal: true, TtlMs: attributes.TTLSeconds * 1000, ExpiresAtMs: attributes.ExpiresAt * 1000}
+	if err := cmp.Or(o.checkDeadline(), attributes.Validate(), o.gateway.identifyWrite(w, o.tenant, key, options)); err != nil {
+		return nil, err
+	}
+	result, err := o.commitWrite(w)
+	if options.Condition == nil && result.GetStatus() == wire.WriteStatus_WRITE_STATUS_PRECONDITION_FAILED {
+		return nil, apierror.ErrNotFound
+	}
+	return result, err
+}

@@ -1,0 +1,47 @@
+# Writes without an upload
+
+**Problem.** Redeploying a site with 1% changed sent every byte to the gateway, and from there to three storage nodes.
+
+**Design.** The gateway asks the tenant's index groups for a live key with the hash. The search seeks to `hash | tenant id` in the reverse index, so it reads
+no other tenant's reference. Members then pin, re-hash and sign as for any put. Reusing the source's witnesses would race collection. Asking the storage
+nodes directly would save the search, but reveal other tenants' values.
+
+## From which size a put searches
+
+One client, 3 control and 3 storage nodes on 8 cores of a busy machine. Two builds, alternately, three times; medians of the cluster's CPU ms per put.
+Nothing is batched at this rate, and idle work is included.
+
+| size | new, no search | new, search | duplicate, no search | duplicate, search |
+|---|---|---|---|---|
+| 16 KiB | 6.3 | 9.5 | 6.4 | 7.0 |
+| 64 KiB | 7.4 | 9.4 | 7.2 | 6.6 |
+| 256 KiB | 11.5 | 12.5 | 13.1 | 10.8 |
+| 1 MiB | 22.8 | 26.3 (worst 28.0) | 23.8 | 16.2 (worst 16.8) |
+| 4 MiB | 51.0 | 49.9 | 57.5 | 31.7 (worst 34.2) |
+
+A search costs about 2 ms. It pays at 256 KiB if half of all puts are duplicates, and at 1 MiB if a quarter to a third are. The threshold is 1 MiB.
+The latency of a new 1 MiB value rose from 13.7 to 15.5 ms. The cost under load was not measured.
+
+## Import
+
+3,000 files with log-normal sizes had 206.4 MB. After 30 of them (1.22 MB) changed, the command wrote 2.37 MB instead of 207.5 MB, in one run. On loopback it
+was no faster: 1.7 s against 1.3 s. A miss costs a search and a log entry, because only the log knows whether an earlier attempt succeeded.
+So after 64 misses in a row, an import tries only one in 16 small values.
+
+## Other operations
+
+Medians on the same cluster, in ms.
+
+| | 1 KiB | 25 MiB |
+|---|---|---|
+| put | 16 | 98 |
+| copy | 16 | 50 |
+| put by hash | 8 | 50 |
+| renewal | 3 | 2 |
+
+A foreign hash took 0.91, 0.86 and 0.89 ms, and an unknown one 0.96, 0.75 and 0.92 ms (300 requests each, alternately).
+
+A delimited list took 2 ms for 100 keys, and 197 ms for 200 groups of 100 keys: the gateway makes one call per large group. Seeking in the index would avoid that.
+
+Deleting 100 keys by prefix took 10 ms, and 19,900 took 0.66 s. The first design sent only the prefix. A delayed attempt would then list again, and delete
+puts made after the acknowledgement, so the clients send the listed versions.
