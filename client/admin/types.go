@@ -176,7 +176,8 @@ type UpdateSettingsRequest struct {
 
 // CreateTenantRequest is the body of POST /tenants.
 type CreateTenantRequest struct {
-	Name string `json:"name"`
+	Name  string `json:"name"`
+	Title string `json:"title,omitempty"`
 }
 
 // CreateTenantResponse answers POST /tenants (201). The token cannot be read again.
@@ -190,6 +191,7 @@ type CreateTenantResponse struct {
 type Tenant struct {
 	ID                string  `json:"id"`
 	Name              string  `json:"name"`
+	Title             string  `json:"title,omitempty"` // of its Workers KV namespace; empty stands for Name
 	State             string  `json:"state"`
 	Tokens            []Token `json:"tokens"`
 	RequestsPerSecond uint32  `json:"requests_per_second"` // 0 means unlimited
@@ -214,6 +216,7 @@ type TenantList struct {
 
 // UpdateTenantRequest is the body of PATCH /tenants/{name}. Nil fields stay unchanged.
 type UpdateTenantRequest struct {
+	Title             *string `json:"title,omitempty"`
 	RequestsPerSecond *uint32 `json:"requests_per_second,omitempty"`
 	QuotaBytes        *uint64 `json:"quota_bytes,omitempty"`
 }

@@ -26,6 +26,9 @@ func AddTenants(table *Table, list *admin.TenantList) {
 // AddTenant shows one tenant and its tokens.
 func AddTenant(table *Table, tenant *admin.Tenant) {
 	table.AddRow("name", tenant.Name)
+	if tenant.Title != "" {
+		table.AddRow("title", tenant.Title)
+	}
 	table.AddRow("id", tenant.ID)
 	table.AddRow("state", describeTenantState(tenant))
 	if tenant.Usage != nil {

@@ -160,7 +160,9 @@ type Tenant struct {
 	// The root group's clock at the deletion.
 	DeletedAtMs int64 `protobuf:"varint,8,opt,name=deleted_at_ms,json=deletedAtMs,proto3" json:"deleted_at_ms,omitempty"`
 	// Random. The first token and the high bits of the id are derived from it.
-	Nonce           uint64 `protobuf:"fixed64,9,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce uint64 `protobuf:"fixed64,9,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The title of its Workers KV namespace. Empty stands for the name.
+	Title           string `protobuf:"bytes,13,opt,name=title,proto3" json:"title,omitempty"`
 	ModifiedVersion uint64 `protobuf:"varint,15,opt,name=modified_version,json=modifiedVersion,proto3" json:"modified_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -257,6 +259,13 @@ func (x *Tenant) GetNonce() uint64 {
 		return x.Nonce
 	}
 	return 0
+}
+
+func (x *Tenant) GetTitle() string {
+	if x != nil {
+		return x.Title
+	}
+	return ""
 }
 
 func (x *Tenant) GetModifiedVersion() uint64 {
@@ -525,7 +534,7 @@ const file_internal_wire_tenant_proto_rawDesc = "" +
 	"\fis_read_only\x18\x03 \x01(\bR\n" +
 	"isReadOnly\x12\x1d\n" +
 	"\n" +
-	"created_at\x18\x04 \x01(\x03R\tcreatedAt\"\xd8\x02\n" +
+	"created_at\x18\x04 \x01(\x03R\tcreatedAt\"\xee\x02\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
@@ -536,7 +545,8 @@ const file_internal_wire_tenant_proto_rawDesc = "" +
 	"quotaBytes\x12\"\n" +
 	"\ris_over_quota\x18\a \x01(\bR\visOverQuota\x12\"\n" +
 	"\rdeleted_at_ms\x18\b \x01(\x03R\vdeletedAtMs\x12\x14\n" +
-	"\x05nonce\x18\t \x01(\x06R\x05nonce\x12)\n" +
+	"\x05nonce\x18\t \x01(\x06R\x05nonce\x12\x14\n" +
+	"\x05title\x18\r \x01(\tR\x05title\x12)\n" +
 	"\x10modified_version\x18\x0f \x01(\x04R\x0fmodifiedVersion\"\xa6\x01\n" +
 	"\vTenantDelta\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x18\n" +

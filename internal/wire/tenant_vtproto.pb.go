@@ -58,6 +58,7 @@ func (m *Tenant) CloneVT() *Tenant {
 	r.IsOverQuota = m.IsOverQuota
 	r.DeletedAtMs = m.DeletedAtMs
 	r.Nonce = m.Nonce
+	r.Title = m.Title
 	r.ModifiedVersion = m.ModifiedVersion
 	if rhs := m.Tokens; rhs != nil {
 		tmpContainer := make([]*Token, len(rhs))
@@ -248,6 +249,9 @@ func (this *Tenant) EqualVT(that *Tenant) bool {
 		return false
 	}
 	if this.Nonce != that.Nonce {
+		return false
+	}
+	if this.Title != that.Title {
 		return false
 	}
 	if this.ModifiedVersion != that.ModifiedVersion {
@@ -507,6 +511,13 @@ func (m *Tenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ModifiedVersion))
 		i--
 		dAtA[i] = 0x78
+	}
+	if len(m.Title) > 0 {
+		i -= len(m.Title)
+		copy(dAtA[i:], m.Title)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Title)))
+		i--
+		dAtA[i] = 0x6a
 	}
 	if m.Nonce != 0 {
 		i -= 8
@@ -875,6 +886,10 @@ func (m *Tenant) SizeVT() (n int) {
 	}
 	if m.Nonce != 0 {
 		n += 9
+	}
+	l = len(m.Title)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ModifiedVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ModifiedVersion))
@@ -1356,6 +1371,38 @@ func (m *Tenant) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Title", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Title = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ModifiedVersion", wireType)
@@ -2370,6 +2417,42 @@ func (m *Tenant) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Title", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Title = stringValue
+			iNdEx = postIndex
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ModifiedVersion", wireType)

@@ -9,8 +9,11 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	api "github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/broadcast"
@@ -44,7 +47,7 @@ func (c *call) findTenant() (*wire.Tenant, error) {
 func (c *call) describeTenant(tenant *wire.Tenant) api.Tenant {
 	described := api.Tenant{
 		ID: fmt.Sprintf("%016x", tenant.Id), Name: tenant.Name, State: api.TenantActive, Tokens: describeTokens(tenant.Tokens),
-		RequestsPerSecond: tenant.RequestsPerSecond, QuotaBytes: tenant.QuotaBytes, IsOverQuota: tenant.IsOverQuota,
+		RequestsPerSecond: tenant.RequestsPerSecond, QuotaBytes: tenant.QuotaBytes, IsOverQuota: tenant.IsOverQuota, Title: tenant.Title,
 	}
 	if tenant.State != wire.TenantState_TENANT_STATE_ACTIVE {
 		remaining := time.Duration(c.state.GetRetentionRemainingMs(tenant, c.leader.GetClockMs())) * time.Millisecond
@@ -61,19 +64,27 @@ func checkTenantName(name string) error {
 	return nil
 }
 
+func checkTenantTitle(title string) error {
+	const maxTitleLength = 512
+	if utf8.RuneCountInString(title) > maxTitleLength || strings.ContainsFunc(title, unicode.IsControl) {
+		return root.Refuse(root.ReasonInvalid, "title is %.140q; expected up to %d characters, and no control character", title, maxTitleLength)
+	}
+	return nil
+}
+
 func createTenant(c *call) (int, any, error) {
 	var request api.CreateTenantRequest
 	if err := c.decodeBody(&request); err != nil {
 		return 0, nil, err
 	}
-	if err := checkTenantName(request.Name); err != nil {
+	if err := cmp.Or(checkTenantName(request.Name), checkTenantTitle(request.Title)); err != nil {
 		return 0, nil, err
 	}
 	if c.isCreatorOf(c.state.Tenants.FindDeleted(request.Name)) {
 		return 0, nil, root.Refuse(root.ReasonConflict, "tenant %q was created by an earlier attempt of this request, and then deleted", request.Name)
 	}
 	nonce := rand.Uint64()
-	err := c.proposeTenant(request.Name, nonce)
+	err := c.proposeTenant(request, nonce)
 	if existing := c.state.Tenants.FindByName(request.Name); c.isCreatorOf(existing) {
 		nonce, err = existing.Nonce, nil
 	}
@@ -81,12 +92,13 @@ func createTenant(c *call) (int, any, error) {
 	return http.StatusCreated, api.CreateTenantResponse{Name: request.Name, Token: text, TokenID: token.Id}, c.confirmNameChange(request.Name, err)
 }
 
-func (c *call) proposeTenant(name string, nonce uint64) error {
+func (c *call) proposeTenant(request api.CreateTenantRequest, nonce uint64) error {
 	if err := checkCapacityForTenant(c.state.Tenants.GetSize()); err != nil {
 		return err
 	}
 	_, token := c.generateToken(nonce, false)
-	return c.propose(&root.Command{Kind: &root.Command_CreateTenant{CreateTenant: &wire.Tenant{Name: name, Nonce: nonce, Tokens: []*wire.Token{token}}}})
+	tenant := &wire.Tenant{Name: request.Name, Title: request.Title, Nonce: nonce, Tokens: []*wire.Token{token}}
+	return c.propose(&root.Command{Kind: &root.Command_CreateTenant{CreateTenant: tenant}})
 }
 
 // isCreatorOf reports whether an attempt of this request created tenant, which may be nil.
@@ -142,7 +154,10 @@ func updateTenant(c *call) (int, any, error) {
 	if err = cmp.Or(err, c.decodeBody(&request)); err != nil {
 		return 0, nil, err
 	}
-	update := &root.UpdateTenant{TenantId: tenant.Id, RequestsPerSecond: request.RequestsPerSecond, QuotaBytes: request.QuotaBytes}
+	update := &root.UpdateTenant{TenantId: tenant.Id, RequestsPerSecond: request.RequestsPerSecond, QuotaBytes: request.QuotaBytes, Title: request.Title}
+	if err := checkTenantTitle(update.GetTitle()); err != nil {
+		return 0, nil, err
+	}
 	if request.QuotaBytes != nil {
 		if usage := broadcast.MeasureUsage(c.Context(), c.router, []uint64{tenant.Id}, usageTimeout)[tenant.Id]; usage.IsComplete {
 			update.ValueBytes = &usage.ChargedBytes

@@ -1910,6 +1910,7 @@ type UpdateTenant struct {
 	QuotaBytes        *uint64                `protobuf:"varint,3,opt,name=quota_bytes,json=quotaBytes,proto3,oneof" json:"quota_bytes,omitempty"`
 	// The measured usage, from which is_over_quota follows.
 	ValueBytes    *uint64 `protobuf:"varint,4,opt,name=value_bytes,json=valueBytes,proto3,oneof" json:"value_bytes,omitempty"`
+	Title         *string `protobuf:"bytes,13,opt,name=title,proto3,oneof" json:"title,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1970,6 +1971,13 @@ func (x *UpdateTenant) GetValueBytes() uint64 {
 		return *x.ValueBytes
 	}
 	return 0
+}
+
+func (x *UpdateTenant) GetTitle() string {
+	if x != nil && x.Title != nil {
+		return *x.Title
+	}
+	return ""
 }
 
 type SetTenantState struct {
@@ -2416,17 +2424,19 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\rSaveMoveState\x12+\n" +
 	"\x11expected_revision\x18\x01 \x01(\x04R\x10expectedRevision\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12%\n" +
-	"\x06routes\x18\x03 \x03(\v2\r.certkv.RouteR\x06routes\"\xe4\x01\n" +
+	"\x06routes\x18\x03 \x03(\v2\r.certkv.RouteR\x06routes\"\x89\x02\n" +
 	"\fUpdateTenant\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x06R\btenantId\x123\n" +
 	"\x13requests_per_second\x18\x02 \x01(\rH\x00R\x11requestsPerSecond\x88\x01\x01\x12$\n" +
 	"\vquota_bytes\x18\x03 \x01(\x04H\x01R\n" +
 	"quotaBytes\x88\x01\x01\x12$\n" +
 	"\vvalue_bytes\x18\x04 \x01(\x04H\x02R\n" +
-	"valueBytes\x88\x01\x01B\x16\n" +
+	"valueBytes\x88\x01\x01\x12\x19\n" +
+	"\x05title\x18\r \x01(\tH\x03R\x05title\x88\x01\x01B\x16\n" +
 	"\x14_requests_per_secondB\x0e\n" +
 	"\f_quota_bytesB\x0e\n" +
-	"\f_value_bytes\"u\n" +
+	"\f_value_bytesB\b\n" +
+	"\x06_title\"u\n" +
 	"\x0eSetTenantState\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x06R\btenantId\x12)\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x13.certkv.TenantStateR\x05state\x12\x1b\n" +

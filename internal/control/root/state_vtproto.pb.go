@@ -33,26 +33,17 @@ func (m *Header) CloneVT() *Header {
 	r.FenceEpoch = m.FenceEpoch
 	r.ClockMs = m.ClockMs
 	r.PrefixLength = m.PrefixLength
+	r.Settings = m.Settings.CloneVT()
 	r.TenantVersion = m.TenantVersion
 	r.FirstPlacementGroupCount = m.FirstPlacementGroupCount
 	r.FirstStorageNodeCount = m.FirstStorageNodeCount
 	r.LastTenantSerial = m.LastTenantSerial
 	r.MinGroupId = m.MinGroupId
-	if rhs := m.Settings; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Settings }); ok {
-			r.Settings = vtpb.CloneVT()
-		} else {
-			r.Settings = proto.Clone(rhs).(*wirepb.Settings)
-		}
-	}
+	r.History = m.History.CloneVT()
 	if rhs := m.AdminTokens; rhs != nil {
 		tmpContainer := make([]*wirepb.Token, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *wirepb.Token }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*wirepb.Token)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.AdminTokens = tmpContainer
 	}
@@ -60,13 +51,6 @@ func (m *Header) CloneVT() *Header {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.RequestIds = tmpContainer
-	}
-	if rhs := m.History; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.History }); ok {
-			r.History = vtpb.CloneVT()
-		} else {
-			r.History = proto.Clone(rhs).(*wirepb.History)
-		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -187,13 +171,7 @@ func (m *Command_RegisterNode) CloneVT() isCommand_Kind {
 		return (*Command_RegisterNode)(nil)
 	}
 	r := new(Command_RegisterNode)
-	if rhs := m.RegisterNode; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Node }); ok {
-			r.RegisterNode = vtpb.CloneVT()
-		} else {
-			r.RegisterNode = proto.Clone(rhs).(*wirepb.Node)
-		}
-	}
+	r.RegisterNode = m.RegisterNode.CloneVT()
 	return r
 }
 
@@ -238,13 +216,7 @@ func (m *Command_AdvanceEpoch) CloneVT() isCommand_Kind {
 		return (*Command_AdvanceEpoch)(nil)
 	}
 	r := new(Command_AdvanceEpoch)
-	if rhs := m.AdvanceEpoch; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Empty }); ok {
-			r.AdvanceEpoch = vtpb.CloneVT()
-		} else {
-			r.AdvanceEpoch = proto.Clone(rhs).(*wirepb.Empty)
-		}
-	}
+	r.AdvanceEpoch = m.AdvanceEpoch.CloneVT()
 	return r
 }
 
@@ -307,13 +279,7 @@ func (m *Command_DoublePlacementGroups) CloneVT() isCommand_Kind {
 		return (*Command_DoublePlacementGroups)(nil)
 	}
 	r := new(Command_DoublePlacementGroups)
-	if rhs := m.DoublePlacementGroups; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Empty }); ok {
-			r.DoublePlacementGroups = vtpb.CloneVT()
-		} else {
-			r.DoublePlacementGroups = proto.Clone(rhs).(*wirepb.Empty)
-		}
-	}
+	r.DoublePlacementGroups = m.DoublePlacementGroups.CloneVT()
 	return r
 }
 
@@ -367,15 +333,7 @@ func (m *Command_AdoptGroup) CloneVT() isCommand_Kind {
 		return (*Command_AdoptGroup)(nil)
 	}
 	r := new(Command_AdoptGroup)
-	if rhs := m.AdoptGroup; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface {
-			CloneVT() *wirepb.ReplicaMembership
-		}); ok {
-			r.AdoptGroup = vtpb.CloneVT()
-		} else {
-			r.AdoptGroup = proto.Clone(rhs).(*wirepb.ReplicaMembership)
-		}
-	}
+	r.AdoptGroup = m.AdoptGroup.CloneVT()
 	return r
 }
 
@@ -384,13 +342,7 @@ func (m *Command_CreateTenant) CloneVT() isCommand_Kind {
 		return (*Command_CreateTenant)(nil)
 	}
 	r := new(Command_CreateTenant)
-	if rhs := m.CreateTenant; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Tenant }); ok {
-			r.CreateTenant = vtpb.CloneVT()
-		} else {
-			r.CreateTenant = proto.Clone(rhs).(*wirepb.Tenant)
-		}
-	}
+	r.CreateTenant = m.CreateTenant.CloneVT()
 	return r
 }
 
@@ -453,13 +405,7 @@ func (m *Command_ConfirmHistory) CloneVT() isCommand_Kind {
 		return (*Command_ConfirmHistory)(nil)
 	}
 	r := new(Command_ConfirmHistory)
-	if rhs := m.ConfirmHistory; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Empty }); ok {
-			r.ConfirmHistory = vtpb.CloneVT()
-		} else {
-			r.ConfirmHistory = proto.Clone(rhs).(*wirepb.Empty)
-		}
-	}
+	r.ConfirmHistory = m.ConfirmHistory.CloneVT()
 	return r
 }
 
@@ -486,22 +432,10 @@ func (m *Initialize) CloneVT() *Initialize {
 		return (*Initialize)(nil)
 	}
 	r := new(Initialize)
+	r.Map = m.Map.CloneVT()
+	r.AdminToken = m.AdminToken.CloneVT()
 	r.PlacementGroupCount = m.PlacementGroupCount
 	r.StorageNodeCount = m.StorageNodeCount
-	if rhs := m.Map; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.MapDelta }); ok {
-			r.Map = vtpb.CloneVT()
-		} else {
-			r.Map = proto.Clone(rhs).(*wirepb.MapDelta)
-		}
-	}
-	if rhs := m.AdminToken; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Token }); ok {
-			r.AdminToken = vtpb.CloneVT()
-		} else {
-			r.AdminToken = proto.Clone(rhs).(*wirepb.Token)
-		}
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -616,14 +550,8 @@ func (m *CheckHistory) CloneVT() *CheckHistory {
 	r := new(CheckHistory)
 	r.NodeId = m.NodeId
 	r.NodeName = m.NodeName
+	r.Point = m.Point.CloneVT()
 	r.HasBodies = m.HasBodies
-	if rhs := m.Point; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.HistoryPoint }); ok {
-			r.Point = vtpb.CloneVT()
-		} else {
-			r.Point = proto.Clone(rhs).(*wirepb.HistoryPoint)
-		}
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -883,11 +811,7 @@ func (m *SaveMoveState) CloneVT() *SaveMoveState {
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*wirepb.Route, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *wirepb.Route }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*wirepb.Route)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.Routes = tmpContainer
 	}
@@ -919,6 +843,10 @@ func (m *UpdateTenant) CloneVT() *UpdateTenant {
 	if rhs := m.ValueBytes; rhs != nil {
 		tmpVal := *rhs
 		r.ValueBytes = &tmpVal
+	}
+	if rhs := m.Title; rhs != nil {
+		tmpVal := *rhs
+		r.Title = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -960,13 +888,7 @@ func (m *AddToken) CloneVT() *AddToken {
 	}
 	r := new(AddToken)
 	r.TenantId = m.TenantId
-	if rhs := m.Token; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Token }); ok {
-			r.Token = vtpb.CloneVT()
-		} else {
-			r.Token = proto.Clone(rhs).(*wirepb.Token)
-		}
-	}
+	r.Token = m.Token.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1020,19 +942,13 @@ func (m *AddRequestCounts) CloneVT() *AddRequestCounts {
 		return (*AddRequestCounts)(nil)
 	}
 	r := new(AddRequestCounts)
+	r.Counts = m.Counts.CloneVT()
 	if rhs := m.ReportIds; rhs != nil {
 		tmpContainer := make([]*ReportID, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.ReportIds = tmpContainer
-	}
-	if rhs := m.Counts; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.RequestCounts }); ok {
-			r.Counts = vtpb.CloneVT()
-		} else {
-			r.Counts = proto.Clone(rhs).(*wirepb.RequestCounts)
-		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1069,11 +985,7 @@ func (this *Header) EqualVT(that *Header) bool {
 	if this.PrefixLength != that.PrefixLength {
 		return false
 	}
-	if equal, ok := interface{}(this.Settings).(interface{ EqualVT(*wirepb.Settings) bool }); ok {
-		if !equal.EqualVT(that.Settings) {
-			return false
-		}
-	} else if !proto.Equal(this.Settings, that.Settings) {
+	if !this.Settings.EqualVT(that.Settings) {
 		return false
 	}
 	if this.TenantVersion != that.TenantVersion {
@@ -1091,11 +1003,7 @@ func (this *Header) EqualVT(that *Header) bool {
 			if q == nil {
 				q = &wirepb.Token{}
 			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Token) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -1118,11 +1026,7 @@ func (this *Header) EqualVT(that *Header) bool {
 	if this.LastTenantSerial != that.LastTenantSerial {
 		return false
 	}
-	if equal, ok := interface{}(this.History).(interface{ EqualVT(*wirepb.History) bool }); ok {
-		if !equal.EqualVT(that.History) {
-			return false
-		}
-	} else if !proto.Equal(this.History, that.History) {
+	if !this.History.EqualVT(that.History) {
 		return false
 	}
 	if this.MinGroupId != that.MinGroupId {
@@ -1308,11 +1212,7 @@ func (this *Command_RegisterNode) EqualVT(thatIface isCommand_Kind) bool {
 		if q == nil {
 			q = &wirepb.Node{}
 		}
-		if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Node) bool }); ok {
-			if !equal.EqualVT(q) {
-				return false
-			}
-		} else if !proto.Equal(p, q) {
+		if !p.EqualVT(q) {
 			return false
 		}
 	}
@@ -1437,11 +1337,7 @@ func (this *Command_AdvanceEpoch) EqualVT(thatIface isCommand_Kind) bool {
 		if q == nil {
 			q = &wirepb.Empty{}
 		}
-		if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Empty) bool }); ok {
-			if !equal.EqualVT(q) {
-				return false
-			}
-		} else if !proto.Equal(p, q) {
+		if !p.EqualVT(q) {
 			return false
 		}
 	}
@@ -1616,11 +1512,7 @@ func (this *Command_DoublePlacementGroups) EqualVT(thatIface isCommand_Kind) boo
 		if q == nil {
 			q = &wirepb.Empty{}
 		}
-		if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Empty) bool }); ok {
-			if !equal.EqualVT(q) {
-				return false
-			}
-		} else if !proto.Equal(p, q) {
+		if !p.EqualVT(q) {
 			return false
 		}
 	}
@@ -1770,11 +1662,7 @@ func (this *Command_CreateTenant) EqualVT(thatIface isCommand_Kind) bool {
 		if q == nil {
 			q = &wirepb.Tenant{}
 		}
-		if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Tenant) bool }); ok {
-			if !equal.EqualVT(q) {
-				return false
-			}
-		} else if !proto.Equal(p, q) {
+		if !p.EqualVT(q) {
 			return false
 		}
 	}
@@ -1899,13 +1787,7 @@ func (this *Command_AdoptGroup) EqualVT(thatIface isCommand_Kind) bool {
 		if q == nil {
 			q = &wirepb.ReplicaMembership{}
 		}
-		if equal, ok := interface{}(p).(interface {
-			EqualVT(*wirepb.ReplicaMembership) bool
-		}); ok {
-			if !equal.EqualVT(q) {
-				return false
-			}
-		} else if !proto.Equal(p, q) {
+		if !p.EqualVT(q) {
 			return false
 		}
 	}
@@ -1955,11 +1837,7 @@ func (this *Command_ConfirmHistory) EqualVT(thatIface isCommand_Kind) bool {
 		if q == nil {
 			q = &wirepb.Empty{}
 		}
-		if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Empty) bool }); ok {
-			if !equal.EqualVT(q) {
-				return false
-			}
-		} else if !proto.Equal(p, q) {
+		if !p.EqualVT(q) {
 			return false
 		}
 	}
@@ -2039,18 +1917,10 @@ func (this *Initialize) EqualVT(that *Initialize) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if equal, ok := interface{}(this.Map).(interface{ EqualVT(*wirepb.MapDelta) bool }); ok {
-		if !equal.EqualVT(that.Map) {
-			return false
-		}
-	} else if !proto.Equal(this.Map, that.Map) {
+	if !this.Map.EqualVT(that.Map) {
 		return false
 	}
-	if equal, ok := interface{}(this.AdminToken).(interface{ EqualVT(*wirepb.Token) bool }); ok {
-		if !equal.EqualVT(that.AdminToken) {
-			return false
-		}
-	} else if !proto.Equal(this.AdminToken, that.AdminToken) {
+	if !this.AdminToken.EqualVT(that.AdminToken) {
 		return false
 	}
 	if this.PlacementGroupCount != that.PlacementGroupCount {
@@ -2196,11 +2066,7 @@ func (this *CheckHistory) EqualVT(that *CheckHistory) bool {
 	if this.NodeName != that.NodeName {
 		return false
 	}
-	if equal, ok := interface{}(this.Point).(interface{ EqualVT(*wirepb.HistoryPoint) bool }); ok {
-		if !equal.EqualVT(that.Point) {
-			return false
-		}
-	} else if !proto.Equal(this.Point, that.Point) {
+	if !this.Point.EqualVT(that.Point) {
 		return false
 	}
 	if this.HasBodies != that.HasBodies {
@@ -2531,11 +2397,7 @@ func (this *SaveMoveState) EqualVT(that *SaveMoveState) bool {
 			if q == nil {
 				q = &wirepb.Route{}
 			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Route) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -2566,6 +2428,9 @@ func (this *UpdateTenant) EqualVT(that *UpdateTenant) bool {
 		return false
 	}
 	if p, q := this.ValueBytes, that.ValueBytes; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if p, q := this.Title, that.Title; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2618,11 +2483,7 @@ func (this *AddToken) EqualVT(that *AddToken) bool {
 	if this.TenantId != that.TenantId {
 		return false
 	}
-	if equal, ok := interface{}(this.Token).(interface{ EqualVT(*wirepb.Token) bool }); ok {
-		if !equal.EqualVT(that.Token) {
-			return false
-		}
-	} else if !proto.Equal(this.Token, that.Token) {
+	if !this.Token.EqualVT(that.Token) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2705,13 +2566,7 @@ func (this *AddRequestCounts) EqualVT(that *AddRequestCounts) bool {
 			}
 		}
 	}
-	if equal, ok := interface{}(this.Counts).(interface {
-		EqualVT(*wirepb.RequestCounts) bool
-	}); ok {
-		if !equal.EqualVT(that.Counts) {
-			return false
-		}
-	} else if !proto.Equal(this.Counts, that.Counts) {
+	if !this.Counts.EqualVT(that.Counts) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2762,24 +2617,12 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xc0
 	}
 	if m.History != nil {
-		if vtmsg, ok := interface{}(m.History).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.History)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.History.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -2811,24 +2654,12 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.AdminTokens) > 0 {
 		for iNdEx := len(m.AdminTokens) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.AdminTokens[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.AdminTokens[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.AdminTokens[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x4a
 		}
@@ -2839,24 +2670,12 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x40
 	}
 	if m.Settings != nil {
-		if vtmsg, ok := interface{}(m.Settings).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Settings)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Settings.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x3a
 	}
@@ -3151,24 +2970,12 @@ func (m *Command_RegisterNode) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_RegisterNode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.RegisterNode != nil {
-		if vtmsg, ok := interface{}(m.RegisterNode).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.RegisterNode)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.RegisterNode.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1a
 	} else {
@@ -3278,24 +3085,12 @@ func (m *Command_AdvanceEpoch) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_AdvanceEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.AdvanceEpoch != nil {
-		if vtmsg, ok := interface{}(m.AdvanceEpoch).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.AdvanceEpoch)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.AdvanceEpoch.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x42
 	} else {
@@ -3451,24 +3246,12 @@ func (m *Command_DoublePlacementGroups) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_DoublePlacementGroups) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.DoublePlacementGroups != nil {
-		if vtmsg, ok := interface{}(m.DoublePlacementGroups).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.DoublePlacementGroups)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.DoublePlacementGroups.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x7a
 	} else {
@@ -3621,24 +3404,12 @@ func (m *Command_CreateTenant) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_CreateTenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.CreateTenant != nil {
-		if vtmsg, ok := interface{}(m.CreateTenant).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.CreateTenant)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.CreateTenant.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -3768,24 +3539,12 @@ func (m *Command_AdoptGroup) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_AdoptGroup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.AdoptGroup != nil {
-		if vtmsg, ok := interface{}(m.AdoptGroup).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.AdoptGroup)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.AdoptGroup.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -3834,24 +3593,12 @@ func (m *Command_ConfirmHistory) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_ConfirmHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.ConfirmHistory != nil {
-		if vtmsg, ok := interface{}(m.ConfirmHistory).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.ConfirmHistory)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.ConfirmHistory.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -3974,46 +3721,22 @@ func (m *Initialize) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x18
 	}
 	if m.AdminToken != nil {
-		if vtmsg, ok := interface{}(m.AdminToken).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.AdminToken)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.AdminToken.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x12
 	}
 	if m.Map != nil {
-		if vtmsg, ok := interface{}(m.Map).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Map)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Map.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -4309,24 +4032,12 @@ func (m *CheckHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x20
 	}
 	if m.Point != nil {
-		if vtmsg, ok := interface{}(m.Point).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Point)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Point.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -4950,24 +4661,12 @@ func (m *SaveMoveState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Routes) > 0 {
 		for iNdEx := len(m.Routes) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Routes[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Routes[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.Routes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x1a
 		}
@@ -5016,6 +4715,13 @@ func (m *UpdateTenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Title != nil {
+		i -= len(*m.Title)
+		copy(dAtA[i:], *m.Title)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.Title)))
+		i--
+		dAtA[i] = 0x6a
 	}
 	if m.ValueBytes != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ValueBytes))
@@ -5136,24 +4842,12 @@ func (m *AddToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if m.Token != nil {
-		if vtmsg, ok := interface{}(m.Token).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Token)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Token.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -5292,24 +4986,12 @@ func (m *AddRequestCounts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if m.Counts != nil {
-		if vtmsg, ok := interface{}(m.Counts).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Counts)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Counts.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -5353,13 +5035,7 @@ func (m *Header) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PrefixLength))
 	}
 	if m.Settings != nil {
-		if size, ok := interface{}(m.Settings).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Settings)
-		}
+		l = m.Settings.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.TenantVersion != 0 {
@@ -5367,13 +5043,7 @@ func (m *Header) SizeVT() (n int) {
 	}
 	if len(m.AdminTokens) > 0 {
 		for _, e := range m.AdminTokens {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -5390,13 +5060,7 @@ func (m *Header) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastTenantSerial))
 	}
 	if m.History != nil {
-		if size, ok := interface{}(m.History).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.History)
-		}
+		l = m.History.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.MinGroupId != 0 {
@@ -5509,13 +5173,7 @@ func (m *Command_RegisterNode) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.RegisterNode != nil {
-		if size, ok := interface{}(m.RegisterNode).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.RegisterNode)
-		}
+		l = m.RegisterNode.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 2
@@ -5585,13 +5243,7 @@ func (m *Command_AdvanceEpoch) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.AdvanceEpoch != nil {
-		if size, ok := interface{}(m.AdvanceEpoch).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.AdvanceEpoch)
-		}
+		l = m.AdvanceEpoch.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 2
@@ -5689,13 +5341,7 @@ func (m *Command_DoublePlacementGroups) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.DoublePlacementGroups != nil {
-		if size, ok := interface{}(m.DoublePlacementGroups).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.DoublePlacementGroups)
-		}
+		l = m.DoublePlacementGroups.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 2
@@ -5779,13 +5425,7 @@ func (m *Command_CreateTenant) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.CreateTenant != nil {
-		if size, ok := interface{}(m.CreateTenant).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.CreateTenant)
-		}
+		l = m.CreateTenant.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -5855,13 +5495,7 @@ func (m *Command_AdoptGroup) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.AdoptGroup != nil {
-		if size, ok := interface{}(m.AdoptGroup).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.AdoptGroup)
-		}
+		l = m.AdoptGroup.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -5889,13 +5523,7 @@ func (m *Command_ConfirmHistory) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.ConfirmHistory != nil {
-		if size, ok := interface{}(m.ConfirmHistory).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.ConfirmHistory)
-		}
+		l = m.ConfirmHistory.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -5946,23 +5574,11 @@ func (m *Initialize) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Map != nil {
-		if size, ok := interface{}(m.Map).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Map)
-		}
+		l = m.Map.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.AdminToken != nil {
-		if size, ok := interface{}(m.AdminToken).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.AdminToken)
-		}
+		l = m.AdminToken.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.PlacementGroupCount != 0 {
@@ -6074,13 +5690,7 @@ func (m *CheckHistory) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Point != nil {
-		if size, ok := interface{}(m.Point).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Point)
-		}
+		l = m.Point.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.HasBodies {
@@ -6311,13 +5921,7 @@ func (m *SaveMoveState) SizeVT() (n int) {
 	}
 	if len(m.Routes) > 0 {
 		for _, e := range m.Routes {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -6342,6 +5946,10 @@ func (m *UpdateTenant) SizeVT() (n int) {
 	}
 	if m.ValueBytes != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ValueBytes))
+	}
+	if m.Title != nil {
+		l = len(*m.Title)
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6380,13 +5988,7 @@ func (m *AddToken) SizeVT() (n int) {
 		n += 9
 	}
 	if m.Token != nil {
-		if size, ok := interface{}(m.Token).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Token)
-		}
+		l = m.Token.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -6442,13 +6044,7 @@ func (m *AddRequestCounts) SizeVT() (n int) {
 		}
 	}
 	if m.Counts != nil {
-		if size, ok := interface{}(m.Counts).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Counts)
-		}
+		l = m.Counts.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -6638,16 +6234,8 @@ func (m *Header) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Settings == nil {
 				m.Settings = &wirepb.Settings{}
 			}
-			if unmarshal, ok := interface{}(m.Settings).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Settings); err != nil {
-					return err
-				}
+			if err := m.Settings.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 8:
@@ -6699,16 +6287,8 @@ func (m *Header) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.AdminTokens = append(m.AdminTokens, &wirepb.Token{})
-			if unmarshal, ok := interface{}(m.AdminTokens[len(m.AdminTokens)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.AdminTokens[len(m.AdminTokens)-1]); err != nil {
-					return err
-				}
+			if err := m.AdminTokens[len(m.AdminTokens)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 10:
@@ -6852,16 +6432,8 @@ func (m *Header) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.History == nil {
 				m.History = &wirepb.History{}
 			}
-			if unmarshal, ok := interface{}(m.History).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.History); err != nil {
-					return err
-				}
+			if err := m.History.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 24:
@@ -7487,29 +7059,13 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_RegisterNode); ok {
-				if unmarshal, ok := interface{}(oneof.RegisterNode).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.RegisterNode); err != nil {
-						return err
-					}
+				if err := oneof.RegisterNode.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Node{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_RegisterNode{RegisterNode: v}
 			}
@@ -7708,29 +7264,13 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_AdvanceEpoch); ok {
-				if unmarshal, ok := interface{}(oneof.AdvanceEpoch).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.AdvanceEpoch); err != nil {
-						return err
-					}
+				if err := oneof.AdvanceEpoch.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Empty{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_AdvanceEpoch{AdvanceEpoch: v}
 			}
@@ -8011,29 +7551,13 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_DoublePlacementGroups); ok {
-				if unmarshal, ok := interface{}(oneof.DoublePlacementGroups).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.DoublePlacementGroups); err != nil {
-						return err
-					}
+				if err := oneof.DoublePlacementGroups.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Empty{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_DoublePlacementGroups{DoublePlacementGroups: v}
 			}
@@ -8273,29 +7797,13 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_CreateTenant); ok {
-				if unmarshal, ok := interface{}(oneof.CreateTenant).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.CreateTenant); err != nil {
-						return err
-					}
+				if err := oneof.CreateTenant.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Tenant{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_CreateTenant{CreateTenant: v}
 			}
@@ -8494,29 +8002,13 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_AdoptGroup); ok {
-				if unmarshal, ok := interface{}(oneof.AdoptGroup).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.AdoptGroup); err != nil {
-						return err
-					}
+				if err := oneof.AdoptGroup.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.ReplicaMembership{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_AdoptGroup{AdoptGroup: v}
 			}
@@ -8592,29 +8084,13 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_ConfirmHistory); ok {
-				if unmarshal, ok := interface{}(oneof.ConfirmHistory).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.ConfirmHistory); err != nil {
-						return err
-					}
+				if err := oneof.ConfirmHistory.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Empty{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_ConfirmHistory{ConfirmHistory: v}
 			}
@@ -8812,16 +8288,8 @@ func (m *Initialize) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Map == nil {
 				m.Map = &wirepb.MapDelta{}
 			}
-			if unmarshal, ok := interface{}(m.Map).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Map); err != nil {
-					return err
-				}
+			if err := m.Map.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:
@@ -8856,16 +8324,8 @@ func (m *Initialize) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.AdminToken == nil {
 				m.AdminToken = &wirepb.Token{}
 			}
-			if unmarshal, ok := interface{}(m.AdminToken).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.AdminToken); err != nil {
-					return err
-				}
+			if err := m.AdminToken.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 3:
@@ -9661,16 +9121,8 @@ func (m *CheckHistory) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Point == nil {
 				m.Point = &wirepb.HistoryPoint{}
 			}
-			if unmarshal, ok := interface{}(m.Point).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Point); err != nil {
-					return err
-				}
+			if err := m.Point.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 4:
@@ -11311,16 +10763,8 @@ func (m *SaveMoveState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Routes = append(m.Routes, &wirepb.Route{})
-			if unmarshal, ok := interface{}(m.Routes[len(m.Routes)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Routes[len(m.Routes)-1]); err != nil {
-					return err
-				}
+			if err := m.Routes[len(m.Routes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -11452,6 +10896,39 @@ func (m *UpdateTenant) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.ValueBytes = &v
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Title", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			s := string(dAtA[iNdEx:postIndex])
+			m.Title = &s
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11717,16 +11194,8 @@ func (m *AddToken) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Token == nil {
 				m.Token = &wirepb.Token{}
 			}
-			if unmarshal, ok := interface{}(m.Token).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Token); err != nil {
-					return err
-				}
+			if err := m.Token.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -12062,16 +11531,8 @@ func (m *AddRequestCounts) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Counts == nil {
 				m.Counts = &wirepb.RequestCounts{}
 			}
-			if unmarshal, ok := interface{}(m.Counts).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Counts); err != nil {
-					return err
-				}
+			if err := m.Counts.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -12279,16 +11740,8 @@ func (m *Header) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if m.Settings == nil {
 				m.Settings = &wirepb.Settings{}
 			}
-			if unmarshal, ok := interface{}(m.Settings).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Settings); err != nil {
-					return err
-				}
+			if err := m.Settings.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 8:
@@ -12340,16 +11793,8 @@ func (m *Header) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.AdminTokens = append(m.AdminTokens, &wirepb.Token{})
-			if unmarshal, ok := interface{}(m.AdminTokens[len(m.AdminTokens)-1]).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.AdminTokens[len(m.AdminTokens)-1]); err != nil {
-					return err
-				}
+			if err := m.AdminTokens[len(m.AdminTokens)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 10:
@@ -12493,16 +11938,8 @@ func (m *Header) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if m.History == nil {
 				m.History = &wirepb.History{}
 			}
-			if unmarshal, ok := interface{}(m.History).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.History); err != nil {
-					return err
-				}
+			if err := m.History.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 24:
@@ -13125,29 +12562,13 @@ func (m *Command) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_RegisterNode); ok {
-				if unmarshal, ok := interface{}(oneof.RegisterNode).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.RegisterNode); err != nil {
-						return err
-					}
+				if err := oneof.RegisterNode.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Node{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_RegisterNode{RegisterNode: v}
 			}
@@ -13346,29 +12767,13 @@ func (m *Command) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_AdvanceEpoch); ok {
-				if unmarshal, ok := interface{}(oneof.AdvanceEpoch).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.AdvanceEpoch); err != nil {
-						return err
-					}
+				if err := oneof.AdvanceEpoch.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Empty{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_AdvanceEpoch{AdvanceEpoch: v}
 			}
@@ -13649,29 +13054,13 @@ func (m *Command) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_DoublePlacementGroups); ok {
-				if unmarshal, ok := interface{}(oneof.DoublePlacementGroups).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.DoublePlacementGroups); err != nil {
-						return err
-					}
+				if err := oneof.DoublePlacementGroups.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Empty{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_DoublePlacementGroups{DoublePlacementGroups: v}
 			}
@@ -13911,29 +13300,13 @@ func (m *Command) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_CreateTenant); ok {
-				if unmarshal, ok := interface{}(oneof.CreateTenant).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.CreateTenant); err != nil {
-						return err
-					}
+				if err := oneof.CreateTenant.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Tenant{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_CreateTenant{CreateTenant: v}
 			}
@@ -14132,29 +13505,13 @@ func (m *Command) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_AdoptGroup); ok {
-				if unmarshal, ok := interface{}(oneof.AdoptGroup).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.AdoptGroup); err != nil {
-						return err
-					}
+				if err := oneof.AdoptGroup.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.ReplicaMembership{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_AdoptGroup{AdoptGroup: v}
 			}
@@ -14230,29 +13587,13 @@ func (m *Command) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_ConfirmHistory); ok {
-				if unmarshal, ok := interface{}(oneof.ConfirmHistory).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.ConfirmHistory); err != nil {
-						return err
-					}
+				if err := oneof.ConfirmHistory.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Empty{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_ConfirmHistory{ConfirmHistory: v}
 			}
@@ -14450,16 +13791,8 @@ func (m *Initialize) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if m.Map == nil {
 				m.Map = &wirepb.MapDelta{}
 			}
-			if unmarshal, ok := interface{}(m.Map).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Map); err != nil {
-					return err
-				}
+			if err := m.Map.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:
@@ -14494,16 +13827,8 @@ func (m *Initialize) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if m.AdminToken == nil {
 				m.AdminToken = &wirepb.Token{}
 			}
-			if unmarshal, ok := interface{}(m.AdminToken).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.AdminToken); err != nil {
-					return err
-				}
+			if err := m.AdminToken.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 3:
@@ -15303,16 +14628,8 @@ func (m *CheckHistory) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if m.Point == nil {
 				m.Point = &wirepb.HistoryPoint{}
 			}
-			if unmarshal, ok := interface{}(m.Point).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Point); err != nil {
-					return err
-				}
+			if err := m.Point.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 4:
@@ -16950,16 +16267,8 @@ func (m *SaveMoveState) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Routes = append(m.Routes, &wirepb.Route{})
-			if unmarshal, ok := interface{}(m.Routes[len(m.Routes)-1]).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Routes[len(m.Routes)-1]); err != nil {
-					return err
-				}
+			if err := m.Routes[len(m.Routes)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -17091,6 +16400,43 @@ func (m *UpdateTenant) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.ValueBytes = &v
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Title", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			s := stringValue
+			m.Title = &s
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17356,16 +16702,8 @@ func (m *AddToken) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if m.Token == nil {
 				m.Token = &wirepb.Token{}
 			}
-			if unmarshal, ok := interface{}(m.Token).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Token); err != nil {
-					return err
-				}
+			if err := m.Token.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -17705,16 +17043,8 @@ func (m *AddRequestCounts) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error 
 			if m.Counts == nil {
 				m.Counts = &wirepb.RequestCounts{}
 			}
-			if unmarshal, ok := interface{}(m.Counts).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Counts); err != nil {
-					return err
-				}
+			if err := m.Counts.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:

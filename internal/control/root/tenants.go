@@ -115,6 +115,7 @@ func (t *transaction) updateTenant(command *UpdateTenant) error {
 		return err
 	}
 	assignIfSet(&tenant.RequestsPerSecond, command.RequestsPerSecond)
+	assignIfSet(&tenant.Title, command.Title)
 	assignIfSet(&tenant.QuotaBytes, command.QuotaBytes)
 	if command.ValueBytes != nil || tenant.QuotaBytes == 0 {
 		tenant.IsOverQuota = IsOverQuota(tenant, command.GetValueBytes())

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/tenants"
@@ -29,8 +30,8 @@ type namespace struct {
 	Token string `json:"token,omitempty"`
 }
 
-func newNamespace(name string) namespace {
-	return namespace{ID: name, Title: name, SupportsURLEncoding: true}
+func newNamespace(name, title string) namespace {
+	return namespace{ID: name, Title: cmp.Or(title, name), SupportsURLEncoding: true}
 }
 
 func (r *request) serveNamespaces() error {
@@ -50,7 +51,11 @@ func (r *request) serveNamespace() error {
 	}
 	switch {
 	case r.IsGet():
-		return writeSuccess(r.Exchange, newNamespace(tenant.Name), nil)
+		described, err := r.describeNamespace(tenant)
+		if err != nil {
+			return err
+		}
+		return writeSuccess(r.Exchange, described, nil)
 	case r.IsPut():
 		return r.renameNamespace(tenant.Name)
 	case r.IsDelete():
@@ -69,41 +74,51 @@ func (r *request) listNamespaces() error {
 	if pageSize > maxPageSize {
 		return apierror.Invalidf("per_page_invalid", "per_page is %d; the limit is %d", pageSize, maxPageSize)
 	}
-	names, err := r.listVisibleNames()
+	namespaces, err := r.listVisibleNamespaces()
 	if err != nil {
 		return err
 	}
+	if query.Get("order") == "title" {
+		slices.SortStableFunc(namespaces, func(a, b namespace) int { return cmp.Compare(a.Title, b.Title) })
+	}
 	if query.Get("direction") == "desc" {
-		slices.Reverse(names)
+		slices.Reverse(namespaces)
 	}
-	totalCount := int64(len(names))
+	totalCount := int64(len(namespaces))
 	first := min(min(page-1, totalCount)*pageSize, totalCount)
-	namespaces := []namespace{}
-	for _, name := range names[first:min(first+pageSize, totalCount)] {
-		namespaces = append(namespaces, newNamespace(name))
-	}
+	namespaces = namespaces[first:min(first+pageSize, totalCount)]
 	return writeSuccess(r.Exchange, namespaces, map[string]int64{
 		"count": int64(len(namespaces)), "page": page, "per_page": pageSize, "total_count": totalCount, "total_pages": (totalCount + pageSize - 1) / pageSize,
 	})
 }
 
-// listVisibleNames reads the gateway's copy of the directory, so that a page does not make the root group encode every tenant.
-func (r *request) listVisibleNames() (names []string, err error) {
+func (r *request) describeNamespace(tenant clustermap.Account) (namespace, error) {
+	directory, err := r.operation.ReadTenants()
+	if err != nil {
+		return namespace{}, err
+	}
+	return newNamespace(tenant.Name, directory.FindByID(tenant.ID).GetTitle()), nil
+}
+
+// listVisibleNamespaces reads the gateway's copy of the directory, so that a page does not make the root group encode every tenant.
+func (r *request) listVisibleNamespaces() ([]namespace, error) {
 	if !r.grant.IsAdmin() {
-		return []string{r.grant.Tenant.Name}, nil
+		own, err := r.describeNamespace(r.grant.Tenant)
+		return []namespace{own}, err
 	}
 	directory, err := r.operation.ReadTenants()
 	if err != nil {
 		return nil, err
 	}
 	r.Task.Detach()
+	namespaces := []namespace{}
 	for _, tenant := range directory.BuildDelta(0).Tenants {
 		if tenant.State == wire.TenantState_TENANT_STATE_ACTIVE {
-			names = append(names, tenant.Name)
+			namespaces = append(namespaces, newNamespace(tenant.Name, tenant.Title))
 		}
 	}
-	slices.Sort(names)
-	return names, nil
+	slices.SortFunc(namespaces, func(a, b namespace) int { return cmp.Compare(a.ID, b.ID) })
+	return namespaces, nil
 }
 
 func (r *request) readTitle() (string, error) {
@@ -112,8 +127,8 @@ func (r *request) readTitle() (string, error) {
 		return "", err
 	}
 	var requested namespace
-	if err := json.Unmarshal(content, &requested); err != nil {
-		return "", apierror.Invalidf("body_invalid", `the request body is %.100q; expected {"title": NAME}`, content)
+	if err := json.Unmarshal(content, &requested); err != nil || requested.Title == "" {
+		return "", apierror.Invalidf("body_invalid", `the request body is %.100q; expected {"title": TEXT}`, content)
 	}
 	return requested.Title, nil
 }
@@ -123,7 +138,11 @@ func (r *request) createNamespace() error {
 	if err != nil {
 		return err
 	}
-	content, _ := json.Marshal(admin.CreateTenantRequest{Name: title}) // strings always encode
+	others, err := r.checkTitleUnused(title, "")
+	if err != nil {
+		return err
+	}
+	content, _ := json.Marshal(admin.CreateTenantRequest{Name: deriveName(title, others), Title: title}) // strings always encode
 	var tenant admin.CreateTenantResponse
 	if err := r.callAdmin(http.MethodPost, tenantsPath, content, &tenant); err != nil {
 		if failure := apierror.Classify(err); failure.Status == http.StatusConflict {
@@ -131,7 +150,7 @@ func (r *request) createNamespace() error {
 		}
 		return err
 	}
-	created := newNamespace(tenant.Name)
+	created := newNamespace(tenant.Name, title)
 	created.Token = tenant.Token
 	return writeSuccess(r.Exchange, created, nil)
 }
@@ -141,10 +160,14 @@ func (r *request) renameNamespace(name string) error {
 	if err != nil {
 		return err
 	}
-	if title != name {
-		return apierror.Invalidf("title_immutable", "title is %.100q, but namespace %q cannot be renamed: its title is its id", title, name)
+	if _, err := r.checkTitleUnused(title, name); err != nil {
+		return err
 	}
-	return writeSuccess(r.Exchange, newNamespace(name), nil)
+	content, _ := json.Marshal(admin.UpdateTenantRequest{Title: &title}) // strings always encode
+	if err := r.callAdmin(http.MethodPatch, tenantsPath+"/"+url.PathEscape(name), content, &admin.Tenant{}); err != nil {
+		return err
+	}
+	return writeSuccess(r.Exchange, newNamespace(name, title), nil)
 }
 
 func (r *request) deleteNamespace(name string) error {
