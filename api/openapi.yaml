@@ -65,6 +65,39 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/PutResult"}
         default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: copyValue
+      summary: Put a value that the tenant stores, without an upload
+      tags: [tenant]
+      parameters:
+        - $ref: "#/components/parameters/FromKey"
+        - $ref: "#/components/parameters/FromHash"
+        - $ref: "#/components/parameters/Metadata"
+        - $ref: "#/components/parameters/TTL"
+        - $ref: "#/components/parameters/ExpiresAt"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IfNoneMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/WriteDeadline"
+        - $ref: "#/components/parameters/RenewDeadline"
+      responses:
+        "200": {$ref: "#/components/responses/WriteResult"}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: renewExpiry
+      summary: Change a live key's expiry
+      tags: [tenant]
+      parameters:
+        - $ref: "#/components/parameters/TTL"
+        - $ref: "#/components/parameters/ExpiresAt"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IfNoneMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/WriteDeadline"
+        - $ref: "#/components/parameters/RenewDeadline"
+      responses:
+        "200": {$ref: "#/components/responses/WriteResult"}
+        default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: deleteValue
       summary: Delete a key
@@ -127,6 +160,39 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/PutResult"}
         default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: copyValueByQuery
+      summary: Put a value that the tenant stores, without an upload
+      tags: [tenant]
+      parameters:
+        - $ref: "#/components/parameters/FromKey"
+        - $ref: "#/components/parameters/FromHash"
+        - $ref: "#/components/parameters/Metadata"
+        - $ref: "#/components/parameters/TTL"
+        - $ref: "#/components/parameters/ExpiresAt"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IfNoneMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/WriteDeadline"
+        - $ref: "#/components/parameters/RenewDeadline"
+      responses:
+        "200": {$ref: "#/components/responses/WriteResult"}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: renewExpiryByQuery
+      summary: Change a live key's expiry
+      tags: [tenant]
+      parameters:
+        - $ref: "#/components/parameters/TTL"
+        - $ref: "#/components/parameters/ExpiresAt"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IfNoneMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/WriteDeadline"
+        - $ref: "#/components/parameters/RenewDeadline"
+      responses:
+        "200": {$ref: "#/components/responses/WriteResult"}
+        default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: deleteValueByQuery
       summary: Delete a key
@@ -142,6 +208,37 @@ paths:
         default: {$ref: "#/components/responses/Error"}
 
   /v1/keys:
+    delete:
+      operationId: deletePrefix
+      summary: Delete one page of the keys with a prefix
+      tags: [tenant]
+      parameters:
+        - {name: prefix, in: query, schema: {type: string}}
+        - {name: all, in: query, description: Permits an empty prefix., schema: {type: boolean}}
+        - {name: cursor, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+      responses:
+        "200": {$ref: "#/components/responses/Deletion"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: deleteVersions
+      summary: Delete the keys that still have the given versions
+      tags: [tenant]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [delete]
+              properties:
+                delete:
+                  type: array
+                  maxItems: 1000
+                  items: {type: object, required: [key, version], properties: {key: {type: string}, version: {type: string}}}
+      responses:
+        "200": {$ref: "#/components/responses/Deletion"}
+        default: {$ref: "#/components/responses/Error"}
     get:
       operationId: listKeys
       summary: List keys in byte order
@@ -150,6 +247,10 @@ paths:
         - name: prefix
           in: query
           description: Lists only the keys that start with it. Repeat it with each cursor.
+          schema: {type: string}
+        - name: delimiter
+          in: query
+          description: Groups the keys that contain it after the prefix.
           schema: {type: string}
         - name: start_after
           in: query
@@ -165,7 +266,7 @@ paths:
           schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}
       responses:
         "200":
-          description: One page, which is full unless it is the last.
+          description: One page. Without a delimiter, it is full unless it is the last.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/KeyPage"}
@@ -768,6 +869,8 @@ components:
     adminToken: {type: http, scheme: bearer, description: "For metrics, the status and the scrape targets, a monitoring token is enough."}
 
   parameters:
+    FromKey: {name: from_key, in: query, description: The key to copy. It excludes from_hash., schema: {type: string}}
+    FromHash: {name: from_hash, in: query, description: The hash of a value of the tenant., schema: {type: string}}
     Name: {name: name, in: path, required: true, schema: {type: string}}
     TokenID: {name: id, in: path, required: true, schema: {type: string}}
     TTL:
@@ -845,6 +948,22 @@ components:
           schema: {type: string, format: binary}
 
   responses:
+    WriteResult:
+      description: The write is committed.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [version, expires_at]
+            properties: {version: {type: string}, expires_at: {type: integer, format: int64, nullable: true}}
+    Deletion:
+      description: The listed versions are gone.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [deleted_count]
+            properties: {deleted_count: {type: integer}, cursor: {type: string, nullable: true}}
     Value:
       description: The value, or with 206 a part of it, under its stored Content-Type.
       headers:
@@ -905,6 +1024,7 @@ components:
       required: [keys, cursor]
       properties:
         keys: {type: array, items: {$ref: "#/components/schemas/KeyEntry"}}
+        prefixes: {type: array, items: {type: string}, description: Present with a delimiter.}
         cursor: {type: string, nullable: true, description: "null once the scan is complete."}
     OwnUsage:
       type: object
@@ -1037,6 +1157,7 @@ components:
       required: [name]
       properties:
         name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$"}
+        title: {type: string, maxLength: 512, description: The title of its Workers KV namespace.}
     CreateTenantResponse:
       type: object
       required: [name, token, token_id]
@@ -1050,6 +1171,7 @@ components:
       properties:
         id: {type: string}
         name: {type: string}
+        title: {type: string, maxLength: 512, description: The title of its Workers KV namespace.}
         state: {type: string, enum: [active, deleted]}
         tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
         requests_per_second: {type: integer, format: int64, description: "0 means unlimited."}
@@ -1095,6 +1217,7 @@ components:
     UpdateTenantRequest:
       type: object
       properties:
+        title: {type: string, maxLength: 512, description: The title of its Workers KV namespace.}
         requests_per_second: {type: integer, format: int64, description: "0 means unlimited."}
         quota_bytes: {type: integer, format: int64, description: "0 means unlimited."}
     CreateTokenRequest:

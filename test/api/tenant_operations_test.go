@@ -138,5 +138,6 @@ func TestPutAcceptsReturnedMetadata(t *testing.T) {
 		n.callNative(t, 200, "PUT", "/second", "", "X-Metadata", returned)
 		require.Equal(t, returned, n.callNative(t, 200, "GET", "/second", "").header.Get("X-Metadata"))
 	}
+	require.Equal(t, "bytes", n.callNative(t, 200, "HEAD", "/first", "").header.Get("Accept-Ranges"))
 	n.callNative(t, 400, "PUT", "/first", "", "X-Metadata", `"`+strings.Repeat(`\u044f`, 512)+`"`)
 }

@@ -1,10 +1,10 @@
-import { NotModifiedError } from "./errors.js";
+import { ApiError, NotModifiedError } from "./errors.js";
 import { MAX_OPERATIONS } from "./frame.js";
 import { computeHash } from "./hash.js";
 import { buildGetHeaders, MAX_VALUE_BYTES, parseExpiry, parseHead, readEntry } from "./read.js";
 import { Resumption } from "./resume.js";
 import { Transport } from "./transport.js";
-import type { ClientOptions, Entry, GetOptions, Head, KeyInfo, ListOptions, ListPage, PutOptions, PutResult, RequestOptions, Usage, Value, WriteOptions } from "./types.js";
+import type { ClientOptions, Entry, GetOptions, Head, KeyInfo, ListOptions, ListPage, PutOptions, PutResult, RenewOptions, RequestOptions, Usage, Value, WriteOptions, WriteResult } from "./types.js";
 
 const MAX_METADATA_BYTES = 1024;
 
@@ -24,6 +24,7 @@ interface PutResultJson {
 
 interface ListPageJson<Metadata> {
   keys: (PutResultJson & { key: string; metadata?: Metadata | null })[];
+  prefixes?: string[];
   cursor: string | null;
 }
 
@@ -82,19 +83,59 @@ export class Client {
 
   /** Replaces the key's value, content type, metadata and expiry together. */
   async put(key: string, value: Value, options: PutOptions = {}): Promise<PutResult> {
-    const expiresAt = options.expiresAt && Math.ceil(options.expiresAt.getTime() / 1000);
-    const target = buildKeyTarget(key, { ttl: options.ttlSeconds, expires_at: expiresAt });
+    const target = buildKeyTarget(key, buildExpiryParameters(options));
     const body = copyValue(value);
-    const headers = buildWriteHeaders(options);
+    const headers = buildPutHeaders(options);
     headers["X-Content-Hash"] = await computeHash(body);
-    if (options.contentType !== undefined) {
-      headers["Content-Type"] = options.contentType;
-    }
-    if (options.metadata !== undefined && options.metadata !== null) {
-      headers["X-Metadata"] = encodeMetadata(options.metadata);
-    }
     const readResponse = async (response: Response) => parsePutResult((await response.json()) as PutResultJson);
     return this.#transport.sendCall({ method: "PUT", target, headers, body, signal: options.signal, readResponse });
+  }
+
+  /** Copies the value, and the content type and metadata unless options set them. Returns null if sourceKey is absent. */
+  async copy(sourceKey: string, key: string, options: PutOptions = {}): Promise<WriteResult | null> {
+    return this.#writeWithoutValue("POST", key, { from_key: sourceKey }, options);
+  }
+
+  /** Puts a value that one of the tenant's keys has, without an upload. Returns null if the value must be uploaded. */
+  async putByHash(key: string, hash: string, options: PutOptions = {}): Promise<WriteResult | null> {
+    return this.#writeWithoutValue("POST", key, { from_hash: hash }, options);
+  }
+
+  /** Gives the key a new expiry and a new version. Returns null if the key is absent. */
+  async renewExpiry(key: string, options: RenewOptions): Promise<WriteResult | null> {
+    return this.#writeWithoutValue("PATCH", key, {}, options);
+  }
+
+  async #writeWithoutValue(method: "POST" | "PATCH", key: string, source: QueryParameters, options: PutOptions): Promise<WriteResult | null> {
+    const call = this.#transport.sendCall<WriteResult>({
+      method,
+      target: buildKeyTarget(key, { ...source, ...buildExpiryParameters(options) }),
+      headers: buildPutHeaders(options),
+      signal: options.signal,
+      readResponse: async (response) => {
+        const { version, expiresAt } = parsePutResult((await response.json()) as PutResultJson);
+        return { version, expiresAt };
+      },
+    });
+    // handleAbsent would also hide the unknown outcome of an earlier attempt.
+    return call.catch((error) => (error instanceof ApiError && error.status === 404 && error.requestId !== null ? null : Promise.reject(error)));
+  }
+
+  /** Deletes the keys with the prefix, not atomically, and returns their number. An empty prefix needs `all`. */
+  async deletePrefix(prefix: string, options: RequestOptions & { all?: boolean } = {}): Promise<number> {
+    if (!prefix && !options.all) {
+      throw new TypeError(`prefix is ${JSON.stringify(prefix)}; pass all: true to delete every key`);
+    }
+    const readResponse = async (response: Response) => ((await response.json()) as { deleted_count: number }).deleted_count;
+    let deletedCount = 0;
+    for (let cursor: string | null = ""; cursor !== null; ) {
+      const page: ListPage = await this.listPage({ ...options, prefix, cursor });
+      // A delayed attempt that named only the prefix could delete later puts.
+      const body = copyValue(JSON.stringify({ delete: page.keys.map(({ key, version }) => ({ key, version })) }));
+      deletedCount += await this.#transport.sendCall({ method: "POST", target: "/v1/keys", headers: buildWriteHeaders({}), body, signal: options.signal, readResponse });
+      cursor = page.cursor;
+    }
+    return deletedCount;
   }
 
   /** Succeeds for an absent key too. */
@@ -115,11 +156,11 @@ export class Client {
 
   /** Returns one page of a scan. */
   async listPage<Metadata = unknown>(options: ListOptions = {}): Promise<ListPage<Metadata>> {
-    const { prefix, cursor, pageSize, startAfter, signal } = options;
-    const query = buildQuery({ prefix, cursor, limit: pageSize, start_after: cursor ? undefined : startAfter });
+    const { prefix, delimiter, cursor, pageSize, startAfter, signal } = options;
+    const query = buildQuery({ prefix, delimiter, cursor, limit: pageSize, start_after: cursor ? undefined : startAfter });
     const readResponse = async (response: Response) => {
       const page = (await response.json()) as ListPageJson<Metadata>;
-      return { keys: page.keys.map((item) => ({ key: item.key, ...parsePutResult(item), metadata: item.metadata ?? null })), cursor: page.cursor ?? null };
+      return { keys: page.keys.map((item) => ({ key: item.key, ...parsePutResult(item), metadata: item.metadata ?? null })), ...(page.prefixes && { prefixes: page.prefixes }), cursor: page.cursor ?? null };
     };
     return this.#transport.sendCall({ method: "GET", target: `/v1/keys?${query}`, signal, readResponse });
   }
@@ -157,6 +198,21 @@ function buildQuery(parameters: QueryParameters): string {
     fields.push(`${name}=${encodeURIComponent(value)}`);
   }
   return fields.join("&");
+}
+
+function buildExpiryParameters({ ttlSeconds, expiresAt }: PutOptions): QueryParameters {
+  return { ttl: ttlSeconds, expires_at: expiresAt && Math.ceil(expiresAt.getTime() / 1000) };
+}
+
+function buildPutHeaders(options: PutOptions): Record<string, string> {
+  const headers = buildWriteHeaders(options);
+  if (options.contentType !== undefined) {
+    headers["Content-Type"] = options.contentType;
+  }
+  if (options.metadata !== undefined && options.metadata !== null) {
+    headers["X-Metadata"] = encodeMetadata(options.metadata);
+  }
+  return headers;
 }
 
 function buildWriteHeaders(options: WriteOptions): Record<string, string> {

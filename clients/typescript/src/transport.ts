@@ -18,7 +18,7 @@ const MAX_REPLACEMENT_COUNT = 3;
 const MAX_REFUSED_BODY_BYTES = 64 * 1024;
 
 export interface Call<Result> {
-  method: "GET" | "HEAD" | "PUT" | "DELETE";
+  method: "GET" | "HEAD" | "PUT" | "POST" | "PATCH" | "DELETE";
   /** Path and query. */
   target: string;
   /** An Idempotency-Key header marks the call as a write. */

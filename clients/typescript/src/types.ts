@@ -47,6 +47,8 @@ export interface PutOptions extends WriteOptions {
 
 export interface ListOptions extends RequestOptions {
   prefix?: string;
+  /** Omits the keys that contain this after the prefix. listPage returns their common prefixes instead. */
+  delimiter?: string;
   /** Only keys after this one in byte order. */
   startAfter?: string;
   /** Keys per request, from 1 to 1,000. */
@@ -67,6 +69,12 @@ export interface PutResult {
   expiresAt: Date | null;
 }
 
+/** The result of a write without an upload. */
+export type WriteResult = Pick<PutResult, "version" | "expiresAt">;
+
+/** Needs ttlSeconds or expiresAt. */
+export type RenewOptions = Omit<PutOptions, "contentType" | "metadata" | "ifAbsent">;
+
 /** Metadata is the caller's claim about the stored JSON; the client does not validate it. */
 export interface KeyInfo<Metadata = unknown> extends PutResult {
   key: string;
@@ -84,6 +92,8 @@ export interface Entry<Metadata = unknown> extends Head<Metadata> {
 
 export interface ListPage<Metadata = unknown> {
   keys: KeyInfo<Metadata>[];
+  /** Present with a delimiter. Each ends with it. */
+  prefixes?: string[];
   /** Null when the scan is complete. */
   cursor: string | null;
 }

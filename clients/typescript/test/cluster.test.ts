@@ -79,6 +79,23 @@ test("concurrent calls share batches and keep their own results", async () => {
   assert.ok(batchCount > 0);
 });
 
+test("keys are copied, renewed, grouped and deleted by prefix", async () => {
+  const client = await createTenantClient();
+  const { hash } = await client.put("source", "value", { metadata: [1] });
+  await client.copy("source", "a/copy");
+  await client.putByHash("a/hash", hash);
+  assert.equal(await (await createTenantClient()).putByHash("a", hash), null);
+  assert.equal(await client.renewExpiry("absent", { ttlSeconds: 60 }), null);
+  const renewed = await client.renewExpiry("a/copy", { ttlSeconds: 60 });
+  const head = await client.head("a/copy");
+  assert.ok(renewed?.expiresAt);
+  assert.deepEqual([head?.metadata, head?.expiresAt, await client.getText("a/hash")], [[1], renewed.expiresAt, "value"]);
+  assert.deepEqual((await client.listPage({ delimiter: "/" })).prefixes, ["a/"]);
+  await assert.rejects(client.deletePrefix(""), TypeError);
+  assert.equal(await client.deletePrefix("a/"), 2);
+  assert.deepEqual(await collectKeys(client, {}), ["source"]);
+});
+
 test("values and their attributes round-trip", async () => {
   const client = await createTenantClient();
   const metadata = { title: "café 🙂", tags: [1, 2] };

@@ -66,6 +66,7 @@ func setHeadHeaders(headers *fasthttp.ResponseHeader, head *wire.Head) {
 	headers.SetCanonical([]byte("X-Content-Hash"), hex.AppendEncode(scratch[:0], head.Hash))
 	// A proxy that compresses drops or replaces Content-Length.
 	headers.SetCanonical([]byte("X-Content-Size"), strconv.AppendUint(scratch[:0], uint64(head.Size), 10))
+	headers.SetCanonical([]byte("Accept-Ranges"), []byte("bytes"))
 	headers.SetContentType(cmp.Or(head.ContentType, "application/octet-stream"))
 	if len(head.Metadata) > 0 {
 		headers.SetCanonical([]byte("X-Metadata"), httpio.AppendASCIIJSON(nil, head.Metadata))
