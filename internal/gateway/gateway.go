@@ -95,7 +95,7 @@ func Start(base *node.Base, options Options) (*Gateway, error) {
 	})
 	base.Go(func(ctx context.Context) {
 		base.Router.KeepRegistered(ctx, base.NewRegistration(0), func(request *wire.HeartbeatRequest) func() {
-			request.Gateway = g.metrics.takeStats()
+			request.Gateway, request.StoreCounts = g.metrics.takeStats(), g.storage.TakeStoreCounts()
 			return g.storage.ReportDamage(request)
 		})
 	})

@@ -25,6 +25,8 @@ const (
 )
 
 func (s *Scheduler) planNodeStates(sinceLastPlan time.Duration, now time.Time) (commands []*root.Command) {
+	s.endExclusions(now)
+	s.startExclusions(now)
 	isStarting, silentDomains := s.isClusterStarting(now), s.findSilentDomains(now)
 	for _, node := range s.nodes {
 		if sinceLastPlan > maxPlanGap && node.isUp() {
@@ -42,7 +44,8 @@ func (s *Scheduler) planNodeStates(sinceLastPlan time.Duration, now time.Time) (
 }
 
 func (s *Scheduler) selectState(node *observedNode, isDomainSilent bool, now time.Time) wire.NodeState {
-	isRecent := now.Sub(node.lastHeardAt) < suspectTimeout
+	isSlow := node.exclusion.isActive
+	isRecent := now.Sub(node.lastHeardAt) < suspectTimeout && !isSlow
 	switch {
 	case node.storage.GetIsDiskFailed():
 		return wire.NodeState_NODE_STATE_DEAD
@@ -56,6 +59,9 @@ func (s *Scheduler) selectState(node *observedNode, isDomainSilent bool, now tim
 	delay := time.Duration(s.state.Map.Settings.RepairDelayMs) * time.Millisecond
 	if node.Role == wire.Role_ROLE_CONTROL {
 		delay = max(delay, minControlRepairDelay)
+	}
+	if isSlow {
+		delay = max(delay, minSlowRepairDelay)
 	}
 	if isDomainSilent {
 		delay *= silentDomainFactor

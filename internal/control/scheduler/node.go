@@ -25,6 +25,8 @@ type observedNode struct {
 	gateway     *wire.GatewayStats
 	control     *wire.ControlStats
 	problems    []string
+	storeCounts []*wire.StoreCounts
+	exclusion   exclusion
 
 	statsAt                                         time.Time
 	rateBase                                        *wire.StorageStats
@@ -87,6 +89,7 @@ func (s *Scheduler) observeRecord(node *observedNode, record *wire.Node, now tim
 		}
 		node.lastHeardAt, node.wasHeard = now, true
 		node.storage, node.rateBase, node.control, node.problems = nil, nil, nil, nil
+		node.exclusion = exclusion{}
 		clear(node.completedFloors)
 	}
 	if node.isUp() && (hasRestarted && previous.Incarnation != 0 || previous.State != record.State) {
@@ -121,7 +124,7 @@ func (s *Scheduler) HandleHeartbeat(state *root.State, nodeID uint32, request *w
 	node.lastHeardAt, node.wasHeard = now, true
 	node.heartbeatAt = now
 	node.storage, node.gateway, node.control = request.Storage, request.Gateway, request.Control
-	node.problems = request.Problems
+	node.problems, node.storeCounts = request.Problems, request.StoreCounts
 	s.needsScan = s.needsScan || wasFull != node.isFull()
 	node.measureRepairRate(now)
 	s.observeDamage(node, request.DamagedPrefixes)

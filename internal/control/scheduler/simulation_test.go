@@ -47,6 +47,7 @@ type simulatedNode struct {
 	stats         *wire.StorageStats
 	orders        []*wire.ReconcileOrder
 	damagedPrefix []uint32
+	storeCounts   []*wire.StoreCounts
 }
 
 type clusterShape struct {
@@ -153,6 +154,7 @@ func (s *simulation) updateNode(node *simulatedNode, update *root.UpdateNodes) {
 
 func (s *simulation) sendHeartbeat(node *simulatedNode) {
 	request := &wire.HeartbeatRequest{Incarnation: node.record.Incarnation, Storage: node.stats.CloneVT(), DamagedPrefixes: node.damagedPrefix}
+	request.StoreCounts = node.storeCounts
 	for _, order := range node.orders {
 		if floor := s.state.Map.EpochFloor; order.MinEpochFloor <= floor && !node.isStalled {
 			request.Reports = append(request.Reports, &wire.ReconcileReport{

@@ -37,7 +37,7 @@ func (s *Scheduler) BuildStatus(state *root.State, now time.Time) *admin.Status 
 			Name: node.Name, Role: getRoleName(node.Role), Domain: node.Domain, Address: node.Address, State: s.getStateName(node),
 			BodyCount: node.storage.GetBodyCount(), BodyBytes: node.storage.GetBodyBytes(), DiskBytes: node.storage.GetDiskBytes(),
 			FreeBytes: node.storage.GetFreeBytes(), CapacityBytes: node.CapacityBytes, IsDiskFailed: node.storage.GetIsDiskFailed(),
-			IsDraining: node.IsDraining, IsInMaintenance: node.IsInMaintenance, Problems: node.problems,
+			IsDraining: node.IsDraining, IsInMaintenance: node.IsInMaintenance, Problems: node.listProblems(),
 			Release: node.Release, MaxFeatureLevel: node.MaxFeatureLevel, IsFull: node.isFull(), IsReporting: node.isReporting(),
 			PlacementGroupCount: len(node.memberships) + previousCounts[node.Id], ReplicaCount: replicaCounts[node.Id],
 		})

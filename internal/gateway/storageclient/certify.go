@@ -90,6 +90,7 @@ type storeRound struct {
 	upload  *Upload
 	waiter  *eventloop.Task
 	results chan storeResult // has room for every member's result
+	timing  roundTiming
 }
 
 type storeTask struct {
@@ -115,7 +116,7 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 		return nil, errors.New("the cluster has too few storage nodes; start or add some")
 	}
 	certification.Epoch = max(cmp.Or(certification.Epoch, c.settledEpoch.Load()), current.EpochFloor, group.ChangedEpoch)
-	round := &storeRound{certification.Epoch, upload, task, make(chan storeResult, len(group.Members))}
+	round := &storeRound{certification.Epoch, upload, task, make(chan storeResult, len(group.Members)), roundTiming{}}
 	if certification.IsDuplicate || certification.IsRenewalOnly {
 		certification.holders, certification.IsDuplicate = slices.Clone(group.Members), false
 	}
@@ -162,18 +163,13 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 }
 
 func (c *Client) startStores(round *storeRound, current *clustermap.Map, members, holders []uint32) (startedCount int) {
-	upCount := 0
-	for _, nodeID := range members {
-		if current.IsUp(nodeID) {
-			upCount++
-		}
+	// A skipped member needs no report of damage: its return or replacement has a later epoch, and is reconciled.
+	targets := slices.DeleteFunc(slices.Clone(members), func(nodeID uint32) bool { return !current.IsUp(nodeID) })
+	if len(targets) < clustermap.MinDomainCount {
+		targets = members
 	}
-	for _, nodeID := range members {
-		// A skipped member needs no report of damage: its return or replacement has a later epoch, and is reconciled.
-		if upCount >= clustermap.MinDomainCount && !current.IsUp(nodeID) {
-			continue
-		}
-		startedCount++
+	round.timing = roundTiming{startedAt: time.Now(), transferTime: estimateTransferTime(round.upload.Size), pendingNodeIDs: slices.Clone(targets)}
+	for _, nodeID := range targets {
 		round.upload.otherUserCount.Add(1)
 		task, size := storeTask{round, nodeID, slices.Contains(holders, nodeID)}, round.upload.Size
 		if task.isRenewal || size <= maxBatchedBodySize {
@@ -182,7 +178,7 @@ func (c *Client) startStores(round *storeRound, current *clustermap.Map, members
 			c.sendStoreRequest(selectUnbatchedLane(size), nodeID, []storeTask{task})
 		}
 	}
-	return startedCount
+	return len(targets)
 }
 
 // recordResult returns nil if result holds a receipt, and prepares the next round.
@@ -242,6 +238,7 @@ func (c *Client) sendStoreRequest(lane rpc.Lane, nodeID uint32, tasks []storeTas
 			if err != nil {
 				task.upload.mayBeQueued.Store(true)
 			}
+			c.lateness.recordAnswer(&task.timing, nodeID, err == nil && result.status == wire.StoreStatus_STORE_STATUS_STORED, time.Now())
 			task.upload.Release()
 			task.results <- result
 			task.waiter.Wake()

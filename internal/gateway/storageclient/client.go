@@ -28,6 +28,7 @@ type Client struct {
 	fetches   *eventloop.Batcher[fetchTask]
 	fullNodes fullNodes
 	damage    damageSet
+	lateness  *latenessTracker
 	hedges    prometheus.Counter
 	// settledEpoch is an epoch that the other nodes have had time to learn.
 	settledEpoch   atomic.Uint64
@@ -36,7 +37,7 @@ type Client struct {
 
 // Start returns a client whose background work runs until base is closed.
 func Start(base *node.Base, metrics promauto.Factory) *Client {
-	c := &Client{Base: base, health: nodehealth.NewTracker()}
+	c := &Client{Base: base, health: nodehealth.NewTracker(), lateness: newLatenessTracker()}
 	c.stores = eventloop.NewBatcher(base.Loop, pace.StoreInterval, c.sendStores)
 	c.fetches = eventloop.NewBatcher(base.Loop, 0, c.sendFetches) // they follow the paced lookups
 	c.hedges = metrics.NewCounter(prometheus.CounterOpts{Name: "hedges_total", Help: "Body fetches that outlasted the hedge delay."})

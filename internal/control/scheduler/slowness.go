@@ -1,0 +1,99 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+
+	"github.com/corvane/certkv/internal/clustermap"
+)
+
+const (
+	// A storage node is slow if most of its writes in the gateways' last heartbeats were late, and at least this many.
+	minLateWriteCount = 3
+	// For this long after a node's return, the counts may describe the time before it.
+	returnGracePeriod = 2 * time.Second
+	// Only writes show whether a node is still slow. So its exclusion ends, and the next one is longer.
+	minExclusionDuration = 5 * time.Second
+	maxExclusionDuration = 10 * time.Minute
+	exclusionFactor      = 4
+	// A slow node still has its copies, so its first two exclusions rebuild none, whatever the repair delay.
+	minSlowRepairDelay = 30 * time.Second
+	// Exclusions end for one domain in this interval. A put needs 2 of 3 members, so that domain delays none.
+	readmissionInterval = 4 * time.Second
+	// At least one in this many storage nodes stays up, so that exclusions cannot overload a few.
+	maxLoadFactor = 3
+
+	slowNodeProblem = "it stores bodies far more slowly than other nodes, so gateways avoid it; check its network and disk"
+)
+
+// exclusion keeps a slow storage node suspect although it sends heartbeats.
+type exclusion struct {
+	isActive bool
+	duration time.Duration
+	endsAt   time.Time
+}
+
+func (n *observedNode) listProblems() []string {
+	if n.exclusion.isActive {
+		return append(slices.Clone(n.problems), slowNodeProblem)
+	}
+	return n.problems
+}
+
+// startExclusions sums the reports of all gateways, so that one gateway's bad link does not outvote the others.
+func (s *Scheduler) startExclusions(now time.Time) {
+	lateCounts, timelyCounts := map[uint32]uint32{}, map[uint32]uint32{}
+	for _, gateway := range s.nodes {
+		if len(gateway.storeCounts) == 0 || now.Sub(gateway.heartbeatAt) > suspectTimeout {
+			continue
+		}
+		for _, counts := range gateway.storeCounts {
+			lateCounts[counts.NodeId] += counts.LateCount
+			timelyCounts[counts.NodeId] += counts.TimelyCount
+		}
+	}
+	for _, node := range s.nodes {
+		lateCount, timelyCount, e := lateCounts[node.Id], timelyCounts[node.Id], &node.exclusion
+		switch {
+		case lateCount+timelyCount == 0 || !node.isStorage() || !node.isIncluded() || now.Sub(node.returnedAt) < returnGracePeriod:
+		case lateCount >= minLateWriteCount && lateCount > timelyCount && s.canExclude(node):
+			e.duration = min(max(exclusionFactor*e.duration, minExclusionDuration), maxExclusionDuration)
+			e.isActive, e.endsAt = true, now.Add(e.duration)
+		case lateCount == 0 && now.Sub(e.endsAt) > e.duration:
+			e.duration = 0 // It has served for as long as it was excluded.
+		}
+	}
+}
+
+func (n *observedNode) isIncluded() bool { return n.isUp() && !n.exclusion.isActive }
+
+func (s *Scheduler) canExclude(slow *observedNode) bool {
+	remaining, nodeCount := domainCounts{}, 0
+	for _, node := range s.nodes {
+		if !node.isStorage() {
+			continue
+		}
+		if nodeCount++; node != slow && node.isIncluded() && !node.isFull() && !node.IsDraining {
+			remaining[node.Domain]++
+		}
+	}
+	return len(remaining) >= clustermap.MinDomainCount && remaining.countNodes(nodeCount)*maxLoadFactor >= nodeCount
+}
+
+func (s *Scheduler) endExclusions(now time.Time) {
+	for _, node := range s.nodes {
+		delaysReadmission := func(other *observedNode) bool {
+			return other.Domain != node.Domain && !other.exclusion.isActive && now.Sub(other.exclusion.endsAt) < readmissionInterval
+		}
+		switch {
+		case !node.exclusion.isActive:
+		case node.exclusion.duration == minExclusionDuration && now.Sub(node.lastHeardAt) >= minExclusionDuration:
+			node.exclusion = exclusion{} // The node is silent, not slow.
+		case !s.canExclude(node):
+			node.exclusion.isActive, node.exclusion.endsAt = false, now
+			return // One node may suffice, and counts once it is up.
+		case now.After(node.exclusion.endsAt) && !slices.ContainsFunc(s.nodes, delaysReadmission):
+			node.exclusion.isActive, node.exclusion.endsAt = false, now
+		}
+	}
+}

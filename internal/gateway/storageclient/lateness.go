@@ -1,0 +1,90 @@
+package storageclient
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// A write is late after minLateDelay plus lateFactor times the latency of the fastest member. Overload of the gateway
+// or of the whole cluster also delays that member, and so makes no write late.
+const (
+	minLateDelay = 300 * time.Millisecond
+	lateFactor   = 8
+)
+
+// roundTiming is the part of a storeRound that latenessTracker.mutex guards.
+type roundTiming struct {
+	startedAt time.Time
+	// transferTime allows for a member that receives the body while the fastest one only renews a receipt.
+	transferTime time.Duration
+	// lateAt is zero until the first receipt.
+	lateAt         time.Time
+	pendingNodeIDs []uint32
+}
+
+// latenessTracker counts the late and the timely writes of each storage node, for the root group to find slow nodes.
+type latenessTracker struct {
+	mutex sync.Mutex
+	// rounds have a receipt and a pending write.
+	rounds map[*roundTiming]struct{}
+	counts map[uint32]*wire.StoreCounts
+}
+
+func newLatenessTracker() *latenessTracker {
+	return &latenessTracker{rounds: map[*roundTiming]struct{}{}, counts: map[uint32]*wire.StoreCounts{}}
+}
+
+func (t *latenessTracker) recordAnswer(round *roundTiming, nodeID uint32, isStored bool, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	index := slices.Index(round.pendingNodeIDs, nodeID)
+	if index < 0 {
+		return // takeCounts has counted it.
+	}
+	round.pendingNodeIDs = slices.Delete(round.pendingNodeIDs, index, index+1)
+	if isStored && round.lateAt.IsZero() {
+		round.lateAt = round.startedAt.Add(minLateDelay + round.transferTime + lateFactor*now.Sub(round.startedAt))
+		t.rounds[round] = struct{}{}
+	}
+	if isStored {
+		t.countWrite(nodeID, now.After(round.lateAt))
+	}
+	if len(round.pendingNodeIDs) == 0 {
+		delete(t.rounds, round)
+	}
+}
+
+func (t *latenessTracker) countWrite(nodeID uint32, isLate bool) {
+	if t.counts[nodeID] == nil {
+		t.counts[nodeID] = &wire.StoreCounts{NodeId: nodeID}
+	}
+	if isLate {
+		t.counts[nodeID].LateCount++
+	} else {
+		t.counts[nodeID].TimelyCount++
+	}
+}
+
+// takeCounts returns the counts since its last call. They include the late writes that are still pending.
+func (t *latenessTracker) takeCounts(now time.Time) []*wire.StoreCounts {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for round := range t.rounds {
+		if now.After(round.lateAt) {
+			for _, nodeID := range round.pendingNodeIDs {
+				t.countWrite(nodeID, true)
+			}
+			round.pendingNodeIDs = nil
+			delete(t.rounds, round)
+		}
+	}
+	defer clear(t.counts)
+	return slices.Collect(maps.Values(t.counts))
+}
+
+// TakeStoreCounts returns the late and timely writes since its last call, for a heartbeat.
+func (c *Client) TakeStoreCounts() []*wire.StoreCounts { return c.lateness.takeCounts(time.Now()) }

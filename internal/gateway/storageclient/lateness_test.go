@@ -1,0 +1,34 @@
+package storageclient
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestWriteIsLateOnlyRelativeToTheFastestMember(t *testing.T) {
+	start := time.Unix(1_800_000_000, 0)
+	for name, test := range map[string]struct {
+		latenciesMs     []int // of the first members; the others stay pending
+		expectedLateIDs []uint32
+	}{
+		"healthy":          {[]int{2, 5, 200}, nil},
+		"two slow members": {[]int{2, 900}, []uint32{2, 3}},
+		"general overload": {[]int{400, 1900}, nil},
+		"stalled gateway":  {nil, nil},
+	} {
+		tracker, round := newLatenessTracker(), &roundTiming{startedAt: start, pendingNodeIDs: []uint32{1, 2, 3}}
+		for index, latencyMs := range test.latenciesMs {
+			tracker.recordAnswer(round, uint32(index+1), true, start.Add(time.Duration(latencyMs)*time.Millisecond))
+		}
+		var lateIDs []uint32
+		for _, counts := range tracker.takeCounts(start.Add(2 * time.Second)) {
+			if counts.LateCount > 0 {
+				lateIDs = append(lateIDs, counts.NodeId)
+			}
+		}
+		require.ElementsMatch(t, test.expectedLateIDs, lateIDs, name)
+		require.Empty(t, tracker.takeCounts(start.Add(2*time.Second)), name)
+	}
+}
