@@ -40,3 +40,26 @@ A repeat must find the first attempt's result when its last byte arrives, so the
 | **Chosen:** retain for 16 KiB/s, not 256, and refuse a slower write that has a key | About 80,000 more results, of 57 bytes, per GB/s of such puts (computed). |
 
 Every write probes each 8 s bucket of results, and 28 minutes would be 200 buckets. So long retentions are rounded up, which keeps them under 50.
+
+## Roofline and speed
+
+Disk times come from `fio --direct=1 --fdatasync=1` at depth 1, one run of 1 s each on a shared disk. The totals are computed, not run, and leave out wakeups and the index.
+Earlier unit costs give 1.2 µs per KiB of a get (2 cipher passes, 1 hash, 2 sends) and 3.2 µs for a put (6 cipher passes, 4 hashes, 3 checksums, 4 sends).
+
+| size | read: elapsed / CPU, µs | synced write: elapsed / CPU, µs | cold get, CPU µs | unbatched put of 3 copies, CPU µs |
+|---|--:|--:|--:|--:|
+| 1 KiB (one block) | 67 / 28 | 426 / 87 | 30 | 270 |
+| 90 KB | 330 / 49 | 453 / 89 | 150 | 550 |
+| 4 MiB | 5,351 / 410 | 5,726 / 1,075 | 5,300 | 16,000 |
+| 25 MiB | 50 pieces of 818 / 67 | 23,833 / 4,075 | 34,000 | 94,000 |
+
+Streaming has not been tuned, and by itself shows no gain. One pair of runs of `cold` with 9,000 keys at 3,000 requests/s on 6 cores; both missed the limits.
+The run of 849f0aa was profiled, and `fio` used the disk at about that time.
+
+| | operations per CPU-second | gateway / control / storage, µs | small get p50 / p99, ms | cache hits |
+|---|--:|--:|--:|--:|
+| 33f4980 | 902 | 497 / 231 / 381 | 2.1 / 36.4 | 45% |
+| 849f0aa | 951 | 416 / 224 / 412 | 6.0 / 31.6 | 33% |
+
+The higher median and the lower hit rate are unexplained. Of the busy samples, spinlock releases and context switches took 17%, copies 11%, AES-GCM 6% and BLAKE3 3%.
+Not tried: a disk scheduler, reads without a goroutine handoff, and direct reads of ranges that the page cache has evicted before.
