@@ -5,19 +5,13 @@ import "io"
 // Attachments is the content of the attachment of a frame that is sent.
 type Attachments struct {
 	Parts [][]byte
-	// Stream, if set, follows Parts. The connection's writer reads each piece just before it encrypts it, so
-	// Stream should not block. The connection ends unless it gives exactly N bytes.
-	Stream *io.LimitedReader
-	// Release, if set, is called once Parts and Stream are no longer needed, also after a failure.
+	// Release, if set, is called once Parts are no longer needed, also after a failure.
 	Release func()
 }
 
 func (a Attachments) countBytes() (byteCount int) {
 	for _, part := range a.Parts {
 		byteCount += len(part)
-	}
-	if a.Stream != nil {
-		byteCount += int(a.Stream.N)
 	}
 	return byteCount
 }

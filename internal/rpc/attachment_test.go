@@ -69,12 +69,11 @@ func TestConnectionLossInsideAnAttachmentFailsItsRead(t *testing.T) {
 	require.ErrorContains(t, <-finished, "bytes early")
 }
 
-func TestStreamFollowsThePartsOfAReply(t *testing.T) {
+func TestPartsOfAReplyArriveInOrderAndAreReleased(t *testing.T) {
 	content, released := bytes.Repeat([]byte("0123456"), 50_000), make(chan struct{}, 1)
 	f := startServer(t, func(_ context.Context, call *rpc.Incoming, request *wire.Span) (*wire.Span, error) {
 		call.Reply = rpc.Attachments{
-			Parts:   [][]byte{content[:10], content[10:20_000]},
-			Stream:  &io.LimitedReader{R: bytes.NewReader(content[20_000:]), N: int64(len(content) - 20_000 + len(request.Start))},
+			Parts:   [][]byte{content[:10], content[10:20_000], content[20_000:]},
 			Release: func() { released <- struct{}{} },
 		}
 		return request, nil
@@ -86,10 +85,6 @@ func TestStreamFollowsThePartsOfAReply(t *testing.T) {
 		require.True(t, bytes.Equal(content, attachment), "attachment of %d bytes", len(attachment))
 		<-released
 	}
-
-	_, _, err := echo.Exchange(t.Context(), client, f.target, &wire.Span{Start: []byte("1 byte or more is missing")}, nil)
-	require.Equal(t, rpc.CodeUnknown, rpc.Classify(err).Code)
-	<-released
 }
 
 func TestInputIsUnreadWhileTheReaderIsBusy(t *testing.T) {

@@ -1,12 +1,9 @@
 package rpc
 
 import (
-	"io"
 	"runtime"
 	"slices"
 	"sync"
-
-	"github.com/corvane/certkv/internal/buffer"
 )
 
 const (
@@ -16,15 +13,12 @@ const (
 	maxRetainedBytes    = 256 << 10
 	// A longer write could keep a reader from its requests for too long.
 	maxReaderWriteBytes = 256 << 10
-	// streamPieceSize fits into the L2 cache together with the buffers below TLS.
-	streamPieceSize = 128 << 10
 )
 
 // insertion is an attachment that belongs at offset in frameBatch.encoded.
 type insertion struct {
 	offset int
 	data   []byte
-	stream *io.LimitedReader // in place of data
 }
 
 // frameBatch is a sequence of frames that is written with as few system calls as possible.
@@ -46,9 +40,6 @@ func (b *frameBatch) writeTo(socket *secureSocket) (err error) {
 	for _, attachment := range b.insertions {
 		write(b.encoded[offset:attachment.offset])
 		write(attachment.data)
-		if err == nil && attachment.stream != nil {
-			err = writeStream(socket, attachment.stream)
-		}
 		offset = attachment.offset
 	}
 	write(b.encoded[offset:])
@@ -56,21 +47,6 @@ func (b *frameBatch) writeTo(socket *secureSocket) (err error) {
 		err = flushErr
 	}
 	return err
-}
-
-func writeStream(destination io.Writer, stream *io.LimitedReader) error {
-	piece := buffer.Get(streamPieceSize)
-	defer buffer.Put(piece)
-	for stream.N > 0 {
-		count, err := io.ReadFull(stream, piece[:min(streamPieceSize, stream.N)])
-		if err == nil {
-			_, err = destination.Write(piece[:count])
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (b *frameBatch) reset() {
@@ -124,9 +100,6 @@ func (q *sendQueue) push(callID uint32, kind uint8, message Encodable, attachmen
 		} else {
 			batch.insertions = append(batch.insertions, insertion{offset: len(encoded), data: attachment})
 		}
-	}
-	if attachments.Stream != nil {
-		batch.insertions = append(batch.insertions, insertion{offset: len(encoded), stream: attachments.Stream})
 	}
 	if attachments.Release != nil {
 		batch.releases = append(batch.releases, attachments.Release)
