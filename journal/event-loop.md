@@ -14,3 +14,39 @@ The prefetches, early fetches, early puts, sessions and the round pacer are gone
 but keep-alive, `100-continue` and the draining of unread bodies are now ours (`httpserver`), because its server cannot give up a connection between requests.
 
 The deadline is now one expression: 9 s after the arrival of the last byte that was read. The bookkeeping of which waits to give back after an upload went with it.
+
+## Pacing
+
+`pace.Controller` paces from 3,000 requests/s on: the loop polls every millisecond, and lookups leave every 2 ms. The old pacer followed the batch size, which stays
+near 1 at 5,000/s. A few callers that each wait for a reply are slowed by any interval, so pacing ends if it halves the rate.
+
+## Measurements
+
+Single runs of 3 s on a 16-core virtual machine, with 8 server cores, 20,000 (`mixed`) or 150,000 (`small`) keys and the generator of 33f4980. The new builds had no
+profile-guided optimization. The host's steal time varied, and one configuration gave both 219 and 399 µs, so only large differences count.
+
+| build | workload | µs per operation: gateway + control + storage | get p50, p99, ms |
+|---|---|---|---|
+| 33f4980 | `mixed`, 5,000/s | 256 + 136 + 53 | 0.5, 3.9 |
+| the loop | | 113 + 105 + 60 | 2.5, 6.6 |
+| 33f4980 | `mixed`, 40,000/s | 47 + 21 + 17 | 1.8, 7.2 |
+| the loop | | 50 + 22 + 18 | 3.6, 12.9 |
+| 33f4980 | `small`, 70,000/s | 26 + 17 + 5 | 1.9, 7.0 |
+| the loop | | 27 + 17 + 5 | 3.1, 10.2 |
+| 24 lookups leave at once; another thread per 1,200 µs of backlog | | 28 + 18 + 5 | 3.8, 10.6 |
+| the same, 600 µs | | 39 + 23 + 8 | 6.0, 16.0 |
+| the same, 250 µs (kept) | | 30 + 17 + 5 | 2.3, 7.9 |
+
+On `mixed` at 5,000/s, lookups every 4 ms took 343 and 205 µs in all, against 399 and 219. With stores every 16 ms too, 190 and 250; with commits every 8 ms, 175 and 238.
+That is within the noise and costs 1 to 9 ms, so none was kept.
+
+**Wrong guess.** Parsing a get once in place of twice was expected to save CPU at high rates too. It saves none. The kernel takes 11 µs of a small get (send 8.7,
+receive 1.9, epoll 0.7), which is the roofline for one request per connection. The rest of the profile is flat, and looks like cache misses: each waiting request now
+has its own stack and fasthttp messages, where the dispatcher answered a whole batch with one warm set. Not tried: taking the response object only after the lookup,
+and a queue and task pool per thread.
+
+**Node connections on the loop lost.** `experiments/gateway/node-connections-on-the-loop.patch` runs every reader and writer of `rpc` as a task, in all three roles.
+On `mixed` at 5,000/s it took 477 and 498 µs against 346 and 424, with a get p50 of 25 ms, and it collapsed at 15,000/s (a host with up to 20% steal time).
+A control or storage node has 2 threads. One that blocks in `epoll_wait` has its processor taken by the runtime's monitor, which then polls: a quarter to a third of
+their CPU time. The cause of the latency was not found. A next attempt should wait in the runtime's poller unless the loop is paced. The gateway's node connections
+and their wakeups are about a third of its time at that rate, and a tenth at 60,000/s.

@@ -10,6 +10,9 @@ import (
 // Batcher collects items for all destinations together, so that each destination gets one write per batch.
 // An item joins only a batch that has not been sent. The caller bounds the number of items.
 type Batcher[T any] struct {
+	// FullCount, unless 0, is the size from which a batch gains too little from waiting for its interval.
+	FullCount int
+
 	interval time.Duration
 	send     func([]T)
 	timer    Timer
@@ -30,10 +33,13 @@ func NewBatcher[T any](loop *Loop, interval time.Duration, send func([]T)) *Batc
 func (b *Batcher[T]) Add(item T) {
 	b.mutex.Lock()
 	b.pending = append(b.pending, item)
-	isFirst := len(b.pending) == 1
+	count := len(b.pending)
 	b.mutex.Unlock()
-	if isFirst {
+	switch count {
+	case 1:
 		b.scheduleFlush()
+	case b.FullCount:
+		b.timer.loop.PostFlush(b.timer.job)
 	}
 }
 
@@ -53,7 +59,9 @@ func (b *Batcher[T]) flush() {
 	batch := b.pending
 	b.pending, b.spare = b.spare, nil
 	b.mutex.Unlock()
-	b.send(batch)
+	if len(batch) > 0 {
+		b.send(batch)
+	}
 	clear(batch)
 	b.mutex.Lock()
 	b.spare = batch[:0]

@@ -18,7 +18,7 @@ const (
 	// A runner takes this many jobs at a time.
 	chunkLength = 16
 	// Another runner starts if each would otherwise have more than this much work ahead.
-	maxRunnerBacklog = 600 * time.Microsecond
+	maxRunnerBacklog = 250 * time.Microsecond
 )
 
 // Loop runs jobs, which must not block and should end within about 100 µs. Jobs may run concurrently.

@@ -14,6 +14,9 @@ const (
 	CommitInterval = 2 * Tick // the leader paces its log
 )
 
+// FullLookupCount is the size from which a round of lookups does not wait for LookupInterval.
+const FullLookupCount = 24
+
 const (
 	// Below this many requests per second, the cores are idle and batches would stay small.
 	minPacedRate = 3000
