@@ -25,11 +25,11 @@ const (
 // scrubScan verifies every file of a store, and then hashes the state machine's records as of one log index.
 // The files come first and bypass the database, in which a failed read would stop the replica at once.
 type scrubScan struct {
-	index    uint64
-	isUrgent bool
-	store    *Store // holds one reference
-	view     *pebble.Snapshot
-	fs       vfs.FS
+	index      uint64
+	isUrgent   bool
+	store      *Store // holds one reference
+	view       *pebble.Snapshot
+	fs         vfs.FS
 	getBalance func(key, value []byte) uint64 // may be nil
 
 	hasListedTables bool
@@ -37,7 +37,7 @@ type scrubScan struct {
 	nextKey         []byte
 	hash            *xxhash.Digest
 	buffer          []byte
-	balance uint64
+	balance         uint64
 }
 
 // newScrubScan requires that index is the last entry applied to store.
