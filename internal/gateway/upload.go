@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/storageclient"
@@ -55,11 +56,12 @@ func (o *Operation) ReadValue(source io.Reader, size int) (*Upload, error) {
 	if err := ValidateValueSize(size); err != nil {
 		return nil, err
 	}
+	isCharged := size > body.ChunkSize && o.gateway.scheduler.IsCharging()
 	if err := o.waitForBandwidth(size, admission.GetUploadCost); err != nil {
 		return nil, err
 	}
 	if size > body.ChunkSize {
-		return o.receiveUpload(source, size)
+		return o.receiveUpload(source, size, isCharged)
 	}
 	// The cache keeps this allocation.
 	if err := o.ReserveMemory(size); err != nil {
@@ -75,14 +77,12 @@ func (o *Operation) ReadValue(source io.Reader, size int) (*Upload, error) {
 
 // ReadBoundedValue is ReadValue for a source whose length is unknown, but at most bound.
 func (o *Operation) ReadBoundedValue(source io.Reader, bound int) (*Upload, error) {
-	upload, err := o.receiveUpload(source, min(bound, body.MaxSize))
-	if err != nil {
-		return nil, err
-	}
-	return upload, o.waitForBandwidth(upload.Size, admission.GetUploadCost)
+	return o.receiveUpload(source, min(bound, body.MaxSize), false)
 }
 
-func (o *Operation) receiveUpload(source io.Reader, maxSize int) (*Upload, error) {
+// receiveUpload charges the value once it has arrived, unless isCharged. A flood's first uploads all start before the
+// congestion that they cause, and most of their work is storing them.
+func (o *Operation) receiveUpload(source io.Reader, maxSize int, isCharged bool) (*Upload, error) {
 	var hasher body.Hasher
 	receiver := &Receiver{Source: source, MaxSize: maxSize, GetMemorySize: func(size int) int { return size }, observe: hasher.AddChunk}
 	chunks, err := o.ReceiveBody(receiver)
@@ -90,6 +90,12 @@ func (o *Operation) receiveUpload(source io.Reader, maxSize int) (*Upload, error
 		return nil, newValueTooLargeError(maxSize)
 	} else if err != nil {
 		return nil, err
+	}
+	if !isCharged {
+		if err := o.waitForBandwidth(receiver.size, admission.GetUploadCost); err != nil {
+			buffer.PutAll(chunks)
+			return nil, err
+		}
 	}
 	hash, _ := hasher.Finish()
 	return &Upload{Parts: chunks, IsPooled: true, Size: receiver.size, Hash: hash}, nil

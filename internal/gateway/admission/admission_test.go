@@ -30,7 +30,7 @@ func startScheduler(t testing.TB) (*Scheduler, Request) {
 // simulateFlood returns the fraction of capacity, in cost per second, that a flow with unlimited demand gets, and the
 // fraction of the windows that it congests.
 func simulateFlood(t *testing.T, capacity float64, hasOtherTenant bool) (utilization, congestedFraction float64) {
-	const windowCount = 1000
+	const windowCount, requestCost = 1000, 100
 	scheduler, request := startScheduler(t)
 	queue, now := &scheduler.work, time.Now()
 	for range windowCount {
@@ -38,15 +38,21 @@ func simulateFlood(t *testing.T, capacity float64, hasOtherTenant bool) (utiliza
 		if queue.rate > 0 {
 			rate = min(rate, queue.rate)
 		}
-		require.Nil(t, queue.submitWork(busyFlow, Cost(rate*windowLength.Seconds()), request.Task, now))
+		count := int(rate * windowLength.Seconds() / requestCost)
+		for index := range count {
+			submittedAt := now.Add(windowLength * time.Duration(index) / time.Duration(count))
+			require.Nil(t, queue.submitWork(busyFlow, requestCost, request.Task, submittedAt))
+		}
 		if hasOtherTenant {
 			require.Nil(t, queue.submitWork(quietFlow, WriteCost, request.Task, now))
 		}
+		var slowFraction float64
 		if utilization += min(rate/capacity, 1) / windowCount; rate > capacity {
 			congestedFraction += 1.0 / windowCount
+			slowFraction = maxSlowFraction + 1 - capacity/rate
 		}
 		now = now.Add(windowLength)
-		queue.adjustRate(rate > capacity, windowLength, now)
+		queue.adjustRate(slowFraction, windowLength, now)
 	}
 	return utilization, congestedFraction
 }
@@ -62,6 +68,22 @@ func TestFloodConvergesToTheIdleCapacity(t *testing.T) {
 func TestTenantThatIsAloneIsNotLimited(t *testing.T) {
 	utilization, _ := simulateFlood(t, 1e6, false)
 	require.InDelta(t, 1, utilization, 1e-6)
+}
+
+// Neither the cost of one large upload nor a backlog of them may count as a rate that the store has sustained.
+func TestFloodOfLargeUploadsIsLimitedWithinAFewWindows(t *testing.T) {
+	scheduler, request := startScheduler(t)
+	scheduler.congestion.windowStart.Store(eventloop.GetInstant() + int64(time.Hour))
+	queue, now := &scheduler.work, time.Now().Add(time.Minute)
+	for range 8 {
+		for range 32 {
+			queue.submitWork(flowKey{busyFlow.tenantID, SizedWork}, GetUploadCost(body.MaxSize), request.Task, now)
+		}
+		require.Nil(t, queue.submitWork(quietFlow, ReadCost, request.Task, now))
+		now = now.Add(windowLength)
+		queue.adjustRate(0.5, windowLength, now)
+	}
+	require.InDelta(t, queue.minRate, queue.rate, 1)
 }
 
 // limitRate congests the scheduler, and keeps its window from ending.

@@ -12,8 +12,8 @@ const (
 	// A lookup is slow if it takes this much longer than the fastest ones. That allows for a paced loop's batching,
 	// and keeps a get within its limit of 10 ms.
 	maxQueueingDelay = 6 * time.Millisecond
-	// A window is congested if more than one of this many lookups is slow.
-	lookupsPerSlowLookup = 50
+	// A window is congested if more than this fraction of its lookups is slow.
+	maxSlowFraction = 0.02
 	// The baseline rises by this much in each window, so that it follows a longer network path.
 	baselineDrift = 20 * time.Microsecond
 )
@@ -44,6 +44,6 @@ func (s *Scheduler) finishWindowIfDue(now time.Time) {
 	elapsed := now.Sub(eventloop.ConvertInstant(start))
 	if elapsed >= windowLength && d.windowStart.CompareAndSwap(start, start+int64(elapsed)) {
 		d.baseline.Add(int64(baselineDrift))
-		s.work.adjustRate(d.slowCount.Swap(0)*lookupsPerSlowLookup > d.lookupCount.Swap(0), elapsed, now)
+		s.work.adjustRate(float64(d.slowCount.Swap(0))/float64(max(d.lookupCount.Swap(0), 1)), elapsed, now)
 	}
 }

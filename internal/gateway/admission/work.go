@@ -19,11 +19,14 @@ const (
 	minCoreCount         = 4
 
 	// The factors by which a window changes the rate.
-	congestedRateFactor   = 0.85
+	congestedRateFactor   = 0.85 // less the fraction of slow lookups
+	minRateFactor         = 0.5
 	uncongestedRateFactor = 1.02
 	unsharedRateFactor    = 1.5
 	// The peak outlasts a window, because large transfers start in few of them.
 	peakDecayFactor = 0.9
+	// One large upload is not a rate: beyond this cost, work counts for the peak as if it were spread over a second.
+	maxInstantCost = 2000
 	// The queue is bypassed after this time without congestion or a flow near the rate.
 	deactivationDelay = time.Second
 )
@@ -67,10 +70,12 @@ type flowKey struct {
 
 type flow struct {
 	finishTag  float64
-	windowCost Cost // submitted in the current window
+	windowCost Cost // started in the current window
 }
 
 type workWaiter struct {
+	key       flowKey
+	cost      Cost
 	startTag  float64
 	task      *eventloop.Task
 	isGranted atomic.Bool
@@ -78,6 +83,16 @@ type workWaiter struct {
 
 // IsContended reports whether WaitForShare has any effect. Otherwise a caller may skip it.
 func (s *Scheduler) IsContended() bool { return s.work.isActive.Load() }
+
+// IsCharging reports whether WaitForShare charges work. A contended scheduler at first only measures it.
+func (s *Scheduler) IsCharging() bool {
+	if !s.IsContended() {
+		return false
+	}
+	s.work.mutex.Lock()
+	defer s.work.mutex.Unlock()
+	return s.work.rate > 0
+}
 
 // WaitForShare charges cost to the tenant, and returns once the work may start. Excess work waits, and is refused only
 // at the end of its wait: a refusal costs as much as a get, and brings the next request sooner.
@@ -123,14 +138,15 @@ func (q *workQueue) submitWork(key flowKey, cost Cost, task *eventloop.Task, now
 	q.advanceVirtualTime(now)
 	current := q.flows[key]
 	startTag := max(current.finishTag, q.virtualTime)
-	if current.windowCost += cost; q.rate > 0 {
+	if q.rate > 0 {
 		current.finishTag = startTag + float64(cost)
 	}
 	q.flows[key] = current
 	if startTag -= float64(burstCosts[key.class]); startTag <= q.virtualTime {
+		q.countStartedWork(key, cost)
 		return nil
 	}
-	waiter := &workWaiter{startTag: startTag, task: task}
+	waiter := &workWaiter{key: key, cost: cost, startTag: startTag, task: task}
 	index, _ := slices.BinarySearchFunc(q.waiters, startTag, func(queued *workWaiter, tag float64) int {
 		return cmp.Compare(queued.startTag, tag)
 	})
@@ -138,6 +154,12 @@ func (q *workQueue) submitWork(key flowKey, cost Cost, task *eventloop.Task, now
 		q.timer.Set(now)
 	}
 	return waiter
+}
+
+func (q *workQueue) countStartedWork(key flowKey, cost Cost) {
+	current := q.flows[key]
+	current.windowCost += max(min(cost, maxInstantCost), cost/Cost(time.Second/windowLength))
+	q.flows[key] = current
 }
 
 func (q *workQueue) removeWaiter(waiter *workWaiter) {
@@ -158,6 +180,7 @@ func (q *workQueue) dispatchWaiters(now time.Time) {
 	defer q.mutex.Unlock()
 	q.advanceVirtualTime(now)
 	for len(q.waiters) > 0 && q.waiters[0].startTag <= q.virtualTime {
+		q.countStartedWork(q.waiters[0].key, q.waiters[0].cost)
 		q.waiters[0].isGranted.Store(true)
 		q.waiters[0].task.Wake()
 		q.waiters[0], q.waiters = nil, q.waiters[1:]
@@ -168,12 +191,13 @@ func (q *workQueue) dispatchWaiters(now time.Time) {
 }
 
 // adjustRate ends a window of length elapsed. A tenant that is alone delays only itself, so it is not limited.
-func (q *workQueue) adjustRate(isCongested bool, elapsed time.Duration, now time.Time) {
+func (q *workQueue) adjustRate(slowFraction float64, elapsed time.Duration, now time.Time) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.advanceVirtualTime(now)
 	maxCost, isShared := q.sweepFlows()
 	q.peakRate = max(float64(maxCost)/elapsed.Seconds(), peakDecayFactor*q.peakRate)
+	isCongested := slowFraction > maxSlowFraction
 	isLimiting := len(q.waiters) > 0 || q.rate > 0 && q.rate < 2*q.peakRate
 	if isCongested || isLimiting {
 		q.contendedAt = now
@@ -184,7 +208,8 @@ func (q *workQueue) adjustRate(isCongested bool, elapsed time.Duration, now time
 		q.rate, q.peakRate, q.virtualTime = 0, 0, 0
 		clear(q.flows)
 	case isCongested && isShared:
-		q.rate = max(congestedRateFactor*min(cmp.Or(q.rate, q.peakRate), q.peakRate), q.minRate)
+		factor := max(congestedRateFactor-slowFraction, minRateFactor)
+		q.rate = max(factor*min(cmp.Or(q.rate, q.peakRate), q.peakRate), q.minRate)
 	case !isLimiting: // The rate must stay finite.
 	case isShared:
 		q.rate *= uncongestedRateFactor
