@@ -41,7 +41,7 @@ func TestEvictionTakesTheOldestIdleConnectionOfTheTenantWithTheMost(t *testing.T
 		poller.EvictExcess(4)
 		evicted := poller.takeConnection(t)
 		require.Same(t, flood[0], evicted)
-		require.True(t, evicted.IsDisconnected())
+		require.False(t, evicted.IsDisconnected(), "a response in progress is still sent")
 		_, err = evicted.TryRead(make([]byte, 1))
 		require.ErrorIs(t, err, io.EOF)
 		evicted.Close()

@@ -52,13 +52,14 @@ type PolledConn struct {
 	hangupWaiter   atomic.Pointer[eventloop.Task]
 }
 
-// IsDisconnected reports whether the peer has ended its output. If it has not, doing so wakes Task.
+// IsDisconnected reports whether the peer has reset the connection. If it has not, doing so wakes Task.
+// A FIN does not count: a peer that has only shut down its write side still reads the response.
 func (c *PolledConn) IsDisconnected() bool {
 	if c.hangupWaiter.Store(c.Task); !c.hasHangupEvent.Load() {
 		return false
 	}
-	// The event may have been meant for an earlier owner of the descriptor.
-	readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(c.descriptor), Events: unix.POLLRDHUP}}, 0)
+	// The event may have been meant for an earlier owner of the descriptor. Poll always reports POLLHUP and POLLERR.
+	readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(c.descriptor)}}, 0)
 	return readyCount > 0
 }
 

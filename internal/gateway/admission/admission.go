@@ -24,8 +24,8 @@ const (
 	minMemoryBudget = 2 * body.MaxSize
 )
 
-// ErrAbandoned ends the work of a client that has closed its connection.
-var ErrAbandoned = apierror.Unavailablef("the client closed its connection while the request waited")
+// ErrAbandoned ends the work of a client that has reset its connection.
+var ErrAbandoned = apierror.Unavailablef("the client reset its connection while the request waited")
 
 var errTooManyRequests = newOverloadError("the tenant has its share of the gateway's %d requests in progress", maxRequests)
 
@@ -77,7 +77,7 @@ func (s *Scheduler) AdmitWorkers(tenantID uint64, count int) (lease fairshare.Le
 
 // Client is the sender of a request.
 type Client interface {
-	// IsDisconnected reports whether the client has closed its connection. If not, doing so wakes the request's task.
+	// IsDisconnected reports whether the client has reset its connection. If not, doing so wakes the request's task.
 	IsDisconnected() bool
 }
 
