@@ -220,6 +220,33 @@ A tenant that sends a few requests per second is in few windows, so it slows a f
 The first two rates are near the lowest share, so that is probably too high where all roles share the cores. The uploads are probably those admitted before the first congested window,
 because a transfer is charged only at its start. Neither guess was tested, and there is no run of the fixed share on these cores.
 
+## Limiting a flood sooner
+
+**Problem.** The rate started from a flow's *submitted* cost. 32 uploads of 25 MiB in one window read as 32 million units/s, which takes about 40 congested windows to reduce,
+and uploads that began before the congestion were never charged. Now only started work counts, a large cost counts as spread over a second, the rate falls with the fraction
+of slow lookups, and those uploads are charged on arrival. Listed keys weigh a third as much, so that the top tenant of `dominant` stays below the minimum rate. The changes were measured only together.
+
+Others' get / put p99 in ms at 4,000/s of `mixed`, with servers on 6 cores of a busy machine and a shared disk, in alternating runs of 4 s:
+
+| flood | before | after |
+|---|---|---|
+| none | 6.2 to 8.4 / 27 to 31 | 5.8 to 10.8 / 29 to 31 |
+| 25 MiB puts | 22 / 270, 77 / 447, 11 / 208, at 1 to 10/s | 16 / 295, 12 / 50, 16 / 64, at 0.8 to 1/s |
+| 25 MiB gets | 10.6 / 38 at 8/s | 8.8 / 31 at 15/s |
+| lists of 1,000 keys | 119 / 122 at 216/s | 80 / 81 at 334/s; the cause is unknown |
+| `small`, with 4 and 16% steal time; after, with the shorter burst below | 37 / 75 at 23,600/s | 52 / 108 at 23,300/s |
+
+The limits of 10 / 50 are still missed. `dominant` at 3,500/s and `mixed` at 12,000/s had no delayed request in two runs; `dominant` at 7,000/s had 0 and 8 (none before).
+
+| option | outcome |
+|---|---|
+| A minimum of 4,000 units per core-second | One run, dominated by noise (61 ms without a flood). No 25 MiB get finished, because congestion from outside holds a flow at the minimum. Not kept. |
+| A burst of 16,000 units | Beside 25 MiB puts, 50 / 164 and 22 / 85 against 107 / 375 and 17 / 70. It delayed 626 requests of a saturating `dominant`. Not kept. |
+| Charging uploads per chunk | Not built. Concurrent uploads would advance together, spill to disk, and then all be stored at once. |
+
+**Overload is not shed.** On 2 server cores `small` saturates at 24,700/s. At twice that, 2,048 connections got 24,200 answers/s and no refusal. 16,000 connections got 16,700/s,
+and refusals took 214 ms at the median and 293 at p99 (one run, with the shorter burst).
+
 ## The latency of a duplicate
 
 A storage node skipped the write of a body that it had. Appending it again would hide that, but leaves garbage until a compaction. A delay would have to imitate the disk.
