@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -72,6 +73,9 @@ func (o *Operation) prepareCopy(w *pendingWrite, key []byte, source CopySource) 
 	upload, write := &Upload{Hash: body.Hash(head.Hash), Size: int(head.Size)}, &w.Write
 	w.certification = storageclient.Certification{Upload: upload, IsRenewalOnly: true}
 	write.Hash, write.Size = upload.Hash[:], head.Size
+	if bytes.Equal(source.Key, key) { // It would otherwise undo a write that commits after findSource.
+		write.Condition = restrictToVersion(write.Condition, head.Version)
+	}
 	if source.Key != nil {
 		if write.ContentType == "" {
 			write.ContentType = strings.Clone(head.ContentType)
@@ -85,6 +89,16 @@ func (o *Operation) prepareCopy(w *pendingWrite, key []byte, source CopySource) 
 		return err
 	}
 	return o.chargeQuota(countChargedBytes(key, upload.Size, Attributes{ContentType: write.ContentType, Metadata: write.Metadata}))
+}
+
+// restrictToVersion returns a condition that requires both condition, which may be nil, and version.
+func restrictToVersion(condition *wire.Condition, version uint64) *wire.Condition {
+	restricted := cmp.Or(condition.CloneVT(), &wire.Condition{})
+	if len(restricted.MatchVersions) > 0 && !slices.Contains(restricted.MatchVersions, version) {
+		restricted.ExcludeVersions = []uint64{version}
+	}
+	restricted.MatchVersions = []uint64{version}
+	return restricted
 }
 
 func (o *Operation) findSource(source CopySource) (*wire.Head, error) {

@@ -141,3 +141,28 @@ func TestPutAcceptsReturnedMetadata(t *testing.T) {
 	require.Equal(t, "bytes", n.callNative(t, 200, "HEAD", "/first", "").header.Get("Accept-Ranges"))
 	n.callNative(t, 400, "PUT", "/first", "", "X-Metadata", `"`+strings.Repeat(`\u044f`, 512)+`"`)
 }
+
+func TestCopyOntoItsSourceKeepsConcurrentPut(t *testing.T) {
+	n := createNamespace(t)
+	tenant := n.newClient(t, "key")
+	for index := range 40 {
+		var put errgroup.Group
+		expected := fmt.Sprint("value ", index)
+		put.Go(func() error {
+			_, err := tenant.Put(t.Context(), "key", []byte(expected), nil)
+			return err
+		})
+		if _, err := tenant.Copy(t.Context(), "key", "key", nil); err != nil {
+			require.ErrorIs(t, err, client.ErrPreconditionFailed)
+		}
+		require.NoError(t, put.Wait())
+		item, err := tenant.Get(t.Context(), "key", nil)
+		require.NoError(t, err)
+		require.Equal(t, expected, string(item.Value))
+	}
+	copied, err := tenant.Copy(t.Context(), "key", "key", nil)
+	require.NoError(t, err)
+	for _, expected := range []int{200, 412} {
+		n.callNative(t, expected, "POST", "/key?from_key=key", "", "If-Match", fmt.Sprintf(`"%d"`, copied.Version))
+	}
+}
