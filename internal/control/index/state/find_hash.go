@@ -36,7 +36,9 @@ func (s *Snapshot) findLiveKey(request *wire.ListKeysRequest, clock ClockReading
 	for _, key := range candidates {
 		bounds := store.GetHeadBounds(&wire.Span{Start: key, End: append(bytes.Clone(key), 0)})
 		err = cmp.Or(err, s.scan(bounds, func(_, head []byte) bool {
-			if end := store.ParseExpiry(head); !clock.IsUndecided(end) && !store.IsExpired(end.ExpiresAtMs, max(s.TimeMs, clock.NowMs)) {
+			summary := store.ParseHeadSummary(head)
+			isLive := !clock.IsUndecided(summary.Expiry) && !store.IsExpired(summary.ExpiresAtMs, max(s.TimeMs, clock.NowMs))
+			if isLive && bytes.Equal(summary.Hash, request.Hash) { // A damaged store may have a stale reference.
 				response.MatchingHead = bytes.Clone(head)
 			}
 			return false

@@ -36,6 +36,8 @@ type Salvager struct {
 	// tenant table, for which hasUsage says the same.
 	isComplete, hasUsage bool
 	reportLostKey        func(indexKey, hash []byte)
+	// renewedSummaries has the current summaries of the unknown heads that were renewed since Restore.
+	renewedSummaries map[string][]byte
 }
 
 // NewSalvager returns a Salvager that passes each lost key that it can name to reportLostKey. hash is the last one
@@ -54,7 +56,7 @@ func (s *Salvager) LoadState(database *pebble.DB, unknown *salvage.UnknownKeys) 
 		}
 		// Only the last journal record has the current counters.
 		earlierRecords := &wire.Span{Start: journalSpan.Start, End: store.AppendNumberedKey(nil, store.JournalPrefix, s.next.AppliedIndex)}
-		s.hasUsage = !hasJournalGap
+		s.hasUsage, s.renewedSummaries = !hasJournalGap, map[string][]byte{}
 		s.isComplete = !unknown.Contains([]byte{store.OwnershipPrefix}) &&
 			!slices.ContainsFunc(counterSpans.Remove(earlierRecords), unknown.GetSpans().Overlaps)
 	}
@@ -75,7 +77,11 @@ func (s *Salvager) ReplayEntry(batch *pebble.Batch, logged consensus.Entry, comm
 		if _, err := s.Apply(batch, logged); err != nil {
 			return err
 		}
+		renewedKeys := s.recordRenewedSummaries(entry)
 		err := s.Commit(commitBatch)
+		for _, key := range renewedKeys {
+			s.unknown.AddKey(store.AppendHeadKey(nil, key))
+		}
 		if !s.hasUsage {
 			s.invalidateJournal()
 		}
@@ -94,6 +100,18 @@ func (s *Salvager) ReplayEntry(batch *pebble.Batch, logged consensus.Entry, comm
 	return nil
 }
 
+// recordRenewedSummaries returns the keys that entry renewed from a summary. Their heads stay unknown, because they
+// lack the content type, the metadata and the witnesses.
+func (s *Salvager) recordRenewedSummaries(entry *wire.IndexEntry) (keys [][]byte) {
+	for _, write := range entry.Writes {
+		head := s.pendingHeads[string(write.Key)]
+		if write.IsRenewal && len(head) > 0 && len(head) == store.ParseHeadSummary(head).Length {
+			s.renewedSummaries[string(write.Key)], keys = slices.Clone(head), append(keys, write.Key)
+		}
+	}
+	return keys
+}
+
 // invalidateJournal follows an entry whose journal record may differ from that of an undamaged replica.
 func (s *Salvager) invalidateJournal() {
 	if !s.unknown.GetSpans().Covers(journalSpan) {
@@ -102,11 +120,15 @@ func (s *Salvager) invalidateJournal() {
 	s.unknown.AddKey(store.AppendNumberedKey(nil, store.JournalPrefix, s.next.AppliedIndex))
 }
 
-// supplyPreviousHeads substitutes the leader's copies for the unknown heads that entry reads. No entry since
-// Restore has changed such a head, or it would be known.
+// supplyPreviousHeads substitutes the leader's copies for the unknown heads that entry reads. Only a renewal can
+// have changed such a head since Restore, or it would be known.
 func (s *Salvager) supplyPreviousHeads(entry *wire.IndexEntry, keys [][]byte) (hasAll bool) {
 	for position, key := range keys {
 		if !s.unknown.Contains(store.AppendHeadKey(nil, key)) {
+			continue
+		}
+		if summary, isRenewed := s.renewedSummaries[string(key)]; isRenewed {
+			s.pendingHeads[string(key)] = summary
 			continue
 		}
 		if entry.BasisIndex == 0 || entry.BasisIndex < s.next.restoredIndex {
