@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"sync/atomic"
 
@@ -24,8 +25,11 @@ type uploader struct{ missCount atomic.Int64 }
 
 func (u *uploader) putValue(ctx context.Context, tenant *client.Client, key string, value []byte, options *client.PutOptions) error {
 	if len(value) >= minPutByHashSize && u.shouldProbe(len(value)) {
+		// With one idempotency key, an unanswered put by hash and the upload cannot both take effect.
+		options = new(*options)
+		options.IdempotencyKey = rand.Text()
 		_, err := tenant.PutByHash(ctx, key, body.Sum(value).String(), options)
-		if !errors.Is(err, client.ErrNotFound) {
+		if !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrOutcomeUnknown) {
 			u.missCount.Store(0)
 			return err
 		}
