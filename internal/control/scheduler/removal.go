@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/control/root"
+	"github.com/corvane/certkv/internal/wire"
 )
 
 // RemovalCheck counts the placement groups that keep a node from being removed. The zero value permits the removal.
@@ -20,8 +22,9 @@ type RemovalCheck struct {
 // are pending. See journal/missing-bodies.md.
 func (s *Scheduler) CheckRemoval(state *root.State, nodeID uint32, now time.Time) (check RemovalCheck) {
 	s.observeState(state, now)
+	mayHoldAnyGroup := s.mayHaveUnassignedCopies(nodeID)
 	for index, group := range s.state.Map.PlacementGroups {
-		if !slices.Contains(group.Members, nodeID) && !slices.Contains(group.PreviousMembers, nodeID) {
+		if !mayHoldAnyGroup && !clustermap.IsHolder(group, nodeID) {
 			continue
 		}
 		var candidates []membership
@@ -45,6 +48,15 @@ func (s *Scheduler) CheckRemoval(state *root.State, nodeID uint32, now time.Time
 		}
 	}
 	return check
+}
+
+// mayHaveUnassignedCopies reports whether nodeID is a stopped storage node that last registered before an accepted
+// rollback. The map may have lost its placement groups, and only a running node reports them.
+func (s *Scheduler) mayHaveUnassignedCopies(nodeID uint32) bool {
+	current := s.state.Map
+	node := current.Nodes[nodeID]
+	return node.GetRole() == wire.Role_ROLE_STORAGE && !current.IsUp(nodeID) &&
+		current.PrecedesHistory(node.RegisteredEpoch) && !current.History.Branches[0].IsOrigin
 }
 
 // getConfirmationFloor returns the lowest floor of a pass that started in this term, after the member's last known

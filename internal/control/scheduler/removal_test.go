@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/control/root"
 )
 
 func (s *simulation) checkRemoval(nodeID uint32) RemovalCheck {
@@ -77,4 +79,16 @@ func TestMemberThatIsNotUpConfirmsNothing(t *testing.T) {
 	s.stopNode(members[2])
 	s.runFor(5 * time.Second)
 	require.NotZero(t, s.checkRemoval(members[0]))
+}
+
+func TestStoppedNodeMayHoldAnyGroupAfterAcceptedRollback(t *testing.T) {
+	s := newSimulation(t, smallShape)
+	s.state, _ = s.state.Apply(&root.Entry{BranchId: 1})
+	nodeID := s.state.Map.PlacementGroups[0].Members[0]
+	s.stopNode(nodeID)
+	groupCount := len(s.state.Map.PlacementGroups)
+	require.Less(t, s.checkRemoval(nodeID).PendingCount, groupCount)
+	s.apply(&root.Command{Kind: &root.Command_RecordLoss{RecordLoss: &root.RecordLoss{IsRootLossAccepted: true}}})
+	require.Equal(t, RemovalCheck{PendingCount: groupCount}, s.checkRemoval(nodeID))
+	s.runUntilRemovable(nodeID)
 }
