@@ -108,6 +108,14 @@ func checkUnframedUploads(c client) {
 			require.Regexp(c.t, "(?s)^HTTP/1.1 400 .*expected Content-Length", string(received))
 			c.getKey("key").requireValue("original")
 		}
+		for _, method := range []string{http.MethodGet, http.MethodHead, http.MethodPost, http.MethodDelete} {
+			opened := c.dialGateway()
+			opened.writeText(c.formatHead(method, target+"-other", "Transfer-Encoding: identity") +
+				c.formatHead(http.MethodDelete, target, "Connection: close"))
+			_, err := io.ReadAll(opened.reader)
+			require.NoError(c.t, err)
+			c.getKey("key").requireValue("original")
+		}
 		// In HTTP/1.1, a request without either header has an empty body.
 		c.sendText(http.MethodPut, c.formatHead(http.MethodPut, target)).requireStatus(http.StatusOK)
 		c.getKey("key").requireValue("")

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http/httputil"
-	"slices"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -49,18 +48,23 @@ func (e *Exchange) openBody() {
 	switch length := e.body.length; {
 	case length > 0 || length == ChunkedLength:
 		e.body.awaitsContinue = e.Request.MayContinue()
-	case length < 0 && header.IsPut() && mayHaveUnframedBody(header):
+	case length < 0 && mayHaveUnframedBody(header):
 		e.body.length, e.body.err = ChunkedLength, errUnframedBody
 	default:
 		e.body.length, e.body.err = 0, io.EOF
 	}
 }
 
-// mayHaveUnframedBody takes a request without a length. That means an empty body, except in HTTP/1.0 or with
+// mayHaveUnframedBody takes a request without a length. That means an empty body, except in an HTTP/1.0 put or with
 // Transfer-Encoding: identity, where the client means the rest of the connection. fasthttp drops that header.
 func mayHaveUnframedBody(header *fasthttp.RequestHeader) bool {
-	isTransferEncoding := func(line []byte) bool { return bytes.HasPrefix(line, []byte("transfer-encoding:")) }
-	return !header.IsHTTP11() || slices.ContainsFunc(bytes.Split(bytes.ToLower(header.RawHeaders()), []byte("\n")), isTransferEncoding)
+	const prefix = "transfer-encoding:"
+	for line := range bytes.Lines(header.RawHeaders()) {
+		if len(line) >= len(prefix) && bytes.EqualFold(line[:len(prefix)], []byte(prefix)) {
+			return true
+		}
+	}
+	return header.IsPut() && !header.IsHTTP11()
 }
 
 func (r *bodyReader) Read(destination []byte) (count int, err error) {
