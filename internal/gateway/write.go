@@ -49,7 +49,8 @@ type WriteOptions struct {
 }
 
 // ConvertExpiry returns an expiry time in Unix seconds, rounded up so that the key is absent from then on.
-func ConvertExpiry(expiresAtMs int64) int64 { return (expiresAtMs + 999) / 1000 }
+// A TTL can end after MaxExpirySeconds, but a restore or an import must be able to put the result again.
+func ConvertExpiry(expiresAtMs int64) int64 { return min((expiresAtMs+999)/1000, MaxExpirySeconds) }
 
 // Put stores upload, and returns once its head is committed.
 func (o *Operation) Put(key []byte, upload *Upload, attributes Attributes, options WriteOptions) (*wire.WriteResult, error) {
