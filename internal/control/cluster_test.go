@@ -41,6 +41,7 @@ type testCluster struct {
 }
 
 type testMember struct {
+	result    <-chan error // of Run
 	config    node.Config
 	directory string
 	stop      func() // nil while the node is stopped
@@ -116,6 +117,7 @@ func (c *testCluster) start(members ...*testMember) {
 		go func() {
 			result <- Run(ctx, member.config, Options{DataDirectory: member.directory, CacheBytes: 8 << 20})
 		}()
+		member.result = result
 		member.stop = func() {
 			cancel()
 			require.NoError(c.t, <-result)

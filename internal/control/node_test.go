@@ -154,7 +154,11 @@ func TestDrainMovesEveryReplicaToANewNode(t *testing.T) {
 		return err == nil && len(response.Delta.GetTenants()) == 1
 	})
 	c.requireStatus(http.StatusNoContent, http.MethodDelete, "/nodes/"+rootLeader, "")
-	c.stop(c.members[domain], c.members[(domain+1)%3])
+	removed := c.members[domain]
+	c.waitUntil(func() bool { return len(removed.result) > 0 })
+	removed.stop = nil
+	require.ErrorContains(t, <-removed.result, "was removed from the cluster")
+	c.stop(c.members[(domain+1)%3])
 	for _, group := range c.waitUntilHealthy().Groups {
 		require.Contains(t, group.Voters, added.getName())
 		require.NotContains(t, group.Voters, rootLeader)
