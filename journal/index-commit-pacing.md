@@ -54,3 +54,15 @@ One group missed the put limit at 50,000 puts/s. Garbage collection and the shar
 
 The 56 µs are runs with a compaction. A shorter interval for all rates would give back the gain above, so an entry starts as soon as it has 256 writes:
 its fixed cost is then about a tenth of its total. Below 16,000 writes/s per group nothing changes.
+
+## Pacing by the request rate
+
+`experiments/index-cpu/rate-pacing.patch` gives the leader a `pace.Controller`. Three alternating runs of 2 s of a reduced `writes`, on a disk that tests also used:
+
+| requests/s | put p50 before, ms | after | control µs per operation before | after |
+|--:|---|---|---|---|
+| 1,000 | 42, 22, 18 | 58, 19, 14 | 918, 714, 741 | 917, 1,190, 1,109 |
+| 2,000 | 68, 49, 33 | 59, 20, 16 | 503, 395, 459 | 527, 561, 541 |
+| 5,000 | 73, 32, 32 | 121, 29, 28 | 211, 207, 205 | 186, 234, 206 |
+
+It costs CPU at low rates, and these runs are too noisy to show whether a put reaches 5 ms. It is not applied; repeat it on a quiet disk.
