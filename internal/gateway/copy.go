@@ -48,7 +48,7 @@ func (o *Operation) Copy(key []byte, source CopySource, attributes Attributes, o
 	w := &pendingWrite{}
 	sourceDigest := body.Sum(append(source.Hash[:], source.Key...))
 	attributes.fillWrite(&w.Write, sourceDigest[:], 0)
-	if err := cmp.Or(o.checkDeadline(), attributes.Validate(), o.gateway.identifyWrite(w, o.tenant, key, options)); err != nil {
+	if err := cmp.Or(o.checkDeadline(), attributes.Validate(), o.identifyWrite(w, key, options)); err != nil {
 		return nil, err
 	}
 	if err := o.prepareCopy(w, key, source); err != nil {

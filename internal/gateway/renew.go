@@ -17,7 +17,7 @@ func (o *Operation) RenewExpiry(key []byte, attributes Attributes, options Write
 	}
 	w := &pendingWrite{}
 	w.Write = wire.Write{IsRenewal: true, TtlMs: attributes.TTLSeconds * 1000, ExpiresAtMs: attributes.ExpiresAt * 1000}
-	if err := cmp.Or(o.checkDeadline(), attributes.Validate(), o.gateway.identifyWrite(w, o.tenant, key, options)); err != nil {
+	if err := cmp.Or(o.checkDeadline(), attributes.Validate(), o.identifyWrite(w, key, options)); err != nil {
 		return nil, err
 	}
 	result, err := o.commitWrite(w)

@@ -80,3 +80,18 @@ func TestOnlyAnUploadWithAnIdempotencyKeyHasATimeLimit(t *testing.T) {
 	require.NoError(t, putAfter(limit, "id"))
 	require.Equal(t, "upload_timeout", apierror.Classify(putAfter(limit+time.Millisecond, "id")).Code)
 }
+
+// A delete in a batch waits for the upload of the whole batch, during which its first result may expire.
+func TestDeleteWithAnIdempotencyKeyHasAnUploadTimeLimit(t *testing.T) {
+	c := startFakeCluster(t, func(c *fakeCluster) {
+		c.onWrite = func(*wire.Write) (wire.WriteStatus, error) { return wire.WriteStatus_WRITE_STATUS_COMMITTED, nil }
+	})
+	deleteAfter := func(duration time.Duration) error {
+		operation := c.beginOperation(t)
+		operation.timing.startedAt = operation.input.GetArrivalTime().Add(-duration)
+		return operation.Delete([]byte("key"), WriteOptions{IdempotencyKey: []byte("id")})
+	}
+	limit := getRetention(&wire.Write{}) - idempotencyWindow - answerTimeout
+	require.NoError(t, deleteAfter(limit))
+	require.ErrorContains(t, deleteAfter(limit+time.Millisecond), "with an Idempotency-Key the limit")
+}

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/bodycache"
 	"github.com/corvane/certkv/internal/gateway/storageclient"
@@ -61,10 +60,7 @@ func (o *Operation) Put(key []byte, upload *Upload, attributes Attributes, optio
 	defer upload.Release()
 	w := &pendingWrite{certification: storageclient.Certification{Upload: upload}}
 	attributes.fillWrite(&w.Write, upload.Hash[:], upload.Size)
-	if err := cmp.Or(o.checkDeadline(), attributes.Validate(), o.gateway.identifyWrite(w, o.tenant, key, options)); err != nil {
-		return nil, err
-	}
-	if err := o.checkUploadDuration(&w.Write); err != nil {
+	if err := cmp.Or(o.checkDeadline(), attributes.Validate(), o.identifyWrite(w, key, options)); err != nil {
 		return nil, err
 	}
 	if err := o.chargeQuota(countChargedBytes(key, upload.Size, attributes)); err != nil {
@@ -89,7 +85,7 @@ func (o *Operation) Delete(key []byte, options WriteOptions) error {
 		return err
 	}
 	w := &pendingWrite{}
-	err := o.gateway.identifyWrite(w, o.tenant, key, options)
+	err := o.identifyWrite(w, key, options)
 	if err == nil {
 		_, err = o.commitWrite(w)
 	}
@@ -100,13 +96,13 @@ func (o *Operation) Delete(key []byte, options WriteOptions) error {
 }
 
 // identifyWrite sets the key, the condition, and the request id and deadline under which w takes effect at most once.
-func (g *Gateway) identifyWrite(w *pendingWrite, tenant clustermap.Account, key []byte, options WriteOptions) (err error) {
+func (o *Operation) identifyWrite(w *pendingWrite, key []byte, options WriteOptions) (err error) {
 	if err := ValidateKey(key); err != nil {
 		return err
 	}
 	write := &w.Write
-	write.Key, write.Condition = wire.AppendIndexKey(make([]byte, 0, wire.TenantIDSize+len(key)), tenant.ID, key), options.Condition
-	if w.clientDeadline, err = g.parseClientDeadline(options.Deadline, write.Key); err != nil {
+	write.Key, write.Condition = wire.AppendIndexKey(make([]byte, 0, wire.TenantIDSize+len(key)), o.tenant.ID, key), options.Condition
+	if w.clientDeadline, err = o.gateway.parseClientDeadline(options.Deadline, write.Key); err != nil {
 		return err
 	}
 	switch size := len(options.IdempotencyKey); {
@@ -125,7 +121,7 @@ func (g *Gateway) identifyWrite(w *pendingWrite, tenant clustermap.Account, key 
 	requestID := sha256.Sum256(slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(len(write.Key))), write.Key, options.IdempotencyKey))
 	write.RequestId, write.Fingerprint = requestID[:requestIDSize], binary.BigEndian.Uint64(fingerprint[:])|1
 	write.RetentionMs = uint32(getRetention(write).Milliseconds())
-	return nil
+	return o.checkUploadDuration(write)
 }
 
 // checkUploadDuration refuses a write that may be a repeat whose first result has expired during its upload.
