@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"sync/atomic"
 
 	"github.com/corvane/certkv/client"
@@ -24,18 +25,22 @@ const (
 type uploader struct{ missCount atomic.Int64 }
 
 func (u *uploader) putValue(ctx context.Context, tenant *client.Client, key string, value []byte, options *client.PutOptions) error {
+	var hashErr error
 	if len(value) >= minPutByHashSize && u.shouldProbe(len(value)) {
 		// With one idempotency key, an unanswered put by hash and the upload cannot both take effect.
 		options = new(*options)
 		options.IdempotencyKey = rand.Text()
-		_, err := tenant.PutByHash(ctx, key, body.Sum(value).String(), options)
-		if !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrOutcomeUnknown) {
+		_, hashErr = tenant.PutByHash(ctx, key, body.Sum(value).String(), options)
+		if !errors.Is(hashErr, client.ErrNotFound) && !errors.Is(hashErr, client.ErrOutcomeUnknown) {
 			u.missCount.Store(0)
-			return err
+			return hashErr
 		}
 		u.missCount.Add(1)
 	}
 	_, err := tenant.Put(ctx, key, value, options)
+	if err != nil && errors.Is(hashErr, client.ErrOutcomeUnknown) {
+		return fmt.Errorf("%w; the upload after it failed: %s", hashErr, err.Error())
+	}
 	return err
 }
 

@@ -32,3 +32,22 @@ func TestValueIsUploadedAfterUnansweredPutByHash(t *testing.T) {
 	expected := <-idempotencyKeys
 	require.Equal(t, []string{expected, expected}, []string{<-idempotencyKeys, <-idempotencyKeys})
 }
+
+func TestRefusedUploadLeavesOutcomeOfPutByHashUnknown(t *testing.T) {
+	for _, status := range []int{http.StatusUnprocessableEntity, http.StatusServiceUnavailable} {
+		gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.Method == http.MethodPost {
+				writer.WriteHeader(http.StatusGatewayTimeout)
+				return
+			}
+			http.Error(writer, `{"error": {"code": "refused"}}`, status)
+		}))
+		t.Cleanup(gateway.Close)
+		tenant, err := client.New(client.Config{Endpoints: []string{gateway.URL}, Token: "token", RetryTimeout: -1})
+		require.NoError(t, err)
+		t.Cleanup(tenant.Close)
+		err = new(uploader).putValue(t.Context(), tenant, "key", make([]byte, minPutByHashSize), &client.PutOptions{})
+		require.ErrorIs(t, err, client.ErrOutcomeUnknown, "status %d", status)
+		require.NotErrorIs(t, err, client.ErrInvalid, "status %d", status)
+	}
+}
