@@ -119,7 +119,7 @@ func parseKey(header *fasthttp.RequestHeader, path []byte, query url.Values) ([]
 	if err := httpio.CheckParameters(query, names[1:]...); err != nil {
 		return nil, err
 	}
-	return httpio.DecodeKey(header, path[len(keyPathPrefix):])
+	return httpio.DecodeKey(path[len(keyPathPrefix):])
 }
 
 func serveUsage(ctx *httpserver.Exchange, operation *gateway.Operation, tenant clustermap.Account) error {

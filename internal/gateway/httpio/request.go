@@ -24,11 +24,7 @@ func GetBearerToken(header *fasthttp.RequestHeader) []byte {
 }
 
 // DecodeKey percent-decodes the part of the request's path that is a key, exactly once.
-func DecodeKey(header *fasthttp.RequestHeader, encoded []byte) ([]byte, error) {
-	// The parser has cut the path at the #, so the rest would name another key.
-	if bytes.IndexByte(header.RequestURI(), '#') >= 0 {
-		return nil, apierror.Invalidf("key_invalid", "the request target %.200q contains #; write it as %%23", header.RequestURI())
-	}
+func DecodeKey(encoded []byte) ([]byte, error) {
 	if bytes.IndexByte(encoded, '%') < 0 {
 		return encoded, nil
 	}
@@ -41,6 +37,10 @@ func DecodeKey(header *fasthttp.RequestHeader, encoded []byte) ([]byte, error) {
 
 // ParseQuery returns the request's parameters, or nil if it has none.
 func ParseQuery(ctx *httpserver.Exchange) (query url.Values, err error) {
+	// The parser has cut the target at the #, so the rest would name another key or a shorter prefix.
+	if target := ctx.Request.Header.RequestURI(); bytes.IndexByte(target, '#') >= 0 {
+		return nil, apierror.Invalidf("key_invalid", "the request target %.200q contains #; write it as %%23", target)
+	}
 	if raw := ctx.Target.QueryString(); len(raw) > 0 {
 		if query, err = url.ParseQuery(string(raw)); err != nil {
 			err = apierror.Invalidf("query_invalid", "query %.200q cannot be decoded: %v", raw, err)

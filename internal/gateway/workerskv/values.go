@@ -12,7 +12,7 @@ import (
 )
 
 func (r *request) decodeKey() ([]byte, error) {
-	key, keyErr := httpio.DecodeKey(&r.Request.Header, r.route.encodedKey)
+	key, keyErr := httpio.DecodeKey(r.route.encodedKey)
 	query, queryErr := httpio.ParseQuery(r.Exchange)
 	if err := cmp.Or(keyErr, queryErr, httpio.CheckParameters(query, "expiration", "expiration_ttl")); err != nil {
 		return nil, err
