@@ -548,3 +548,23 @@ The early fetch changed the hedge and the path of a miss, so these ran again, on
 | flood of 25 MiB puts | 1.8, 1.5, 2.4, 1.3 | 1.9, 1.6, 2.3, 1.6 | 2.0, 1.6, 2.3, 1.4 |
 
 The factors for small gets rose partly because the p99 without a flood fell, from 1.7 to 1.5 ms.
+
+## The safety checks, and the event loop
+
+Operations per CPU-second in alternating runs at fixed rates, on 8 cores of an otherwise idle machine.
+
+The first pair has the checks of I10 to I16 and the old request path, in runs of 10 s. The medians fell by 2% and 10%, but both lie within the range of 33f4980,
+and the gateway's and the storage nodes' times moved as much as the control nodes'. So the budget of 5% is neither shown nor refuted on `writes`.
+
+| workload, keys, rate | 33f4980 | c528874 |
+|---|---|---|
+| `mixed`, 50,000, 30,000/s | 8,324, 8,489, 9,675 | 8,129, 8,660, 8,333 |
+| `writes`, 200,000, 20,000/s | 5,646, 6,620, 6,787 | 6,196, 5,614, 5,932 |
+
+| workload, keys, rate | 33f4980 | 061ed74 |
+|---|---|---|
+| `mixed`, 30,000, 5,000/s | 1,823, 1,842, 1,883 | 3,596, 3,428, 3,476 |
+| `mixed`, 30,000, 30,000/s | 8,047, 8,064, 8,986 | 8,248, 8,542, 8,555 |
+| `writes`, 100,000, 20,000/s | 6,032, 7,293, 6,739 | 6,438, 6,221, 6,816 |
+| `small`, 300,000, 75,000/s | 16,933, 19,537, 17,781 | 14,771, 16,576, 14,986 |
+| `dominant`, 40,000, 6,000/s | 1,931, 2,171, 1,985 | 3,033, 2,721, 2,903 |

@@ -1,0 +1,51 @@
+# Audits of the safety checks
+
+**Problem.** Random soaks had missed every loss that targeted faults found. So after I10 to I16 were built, each round of audits read the paths that delete a body,
+answer 404 or acknowledge a write, and aimed faults and operator mistakes at them. Each audit was by a model that had not written the code, and the next one read its fixes.
+Some findings were reproduced on real processes, and others come from reading.
+
+Most findings lay between two mechanisms, such as a recovery command that erased the evidence of a rollback. No round has come back empty yet.
+
+| round | kind | finding | state |
+|---|---|---|---|
+| 1 | wrong | an index leader whose digest conflicts with another voter's and matches none keeps answering from its store, and a restart erases the conflict. | fixed |
+| 1 | loss | after its sender restarts, an unconfirmed snapshot of a wrong leader outvotes the intact replica, which is replaced; such a copy also confirms further snapshots. | fixed |
+| 1 | wrong | an admin attempt delayed between gateway and root leader applies at any later time, so it can delete a tenant that was recreated meanwhile. | fixed |
+| 1 | wrong | `declare-lost` of one stopped node (preview: no loss), a salvage from outdated copies, or a raised generation each erase a detected rollback without `accept-rollback`, so acknowledged keys get 404. | fixed |
+| 1 | loss | `node remove` accepts a voter of a leaderless group, although it may have the only log with acknowledged entries, and `declare-lost` then previews may_lose_writes=false. | fixed |
+| 1 | wrong | declaring any voter lost ends the halt of a group with two histories, so a majority without the witness continues the history that the operator meant to give up. | fixed |
+| 1 | wrong | until the next scrub, a leader with a wrong record under a valid checksum answers reads and decides conditions of that key from it (docs/guarantees.md); closing it needs a second replica on each such request. | limit |
+| 1 | loss | between `accept-rollback` and the route repair (unbounded while a control node is down), a restored index group serves a range that an intact group owns: 404 for live keys, and the repair then discards the puts that it acknowledged. | fixed |
+| 1 | loss | a restored root group that lacks a tenant's restore purges that tenant from intact index groups if the retention ends before any node has reported the mismatch. | fixed |
+| 1 | health | copies in removed or truncated segments count until compaction reaches them, which is one removed segment per second, so the node reports done and the status is healthy. | fixed |
+| 1 | health | a drop, export or purge that a second replica refuses proves damage, but the status stays healthy until the scrub, up to 6 hours later, and for good if the wrong record is in a storage node's map. | fixed |
+| 1 | outage | a control node issued from an outdated copy of the authority has the id of another node, votes as that node from another domain, and makes it exit at its next start. | fixed |
+| 1 | health | after a receipt key rotation that was repeated or done in the wrong order, every put gets 503 and the status is healthy. | fixed |
+| 1 | health | a storage node with a wrong --advertise address serves no get or put, and the status is healthy. | fixed |
+| 1 | loss | install-salvage accepts a result from outdated copies ("Nothing is lost.") on a voter whose newer replica is in replicas/damaged; for the root group that also erases the evidence of the storage nodes. | fixed |
+| 1 | loss | if control disks from before the upgrade are restored and 0.1.0 runs on them until its epoch overtakes, a second upgrade accepts every history point, answers 404 and collects the newer bodies. | fixed |
+| 1 | loss | declared nodes that run behind a full partition, copies of nodes whose originals are down in several domains, and a wrong domain label leave no evidence; docs/guarantees.md states each. | limit |
+| 1 | wrong | a rollback of all voters that loses no fence is undetected, and fences stop while any group has no majority; after a partial restore, answers may be wrong until the first heartbeat of a witness (docs/guarantees.md). | limit |
+| 1 | outage | storage nodes and gateways started under restored control disks can exit as superseded (status 6, no systemd restart) when the newest disks return. | fixed |
+| 2 | wrong | every recorded loss (the range mover's, declare-lost, a root salvage) restarts the history and all required floors, so a rollback whose witness reports later is accepted with no operator. | fixed |
+| 2 | loss | a restored root group moves a tenant whose restore it lost to the irreversible purging state before its history is confirmed, or after accept-rollback while collection is paused. | fixed |
+| 2 | wrong | a root leader whose digest conflicts and is unconfirmed keeps confirming tenant directories, answering admin reads and proposing changes. | fixed |
+| 2 | loss | an index group that has lost a fence replaces the intact voter that is down, which then deletes the last copy of the lost entries. | fixed |
+| 2 | wrong | a salvage from a minority of intact logs brings back older values with --accept-loss alone; it now needs --accept-rollback. | fixed |
+| 2 | wrong | tables that a store lost under 0.1.0 leave no local evidence; the scrub that finds them now starts with the upgrade instead of 10 to 60 min later (docs/guarantees.md). | limit |
+| 2 | wrong | before any scrub, a leader's wrong record with a valid checksum can spread through PreviousHeads, or through snapshots to every other voter in turn (docs/guarantees.md). | limit |
+| 2 | wrong | a replaced control process counts in the token confirmation of a gateway whose map lacks its successor (docs/guarantees.md); not fixed or reproduced, and another voter may know the successor. | limit |
+| 3 | loss | after accept-rollback, `node remove` without --force accepts a stopped storage node whose placement groups the restored map forgot, although it may hold last copies. | fixed |
+| 3 | loss | a ttl near the limit gives an expires_at above the limit, so `restore` counts the live key as expired and skips it with success, and `import` refuses the export. | fixed |
+| 3 | wrong | with Transfer-Encoding: identity, the body of any request but a PUT is executed as the next request. | fixed |
+| 4 | loss | a copy of a key onto itself commits the value that it read earlier, so it undoes a put or delete that was acknowledged meanwhile. | fixed |
+| 4 | wrong | a put by hash follows a stale reference on a damaged leader without comparing hashes, and acknowledges another value. | fixed |
+| 4 | wrong | a salvage replays a TTL renewal of an unreadable head from the leader's summary, so the key silently loses its content type, metadata and witnesses. | fixed |
+| 4 | outage | one put through a leader that lost the key's head leaves a stale reference on every replica (PreviousHeads); since fbc77ae the next scrub makes all digests conflict, so the group answers 503 until a salvage (not fixed; docs/guarantees.md states it). | open |
+| 5 | loss | a delete that is repeated within 60 s under its Idempotency-Key (no X-Write-Deadline), in a batch whose upload outlasts the stored result, executes again and removes a later put; only puts checked the upload duration. | fixed |
+| 5 | wrong | since 2b95bcf, an import whose put by hash may have applied and whose upload is then refused (422 or 503) reports a refusal without effect (exit status 1) instead of an unknown outcome (5). | fixed |
+| 5 | loss | an unescaped # in a query was cut off silently, so DELETE /v1/keys?prefix=user#1 deleted every key under "user" (also key= and from_key=); only keys in the path were checked. | fixed |
+| simulation | loss | a replica that installed an unconfirmed snapshot of a leader without references supplies the second list, so collection deletes live bodies (simulation seed 216); the same copy confirms exports, drops and purges. | fixed |
+| simulation | loss | damage that a leader suffers between the snapshot gate's scrub and a snapshot (the scan plus 10 s) is copied to a replica that counts as independent (simulation seed 183). | fixed |
+| simulation | outage | with 3 voters, one wrong replica and another that needs a snapshot leave no majority of digests, so the group refuses until an operator acts (docs/guarantees.md). | limit |
+| simulation | loss | a leader without references sends snapshots to both other voters in turn; their unanimous digests then apparently confirm the copies (hasAgreement), and collection deletes live bodies (90cea48, simulation seed 187, -fault-duration 1m). | fixed |
