@@ -94,7 +94,7 @@ func (l cellLayout) assignGroups(current *clustermap.Map) {
 
 func (c *cell) selectReadQuorum(current *clustermap.Map) {
 	replicaCounts, leaderCounts := map[uint32]int{}, map[uint32]int{}
-	quorumSize := 0
+	quorumSize := minVoterCount // so that a group added to a cell of 3 nodes is led by the idle one
 	for _, groupID := range c.groupIDs {
 		group := current.Groups[groupID]
 		for _, nodeID := range root.ListReplicaNodes(group.Voters) {
