@@ -53,13 +53,23 @@ Earlier unit costs give 1.2 µs per KiB of a get (2 cipher passes, 1 hash, 2 sen
 | 4 MiB | 5,351 / 410 | 5,726 / 1,075 | 5,300 | 16,000 |
 | 25 MiB | 50 pieces of 818 / 67 | 23,833 / 4,075 | 34,000 | 94,000 |
 
-Streaming has not been tuned, and by itself shows no gain. One pair of runs of `cold` with 9,000 keys at 3,000 requests/s on 6 cores; both missed the limits.
-The run of 849f0aa was profiled, and `fio` used the disk at about that time.
+Streaming by itself gains little. These are single runs of `cold` with 9,000 keys at 3,000 requests/s, on 6 cores of a busy machine with a shared disk.
+All missed the limits, and both runs of the new builds were profiled.
 
 | | operations per CPU-second | gateway / control / storage, µs | small get p50 / p99, ms | cache hits |
 |---|--:|--:|--:|--:|
 | 33f4980 | 902 | 497 / 231 / 381 | 2.1 / 36.4 | 45% |
+| | 871 | 528 / 234 / 386 | 1.8 / 28.9 | 30% |
+| | 900 | 501 / 230 / 379 | 1.7 / 14.8 | 30% |
+| | 897 | 513 / 238 / 364 | 1.5 / 13.4 | 41% |
 | 849f0aa | 951 | 416 / 224 / 412 | 6.0 / 31.6 | 33% |
+| e2dd8d7 | 966 | 418 / 211 / 406 | 5.1 / 37.9 | 30% |
 
-The higher median and the lower hit rate are unexplained. Of the busy samples, spinlock releases and context switches took 17%, copies 11%, AES-GCM 6% and BLAKE3 3%.
+**Hit rate.** Pieces and per-tenant cache keys were suspected, but 33f4980 varies as much. The class of small bodies grows in steps of 2.25 MiB, and a 32 MiB cache
+offered it 1 MiB more than it used. So it kept whatever size it had when the cache filled: 4.5 MiB of its share of 12.8 in a unit test.
+
+**Median.** 3,000 requests/s is where [pacing](event-loop.md) starts. An uncached get then waits for a tick three times, and for the lookup interval.
+
+**Profile** of e2dd8d7, all roles: socket sends 15%, receives 5%, file reads 9% (6% through the page cache), the Go scheduler and its monitor 14%, copies in user space 7%,
+AES-GCM 6% and BLAKE3 3%. The largest copies are those into and out of `crypto/tls` records. Upload buffers above 64 KiB are pooled already.
 Not tried: a disk scheduler, reads without a goroutine handoff, and direct reads of ranges that the page cache has evicted before.
