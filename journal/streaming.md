@@ -73,3 +73,6 @@ offered it 1 MiB more than it used. So it kept whatever size it had when the cac
 **Profile** of e2dd8d7, all roles: socket sends 15%, receives 5%, file reads 9% (6% through the page cache), the Go scheduler and its monitor 14%, copies in user space 7%,
 AES-GCM 6% and BLAKE3 3%. The largest copies are those into and out of `crypto/tls` records. Upload buffers above 64 KiB are pooled already.
 Not tried: a disk scheduler, reads without a goroutine handoff, and direct reads of ranges that the page cache has evicted before.
+
+`experiments/gateway/small-cache-share.patch` offers the small class at least one step of growth. Three runs of `cold` with it had 57% hits and 1,167 to 1,212
+operations per CPU-second; they did not alternate with the old build. It is not applied yet.
