@@ -112,9 +112,13 @@ func (s *fileSource) readPairs(ctx context.Context, digest, _ io.Writer) iter.Se
 				return
 			}
 			_, _ = digest.Write(binary.LittleEndian.AppendUint64(nil, parsed.checksum)) // a hash never fails
-			if parsed.isMarker() {
+			switch {
+			case parsed.isMarker() && !parsed.marker.IsComplete && isInsideExport:
+				yield(nil, fmt.Errorf("%s contains a truncated export: another export starts before its last line", s.name))
+				return
+			case parsed.isMarker():
 				isInsideExport = !parsed.marker.IsComplete
-			} else if !yield(parsed, nil) {
+			case !yield(parsed, nil):
 				return
 			}
 		}
