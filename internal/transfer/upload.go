@@ -2,9 +2,7 @@ package transfer
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
-	"fmt"
 	"sync/atomic"
 
 	"github.com/corvane/certkv/client"
@@ -25,22 +23,15 @@ const (
 type uploader struct{ missCount atomic.Int64 }
 
 func (u *uploader) putValue(ctx context.Context, tenant *client.Client, key string, value []byte, options *client.PutOptions) error {
-	var hashErr error
 	if len(value) >= minPutByHashSize && u.shouldProbe(len(value)) {
-		// With one idempotency key, an unanswered put by hash and the upload cannot both take effect.
-		options = new(*options)
-		options.IdempotencyKey = rand.Text()
-		_, hashErr = tenant.PutByHash(ctx, key, body.Sum(value).String(), options)
-		if !errors.Is(hashErr, client.ErrNotFound) && !errors.Is(hashErr, client.ErrOutcomeUnknown) {
+		// Only a definite refusal permits the upload: after ErrOutcomeUnknown, both writes could take effect.
+		if _, err := tenant.PutByHash(ctx, key, body.Sum(value).String(), options); !errors.Is(err, client.ErrNotFound) {
 			u.missCount.Store(0)
-			return hashErr
+			return err
 		}
 		u.missCount.Add(1)
 	}
 	_, err := tenant.Put(ctx, key, value, options)
-	if err != nil && errors.Is(hashErr, client.ErrOutcomeUnknown) {
-		return fmt.Errorf("%w; the upload after it failed: %s", hashErr, err.Error())
-	}
 	return err
 }
 
