@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/internal/backup/objectstore"
+	"github.com/corvane/certkv/internal/body"
 )
 
 func TestEachValueIsFetchedOnce(t *testing.T) {
@@ -89,6 +91,27 @@ func TestDamagedPackIsFoundAndRepairedByTheNextBackup(t *testing.T) {
 			require.NoFileExists(t, paths[0])
 			require.Equal(t, values, f.readValues(id))
 		})
+	}
+}
+
+func TestPruneKeepsTheIntactDuplicateOfADamagedBody(t *testing.T) {
+	for damagedIndex := range 2 {
+		f, values := newFixture(t), map[string]string{"key": "value"}
+		id := f.createBackup(values).BackupID
+		duplicate := f.repository.newUploader(t.Context())
+		require.NoError(t, errors.Join(duplicate.addBody(body.Sum([]byte("value")), []byte("value")), duplicate.finish()))
+		paths, err := filepath.Glob(filepath.Join(f.directory, "packs/*/*"))
+		require.NoError(t, err)
+		content, err := os.ReadFile(paths[damagedIndex])
+		require.NoError(t, err)
+		content[len(content)-1] ^= 1
+		require.NoError(t, os.WriteFile(paths[damagedIndex], content, 0o600))
+
+		_, _ = f.repository.Prune(t.Context(), 1) // It is refused if it chose the damaged copy.
+		_, err = f.repository.Prune(t.Context(), 1)
+		require.NoError(t, err)
+		require.Equal(t, values, f.readValues(id))
+		require.NoFileExists(t, paths[damagedIndex])
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -60,6 +61,9 @@ func (r *Repository) Prune(ctx context.Context, keepCount int) (*PruneSummary, e
 		}
 	}
 	if err := run.compactPacks(ctx, index, meter); err != nil {
+		return nil, err
+	}
+	if err := index.verifyBodies(ctx, run.listRemainingCopies(ctx, index), meter, discardBody); err != nil {
 		return nil, err
 	}
 	if count := meter.failureCount.Load(); count > 0 {
@@ -123,19 +127,38 @@ func (p *pruneRun) compactPacks(ctx context.Context, index *bodyIndex, meter *me
 		}
 	}
 	uploader := p.newUploader(ctx)
-	err := index.visitBodies(ctx, moved, meter, func(source location, value []byte, isIntact bool) error {
-		if isIntact {
-			return uploader.addBody(source.hash, value)
-		}
-		meter.reportFailure("value %s in %s is damaged", source.hash, index.packs[source.packIndex].Name)
-		return nil
-	})
+	err := index.verifyBodies(ctx, moved, meter, uploader.addBody)
 	err = cmp.Or(err, uploader.finish())
 	for _, created := range uploader.packs {
 		p.markPack(created.Name)
 		p.summary.FreedBytes -= created.Size
 	}
 	return err
+}
+
+// listRemainingCopies yields, for each pack to delete, the copies of its bodies in packs that remain.
+func (p *pruneRun) listRemainingCopies(ctx context.Context, index *bodyIndex) iter.Seq2[[]location, error] {
+	return func(yield func([]location, error) bool) {
+		for packIndex, source := range index.packs {
+			if !p.isNeeded[source.Name] && !yield(p.findRemainingCopies(ctx, index, packIndex)) {
+				return
+			}
+		}
+	}
+}
+
+func (p *pruneRun) findRemainingCopies(ctx context.Context, index *bodyIndex, packIndex int) (copies []location, err error) {
+	locations, err := p.readTable(ctx, index.packs[packIndex], packIndex)
+	for _, deleted := range locations {
+		found, isFound, err := index.findBody(deleted.hash)
+		if err != nil {
+			return nil, err
+		}
+		if isFound && p.isNeeded[index.packs[found.packIndex].Name] {
+			copies = append(copies, found)
+		}
+	}
+	return copies, err
 }
 
 func (p *pruneRun) appendIfUnneeded(names []string, object objectstore.Object) []string {

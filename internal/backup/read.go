@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"iter"
+	"maps"
 	"slices"
 
 	"github.com/corvane/certkv/internal/body"
@@ -63,10 +64,20 @@ func sumSizes(locations []location) (sizeBytes int64) {
 	return sizeBytes
 }
 
-// visitBodies reads groups concurrently, and passes each body to visit in order.
-func (x *bodyIndex) visitBodies(
-	ctx context.Context, groups iter.Seq2[[]location, error], meter *meter, visit func(source location, value []byte, isIntact bool) error,
-) error {
+func discardBody(body.Hash, []byte) error { return nil }
+
+// verifyBodies reads groups concurrently, and passes each intact body to consume in order. It reports the others to
+// meter and retires their packs, so that later operations prefer or make another copy.
+func (x *bodyIndex) verifyBodies(
+	ctx context.Context, groups iter.Seq2[[]location, error], meter *meter, consume func(body.Hash, []byte) error,
+) (err error) {
+	damagedPacks := map[string]bool{}
+	defer func() {
+		if len(damagedPacks) > 0 {
+			_, retirementErr := x.repository.retirePacks(ctx, slices.Collect(maps.Keys(damagedPacks)))
+			err = errors.Join(err, retirementErr)
+		}
+	}()
 	type loadedGroup struct {
 		locations []location
 		values    map[body.Hash][]byte
@@ -80,13 +91,18 @@ func (x *bodyIndex) visitBodies(
 		}}
 	}
 	for group, err := range pipeline.MapInOrder(ctx, groups, storeConcurrency, prepare) {
-		for index := 0; err == nil && index < len(group.locations); index++ {
-			value, isIntact := group.values[group.locations[index].hash]
-			meter.countValue(len(value))
-			err = visit(group.locations[index], value, isIntact)
-		}
 		if err != nil {
 			return err
+		}
+		for _, source := range group.locations {
+			value, isIntact := group.values[source.hash]
+			meter.countValue(len(value))
+			if name := x.packs[source.packIndex].Name; !isIntact {
+				meter.reportFailure("value %s in %s is damaged", source.hash, name)
+				damagedPacks[name] = true
+			} else if err := consume(source.hash, value); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 )
 
 // Verify reads everything that a restore of the backup would. It retires damaged packs, so that the next backup
@@ -25,18 +23,7 @@ func (r *Repository) Verify(ctx context.Context, id string) (*Summary, error) {
 	if err := index.markBodies(ctx, backup, meter); err != nil {
 		return nil, err
 	}
-	damagedPacks := map[string]bool{}
-	err = index.visitBodies(ctx, index.listMarked, meter, func(source location, _ []byte, isIntact bool) error {
-		if name := index.packs[source.packIndex].Name; !isIntact {
-			meter.reportFailure("value %s in %s is damaged", source.hash, name)
-			damagedPacks[name] = true
-		}
-		return nil
-	})
-	if len(damagedPacks) > 0 {
-		_, retirementErr := r.retirePacks(ctx, slices.Collect(maps.Keys(damagedPacks)))
-		err = errors.Join(err, retirementErr)
-	}
+	err = index.verifyBodies(ctx, index.listMarked, meter, discardBody)
 	if count := meter.failureCount.Load(); count > 0 {
 		err = errors.Join(err, fmt.Errorf(
 			"backup %s has %d missing or damaged values; the next backup repairs those that the cluster still has", backup.ID, count))
