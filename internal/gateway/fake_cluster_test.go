@@ -180,6 +180,8 @@ type fixedArrival time.Time
 
 func (fixedArrival) IsDisconnected() bool { return false }
 
+func (fixedArrival) IsBatched() bool { return false }
+
 func (a fixedArrival) GetArrivalTime() time.Time { return time.Time(a) }
 
 func setTimeout(operation *Operation, timeout time.Duration) *Operation {

@@ -27,6 +27,8 @@ type Input interface {
 	admission.Client
 	// GetArrivalTime returns a time before the arrival of the bytes read so far. They may have waited in the kernel.
 	GetArrivalTime() time.Time
+	// IsBatched reports whether the request is an operation of a batch.
+	IsBatched() bool
 }
 
 // Operation is one request on its way through the stages. It belongs to one task. Whatever its methods

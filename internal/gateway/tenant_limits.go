@@ -23,6 +23,8 @@ type tenantLimits struct {
 type tenantLimit struct {
 	limiter atomic.Pointer[rate.Limiter]
 	quota   quotaMeter
+	// prepaidCount counts the batched operations that were charged, and have yet to be repeated outside of a batch.
+	prepaidCount atomic.Int64
 }
 
 func (l *tenantLimits) getTenant(tenantID uint64) *tenantLimit {
@@ -54,11 +56,34 @@ func (l *tenantLimit) getLimiter(requestsPerSecond uint32) *rate.Limiter {
 
 func (o *Operation) checkRateLimit() error {
 	limit := o.tenant.RequestsPerSecond
-	if limit > 0 && !o.gateway.limits.getTenant(o.tenant.ID).getLimiter(limit).AllowN(o.timing.startedAt, 1) {
+	if limit == 0 {
+		return nil
+	}
+	tenant := o.gateway.limits.getTenant(o.tenant.ID)
+	isPrepaid := !o.input.IsBatched() && tenant.addPrepaidCount(-1, limit)
+	if !isPrepaid && !tenant.getLimiter(limit).AllowN(o.timing.startedAt, 1) {
 		return apierror.Errorf(http.StatusTooManyRequests, "rate_limited",
 			"tenant %s is over its requests_per_second of %d", o.tenant.Name, limit)
 	}
 	return nil
+}
+
+// addPrepaidCount keeps prepaidCount at most maxCount. It reports false if delta would make it negative.
+func (l *tenantLimit) addPrepaidCount(delta int64, maxCount uint32) bool {
+	for count := l.prepaidCount.Load(); count+delta >= 0; count = l.prepaidCount.Load() {
+		if l.prepaidCount.CompareAndSwap(count, min(count+delta, int64(maxCount))) {
+			return true
+		}
+	}
+	return false
+}
+
+// PrepayRepetition transfers a batched operation's charge to the tenant's next request outside of a batch.
+// A refund would instead allow lookups at any rate.
+func (o *Operation) PrepayRepetition() {
+	if limit := o.tenant.RequestsPerSecond; limit > 0 {
+		o.gateway.limits.getTenant(o.tenant.ID).addPrepaidCount(1, limit)
+	}
 }
 
 // chargeRequests counts further requests against the tenant's rate limit. The limiter goes into debt, and

@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane/certkv/client"
-	"github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/batch"
 )
 
@@ -89,13 +88,33 @@ func TestBatchedOperationsHaveTheirOwnResults(t *testing.T) {
 	require.Equal(t, []string{"new", "text/x", "[1]"}, []string{string(stored.body), stored.header.Get("Content-Type"), stored.header.Get("X-Metadata")})
 }
 
-func TestRateLimitCountsEachBatchedOperation(t *testing.T) {
-	tenant := decodeJSON[admin.CreateTenantResponse](t, callAdmin(t, 201, "POST", "/tenants", `{"name": "batch-rate"}`))
-	callAdmin(t, 200, "PATCH", "/tenants/batch-rate", `{"requests_per_second": 5}`)
+func setRateLimit(t *testing.T, tenantName, token string, limit int) {
+	t.Helper()
+	field := fmt.Sprintf(`"requests_per_second":%d`, limit)
+	callAdmin(t, 200, "PATCH", "/tenants/"+tenantName, "{"+field+"}")
 	require.Eventually(t, func() bool {
-		received, err := fetchResponse(newRequest(t, tenant.Token, "GET", "/v1/usage", ""))
-		return err == nil && strings.Contains(string(received.body), `"requests_per_second":5`)
+		received, err := fetchResponse(newRequest(t, token, "GET", "/v1/usage", ""))
+		return err == nil && strings.Contains(string(received.body), field)
 	}, waitTimeout, pollInterval)
+}
+
+func TestRepeatedGetOfLargeValueIsChargedOnce(t *testing.T) {
+	tenant := createNamespace(t)
+	requireStatus(t, 200, newRequest(t, tenant.Token, "PUT", "/v1/keys/large", strings.Repeat("x", batch.MaxValueBytes+1)))
+	setRateLimit(t, tenant.Name, tenant.Token, 5)
+	_, statuses := sendBatch(t, tenant.Token, slices.Repeat([]string{"GET /v1/keys/large"}, batch.MaxOperations)...)
+	for _, status := range statuses {
+		if status == http.StatusMisdirectedRequest {
+			requireStatus(t, 200, newRequest(t, tenant.Token, "GET", "/v1/keys/large", ""))
+		}
+	}
+	slices.Sort(statuses)
+	require.Equal(t, []int{421, 429}, slices.Compact(statuses))
+}
+
+func TestRateLimitCountsEachBatchedOperation(t *testing.T) {
+	tenant := createNamespace(t)
+	setRateLimit(t, tenant.Name, tenant.Token, 5)
 	_, statuses := sendBatch(t, tenant.Token, slices.Repeat([]string{"GET /v1/keys/absent"}, batch.MaxOperations)...)
 	slices.Sort(statuses)
 	require.Equal(t, []int{404, 429}, slices.Compact(statuses))

@@ -71,6 +71,8 @@ type promptInput struct{}
 
 func (promptInput) IsDisconnected() bool { return false }
 
+func (promptInput) IsBatched() bool { return false }
+
 func (promptInput) GetArrivalTime() time.Time { return time.Now() }
 
 func watchTenants(ctx context.Context, _ *rpc.Incoming, request *wire.WatchTenantsRequest) (*wire.WatchTenantsResponse, error) {

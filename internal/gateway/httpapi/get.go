@@ -38,6 +38,7 @@ func serveGet(ctx *httpserver.Exchange, operation *gateway.Operation, key []byte
 		return err
 	}
 	if exceedsFrame {
+		operation.PrepayRepetition()
 		return errValueNotBatched
 	}
 	if ifMatch.IsPresent && !ifMatch.Contains(head.Version) {
