@@ -29,6 +29,7 @@ type Loop struct {
 
 	poller         poller
 	maxRunnerCount int
+	isStepped      bool
 	idleTasks      taskPool
 	stopped        chan struct{}
 

@@ -127,7 +127,7 @@ func (t *Task) Sleep(duration time.Duration) {
 
 // Detach continues the task on a goroutine of its own, until its next wait. That costs a thread wakeup.
 func (t *Task) Detach() {
-	if !t.isDetached {
+	if !t.isDetached && !t.loop.isStepped {
 		t.isDetached = true
 		t.yield(detaching)
 	}

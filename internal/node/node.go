@@ -51,6 +51,8 @@ type Base struct {
 	Router       *routing.Router
 	Registry     *prometheus.Registry
 	Loop         *eventloop.Loop
+	// IsSimulated disables Go. A simulation steps Loop, and itself delivers the map and the heartbeats.
+	IsSimulated bool
 
 	server  atomic.Pointer[rpc.Server]
 	ctx     context.Context
@@ -114,7 +116,11 @@ func (b *Base) checkFeatureLevel(current *clustermap.Map) {
 }
 
 // Go runs task in the background. Close cancels its context and waits for it.
-func (b *Base) Go(task func(ctx context.Context)) { b.running.Go(func() { task(b.ctx) }) }
+func (b *Base) Go(task func(ctx context.Context)) {
+	if !b.IsSimulated {
+		b.running.Go(func() { task(b.ctx) })
+	}
+}
 
 // Listen binds the node's RPC server, which Close closes. The caller registers its methods and calls Serve.
 func (b *Base) Listen() (*rpc.Server, error) {

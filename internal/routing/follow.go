@@ -26,7 +26,7 @@ const (
 
 // pollControlNodes repeats poll until ctx ends. It stays with a node while that node hears from the root leader.
 func (r *Router) pollControlNodes(ctx context.Context, logger *slog.Logger, pollWait time.Duration, poll func(context.Context, rpc.Target) (hasRootContact bool, err error)) {
-	target := selectNext(r.listControlNodes(r.Maps.Get()), rpc.Target{})
+	target := r.selectNext(r.listControlNodes(r.Maps.Get()), rpc.Target{})
 	slack := firstPollSlack
 	for failureCount := 0; ctx.Err() == nil; {
 		pollCtx, cancel := context.WithTimeout(ctx, pollWait+slack)
@@ -42,7 +42,7 @@ func (r *Router) pollControlNodes(ctx context.Context, logger *slog.Logger, poll
 			failureCount++
 		}
 		if !hasRootContact {
-			target = selectNext(r.listControlNodes(r.Maps.Get()), target)
+			target = r.selectNext(r.listControlNodes(r.Maps.Get()), target)
 		}
 	}
 }

@@ -29,6 +29,8 @@ type Router struct {
 	seeds    []string
 	// OnConflict is called when the root leader refuses a registration because another process holds the identity.
 	OnConflict func(refusal error)
+	// DrawIndex returns a random index below count.
+	DrawIndex func(count int) int
 
 	mutex   sync.RWMutex
 	leaders map[uint32]rpc.Target
@@ -36,7 +38,7 @@ type Router struct {
 
 // NewRouter returns a Router that uses seeds, the addresses of some control nodes, until it has a map.
 func NewRouter(client *rpc.Client, maps *clustermap.Holder, seeds []string) *Router {
-	return &Router{Client: client, Maps: maps, Problems: &problem.Set{}, seeds: seeds, leaders: map[uint32]rpc.Target{}}
+	return &Router{Client: client, Maps: maps, Problems: &problem.Set{}, seeds: seeds, DrawIndex: rand.IntN, leaders: map[uint32]rpc.Target{}}
 }
 
 // GetLeader returns the best guess at the leader of groupID.
@@ -69,7 +71,7 @@ func (r *Router) selectAfterFailure(groupID uint32, failed rpc.Target, err error
 	if hint := current.GetTarget(rpc.Classify(err).LeaderNodeID); hint.Address != "" && hint != failed {
 		return hint, true
 	}
-	return selectNext(r.listReplicas(current, groupID), failed), false
+	return r.selectNext(r.listReplicas(current, groupID), failed), false
 }
 
 func (r *Router) listReplicas(current *clustermap.Map, groupID uint32) (targets []rpc.Target) {
@@ -99,13 +101,13 @@ func (r *Router) listControlNodes(current *clustermap.Map) (targets []rpc.Target
 }
 
 // selectNext returns the candidate after previous, or a random one if previous is no candidate.
-func selectNext(candidates []rpc.Target, previous rpc.Target) rpc.Target {
+func (r *Router) selectNext(candidates []rpc.Target, previous rpc.Target) rpc.Target {
 	if len(candidates) == 0 {
 		return rpc.Target{}
 	}
 	index := slices.Index(candidates, previous)
 	if index < 0 {
-		index = rand.IntN(len(candidates))
+		index = r.DrawIndex(len(candidates))
 	}
 	return candidates[(index+1)%len(candidates)]
 }

@@ -20,7 +20,8 @@ func (a Attachments) countBytes() (byteCount int) {
 // buffers and can hash the bytes as they arrive. It is valid only during the call that receives it.
 // A failed read ends the connection.
 type AttachmentReader struct {
-	socket         *secureSocket
+	source         io.Reader
+	peerName       string
 	remainingBytes int
 	err            error
 }
@@ -36,10 +37,10 @@ func (r *AttachmentReader) Read(destination []byte) (int, error) {
 	if r.remainingBytes == 0 {
 		return 0, io.EOF
 	}
-	count, err := r.socket.Read(destination[:min(len(destination), r.remainingBytes)])
+	count, err := r.source.Read(destination[:min(len(destination), r.remainingBytes)])
 	r.remainingBytes -= count
 	if err != nil {
-		r.err = Errorf(CodeUnknown, "attachment from %s ended %d bytes early: %v", r.socket.peer.Name, r.remainingBytes, err)
+		r.err = Errorf(CodeUnknown, "attachment from %s ended %d bytes early: %v", r.peerName, r.remainingBytes, err)
 	}
 	return count, r.err
 }

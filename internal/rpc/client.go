@@ -34,6 +34,7 @@ type Client struct {
 	sourceIP  net.IP
 	tlsConfig *tls.Config
 	admission Admission
+	transport Transport // nil outside a simulation
 
 	mutex       sync.RWMutex
 	connections map[connectionKey]*clientConnection
@@ -64,6 +65,9 @@ func (c *Client) Close() {
 
 // HasUnreadInput reports whether responses from target have arrived on lane, and wait for this process to read them.
 func (c *Client) HasUnreadInput(target Target, lane Lane) bool {
+	if c.transport != nil {
+		return false
+	}
 	connection := c.getConnection(target, lane)
 	connection.mutex.Lock()
 	secure := connection.socket

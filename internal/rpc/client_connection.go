@@ -83,7 +83,7 @@ func (c *clientConnection) closeIfIdle() {
 }
 
 func (c *clientConnection) readResponses(socket *secureSocket) error {
-	reader, attachment := frameReader{source: socket}, &AttachmentReader{socket: socket}
+	reader, attachment := frameReader{source: socket}, &AttachmentReader{source: socket, peerName: socket.peer.Name}
 	for {
 		frame, message, err := reader.readFrame()
 		if err == nil {

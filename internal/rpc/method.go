@@ -92,7 +92,7 @@ func (m Method[Q, R, PQ, PR]) Start(client *Client, target Target, request PQ, a
 func (m Method[Q, R, PQ, PR]) StartDownload(client *Client, target Target, request PQ, attachments [][]byte, timeout time.Duration,
 	done func(response PR, attachment *AttachmentReader, err error),
 ) {
-	client.getConnection(target, m.lane).startCall(m.id, request, attachments, timeout, func(encoded []byte, attachment *AttachmentReader, err error) {
+	client.startCall(connectionKey{target, m.lane}, m.id, request, attachments, timeout, func(encoded []byte, attachment *AttachmentReader, err error) {
 		var response PR
 		if err == nil {
 			response, err = decodeMessage[R, PR](m.name, encoded, CodeUnknown)

@@ -1,8 +1,8 @@
 package indexclient
 
 import (
-	"context"
-	"math/rand/v2"
+	"cmp"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,7 +11,6 @@ import (
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/eventloop"
 	"github.com/corvane/certkv/internal/node"
-	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/routing"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
@@ -30,12 +29,16 @@ const (
 // leads, and abandons the call once another node does.
 type leaderTracker struct {
 	router *routing.Router
+	timer  *eventloop.Timer
 
-	mutex sync.Mutex
-	calls map[*leaderCall]struct{}
+	mutex        sync.Mutex
+	calls        map[*leaderCall]struct{}
+	startedCount uint64
+	isTimerSet   bool
 }
 
 type leaderCall struct {
+	sequence   uint64
 	groupID    uint32
 	target     rpc.Target
 	isEncoded  atomic.Bool // until then, abandoning the call would let its caller change the request
@@ -45,11 +48,7 @@ type leaderCall struct {
 
 func startLeaderTracker(base *node.Base) *leaderTracker {
 	t := &leaderTracker{router: base.Router, calls: map[*leaderCall]struct{}{}}
-	base.Go(func(ctx context.Context) {
-		for pace.Sleep(ctx, leaderCheckInterval) {
-			t.checkOverdueCalls()
-		}
-	})
+	t.timer = base.Loop.NewTimer(t.checkOverdueCalls)
 	return t
 }
 
@@ -59,7 +58,9 @@ func startLeaderCall[Q, R any, PQ rpc.Message[Q], PR rpc.Message[R]](t *leaderTr
 ) {
 	call := &leaderCall{groupID: groupID, target: target, abandon: func(err error) { done(nil, err) }}
 	t.mutex.Lock()
-	t.calls[call] = struct{}{}
+	t.startedCount++
+	call.sequence, t.calls[call] = t.startedCount, struct{}{}
+	t.scheduleCheckLocked()
 	t.mutex.Unlock()
 	method.Start(t.router.Client, target, request, nil, max(time.Until(deadline), minLeaderCallTimeout), func(response PR, err error) {
 		t.mutex.Lock()
@@ -90,6 +91,14 @@ func callLeader[Q, R any, PQ rpc.Message[Q], PR rpc.Message[R]](t *leaderTracker
 	return response, err
 }
 
+func (t *leaderTracker) scheduleCheckLocked() {
+	if !t.isTimerSet && len(t.calls) > 0 {
+		t.isTimerSet = true
+		t.timer.Set(time.Now().Add(leaderCheckInterval))
+	}
+}
+
+// checkOverdueCalls acts in a fixed order, so that a simulation replays.
 func (t *leaderTracker) checkOverdueCalls() {
 	var abandoned []*leaderCall
 	silentLeaders := map[uint32]rpc.Target{}
@@ -105,12 +114,15 @@ func (t *leaderTracker) checkOverdueCalls() {
 			abandoned = append(abandoned, call)
 		}
 	}
+	t.isTimerSet = false
+	t.scheduleCheckLocked()
 	t.mutex.Unlock()
+	slices.SortFunc(abandoned, func(a, b *leaderCall) int { return cmp.Compare(a.sequence, b.sequence) })
 	for _, call := range abandoned {
 		call.abandon(rpc.Errorf(rpc.CodeUnknown, "group %d changed its leader before %s answered", call.groupID, call.target.Address))
 	}
-	for groupID, silent := range silentLeaders {
-		t.probeReplica(groupID, silent)
+	for _, groupID := range slices.Sorted(maps.Keys(silentLeaders)) {
+		t.probeReplica(groupID, silentLeaders[groupID])
 	}
 }
 
@@ -123,7 +135,7 @@ func (t *leaderTracker) probeReplica(groupID uint32, silent rpc.Target) {
 	if len(others) == 0 {
 		return
 	}
-	probed := current.GetTarget(clustermap.GetReplicaNodeID(others[rand.IntN(len(others))]))
+	probed := current.GetTarget(clustermap.GetReplicaNodeID(others[t.router.DrawIndex(len(others))]))
 	wire.Commit.Start(t.router.Client, probed, &wire.CommitRequest{GroupId: groupID}, nil, leaderProbeTimeout, func(_ *wire.CommitResponse, err error) {
 		leaderID := probed.NodeID
 		if err != nil {
