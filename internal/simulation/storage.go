@@ -225,9 +225,15 @@ type observedStore struct {
 	process *process
 }
 
-func (s observedStore) Put(bodies []segment.Body) error {
+func (s observedStore) Put(bodies []segment.Body) error { return s.observePut(s.Store.Put, bodies) }
+
+func (s observedStore) PutForRepair(bodies []segment.Body) error {
+	return s.observePut(s.Store.PutForRepair, bodies)
+}
+
+func (s observedStore) observePut(put func([]segment.Body) error, bodies []segment.Body) error {
 	s.process.waitForDisk()
-	if err := s.Store.Put(bodies); err != nil {
+	if err := put(bodies); err != nil {
 		s.process.storage.requireExplained(err)
 		return err
 	}

@@ -418,6 +418,10 @@ func (m *memoryStore) Read(hash body.Hash) ([]byte, error) {
 	return slices.Clone(m.bodies[hash]), nil
 }
 
+func (m *memoryStore) ReadForRepair(hash body.Hash) ([]byte, error) { return m.Read(hash) }
+
+func (m *memoryStore) PutForRepair(bodies []segment.Body) error { return m.Put(bodies) }
+
 func (m *memoryStore) Verify(hash body.Hash) (int, error) {
 	data, err := m.Read(hash)
 	return len(data), err

@@ -83,7 +83,7 @@ func (s *Service) FetchBodies(ctx context.Context, request *wire.FetchBodiesRequ
 	attachments := Attachments{Bodies: make([][]byte, 0, bodyCount), memory: memory, byteCount: byteCount}
 	for index, size := range sizes {
 		if size >= 0 {
-			sizes[index] = s.attachBody(&attachments, body.Hash(request.Hashes[index*body.HashSize:]))
+			sizes[index] = s.attachBody(&attachments, body.Hash(request.Hashes[index*body.HashSize:]), request.IsRepair)
 		}
 	}
 	s.recordFetch(&attachments, request.IsRepair, startTime)
@@ -124,8 +124,12 @@ func (s *Service) recordFetch(attachments *Attachments, isRepair bool, startTime
 }
 
 // attachBody returns the size of the body that it added, or wire.SizeAbsent.
-func (s *Service) attachBody(attachments *Attachments, hash body.Hash) int32 {
-	data, err := s.config.Store.Read(hash)
+func (s *Service) attachBody(attachments *Attachments, hash body.Hash, isRepair bool) int32 {
+	read := s.config.Store.Read
+	if isRepair {
+		read = s.config.Store.ReadForRepair
+	}
+	data, err := read(hash)
 	if !s.checkRead(err) {
 		return wire.SizeAbsent
 	}

@@ -32,9 +32,12 @@ const (
 // BodyStore holds the node's copies. *segment.Store implements it.
 type BodyStore interface {
 	reconcile.Store
+	// Put returns nil only when every body is fsynced.
+	Put(bodies []segment.Body) error
 	Size(hash body.Hash) (size int, found bool)
 	// Read returns a slice from buffer.Get. It drops a copy that fails its checksum.
 	Read(hash body.Hash) ([]byte, error)
+	ReadForRepair(hash body.Hash) ([]byte, error)
 	// Verify re-hashes a copy, and drops it if it is corrupt.
 	Verify(hash body.Hash) (size int, err error)
 }

@@ -24,8 +24,8 @@ type Store interface {
 	Has(hash body.Hash) bool
 	// List returns the hashes with the prefix in ascending order.
 	List(prefix body.Prefix) []body.Hash
-	// Put returns nil only when every body is fsynced.
-	Put(bodies []segment.Body) error
+	// PutForRepair returns nil only when every body is fsynced.
+	PutForRepair(bodies []segment.Body) error
 	Delete(hashes []body.Hash) (deletedCount int, err error)
 }
 

@@ -171,7 +171,7 @@ func (r *Reconciler) storeBodies(bodies []segment.Body) error {
 	if len(bodies) == 0 {
 		return nil
 	}
-	if err := r.config.Store.Put(bodies); err != nil {
+	if err := r.config.Store.PutForRepair(bodies); err != nil {
 		return err
 	}
 	r.Counters.RepairedBodies.Add(int64(len(bodies)))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/buffer"
+	"github.com/corvane/certkv/internal/storage/diskqueue"
 )
 
 const maxTreeBuildCount = 4
@@ -39,10 +40,10 @@ func (s *Store) ReadChunks(hash body.Hash, selected body.Range, needsTree bool) 
 	}
 	start := stored.getDataOffset() + int64(selected.Start)
 	end := start + int64(selected.Len())
-	chunks.Data, chunks.Pooled, err = s.readFileExtent(stored, start, end, !s.prefersPageCache(stored, start, end))
+	chunks.Data, chunks.Pooled, err = s.readFileExtent(stored, start, end, !s.prefersPageCache(stored, start, end), diskqueue.Bulk)
 	if err != nil {
 		// The copy was moved, or a read of all of it decides whether it is damaged.
-		if _, chunks.Data, chunks.Pooled, err = s.readBody(hash, false); err != nil {
+		if _, chunks.Data, chunks.Pooled, err = s.readBody(hash, false, diskqueue.Bulk); err != nil {
 			return Chunks{}, err
 		}
 		chunks.Data = chunks.Data[selected.Start:selected.End]
@@ -70,7 +71,7 @@ func (s *Store) readTree(stored entry, direct bool) body.Tree {
 	if start == end {
 		return nil
 	}
-	extent, pooled, err := s.readFileExtent(stored, start, end, direct)
+	extent, pooled, err := s.readFileExtent(stored, start, end, direct, diskqueue.Bulk)
 	defer buffer.Put(pooled)
 	if err != nil || body.Tree(extent).Verify(stored.hash, int(stored.size)) != nil {
 		return nil

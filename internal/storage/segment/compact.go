@@ -153,7 +153,7 @@ func (s *Store) relocateCopies(copies []loadedCopy) error {
 	if len(records) == 0 {
 		return nil
 	}
-	return s.commitRecords(records)
+	return s.commitBackgroundRecords(records)
 }
 
 // removeSegment needs no fsync: a segment that reappears after a crash holds only garbage.

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/corvane/certkv/internal/buffer"
+	"github.com/corvane/certkv/internal/storage/diskqueue"
 )
 
 const (
@@ -32,8 +33,23 @@ func getAlignedBuffer(length int64) (aligned, pooled []byte) {
 	return pooled[getMisalignment(pooled):][:length], pooled
 }
 
+// scheduledFile passes the reads and writes of a file through the disk's scheduler.
+type scheduledFile struct {
+	file  vfs.File
+	disk  *diskqueue.Scheduler
+	class diskqueue.Class
+}
+
+func (f scheduledFile) ReadAt(destination []byte, offset int64) (int, error) {
+	return f.disk.Transfer(f.class, f.file.ReadAt, destination, offset)
+}
+
+func (f scheduledFile) WriteAt(data []byte, offset int64) (int, error) {
+	return f.disk.Transfer(f.class, f.file.WriteAt, data, offset)
+}
+
 // readExtent reads bytes start to end of file with one call, into a part of the returned pooled slice.
-func readExtent(file vfs.File, start, end int64, direct bool) (extent, pooled []byte, err error) {
+func readExtent(file io.ReaderAt, start, end int64, direct bool) (extent, pooled []byte, err error) {
 	var target []byte
 	offset := start
 	if direct {

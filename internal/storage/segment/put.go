@@ -14,6 +14,7 @@ import (
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/pace"
+	"github.com/corvane/certkv/internal/storage/diskqueue"
 )
 
 // record is a body on its way into a segment.
@@ -43,7 +44,12 @@ type commitQueue struct {
 // A corrupt copy is replaced. A duplicate causes the same writes and fsyncs as a new body, because the latency
 // would otherwise show what other tenants store. Concurrent calls share a group commit. Put does not retain
 // bodies or their data.
-func (s *Store) Put(bodies []Body) error {
+func (s *Store) Put(bodies []Body) error { return s.putBodies(bodies, diskqueue.Bulk) }
+
+// PutForRepair is Put behind the tenants' requests.
+func (s *Store) PutForRepair(bodies []Body) error { return s.putBodies(bodies, diskqueue.Background) }
+
+func (s *Store) putBodies(bodies []Body, class diskqueue.Class) error {
 	for _, value := range bodies {
 		if len(value.Data) > body.MaxSize {
 			return fmt.Errorf("body %s is %d bytes, expected at most %d", value.Hash, len(value.Data), body.MaxSize)
@@ -61,15 +67,18 @@ func (s *Store) Put(bodies []Body) error {
 		}
 		if len(value.Data) < s.options.LargeBodyBytes {
 			records = append(records, record{Body: value, isPadding: s.Has(value.Hash)})
-		} else if err := s.putLargeBody(value); err != nil {
+		} else if err := s.putLargeBody(value, class); err != nil {
 			return err
 		}
 	}
-	return s.putRecords(records)
+	if class == diskqueue.Background {
+		return s.putRecords(records, s.commitBackgroundRecords)
+	}
+	return s.putRecords(records, s.commitUrgentRecords)
 }
 
 // putRecords compares the existing copies while their padding is committed, and then replaces those that are not intact.
-func (s *Store) putRecords(records []record) error {
+func (s *Store) putRecords(records []record, commit func([]record) error) error {
 	if len(records) == 0 {
 		return nil
 	}
@@ -85,18 +94,18 @@ func (s *Store) putRecords(records []record) error {
 	}
 	defer s.releaseSpace(recordBytes)
 	if len(duplicates) == 0 {
-		return s.commitRecords(records)
+		return commit(records)
 	}
 	var comparison sync.WaitGroup
 	var replacements []record
 	s.runInBackground(&comparison, func() {
 		replacements = slices.DeleteFunc(duplicates, func(next record) bool { return s.hasIntactCopy(next.Body) })
 	})
-	err := s.commitRecords(records)
+	err := commit(records)
 	if comparison.Wait(); err != nil || len(replacements) == 0 {
 		return err
 	}
-	return s.commitRecords(replacements)
+	return commit(replacements)
 }
 
 // runInBackground keeps job out of the caller's latency. An injected file system gets its calls in a reproducible order.
@@ -115,7 +124,8 @@ func (s *Store) prefetchCopies(bodies []Body) {
 }
 
 func (s *Store) hasIntactCopy(value Body) bool {
-	stored, data, pooled, err := s.readBody(value.Hash, false)
+	// A wait for the scheduler would make a duplicate slower than a new body.
+	stored, data, pooled, err := s.readBody(value.Hash, false, diskqueue.Urgent)
 	if err != nil {
 		return false
 	}
@@ -125,6 +135,26 @@ func (s *Store) hasIntactCopy(value Body) bool {
 		return false
 	}
 	return true
+}
+
+func (s *Store) commitUrgentRecords(records []record) error {
+	s.disk.RecordUrgent()
+	return s.commitRecords(records)
+}
+
+// commitBackgroundRecords commits one slice at a time, because the tenants' small puts wait for the same writes.
+func (s *Store) commitBackgroundRecords(records []record) error {
+	for len(records) > 0 {
+		count, byteCount := 0, 0
+		for limit := s.disk.GetSliceBytes(); count < len(records) && byteCount < limit; count++ {
+			byteCount += len(records[count].Data) + recordOverhead
+		}
+		if err := s.disk.Run(diskqueue.Background, byteCount, func() error { return s.commitRecords(records[:count]) }); err != nil {
+			return err
+		}
+		records = records[count:]
+	}
+	return nil
 }
 
 // commitRecords makes records durable and indexes them. The first caller of a group waits for the
@@ -158,7 +188,7 @@ func (s *Store) commitRecords(records []record) error {
 }
 
 // putLargeBody writes a file outside the group commit, so that it delays no small body.
-func (s *Store) putLargeBody(value Body) error {
+func (s *Store) putLargeBody(value Body, class diskqueue.Class) error {
 	fileBytes := getLargeFileSize(len(value.Data))
 	if err := s.reserveSpace(fileBytes); err != nil {
 		return err
@@ -166,7 +196,10 @@ func (s *Store) putLargeBody(value Body) error {
 	defer s.releaseSpace(fileBytes)
 	stored := entry{value.Hash, location{s.allocateFileID(), largeOffset, uint32(len(value.Data))}}
 	err := s.createFileAtomically(formatLargeName(stored), func(file vfs.File) error {
-		return s.writeLargeBody(file, stored, value)
+		if s.directIO {
+			enableDirectIO(file)
+		}
+		return s.writeLargeBody(scheduledFile{file, &s.disk, class}, stored, value)
 	})
 	if err != nil {
 		return err
@@ -174,10 +207,7 @@ func (s *Store) putLargeBody(value Body) error {
 	return s.publishCopies([]entry{stored}, nil)
 }
 
-func (s *Store) writeLargeBody(file vfs.File, stored entry, value Body) error {
-	if s.directIO {
-		enableDirectIO(file)
-	}
+func (s *Store) writeLargeBody(file scheduledFile, stored entry, value Body) error {
 	// Large Go allocations are page-aligned, so usually only the last block is copied.
 	var offset int64
 	if getMisalignment(value.Data) == 0 {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/buffer"
+	"github.com/corvane/certkv/internal/storage/diskqueue"
 )
 
 // directReadBytes is the size from which filling the page cache costs more than one read saves.
@@ -14,8 +15,15 @@ const directReadBytes = 32 << 10
 
 // Read returns a body whose checksum matched, in a slice from buffer.Get. The error wraps ErrNotFound,
 // or body.ErrCorrupt if the copy is damaged or unreadable, and no longer counts.
-func (s *Store) Read(hash body.Hash) ([]byte, error) {
-	_, data, pooled, err := s.readBody(hash, true)
+func (s *Store) Read(hash body.Hash) ([]byte, error) { return s.readWhole(hash, diskqueue.Bulk) }
+
+// ReadForRepair is Read behind the tenants' requests.
+func (s *Store) ReadForRepair(hash body.Hash) ([]byte, error) {
+	return s.readWhole(hash, diskqueue.Background)
+}
+
+func (s *Store) readWhole(hash body.Hash, class diskqueue.Class) ([]byte, error) {
+	_, data, pooled, err := s.readBody(hash, class != diskqueue.Background, class)
 	if err != nil {
 		return nil, err
 	}
@@ -37,7 +45,7 @@ func (s *Store) Verify(hash body.Hash) (size int, err error) {
 }
 
 func (s *Store) verifyBody(hash body.Hash) (size int, tree body.Tree, err error) {
-	stored, data, pooled, err := s.readBody(hash, false)
+	stored, data, pooled, err := s.readBody(hash, false, diskqueue.Bulk)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -61,7 +69,7 @@ func (s *Store) verifyData(stored entry, data []byte) (body.Tree, error) {
 // readBody returns the current copy of hash. data is a part of pooled, which goes to buffer.Put.
 // A large body enters the page cache only with mayCache, and at its second read, so that scans and repair do not fill it.
 // Without mayCache the result may lead to a receipt, so it must not come from a descriptor of a removed file.
-func (s *Store) readBody(hash body.Hash, mayCache bool) (stored entry, data, pooled []byte, err error) {
+func (s *Store) readBody(hash body.Hash, mayCache bool, class diskqueue.Class) (stored entry, data, pooled []byte, err error) {
 	for {
 		if stored, err = s.findCopy(hash); err != nil {
 			return entry{}, nil, nil, err
@@ -69,10 +77,10 @@ func (s *Store) readBody(hash body.Hash, mayCache bool) (stored entry, data, poo
 		if !mayCache {
 			s.checkSegment(stored.fileID)
 		}
-		data, pooled, err = s.readCopy(stored, stored.size >= directReadBytes && (!mayCache || !s.recordRead(stored, hash)))
+		data, pooled, err = s.readCopy(stored, stored.size >= directReadBytes && (!mayCache || !s.recordRead(stored, hash)), class)
 		if err != nil {
 			// Only the disk's content condemns a copy, not a cached page or one failed read.
-			data, pooled, err = s.readCopy(stored, true)
+			data, pooled, err = s.readCopy(stored, true, class)
 		}
 		switch {
 		case err == nil:
@@ -87,9 +95,9 @@ func (s *Store) readBody(hash body.Hash, mayCache bool) (stored entry, data, poo
 	}
 }
 
-func (s *Store) readCopy(stored entry, direct bool) (data, pooled []byte, err error) {
+func (s *Store) readCopy(stored entry, direct bool, class diskqueue.Class) (data, pooled []byte, err error) {
 	start, end := stored.getExtent()
-	extent, pooled, err := s.readFileExtent(stored, start, end, direct)
+	extent, pooled, err := s.readFileExtent(stored, start, end, direct, class)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -101,8 +109,8 @@ func (s *Store) readCopy(stored entry, direct bool) (data, pooled []byte, err er
 	return data, pooled, nil
 }
 
-// readFileExtent calls readExtent on the file that holds stored.
-func (s *Store) readFileExtent(stored entry, start, end int64, direct bool) (extent, pooled []byte, err error) {
+// readFileExtent calls readExtent on the file that holds stored. A short read of class Bulk is urgent.
+func (s *Store) readFileExtent(stored entry, start, end int64, direct bool, class diskqueue.Class) (extent, pooled []byte, err error) {
 	direct = direct && s.directIO
 	shared, err := s.acquireCopyFile(stored, direct)
 	if err != nil {
@@ -114,7 +122,10 @@ func (s *Store) readFileExtent(stored entry, start, end int64, direct bool) (ext
 			return pooled, pooled, nil
 		}
 	}
-	return readExtent(shared.File, start, end, direct)
+	if class == diskqueue.Bulk {
+		class = diskqueue.ClassifyRead(int(end - start))
+	}
+	return readExtent(scheduledFile{shared.File, &s.disk, class}, start, end, direct)
 }
 
 // acquireCopyFile returns the file that holds stored, which the caller releases.

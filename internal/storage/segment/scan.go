@@ -8,6 +8,7 @@ import (
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/buffer"
+	"github.com/corvane/certkv/internal/storage/diskqueue"
 )
 
 const (
@@ -58,7 +59,7 @@ func selectRun(entries []entry) (run []entry, byteCount int) {
 func (s *Store) readRun(run []entry, visit func([]loadedCopy) error) error {
 	runStart, _ := run[0].getExtent()
 	_, runEnd := run[len(run)-1].getExtent()
-	content, pooled, runErr := s.readFileExtent(run[0], runStart, runEnd, true)
+	content, pooled, runErr := s.readFileExtent(run[0], runStart, runEnd, true, diskqueue.Background)
 	defer buffer.Put(pooled)
 	copies := make([]loadedCopy, 0, len(run))
 	for _, stored := range run {
@@ -73,7 +74,7 @@ func (s *Store) readRun(run []entry, visit func([]loadedCopy) error) error {
 			}
 		}
 		// A read of this copy alone decides whether it is corrupt. Its buffer is not recycled.
-		switch current, data, _, err := s.readBody(stored.hash, false); {
+		switch current, data, _, err := s.readBody(stored.hash, false, diskqueue.Background); {
 		case err == nil:
 			copies = append(copies, loadedCopy{entry: current, data: data})
 		case errors.Is(err, body.ErrCorrupt):

@@ -12,6 +12,7 @@ import (
 	"syscall"
 
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/storage/diskqueue"
 )
 
 // lockedBatchSize bounds the entries or buckets that List and Delete handle per lock acquisition.
@@ -43,6 +44,7 @@ type Store struct {
 	fixedFiles    map[string]inode // the lock and the marker; constant after Open
 	directIO      bool             // the filesystem supports O_DIRECT
 	files         fileCache
+	disk          diskqueue.Scheduler
 	recentReads   [1 << 14]atomic.Uint32 // a body.RecentSet of the large bodies that were read
 	// cachedResumeTime ends the effect of SuspendCached, in nanoseconds since processStartTime.
 	cachedResumeTime atomic.Int64
