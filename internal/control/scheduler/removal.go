@@ -50,13 +50,13 @@ func (s *Scheduler) CheckRemoval(state *root.State, nodeID uint32, now time.Time
 	return check
 }
 
-// mayHaveUnassignedCopies reports whether nodeID is a stopped storage node that last registered before an accepted
-// rollback. The map may have lost its placement groups, and only a running node reports them.
+// mayHaveUnassignedCopies reports whether nodeID is a stopped storage node of a cluster that may have accepted a
+// rollback. The map may have lost its placement groups, and a registration does not prove that it has reported them.
 func (s *Scheduler) mayHaveUnassignedCopies(nodeID uint32) bool {
 	current := s.state.Map
-	node := current.Nodes[nodeID]
-	return node.GetRole() == wire.Role_ROLE_STORAGE && !current.IsUp(nodeID) &&
-		current.PrecedesHistory(node.RegisteredEpoch) && !current.History.Branches[0].IsOrigin
+	branches := current.History.GetBranches()
+	return current.Nodes[nodeID].GetRole() == wire.Role_ROLE_STORAGE && !current.IsUp(nodeID) &&
+		len(branches) > 0 && !branches[0].IsOrigin
 }
 
 // getConfirmationFloor returns the lowest floor of a pass that started in this term, after the member's last known

@@ -92,3 +92,14 @@ func TestStoppedNodeMayHoldAnyGroupAfterAcceptedRollback(t *testing.T) {
 	require.Equal(t, RemovalCheck{PendingCount: groupCount}, s.checkRemoval(nodeID))
 	s.runUntilRemovable(nodeID)
 }
+
+func TestRegistrationAfterAcceptedRollbackReportsNoGroups(t *testing.T) {
+	s := newSimulation(t, smallShape)
+	s.state, _ = s.state.Apply(&root.Entry{BranchId: 1})
+	nodeID := s.state.Map.PlacementGroups[0].Members[0]
+	s.stopNode(nodeID)
+	s.apply(&root.Command{Kind: &root.Command_RecordLoss{RecordLoss: &root.RecordLoss{IsRootLossAccepted: true}}})
+	s.state.Map.Nodes[nodeID].RegisteredEpoch = s.state.Map.Epoch // a start without a heartbeat
+	require.Equal(t, RemovalCheck{PendingCount: len(s.state.Map.PlacementGroups)}, s.checkRemoval(nodeID))
+	s.runUntilRemovable(nodeID)
+}
