@@ -34,7 +34,7 @@ func runLoad(classes ...Class) (servedBytes [Background + 1]int, maxUrgentLatenc
 	deadline := time.Now().Add(time.Second)
 	for index := range 8 * len(classes) {
 		go func() {
-			for time.Sleep(1); time.Now().Before(deadline); {
+			for time.Sleep(time.Nanosecond); time.Now().Before(deadline); {
 				disk.transferBytes(classes[index%len(classes)], data)
 			}
 		}()
