@@ -28,6 +28,9 @@ The latency of a new 1 MiB value rose from 13.7 to 15.5 ms. The cost under load 
 was no faster: 1.7 s against 1.3 s. A miss costs a search and a log entry, because only the log knows whether an earlier attempt succeeded.
 So after 64 misses in a row, an import tries only one in 16 small values.
 
+On another site of 203 MB with 1.5 MB changed, the storage nodes received 609 MB for the first import, 4.6 MB for the second, and 479 MB for plain puts of all files
+(one run). Most of its bytes are in files below the threshold, so only clients that put by hash avoid the transfer.
+
 ## Other operations
 
 Medians on the same cluster, in ms.

@@ -72,7 +72,19 @@ offered it 1 MiB more than it used. So it kept whatever size it had when the cac
 
 **Profile** of e2dd8d7, all roles: socket sends 15%, receives 5%, file reads 9% (6% through the page cache), the Go scheduler and its monitor 14%, copies in user space 7%,
 AES-GCM 6% and BLAKE3 3%. The largest copies are those into and out of `crypto/tls` records. Upload buffers above 64 KiB are pooled already.
-Not tried: a disk scheduler, reads without a goroutine handoff, and direct reads of ranges that the page cache has evicted before.
+Not tried: reads without a goroutine handoff, and direct reads of ranges that the page cache has evicted before.
 
-`experiments/gateway/small-cache-share.patch` offers the small class at least one step of growth. Three runs of `cold` with it had 57% hits and 1,167 to 1,212
-operations per CPU-second; they did not alternate with the old build. It is not applied yet.
+The cache now offers the small class at least one step of growth. Three runs of `cold` with it had 57% hits and 1,167 to 1,212
+operations per CPU-second; they did not alternate with the old build.
+
+## Ranges after an upgrade
+
+One run on a busy machine, with the cluster in a memory file system, so no time includes a disk. Each body got 20 uncached ranges of 1 KiB, and then a whole get.
+
+| body | sent per range | first range, ms | median and maximum of the others, ms | first byte of the whole get, ms |
+|---|--:|--:|--:|--:|
+| 25 MiB | 64 KiB | 2.8 | 2.4, 4.1 | 3.3 |
+| 25 MiB, stored by 33f4980 | 70 KiB | 113 | 2.4, 3.0 | 16.7 |
+| 1.9 MB, stored by 33f4980 | 70 KiB | 8.2 | 3.8, 10.7 | 5.4 |
+
+The first range of an old body computes its subtree hashes, unless the scrub has. A body in a segment stores none, so each range does. The cause of the 16.7 ms is unknown.

@@ -12,6 +12,8 @@ import (
 
 const (
 	rebalanceInterval = 250 * time.Millisecond
+	// A class's limit changes only by more than the capacity divided by limitChangeDivisor.
+	limitChangeDivisor = 128
 	// MaxSmallSize is the size up to which bodies are packed into chunks, and not tracked by key.
 	MaxSmallSize = 8 << 10
 )
@@ -61,7 +63,7 @@ func (c *Cache) rebalance() {
 	}
 	for index, limit := range divideCache(c.capacityBytes, usedBytes) {
 		// A new limit restarts a class's own tuning, so small changes are skipped.
-		if current := c.limits[index]; max(limit, current)-min(limit, current) > c.capacityBytes/128 {
+		if current := c.limits[index]; max(limit, current)-min(limit, current) > c.capacityBytes/limitChangeDivisor {
 			c.classes[index].setLimit(limit)
 			c.limits[index] = limit
 		}
@@ -76,7 +78,8 @@ func divideCache(capacityBytes uint64, usedBytes [len(sizeClasses)]uint64) (limi
 		grant := min(remaining, target-min(target, limits[index]))
 		limits[index], remaining = limits[index]+grant, remaining-grant
 	}
-	growthBytes := capacityBytes / 32
+	// Small bodies grow by one chunk in every shard, and a skipped change of the limit must still leave room for that.
+	growthBytes := max(capacityBytes/32, smallShardCount*smallChunkCost+capacityBytes/limitChangeDivisor)
 	for index, class := range sizeClasses {
 		grantUpTo(index, min(usedBytes[index]+growthBytes, capacityBytes*class.percent/100))
 	}
