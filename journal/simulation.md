@@ -10,7 +10,7 @@ or creates replicas, and no other test had found them.
 |---|---|
 | Whole processes in a `testing/synctest` bubble | It would cover the real gateway and RPC layer. But goroutine order, `select` and map order stay random, so seeds do not replay without a patched runtime, and one node cannot be paused. Reasoned, not built. |
 | A model of each component | Fast, but it checks the model. |
-| One event loop that calls the production components, with blocking code in `iter.Pull` coroutines (chosen) | Replays exactly. The loops around the components and the gateway are written a second time. |
+| One event loop that calls the production components, with blocking code in `iter.Pull` coroutines (chosen) | Replays exactly. The loops around the components are written a second time. |
 
 It needed two seams: the replica supervisor became a package without I/O, and the range mover takes a clock. Pebble and the segment
 store run on a crashable `MemFS`. Pebble's background goroutines change files but not contents, and did not disturb replay: 40 seeds
@@ -96,8 +96,21 @@ and in 2 it had already been copied; those runs check the history but not conver
 
 Frequent scrubs broke replay in 7 of 30 seeds, because the steps of a scan depend on background compactions. With a whole scan in one event, all 30 replayed.
 
+## The production gateway
+
+The gateway was a model, with its own term check, retries and deadlines, so no defect in the real ones could fail a seed. The figures above are from that model.
+Now the simulator steps the gateway's loop (`eventloop.NewStepped`) and carries its calls (`rpc.Transport`). Clients outlive gateways, repeat half of their writes
+at any gateway with one Idempotency-Key and deadline, and also copy and renew.
+
+| clock | outcome |
+|---|---|
+| A parameter | Not built. It changes dozens of calls, and each later `time.Now` would break replay. |
+| A `testing/synctest` bubble that sleeps until the virtual time before each entry into a gateway (chosen) | No production code changes, and the stepped loop fixes the order. All gateways share one clock rate. |
+
+Seeds 1 to 31, less 8, 16 and 24, passed, and seeds 8, 16, 24 and 32 passed and replayed. They found no bug. A seed with 20 s of faults took about 3 s on a busy machine.
+
 ## Not simulated
 
-The real gateway, RPC and HTTP layers; the loops in packages `control`, `storage` and `routing`; the mover's planning policy; tenants and
-idempotency keys; full disks; the checks of the admin API; `accept-rollback`; a second process of a storage node or gateway. A crash keeps all unsynced data or none, because `MemFS` picks a part in the order of a Go map. A
+The RPC and HTTP layers; the gateway's background tasks, pacing and streamed values; the loops in packages `control`, `storage` and `routing`; the mover's planning policy; tokens and
+quotas; full disks; the checks of the admin API; `accept-rollback`; a second process of a storage node or gateway. A crash keeps all unsynced data or none, because `MemFS` picks a part in the order of a Go map. A
 crash cannot fall between a write and its sync. The log's and the segment store's own tests cover torn writes.

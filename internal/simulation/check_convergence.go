@@ -16,7 +16,7 @@ import (
 
 const (
 	// Within settleTime after the faults, every request has ended and every TTL has elapsed.
-	settleTime         = 2*requestTimeout + maxCommitStall + maxTTL
+	settleTime         = (1+maxClientAttemptCount)*requestTimeout + maxCommitStall + maxTTL
 	convergenceTimeout = 3 * time.Minute
 )
 
@@ -29,15 +29,15 @@ func (w *world) checkConvergence() (hasConverged bool) {
 	if !w.resolveDigestConflict() {
 		return false
 	}
-	w.runCheck(Convergence, (*gatewayProcess).verifyCluster)
+	w.runCheck(Convergence, (*clientProcess).verifyCluster)
 	return len(w.result.Violations) == 0
 }
 
-// runCheck runs check on a gateway, and reports its error as a violation of invariant.
-func (w *world) runCheck(invariant Invariant, check func(*gatewayProcess) error) {
-	gateway, isFinished := w.listNodes(wire.Role_ROLE_GATEWAY)[0].process.gateway, false
-	gateway.startCoroutine(func() {
-		if err := check(gateway); err != nil {
+// runCheck runs check as a client, and reports its error as a violation of invariant.
+func (w *world) runCheck(invariant Invariant, check func(*clientProcess) error) {
+	isFinished := false
+	w.client.startCoroutine(func() {
+		if err := check(w.client); err != nil {
 			w.reportViolation(invariant, "%v\nmap: %v", err, w.oracle.root.Map.BuildDelta(0))
 		}
 		isFinished = true
@@ -47,45 +47,45 @@ func (w *world) runCheck(invariant Invariant, check func(*gatewayProcess) error)
 	}
 }
 
-func (g *gatewayProcess) verifyCluster() error {
-	referenced, err := g.readAllKeys()
+func (c *clientProcess) verifyCluster() error {
+	referenced, err := c.readAllKeys()
 	if err != nil {
-		return errors.Join(err, g.verifyGroups())
+		return errors.Join(err, c.verifyGroups())
 	}
-	for deadline := g.Now().Add(convergenceTimeout); ; g.sleepFor(time.Second) {
-		if len(g.faults.groupsWithoutReferences) > 0 {
-			g.requestScrubs()
+	for deadline := c.Now().Add(convergenceTimeout); ; c.sleepFor(time.Second) {
+		if len(c.faults.groupsWithoutReferences) > 0 {
+			c.requestScrubs()
 		}
-		if err = g.verifyGroups(); err == nil {
-			err = g.verifyPlacement(referenced)
+		if err = c.verifyGroups(); err == nil {
+			err = c.verifyPlacement(referenced)
 		}
 		if err == nil {
-			err = errors.Join(g.verifyIndexReplicas(referenced), g.verifyReplicaIntegrity())
+			err = errors.Join(c.verifyIndexReplicas(referenced), c.verifyReplicaIntegrity())
 		}
-		if err == nil || g.Now().After(deadline) {
+		if err == nil || c.Now().After(deadline) {
 			return err
 		}
 	}
 }
 
 // readAllKeys returns the bodies that the keys reference.
-func (g *gatewayProcess) readAllKeys() (map[body.Hash]bool, error) {
+func (c *clientProcess) readAllKeys() (map[body.Hash]bool, error) {
 	referenced := map[body.Hash]bool{}
-	for _, key := range g.history.keys {
-		switch head, ok := g.executeGet(key, false); {
-		case !ok:
-			return nil, fmt.Errorf("key %q is unavailable %s after the faults", key, settleTime)
+	for _, key := range c.history.keys {
+		switch head, err := c.executeGet(key, true); {
+		case err != nil:
+			return nil, fmt.Errorf("key %q is unavailable %s after the faults: %w", key, settleTime, err)
 		case head == nil:
-		case head.ExpiresAtMs != 0:
-			return nil, fmt.Errorf("key %q has not expired: now_ms=%d, head %v", key, g.Now().UnixMilli(), head)
-		case !g.fetchBody(head):
-			return nil, fmt.Errorf("no node supplies body %x of key %q", head.Hash, key)
+		case c.findWriter(head).ttl != 0:
+			return nil, fmt.Errorf("key %q has not expired: now_ms=%d, head %v", key, c.Now().UnixMilli(), head)
 		default:
 			referenced[body.Hash(head.Hash)] = true
 		}
 	}
-	if !g.executeScan(g.history.keys[0]) {
-		return nil, errors.New("the final scan failed")
+	for keys := range slices.Chunk(c.history.keys, keysPerTenant) {
+		if err := c.executeScan(keys[0]); err != nil {
+			return nil, fmt.Errorf("the final scan failed: %w", err)
+		}
 	}
 	return referenced, nil
 }
@@ -159,15 +159,15 @@ func (w *world) verifyPlacement(referenced map[body.Hash]bool) (err error) {
 }
 
 // verifyIndexReplicas requires equal spans, references and keys on all replicas of each index group.
-func (g *gatewayProcess) verifyIndexReplicas(referenced map[body.Hash]bool) error {
+func (c *clientProcess) verifyIndexReplicas(referenced map[body.Hash]bool) error {
 	var hashes [][]byte
 	for _, hash := range listSortedHashes(referenced) {
 		hashes = append(hashes, hash[:])
 	}
-	for _, groupID := range g.maps.Get().ListIndexGroups() {
+	for _, groupID := range c.oracle.root.Map.ListIndexGroups() {
 		list := &wire.ListReferencesRequest{GroupId: groupID, Prefixes: []uint32{body.Prefix{}.Encode()}}
-		if err := errors.Join(compareReplicas(g.process, groupID, listReferencesMethod, list),
-			compareReplicas(g.process, groupID, findKeysMethod, &wire.FindKeysRequest{GroupId: groupID, Hashes: hashes})); err != nil {
+		if err := errors.Join(compareReplicas(c.process, groupID, listReferencesMethod, list),
+			compareReplicas(c.process, groupID, findKeysMethod, &wire.FindKeysRequest{GroupId: groupID, Hashes: hashes})); err != nil {
 			return err
 		}
 	}
@@ -179,7 +179,7 @@ func compareReplicas[Q message[Q], R interface {
 	EqualVT(R) bool
 }](caller *process, groupID uint32, read method[Q, R], request Q) error {
 	var first R
-	for index, nodeID := range caller.listReplicaNodes(groupID) {
+	for index, nodeID := range root.ListReplicaNodes(caller.oracle.root.Map.Groups[groupID].ReplicaIds) {
 		switch response, err := read.call(caller, nodeID, request, attemptTimeout); {
 		case err != nil:
 			return fmt.Errorf("read group %d on node %d: %w", groupID, nodeID, err)

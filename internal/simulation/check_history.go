@@ -57,7 +57,8 @@ func (w *world) checkPut(put *operation, operations []*operation) {
 	}
 	var removal *operation // the first operation to report that the head was gone
 	for _, other := range operations {
-		isAbsent := other.outcome == outcomeSucceeded && other.kind != kindPut && other.observedPut == nil
+		isAbsent := other.outcome == outcomeSucceeded && other.observedPut == nil &&
+			slices.Contains([]operationKind{kindGet, kindList, kindDelete}, other.kind)
 		if isAbsent && other.callTime > startTime && (removal == nil || other.returnTime < removal.returnTime) {
 			removal = other
 		}
@@ -149,11 +150,15 @@ func isLinearizable(operations []*operation) bool {
 // applyOperation returns the state after o, and whether the outcome of o is possible in state current.
 func applyOperation(current, o *operation) (next *operation, ok bool) {
 	switch isConditionMet := !o.isConditional || o.expectedPut == current; {
+	case o.kind == kindCopySource:
+		return current, current != nil && (!current.hasKnownValue() || current.hash == o.sourceHash)
 	case o.isRead():
 		return current, o.observedPut == current
-	case !isConditionMet:
+	case !isConditionMet || o.kind == kindRenewal && current == nil:
 		return current, o.outcome != outcomeSucceeded
-	case o.kind == kindPut:
+	case o.kind == kindRenewal && o.hasKnownValue() && current.hasKnownValue() && o.hash != current.hash:
+		return current, false
+	case o.kind != kindDelete:
 		return o, o.outcome != outcomeConditionFailed
 	default:
 		return nil, o.outcome != outcomeConditionFailed

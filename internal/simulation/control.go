@@ -222,8 +222,9 @@ func serveWatchMap(server *process, _ *node, request *wire.WatchMapRequest) (*wi
 // serveCommit shows the oracle every result, including those that never reach the gateway.
 func serveCommit(server *process, _ *node, request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) {
 	for _, write := range request.Writes {
-		o := server.findOperation(write.RequestId)
-		o.arrivalTime = cmp.Or(o.arrivalTime, server.getElapsed())
+		if o := server.findWriter(write); o != nil {
+			o.arrivalTime = cmp.Or(o.arrivalTime, server.getElapsed())
+		}
 	}
 	server.control.index.Commit(request, func(response *wire.CommitResponse, err error) {
 		for position, result := range response.GetResults() {

@@ -64,7 +64,7 @@ func (w *world) initializeFaults() {
 		(*world).restartNode, (*world).stopNode, (*world).stopDomain, (*world).restartCluster, (*world).replaceDisks, (*world).replaceDisks,
 		(*world).toggleDraining, (*world).growCluster, (*world).transferLeadership, (*world).corruptCopy, (*world).deposeLeader,
 		(*world).requestScrubs, (*world).corruptManifest, (*world).removeReferences, (*world).startDuplicate,
-		(*world).failReads, (*world).removeDataFiles,
+		(*world).failReads, (*world).removeDataFiles, (*world).stopTenantGateway,
 	} {
 		for range w.random.IntN(3) {
 			w.faults.enabled = append(w.faults.enabled, inject)
@@ -233,6 +233,10 @@ func (w *world) interruptNode(n *node, outage time.Duration) {
 func (w *world) restartNode() { w.interruptNode(w.pickNode(), w.pickMillis(0, 20, 700)) }
 
 func (w *world) stopNode() { w.interruptNode(w.pickNode(), w.drawDuration(maxOutage)) }
+
+func (w *world) stopTenantGateway() {
+	w.interruptNode(w.getPreferredGateway(w.pickKey()), w.drawDuration(maxOutage))
+}
 
 func (w *world) stopDomain() {
 	domain, outage := pickElement(w, w.domains), w.drawDuration(maxOutage)

@@ -24,10 +24,12 @@ type oracle struct {
 	// maps has the map of each epoch that some replica published.
 	maps     map[uint64]*clustermap.Map
 	leaders  map[groupTerm]uint64
-	statuses map[*operation]wire.WriteStatus
+	statuses map[string]wire.WriteStatus // by request id
 	removals map[body.Hash][]removal
 	// appliedIndexes has the highest index that any replica of each group has applied.
 	appliedIndexes map[uint32]uint64
+	// laggingLookupTimes has the last time at which each key was looked up without a barrier while a leader lagged.
+	laggingLookupTimes map[string]time.Duration
 }
 
 type groupTerm struct {
@@ -47,7 +49,10 @@ type removal struct {
 }
 
 func newOracle() oracle {
-	return oracle{root.NewState(), map[uint64]*clustermap.Map{}, map[groupTerm]uint64{}, map[*operation]wire.WriteStatus{}, map[body.Hash][]removal{}, map[uint32]uint64{}}
+	return oracle{
+		root.NewState(), map[uint64]*clustermap.Map{}, map[groupTerm]uint64{}, map[string]wire.WriteStatus{},
+		map[body.Hash][]removal{}, map[uint32]uint64{}, map[string]time.Duration{},
+	}
 }
 
 func (w *world) observeReplica(replica *consensus.Replica) {
@@ -128,15 +133,14 @@ func (w *world) observeWriteResult(write *wire.Write, result *wire.WriteResult) 
 	if result.Status != wire.WriteStatus_WRITE_STATUS_COMMITTED && result.Status != wire.WriteStatus_WRITE_STATUS_PRECONDITION_FAILED {
 		return
 	}
-	o := w.findOperation(write.RequestId)
-	if previous, ok := w.oracle.statuses[o]; ok {
+	if previous, ok := w.oracle.statuses[string(write.RequestId)]; ok {
 		w.recordEvent("stored result")
 		if previous != result.Status {
-			w.reportViolation(AtMostOnce, "%s had the statuses %s and %s", o, previous, result.Status)
+			w.reportViolation(AtMostOnce, "write {%v} had the statuses %s and %s", write, previous, result.Status)
 		}
 	}
-	w.oracle.statuses[o] = result.Status
-	if result.Version != 0 {
+	w.oracle.statuses[string(write.RequestId)] = result.Status
+	if o := w.findWriter(write); o != nil && result.Version != 0 {
 		w.observeVersion(o, result.Version, result.ExpiresAtMs)
 	}
 }
@@ -156,7 +160,11 @@ func (w *world) observeVersion(put *operation, version uint64, expiresAtMs int64
 
 func (w *world) observeHead(key []byte, head *wire.Head, put *operation) {
 	w.observeVersion(put, head.Version, head.ExpiresAtMs)
-	if !bytes.Equal(key, put.key) || body.Hash(head.Hash) != put.hash || int(head.Size) != len(put.value) {
+	if put.kind == kindRenewal {
+		renewed := w.findPut(head.Metadata)
+		put.hash, put.size = renewed.hash, renewed.size
+	}
+	if !bytes.Equal(key, put.key) || body.Hash(head.Hash) != put.hash || int(head.Size) != put.size {
 		w.reportViolation(VerifiedBodies, "key %q has head %v, which does not match %s", key, head, put)
 	}
 	domains := map[string]bool{}

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -42,7 +41,7 @@ func (w *world) runDeclareLost() {
 	w.history.isClosed, w.faults.hasLostHistory = true, true
 	stored := w.listStoredBodies()
 	if w.declareLost(lostIDs) {
-		w.runCheck(ControlHistory, func(g *gatewayProcess) error { return g.verifyRecovery(stored) })
+		w.runCheck(ControlHistory, func(c *clientProcess) error { return c.verifyRecovery(stored) })
 	}
 }
 
@@ -80,31 +79,27 @@ func (w *world) declareLost(nodeIDs []uint32) bool {
 }
 
 // verifyRecovery takes the bodies that had a copy before the declaration.
-func (g *gatewayProcess) verifyRecovery(stored map[body.Hash]bool) error {
-	g.submitCommand(&root.Command{Kind: &root.Command_UpdateSettings{UpdateSettings: &root.UpdateSettings{IsCollectionPaused: new(false)}}})
-	g.sleepFor(scenarioTimeout)
-	unowned, remaining := keyspan.Set(decodeMoveRecord(g.oracle.root).UnownedSpans), g.listStoredBodies()
-	for _, key := range g.history.keys {
+func (c *clientProcess) verifyRecovery(stored map[body.Hash]bool) error {
+	c.submitCommand(&root.Command{Kind: &root.Command_UpdateSettings{UpdateSettings: &root.UpdateSettings{IsCollectionPaused: new(false)}}})
+	c.sleepFor(scenarioTimeout)
+	unowned, remaining := keyspan.Set(decodeMoveRecord(c.oracle.root).UnownedSpans), c.listStoredBodies()
+	for _, key := range c.history.keys {
 		if unowned.Overlaps(&wire.Span{Start: key, End: append(slices.Clone(key), 0)}) {
 			continue
 		}
-		head, ok := g.executeGet(key, false)
-		if !ok {
-			request := &wire.LookupRequest{GroupId: g.maps.Get().FindIndexGroup(key), Keys: [][]byte{key}}
-			response, err := lookupMethod.callLeaderWithin(g.process, request.GroupId, request, requestTimeout)
-			return errors.Join(fmt.Errorf("key %q is unavailable after the route repair: group %d answers {%v}", key, request.GroupId, response), err)
+		head, err := c.executeGet(key, false)
+		if err != nil {
+			return fmt.Errorf("key %q is unavailable after the route repair: %w", key, err)
 		}
 		if head != nil && stored[body.Hash(head.Hash)] && !remaining[body.Hash(head.Hash)] {
 			return fmt.Errorf("body %x of key %q was deleted after the declaration", head.Hash, key)
 		}
-		put := g.startOperation(kindPut, key)
-		put.value = g.drawValue()
-		put.hash = body.Sum(put.value)
-		g.executeWrite(put, &wire.Write{})
+		put := c.startPut(key, c.drawValue())
+		c.executeWrite(put, nil)
 		if put.outcome != outcomeSucceeded {
 			return fmt.Errorf("%s, expected it to succeed after the route repair", put)
 		}
-		for _, earlier := range g.history.operations[:put.id] {
+		for _, earlier := range c.history.operations[:put.id] {
 			if slices.Equal(earlier.key, key) && earlier.version >= put.version {
 				return fmt.Errorf("%s has no higher version than the earlier %s", put, earlier)
 			}

@@ -1,8 +1,8 @@
 // Package simulation runs a whole cluster on one thread, in virtual time, under faults that a seed selects.
 //
 // The Raft host, both state machines, the index service, the scheduler, the replica supervisor, the range
-// mover, the storage service, reconciliation and the segment store are the production code. The package
-// supplies their clock, network and disk, the loops that call them, and a small gateway. A run checks
+// mover, the storage service, reconciliation, the segment store and the gateway below HTTP are the production code.
+// The package supplies their clock, network and disk, the loops that call them, and the clients. A run checks
 // the invariants under faults, then heals every fault and checks that the cluster converges. It ends with a Scenario.
 package simulation
 
@@ -86,8 +86,8 @@ type world struct {
 	oracle  oracle
 }
 
-// Run simulates one seed. It replays exactly if crypto/rand is seeded too, which
-// testing/cryptotest.SetGlobalRandom does.
+// Run simulates one seed. It must run in a testing/synctest bubble, whose clock the gateways read. It replays exactly
+// if crypto/rand is seeded too, which testing/cryptotest.SetGlobalRandom does.
 func Run(options Options) (result Result) {
 	w := &world{
 		Simulator: consensustest.NewSimulator(), random: rand.New(rand.NewPCG(options.Seed, 0)), logOutput: options.LogOutput,
@@ -95,6 +95,7 @@ func Run(options Options) (result Result) {
 	}
 	w.startTime, w.logger = w.Now(), w.newLogger("simulation")
 	w.TaskDelay = w.drawTaskDelay
+	w.synchronizeClock()
 	defer func() {
 		// The nodes are not closed after a panic, because it may have left a lock held.
 		if failure := recover(); failure != nil {
@@ -108,6 +109,10 @@ func Run(options Options) (result Result) {
 		w.crashNode(n, true)
 	}
 	w.checkHistory()
+	w.client.stopCoroutines()
+	for _, g := range w.gateways {
+		g.drainTasks()
+	}
 	return result
 }
 

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"runtime"
 	"slices"
 	"testing"
 	"testing/cryptotest"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -29,10 +31,16 @@ func runSeed(t *testing.T, seed uint64) simulation.Result {
 	if *isLogged {
 		options.LogOutput = os.Stdout
 	}
-	result := simulation.Run(options)
-	for _, violation := range result.Violations {
-		t.Errorf("violated %q: %s", violation.Invariant, violation.Detail)
-	}
+	var result simulation.Result
+	synctest.Test(t, func(t *testing.T) {
+		result = simulation.Run(options)
+		for _, violation := range result.Violations {
+			t.Errorf("violated %q: %s", violation.Invariant, violation.Detail)
+		}
+	})
+	// Two collections empty every sync.Pool. Pebble pools channels, which must not enter another bubble.
+	runtime.GC()
+	runtime.GC()
 	if t.Failed() {
 		t.Logf("replay with: go test ./internal/simulation -run TestSeeds -v -log -seed-count 1 -first-seed %d -fault-duration %s -scenario=%s", seed, *faultDuration, *scenario)
 	}

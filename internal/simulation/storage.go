@@ -190,16 +190,27 @@ func serveStore(server *process, _ *node, request attached[*wire.StoreBodiesRequ
 	if err := server.storage.checkServing(); err != nil {
 		return nil, err
 	}
-	item := request.message.Items[0]
-	server.waitForEpoch(item.Epoch, storeMapWait)
-	wasCorrupt := server.isCorruptOnDisk(server.node, body.Hash(item.Hash))
+	items, data := request.message.Items, request.data
+	for _, item := range items {
+		server.waitForEpoch(item.Epoch, storeMapWait)
+	}
+	wasCorrupt := make([]bool, len(items))
+	for index, item := range items {
+		wasCorrupt[index] = server.isCorruptOnDisk(server.node, body.Hash(item.Hash))
+	}
 	uploads, err := storage.ReadUploads(request.message, bytes.NewReader(request.data), make([]byte, len(request.data)))
 	if err != nil {
 		return nil, err
 	}
 	response := server.storage.service.StoreBodies(newEndedContext(), uploads)
-	if response.Results[0].Status == wire.StoreStatus_STORE_STATUS_STORED {
-		server.observeReceipt(server.node, item, request.data, wasCorrupt)
+	for index, item := range items {
+		var value []byte
+		if !item.IsRenewal {
+			value, data = data[:item.Size], data[item.Size:]
+		}
+		if response.Results[index].Status == wire.StoreStatus_STORE_STATUS_STORED {
+			server.observeReceipt(server.node, item, value, wasCorrupt[index])
+		}
 	}
 	return response, nil
 }

@@ -70,6 +70,8 @@ type topology struct {
 	domains        []string
 	controlNodeIDs []uint32
 	hasSmallLog    bool
+	gateways       []*gatewayProcess // including the crashed ones
+	client         *clientProcess
 }
 
 func (t *topology) getNode(nodeID uint32) *node { return t.nodes[nodeID-1] }
@@ -106,6 +108,7 @@ func (w *world) createCluster() {
 	w.createWorkload()
 	w.initializeFaults()
 	w.initializeControlNodes()
+	w.startClients()
 	for _, n := range w.nodes {
 		w.startNode(n)
 	}

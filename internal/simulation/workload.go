@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
+	"strconv"
 	"time"
 
 	"github.com/corvane/certkv/internal/body"
@@ -12,23 +14,27 @@ import (
 )
 
 const (
-	clientsPerGateway = 3
-	maxThinkTime      = 400 * time.Millisecond
-	tenantCount       = 4
-	keysPerTenant     = 6
+	clientCount   = 12
+	maxThinkTime  = 400 * time.Millisecond
+	tenantCount   = 4
+	keysPerTenant = 6
 	// Values repeat, so that puts meet copies that are shared, or are garbage that is about to be collected.
 	pooledValueCount = 24
 	maxTTL           = 6 * time.Second
-	never            = time.Duration(math.MaxInt64)
+	// A renewal sets this expiry, in Unix seconds, plus its id. No clock of a run reaches it.
+	firstRenewalExpiry = 4_000_000_000
+	never              = time.Duration(math.MaxInt64)
 )
 
 type operationKind string
 
 const (
-	kindPut    operationKind = "put"
-	kindDelete operationKind = "delete"
-	kindGet    operationKind = "get"
-	kindList   operationKind = "list" // what one page says about one key
+	kindPut        operationKind = "put"
+	kindDelete     operationKind = "delete"
+	kindRenewal    operationKind = "renewal"
+	kindCopySource operationKind = "copy source" // the read that a copy makes
+	kindGet        operationKind = "get"
+	kindList       operationKind = "list" // what one page says about one key
 )
 
 type outcome string
@@ -57,9 +63,18 @@ type operation struct {
 	// linearizable, but may return a head that the other replica has already replaced.
 	mayLagLog bool
 
-	// The remaining fields describe a put. Its version is 0 until a result or a read has shown it.
+	// sourceHash is the value that a read of kindCopySource found.
+	sourceHash body.Hash
+	// isIdempotent selects an Idempotency-Key, a client deadline and retries.
+	isIdempotent bool
+	// A put copies the value of sourceKey unless that is nil. With isByHash, it sends only its hash.
+	sourceKey []byte
+	isByHash  bool
+
+	// The remaining fields describe a put or renewal. Its version is 0 until a result or a read has shown it.
 	value   []byte
 	hash    body.Hash
+	size    int
 	version uint64
 	// expiryTime is the earliest time at which the head may expire.
 	expiryTime time.Duration
@@ -67,7 +82,8 @@ type operation struct {
 	// arrivalTime is when the first attempt reached a control node.
 	arrivalTime time.Duration
 	// witnesses gave the receipts of the only attempt that can have committed. It is nil if there are several.
-	witnesses []witness
+	witnesses             []witness
+	unrefusedAttemptCount int
 }
 
 type witness struct {
@@ -81,7 +97,7 @@ func (o *operation) String() string {
 		return "absent"
 	}
 	text := fmt.Sprintf("%s #%d of key %q [%s, %s] %s", o.kind, o.id, o.key[wire.TenantIDSize:], o.callTime, o.returnTime, o.outcome)
-	if o.kind == kindPut {
+	if o.kind == kindPut || o.kind == kindRenewal {
 		text += fmt.Sprintf(" version=%d hash=%.8s", o.version, o.hash)
 	}
 	if o.observedPut != nil {
@@ -90,7 +106,12 @@ func (o *operation) String() string {
 	return text
 }
 
-func (o *operation) isRead() bool { return o.kind == kindGet || o.kind == kindList }
+func (o *operation) isRead() bool {
+	return o.kind == kindGet || o.kind == kindList || o.kind == kindCopySource
+}
+
+// hasKnownValue is false for a copy until its commit is sent, and for a renewal until its head is read.
+func (o *operation) hasKnownValue() bool { return o.hash != body.Hash{} }
 
 // mayHaveEffect reports whether the operation is a write that succeeded or whose outcome is unknown.
 func (o *operation) mayHaveEffect() bool {
@@ -128,29 +149,29 @@ func (w *world) pickKey() []byte {
 	return keys[int(math.Pow(w.random.Float64(), 3)*float64(len(keys)))*stride%len(keys)]
 }
 
-func (g *gatewayProcess) runClient() {
+func (c *clientProcess) runClient() {
 	for {
-		g.sleepFor(g.drawDuration(maxThinkTime))
-		if !g.history.isLoadEnabled || g.maps.Get().Epoch == 0 {
+		c.sleepFor(c.drawDuration(maxThinkTime))
+		if !c.history.isLoadEnabled {
 			continue
 		}
-		switch key, choice := g.pickKey(), g.random.IntN(100); {
+		switch key, choice := c.pickKey(), c.random.IntN(100); {
 		case choice < 35:
-			g.executeWrite(g.drawWrite(key))
+			c.executeWrite(c.drawWrite(key), nil)
 		case choice < 50:
-			g.executeCompareAndSet(key)
-		case choice < 55:
-			g.executeScan(key)
-		default:
-			if head, _ := g.executeGet(key, g.drawChance(0.7)); head != nil && !g.fetchBody(head) {
-				g.recordEvent("body unavailable")
+			c.executeCompareAndSet(key)
+		case choice < 57:
+			if err := c.executeScan(key); err != nil {
+				c.recordEvent("scan failed", "error", err)
 			}
+		default:
+			_, _ = c.executeGet(key, true) // It records its failure.
 		}
 	}
 }
 
 func (w *world) startOperation(kind operationKind, key []byte) *operation {
-	started := &operation{id: len(w.history.operations), kind: kind, key: key, callTime: w.getElapsed(), returnTime: never, outcome: outcomeUnknown}
+	started := &operation{id: len(w.history.operations), kind: kind, key: key, callTime: w.getElapsed(), returnTime: never, expiryTime: never, outcome: outcomeUnknown}
 	w.history.operations = append(w.history.operations, started)
 	return started
 }
@@ -160,51 +181,80 @@ func (w *world) finishOperation(o *operation, result outcome) {
 	w.recordEvent(string(o.kind)+" "+string(result), "operation", o)
 }
 
-func (w *world) drawWrite(key []byte) (*operation, *wire.Write) {
-	if w.drawChance(0.2) {
-		return w.startOperation(kindDelete, key), &wire.Write{}
-	}
-	put, write := w.startOperation(kindPut, key), &wire.Write{}
-	put.value = pickElement(w, w.history.values)
-	if w.drawChance(0.3) {
-		put.value = w.drawValue()
-	}
-	put.hash, put.expiryTime = body.Sum(put.value), never
-	if w.drawChance(0.25) {
-		put.expiryTime, write.TtlMs = 0, 1+w.drawDuration(maxTTL).Milliseconds()
-		put.ttl = time.Duration(write.TtlMs) * time.Millisecond
-	}
-	return put, write
+func (w *world) startPut(key, value []byte) *operation {
+	put := w.startOperation(kindPut, key)
+	put.value, put.hash, put.size = value, body.Sum(value), len(value)
+	return put
 }
 
-func (g *gatewayProcess) executeCompareAndSet(key []byte) {
-	head, ok := g.executeGet(key, true)
-	if !ok {
+func (w *world) drawWrite(key []byte) (o *operation) {
+	switch choice := w.random.IntN(100); {
+	case choice < 18:
+		o = w.startOperation(kindDelete, key)
+	case choice < 25:
+		o = w.startOperation(kindRenewal, key)
+	case choice < 32: // It has one attempt, because another could read a different value.
+		o = w.startOperation(kindPut, key)
+		o.sourceKey = pickElement(w, slices.DeleteFunc(slices.Clone(w.history.keys), func(other []byte) bool {
+			return bytes.Equal(other, key) || !bytes.HasPrefix(other, key[:wire.TenantIDSize])
+		}))
+		return o
+	case choice < 52:
+		o = w.startPut(key, w.drawValue())
+	default:
+		o = w.startPut(key, pickElement(w, w.history.values))
+		o.isByHash = w.drawChance(0.15)
+	}
+	if o.kind == kindPut && w.drawChance(0.25) {
+		o.expiryTime, o.ttl = 0, w.drawDuration(maxTTL).Truncate(time.Second)+time.Second
+	}
+	o.isIdempotent = w.drawChance(0.5)
+	return o
+}
+
+func (c *clientProcess) executeCompareAndSet(key []byte) {
+	head, err := c.executeGet(key, false)
+	if err != nil {
 		return
 	}
-	o, write := g.drawWrite(key)
-	o.isConditional, write.Condition = true, &wire.Condition{MustNotExist: true}
-	if head != nil {
-		o.expectedPut, write.Condition = g.findOperation(head.Metadata), &wire.Condition{MatchVersions: []uint64{head.Version}}
+	o, condition := c.drawWrite(key), &wire.Condition{MustNotExist: true}
+	if o.isConditional = true; head != nil {
+		o.expectedPut, condition = c.findWriter(head), &wire.Condition{MatchVersions: []uint64{head.Version}}
 	}
-	g.executeWrite(o, write)
+	c.executeWrite(o, condition)
 }
 
-// findOperation returns the write with requestID, which a put also stores as its metadata.
-func (w *world) findOperation(requestID []byte) *operation {
-	return w.history.operations[binary.BigEndian.Uint64(requestID[8:])]
+// headAttributes is a head or a write.
+type headAttributes interface {
+	GetMetadata() []byte
+	GetExpiresAtMs() int64
 }
 
-// recordRead adds a finished read to the history, and returns its head, or nil for an absent key.
-func (w *world) recordRead(kind operationKind, key, encodedHead []byte, callTime time.Duration, mayLagLog bool) (head *wire.Head) {
+// findWriter returns the put or renewal that creates a head, or nil for a delete.
+func (w *world) findWriter(head headAttributes) *operation {
+	if id := head.GetExpiresAtMs()/1000 - firstRenewalExpiry; id >= 0 {
+		return w.history.operations[id]
+	}
+	return w.findPut(head.GetMetadata())
+}
+
+// findPut returns the put that stored its id as metadata, or nil if that is empty.
+func (w *world) findPut(metadata []byte) *operation {
+	if len(metadata) == 0 {
+		return nil
+	}
+	id, err := strconv.Atoi(string(metadata))
+	requireNoError(err)
+	return w.history.operations[id]
+}
+
+// recordRead adds a finished read to the history. head is nil for an absent key.
+func (w *world) recordRead(kind operationKind, key []byte, head *wire.Head, callTime time.Duration) *operation {
 	read := w.startOperation(kind, key)
-	read.callTime, read.mayLagLog = callTime, mayLagLog
-	if len(encodedHead) > 0 {
-		head = &wire.Head{}
-		requireNoError(head.UnmarshalVT(encodedHead))
-		read.observedPut = w.findOperation(head.Metadata)
+	if read.callTime = callTime; head != nil {
+		read.observedPut = w.findWriter(head)
 		w.observeHead(key, head, read.observedPut)
 	}
 	w.finishOperation(read, outcomeSucceeded)
-	return head
+	return read
 }

@@ -55,6 +55,22 @@ var simulatedDefects = []struct {
 		"unknown index command is skipped", "unknown-command", simulation.KnownCommands,
 		substitution{"control/index/state/decode.go", "cmp.Or(wire.CheckKnown(entry), ", "cmp.Or("},
 	},
+	{
+		"gateway accepts a leader's own term", "", simulation.Linearizability,
+		substitution{"gateway/indexclient/read_round.go", "return confirmedCount > len(response.Voters)/2", "return confirmedCount > 0"},
+	},
+	{
+		"gateway returns unverified bytes", "", simulation.VerifiedBodies,
+		substitution{"gateway/storageclient/fetch_calls.go", "receivedTree)\n	if err == nil {", "receivedTree)\nif err == nil || errors.Is(err, body.ErrCorrupt) {"},
+	},
+	{
+		"gateway skips a key between pages", "", simulation.CompleteScans,
+		substitution{"gateway/list.go", "after), 0)", "after), 0)\nif len(after) > 0 {\nstart[len(start)-2]++\n}"},
+	},
+	{
+		"gateway forgets an unanswered commit", "", simulation.AtMostOnce,
+		substitution{"gateway/indexclient/commit.go", "item.MayHaveApplied = true", ""},
+	},
 }
 
 func TestSimulationCatchesPlantedDefects(t *testing.T) {

@@ -1,0 +1,8 @@
+package gateway
+
+import "github.com/corvane/certkv/internal/wire"
+
+// ReportDamage adds the placement groups with failed writes to request, and returns a function that forgets them.
+func (g *Gateway) ReportDamage(request *wire.HeartbeatRequest) (onDelivered func()) {
+	return g.storage.ReportDamage(request)
+}

@@ -1,0 +1,74 @@
+package simulation
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	requestTimeout       = 10 * time.Second
+	preferredGatewayRate = 0.5
+)
+
+var (
+	errConnectionRefused = errors.New("no gateway is ready")
+	errNoResponse        = errors.New("the gateway did not respond before the client's timeout")
+)
+
+// clientProcess runs the workload and the final checks. No fault stops it, so its writes outlive their gateways.
+type clientProcess struct {
+	*process
+	// writeDeadlines has each tenant's latest result of IssueDeadline.
+	writeDeadlines map[uint64][]byte
+}
+
+func (w *world) startClients() {
+	w.client = &clientProcess{&process{world: w, node: &node{}}, map[uint64][]byte{}}
+	for range clientCount {
+		w.client.startCoroutine(w.client.runClient)
+	}
+}
+
+func (w *world) getPreferredGateway(key []byte) *node {
+	return w.listNodes(wire.Role_ROLE_GATEWAY)[int(key[0])%gatewayCount]
+}
+
+// sendRequest runs serve in a task of some gateway, with the key's part after the tenant id, and waits for its error.
+func (c *clientProcess) sendRequest(indexKey []byte, timeout time.Duration,
+	serve func(core *gateway.Gateway, request *gateway.Operation, key []byte) error,
+) (err error) {
+	ready := slices.DeleteFunc(c.listNodes(wire.Role_ROLE_GATEWAY), func(n *node) bool {
+		return n.process == nil || len(n.process.maps.Get().PlacementGroups) == 0
+	})
+	if len(ready) == 0 {
+		return errConnectionRefused
+	}
+	selected := c.getPreferredGateway(indexKey)
+	if !slices.Contains(ready, selected) || !c.drawChance(preferredGatewayRate) {
+		selected = pickElement(c.world, ready)
+	}
+	g := selected.process.gateway
+	g.presumeLeader(indexKey)
+	tenantID, key := wire.SplitIndexKey(indexKey)
+	if !c.waitForCallback(timeout, func(wake func()) {
+		g.acceptRequest(tenantID, func(request *gateway.Operation) {
+			err = serve(g.core, request, key)
+			wake()
+		})
+	}) {
+		return errNoResponse
+	}
+	return err
+}
+
+// drawTimeout is mostly short under load, so that one unavailable group does not stall all clients.
+func (c *clientProcess) drawTimeout() time.Duration {
+	if c.history.isLoadEnabled && c.drawChance(0.7) {
+		return attemptTimeout
+	}
+	return requestTimeout
+}

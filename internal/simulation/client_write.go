@@ -1,0 +1,90 @@
+package simulation
+
+import (
+	"errors"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const maxClientAttemptCount = 3
+
+// executeWrite repeats an idempotent write as the Go client does: at any gateway, with one Idempotency-Key and deadline.
+func (c *clientProcess) executeWrite(o *operation, condition *wire.Condition) {
+	tenantID, _ := wire.SplitIndexKey(o.key)
+	options, attemptCount, mayHaveApplied := gateway.WriteOptions{Condition: condition}, 1, false
+	if o.isIdempotent {
+		options.IdempotencyKey, attemptCount = o.encodeID(), maxClientAttemptCount
+	}
+	for range attemptCount {
+		if o.isIdempotent && !mayHaveApplied {
+			if options.Deadline = c.writeDeadlines[tenantID]; options.Deadline == nil {
+				options.Deadline = []byte("none")
+			}
+		}
+		switch result := c.attemptWrite(o, options); result {
+		case outcomeUnknown:
+			c.recordEvent("write attempt unanswered", "operation", o.id)
+			mayHaveApplied = true
+		case outcomeRefused:
+		default:
+			c.finishOperation(o, result)
+			return
+		}
+	}
+	if !mayHaveApplied {
+		c.finishOperation(o, outcomeRefused)
+	}
+}
+
+func (c *clientProcess) attemptWrite(o *operation, options gateway.WriteOptions) outcome {
+	tenantID, _ := wire.SplitIndexKey(o.key)
+	timeout := requestTimeout
+	if o.isIdempotent {
+		timeout = c.drawTimeout()
+	}
+	var result *wire.WriteResult
+	err := c.sendRequest(o.key, timeout, func(core *gateway.Gateway, request *gateway.Operation, key []byte) (err error) {
+		result, err = o.callGateway(request, key, options)
+		c.writeDeadlines[tenantID] = core.IssueDeadline(tenantID)
+		return err
+	})
+	failure := &apierror.Error{}
+	switch errors.As(err, &failure); {
+	case err == nil:
+		if result != nil {
+			c.observeVersion(o, result.Version, result.ExpiresAtMs)
+		}
+		return outcomeSucceeded
+	case errors.Is(err, errNoResponse) || failure.Status == http.StatusGatewayTimeout:
+		return outcomeUnknown
+	case failure.Status == http.StatusPreconditionFailed || o.kind == kindRenewal && errors.Is(err, apierror.ErrNotFound):
+		return outcomeConditionFailed
+	case failure.Status == http.StatusBadRequest || failure.Status == http.StatusUnprocessableEntity:
+		c.reportViolation(NoInternalFailure, "%s was refused as invalid: %v", o, err)
+	}
+	c.recordEvent("write attempt refused "+failure.Code, "operation", o.id, "error", err)
+	return outcomeRefused
+}
+
+func (o *operation) encodeID() []byte { return strconv.AppendInt(nil, int64(o.id), 10) }
+
+func (o *operation) callGateway(request *gateway.Operation, key []byte, options gateway.WriteOptions) (*wire.WriteResult, error) {
+	attributes := gateway.Attributes{Metadata: o.encodeID(), TTLSeconds: int64(o.ttl / time.Second)}
+	switch {
+	case o.kind == kindDelete:
+		return nil, request.Delete(key, options)
+	case o.kind == kindRenewal:
+		return request.RenewExpiry(key, gateway.Attributes{ExpiresAt: firstRenewalExpiry + int64(o.id)}, options)
+	case o.sourceKey != nil:
+		return request.Copy(key, gateway.CopySource{Key: o.sourceKey[wire.TenantIDSize:]}, attributes, options)
+	case o.isByHash:
+		return request.Copy(key, gateway.CopySource{Hash: o.hash}, attributes, options)
+	default:
+		return request.Put(key, request.NewUpload(o.value), attributes, options)
+	}
+}

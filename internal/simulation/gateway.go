@@ -1,0 +1,115 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/eventloop"
+	"github.com/corvane/certkv/internal/gateway"
+	nodebase "github.com/corvane/certkv/internal/node"
+	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// gatewayProcess steps the event loop of a production gateway, and is its rpc.Transport.
+type gatewayProcess struct {
+	*process
+	core *gateway.Gateway
+	// stepTime is that of the earliest scheduled step, or zero.
+	stepTime time.Time
+	// callFailers each end one call with an error, unless it has ended.
+	callFailers []func(error)
+	// receiptTimes has the latest arrival of each signature.
+	receiptTimes map[string]time.Duration
+}
+
+func startGateway(p *process) {
+	g := &gatewayProcess{process: p, receiptTimes: map[string]time.Duration{}}
+	p.gateway, p.gateways = g, append(p.gateways, g)
+	router := routing.NewRouter(rpc.NewClientWithTransport(g), p.maps, nil)
+	router.DrawIndex = p.random.IntN
+	base := &nodebase.Base{
+		Config: nodebase.Config{Logger: p.logger}, Identity: credentials.Identity{NodeID: p.node.id, Domain: p.node.domain},
+		Maps: p.maps, Client: router.Client, Router: router, Registry: prometheus.NewRegistry(),
+		Loop: eventloop.NewStepped(), IsSimulated: true,
+	}
+	var err error
+	g.core, err = gateway.Start(base, gateway.Options{CacheBytes: pickElement(p.world, []int64{1, 1, 64 << 20})})
+	requireNoError(err)
+	var onDelivered func()
+	buildRequest := func() *wire.HeartbeatRequest {
+		request := &wire.HeartbeatRequest{}
+		onDelivered = g.core.ReportDamage(request)
+		slices.Sort(request.DamagedPrefixes)
+		return request
+	}
+	p.startCoroutine(func() { p.keepRegistered(buildRequest, func() { onDelivered() }) })
+}
+
+// synchronizeClock advances the synctest bubble's clock, which the gateway reads, to the virtual time.
+func (w *world) synchronizeClock() { time.Sleep(time.Until(w.Now())) }
+
+// deliverInput calls into the gateway. Its loop runs a little later, so that batches form.
+func (g *gatewayProcess) deliverInput(deliver func()) {
+	g.synchronizeClock()
+	deliver()
+	g.scheduleStep(g.Now().Add(g.drawDuration(healthyDelay)))
+}
+
+func (g *gatewayProcess) scheduleStep(stepTime time.Time) {
+	if stepTime.IsZero() || g.stepTime.After(g.Now()) && !stepTime.Before(g.stepTime) {
+		return
+	}
+	g.stepTime = stepTime
+	g.schedule(max(stepTime.Sub(g.Now()), 0), func() {
+		if g.stepTime.Equal(stepTime) {
+			g.stepTime = time.Time{}
+			g.synchronizeClock()
+			g.scheduleStep(g.core.Loop.Step())
+		}
+	})
+}
+
+// drainTasks ends the tasks of a crashed gateway after the run, because no goroutine may outlive the bubble.
+func (g *gatewayProcess) drainTasks() {
+	for _, failCall := range g.callFailers {
+		failCall(errCallerCrashed)
+	}
+	for next := g.core.Loop.Step(); !next.IsZero(); next = g.core.Loop.Step() {
+		time.Sleep(time.Until(next))
+	}
+	g.core.Loop.Close()
+}
+
+// requestInput implements gateway.Input.
+type requestInput struct{ arrivalTime time.Time }
+
+func (requestInput) IsDisconnected() bool        { return false }
+func (requestInput) IsBatched() bool             { return false }
+func (i requestInput) GetArrivalTime() time.Time { return i.arrivalTime }
+
+// acceptRequest takes the place of the HTTP layers. The request waits in the socket while the process is paused.
+func (g *gatewayProcess) acceptRequest(tenantID uint64, serve func(*gateway.Operation)) {
+	input := requestInput{g.Now()}
+	runTask := func(task *eventloop.Task) {
+		request := g.core.Begin(task, input, time.Now())
+		defer request.Close()
+		requireNoError(request.Admit(clustermap.Account{ID: tenantID}, 1))
+		serve(request)
+	}
+	g.schedule(0, func() { g.deliverInput(func() { g.core.Loop.Go(runTask) }) })
+}
+
+// presumeLeader sometimes directs the gateway to any node that believes that it leads the group of key, because among
+// many gateways some would still call a deposed leader.
+func (g *gatewayProcess) presumeLeader(key []byte) {
+	groupID, router := g.maps.Get().FindIndexGroup(key), g.core.Router
+	if n := g.findLeader(groupID); n != nil && n.id != router.GetLeader(groupID).NodeID && g.drawChance(0.3) {
+		router.ReportFailure(groupID, router.GetLeader(groupID), &rpc.Error{LeaderNodeID: n.id})
+	}
+}

@@ -1,0 +1,142 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	attemptTimeout = time.Second
+	// maxCommitStall lets fences and collections run between a put's receipts and its commit.
+	maxCommitStall = 7 * time.Second
+	badInputRate   = 0.02
+	// This fraction of the calls fail after attemptTimeout, like those on a connection that is reset.
+	earlyFailureRate = 0.8
+)
+
+var errCallerCrashed = rpc.Errorf(rpc.CodeUnknown, "the calling gateway has crashed")
+
+// gatewayCall is a call of the production gateway on the simulated network.
+type gatewayCall struct {
+	*gatewayProcess
+	nodeID  uint32
+	timeout time.Duration
+	done    func(response, attachment []byte, err error) // nil once the call has ended
+}
+
+// StartCall implements rpc.Transport.
+func (g *gatewayProcess) StartCall(target rpc.Target, request rpc.Encodable, attachment []byte, timeout time.Duration,
+	done func(response, attachment []byte, err error),
+) {
+	if g.isDead {
+		done(nil, nil, errCallerCrashed)
+		return
+	}
+	c := &gatewayCall{g, target.NodeID, timeout, done}
+	g.callFailers = append(g.callFailers, func(err error) { c.finishCall(nil, nil, err) })
+	if g.drawChance(earlyFailureRate) {
+		c.timeout = min(timeout, attemptTimeout)
+	}
+	switch request := request.(type) {
+	case *wire.Empty:
+		forwardCall(c, getTermsMethod, request)
+	case *wire.LookupRequest:
+		g.observeLookup(request)
+		forwardCall(c, lookupMethod, request)
+	case *wire.ListKeysRequest:
+		forwardCall(c, listKeysMethod, request)
+	case *wire.CommitRequest:
+		c.sendCommit(request.CloneVT())
+	case *wire.StoreBodiesRequest:
+		c.sendStore(request, attachment)
+	case *wire.FetchBodiesRequest:
+		fetchMethod.start(g.process, c.nodeID, request, c.timeout, func(response attached[*wire.FetchBodiesResponse], err error) {
+			c.deliverResponse(response.message, g.corruptInTransit(response.data), err)
+		})
+	case *wire.VerifyBodyRequest: // It follows corruptInTransit, and its response is ignored.
+		c.deliverResponse(nil, nil, rpc.Errorf(rpc.CodeUnavailable, "VerifyBody is not simulated"))
+	default:
+		panic(fmt.Sprintf("the simulation has no method for the gateway's request %T", request))
+	}
+}
+
+func forwardCall[Q message[Q], R interface {
+	message[R]
+	rpc.Encodable
+}](c *gatewayCall, m method[Q, R], request Q) {
+	m.start(c.process, c.nodeID, request, c.timeout, func(response R, err error) { c.deliverResponse(response, nil, err) })
+}
+
+func (c *gatewayCall) deliverResponse(response rpc.Encodable, attachment []byte, callErr error) {
+	var encoded []byte
+	if callErr == nil {
+		encoded = make([]byte, response.SizeVT())
+		_, err := response.MarshalToSizedBufferVT(encoded)
+		requireNoError(err)
+	}
+	c.deliverInput(func() { c.finishCall(encoded, attachment, callErr) })
+}
+
+func (c *gatewayCall) finishCall(response, attachment []byte, err error) {
+	if done := c.done; done != nil {
+		c.done = nil
+		done(response, attachment, err)
+	}
+}
+
+// corruptInTransit returns data, or sometimes a copy with one wrong byte.
+func (w *world) corruptInTransit(data []byte) []byte {
+	if len(data) > 0 && w.history.isLoadEnabled && w.drawChance(badInputRate) {
+		data = slices.Clone(data)
+		data[w.random.IntN(len(data))]++
+	}
+	return data
+}
+
+func (c *gatewayCall) sendStore(request *wire.StoreBodiesRequest, data []byte) {
+	sent := attached[*wire.StoreBodiesRequest]{request, c.corruptInTransit(data)}
+	storeMethod.start(c.process, c.nodeID, sent, c.timeout, func(response *wire.StoreBodiesResponse, err error) {
+		for _, result := range response.GetResults() {
+			c.receiptTimes[string(result.Signature)] = c.getElapsed()
+		}
+		c.deliverResponse(response, nil, err)
+	})
+}
+
+func (c *gatewayCall) sendCommit(request *wire.CommitRequest) {
+	for _, write := range request.Writes {
+		c.observeAttempt(write)
+	}
+	var stall time.Duration
+	if len(request.Writes) > 0 && c.drawChance(c.faults.commitStallRate) {
+		stall = c.drawDuration(maxCommitStall)
+	}
+	c.sendForgedCommit(request)
+	c.schedule(stall, func() {
+		commitMethod.start(c.process, c.nodeID, request, c.timeout, func(response *wire.CommitResponse, err error) {
+			c.observeRefusals(request, response, err)
+			c.deliverResponse(response, nil, err)
+		})
+	})
+}
+
+// sendForgedCommit sometimes sends a put that the index must refuse, because its second receipt repeats the first or
+// has the signature of the first.
+func (c *gatewayCall) sendForgedCommit(request *wire.CommitRequest) {
+	if len(request.Writes) != 1 || len(request.Writes[0].Receipts) < 2 || !c.drawChance(badInputRate) {
+		return
+	}
+	request = request.CloneVT()
+	write := request.Writes[0]
+	write.RequestId[0]++
+	write.Receipts[1] = &wire.Receipt{NodeId: pickElement(c.world, write.Receipts).NodeId, Signature: write.Receipts[0].Signature}
+	commitMethod.start(c.process, c.nodeID, request, c.timeout, func(response *wire.CommitResponse, err error) {
+		if err == nil && response.Results[0].Status == wire.WriteStatus_WRITE_STATUS_COMMITTED {
+			c.reportViolation(CertifiedHeads, "%s committed with one valid receipt", c.findWriter(write))
+		}
+	})
+}

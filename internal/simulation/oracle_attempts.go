@@ -1,0 +1,52 @@
+package simulation
+
+import (
+	"slices"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// observeLookup records what operation.mayLagLog needs.
+func (w *world) observeLookup(request *wire.LookupRequest) {
+	if w.hasLaggingLeader(request.GroupId) && request.CallerConfirmsTerm {
+		for _, key := range request.Keys {
+			w.oracle.laggingLookupTimes[string(key)] = w.getElapsed()
+		}
+	}
+}
+
+// observeAttempt records the witnesses of a put that the gateway is about to send, and the value that a copy has read.
+func (g *gatewayProcess) observeAttempt(write *wire.Write) {
+	if len(write.Receipts) == 0 {
+		return
+	}
+	put := g.findWriter(write)
+	if put.sourceKey != nil && !put.hasKnownValue() {
+		put.hash, put.size = body.Hash(write.Hash), int(write.Size)
+		read := g.startOperation(kindCopySource, put.sourceKey)
+		read.callTime, read.sourceHash = put.callTime, put.hash
+		g.finishOperation(read, outcomeSucceeded)
+	}
+	var witnesses []witness
+	for _, signed := range write.Receipts {
+		witnesses = append(witnesses, witness{signed.NodeId, write.Epoch, g.receiptTimes[string(signed.Signature)]})
+	}
+	if put.unrefusedAttemptCount > 0 && !slices.Equal(witnesses, put.witnesses) {
+		witnesses = nil
+	}
+	put.witnesses = witnesses
+	put.unrefusedAttemptCount++
+}
+
+func (w *world) observeRefusals(request *wire.CommitRequest, response *wire.CommitResponse, err error) {
+	if err != nil && rpc.Classify(err).Code == rpc.CodeUnknown {
+		return
+	}
+	for index, write := range request.Writes {
+		if len(write.Receipts) > 0 && (err != nil || response.Results[index].Status != wire.WriteStatus_WRITE_STATUS_COMMITTED) {
+			w.findWriter(write).unrefusedAttemptCount--
+		}
+	}
+}
