@@ -16,5 +16,16 @@ The options were reasoned, and only the last was built.
 - After 64 MiB without a small request, slices and window are 16 times larger. Counting bytes needs no clock, so the simulation stays deterministic.
 - The comparison of a duplicate never waits, or its latency would show what another tenant stores.
 
-**Not measured.** The tests use a model disk in virtual time. The effect on a cluster's latency, and the cost of more system calls and of one fsync per slice of a repair, are unknown.
+**Measurement.** `cold` with 9,000 keys at 2,500 requests/s on 6 cores and a shared disk. One cluster was restarted with each build, in this order, for one run of 3 s.
+The last three had no profile-guided optimization. The run before the scheduler also had the most disk writes, so this is weak evidence of a gain.
+
+| | operations per CPU-second | small get p99, ms | small put p99, ms | cache hits |
+|---|--:|--:|--:|--:|
+| 33f4980 | 849 | 7.8 | 21 | 32% |
+| before the scheduler | 775 | 14.9 | 42 | 32% |
+| with it | 782 | 8.6 | 18 | 31% |
+| and unrelated changes | 749 | 9.8 | 26 | 32% |
+| and the [cache share of small bodies](streaming.md) (7360f47) | 860 | 9.0 | 27 | 50% |
+
+**Not measured.** Latency near saturation, and the cost of one fsync per slice of a repair.
 Processes that share a disk each have a window. Without direct I/O, the fsync of a large file is not sliced.
