@@ -50,3 +50,24 @@ On `mixed` at 5,000/s it took 477 and 498 µs against 346 and 424, with a get p5
 A control or storage node has 2 threads. One that blocks in `epoll_wait` has its processor taken by the runtime's monitor, which then polls: a quarter to a third of
 their CPU time. The cause of the latency was not found. A next attempt should wait in the runtime's poller unless the loop is paced. The gateway's node connections
 and their wakeups are about a third of its time at that rate, and a tenth at 60,000/s.
+
+**The second attempt saves CPU at low rates, and raises the tail.** In `experiments/gateway/node-connections-in-the-runtime-poller.patch`
+(against f4d702a) the loop waits in the runtime's poller, on a timerfd while paced. Readers are tasks that skip the read that ends in EAGAIN,
+and a turn's frames leave in one non-blocking write. Transfers above 128 KiB take a goroutine. Alternating runs of 4 s against 7360f47, on 6 server cores
+of a busy host, with 20,000 (`mixed`) or 50,000 (`small`) keys, 2,000 tenants and no profile-guided optimization:
+
+| workload | before, µs: gateway + control + storage | with the patch | get p99 before, ms | with the patch |
+|---|---|---|---|---|
+| `mixed`, 5,000/s | 157+166+93, 145+144+70, 122+115+60 | 129+201+109, 114+153+78, 91+114+57 | 15.3, 8.7, 8.4 | 32.5, 13.1, 8.4 |
+| `mixed`, 15,000/s | 74+50+34 | 73+49+36 | 8.8 | 12.2 |
+| `mixed`, 30,000/s | 63+31+26 | 51+26+22 | 15.0 | 12.9 |
+| `small`, 5,000/s | 124+142+64, 106+115+48 | 79+157+62, 70+119+47 | 10.2, 6.0 | 10.7, 7.3 |
+| `small`, 50,000/s | 47+26+10, 41+23+9 | 43+24+9, 44+23+9 | 66, 21 | 91, 53 |
+
+At 5,000/s the gateway saves 18 to 36%, and the other roles nothing. Get p99 was higher in 7 of 9 pairs, so the patch was not kept. The cause was not established.
+Two candidates: a reply now waits for the next poll, which follows a whole turn, and the runtime polls late while every processor has a runnable goroutine.
+
+**Wrong guess:** that wakeups are over half of the time. Before the patch, on `mixed` at 5,000/s, the scheduler and the monitor thread took about 25% of the gateway's
+samples, 26% of the control nodes' and 24% of the storage nodes'. Removing both would give 1.3x, far from the target of 3x. `sendto` takes 26% of the gateway,
+the log's write and sync 17% of a control node, and storing bodies 38% of a storage node. So the target needs fewer messages and syncs too.
+Not tried: the patch on gateways only, polling between chunks of jobs, and `GOMAXPROCS` following the load.
