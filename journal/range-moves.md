@@ -43,3 +43,12 @@ At first nothing failed without the cursor check, because a stale chunk also rew
 
 - Between the release and the route change, about two commits long, gateways cannot reach the span. If the root group loses its quorum exactly then, or the target its own, the span waits for it.
 - One move runs at a time, and its chunks pass through the root leader.
+
+## 504 without a fault
+
+Under load and faults, 91 of 689 requested moves got 504, some with no fault active, and one named the root group. A move of 300,000 keys on an idle local cluster
+gave that message after 9.0 s. The client waited without a limit, but the gateway gave the move the deadline of an ordinary request, although its duration grows with
+the keys and it queues behind automatic moves. The gateway now waits as it does for a reconciliation; the request must still reach the root leader within 9 s.
+
+The original load was not run again, so this cause's share of the 91 is unknown. From reading, a move also gets 504 if the root leader changes, or if it is canceled
+because its writes were frozen for over 1 s.

@@ -15,10 +15,12 @@ import (
 )
 
 const (
-	adminSeedSize    = 32
-	reconcileTarget  = "/v1/admin/reconcile"
-	reconcileTimeout = 24 * time.Hour
+	adminSeedSize   = 32
+	reconcileTarget = "/v1/admin/reconcile"
 )
+
+// workTimeouts has the admin requests whose duration grows with the data.
+var workTimeouts = map[string]time.Duration{reconcileTarget: 24 * time.Hour, "/v1/admin/ranges/move": 24 * time.Hour}
 
 // CallAdmin forwards a request of the admin API to the root leader. No attempt of a change starts after the deadline.
 func (o *Operation) CallAdmin(request *wire.AdminRequest) (*wire.AdminResponse, error) {
@@ -30,12 +32,9 @@ func (o *Operation) CallAdmin(request *wire.AdminRequest) (*wire.AdminResponse, 
 		return nil, err
 	}
 	call, deadline, mayHaveApplied := o.gateway.Router.NewAdminCall(), o.deadline, false
+	call.WorkTimeout = workTimeouts[request.Target]
 	for {
-		attemptDeadline := deadline
-		if request.Target == reconcileTarget {
-			attemptDeadline = time.Now().Add(reconcileTimeout)
-		}
-		response, err := call.Attempt(request, attemptDeadline)
+		response, err := call.Attempt(request, deadline)
 		if err == nil {
 			return response, nil
 		}

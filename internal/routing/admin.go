@@ -23,16 +23,21 @@ const (
 // its own: while the group has no leader, heartbeats keep moving the router's guess, and any replica
 // may answer.
 type AdminCall struct {
+	// WorkTimeout is how long after its deadline an attempt waits for a change that has started.
+	WorkTimeout time.Duration
+
 	router *Router
 	target rpc.Target
 }
 
 // NewAdminCall returns a call whose first attempt goes to the presumed root leader.
-func (r *Router) NewAdminCall() *AdminCall { return &AdminCall{r, r.GetLeader(clustermap.RootGroupID)} }
+func (r *Router) NewAdminCall() *AdminCall {
+	return &AdminCall{router: r, target: r.GetLeader(clustermap.RootGroupID)}
+}
 
-// Attempt waits for the answer of one replica until deadline, or until that node stops answering probes.
+// Attempt waits for the answer of one replica until deadline plus WorkTimeout, or until that node stops answering probes.
 func (c *AdminCall) Attempt(request *wire.AdminRequest, deadline time.Time) (*wire.AdminResponse, error) {
-	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	ctx, cancel := context.WithDeadline(context.Background(), deadline.Add(c.WorkTimeout))
 	defer cancel()
 	target := c.target
 	go func() {
