@@ -158,7 +158,7 @@ type serverConnection struct {
 }
 
 func (c *serverConnection) readRequests(ctx context.Context) error {
-	reader, source := frameReader{source: c.Conn}, &AttachmentReader{source: c.secureSocket, peerName: c.secureSocket.peer.Name}
+	reader, source := frameReader{source: c.Conn}, &AttachmentReader{source: c.secureSocket, peerName: c.peer.Name}
 	c.raw.beforeReceive = c.flushReplies
 	for {
 		frame, message, err := reader.readFrame()
