@@ -60,6 +60,18 @@ At most 4 groups start a change at a time.
 A replica at first reported the configuration that it had processed. One whose state machine stalls behind a backlog of 4 MiB acknowledges a change of voters and still reports the earlier ones,
 as a test in `consensus` shows. With a partition, it could have completed a majority that confirms an older directory; that part was reasoned, not reproduced. A replica now counts only while its log holds no later configuration.
 
+## Replaced processes
+
+A node with two processes is in two majorities that otherwise do not intersect: the successor completes the acknowledgement, and the replaced process the gateway's survey.
+An audit found this by reading, and it was at first documented as a limit. It needs only one operator mistake and a partition, which is within the model.
+
+| option | verdict |
+|---|---|
+| Compare the responder with the gateway's map | The successor can rejoin and count before any map lists it. |
+| **Chosen:** a response names its process and the newest known one of each control node, and a voter that another names as replaced does not count | A rejoin quorum has saved the successor, and intersects the other members of any majority. So the acknowledgement counts only replicas that have rejoined. |
+
+`TestSurveysCountOneProcessOfAReplacedNode` checks both rules. The fault was not reproduced with real processes.
+
 ## Declaring voters lost
 
 `declare-lost` must work without a quorum, so one control node judged its token. On a minority side, a revoked token could declare the majority lost and split the cluster.

@@ -60,17 +60,21 @@ func (n *controlNode) readTenantsFromIndexGroup(ctx context.Context) bool {
 	return false
 }
 
-// listConfirmedGroups returns the groups in whose majorities this node may count.
-func (n *controlNode) listConfirmedGroups() (groups []*wire.GroupVoters) {
-	if !n.areTenantsConfirmed.Load() || n.Maps.Get().CheckHistory() != nil {
-		return nil
-	}
+// describeVoter returns a response that names the groups in whose majorities this process may count.
+func (n *controlNode) describeVoter() *wire.WatchTenantsResponse {
+	response := &wire.WatchTenantsResponse{Incarnations: n.Incarnations.DescribeIncarnations()}
+	isConfirmed := n.areTenantsConfirmed.Load() && n.Maps.Get().CheckHistory() == nil
 	for _, groupID := range n.Maps.Get().ListIndexGroups() {
-		if replica := n.host.Replica(groupID); replica != nil {
-			if status := replica.Status(); status.IsCaughtUp && !status.HasPendingChange && len(status.Membership.Outgoing) == 0 {
-				groups = append(groups, &wire.GroupVoters{GroupId: groupID, Voters: status.Membership.Voters})
+		replica := n.host.Replica(groupID)
+		if replica == nil {
+			continue
+		}
+		if status := replica.Status(); status.IsCaughtUp {
+			response.RejoinedGroupIds = append(response.RejoinedGroupIds, groupID)
+			if isConfirmed && !status.HasPendingChange && len(status.Membership.Outgoing) == 0 {
+				response.Groups = append(response.Groups, &wire.GroupVoters{GroupId: groupID, Voters: status.Membership.Voters})
 			}
 		}
 	}
-	return groups
+	return response
 }

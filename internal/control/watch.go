@@ -140,7 +140,8 @@ func (n *controlNode) watchTenants(ctx context.Context, call *rpc.Incoming, requ
 	} else {
 		n.waitForChange(ctx, call.Peer, request.KnownVersion, request.WaitMs, tenants.Watch)
 	}
-	response := &wire.WatchTenantsResponse{HasRootContact: n.hasRootContact(call.Peer), Groups: n.listConfirmedGroups()}
+	response := n.describeVoter()
+	response.HasRootContact = n.hasRootContact(call.Peer)
 	switch version, _ := tenants.Watch(); {
 	case version == 0:
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "node %s has no tenant directory yet", n.Identity.Name)

@@ -2,6 +2,7 @@ package incarnation
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/rpc"
@@ -18,10 +19,20 @@ func decodeGreeting(encoded []byte) (*wire.Greeting, error) {
 	return greeting, greeting.UnmarshalVT(encoded)
 }
 
-// BuildGreeting implements rpc.Admission.
-func (r *Registry) BuildGreeting() []byte {
-	return encodeGreeting(&wire.Greeting{Sender: r.self, ControlNodes: r.getVector().listIncarnations()})
+// DescribeIncarnations returns this process's incarnation, and the newest known one of each control node.
+func (r *Registry) DescribeIncarnations() *wire.Greeting {
+	return &wire.Greeting{Sender: r.self, ControlNodes: r.getVector().listIncarnations()}
 }
+
+// KnowsSuccessor reports whether greeting lists a newer process of the control node that process belongs to.
+func KnowsSuccessor(greeting *wire.Greeting, process *wire.Incarnation) bool {
+	return slices.ContainsFunc(greeting.GetControlNodes(), func(known *wire.Incarnation) bool {
+		return known.NodeId == process.GetNodeId() && isNewer(known, process)
+	})
+}
+
+// BuildGreeting implements rpc.Admission.
+func (r *Registry) BuildGreeting() []byte { return encodeGreeting(r.DescribeIncarnations()) }
 
 // AdmitClient implements rpc.Admission.
 func (r *Registry) AdmitClient(client *credentials.Identity, encoded []byte) ([]byte, uint64, error) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/incarnation"
 	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -17,8 +18,11 @@ import (
 func (r *Router) WaitForTenants(ctx context.Context, current *clustermap.Map, version uint64, maxWait time.Duration) (pendingGroupIDs []uint32) {
 	request := &wire.WatchTenantsRequest{KnownVersion: version - 1, WaitMs: uint32(maxWait.Milliseconds())}
 	hasVersion := func(response *wire.WatchTenantsResponse) bool { return response.Delta.GetVersion() >= version }
+	hasRejoined := func(group *wire.Group, response *wire.WatchTenantsResponse) bool {
+		return slices.Contains(response.RejoinedGroupIds, group.Id)
+	}
 	pendingGroupIDs, start := current.ListIndexGroups(), time.Now()
-	for pending := range r.surveyTenants(ctx, current, request, hasVersion, func(*wire.Group, *wire.WatchTenantsResponse) bool { return true }) {
+	for pending := range r.surveyTenants(ctx, current, request, hasVersion, hasRejoined) {
 		// After a pause of this process, a queued response may be from a node that has restarted since.
 		if time.Since(start) > maxWait {
 			break
@@ -35,6 +39,7 @@ func (r *Router) WaitForTenants(ctx context.Context, current *clustermap.Map, ve
 //   - With the same stable voters, the two majorities intersect.
 //   - Earlier voters cover only versions up to the group's TenantVersion, which tenants must have reached.
 //   - Later voters exist only after a majority of these has left their Raft configuration, and so no longer counts.
+//   - If the majorities share only a node with two processes, the newer one has rejoined, so another of these voters knows it.
 //
 // See journal/token-revocation.md.
 func (r *Router) ConfirmTenants(ctx context.Context, tenants *clustermap.Tenants, apply func(*wire.WatchTenantsResponse) error) iter.Seq2[int, int] {
@@ -67,8 +72,8 @@ func getStableVoters(group *wire.Group) []uint64 {
 	return group.Voters
 }
 
-// surveyTenants repeats request to every stable voter of an index group of current, until accept returns true for that
-// node's response or ctx ends. At the start and after each such response, it yields the groups in which isCounted holds for
+// surveyTenants repeats request to every stable voter of an index group of current, until ctx ends. At the start and after
+// each response for which accept returns true, it yields the groups in which isCounted holds for
 // no majority. accept is called concurrently.
 func (r *Router) surveyTenants(ctx context.Context, current *clustermap.Map, request *wire.WatchTenantsRequest,
 	accept func(*wire.WatchTenantsResponse) bool, isCounted func(*wire.Group, *wire.WatchTenantsResponse) bool,
@@ -91,8 +96,10 @@ func (r *Router) surveyTenants(ctx context.Context, current *clustermap.Map, req
 			go func() {
 				for isActive := true; isActive; isActive = pace.Sleep(ctx, pollRetryDelay) {
 					if response, err := wire.WatchTenants.Call(ctx, r.Client, current.GetTarget(nodeID), request); err == nil && accept(response) {
-						answers <- answer{nodeID, response}
-						return
+						select {
+						case answers <- answer{nodeID, response}:
+						case <-ctx.Done():
+						}
 					}
 				}
 			}()
@@ -111,8 +118,13 @@ func (r *Router) surveyTenants(ctx context.Context, current *clustermap.Map, req
 
 func hasMajority(group *wire.Group, responses map[uint32]*wire.WatchTenantsResponse, isCounted func(*wire.Group, *wire.WatchTenantsResponse) bool) bool {
 	voters, count := getStableVoters(group), 0
+	isSuperseded := func(response *wire.WatchTenantsResponse) bool {
+		return slices.ContainsFunc(voters, func(replicaID uint64) bool {
+			return incarnation.KnowsSuccessor(responses[clustermap.GetReplicaNodeID(replicaID)].GetIncarnations(), response.Incarnations.GetSender())
+		})
+	}
 	for _, replicaID := range voters {
-		if response := responses[clustermap.GetReplicaNodeID(replicaID)]; response != nil && isCounted(group, response) {
+		if response := responses[clustermap.GetReplicaNodeID(replicaID)]; response != nil && isCounted(group, response) && !isSuperseded(response) {
 			count++
 		}
 	}

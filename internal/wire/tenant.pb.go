@@ -467,7 +467,11 @@ type WatchTenantsResponse struct {
 	HasRootContact bool         `protobuf:"varint,2,opt,name=has_root_contact,json=hasRootContact,proto3" json:"has_root_contact,omitempty"`
 	// The groups for which the node confirms its directory. A restarted node lists none while it may lack a
 	// revocation that it had before.
-	Groups        []*GroupVoters `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
+	Groups []*GroupVoters `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
+	// The index groups that this process has rejoined. Only in these does it count for the acknowledgement of a revocation.
+	RejoinedGroupIds []uint32 `protobuf:"varint,4,rep,packed,name=rejoined_group_ids,json=rejoinedGroupIds,proto3" json:"rejoined_group_ids,omitempty"`
+	// The process that answers, and the newest one of each control node that it knows.
+	Incarnations  *Greeting `protobuf:"bytes,5,opt,name=incarnations,proto3" json:"incarnations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,11 +527,25 @@ func (x *WatchTenantsResponse) GetGroups() []*GroupVoters {
 	return nil
 }
 
+func (x *WatchTenantsResponse) GetRejoinedGroupIds() []uint32 {
+	if x != nil {
+		return x.RejoinedGroupIds
+	}
+	return nil
+}
+
+func (x *WatchTenantsResponse) GetIncarnations() *Greeting {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
 var File_internal_wire_tenant_proto protoreflect.FileDescriptor
 
 const file_internal_wire_tenant_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/tenant.proto\x12\x06certkv\"l\n" +
+	"\x1ainternal/wire/tenant.proto\x12\x06certkv\x1a\x1finternal/wire/incarnation.proto\"l\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12 \n" +
@@ -559,11 +577,13 @@ const file_internal_wire_tenant_proto_rawDesc = "" +
 	"\x0fis_linearizable\x18\x03 \x01(\bR\x0eisLinearizable\"@\n" +
 	"\vGroupVoters\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x16\n" +
-	"\x06voters\x18\x02 \x03(\x04R\x06voters\"\x98\x01\n" +
+	"\x06voters\x18\x02 \x03(\x04R\x06voters\"\xfc\x01\n" +
 	"\x14WatchTenantsResponse\x12)\n" +
 	"\x05delta\x18\x01 \x01(\v2\x13.certkv.TenantDeltaR\x05delta\x12(\n" +
 	"\x10has_root_contact\x18\x02 \x01(\bR\x0ehasRootContact\x12+\n" +
-	"\x06groups\x18\x03 \x03(\v2\x13.certkv.GroupVotersR\x06groups*s\n" +
+	"\x06groups\x18\x03 \x03(\v2\x13.certkv.GroupVotersR\x06groups\x12,\n" +
+	"\x12rejoined_group_ids\x18\x04 \x03(\rR\x10rejoinedGroupIds\x124\n" +
+	"\fincarnations\x18\x05 \x01(\v2\x10.certkv.GreetingR\fincarnations*s\n" +
 	"\vTenantState\x12\x17\n" +
 	"\x13TENANT_STATE_ACTIVE\x10\x00\x12\x18\n" +
 	"\x14TENANT_STATE_DELETED\x10\x01\x12\x17\n" +
@@ -592,6 +612,7 @@ var file_internal_wire_tenant_proto_goTypes = []any{
 	(*WatchTenantsRequest)(nil),  // 4: certkv.WatchTenantsRequest
 	(*GroupVoters)(nil),          // 5: certkv.GroupVoters
 	(*WatchTenantsResponse)(nil), // 6: certkv.WatchTenantsResponse
+	(*Greeting)(nil),             // 7: certkv.Greeting
 }
 var file_internal_wire_tenant_proto_depIdxs = []int32{
 	0, // 0: certkv.Tenant.state:type_name -> certkv.TenantState
@@ -600,11 +621,12 @@ var file_internal_wire_tenant_proto_depIdxs = []int32{
 	1, // 3: certkv.TenantDelta.admin_tokens:type_name -> certkv.Token
 	3, // 4: certkv.WatchTenantsResponse.delta:type_name -> certkv.TenantDelta
 	5, // 5: certkv.WatchTenantsResponse.groups:type_name -> certkv.GroupVoters
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 6: certkv.WatchTenantsResponse.incarnations:type_name -> certkv.Greeting
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_tenant_proto_init() }
@@ -612,6 +634,7 @@ func file_internal_wire_tenant_proto_init() {
 	if File_internal_wire_tenant_proto != nil {
 		return
 	}
+	file_internal_wire_incarnation_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
