@@ -53,6 +53,7 @@ func newBenchCommand() *cobra.Command {
 	set.DurationVar(&options.Duration, "duration", 30*time.Second, "length of each measurement")
 	set.DurationVar(&options.Warmup, "warmup", 3*time.Second, "unmeasured traffic before each measurement")
 	set.IntVar(&options.ConnectionCount, "connections", 2048, "limit on connections, and so on requests in flight")
+	set.BoolVar(&options.IsMultiplexed, "multiplex", false, "send the concurrent operations of each tenant in batches, as the Go client does")
 	set.IntVar(&options.VerifyKeyCount, "verify-keys", 100_000, "limit on the written keys that are read back at the end")
 	set.StringVar(&options.StatePath, "state", "", "file that keeps the data set between runs; if it exists, the preload is skipped")
 	set.BoolVar(&flags.isPreloadOnly, "preload-only", false, "preload, write the --state file, and exit")

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"net/url"
 	"strconv"
 	"syscall"
@@ -54,6 +55,9 @@ func parseEndpoint(text string) (endpoint, error) {
 type connection struct {
 	endpoints      []endpoint
 	preferredIndex int
+	// multiplexer, unless nil, replaces the socket.
+	multiplexer     http.RoundTripper
+	multiplexedBody bytes.Buffer
 
 	socket     net.Conn
 	host       string
@@ -69,6 +73,9 @@ type connection struct {
 
 // prepare connects if necessary, and leaves at least requestTimeout until the deadline.
 func (c *connection) prepare(now int64) error {
+	if c.multiplexer != nil {
+		return nil
+	}
 	idleTime := time.Duration(now - c.usedAt)
 	if c.socket != nil && (idleTime > maxIdleTime || idleTime > probeIdleTime && hasInput(c.socket)) {
 		c.close()
@@ -149,6 +156,9 @@ func (c *connection) endHeader(token string, contentLength int) {
 // roundTrip sends c.request followed by tail, and reads the response header.
 // The caller reads the body and calls finishResponse.
 func (c *connection) roundTrip(tail []byte) (responseHeader, error) {
+	if c.multiplexer != nil {
+		return c.sendMultiplexed(tail)
+	}
 	var writeErr error
 	if len(tail) <= maxCopiedTailBytes {
 		c.request = append(c.request, tail...)

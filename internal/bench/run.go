@@ -51,6 +51,8 @@ type Options struct {
 	FindMaxRate      bool
 	Warmup, Duration time.Duration
 	ConnectionCount  int
+	// IsMultiplexed coalesces the concurrent operations of each tenant into batches.
+	IsMultiplexed bool
 	// VerifyKeyCount bounds the written keys that are read back at the end.
 	VerifyKeyCount int
 	Shard          Shard

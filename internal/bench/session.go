@@ -3,6 +3,7 @@ package bench
 import (
 	"fmt"
 	"io"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,9 @@ type session struct {
 	wrongAnswers wrongAnswerLog
 	// scheduleCount varies the requests from one measurement to the next, also across a state file.
 	scheduleCount uint64
+
+	multiplexer      http.RoundTripper // nil unless options.IsMultiplexed
+	closeMultiplexer func()
 }
 
 func newSession(options *Options) (*session, error) {
@@ -40,6 +44,9 @@ func newSession(options *Options) (*session, error) {
 		s.endpoints = append(s.endpoints, parsed)
 	}
 	s.data, s.values = newDataset(s.workload, options.Shard), newValueSource(s.workload)
+	if options.IsMultiplexed {
+		s.multiplexer, s.closeMultiplexer = newMultiplexer(options.ConnectionCount)
+	}
 	for index := range options.ConnectionCount {
 		s.workers = append(s.workers, newWorker(s, index))
 	}
@@ -47,6 +54,9 @@ func newSession(options *Options) (*session, error) {
 }
 
 func (s *session) closeConnections() {
+	if s.multiplexer != nil {
+		s.closeMultiplexer()
+	}
 	for _, w := range s.workers {
 		w.connection.close()
 	}

@@ -63,7 +63,7 @@ func newWorker(owner *session, index int) *worker {
 	generator := rand.NewPCG(0, 0)
 	return &worker{
 		session:    owner,
-		connection: connection{endpoints: owner.endpoints, preferredIndex: index % len(owner.endpoints)},
+		connection: connection{endpoints: owner.endpoints, preferredIndex: index % len(owner.endpoints), multiplexer: owner.multiplexer},
 		generator:  generator,
 		random:     rand.New(generator),
 	}
