@@ -19,6 +19,7 @@ import (
 //	consensus.lock
 //	log/                    the write-ahead log, which also names the current store of each group
 //	state/<group>-<store>/  one Pebble database per replica, and snapshots in transit
+//	archive/                log entries that a follower still needs; deleted at each start
 //	damaged/                the logs and stores that were set aside
 const (
 	formatVersion        = 2
@@ -26,6 +27,7 @@ const (
 	lockName             = "consensus.lock"
 	logDirectoryName     = "log"
 	stateDirectoryName   = "state"
+	archiveDirectoryName = "archive"
 	damagedDirectoryName = "damaged"
 	storeNameFormat      = "%d-%016x"
 	maxMarkerBytes       = 4096

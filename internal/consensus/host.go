@@ -108,7 +108,7 @@ func (h *Host) recoverDirectory() error {
 	if err := h.directory.makeDirectory(h.directory.join(stateDirectoryName)); err != nil {
 		return err
 	}
-	return h.directory.removeUnusedStores(h.dormant)
+	return errors.Join(h.directory.removeUnusedStores(h.dormant), h.options.FS.RemoveAll(h.directory.join(archiveDirectoryName)))
 }
 
 // drawRandomID returns a value that does not repeat across restarts or disk rollbacks.

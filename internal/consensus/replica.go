@@ -20,7 +20,7 @@ type Replica struct {
 	logger  *slog.Logger
 	status  atomic.Pointer[Status]
 
-	applyTask, readTask, hedgeTask, snapshotTask, scrubTask Task
+	applyTask, readTask, hedgeTask, snapshotTask, scrubTask, archiveTask Task
 
 	// Guarded by Host.mutex.
 	node           *protocol.Node
@@ -35,6 +35,7 @@ type Replica struct {
 	outgoing       *outgoingSnapshot
 	incoming       incomingSnapshot
 	scrub          scrubState
+	archive        archiveFiles
 
 	// machineStore is the store of the last Restore. It holds one reference. Only the apply task
 	// replaces it, under Host.mutex.

@@ -24,11 +24,13 @@ func newReplica(h *Host, options ReplicaOptions) *Replica {
 		host: h, options: options, logger: h.options.Logger.With("group", options.GroupID),
 		readPacer: pace.Pacer{PerItem: readDelayPerBarrier, Max: maxReadInterval},
 		scrub:     scrubState{dueTick: getFirstScrubTick(options.GroupID), digests: newDigestTable(options.ReplicaID)},
+		archive:   archiveFiles{files: map[*protocol.Segment]segmentFile{}},
 	}
 	r.status.Store(&Status{})
 	r.applyTask = h.options.Runtime.NewTask("apply", r.runApplyTask)
 	r.snapshotTask = h.options.Runtime.NewTask("snapshot", r.runSnapshotTask)
 	r.scrubTask = h.options.Runtime.NewTask("scrub", r.runScrubTask)
+	r.archiveTask = h.options.Runtime.NewTask("archive", r.runArchiveTask)
 	r.readTask = h.options.Runtime.NewTask("read", func() {
 		r.lock()
 		h.unlock()
@@ -191,6 +193,7 @@ func (r *Replica) stop() {
 	r.abandonApplyQueue()
 	r.host.unlock()
 	r.closeSnapshots()
+	r.closeArchive()
 	r.scrub.pending.close()
 	r.scrub.scan.close()
 	r.options.Machine.Close()
@@ -204,6 +207,7 @@ func (r *Replica) stopTasks() {
 	r.hedgeTask.Stop()
 	r.snapshotTask.Stop()
 	r.scrubTask.Stop()
+	r.archiveTask.Stop()
 }
 
 // replicaOutput performs the effects of a replica's protocol. Its methods run under Host.mutex.

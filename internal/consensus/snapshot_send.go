@@ -10,6 +10,8 @@ import (
 const (
 	chunkRetryTicks      = 10
 	snapshotTimeoutTicks = 300 // without progress, on either side
+	// snapshotStallTicks without progress end a transfer whose receiver is silent, or whose sender no longer leads.
+	snapshotStallTicks = 50
 )
 
 // outgoingSnapshot streams one view of the whole store, with one chunk in flight. A replica sends
@@ -143,7 +145,7 @@ func (r *Replica) tickSnapshots() {
 	if s.idleTicks%chunkRetryTicks != 0 {
 		return
 	}
-	if s.idleTicks >= snapshotTimeoutTicks || !r.node.IsLeader() || !r.node.IsResponsive(s.to) {
+	if s.idleTicks >= snapshotTimeoutTicks || s.idleTicks >= snapshotStallTicks && (!r.node.IsLeader() || !r.node.IsResponsive(s.to)) {
 		r.finishOutgoingSnapshot(false)
 	} else {
 		r.sendChunk()

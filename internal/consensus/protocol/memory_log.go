@@ -66,8 +66,14 @@ func (s raftStorage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	return &pb.HardState{Term: &state.Term, Vote: &state.Vote, Commit: &state.Commit}, s.node.membership.ConfState(), nil
 }
 
-func (s raftStorage) Term(index uint64) (uint64, error) { return s.node.log.Term(index) }
-func (s raftStorage) FirstIndex() (uint64, error)       { return s.node.log.Base.Index + 1, nil }
+func (s raftStorage) Term(index uint64) (uint64, error) {
+	if index < s.node.log.Base.Index {
+		return s.node.getArchivedTerm(index)
+	}
+	return s.node.log.Term(index)
+}
+
+func (s raftStorage) FirstIndex() (uint64, error) { return s.node.getOldestPosition().Index + 1, nil }
 
 func (s raftStorage) LastIndex() (uint64, error) {
 	return s.node.log.Base.Index + uint64(len(s.node.log.Entries)), nil
@@ -75,13 +81,18 @@ func (s raftStorage) LastIndex() (uint64, error) {
 
 func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*pb.Entry, error) {
 	log := &s.node.log
-	if low <= log.Base.Index {
+	var entries []*pb.Entry
+	switch {
+	case low <= s.node.getOldestPosition().Index:
 		return nil, raft.ErrCompacted
-	}
-	if high > log.Last().Index+1 {
+	case high > log.Last().Index+1:
 		return nil, raft.ErrUnavailable
+	case low <= log.Base.Index:
+		entries = s.node.readArchive(low)
+	default:
+		entries = log.Entries[low-log.Base.Index-1:]
 	}
-	entries := log.Entries[low-log.Base.Index-1 : high-log.Base.Index-1]
+	entries = entries[:min(uint64(len(entries)), high-low)]
 	size := uint64(0)
 	for i, entry := range entries {
 		size += uint64(getEntrySize(entry))
@@ -108,30 +119,20 @@ func makeSnapshot(position Position, membership Membership) *pb.Snapshot {
 	}
 }
 
-// catchUpRetentionFactor multiplies the retained log while a follower is catching up, so that the
-// entries after its snapshot still exist when the transfer ends.
-const catchUpRetentionFactor = 16
-
-// compactLog drops applied entries from memory. It runs only after a quarter of the limit was
+// compactLog moves applied entries out of memory. It runs only after a quarter of the limit was
 // appended, which amortizes its pass over the log.
 func (n *Node) compactLog() {
 	limit := n.config.RetainedLogBytes
-	if n.bytesSinceCompaction < limit/4 {
+	if n.bytesSinceCompaction < limit/4 || n.leader == raft.None && len(n.archive.segments) > 0 {
 		return
 	}
-	n.bytesSinceCompaction = 0
-	neededIndex := n.applied.Index
-	for _, peer := range n.ListProgress() {
-		if peer.IsResponsive {
-			neededIndex = min(neededIndex, peer.MatchIndex)
-		}
-	}
-	size := 0
-	for i, entry := range slices.Backward(n.log.Entries) {
+	n.bytesSinceCompaction, n.archive.storeBytes = 0, n.config.Output.EstimateStoreBytes()
+	previous, size := n.log, 0
+	for i, entry := range slices.Backward(previous.Entries) {
 		size += getEntrySize(entry)
-		index := entry.GetIndex()
-		if index <= neededIndex && size > limit || index <= n.applied.Index && size > limit*catchUpRetentionFactor {
-			n.log.Base, n.log.Entries = Position{entry.GetTerm(), index}, slices.Clone(n.log.Entries[i+1:])
+		if entry.GetIndex() <= n.applied.Index && size > limit {
+			n.log.Base, n.log.Entries = Position{entry.GetTerm(), entry.GetIndex()}, slices.Clone(previous.Entries[i+1:])
+			n.archiveEntries(previous.Base, previous.Entries[:i+1])
 			return
 		}
 	}

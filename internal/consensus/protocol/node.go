@@ -54,6 +54,7 @@ type Node struct {
 	leader uint64
 
 	log                  Log // includes writes in progress
+	archive              logArchive
 	bytesSinceCompaction int
 	durableLast          Position
 	writes               []pendingWrite
@@ -140,6 +141,7 @@ func (n *Node) Stop() {
 	n.isStopped, n.role, n.leader = true, raft.StateFollower, raft.None
 	n.expireProposals()
 	n.failReads()
+	n.clearArchive()
 }
 
 // Tick advances time by one heartbeat interval. The caller must not make up for missed ticks: time
@@ -162,6 +164,7 @@ func (n *Node) Tick() {
 		n.convergeMembership()
 	}
 	n.tickReads()
+	n.trimArchive()
 	n.expireProposals()
 	n.advance()
 }

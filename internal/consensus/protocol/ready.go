@@ -84,6 +84,7 @@ func (n *Node) startWrite(m *pb.Message) {
 	if snapshot := m.GetSnapshot(); !raft.IsEmptySnap(snapshot) {
 		write.IsSnapshot, write.Base = true, Position{snapshot.GetMetadata().GetTerm(), snapshot.GetMetadata().GetIndex()}
 		n.log.Base, n.log.Entries, n.emittedIndex = write.Base, nil, write.Base.Index
+		n.clearArchive()
 		n.setMembership(NewDecoder(snapshot.GetData()).ReadMembership())
 	}
 	if !n.log.Append(write.Entries) {

@@ -61,6 +61,13 @@ type Output interface {
 	// StartSnapshot starts sending the state machine to a member, which ends with
 	// Node.CompleteSnapshot. It returns false if the transfer cannot start now.
 	StartSnapshot(replicaID uint64) bool
+	// SaveSegment, LoadSegment and DeleteSegment take effect in the order of the calls. A load ends with
+	// Node.CompleteSegmentLoad.
+	SaveSegment(segment *Segment, entries []*pb.Entry)
+	LoadSegment(segment *Segment)
+	DeleteSegment(segment *Segment)
+	// EstimateStoreBytes returns a recent size of the state machine on disk.
+	EstimateStoreBytes() int64
 	// BuildLossEntry returns the data that a leader appends first after the voters on nodeIDs were declared lost.
 	BuildLossEntry(nodeIDs []uint32) []byte
 	// Notify runs a caller's callback after the current call of the Node has returned.
