@@ -54,15 +54,15 @@ func (r *Router) GetLeader(groupID uint32) rpc.Target {
 }
 
 // ReportFailure replaces the guess, if it is still failed, by the leader that err names or by the next
-// replica. It reports whether err named another leader, in which case a retry need not wait.
-func (r *Router) ReportFailure(groupID uint32, failed rpc.Target, err error) (hasHint bool) {
-	next, hasHint := r.selectAfterFailure(groupID, failed, err)
+// replica. It returns that node, and whether err named another leader, in which case a retry need not wait.
+func (r *Router) ReportFailure(groupID uint32, failed rpc.Target, err error) (next rpc.Target, hasHint bool) {
+	next, hasHint = r.selectAfterFailure(groupID, failed, err)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.leaders[groupID] == failed {
 		r.leaders[groupID] = next
 	}
-	return hasHint
+	return next, hasHint
 }
 
 // selectAfterFailure returns the leader that err names, or else the replica after failed.
@@ -117,21 +117,24 @@ func (r *Router) selectNext(candidates []rpc.Target, previous rpc.Target) rpc.Ta
 func CallLeader[Q, R any, PQ rpc.Message[Q], PR rpc.Message[R]](ctx context.Context, router *Router, groupID uint32,
 	method rpc.Method[Q, R, PQ, PR], request PQ, attemptTimeout time.Duration,
 ) (PR, error) {
-	for attempt := 0; ; attempt++ {
-		target := router.GetLeader(groupID)
+	for attempt, target := 0, router.GetLeader(groupID); ; attempt++ {
 		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
 		response, err := method.Call(attemptCtx, router.Client, target, request)
 		cancel()
 		if err == nil || rpc.Classify(err).Code == rpc.CodeInvalid || rpc.Classify(err).Code == rpc.CodeConflict {
 			return response, err
 		}
-		hasHint := router.ReportFailure(groupID, target, err)
+		hint, hasHint := router.ReportFailure(groupID, target, err)
 		if !hasHint || attempt >= 2 {
 			// The delay grows, so that 1,000 nodes that wait for an election do not slow it.
 			pace.Sleep(ctx, RetryDelay*time.Duration(min(1+attempt/2, 10)))
 		}
 		if ctx.Err() != nil {
 			return nil, err
+		}
+		// Another caller that the leader keeps refusing moves the shared guess away from it, possibly before each attempt.
+		if target = hint; !hasHint {
+			target = router.GetLeader(groupID)
 		}
 	}
 }

@@ -85,7 +85,7 @@ func TestFailureMovesTheGuessOnlyFromTheNodeThatFailed(t *testing.T) {
 		{"hint at an unknown node", 2, 99, 3, false},
 		{"last replica", 3, 0, 1, false},
 	} {
-		hasHint := router.ReportFailure(clustermap.RootGroupID, router.Maps.Get().GetTarget(step.failedID), rpc.NewNotLeaderError(clustermap.RootGroupID, step.hintedID))
+		_, hasHint := router.ReportFailure(clustermap.RootGroupID, router.Maps.Get().GetTarget(step.failedID), rpc.NewNotLeaderError(clustermap.RootGroupID, step.hintedID))
 		require.Equal(t, step.hasHint, hasHint, step.name)
 		require.Equal(t, step.expectedLeader, router.GetLeader(clustermap.RootGroupID).NodeID, step.name)
 	}
@@ -252,4 +252,24 @@ func TestAdminChangeCarriesADeadlineInTheTimeOfItsReceiver(t *testing.T) {
 	require.EqualValues(t, processID, response.Time.GetProcessId())
 	require.Greater(t, response.Time.UptimeMs, int64(uptimeMs))
 	require.LessOrEqual(t, response.Time.UptimeMs, uptimeMs+testTimeout.Milliseconds())
+}
+
+func TestCallLeaderFollowsAHintWhileAnotherCallerReplacesTheGuess(t *testing.T) {
+	var shared atomic.Pointer[Router]
+	router := startRouter(t, func(server *rpc.Server, nodeID uint32) {
+		wire.Register.Handle(server, func(context.Context, *rpc.Incoming, *wire.RegisterRequest) (*wire.RegisterResponse, error) {
+			if nodeID == 3 {
+				return &wire.RegisterResponse{RegisteredEpoch: 7}, nil
+			}
+			// The guess alternates between the nodes 1 and 2.
+			router := shared.Load()
+			router.ReportFailure(clustermap.RootGroupID, router.GetLeader(clustermap.RootGroupID), rpc.NewNotLeaderError(clustermap.RootGroupID, 3-nodeID))
+			return nil, rpc.NewNotLeaderError(clustermap.RootGroupID, 3)
+		})
+	})
+	shared.Store(router)
+	setLeaderGuess(router, 1)
+	response, err := CallLeader(newTestContext(t), router, clustermap.RootGroupID, wire.Register, &wire.RegisterRequest{}, testTimeout)
+	require.NoError(t, err)
+	require.EqualValues(t, 7, response.RegisteredEpoch)
 }
