@@ -147,7 +147,10 @@ func (c *controlProcess) observeSender(sender *process) {
 }
 
 // SendBulk implements consensus.Transport.
-func (c *controlProcess) SendBulk(nodeID uint32, frame []byte) { c.Send(nodeID, frame) }
+func (c *controlProcess) SendBulk(nodeID uint32, frame []byte) {
+	c.observeSnapshotFrame(nodeID, frame)
+	c.Send(nodeID, frame)
+}
 
 // Send implements consensus.Transport. The handshake is a separate event, because it calls the host.
 func (c *controlProcess) Send(nodeID uint32, frame []byte) {

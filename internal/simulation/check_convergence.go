@@ -16,7 +16,7 @@ import (
 
 const (
 	// Within settleTime after the faults, every request has ended and every TTL has elapsed.
-	settleTime         = (1+maxClientAttemptCount)*requestTimeout + maxCommitStall + maxTTL
+	settleTime         = 2*requestTimeout + maxCommitStall + maxTTL
 	convergenceTimeout = 3 * time.Minute
 )
 
@@ -76,7 +76,7 @@ func (c *clientProcess) readAllKeys() (map[body.Hash]bool, error) {
 		case err != nil:
 			return nil, fmt.Errorf("key %q is unavailable %s after the faults: %w", key, settleTime, err)
 		case head == nil:
-		case c.findWriter(head).ttl != 0:
+		case c.findWriter(head).ttl != 0 || head.ExpiresAtMs != 0 && c.findWriter(head).kind != kindRenewal:
 			return nil, fmt.Errorf("key %q has not expired: now_ms=%d, head %v", key, c.Now().UnixMilli(), head)
 		default:
 			referenced[body.Hash(head.Hash)] = true

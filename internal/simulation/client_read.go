@@ -16,12 +16,14 @@ import (
 func (c *clientProcess) executeGet(indexKey []byte, needsValue bool) (*wire.Head, error) {
 	var head *wire.Head
 	var valueHash body.Hash
+	var mayLagLog bool
 	callTime := c.getElapsed()
-	err := c.sendRequest(indexKey, c.drawTimeout(), func(_ *gateway.Gateway, request *gateway.Operation, key []byte) error {
+	err := c.sendRequest(indexKey, c.drawTimeout(), func(core *gateway.Gateway, request *gateway.Operation, key []byte) error {
 		found, value, err := request.Get(key, func(found *wire.Head) (body.Range, bool) {
 			return body.Range{End: int(found.Size)}, needsValue
 		})
 		head, valueHash = found.CloneVT(), body.Sum(value.Data)
+		mayLagLog = c.oracle.laggingLookupTimes[gatewayKey{core, string(indexKey)}] >= callTime
 		return err
 	})
 	if err != nil && !errors.Is(err, apierror.ErrNotFound) {
@@ -31,7 +33,7 @@ func (c *clientProcess) executeGet(indexKey []byte, needsValue bool) (*wire.Head
 	if head != nil && needsValue && valueHash != body.Hash(head.Hash) {
 		c.reportViolation(VerifiedBodies, "key %q returned a value with hash %s, expected %x", indexKey, valueHash, head.Hash)
 	}
-	c.recordRead(kindGet, indexKey, head, callTime).mayLagLog = c.oracle.laggingLookupTimes[string(indexKey)] >= callTime
+	c.recordRead(kindGet, indexKey, head, callTime).mayLagLog = mayLagLog
 	return head, nil
 }
 

@@ -35,6 +35,9 @@ func (c *clientProcess) executeWrite(o *operation, condition *wire.Condition) {
 			c.finishOperation(o, result)
 			return
 		}
+		if !c.history.isLoadEnabled { // settleTime allows for one attempt.
+			break
+		}
 	}
 	if !mayHaveApplied {
 		c.finishOperation(o, outcomeRefused)

@@ -44,7 +44,9 @@ type faultState struct {
 	corruptedNodeIDs []uint32
 	// groupsWithoutReferences may lack references on the first control node, its backups and the receivers of its snapshots.
 	groupsWithoutReferences []uint32
-	duplicateCount          uint32
+	// wrongSnapshotGroups has, by node id, the groups of which the node was sent such a snapshot.
+	wrongSnapshotGroups map[uint32][]uint32
+	duplicateCount      uint32
 
 	// hasLostHistory reports that the control layer may run without entries that it had committed.
 	hasLostHistory      bool
@@ -54,6 +56,8 @@ type faultState struct {
 
 func (w *world) initializeFaults() {
 	w.faults = faultState{
+		wrongSnapshotGroups: map[uint32][]uint32{},
+
 		enabled:  []func(*world){(*world).healAll, (*world).healNetwork, (*world).healNetwork},
 		moveRate: pickElement(w, []float64{0, 0.02, 0.2}), commitStallRate: pickElement(w, []float64{0, 0.03, 0.15}), commitReplyLossRate: pickElement(w, []float64{0, 0.02, 0.1}),
 		triggerRate: pickElement(w, []float64{0, 0.05, 0.2}), maxDelay: healthyDelay, wrongClockDomain: pickElement(w, w.domains),

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/corvane/certkv/internal/consensus/protocol"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -44,6 +45,22 @@ func (w *world) corruptManifest() {
 	w.startNode(n)
 }
 
+// observeSnapshotFrame records that nodeID may get a copy of a replica without references.
+func (c *controlProcess) observeSnapshotFrame(nodeID uint32, frame []byte) {
+	wrongGroups := c.faults.wrongSnapshotGroups
+	senderGroups := wrongGroups[c.node.id]
+	if c.node.id == c.controlNodeIDs[0] {
+		senderGroups = c.faults.groupsWithoutReferences
+	}
+	envelopes, _, err := protocol.DecodeFrame(nil, frame)
+	requireNoError(err)
+	for _, envelope := range envelopes {
+		if slices.Contains(senderGroups, envelope.GroupID) && !slices.Contains(wrongGroups[nodeID], envelope.GroupID) {
+			wrongGroups[nodeID] = append(wrongGroups[nodeID], envelope.GroupID)
+		}
+	}
+}
+
 // verifyReplicaIntegrity fails if a crash looked like damage, or if a state machine is not deterministic.
 func (w *world) verifyReplicaIntegrity() error {
 	for _, n := range w.listNodes(wire.Role_ROLE_CONTROL) {
@@ -52,7 +69,7 @@ func (w *world) verifyReplicaIntegrity() error {
 			// A store without a saved log was only left behind by a crash.
 			_, err := n.disk.files.Stat(n.disk.files.PathJoin(dataDirectory, "damaged", store, "raft-log"))
 			groupName, _, _ := strings.Cut(store, ".")
-			mayBeWrongCopy := slices.ContainsFunc(w.faults.groupsWithoutReferences, func(id uint32) bool { return groupName == fmt.Sprint("group-", id) })
+			mayBeWrongCopy := slices.ContainsFunc(w.faults.wrongSnapshotGroups[n.id], func(id uint32) bool { return groupName == fmt.Sprint("group-", id) })
 			if err == nil && !mayBeWrongCopy && !slices.Contains(w.faults.corruptedNodeIDs, n.id) {
 				return fmt.Errorf("node %s has set aside the intact store %s", n.name, store)
 			}

@@ -28,8 +28,8 @@ type oracle struct {
 	removals map[body.Hash][]removal
 	// appliedIndexes has the highest index that any replica of each group has applied.
 	appliedIndexes map[uint32]uint64
-	// laggingLookupTimes has the last time at which each key was looked up without a barrier while a leader lagged.
-	laggingLookupTimes map[string]time.Duration
+	// laggingLookupTimes has the last time at which each gateway looked up each key without a barrier while a leader lagged.
+	laggingLookupTimes map[gatewayKey]time.Duration
 }
 
 type groupTerm struct {
@@ -51,7 +51,7 @@ type removal struct {
 func newOracle() oracle {
 	return oracle{
 		root.NewState(), map[uint64]*clustermap.Map{}, map[groupTerm]uint64{}, map[string]wire.WriteStatus{},
-		map[body.Hash][]removal{}, map[uint32]uint64{}, map[string]time.Duration{},
+		map[body.Hash][]removal{}, map[uint32]uint64{}, map[gatewayKey]time.Duration{},
 	}
 }
 
@@ -151,7 +151,7 @@ func (w *world) observeVersion(put *operation, version uint64, expiresAtMs int64
 	}
 	if put.version == 0 && expiresAtMs != 0 {
 		put.expiryTime = time.UnixMilli(expiresAtMs).Sub(w.startTime)
-		if w.faults.wasClockAhead { // expires_at may count from that clock, and then the TTL ends first.
+		if w.faults.wasClockAhead && put.ttl != 0 { // expires_at may count from that clock, and then the TTL ends first.
 			put.expiryTime = min(put.expiryTime, (put.arrivalTime + put.ttl).Truncate(time.Millisecond))
 		}
 	}

@@ -4,15 +4,21 @@ import (
 	"slices"
 
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
 
+type gatewayKey struct {
+	core     *gateway.Gateway
+	indexKey string
+}
+
 // observeLookup records what operation.mayLagLog needs.
-func (w *world) observeLookup(request *wire.LookupRequest) {
-	if w.hasLaggingLeader(request.GroupId) && request.CallerConfirmsTerm {
+func (g *gatewayProcess) observeLookup(request *wire.LookupRequest) {
+	if g.hasLaggingLeader(request.GroupId) && request.CallerConfirmsTerm {
 		for _, key := range request.Keys {
-			w.oracle.laggingLookupTimes[string(key)] = w.getElapsed()
+			g.oracle.laggingLookupTimes[gatewayKey{g.core, string(key)}] = g.getElapsed()
 		}
 	}
 }

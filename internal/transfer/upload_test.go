@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,23 +13,26 @@ import (
 )
 
 func TestValueIsNotUploadedWhileAPutByHashMayTakeEffect(t *testing.T) {
-	var requestCount, uploadCount atomic.Int64
-	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		switch {
-		case requestCount.Add(1) == 1:
-			writer.WriteHeader(http.StatusGatewayTimeout)
-		case request.Method == http.MethodPost:
-			http.Error(writer, `{"error": {"code": "hash_unknown"}}`, http.StatusNotFound)
-		default:
-			uploadCount.Add(1)
-			_, _ = writer.Write([]byte("{}"))
-		}
-	}))
-	defer gateway.Close()
-	tenant, err := client.New(client.Config{Endpoints: []string{gateway.URL}, Token: "token"})
-	require.NoError(t, err)
-	defer tenant.Close()
-	err = new(uploader).putValue(t.Context(), tenant, "key", make([]byte, minPutByHashSize), &client.PutOptions{})
-	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
-	require.Zero(t, uploadCount.Load())
+	for _, retryStatus := range []int{http.StatusNotFound, http.StatusUnprocessableEntity, http.StatusServiceUnavailable} {
+		var requestCount, uploadCount atomic.Int64
+		gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			switch {
+			case requestCount.Add(1) == 1:
+				writer.WriteHeader(http.StatusGatewayTimeout)
+			case request.Method == http.MethodPost:
+				http.Error(writer, `{"error": {"code": "hash_unknown"}}`, retryStatus)
+			default:
+				uploadCount.Add(1)
+				_, _ = writer.Write([]byte("{}"))
+			}
+		}))
+		t.Cleanup(gateway.Close)
+		tenant, err := client.New(client.Config{Endpoints: []string{gateway.URL}, Token: "token", RetryTimeout: time.Second})
+		require.NoError(t, err)
+		t.Cleanup(tenant.Close)
+		err = new(uploader).putValue(t.Context(), tenant, "key", make([]byte, minPutByHashSize), &client.PutOptions{})
+		require.ErrorIs(t, err, client.ErrOutcomeUnknown, "status %d", retryStatus)
+		require.NotErrorIs(t, err, client.ErrInvalid, "status %d", retryStatus)
+		require.Zero(t, uploadCount.Load(), "status %d", retryStatus)
+	}
 }

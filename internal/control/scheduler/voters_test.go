@@ -2,6 +2,8 @@ package scheduler
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -33,7 +35,13 @@ func (s *simulation) requireHealthyGroups() {
 }
 
 func TestFirstVotersAreEvenAndStay(t *testing.T) {
-	for _, test := range []struct{ domainCount, controlCount, voterCount int }{{3, 3, 3}, {4, 4, 3}, {3, 7, 3}, {5, 5, 5}, {6, 6, 5}, {6, 30, 5}} {
+	for _, test := range []struct {
+		domainCount, controlCount, voterCount int
+		leaderCounts                          []int // Three nodes of each cell lead its groups.
+	}{
+		{3, 3, 3, []int{1, 1, 1}}, {4, 4, 3, []int{1, 1, 2}}, {3, 7, 3, []int{1, 1, 1, 1, 1, 2}},
+		{5, 5, 5, []int{1, 2, 2}}, {6, 6, 5, []int{2, 2, 2}}, {6, 30, 5, slices.Repeat([]int{2}, 15)},
+	} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			s := newSimulation(t, clusterShape{test.domainCount, test.controlCount, 6, 256})
 			for _, group := range s.state.Map.Groups {
@@ -41,6 +49,9 @@ func TestFirstVotersAreEvenAndStay(t *testing.T) {
 				require.EqualValues(t, 1, group.ChangedEpoch)
 			}
 			s.requireHealthyGroups()
+			leaderCounts := countVoterLoads(s.state.Map).leaders
+			delete(leaderCounts, 0) // The root group has no preferred leader.
+			require.Equal(t, test.leaderCounts, slices.Sorted(maps.Values(leaderCounts)))
 		})
 	}
 }
@@ -60,7 +71,7 @@ func TestDeadVoterIsReplacedAndGetsNewReplicaIDsWhenItReturns(t *testing.T) {
 	s.restart(dead)
 	s.runFor(time.Minute)
 	s.requireHealthyGroups()
-	require.GreaterOrEqual(t, countVoterLoads(s.state.Map).replicas[1], 4)
+	require.GreaterOrEqual(t, countVoterLoads(s.state.Map).replicas[1], 5)
 	for _, group := range s.state.Map.Groups {
 		if replicaID := root.FindReplica(group.Voters, 1); replicaID != 0 {
 			require.Greater(t, root.GetReplicaEpoch(replicaID), epoch)

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httputil"
@@ -14,10 +15,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/gatewaytest"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
 	"github.com/corvane/certkv/internal/gateway/workerskv"
 	"github.com/corvane/certkv/internal/socket"
+	"github.com/corvane/certkv/internal/wire"
 )
 
 func startServer(t *testing.T) (s *server, address string) {
@@ -115,4 +119,42 @@ func TestRefusedExpectationReachesAClientThatDidNotWait(t *testing.T) {
 	require.NoError(t, err)
 	defer response.Body.Close()
 	require.Equal(t, http.StatusUnauthorized, response.StatusCode)
+}
+
+func TestConcurrentLookupsReturnTheHeadOfTheirOwnTenantAndKey(t *testing.T) {
+	_, address := startServer(t)
+	connections := make([]net.Conn, 192)
+	for index := range connections {
+		connections[index] = connect(t, address)
+	}
+	for index, connection := range connections {
+		tenant := gatewaytest.Tenants[index%2]
+		_, err := fmt.Fprintf(connection, "GET %saccounts/any/storage/kv/namespaces/%s/metadata/key-%d HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer %[2]s\r\n\r\n",
+			workerskv.PathPrefix, tenant, index/2)
+		require.NoError(t, err)
+	}
+	for index, connection := range connections {
+		indexKey := wire.AppendIndexKey(nil, uint64(index%2+1), fmt.Append(nil, "key-", index/2))
+		require.Contains(t, readResponse(t, connection), `"result":`+string(indexKey)+"}")
+	}
+}
+
+func TestRequestsBeyondTheLimitAreRefusedUntilThereIsCapacity(t *testing.T) {
+	s, address := startServer(t)
+	var held []*gateway.Operation
+	for isFull := false; !isFull; {
+		operation := s.gateway.Begin(nil, nil, time.Now())
+		if isFull = operation.Admit(clustermap.Account{ID: 1}, 0) != nil; !isFull {
+			held = append(held, operation)
+		}
+		require.LessOrEqual(t, len(held), 8192)
+	}
+	const requestLine = "HEAD /v1/keys/" + gatewaytest.ValueKey
+	require.Regexp(t, "(?s)^HTTP/1.1 503.*requests in progress", readResponse(t, sendRequest(t, address, "GET /v1/keys/key", "\r\n")))
+	held[0].Close()
+	for range 3 { // Each request releases the only free slot.
+		response, err := io.ReadAll(sendRequest(t, address, requestLine, "Connection: close\r\n\r\n"))
+		require.NoError(t, err)
+		require.Regexp(t, "^HTTP/1.1 200", string(response))
+	}
 }
