@@ -567,10 +567,12 @@ type HeartbeatRequest struct {
 	// Placement groups of which a storage node has copies from before the history, and is no member or previous member.
 	UnassignedPrefixes []uint32 `protobuf:"varint,14,rep,packed,name=unassigned_prefixes,json=unassignedPrefixes,proto3" json:"unassigned_prefixes,omitempty"`
 	// The messages of the node's problem.Set.
-	Problems      []string       `protobuf:"bytes,7,rep,name=problems,proto3" json:"problems,omitempty"`
-	StoreCounts   []*StoreCounts `protobuf:"bytes,15,rep,name=store_counts,json=storeCounts,proto3" json:"store_counts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Problems    []string       `protobuf:"bytes,7,rep,name=problems,proto3" json:"problems,omitempty"`
+	StoreCounts []*StoreCounts `protobuf:"bytes,15,rep,name=store_counts,json=storeCounts,proto3" json:"store_counts,omitempty"`
+	// A point whose map lists this storage node as a holder of each group of which it kept copies from an earlier history.
+	InventoryPoint *HistoryPoint `protobuf:"bytes,20,opt,name=inventory_point,json=inventoryPoint,proto3" json:"inventory_point,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -669,6 +671,13 @@ func (x *HeartbeatRequest) GetProblems() []string {
 func (x *HeartbeatRequest) GetStoreCounts() []*StoreCounts {
 	if x != nil {
 		return x.StoreCounts
+	}
+	return nil
+}
+
+func (x *HeartbeatRequest) GetInventoryPoint() *HistoryPoint {
+	if x != nil {
+		return x.InventoryPoint
 	}
 	return nil
 }
@@ -1181,7 +1190,7 @@ const file_internal_wire_root_proto_rawDesc = "" +
 	"\fControlStats\x12/\n" +
 	"\n" +
 	"led_groups\x18\x01 \x03(\v2\x10.certkv.LedGroupR\tledGroups\x12#\n" +
-	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\xe2\x03\n" +
+	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\xa1\x04\n" +
 	"\x10HeartbeatRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12.\n" +
 	"\astorage\x18\x02 \x01(\v2\x14.certkv.StorageStatsR\astorage\x12.\n" +
@@ -1192,7 +1201,8 @@ const file_internal_wire_root_proto_rawDesc = "" +
 	"\rhistory_point\x18\r \x01(\v2\x14.certkv.HistoryPointR\fhistoryPoint\x12/\n" +
 	"\x13unassigned_prefixes\x18\x0e \x03(\rR\x12unassignedPrefixes\x12\x1a\n" +
 	"\bproblems\x18\a \x03(\tR\bproblems\x126\n" +
-	"\fstore_counts\x18\x0f \x03(\v2\x13.certkv.StoreCountsR\vstoreCounts\"h\n" +
+	"\fstore_counts\x18\x0f \x03(\v2\x13.certkv.StoreCountsR\vstoreCounts\x12=\n" +
+	"\x0finventory_point\x18\x14 \x01(\v2\x14.certkv.HistoryPointR\x0einventoryPoint\"h\n" +
 	"\vStoreCounts\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1d\n" +
 	"\n" +
@@ -1266,14 +1276,15 @@ var file_internal_wire_root_proto_depIdxs = []int32{
 	6,  // 5: certkv.HeartbeatRequest.control:type_name -> certkv.ControlStats
 	15, // 6: certkv.HeartbeatRequest.history_point:type_name -> certkv.HistoryPoint
 	8,  // 7: certkv.HeartbeatRequest.store_counts:type_name -> certkv.StoreCounts
-	9,  // 8: certkv.HeartbeatResponse.orders:type_name -> certkv.ReconcileOrder
-	12, // 9: certkv.AdminRequest.deadline:type_name -> certkv.ProcessTime
-	12, // 10: certkv.AdminResponse.time:type_name -> certkv.ProcessTime
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	15, // 8: certkv.HeartbeatRequest.inventory_point:type_name -> certkv.HistoryPoint
+	9,  // 9: certkv.HeartbeatResponse.orders:type_name -> certkv.ReconcileOrder
+	12, // 10: certkv.AdminRequest.deadline:type_name -> certkv.ProcessTime
+	12, // 11: certkv.AdminResponse.time:type_name -> certkv.ProcessTime
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_root_proto_init() }

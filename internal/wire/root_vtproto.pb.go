@@ -191,6 +191,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.Gateway = m.Gateway.CloneVT()
 	r.Control = m.Control.CloneVT()
 	r.HistoryPoint = m.HistoryPoint.CloneVT()
+	r.InventoryPoint = m.InventoryPoint.CloneVT()
 	if rhs := m.Reports; rhs != nil {
 		tmpContainer := make([]*ReconcileReport, len(rhs))
 		for k, v := range rhs {
@@ -700,6 +701,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 				return false
 			}
 		}
+	}
+	if !this.InventoryPoint.EqualVT(that.InventoryPoint) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1402,6 +1406,18 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InventoryPoint != nil {
+		size, err := m.InventoryPoint.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if len(m.StoreCounts) > 0 {
 		for iNdEx := len(m.StoreCounts) - 1; iNdEx >= 0; iNdEx-- {
@@ -2168,6 +2184,10 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.InventoryPoint != nil {
+		l = m.InventoryPoint.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3905,6 +3925,42 @@ func (m *HeartbeatRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.StoreCounts = append(m.StoreCounts, &StoreCounts{})
 			if err := m.StoreCounts[len(m.StoreCounts)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InventoryPoint", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.InventoryPoint == nil {
+				m.InventoryPoint = &HistoryPoint{}
+			}
+			if err := m.InventoryPoint.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -6555,6 +6611,42 @@ func (m *HeartbeatRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error 
 			}
 			m.StoreCounts = append(m.StoreCounts, &StoreCounts{})
 			if err := m.StoreCounts[len(m.StoreCounts)-1].unmarshalVTUnsafeDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InventoryPoint", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.InventoryPoint == nil {
+				m.InventoryPoint = &HistoryPoint{}
+			}
+			if err := m.InventoryPoint.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -27,6 +27,8 @@ type observedNode struct {
 	problems    []string
 	storeCounts []*wire.StoreCounts
 	exclusion   exclusion
+	// inventoryPoint is that of the current incarnation's last heartbeat.
+	inventoryPoint *wire.HistoryPoint
 
 	statsAt                                         time.Time
 	rateBase                                        *wire.StorageStats
@@ -89,7 +91,7 @@ func (s *Scheduler) observeRecord(node *observedNode, record *wire.Node, now tim
 		}
 		node.lastHeardAt, node.wasHeard = now, true
 		node.storage, node.rateBase, node.control, node.problems = nil, nil, nil, nil
-		node.exclusion = exclusion{}
+		node.exclusion, node.inventoryPoint = exclusion{}, nil
 		clear(node.completedFloors)
 	}
 	if node.isUp() && (hasRestarted && previous.Incarnation != 0 || previous.State != record.State) {
@@ -124,7 +126,7 @@ func (s *Scheduler) HandleHeartbeat(state *root.State, nodeID uint32, request *w
 	node.lastHeardAt, node.wasHeard = now, true
 	node.heartbeatAt = now
 	node.storage, node.gateway, node.control = request.Storage, request.Gateway, request.Control
-	node.problems, node.storeCounts = request.Problems, request.StoreCounts
+	node.problems, node.storeCounts, node.inventoryPoint = request.Problems, request.StoreCounts, request.InventoryPoint
 	s.needsScan = s.needsScan || wasFull != node.isFull()
 	node.measureRepairRate(now)
 	s.observeDamage(node, request.DamagedPrefixes)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/control/root"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // RemovalCheck counts the placement groups that keep a node from being removed. The zero value permits the removal.
@@ -50,13 +49,14 @@ func (s *Scheduler) CheckRemoval(state *root.State, nodeID uint32, now time.Time
 	return check
 }
 
-// mayHaveUnassignedCopies reports whether nodeID is a stopped storage node of a cluster that may have accepted a
-// rollback. The map may have lost its placement groups, and a registration does not prove that it has reported them.
+// mayHaveUnassignedCopies reports whether the cluster may have accepted a rollback that lost placement groups of nodeID,
+// unless that node is up and has reported since that the map lists them all.
 func (s *Scheduler) mayHaveUnassignedCopies(nodeID uint32) bool {
-	current := s.state.Map
-	branches := current.History.GetBranches()
-	return current.Nodes[nodeID].GetRole() == wire.Role_ROLE_STORAGE && !current.IsUp(nodeID) &&
-		len(branches) > 0 && !branches[0].IsOrigin
+	current, node := s.state.Map, s.nodesByID[nodeID]
+	if branches := current.History.GetBranches(); node == nil || !node.isStorage() || len(branches) == 0 || branches[0].IsOrigin {
+		return false
+	}
+	return !node.isUp() || current.PrecedesHistory(node.inventoryPoint.GetEpoch()) || !current.Extends(node.inventoryPoint)
 }
 
 // getConfirmationFloor returns the lowest floor of a pass that started in this term, after the member's last known

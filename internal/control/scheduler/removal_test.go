@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/control/root"
+	"github.com/corvane/certkv/internal/wire"
 )
 
 func (s *simulation) checkRemoval(nodeID uint32) RemovalCheck {
@@ -91,6 +92,21 @@ func TestStoppedNodeMayHoldAnyGroupAfterAcceptedRollback(t *testing.T) {
 	s.apply(&root.Command{Kind: &root.Command_RecordLoss{RecordLoss: &root.RecordLoss{IsRootLossAccepted: true}}})
 	require.Equal(t, RemovalCheck{PendingCount: groupCount}, s.checkRemoval(nodeID))
 	s.runUntilRemovable(nodeID)
+}
+
+func TestRunningNodeMayHoldAnyGroupUntilItReportsItsInventory(t *testing.T) {
+	s := newSimulation(t, smallShape)
+	s.state, _ = s.state.Apply(&root.Entry{BranchId: 1})
+	nodeID, groupCount := s.state.Map.PlacementGroups[0].Members[0], len(s.state.Map.PlacementGroups)
+	countPendingGroups := func(inventoryPoint *wire.HistoryPoint) int {
+		s.scheduler.HandleHeartbeat(s.state, nodeID, &wire.HeartbeatRequest{Incarnation: s.getNode(nodeID).record.Incarnation, InventoryPoint: inventoryPoint}, s.now)
+		return s.checkRemoval(nodeID).PendingCount
+	}
+	earlierPoint := s.state.Map.GetPoint()
+	s.apply(&root.Command{Kind: &root.Command_RecordLoss{RecordLoss: &root.RecordLoss{IsRootLossAccepted: true}}})
+	require.Equal(t, groupCount, countPendingGroups(nil))
+	require.Equal(t, groupCount, countPendingGroups(earlierPoint))
+	require.Less(t, countPendingGroups(s.state.Map.GetPoint()), groupCount)
 }
 
 func TestRegistrationAfterAcceptedRollbackReportsNoGroups(t *testing.T) {

@@ -70,11 +70,17 @@ func (i *inventory) describes(current *clustermap.Map) bool {
 	return i != nil && i.prefixLength == current.PrefixLength && !current.PrecedesHistory(i.historyStartEpoch)
 }
 
+// isInventoryAssigned reports whether the root group knows of all copies that the node kept from an earlier history.
+func (r *Reconciler) isInventoryAssigned(current *clustermap.Map, recorded *wire.HistoryPoint) bool {
+	taken := r.history.inventory.Load()
+	return !current.PrecedesHistory(recorded.GetEpoch()) || taken.describes(current) && len(taken.unassigned) == 0
+}
+
 // recordHistory makes the newest map's point durable. The node deletes, or reports done(F), only after it has returned nil.
 func (r *Reconciler) recordHistory() error {
 	r.history.saveMutex.Lock()
 	defer r.history.saveMutex.Unlock()
-	current, recorded, taken := r.config.GetMap(), r.config.History.GetPoint(), r.history.inventory.Load()
+	current, recorded := r.config.GetMap(), r.config.History.GetPoint()
 	point := current.GetPoint()
 	switch {
 	case !current.IsTrusted() || !current.Extends(recorded):
@@ -83,7 +89,7 @@ func (r *Reconciler) recordHistory() error {
 		return nil
 	case point.BranchId != recorded.GetBranchId() && !hasTwoStorageDomains(current):
 		return errHistoryUnverified // The nodes of one domain may all have lost their records.
-	case current.PrecedesHistory(recorded.GetEpoch()) && (!taken.describes(current) || len(taken.unassigned) > 0):
+	case !r.isInventoryAssigned(current, recorded):
 		return errHistoryUnverified
 	}
 	if err := r.config.History.SavePoint(point); err != nil {
@@ -105,6 +111,9 @@ func hasTwoStorageDomains(current *clustermap.Map) bool {
 
 func (r *Reconciler) fillHistory(request *wire.HeartbeatRequest) {
 	request.HistoryPoint = r.GetHistoryPoint()
+	if current, recorded := r.config.GetMap(), r.config.History.GetPoint(); current.IsTrusted() && current.Extends(recorded) && r.isInventoryAssigned(current, recorded) {
+		request.InventoryPoint = current.GetPoint()
+	}
 	if taken := r.history.inventory.Load(); taken != nil {
 		for _, prefix := range taken.unassigned {
 			request.UnassignedPrefixes = append(request.UnassignedPrefixes, prefix.Encode())
