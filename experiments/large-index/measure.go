@@ -20,6 +20,7 @@ import (
 const (
 	// startDelay lets the generator load its state and warm up.
 	startDelay   = 6 * time.Second
+	indexGroupID = 2
 	pollInterval = 500 * time.Millisecond
 )
 
@@ -125,7 +126,7 @@ func waitUntil(isDone func() bool) {
 // waitForCompactions returns once no replica has written a table for 5 s.
 func waitForCompactions() {
 	waitUntil(func() bool {
-		for _, store := range findStores(indexGroupID) {
+		for _, store := range findStores(getDataDirectory(), indexGroupID) {
 			if time.Since(must(os.Stat(store)).ModTime()) < 5*time.Second {
 				return false
 			}
