@@ -74,3 +74,24 @@ At first only the sender asked for that scrub, and 1 seed in 300 removed the sen
 In simulation seed 187 (1 of 400), a leader without references sent snapshots to both other voters in turn. Three equal digests then confirmed the copies, and
 collection deleted live bodies. Refusing unanimity would leave a group unconfirmed for good after two ordinary replacements. So the scrub now has evidence of its own:
 heads and references cancel in one sum, and a store with another sum mixes its replica id into its digest. It then conflicts with every voter, and the existing rules apply.
+
+## Wrong copies of previous heads
+
+That sum caused an outage of its own. Followers take the previous head of a put from the leader. If the leader has lost it, all of them keep the old reference and count the key twice,
+so the next scrub found every store inconsistent, and the group refused until a salvage. The options were compared by reasoning:
+
+| option | result |
+|---|---|
+| Followers read each previous head | It adds a random read per write to the apply loop of every replica, for a fault that a checksum almost always catches. |
+| Ignore surplus references | A lost head leaves the same trace as a put and a delete through that leader. The followers also differ, because each reads some heads itself, after a restart or a collision of slots. |
+| The leader removes stale references through the log | It does not know those of a follower, and the usage stays wrong. |
+| **Rebuild from the heads** | Writes pay nothing. The group stalls for two scans of the heads and secondary indexes, once per such fault. |
+
+The outcome of an unconditional write does not depend on the copy, so the heads of intact replicas stay equal. A digest therefore has a second hash, without the derived records. A replica whose
+heads differ from an independent majority's is replaced. If that majority has no common state, its leader logs a rebuild. Unconfirmed copies do not count, so a store that spread through snapshots
+keeps its evidence. The first scan of a rebuild sums the records in a million buckets, and the second corrects only those in buckets that are not 0. A salvage uses the same code.
+
+The sum now also covers the expiry indexes and the number of keys, so it finds a head that was lost together with its reference. A sweep no longer trusts a copy that keeps a head,
+because followers that read the head themselves removed it.
+
+Conditions still follow the leader's copy. If followers decided them alone, a wrong leader would assign other versions than they do to all later writes, of any key.

@@ -96,7 +96,7 @@ func (r *Replica) runApplyTask() {
 	}
 }
 
-// applyBatches applies items in one Pebble batch, except that a scrub entry ends a batch.
+// applyBatches applies items in one Pebble batch, except that a scrub entry ends a batch, and a rebuild entry has its own.
 func (r *Replica) applyBatches(items []applyItem) error {
 	entries := slices.Clip(items[0].batch.Entries)
 	for _, item := range items[1:] {
@@ -105,7 +105,7 @@ func (r *Replica) applyBatches(items []applyItem) error {
 	var notifications []notification
 	for start, end := 0, 1; end <= len(entries); end++ {
 		last := entries[end-1]
-		if end < len(entries) && !isScrubEntry(last.Data) {
+		if end < len(entries) && !isScrubEntry(last.Data) && string(entries[end].Data) != rebuildEntry {
 			continue
 		}
 		added, err := r.commitEntries(entries[start:end])
@@ -165,6 +165,10 @@ func (r *Replica) applyEntries(batch *pebble.Batch, entries []protocol.Committed
 			err = writeMembership(batch, r.host.options.ClusterID, *entry.Membership)
 		case len(entry.Data) == 0:
 			err = writeTermRecord(batch, entry.Position)
+		case string(entry.Data) == rebuildEntry && r.options.Derived != nil:
+			r.logger.Warn("rebuilding the derived records", "index", entry.Index)
+			err = r.options.Derived.RebuildDerived(batch, entry.Index)
+			proposalCount++
 		case !isScrubEntry(entry.Data):
 			result, err = r.options.Machine.Apply(batch, Entry{Index: entry.Index, Data: entry.Data})
 			proposalCount++

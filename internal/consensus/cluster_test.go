@@ -143,7 +143,7 @@ func (c *cluster) startReplica(groupID uint32, replicaID uint64, genesis *consen
 	host, machine := node.host, &chainMachine{history: history}
 	_, err := host.StartReplica(consensus.ReplicaOptions{
 		GroupID: groupID, ReplicaID: replicaID, Machine: machine, Peers: listNodeIDs(9), Genesis: genesis,
-		GetRecordBalance: getRecordBalance,
+		Derived: machine,
 		OnStatusChange: func() {
 			if replica := host.Replica(groupID); replica != nil {
 				if status := replica.Status(); status.LeaderNode == consensus.GetReplicaNodeID(replicaID) {

@@ -89,6 +89,14 @@ func (t *digestTable) hasMajority(digest protocol.Digest, voters []uint64) bool 
 	return t.hasAgreement(digest, voters, len(voters)/2+1)
 }
 
+// hasPrimaryMajority does not accept unanimous copies, because only the derived records can show that they lack primary ones.
+func (t *digestTable) hasPrimaryMajority(digest protocol.Digest, voters []uint64) bool {
+	agreeing := filterVoters(voters, func(id uint64) bool {
+		return t.latest[id].Index == digest.Index && t.latest[id].PrimaryHash == digest.PrimaryHash
+	})
+	return hasHash(digest) && len(t.listIndependent(agreeing)) > len(voters)/2
+}
+
 // hasAgreement reports whether all voters have digest, or minVoterCount that are not unconfirmed copies.
 func (t *digestTable) hasAgreement(digest protocol.Digest, voters []uint64, minVoterCount int) bool {
 	agreeing := t.listVotersWith(digest, voters)
@@ -113,6 +121,7 @@ func (t *digestTable) shouldReplaceStore(voters []uint64) bool {
 			return false
 		}
 		isUnanimous := len(t.listVotersWith(other, voters))+len(unreadable) == len(voters)
-		return t.hasMajority(other, voters) || isFirstUnreadable && isUnanimous
+		hasOtherPrimaryRecords := other.PrimaryHash != own.PrimaryHash && hasHash(own) && t.hasPrimaryMajority(other, voters)
+		return t.hasMajority(other, voters) || hasOtherPrimaryRecords || isFirstUnreadable && isUnanimous
 	})
 }

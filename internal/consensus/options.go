@@ -71,9 +71,8 @@ type ReplicaOptions struct {
 	// IsBatchUnindexed gives Apply a cheaper batch that cannot be read.
 	IsBatchUnindexed bool
 
-	// GetRecordBalance, if set, returns values that add up to 0 over all records of a consistent store.
-	// A scrub can then tell that a store is wrong even if every voter has a copy of it.
-	GetRecordBalance func(key, value []byte) uint64
+	// Derived is set if Machine has records that it can compute from its others.
+	Derived DerivedRecords
 
 	// OnStatusChange is called after a field of Status other than AppliedIndex has changed. Calls may
 	// be concurrent, so it reads Replica.Status for the current value. Optional.

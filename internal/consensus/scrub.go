@@ -35,7 +35,9 @@ type scrubState struct {
 	digests        digestTable
 	canConfirmCopy bool // at the last tick
 	snapshotGate   snapshotGate
-	isReplacing    bool // the store was set aside, and no snapshot is installed yet
+	rebuildTick    uint64 // when this replica, if it leads, proposes a rebuild
+	rebuiltIndex   uint64 // the last rebuild entry
+	isReplacing    bool   // the store was set aside, and no snapshot is installed yet
 
 	scan *scrubScan // owned by the scrub task
 
@@ -44,7 +46,7 @@ type scrubState struct {
 }
 
 func isScrubEntry(data []byte) bool {
-	return string(data) == scrubEntry || string(data) == urgentScrubEntry
+	return string(data) == scrubEntry || string(data) == urgentScrubEntry || string(data) == rebuildEntry
 }
 
 // getFirstScrubTick spreads the scrubs of groups that start together.
@@ -69,6 +71,7 @@ func (r *Replica) tickScrub() {
 	r.publishFindings()
 	r.tickSnapshotGate()
 	r.scheduleConfirmation()
+	r.tickRebuild()
 	if s.tickCount >= s.dueTick && s.scannedIndex == 0 && !s.snapshotGate.isWaiting && r.outgoing == nil {
 		r.proposeScrub(scrubEntry)
 	}
@@ -99,10 +102,15 @@ func (r *Replica) proposeScrub(entry string) (isAppended bool) {
 
 // startScrub follows the commit of a scrub entry on the apply task. It supersedes a scan in progress.
 func (r *Replica) startScrub(entry protocol.Committed) {
-	scan := newScrubScan(r.machineStore, r.host.options.FS, entry.Index, string(entry.Data) == urgentScrubEntry)
-	scan.getBalance = r.options.GetRecordBalance
+	scan := newScrubScan(r.machineStore, r.host.options.FS, entry.Index, string(entry.Data) != scrubEntry)
+	if r.options.Derived != nil {
+		scan.audit = r.options.Derived.StartAudit()
+	}
 	s := &r.scrub
 	r.host.mutex.Lock()
+	if string(entry.Data) == rebuildEntry {
+		s.rebuiltIndex = entry.Index
+	}
 	superseded := s.pending
 	s.pending, s.scannedIndex, s.dueTick = scan, entry.Index, s.tickCount+scrubIntervalTicks
 	r.host.mutex.Unlock()
@@ -141,11 +149,11 @@ func (s *scrubState) replaceScan(scan *scrubScan) {
 }
 
 func (r *Replica) completeScan(scan *scrubScan, err error) {
-	digest := protocol.Digest{Index: scan.index, Hash: scan.hash.Sum64()}
+	digest := protocol.Digest{Index: scan.index, Hash: scan.hash.Sum64(), PrimaryHash: scan.primaryHash.Sum64()}
 	if err != nil {
 		r.logger.Error("the scrub cannot read the store", "index", scan.index, "error", err)
 		digest = protocol.Digest{Index: scan.index, IsUnreadable: true}
-	} else if scan.balance != 0 {
+	} else if scan.audit != nil && !scan.audit.IsConsistent() {
 		r.logger.Error("the records of the store contradict each other", "index", scan.index)
 		digest.Hash ^= r.ID() // so that copies of the store conflict, and never confirm each other
 	}

@@ -25,19 +25,20 @@ const (
 // scrubScan verifies every file of a store, and then hashes the state machine's records as of one log index.
 // The files come first and bypass the database, in which a failed read would stop the replica at once.
 type scrubScan struct {
-	index      uint64
-	isUrgent   bool
-	store      *Store // holds one reference
-	view       *pebble.Snapshot
-	fs         vfs.FS
-	getBalance func(key, value []byte) uint64 // may be nil
+	index    uint64
+	isUrgent bool
+	store    *Store // holds one reference
+	view     *pebble.Snapshot
+	fs       vfs.FS
+	audit    RecordAudit // may be nil
 
 	hasListedTables bool
 	tablePaths      []string // not yet verified
 	nextKey         []byte
 	hash            *xxhash.Digest
+	primaryHash     *xxhash.Digest
 	buffer          []byte
-	balance         uint64
+	primaryBuffer   []byte
 }
 
 // newScrubScan requires that index is the last entry applied to store.
@@ -45,7 +46,7 @@ func newScrubScan(store *Store, fs vfs.FS, index uint64, isUrgent bool) *scrubSc
 	store.Retain()
 	return &scrubScan{
 		index: index, isUrgent: isUrgent, store: store, view: store.DB.NewSnapshot(), fs: fs,
-		nextKey: []byte{ReservedKeyPrefix + 1}, hash: xxhash.New(),
+		nextKey: []byte{ReservedKeyPrefix + 1}, hash: xxhash.New(), primaryHash: xxhash.New(),
 	}
 }
 
@@ -116,13 +117,25 @@ func (s *scrubScan) hashRecords(work *pace.Work) (byteCount int64, isDone bool, 
 	iterator.First()
 	s.buffer, err = appendRecords(s.buffer[:0], iterator, scanStepBytes, work)
 	_, _ = s.hash.Write(s.buffer) // It never fails.
-	for records := protocol.NewDecoder(s.buffer); s.getBalance != nil && records.HasMore(); {
-		s.balance += s.getBalance(records.ReadBytes(), records.ReadBytes())
-	}
+	_, _ = s.primaryHash.Write(s.auditRecords(s.buffer))
 	if isDone = !iterator.Valid(); !isDone {
 		s.nextKey = slices.Clone(iterator.Key())
 	}
 	return int64(len(s.buffer)), isDone, errors.Join(err, iterator.Close())
+}
+
+// auditRecords returns the primary ones of encoded records.
+func (s *scrubScan) auditRecords(encoded []byte) []byte {
+	if s.audit == nil {
+		return encoded
+	}
+	s.primaryBuffer = s.primaryBuffer[:0]
+	for records := protocol.NewDecoder(encoded); records.HasMore(); {
+		if key, value := records.ReadBytes(), records.ReadBytes(); !s.audit.AddRecord(key, value) {
+			s.primaryBuffer = protocol.AppendBytes(protocol.AppendBytes(s.primaryBuffer, key), value)
+		}
+	}
+	return s.primaryBuffer
 }
 
 // appendRecords appends keys and values from the position of iterator, until data has targetBytes.

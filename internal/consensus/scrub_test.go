@@ -325,27 +325,3 @@ func TestHostWithoutItsDirectoryAcknowledgesNothing(t *testing.T) {
 		require.ErrorContains(t, host.Err(), "removed or replaced")
 	}
 }
-
-const unbalancedValue = "unbalanced"
-
-func getRecordBalance(_, value []byte) uint64 {
-	if string(value) == unbalancedValue {
-		return 1
-	}
-	return 0
-}
-
-// Snapshots can spread one leader's damage to every voter, whose digests then agree.
-func TestEqualCopiesOfAnInconsistentStoreConflict(t *testing.T) {
-	t.Parallel()
-	c, simulator := newScrubCluster(t, 3, nil)
-	leader := c.waitForLeader(testGroup)
-	for _, nodeID := range listNodeIDs(3) {
-		require.NoError(t, c.getDatabase(nodeID).Set(makeChainKey(5), []byte(unbalancedValue), pebble.NoSync))
-	}
-	c.nodes[leader].host.RequestScrub()
-	simulator.RunFor(scrubDuration)
-	for _, nodeID := range listNodeIDs(3) {
-		require.ElementsMatch(t, c.listOthers(nodeID), c.getReplica(nodeID).GetDamage().ConflictingNodes)
-	}
-}

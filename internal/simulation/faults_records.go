@@ -83,7 +83,17 @@ func (w *world) resolveDigestConflict() bool {
 func (w *world) runWrongHeads() {
 	groupID := w.oracle.root.Map.FindIndexGroup(w.pickKey())
 	replica := pickElement(w, w.listVoterNodes(groupID)).process.control.host.Replica(groupID)
-	recordCount := w.damageRecords(replica, headPrefix, func(value []byte) []byte {
+	recordCount := w.damageHeads(replica)
+	w.requestScrubs()
+	if recordCount > 0 && !w.RunUntil(scenarioTimeout, func() bool { return replica.GetDamage().IsReplacing }) {
+		w.reportViolation(ReplicaIntegrity, "replica %#x of group %d keeps %d wrong heads after a scrub", replica.ID(), groupID, recordCount)
+	}
+	w.runLoad(5 * time.Second)
+	w.checkConvergence()
+}
+
+func (w *world) damageHeads(replica *consensus.Replica) (recordCount int) {
+	return w.damageRecords(replica, headPrefix, func(value []byte) []byte {
 		if w.drawChance(0.5) {
 			return nil
 		}
@@ -94,10 +104,32 @@ func (w *world) runWrongHeads() {
 		requireNoError(err)
 		return changed
 	})
-	w.requestScrubs()
-	if recordCount > 0 && !w.RunUntil(scenarioTimeout, func() bool { return replica.GetDamage().IsReplacing }) {
-		w.reportViolation(ReplicaIntegrity, "replica %#x of group %d keeps %d wrong heads after a scrub", replica.ID(), groupID, recordCount)
+}
+
+// runWrongLeaderWrites replaces and deletes keys through a leader with wrong heads. Its copies of them leave stale
+// references and a wrong usage on every replica.
+func (w *world) runWrongLeaderWrites() {
+	groupID := w.oracle.root.Map.FindIndexGroup(w.pickKey())
+	leader := w.waitForLeader(groupID)
+	if leader == nil {
+		w.reportViolation(Convergence, "group %d has no leader", groupID)
+		return
 	}
+	w.damageHeads(leader.process.control.host.Replica(groupID))
+	writeRate := pickElement(w, []float64{0.5, 1})
+	w.runCheck(Convergence, func(c *clientProcess) error {
+		for _, key := range w.history.keys {
+			if w.drawChance(writeRate) {
+				c.executeWrite(w.startPut(key, w.drawValue()), nil)
+				if w.drawChance(0.3) {
+					c.executeWrite(w.startOperation(kindDelete, key), nil)
+				}
+			}
+		}
+		return nil
+	})
+	w.requestScrubs()
+	w.RunFor(scenarioTimeout)
 	w.runLoad(5 * time.Second)
 	w.checkConvergence()
 }

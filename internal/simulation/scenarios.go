@@ -19,6 +19,7 @@ const scenarioTimeout = 30 * time.Second
 
 var scenarios = map[Scenario]func(*world){
 	"wrong-heads":           (*world).runWrongHeads,
+	"wrong-leader-writes":   (*world).runWrongLeaderWrites,
 	"unknown-command":       (*world).runUnknownCommand,
 	"control-rollback":      (*world).runControlRollback,
 	"overlapping-rollbacks": (*world).runOverlappingRollbacks,

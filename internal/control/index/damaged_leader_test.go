@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/consensus"
 	"github.com/corvane/certkv/internal/control/index/state"
 	"github.com/corvane/certkv/internal/control/index/store"
 	"github.com/corvane/certkv/internal/wire"
@@ -26,11 +27,23 @@ func (h *harness) overwriteLeaderHead(name string, head []byte) {
 
 // buildFollower returns an intact replica that has applied the log of firstGroup.
 func (h *harness) buildFollower() *state.Machine {
-	follower, database := newGroup(h.service, firstGroup).machine, newMemoryStore(h.t)
+	return h.replayLog(newMemoryStore(h.t), false)
+}
+
+// replayLog with shouldReadHeads ignores the leader's copies of heads, as a replica may for any entry.
+func (h *harness) replayLog(database *consensus.Store, shouldReadHeads bool) *state.Machine {
+	follower := newGroup(h.service, firstGroup).machine
 	require.NoError(h.t, follower.Restore(database))
 	log := h.replicas[firstGroup].log
 	for index := range log {
-		applyEntries(h.t, follower, database, log[index:index+1])
+		logged := log[index]
+		if shouldReadHeads {
+			entry := &wire.IndexEntry{}
+			require.NoError(h.t, entry.UnmarshalVT(logged.Data))
+			entry.BasisIndex = 0
+			logged.Data = state.EncodeEntry(entry)
+		}
+		applyEntries(h.t, follower, database, []consensus.Entry{logged})
 	}
 	return follower
 }
@@ -111,6 +124,67 @@ func TestFollowerRefusesOnlyTheExportOfADamagedLeader(t *testing.T) {
 			} else {
 				require.ErrorContains(t, err, "a replica is damaged")
 			}
+		})
+	}
+}
+
+// auditStore returns the primary records, and all records.
+func auditStore(t *testing.T, m *state.Machine, database *consensus.Store) (primary, all map[string]string, isConsistent bool) {
+	iterator, err := database.DB.NewIter(&pebble.IterOptions{LowerBound: []byte{store.OwnershipPrefix}})
+	require.NoError(t, err)
+	primary, all = map[string]string{}, map[string]string{}
+	audit := m.StartAudit()
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		all[string(iterator.Key())] = string(iterator.Value())
+		if !audit.AddRecord(iterator.Key(), iterator.Value()) {
+			primary[string(iterator.Key())] = string(iterator.Value())
+		}
+	}
+	require.NoError(t, iterator.Close())
+	return primary, all, audit.IsConsistent()
+}
+
+func TestRebuildUndoesTheEffectsOfWrongCopiesOfHeads(t *testing.T) {
+	for name, write := range map[string]func(h *harness){
+		"other value": func(h *harness) { h.requireStatus(committed, firstGroup, h.newPut("key", "second")) },
+		"same value":  func(h *harness) { h.requireStatus(committed, firstGroup, h.newPut("key", "first")) },
+		"expiring":    func(h *harness) { h.requireStatus(committed, firstGroup, h.newPut("expiring", "second")) },
+		"put and delete": func(h *harness) {
+			h.requireStatus(committed, firstGroup, h.newPut("key", "second"))
+			h.requireStatus(committed, firstGroup, h.newDelete("key"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			h.commitAll([]*wire.Write{h.newPut("key", "first"), h.newExpiringPut("expiring", time.Hour), h.newExpiringPut("swept", time.Second)})
+			for _, name := range []string{"key", "expiring", "swept"} {
+				h.overwriteLeaderHead(name, nil)
+			}
+			write(h)
+			h.advanceClock(10 * time.Second)
+
+			trustingStore, readingStore := newMemoryStore(t), newMemoryStore(t)
+			trusting, reading := h.replayLog(trustingStore, false), h.replayLog(readingStore, true)
+			expectedPrimary, _, isConsistent := auditStore(t, reading, readingStore)
+			require.True(t, isConsistent)
+			primary, _, isConsistent := auditStore(t, trusting, trustingStore)
+			require.False(t, isConsistent)
+			require.Equal(t, expectedPrimary, primary)
+			expectedUsage := reading.Tenants.GetTotalUsage()
+
+			var rebuilt []map[string]string
+			for m, database := range map[*state.Machine]*consensus.Store{trusting: trustingStore, reading: readingStore} {
+				batch := database.DB.NewBatch()
+				require.NoError(t, m.RebuildDerived(batch, m.GetSummary().AppliedIndex+1))
+				require.NoError(t, m.Commit(func() error { return batch.Commit(pebble.NoSync) }))
+				require.NoError(t, m.Restore(database))
+				primary, all, isConsistent := auditStore(t, m, database)
+				require.True(t, isConsistent)
+				require.Equal(t, expectedPrimary, primary)
+				require.Equal(t, expectedUsage, m.Tenants.GetTotalUsage())
+				rebuilt = append(rebuilt, all)
+			}
+			require.Equal(t, rebuilt[0], rebuilt[1])
 		})
 	}
 }

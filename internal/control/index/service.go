@@ -14,7 +14,6 @@ import (
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/consensus"
 	"github.com/corvane/certkv/internal/control/index/state"
-	"github.com/corvane/certkv/internal/control/index/store"
 	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/fairshare"
 	"github.com/corvane/certkv/internal/keyspan"
@@ -130,7 +129,7 @@ func (s *Service) StartReplica(options consensus.ReplicaOptions) (*consensus.Rep
 	started := newGroup(s, options.GroupID)
 	notifyCaller := options.OnStatusChange
 	options.Machine, options.IsBatchUnindexed = started.machine, true
-	options.GetRecordBalance = store.GetRecordBalance
+	options.Derived = started.machine
 	options.OnStatusChange = func() {
 		if s.getGroup(options.GroupID) == started {
 			started.maintainer.task.Schedule(0)

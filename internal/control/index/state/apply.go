@@ -152,18 +152,19 @@ func (m *Machine) storeResult(write *wire.LoggedWrite, position int, executed Ou
 	}
 }
 
-// applySweep judges each head now, because the leader may have chosen the keys long ago.
+// applySweep judges each head now, because the leader may have chosen the keys long ago. It trusts only a copy
+// that leads to a removal, so that a damaged leader cannot make the heads of the other replicas differ.
 func (m *Machine) applySweep(entry *wire.IndexEntry) error {
 	for position, key := range entry.SweepKeys {
+		isPurged := m.next.IsMoving(key, PhaseReleased) || m.next.IsMoving(key, PhaseDiscarding) || m.Tenants.IsDeleted(store.GetTenantID(key))
 		previous, err := m.readPrevious(entry, position, key, func(copied store.HeadSummary) bool {
-			return !m.next.hasExpired(key, copied.Expiry) || m.isExpiryIndexed(store.ExpiryPrefix, key, copied.ExpiresAtMs) &&
-				m.isExpiryIndexed(store.ElapsedExpiryPrefix, key, copied.ElapsedExpiryMs)
+			return isPurged && copied.Exists() || m.next.hasExpired(key, copied.Expiry) &&
+				m.isExpiryIndexed(store.ExpiryPrefix, key, copied.ExpiresAtMs) && m.isExpiryIndexed(store.ElapsedExpiryPrefix, key, copied.ElapsedExpiryMs)
 		})
 		if err != nil {
 			return err
 		}
-		isPurged := m.next.IsMoving(key, PhaseReleased) || m.next.IsMoving(key, PhaseDiscarding)
-		if isPurged || m.next.hasExpired(key, previous.Expiry) || m.Tenants.IsDeleted(store.GetTenantID(key)) {
+		if isPurged || m.next.hasExpired(key, previous.Expiry) {
 			m.replaceHead(key, previous, nil)
 		}
 	}

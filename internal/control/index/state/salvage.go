@@ -16,8 +16,6 @@ import (
 	"github.com/corvane/certkv/internal/wire"
 )
 
-const rebuildBatchHeadCount = 1 << 16
-
 var (
 	journalSpan    = salvage.GetKindSpan(store.JournalPrefix, store.JournalPrefix)
 	headSpan       = salvage.GetKindSpan(store.HeadPrefix, store.HeadPrefix)
@@ -148,7 +146,12 @@ func (s *Salvager) CompleteState() (losses []string, err error) {
 		return nil, err
 	}
 	recorded := s.Tenants.GetTotalUsage()
-	if err := s.rebuildDerivedRecords(); err != nil {
+	batch := s.next.store.DB.NewBatch()
+	defer batch.Close()
+	if err := s.RebuildDerived(batch, s.next.AppliedIndex); err != nil {
+		return nil, err
+	}
+	if err := batch.Commit(pebble.NoSync); err != nil {
 		return nil, err
 	}
 	switch counted := s.Tenants.GetTotalUsage(); {
@@ -164,18 +167,6 @@ func (s *Salvager) CompleteState() (losses []string, err error) {
 	return losses, nil
 }
 
-func (s *Salvager) scanPrefix(prefix byte, visit func(key, value []byte) error) (err error) {
-	iterator, err := s.next.store.DB.NewIter(nil)
-	if err != nil {
-		return err
-	}
-	scanErr := store.ScanBounds(iterator, store.GetPrefixBounds(prefix), func(key, value []byte) bool {
-		err = visit(key, value)
-		return err == nil
-	})
-	return errors.Join(err, scanErr, iterator.Close())
-}
-
 // removeUnknownHeads names the keys from the log and from the reverse index, which other blocks hold.
 func (s *Salvager) removeUnknownHeads() (losses []string, err error) {
 	for _, span := range s.unknown.GetSpans().Clip(headSpan) {
@@ -189,7 +180,7 @@ func (s *Salvager) removeUnknownHeads() (losses []string, err error) {
 	if len(unreported) > 0 {
 		losses = append(losses, fmt.Sprintf("no replica holds the outcome of the last writes to %d keys", len(unreported)))
 	}
-	err = s.scanPrefix(store.ReferencePrefix, func(reference, _ []byte) error {
+	err = s.scanPrefixes([]byte{store.ReferencePrefix}, func(reference, _ []byte) error {
 		if key := reference[store.ReferenceKeyOffset:]; s.unknown.Contains(store.AppendHeadKey(nil, key)) {
 			s.reportLostKey(key, reference[1:store.ReferenceKeyOffset])
 			delete(unreported, string(key))
@@ -199,7 +190,7 @@ func (s *Salvager) removeUnknownHeads() (losses []string, err error) {
 	for _, key := range slices.Sorted(maps.Keys(unreported)) {
 		s.reportLostKey([]byte(key), nil)
 	}
-	return losses, errors.Join(err, s.scanPrefix(store.HeadPrefix, func(key, _ []byte) error {
+	return losses, errors.Join(err, s.scanPrefixes([]byte{store.HeadPrefix}, func(key, _ []byte) error {
 		if s.unknown.Contains(key) {
 			return s.next.store.DB.Delete(key, pebble.NoSync)
 		}
@@ -213,37 +204,4 @@ func describeBoundary(indexKey []byte, nameIfEmpty string) string {
 	}
 	split := min(len(indexKey), wire.TenantIDSize)
 	return fmt.Sprintf("%q of tenant id %x", indexKey[split:], indexKey[:split])
-}
-
-// rebuildDerivedRecords computes the secondary indexes and the usage from the heads.
-func (s *Salvager) rebuildDerivedRecords() error {
-	s.batch = s.next.store.DB.NewBatch()
-	defer s.batch.Close()
-	for _, span := range secondarySpans {
-		s.deleteRange(store.Bounds{Lower: span.Start, Upper: span.End})
-	}
-	commitWrites := func() error {
-		defer s.batch.Reset()
-		s.writes.MoveTo(s.batch)
-		return s.batch.Commit(pebble.NoSync)
-	}
-	usages, headCount := map[uint64]Usage{}, 0
-	err := s.scanPrefix(store.HeadPrefix, func(key, value []byte) error {
-		head, tenantID := store.ParseHeadSummary(value), store.GetTenantID(key[1:])
-		s.updateSecondaryIndexes(key[1:], store.HeadSummary{}, head)
-		usages[tenantID] = usages[tenantID].add(GetHeadUsage(head))
-		if headCount++; headCount%rebuildBatchHeadCount == 0 {
-			return commitWrites()
-		}
-		return nil
-	})
-	tombstones := s.Tenants.Tombstones
-	s.Tenants.reset()
-	s.Tenants.Tombstones = tombstones
-	for tenantID, counted := range usages {
-		s.Tenants.replaceRow(tenantID, tenantRow{}, tenantRow{counted, s.Tenants.IsDeleted(tenantID)})
-	}
-	s.Tenants.journalRowCount = 1 << 40 // The next record replaces the journal.
-	s.writeJournalRecord()
-	return errors.Join(err, commitWrites())
 }

@@ -86,6 +86,18 @@ func (t *tenantTable) addUsage(tenantID uint64, change Usage) {
 	t.updateRow(tenantID, func(row tenantRow) tenantRow { return tenantRow{row.add(change), row.isDeleted} })
 }
 
+// replaceUsages makes the next journal record a checkpoint.
+func (t *tenantTable) replaceUsages(usages map[uint64]Usage) {
+	var counted tenantTable
+	counted.reset()
+	for tenantID, usage := range usages {
+		counted.replaceRow(tenantID, tenantRow{}, tenantRow{usage, t.IsDeleted(tenantID)})
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.Rows, t.purging, t.total, t.journalRowCount = counted.Rows, counted.purging, counted.total, 1<<40
+}
+
 func (t *tenantTable) markDeleted(tenantIDs []uint64) {
 	for _, tenantID := range tenantIDs {
 		t.updateRow(tenantID, func(row tenantRow) tenantRow { return tenantRow{row.Usage, true} })
