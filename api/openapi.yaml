@@ -990,6 +990,7 @@ components:
         On a key, 404 means that it is absent. 429 and 503 may be retried.
       headers:
         X-Request-Id: {$ref: "#/components/headers/RequestID"}
+        X-Certkv-Error: {required: true, description: "The error's code. A 404 or 503 without it is a proxy's.", schema: {type: string}}
         Retry-After: {description: "Seconds, with 429 and 503.", schema: {type: integer}}
       content:
         application/json:

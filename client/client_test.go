@@ -62,13 +62,18 @@ func newClient(t *testing.T, config client.Config, gateways ...*scriptedGateway)
 
 func respondWithError(statusCode int) http.HandlerFunc {
 	return func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("X-Certkv-Error", "scripted")
 		writer.WriteHeader(statusCode)
 		fmt.Fprint(writer, `{"error": {"code": "scripted", "message": "scripted error"}}`)
 	}
 }
 
+// respondAsProxy has a request id and a JSON error, as some proxies do.
 func respondAsProxy(statusCode int) http.HandlerFunc {
-	return func(writer http.ResponseWriter, _ *http.Request) { http.Error(writer, "from a proxy", statusCode) }
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("X-Request-Id", "1")
+		http.Error(writer, `{"error": {"code": "no_route", "message": "from a proxy"}}`, statusCode)
+	}
 }
 
 func respondWithValue(sent, hashed string) http.HandlerFunc {

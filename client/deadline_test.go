@@ -21,6 +21,7 @@ func expectDeadline(t *testing.T, expected string, next http.HandlerFunc) http.H
 func refuseDeadline(code, replacement string) http.HandlerFunc {
 	return func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("X-Write-Deadline", replacement)
+		writer.Header().Set("X-Certkv-Error", code)
 		writer.WriteHeader(http.StatusConflict)
 		fmt.Fprintf(writer, `{"error": {"code": %q, "message": "scripted refusal"}}`, code)
 	}

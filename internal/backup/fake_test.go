@@ -63,6 +63,7 @@ func (g *fakeGateway) serveGet(writer http.ResponseWriter, key string) {
 		refusal, isRefused = client.Error{StatusCode: http.StatusNotFound, Code: "key_not_found"}, true
 	}
 	if isRefused {
+		writer.Header().Set("X-Certkv-Error", refusal.Code)
 		writer.WriteHeader(refusal.StatusCode)
 		fmt.Fprintf(writer, `{"error": {"code": %q, "message": "refused"}}`, refusal.Code)
 		return

@@ -69,6 +69,7 @@ func (g *fakeGateway) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 				return
 			}
 		}
+		writer.Header().Set("X-Certkv-Error", "hash_unknown")
 		http.Error(writer, `{"error": {"code": "hash_unknown"}}`, http.StatusNotFound)
 	case request.Method == http.MethodPut:
 		g.putCount.Add(1)

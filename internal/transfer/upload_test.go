@@ -20,6 +20,7 @@ func TestValueIsNotUploadedWhileAPutByHashMayTakeEffect(t *testing.T) {
 			case requestCount.Add(1) == 1:
 				writer.WriteHeader(http.StatusGatewayTimeout)
 			case request.Method == http.MethodPost:
+				writer.Header().Set("X-Certkv-Error", "hash_unknown")
 				http.Error(writer, `{"error": {"code": "hash_unknown"}}`, retryStatus)
 			default:
 				uploadCount.Add(1)

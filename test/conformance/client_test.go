@@ -109,7 +109,9 @@ func (c connection) readResponse(method string) response {
 		code, message := result.decodeError()
 		require.Regexp(c.t, `^[a-z_]+$`, code)
 		require.NotEmpty(c.t, message)
+		require.Equal(c.t, code, result.header.Get("X-Certkv-Error"))
 	}
+	require.Equal(c.t, result.status >= http.StatusBadRequest, result.header.Get("X-Certkv-Error") != "", "status %d", result.status)
 	return result
 }
 

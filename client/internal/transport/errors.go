@@ -25,7 +25,7 @@ var (
 // Error is a gateway's error response.
 type Error struct {
 	StatusCode int
-	// Code is the machine-readable cause, such as key_too_long. It is empty if the response had no JSON error.
+	// Code is the machine-readable cause, such as key_too_long. It is empty if the response is not from a gateway.
 	Code       string
 	Message    string
 	RequestID  string
@@ -71,19 +71,15 @@ func (e *Error) Unwrap() error {
 
 func parseError(response *Response) *Error {
 	var document struct {
-		Error struct{ Code, Message string }
+		Error struct{ Message string }
 	}
 	if json.Unmarshal(response.Body, &document) != nil || document.Error.Message == "" {
 		document.Error.Message = http.StatusText(response.StatusCode)
 	}
 	seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16)
 	result := &Error{
-		StatusCode: response.StatusCode, Code: document.Error.Code, Message: document.Error.Message,
+		StatusCode: response.StatusCode, Code: response.Header.Get("X-Certkv-Error"), Message: document.Error.Message,
 		RequestID: response.Header.Get("X-Request-Id"), RetryAfter: time.Duration(seconds) * time.Second,
-	}
-	// The response to HEAD has no body, but only a gateway sets a request id.
-	if result.Code == "" && result.StatusCode == http.StatusNotFound && result.RequestID != "" {
-		result.Code = "not_found"
 	}
 	if result.Code == codeDeadlineRequired || result.Code == codeDeadlineExpired {
 		result.nextDeadline = response.Header.Get(deadlineHeader)

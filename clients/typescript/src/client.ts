@@ -1,9 +1,9 @@
-import { ApiError, NotModifiedError } from "./errors.js";
+import { NotModifiedError } from "./errors.js";
 import { MAX_OPERATIONS } from "./frame.js";
 import { computeHash } from "./hash.js";
 import { buildGetHeaders, MAX_VALUE_BYTES, parseExpiry, parseHead, readEntry } from "./read.js";
 import { Resumption } from "./resume.js";
-import { Transport } from "./transport.js";
+import { isAbsence, Transport } from "./transport.js";
 import type { ClientOptions, Entry, GetOptions, Head, KeyInfo, ListOptions, ListPage, PutOptions, PutResult, RenewOptions, RequestOptions, Usage, Value, WriteOptions, WriteResult } from "./types.js";
 
 const MAX_METADATA_BYTES = 1024;
@@ -118,7 +118,7 @@ export class Client {
       },
     });
     // handleAbsent would also hide the unknown outcome of an earlier attempt.
-    return call.catch((error) => (error instanceof ApiError && error.status === 404 && error.requestId !== null ? null : Promise.reject(error)));
+    return call.catch((error) => (isAbsence(error) ? null : Promise.reject(error)));
   }
 
   /** Deletes the keys with the prefix, not atomically, and returns their number. An empty prefix needs `all`. */
@@ -230,6 +230,9 @@ function buildWriteHeaders(options: WriteOptions): Record<string, string> {
 function copyValue(value: Value): Uint8Array<ArrayBuffer> {
   if (typeof value !== "string" && !(value instanceof Uint8Array) && !(value instanceof ArrayBuffer)) {
     throw new TypeError(`value has type ${typeof value}; expected a string, Uint8Array or ArrayBuffer`);
+  }
+  if (typeof value === "string" && /\p{Surrogate}/u.test(value)) {
+    throw new TypeError("value has an unpaired surrogate, which has no UTF-8 form");
   }
   const bytes = typeof value === "string" ? new TextEncoder().encode(value) : new Uint8Array(value instanceof ArrayBuffer ? value.slice(0) : value);
   // A gateway refuses before the upload ends, which fetch may report as a network error with an unknown outcome.

@@ -16,6 +16,8 @@ const MAX_BACKOFF_MS = 2_000;
 const MAX_REPLACEMENT_COUNT = 3;
 /** A larger body is not sent only to be refused. */
 const MAX_REFUSED_BODY_BYTES = 64 * 1024;
+/** The code of an error response that is not from a gateway. */
+const FOREIGN_CODE = "unknown";
 
 export interface Call<Result> {
   method: "GET" | "HEAD" | "PUT" | "POST" | "PATCH" | "DELETE";
@@ -164,8 +166,7 @@ export class Transport {
       }
       attempt.retryAfterMs = 1000 * Number(response.headers.get("Retry-After")) || 0;
       const error = await readApiError(response);
-      // A 404 without a request id comes from another server, and says nothing about the key.
-      if (error.status === 404 && error.requestId !== null && call.handleAbsent) {
+      if (isAbsence(error) && call.handleAbsent) {
         return call.handleAbsent();
       }
       throw error;
@@ -182,13 +183,18 @@ function isTransient(error: unknown): boolean {
 
 /** Returns whether the attempt certainly had no effect. A proxy's 503 does not promise that. */
 function isRefusal(error: unknown): boolean {
-  return error instanceof ApiError && (error.status < 500 || (error.status === 503 && error.requestId !== null));
+  return error instanceof ApiError && (error.status < 500 || (error.status === 503 && error.code !== FOREIGN_CODE));
+}
+
+/** A proxy's 404 says nothing about the key. */
+export function isAbsence(error: unknown): boolean {
+  return error instanceof ApiError && error.status === 404 && error.code !== FOREIGN_CODE;
 }
 
 async function readApiError(response: Response): Promise<ApiError> {
-  const body = (await response.json().catch(() => null)) as { error?: { code?: string; message?: string } } | null;
+  const body = (await response.json().catch(() => null)) as { error?: { message?: string } } | null;
   const ErrorClass = response.status === 412 ? PreconditionFailedError : ApiError;
-  return new ErrorClass(response.status, body?.error?.code ?? "unknown", body?.error?.message ?? response.statusText, response.headers.get("X-Request-Id"));
+  return new ErrorClass(response.status, response.headers.get("X-Certkv-Error") ?? FOREIGN_CODE, body?.error?.message ?? response.statusText, response.headers.get("X-Request-Id"));
 }
 
 function parseEndpoint(endpoint: string): string {

@@ -25,7 +25,7 @@ function createMockClient(replies: Reply[], options: Partial<ClientOptions> = {}
 }
 
 function replyWithError(status: number, headers: Record<string, string> = {}): Reply {
-  return () => Response.json({ error: { code: "planted", message: "planted failure" } }, { status, headers: { "X-Request-Id": "1", ...headers } });
+  return () => Response.json({ error: { code: "planted", message: "planted failure" } }, { status, headers: { "X-Certkv-Error": "planted", ...headers } });
 }
 
 function replyWithValue(value: string): Reply {
@@ -43,6 +43,11 @@ function replyInChunks(value: Uint8Array, chunkLength: number, init: ResponseIni
 }
 
 const replyWithPutResult: Reply = () => Response.json({ version: "7", hash: EMPTY_HASH, size: 0, expires_at: null });
+/** Some proxies add a request id and a JSON error to their own responses. */
+function replyAsProxy(status: number): Reply {
+  return () => Response.json({ error: { code: "no_route", message: "from a proxy" } }, { status, headers: { "X-Request-Id": "1" } });
+}
+
 const failConnection: Reply = () => Promise.reject(new TypeError("fetch failed"));
 const waitForAbort: Reply = (request) => new Promise((_, reject) => request.signal.addEventListener("abort", () => reject(request.signal.reason)));
 
@@ -154,7 +159,14 @@ test("a body over the size limit is refused", async () => {
 
 test("only a 404 of the store means that the key is absent", async () => {
   assert.equal(await createMockClient([replyWithError(404)]).client.get("k"), null);
-  await assert.rejects(createMockClient([() => new Response("", { status: 404 })]).client.get("k"), ApiError);
+  const { client } = createMockClient([replyAsProxy(404)]);
+  for (const call of [() => client.get("k"), () => client.head("k"), () => client.copy("a", "k"), () => client.renewExpiry("k", { ttlSeconds: 1 })]) {
+    await assert.rejects(call, ApiError);
+  }
+});
+
+test("a 503 of a proxy leaves the outcome of a write unknown", async () => {
+  await assert.rejects(createMockClient([replyAsProxy(503)], { retryTimeoutMs: 100 }).client.put("k", ""), OutcomeUnknownError);
 });
 
 test("an attempt times out, and a signal cancels the call", async () => {
@@ -173,6 +185,7 @@ test("invalid arguments send nothing", async () => {
   await assert.rejects(client.get("k", { offset: 0.5 }), /offset is 0.5/);
   await assert.rejects(client.get("k", { length: 0 }), /length is 0/);
   await assert.rejects(client.put("k", "", { contentType: "a\nb" }), TypeError);
+  await assert.rejects(client.put("k", "a\ud83d"), TypeError);
   assert.equal(requests.length, 0);
   assert.throws(() => createMockClient([], { endpoints: "a.invalid:7400" }), /endpoint is "a.invalid:7400"/);
   assert.throws(() => createMockClient([], { token: "secret\n" }), (error) => error instanceof TypeError && !error.message.includes("secret"));
@@ -187,7 +200,7 @@ test("head reports the size behind a proxy that compresses", async () => {
 });
 
 function refuseDeadline(code: string, replacement: string): Reply {
-  return () => Response.json({ error: { code, message: "planted refusal" } }, { status: 409, headers: { "X-Request-Id": "1", "X-Write-Deadline": replacement } });
+  return () => Response.json({ error: { code, message: "planted refusal" } }, { status: 409, headers: { "X-Certkv-Error": code, "X-Write-Deadline": replacement } });
 }
 
 const listDeadlines = (requests: Request[]) => requests.map((request) => request.headers.get("X-Write-Deadline"));

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"net/http"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/admission"
+	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
 	"github.com/corvane/certkv/internal/gateway/tenants"
@@ -61,6 +63,10 @@ func (s *server) serveAdmin(ctx *httpserver.Exchange, operation *gateway.Operati
 		return err
 	}
 	httpio.SetFailureStatus(ctx, int(response.Status))
+	var document struct{ Error apierror.Error }
+	if response.Status >= http.StatusBadRequest && json.Unmarshal(response.Body, &document) == nil {
+		ctx.Response.Header.Set(errorCodeHeader, document.Error.Code)
+	}
 	ctx.Response.SetBodyRaw(response.Body)
 	return nil
 }

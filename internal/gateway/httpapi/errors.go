@@ -30,6 +30,9 @@ func (*server) ServeError(ctx *httpserver.Exchange, err error) {
 	writeError(ctx, apierror.Invalidf("request_malformed", "the request cannot be read: %.200s", cause))
 }
 
+// errorCodeHeader lets a client tell a gateway's 404 or 503 from a proxy's, which says nothing about the key.
+const errorCodeHeader = "X-Certkv-Error"
+
 var notFoundBody = encodeError(apierror.ErrNotFound)
 
 func encodeError(failure *apierror.Error) []byte {
@@ -40,6 +43,7 @@ func encodeError(failure *apierror.Error) []byte {
 func writeError(ctx *httpserver.Exchange, err error) {
 	failure := apierror.Classify(err)
 	httpio.SetFailureStatus(ctx, failure.Status)
+	ctx.Response.Header.Set(errorCodeHeader, failure.Code)
 	if failure == apierror.ErrNotFound {
 		ctx.Response.SetBodyRaw(notFoundBody)
 	} else {
