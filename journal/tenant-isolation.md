@@ -255,3 +255,28 @@ So a small duplicate writes as many zeros beyond the last record, while another 
 A latency threshold then identified duplicate puts of 1 KiB, 256 KiB and 2 MiB in 49.3, 54.0 and 48.5% of the probes, but the following get of 2 MiB in 59.7%.
 The set of recent reads, which selects the page cache, was keyed by hash; it is now keyed by file too. One further run on busy cores gave 47.0% for that get, and an unexplained 56.7% for its put.
 Two channels remain: a small body's pages that another tenant's get has cached, and the cheaper fsync of the write that follows padding.
+
+### The page cache
+
+`duplicate_timing` passes, but its gets of up to 1 MiB are answered from the gateway's cache. With the get sent through a second gateway, a threshold identified duplicates
+with these accuracies (400 probes each on busy cores; chance is 45 to 55%):
+
+| the other tenants had | 2 KiB | 20 KiB | 48 KiB | 256 KiB |
+|---|--:|--:|--:|--:|
+| only stored the bytes, before | 47% | 64% | 45% | 49% |
+| only stored the bytes, after | 51% | 49% | 56% | 48% |
+| also read them twice, before | 47% | 69% | 73% | 62% |
+| also read them twice, after | 50% | 69% | 62% | 63% |
+
+From 8 KiB on a put bypasses the page cache, but the comparison of a duplicate filled it up to 32 KiB. The comparison now uses the put's threshold.
+
+**What remains.** A get that reaches a storage node is 0.1 to 0.4 ms faster if another tenant's get has cached the pages. That applies from 8 KiB to 1 MiB at once, and to any size
+once the prober has waited for its own pages to be evicted. The write chooses by the mean size of its group commit, so a prober that controls a whole commit can still make the
+comparison differ from the write. The prober must know all of the bytes. No cheap mechanism is sound:
+
+| option | why not |
+|---|---|
+| Append each duplicate again | It hides only earlier reads, leaves garbage, and lets the first holder see its pages turn cold when another tenant puts the bytes. |
+| Evict the pages at a duplicate put | The same two leaks, and the kernel may keep a page. |
+| Use the page cache only for a tenant's repeated reads | Every first get of a small value would wait for the disk. |
+| A hash that includes the tenant | Sound, but it ends deduplication between tenants and changes the hashes of the API. |

@@ -94,3 +94,24 @@ func TestReadCachedReturnsOnlyAnIntactCopyFromThePageCache(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, content, 0o600))
 	require.Nil(t, store.ReadCached(value.Hash), "damaged copy")
 }
+
+func TestDuplicateLeavesThePageCacheLikeANewBody(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{directRecordBytes / 2, directRecordBytes, directReadBytes - 1, 2 * directReadBytes} {
+		store := openStore(t, Options{Directory: t.TempDir()})
+		t.Cleanup(func() { closeStore(t, store) })
+		value := makeBody(1, size)
+		var isCached [2]bool
+		for index := range isCached {
+			require.NoError(t, store.Put([]Body{value}))
+			stored, err := store.findCopy(value.Hash)
+			require.NoError(t, err)
+			file, err := store.acquireCopyFile(stored, false)
+			require.NoError(t, err)
+			start, _ := stored.getExtent()
+			isCached[index] = isInPageCache(file.File, start, start+1)
+			file.release()
+		}
+		require.Equal(t, isCached[0], isCached[1], "size=%d", size)
+	}
+}

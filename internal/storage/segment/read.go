@@ -67,7 +67,6 @@ func (s *Store) verifyData(stored entry, data []byte) (body.Tree, error) {
 }
 
 // readBody returns the current copy of hash. data is a part of pooled, which goes to buffer.Put.
-// A large body enters the page cache only with mayCache, and at its second read, so that scans and repair do not fill it.
 // Without mayCache the result may lead to a receipt, so it must not come from a descriptor of a removed file.
 func (s *Store) readBody(hash body.Hash, mayCache bool, class diskqueue.Class) (stored entry, data, pooled []byte, err error) {
 	for {
@@ -77,7 +76,7 @@ func (s *Store) readBody(hash body.Hash, mayCache bool, class diskqueue.Class) (
 		if !mayCache {
 			s.checkSegment(stored.fileID)
 		}
-		data, pooled, err = s.readCopy(stored, stored.size >= directReadBytes && (!mayCache || !s.recordRead(stored, hash)), class)
+		data, pooled, err = s.readCopy(stored, s.shouldReadDirectly(stored, mayCache), class)
 		if err != nil {
 			// Only the disk's content condemns a copy, not a cached page or one failed read.
 			data, pooled, err = s.readCopy(stored, true, class)
@@ -93,6 +92,15 @@ func (s *Store) readBody(hash body.Hash, mayCache bool, class diskqueue.Class) (
 		}
 		// The copy was moved or deleted during the read.
 	}
+}
+
+// shouldReadDirectly lets a large body enter the page cache only at its second read. Without mayCache, only a body
+// that a put would cache enters it: the comparison of a duplicate must not make the next get faster.
+func (s *Store) shouldReadDirectly(stored entry, mayCache bool) bool {
+	if !mayCache {
+		return recordHeaderSize+stored.size >= directRecordBytes
+	}
+	return stored.size >= directReadBytes && !s.recordRead(stored, stored.hash)
 }
 
 func (s *Store) readCopy(stored entry, direct bool, class diskqueue.Class) (data, pooled []byte, err error) {
