@@ -36,11 +36,11 @@ type tenantRow struct {
 type tenantTable struct {
 	changedRows     []byte // by the current entry
 	journalRowCount int
-	Tombstones      tombstoneSet
 
-	mutex sync.Mutex
-	Rows  map[uint64]tenantRow // of the tenants that have heads
-	total Usage
+	mutex      sync.Mutex
+	Tombstones tombstoneSet
+	Rows       map[uint64]tenantRow // of the tenants that have heads
+	total      Usage
 	// purging has the deleted tenants that still have heads.
 	purging map[uint64]struct{}
 }
@@ -54,13 +54,26 @@ func (t *tenantTable) reset() {
 
 func (t *tenantTable) IsDeleted(tenantID uint64) bool { return t.Tombstones.containsTenant(tenantID) }
 
+// lockAndCheckDeleted is IsDeleted for other readers than the state machine.
+func (t *tenantTable) lockAndCheckDeleted(tenantID uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.IsDeleted(tenantID)
+}
+
+func (t *tenantTable) addTombstones(start, end uint64) (isChanged bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.Tombstones.addInterval(start, end)
+}
+
 // replaceRow requires previous to be the current row.
 func (t *tenantTable) replaceRow(tenantID uint64, previous, row tenantRow) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	if row.isDeleted {
 		t.Tombstones.addTenant(tenantID)
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	t.total = t.total.add(row.subtract(previous.Usage))
 	if row.KeyCount == 0 {
 		delete(t.Rows, tenantID)
@@ -107,7 +120,7 @@ func (t *tenantTable) markDeleted(tenantIDs []uint64) {
 // mergeTombstones adds the tombstones of another group, and starts the purge of their imported heads.
 func (t *tenantTable) mergeTombstones(runs []uint64) {
 	for start, end := range decodeRuns(runs) {
-		if t.Tombstones.addInterval(start, end) {
+		if t.addTombstones(start, end) {
 			t.changedRows = appendRow(t.changedRows, start, end, 0, rowKindTombstones)
 		}
 	}
@@ -165,7 +178,7 @@ func (t *tenantTable) loadRows(packed []byte) error {
 		first, second, third := binary.LittleEndian.Uint64(encoded), binary.LittleEndian.Uint64(encoded[8:]), binary.LittleEndian.Uint64(encoded[16:])
 		switch kind := encoded[24]; kind {
 		case rowKindTombstones:
-			t.Tombstones.addInterval(first, second)
+			t.addTombstones(first, second)
 		case rowKindUsage, rowKindDeleted:
 			t.replaceRow(first, t.Rows[first], tenantRow{Usage{second, third, 0}, kind == rowKindDeleted})
 		case rowKindAttributes:

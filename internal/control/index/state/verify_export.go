@@ -11,14 +11,11 @@ import (
 	"github.com/corvane/certkv/internal/wire"
 )
 
-// VerifyChunk skips the keys that have changed since the export, which a later chunk has.
+// VerifyChunk skips the keys that have a change record from after the export, because a later chunk has them.
 func (m *Machine) VerifyChunk(read *Snapshot, number uint64, chunk *wire.MoveChunk) error {
 	move, err := read.getExportedMove(number)
 	if err != nil {
 		return err
-	}
-	if read.restoredIndex > chunk.AppliedIndex {
-		return rpc.Errorf(rpc.CodeUnavailable, "chunk has applied index %d, and the replica was restored at %d", chunk.AppliedIndex, read.restoredIndex)
 	}
 	exported := map[string][]byte{}
 	if err := read.visitCoveredKeys(move.Span, chunk, func(key []byte) { exported[string(key)] = nil }); err != nil {
@@ -36,8 +33,20 @@ func (m *Machine) VerifyChunk(read *Snapshot, number uint64, chunk *wire.MoveChu
 	if err := read.readHeads(keys, heads, indexes); err != nil {
 		return err
 	}
+	changedKeys := map[string]bool{}
+	laterChanges := store.GetPrefixBounds(store.ChangePrefix)
+	laterChanges.Lower = store.AppendNumberedKey(nil, store.ChangePrefix, chunk.AppliedIndex+1, 0)
+	if err := read.scan(laterChanges, func(_, change []byte) bool {
+		changedKeys[string(change[ResultRecordSize:])] = true
+		return true
+	}); err != nil {
+		return err
+	}
 	for index, key := range keys {
-		if head := exported[string(key)]; !bytes.Equal(head, heads[index]) && m.getModifiedIndex(key).Load() <= chunk.AppliedIndex {
+		head := exported[string(key)]
+		// A sweep leaves no change record. The target drops such a head by the same rule.
+		isSwept := len(heads[index]) == 0 && (read.hasExpired(key, store.ParseExpiry(head)) || m.Tenants.lockAndCheckDeleted(store.GetTenantID(key)))
+		if !bytes.Equal(head, heads[index]) && !changedKeys[string(key)] && !isSwept {
 			return rpc.Errorf(rpc.CodeInvalid, "a replica is damaged: node %d exported version %d of index key %x, and another has a different head of version %d",
 				chunk.ExporterNodeId, store.ParseHeadSummary(head).Version, key, store.ParseHeadSummary(heads[index]).Version)
 		}
