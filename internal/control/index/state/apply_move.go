@@ -3,6 +3,8 @@ package state
 import (
 	"bytes"
 	"cmp"
+	"errors"
+	"slices"
 
 	"github.com/corvane/certkv/internal/control/index/store"
 	"github.com/corvane/certkv/internal/keyspan"
@@ -100,6 +102,12 @@ func (m *Machine) acceptHandover(handover *wire.Handover) {
 
 func (m *Machine) enterPhase(entry *wire.IndexEntry, move *wire.MoveProgress) error {
 	step, spans := entry.MoveStep, m.next.GetOwnedSpans()
+	startsImport := move.Phase == phaseNone && step.Phase == PhaseImporting && !spans.Overlaps(move.Span)
+	if startsImport || IsPurging(move) { // Only its end can follow a purge.
+		if err := m.removeHeads(move.Span); err != nil {
+			return err
+		}
+	}
 	move.Phase = step.Phase
 	switch step.Phase {
 	case PhaseExporting:
@@ -133,6 +141,36 @@ func (m *Machine) enterPhase(entry *wire.IndexEntry, move *wire.MoveProgress) er
 	default:
 	}
 	return m.saveOwnership(spans, move)
+}
+
+// removeHeads finds a head only if the leader that swept span had lost it. An import would make that a live key again.
+func (m *Machine) removeHeads(span *wire.Span) error {
+	iterator, err := m.next.store.DB.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	var keys [][]byte
+	err = store.ScanBounds(iterator, store.GetHeadBounds(span), func(key, _ []byte) bool {
+		keys = append(keys, bytes.Clone(key[1:]))
+		return true
+	})
+	if err := errors.Join(err, iterator.Close()); err != nil {
+		return err
+	}
+	for key := range m.pendingHeads {
+		if keyspan.Contains(span, []byte(key)) {
+			keys = append(keys, []byte(key))
+		}
+	}
+	slices.SortFunc(keys, bytes.Compare) // The journal record has the changed tenants in this order.
+	for _, key := range keys {
+		head, err := m.readHead(key)
+		if err != nil {
+			return err
+		}
+		m.replaceHead(key, store.ParseHeadSummary(head), nil)
+	}
+	return nil
 }
 
 func (m *Machine) importChunk(entry *wire.IndexEntry, move *wire.MoveProgress) error {
