@@ -26,14 +26,22 @@ func (n *controlNode) confirmPurge(ctx context.Context, _ *rpc.Incoming, request
 		return nil, err
 	}
 	state := replica.machine.GetState()
-	if state.Tenants.FindByID(request.TenantId).GetState() != wire.TenantState_TENANT_STATE_PURGING {
-		return nil, rpc.Errorf(rpc.CodeInvalid, "the root replica of node %s is not purging tenant %016x", n.Identity.Name, request.TenantId)
-	}
-	// A restored root group may have lost the restore of the tenant on all replicas.
-	if len(state.Map.PlacementGroups) > 0 && !state.Map.IsTrusted() {
-		return nil, rpc.Errorf(rpc.CodeUnavailable, "the storage nodes have not confirmed the history of epoch %d", state.Map.Epoch)
+	if err := checkPurge(state.Map, state.Tenants.FindByID(request.TenantId)); err != nil {
+		return nil, fmt.Errorf("tenant %016x on node %s: %w", request.TenantId, n.Identity.Name, err)
 	}
 	return &wire.Empty{}, replica.CheckIndependence()
+}
+
+// checkPurge accepts a nil tenant.
+func checkPurge(current *clustermap.Map, tenant *wire.Tenant) error {
+	if tenant.GetState() != wire.TenantState_TENANT_STATE_PURGING {
+		return rpc.Errorf(rpc.CodeInvalid, "the root replica is not purging the tenant")
+	}
+	// A restored root group may have lost the restore of the tenant on all replicas.
+	if len(current.PlacementGroups) > 0 && !current.IsTrusted() {
+		return rpc.Errorf(rpc.CodeUnavailable, "the storage nodes have not confirmed the history of epoch %d", current.Epoch)
+	}
+	return nil
 }
 
 // requestPurgeConfirmation asks a second replica, because a damaged leader may have lost the restore of the tenant.

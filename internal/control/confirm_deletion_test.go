@@ -13,6 +13,7 @@ import (
 	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/node"
 	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -24,7 +25,8 @@ func TestPurgeOfRestoredTenantIsNotConfirmed(t *testing.T) {
 	c.requireStatus(http.StatusOK, http.MethodPost, "/tenants/shop/restore", "")
 	caller, request := c.startClient("caller", credentials.RoleControl, 0), &wire.ConfirmPurgeRequest{TenantId: tenantID}
 	_, err = routing.CallLeader(c.newContext(), caller.Router, clustermap.RootGroupID, wire.ConfirmPurge, request, time.Second)
-	require.ErrorContains(t, err, "is not purging tenant")
+	require.ErrorContains(t, err, "is not purging the tenant")
+	require.Equal(t, rpc.CodeInvalid, rpc.Classify(err).Code)
 }
 
 // A root group cannot tell its restart from a restore of its disks.
@@ -42,4 +44,15 @@ func TestPurgeWaitsForConfirmedHistory(t *testing.T) {
 	c.requireStatus(http.StatusOK, http.MethodPatch, "/settings", `{"tenant_retention": "100ms"}`)
 	time.Sleep(3 * tenantCheckInterval)
 	c.requireStatus(http.StatusOK, http.MethodPost, "/tenants/shop/restore", "")
+}
+
+// A root group may be restored to a state in which the purge has started.
+func TestStartedPurgeIsNotConfirmedWithoutTrustedHistory(t *testing.T) {
+	checkWith := func(history *wire.History) error {
+		current := &clustermap.Map{History: history, PlacementGroups: []*wire.PlacementGroup{{}}}
+		return checkPurge(current, &wire.Tenant{State: wire.TenantState_TENANT_STATE_PURGING})
+	}
+	require.NoError(t, checkWith(&wire.History{IsConfirmed: true}))
+	require.ErrorContains(t, checkWith(&wire.History{}), "have not confirmed the history")
+	require.ErrorContains(t, checkWith(&wire.History{IsConfirmed: true, Mismatch: &wire.HistoryMismatch{}}), "have not confirmed the history")
 }

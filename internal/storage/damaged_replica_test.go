@@ -60,6 +60,34 @@ func TestSingleReplicaPermitsRepairButNoDeletion(t *testing.T) {
 	require.True(t, c.nodes[3].store.Has(garbage.Hash))
 }
 
+// The replica that each list asks first changes from pass to pass.
+func TestTwoReplicasSufficeForEveryPass(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.groups[lowGroupID].unreachableNodeIDs = []uint32{101}
+	for seed := range 20 {
+		garbage := newBody(seed, 100)
+		c.storeCopies(garbage, c.current.Epoch, 1)
+		c.fence()
+		require.True(t, c.nodes[1].reconcileOne().IsComplete)
+		require.False(t, c.nodes[1].store.Has(garbage.Hash))
+	}
+}
+
+func TestRangeThatOneNodeListsThroughTwoGroupsPermitsNoDeletion(t *testing.T) {
+	c, live := newTestCluster(t, 3), newBody(1, 100)
+	c.putKey("a", live, 1, 2)
+	c.fence()
+	low, high := c.groups[lowGroupID], c.groups[highGroupID]
+	low.damagedNodeID, high.damagedNodeID = 101, 101
+	low.unreachableNodeIDs, high.unreachableNodeIDs = []uint32{102, 103}, []uint32{101, 103}
+	c.runAfterLists(1, func() {
+		low.spans, high.spans, low.heads, high.heads = nil, []*wire.Span{{}}, nil, low.heads
+		low.unreachableNodeIDs, high.unreachableNodeIDs = high.unreachableNodeIDs, low.unreachableNodeIDs
+	})
+	require.False(t, c.nodes[1].reconcileOne().IsComplete)
+	require.True(t, c.nodes[1].store.Has(live.Hash))
+}
+
 func TestCollectionProceedsWhileSnapshotsDiffer(t *testing.T) {
 	c := newTestCluster(t, 3)
 	garbage := newBody(2, 100)

@@ -49,7 +49,7 @@ var removedSafeguards = []struct {
 	},
 	{
 		"report of unassigned copies to a new history", "storage", "TestNodeReportsUnassignedCopiesToNewHistory",
-		substitution{"storage/reconcile/history.go", " || len(taken.unassigned) > 0", ""},
+		substitution{"storage/reconcile/history.go", " && len(taken.unassigned) == 0", ""},
 	},
 	{
 		"branch id of a history point", "control/root", "TestHistoryIsContradictedOnlyByPointsThatItLacks",
@@ -88,8 +88,28 @@ var removedSafeguards = []struct {
 		substitution{"storage/heartbeat.go", "p.service.PinAll(registered)", "_ = registered"},
 	},
 	{
-		"disjoint replicas for two lists", "storage", "TestSingleReplicaPermitsRepairButNoDeletion",
+		"disjoint replicas for two lists", "storage", "TestTwoReplicasSufficeForEveryPass",
 		substitution{"storage/reconcile/replicas.go", "answered, s.excluded[groupID]", "answered"},
+	},
+	{
+		"disjoint nodes for a moved range", "storage", "TestRangeThatOneNodeListsThroughTwoGroupsPermitsNoDeletion",
+		substitution{"storage/reconcile/list.go", " && !hasCommonSource(list.fencedSnapshots, second.fencedSnapshots)", ""},
+	},
+	{
+		"completeness of the second list", "storage", "TestSingleReplicaPermitsRepairButNoDeletion",
+		substitution{"storage/reconcile/list.go", "second.isComplete && ", ""},
+	},
+	{
+		"confirmed history before a purge starts", "control", "TestPurgeWaitsForConfirmedHistory",
+		substitution{"control/root/history.go", "t.Map.AwaitsConfirmation() || t.Map.Settings", "t.Map.Settings"},
+	},
+	{
+		"confirmed history before a purge continues", "control", "TestStartedPurgeIsNotConfirmedWithoutTrustedHistory",
+		substitution{"control/confirm_deletion.go", "&& !current.IsTrusted()", "&& false"},
+	},
+	{
+		"independent replicas before a rebuild", "consensus", "TestEqualCopiesOfAnInconsistentStoreConflict",
+		substitution{"consensus/digests.go", "len(t.listIndependent(agreeing)) > len(voters)/2", "len(agreeing) > len(voters)/2"},
 	},
 	{
 		"confirmation of drops", "storage", "TestMapOfDamagedRootReplicaDropsNoPlacementGroup",
