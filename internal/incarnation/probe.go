@@ -1,6 +1,7 @@
 package incarnation
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 
@@ -8,6 +9,9 @@ import (
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
+
+// ErrOtherCopy refuses a process without ending it.
+var ErrOtherCopy = errors.New("belongs to another copy of the cluster")
 
 // probeNode returns the incarnation of nodeID that answers at address, or nil.
 func (r *Registry) probeNode(nodeID uint32, address string) *wire.Incarnation {
@@ -60,15 +64,15 @@ func (r *Registry) checkSameCluster(client *credentials.Identity, claimedNodes [
 		}
 		probes.Go(func() {
 			if (isNewer(claimed, known) || r.isRunning(claimed)) && (known == r.self || r.isRunning(known)) {
-				conflicts <- fmt.Errorf("node %s belongs to another copy of the cluster: it has control node %d at %s, which is running at %s",
-					client.Name, known.NodeId, claimed.Address, known.Address)
+				conflicts <- fmt.Errorf("node %s %w: it has control node %d at %s, which is running at %s",
+					client.Name, ErrOtherCopy, known.NodeId, claimed.Address, known.Address)
 			}
 		})
 	}
 	probes.Wait()
 	if forkCount > 1 && client.Role == credentials.RoleControl {
-		return fmt.Errorf("node %s belongs to another copy of the cluster: %d control nodes have run at other addresses in it; "+
-			"to join this one, start it on an empty directory", client.Name, forkCount)
+		return fmt.Errorf("node %s %w: %d control nodes have run at other addresses in it; "+
+			"to join this one, start it on an empty directory", client.Name, ErrOtherCopy, forkCount)
 	}
 	// Another role's vector is not merged. A single conflict in it is a replaced process, since a copy needs a majority.
 	if len(conflicts) > 1 || len(conflicts) == 1 && client.Role == credentials.RoleControl {

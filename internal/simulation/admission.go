@@ -17,6 +17,8 @@ type admission struct {
 	connections map[*controlProcess]*connection
 	// senders has the incarnations of each node whose messages this process accepted, oldest first.
 	senders map[uint32][]uint64
+	// isTakenForCopy reports that a peer has refused this process as part of another copy of the cluster.
+	isTakenForCopy bool
 }
 
 type connection struct {
@@ -51,7 +53,7 @@ func (c *controlProcess) openRegistry() bool {
 		c.stopRefusedProcess(c.node, err)
 		return false
 	}
-	c.admission = admission{registry, map[*controlProcess]*connection{}, map[uint32][]uint64{}}
+	c.admission = admission{registry: registry, connections: map[*controlProcess]*connection{}, senders: map[uint32][]uint64{}}
 	registry.NotifyReplaced(func(nodeID uint32) { c.host.ForgetReports(nodeID) })
 	return true
 }
@@ -99,6 +101,7 @@ func (c *controlProcess) openConnection(server *controlProcess) *connection {
 	defer server.checkIdentity()
 	version := c.registry.GetVersion()
 	reply, _, serverErr := server.registry.AdmitClient(c.node.getControlIdentity(), c.registry.BuildGreeting())
+	c.isTakenForCopy = c.isTakenForCopy || errors.Is(serverErr, incarnation.ErrOtherCopy)
 	if _, err := c.registry.AdmitServer(server.node.getControlIdentity(), reply); err == nil && serverErr == nil {
 		c.connections[server] = &connection{sentVersion: version, mergedVersion: version}
 	}

@@ -107,6 +107,9 @@ func Run(options Options) (result Result) {
 	w.runPhases(options)
 	for _, n := range w.nodes {
 		w.crashNode(n, true)
+		if n.duplicate != nil {
+			w.crashNode(n.duplicate, true)
+		}
 	}
 	w.checkHistory()
 	w.client.stopCoroutines()
