@@ -94,4 +94,6 @@ keeps its evidence. The first scan of a rebuild sums the records in a million bu
 The sum now also covers the expiry indexes and the number of keys, so it finds a head that was lost together with its reference. A sweep no longer trusts a copy that keeps a head,
 because followers that read the head themselves removed it.
 
-Conditions still follow the leader's copy. If followers decided them alone, a wrong leader would assign other versions than they do to all later writes, of any key.
+Conditions at first still followed the leader's copy, on the assumption that all replicas then decide alike. An audit showed that they do not: a follower reads its own head for an equal hash.
+Only the replicas that committed the write used a version, so the leader acknowledged every later put of any key under another version than the followers stored, and a stale `If-Match` could commit.
+Now every put uses up a version whatever its outcome, and every replica reads the head for a condition. That costs a point read per conditional write and replica; unconditional writes pay nothing.

@@ -191,6 +191,8 @@ type IndexEntry struct {
 	BasisIndex    uint64         `protobuf:"varint,2,opt,name=basis_index,json=basisIndex,proto3" json:"basis_index,omitempty"`
 	PreviousHeads [][]byte       `protobuf:"bytes,3,rep,name=previous_heads,json=previousHeads,proto3" json:"previous_heads,omitempty"`
 	Writes        []*LoggedWrite `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`
+	// Every put and renewal uses up a version, whatever its outcome. It is false in format 1.
+	ReservesVersions bool `protobuf:"varint,16,opt,name=reserves_versions,json=reservesVersions,proto3" json:"reserves_versions,omitempty"`
 	// Each head is removed if it has expired, its tenant is deleted or its span is being purged.
 	SweepKeys        [][]byte            `protobuf:"bytes,5,rep,name=sweep_keys,json=sweepKeys,proto3" json:"sweep_keys,omitempty"`
 	EpochFloor       uint64              `protobuf:"varint,6,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
@@ -287,6 +289,13 @@ func (x *IndexEntry) GetWrites() []*LoggedWrite {
 		return x.Writes
 	}
 	return nil
+}
+
+func (x *IndexEntry) GetReservesVersions() bool {
+	if x != nil {
+		return x.ReservesVersions
+	}
+	return false
 }
 
 func (x *IndexEntry) GetSweepKeys() [][]byte {
@@ -555,7 +564,7 @@ const file_internal_wire_index_log_proto_rawDesc = "" +
 	"\ris_map_behind\x18\f \x01(\bR\visMapBehind\x12\"\n" +
 	"\rkeep_until_ms\x18\r \x01(\x03R\vkeepUntilMs\x12\x1d\n" +
 	"\n" +
-	"is_renewal\x18\x1e \x01(\bR\tisRenewal\"\xf3\x04\n" +
+	"is_renewal\x18\x1e \x01(\bR\tisRenewal\"\xa0\x05\n" +
 	"\n" +
 	"IndexEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
@@ -567,7 +576,8 @@ const file_internal_wire_index_log_proto_rawDesc = "" +
 	"\vbasis_index\x18\x02 \x01(\x04R\n" +
 	"basisIndex\x12%\n" +
 	"\x0eprevious_heads\x18\x03 \x03(\fR\rpreviousHeads\x12+\n" +
-	"\x06writes\x18\x04 \x03(\v2\x13.certkv.LoggedWriteR\x06writes\x12\x1d\n" +
+	"\x06writes\x18\x04 \x03(\v2\x13.certkv.LoggedWriteR\x06writes\x12+\n" +
+	"\x11reserves_versions\x18\x10 \x01(\bR\x10reservesVersions\x12\x1d\n" +
 	"\n" +
 	"sweep_keys\x18\x05 \x03(\fR\tsweepKeys\x12\x1f\n" +
 	"\vepoch_floor\x18\x06 \x01(\x04R\n" +

@@ -73,6 +73,7 @@ func (m *IndexEntry) CloneVT() *IndexEntry {
 	r.AcceptedClock = m.AcceptedClock.CloneVT()
 	r.RewindFromMs = m.RewindFromMs
 	r.BasisIndex = m.BasisIndex
+	r.ReservesVersions = m.ReservesVersions
 	r.EpochFloor = m.EpochFloor
 	r.MoveStep = m.MoveStep.CloneVT()
 	r.IsSuspension = m.IsSuspension
@@ -330,6 +331,9 @@ func (this *IndexEntry) EqualVT(that *IndexEntry) bool {
 		return false
 	}
 	if !this.Repair.EqualVT(that.Repair) {
+		return false
+	}
+	if this.ReservesVersions != that.ReservesVersions {
 		return false
 	}
 	if this.ElapsedMs != that.ElapsedMs {
@@ -635,6 +639,18 @@ func (m *IndexEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.ReservesVersions {
+		i--
+		if m.ReservesVersions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Repair != nil {
 		size, err := m.Repair.MarshalToSizedBufferVT(dAtA[:i])
@@ -1019,6 +1035,9 @@ func (m *IndexEntry) SizeVT() (n int) {
 	if m.Repair != nil {
 		l = m.Repair.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReservesVersions {
+		n += 3
 	}
 	if m.ElapsedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ElapsedMs))
@@ -1853,6 +1872,26 @@ func (m *IndexEntry) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservesVersions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReservesVersions = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedMs", wireType)
@@ -3141,6 +3180,26 @@ func (m *IndexEntry) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservesVersions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReservesVersions = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedMs", wireType)

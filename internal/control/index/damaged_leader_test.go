@@ -188,3 +188,24 @@ func TestRebuildUndoesTheEffectsOfWrongCopiesOfHeads(t *testing.T) {
 		})
 	}
 }
+
+func TestWrongConditionOfLeaderAffectsOnlyItsOwnKeyAndReplica(t *testing.T) {
+	for _, value := range []string{"first", "other"} {
+		h := newHarness(t)
+		oldVersion := h.requireStatus(committed, firstGroup, h.newPut("key", "first")).Version
+		old := readStoredHead(t, h.replicas[firstGroup].machine, "key")
+		h.requireStatus(committed, firstGroup, h.newPut("key", "second"))
+		expectedHead := readStoredHead(t, h.replicas[firstGroup].machine, "key")
+		h.overwriteLeaderHead("key", old)
+		stale := h.newPut("key", value)
+		stale.Condition = &wire.Condition{MatchVersions: []uint64{oldVersion}}
+		h.requireStatus(committed, firstGroup, stale)
+		acknowledged := h.requireStatus(committed, firstGroup, h.newPut("intact", "value"))
+
+		for _, shouldReadHeads := range []bool{false, true} {
+			follower := h.replayLog(newMemoryStore(t), shouldReadHeads)
+			require.Equal(t, acknowledged.Version, store.ParseHeadSummary(readStoredHead(t, follower, "intact")).Version)
+			require.Equal(t, expectedHead, readStoredHead(t, follower, "key"))
+		}
+	}
+}

@@ -64,6 +64,7 @@ func (g *group) propose(entry *wire.IndexEntry, done func(result any, err error)
 		done(nil, err)
 		return
 	}
+	entry.ReservesVersions = len(entry.Writes) > 0
 	g.replica.Propose(state.EncodeEntry(entry), func(result any, err error) { done(result, classifyError(err)) })
 }
 

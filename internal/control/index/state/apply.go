@@ -60,6 +60,10 @@ func (m *Machine) applyWrites(entry *wire.IndexEntry) ([]Outcome, error) {
 		m.getModifiedIndex(write.Key).Load()
 	}
 	for position, write := range entry.Writes {
+		// If the counter depended on an outcome, one wrong head would change the versions of all later writes.
+		if entry.ReservesVersions && (len(write.Head) > 0 || write.IsRenewal) {
+			m.next.lastVersion++
+		}
 		if stored, ok := m.results.find(requestID(write.RequestId), m.next.GetElapsedMs()); ok {
 			outcomes[position] = stored.getOutcome(write.Fingerprint)
 			continue
@@ -73,7 +77,7 @@ func (m *Machine) applyWrites(entry *wire.IndexEntry) ([]Outcome, error) {
 				return nil, err
 			}
 		}
-		previous, err := m.readReplaced(entry, position, write.Key, write.Head)
+		previous, err := m.readWritten(entry, position)
 		if err != nil {
 			return nil, err
 		}
@@ -81,7 +85,7 @@ func (m *Machine) applyWrites(entry *wire.IndexEntry) ([]Outcome, error) {
 			outcomes[position] = Outcome{Status: wire.WriteStatus_WRITE_STATUS_NOT_OWNED}
 			continue
 		}
-		outcomes[position] = m.executeWrite(write, previous, m.computeExpiry(entry, write))
+		outcomes[position] = m.executeWrite(entry, write, previous)
 		m.storeResult(write, position, outcomes[position])
 	}
 	return outcomes, nil
@@ -105,8 +109,8 @@ func (m *Machine) checkWrite(write *wire.LoggedWrite) (status wire.WriteStatus, 
 	return 0, false
 }
 
-func (m *Machine) executeWrite(write *wire.LoggedWrite, previous store.HeadSummary, next store.Expiry) Outcome {
-	liveVersion := previous.Version
+func (m *Machine) executeWrite(entry *wire.IndexEntry, write *wire.LoggedWrite, previous store.HeadSummary) Outcome {
+	liveVersion, next := previous.Version, m.computeExpiry(entry, write)
 	if store.IsExpired(previous.ExpiresAtMs, m.next.TimeMs) {
 		liveVersion = 0
 	}
@@ -121,7 +125,9 @@ func (m *Machine) executeWrite(write *wire.LoggedWrite, previous store.HeadSumma
 		m.replaceHead(write.Key, previous, nil)
 		return Outcome{}
 	}
-	m.next.lastVersion++
+	if !entry.ReservesVersions {
+		m.next.lastVersion++
+	}
 	m.valueBuffer = store.AppendHead(m.valueBuffer[:0], m.next.lastVersion, next, write.Head)
 	m.replaceHead(write.Key, previous, m.pendingBytes.Clone(m.valueBuffer))
 	return Outcome{Version: m.next.lastVersion, ExpiresAtMs: next.ExpiresAtMs}
@@ -180,6 +186,17 @@ func (m *Machine) isExpiryIndexed(prefix byte, key []byte, expiryMs int64) bool 
 	m.keyBuffer = store.AppendExpiryKey(m.keyBuffer[:0], prefix, expiryMs, key)
 	_, closer, err := m.next.store.DB.Get(m.keyBuffer)
 	return err == nil && closer.Close() == nil
+}
+
+// readWritten is readReplaced for a write. Each replica decides a condition from its own head, so that the intact
+// ones agree with each other.
+func (m *Machine) readWritten(entry *wire.IndexEntry, position int) (store.HeadSummary, error) {
+	write := entry.Writes[position]
+	if write.Condition == nil && !write.IsRenewal {
+		return m.readReplaced(entry, position, write.Key, write.Head)
+	}
+	head, err := m.readHead(write.Key)
+	return store.ParseHeadSummary(head), err
 }
 
 // readReplaced is readPrevious for a key that gets head. With an equal hash no reference is written and no
