@@ -87,9 +87,10 @@ so the next scrub found every store inconsistent, and the group refused until a 
 | The leader removes stale references through the log | It does not know those of a follower, and the usage stays wrong. |
 | **Rebuild from the heads** | Writes pay nothing. The group stalls for two scans of the heads and secondary indexes, once per such fault. |
 
-The outcome of an unconditional write does not depend on the copy, so the heads of intact replicas stay equal. A digest therefore has a second hash, without the derived records. A replica whose
-heads differ from an independent majority's is replaced. If that majority has no common state, its leader logs a rebuild. Unconfirmed copies do not count, so a store that spread through snapshots
-keeps its evidence. The first scan of a rebuild sums the records in a million buckets, and the second corrects only those in buckets that are not 0. A salvage uses the same code.
+The outcome of an unconditional write does not depend on the copy, so the heads of intact replicas stay equal. A digest therefore has a second hash, without the derived records. If an independent
+majority has equal heads but no common state, the leader logs a rebuild, after which the damaged replica is outvoted as usual. Unconfirmed copies do not count, so a store that spread through snapshots
+keeps its evidence. The first version also let that majority replace a consistent store, which lost heads if 0.1.0 had copied a wrong one. A consistent store with other heads now prevents the rebuild,
+and so does a store of 0.1.0 until one scrub has had a majority. The first scan of a rebuild sums the records in a million buckets, and the second corrects only those in buckets that are not 0. A salvage uses the same code.
 
 The sum now also covers the expiry indexes and the number of keys, so it finds a head that was lost together with its reference. A sweep no longer trusts a copy that keeps a head,
 because followers that read the head themselves removed it.

@@ -54,6 +54,10 @@ func (r *Replica) restoreFindings() {
 	s, saved := &r.scrub, r.machineStore.savedFindings
 	s.digests = newDigestTable(r.ID())
 	s.digests.unconfirmedCopies[r.ID()] = slices.Clone(saved.unconfirmedCopies)
+	if s.hasUnrecordedCopies {
+		s.digests.addUnconfirmedCopy(unrecordedCopies, 0)
+		s.hasUnrecordedCopies = false
+	}
 	for _, id := range saved.conflicts {
 		s.digests.isConflicting[id] = id != r.ID()
 	}

@@ -6,6 +6,9 @@ import (
 	"github.com/corvane/certkv/internal/consensus/protocol"
 )
 
+// unrecordedCopies stands among the unconfirmed copies for those of release 0.1.0, which kept no list of them.
+const unrecordedCopies = 0
+
 // digestTable compares a replica's digest with those of its group's voters. Its methods take sorted voters.
 type digestTable struct {
 	ownID  uint64
@@ -42,7 +45,9 @@ func (t *digestTable) addDigest(from uint64, digest protocol.Digest, voters []ui
 	}
 	if t.hasMajority(own, voters) {
 		clear(t.isConflicting)
-		isConfirmed := func(id uint64) bool { return t.latest[id] == own && (id == t.ownID || own.Index > t.lastCopyIndex) }
+		isConfirmed := func(id uint64) bool {
+			return id == unrecordedCopies || t.latest[id] == own && (id == t.ownID || own.Index > t.lastCopyIndex)
+		}
 		t.unconfirmedCopies[t.ownID] = slices.DeleteFunc(t.unconfirmedCopies[t.ownID], isConfirmed)
 	}
 }
@@ -89,14 +94,6 @@ func (t *digestTable) hasMajority(digest protocol.Digest, voters []uint64) bool 
 	return t.hasAgreement(digest, voters, len(voters)/2+1)
 }
 
-// hasPrimaryMajority does not accept unanimous copies, because only the derived records can show that they lack primary ones.
-func (t *digestTable) hasPrimaryMajority(digest protocol.Digest, voters []uint64) bool {
-	agreeing := filterVoters(voters, func(id uint64) bool {
-		return t.latest[id].Index == digest.Index && t.latest[id].PrimaryHash == digest.PrimaryHash
-	})
-	return hasHash(digest) && len(t.listIndependent(agreeing)) > len(voters)/2
-}
-
 // hasAgreement reports whether all voters have digest, or minVoterCount that are not unconfirmed copies.
 func (t *digestTable) hasAgreement(digest protocol.Digest, voters []uint64, minVoterCount int) bool {
 	agreeing := t.listVotersWith(digest, voters)
@@ -121,7 +118,6 @@ func (t *digestTable) shouldReplaceStore(voters []uint64) bool {
 			return false
 		}
 		isUnanimous := len(t.listVotersWith(other, voters))+len(unreadable) == len(voters)
-		hasOtherPrimaryRecords := other.PrimaryHash != own.PrimaryHash && hasHash(own) && t.hasPrimaryMajority(other, voters)
-		return t.hasMajority(other, voters) || hasOtherPrimaryRecords || isFirstUnreadable && isUnanimous
+		return t.hasMajority(other, voters) || isFirstUnreadable && isUnanimous
 	})
 }

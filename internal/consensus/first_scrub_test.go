@@ -6,15 +6,20 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// restartWithoutLengthFiles makes the node's stores look like those of release 0.1.0.
+func (c *cluster) restartWithoutLengthFiles(nodeID uint32) {
+	c.crash(nodeID)
+	for _, path := range listFiles(c.t, c.nodes[nodeID].disk, testDirectory, "/LENGTH-") {
+		require.NoError(c.t, c.nodes[nodeID].disk.Remove(path))
+	}
+	c.start(nodeID)
+}
+
 func TestStoresWithoutLengthFilesAreScrubbedAtStart(t *testing.T) {
 	t.Parallel()
 	c, simulator := newScrubCluster(t, 3, nil)
 	for _, nodeID := range c.listRunning() {
-		c.crash(nodeID)
-		for _, path := range listFiles(t, c.nodes[nodeID].disk, testDirectory, "/LENGTH-") {
-			require.NoError(t, c.nodes[nodeID].disk.Remove(path))
-		}
-		c.start(nodeID)
+		c.restartWithoutLengthFiles(nodeID)
 	}
 	require.True(t, simulator.RunUntil(scrubDuration, func() bool { return c.getReplica(1).Status().AppliedIndex > 10 }))
 	c.overwriteRecord(1)

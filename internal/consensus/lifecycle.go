@@ -153,7 +153,7 @@ func (r *Replica) load(stored *logRecord) (store *Store, recovered protocol.Reco
 	switch {
 	case stored != nil && stored.kind == recordCheckpoint:
 		if !hasLengthFile(h.options.FS, h.directory.getStorePath(stored.groupID, stored.storeID)) {
-			r.scrub.dueTick = 0
+			r.scrub.dueTick, r.scrub.hasUnrecordedCopies = 0, true
 		}
 		store, recovered, err = h.recoverStore(stored)
 	case stored == nil && r.options.Genesis != nil:

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // rebuildEntry has every replica compute its derived records again, and then starts an urgent scrub.
@@ -26,20 +27,37 @@ type RecordAudit interface {
 	IsConsistent() bool
 }
 
-// tickRebuild runs under Host.mutex. Its delay lets the remaining digests arrive, which may form a majority.
+// tickRebuild runs under Host.mutex. It waits for the digests of slower voters as long as the snapshot gate does.
 func (r *Replica) tickRebuild() {
-	s := &r.scrub
-	own := s.digests.getOwnDigest()
-	if s.scannedIndex != 0 || own.Index == s.rebuiltIndex || !s.digests.needsRebuild(r.Status().Membership.ListVoters()) {
-		s.rebuildTick = s.tickCount + scrubRepeatTicks
-	} else if s.tickCount >= s.rebuildTick && r.proposeScrub(rebuildEntry) {
-		s.rebuildTick = s.tickCount + scrubRepeatTicks
+	s, voters := &r.scrub, r.Status().Membership.ListVoters()
+	if s.scannedIndex != 0 {
+		s.rebuildTick = max(s.rebuildTick, s.tickCount+digestTimeoutTicks) + 1 + digestTimeoutFactor
+		return
+	}
+	index := s.digests.getOwnDigest().Index
+	isDue := s.tickCount >= s.rebuildTick || !slices.ContainsFunc(voters, func(id uint64) bool { return s.digests.latest[id].Index < index })
+	if isDue && index != s.rebuiltIndex && s.digests.needsRebuild(voters) && r.proposeScrub(rebuildEntry) {
+		s.rebuiltIndex = index
 	}
 }
 
-// needsRebuild reports whether this replica's primary records have a majority, although no whole state has one.
+// needsRebuild reports whether a majority agrees on the primary records, although no whole state has one.
+// A rebuild erases the evidence of lost primary records, so copies do not count, and a consistent store has a veto.
 func (t *digestTable) needsRebuild(voters []uint64) bool {
-	own := t.getOwnDigest()
-	hasMajority := func(id uint64) bool { return t.latest[id].Index == own.Index && t.hasMajority(t.latest[id], voters) }
-	return len(t.listConflicts(voters)) > 0 && t.hasPrimaryMajority(own, voters) && !slices.ContainsFunc(voters, hasMajority)
+	scanned := filterVoters(voters, func(id uint64) bool { return t.latest[id].Index == t.getOwnDigest().Index && hasHash(t.latest[id]) })
+	isUndecidable := func(id uint64) bool { return slices.Contains(t.unconfirmedCopies[id], unrecordedCopies) }
+	isDecided := func(id uint64) bool { return t.hasMajority(t.latest[id], voters) }
+	if len(t.listConflicts(voters)) == 0 || slices.ContainsFunc(scanned, isUndecidable) || slices.ContainsFunc(scanned, isDecided) {
+		return false
+	}
+	return slices.ContainsFunc(scanned, func(candidate uint64) bool {
+		isEqual := func(id uint64) bool { return t.latest[id].PrimaryHash == t.latest[candidate].PrimaryHash }
+		hasVeto := func(id uint64) bool { return !isEqual(id) && !t.latest[id].IsInconsistent }
+		return len(t.listIndependent(filterVoters(scanned, isEqual))) > len(voters)/2 && !slices.ContainsFunc(scanned, hasVeto)
+	})
+}
+
+// IsRebuild reports whether entry changes the derived records.
+func IsRebuild(entry *pb.Entry) bool {
+	return entry.GetType() == pb.EntryNormal && string(entry.GetData()) == rebuildEntry
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/consensus/consensustest"
 )
 
 // A consistent chainMachine has no derived record.
@@ -44,7 +45,7 @@ func TestWrongDerivedRecordsOfAllReplicasAreRebuilt(t *testing.T) {
 	}
 }
 
-func TestLeaderWithWrongPrimaryRecordIsReplacedBeforeARebuild(t *testing.T) {
+func TestLeaderWithWrongPrimaryRecordIsReplacedAfterARebuild(t *testing.T) {
 	t.Parallel()
 	c, simulator := newScrubCluster(t, 3, nil)
 	leader := c.waitForLeader(testGroup)
@@ -79,5 +80,47 @@ func TestEqualCopiesOfAnInconsistentStoreConflict(t *testing.T) {
 	simulator.RunFor(3 * scrubDuration)
 	for _, nodeID := range listNodeIDs(3) {
 		require.ElementsMatch(t, c.listOthers(nodeID), c.getReplica(nodeID).GetDamage().ConflictingNodes)
+	}
+}
+
+func (c *cluster) requireLastingConflict(simulator *consensustest.Simulator) {
+	c.t.Helper()
+	c.runScrub()
+	simulator.RunFor(3 * scrubDuration)
+	require.Empty(c.t, c.listReplacedNodes())
+	for _, nodeID := range c.listRunning() {
+		require.True(c.t, c.getReplica(nodeID).IsDisputed(), "node_id=%d", nodeID)
+	}
+}
+
+func TestInconsistentMajorityReplacesNoConsistentStore(t *testing.T) {
+	t.Parallel()
+	for intactID := uint32(1); intactID <= 3; intactID++ {
+		c, simulator := newScrubCluster(t, 3, nil)
+		for _, nodeID := range c.listOthers(intactID) {
+			c.addDerivedRecords(nodeID)
+			require.NoError(t, c.getDatabase(nodeID).Delete(makeChainKey(5), pebble.NoSync))
+		}
+		c.requireLastingConflict(simulator)
+	}
+}
+
+// Release 0.1.0 may have copied one wrong store to all voters.
+func TestUpgradedStoresAreRebuiltOnlyAfterAConsistentScrub(t *testing.T) {
+	t.Parallel()
+	for _, isDamagedBefore := range []bool{true, false} {
+		c, simulator := newScrubCluster(t, 3, nil)
+		for _, nodeID := range c.listRunning() {
+			c.restartWithoutLengthFiles(nodeID)
+		}
+		if isDamagedBefore {
+			c.addDerivedRecords(c.listRunning()...)
+			c.requireLastingConflict(simulator)
+			continue
+		}
+		simulator.RunFor(2 * scrubDuration)
+		c.addDerivedRecords(c.listRunning()...)
+		c.runScrub()
+		c.requireIntactStores()
 	}
 }

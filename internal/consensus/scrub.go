@@ -36,8 +36,10 @@ type scrubState struct {
 	canConfirmCopy bool // at the last tick
 	snapshotGate   snapshotGate
 	rebuildTick    uint64 // when this replica, if it leads, proposes a rebuild
-	rebuiltIndex   uint64 // the last rebuild entry
+	rebuiltIndex   uint64 // the last rebuild entry, or the scrub for which this replica proposed one
 	isReplacing    bool   // the store was set aside, and no snapshot is installed yet
+
+	hasUnrecordedCopies bool // the store that the replica starts with is from release 0.1.0
 
 	scan *scrubScan // owned by the scrub task
 
@@ -155,6 +157,7 @@ func (r *Replica) completeScan(scan *scrubScan, err error) {
 		digest = protocol.Digest{Index: scan.index, IsUnreadable: true}
 	} else if scan.audit != nil && !scan.audit.IsConsistent() {
 		r.logger.Error("the records of the store contradict each other", "index", scan.index)
+		digest.IsInconsistent = true
 		digest.Hash ^= r.ID() // so that copies of the store conflict, and never confirm each other
 	}
 	r.lock()

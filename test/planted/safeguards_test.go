@@ -109,7 +109,11 @@ var removedSafeguards = []struct {
 	},
 	{
 		"independent replicas before a rebuild", "consensus", "TestEqualCopiesOfAnInconsistentStoreConflict",
-		substitution{"consensus/digests.go", "len(t.listIndependent(agreeing)) > len(voters)/2", "len(agreeing) > len(voters)/2"},
+		substitution{"consensus/rebuild.go", "t.listIndependent(filterVoters(scanned, isEqual))", "filterVoters(scanned, isEqual)"},
+	},
+	{
+		"veto of a consistent store against a rebuild", "consensus", "TestInconsistentMajorityReplacesNoConsistentStore",
+		substitution{"consensus/rebuild.go", "!isEqual(id) && !t.latest[id].IsInconsistent", "false"},
 	},
 	{
 		"confirmation of drops", "storage", "TestMapOfDamagedRootReplicaDropsNoPlacementGroup",

@@ -55,9 +55,10 @@ type ChunkReply struct {
 
 // Digest is the result of the sender's scrub of its state as of the log entry Index.
 type Digest struct {
-	Index, Hash  uint64
-	PrimaryHash  uint64 // omits the records that the state machine can compute from the others
-	IsUnreadable bool   // the store has a damaged file, and the hashes are 0
+	Index, Hash    uint64
+	PrimaryHash    uint64 // omits the records that the state machine can compute from the others
+	IsInconsistent bool   // the derived records contradict the primary ones
+	IsUnreadable   bool   // the store has a damaged file, and the hashes are 0
 }
 
 // DigestReport announces the sender's last Digest.
@@ -130,7 +131,7 @@ func AppendEnvelope(frame []byte, e *Envelope) []byte {
 		return AppendUints(frame, kindChunkReply, r.TransferID, r.Sequence, encodeBool(r.IsRejected))
 	case e.Digest != nil:
 		r := e.Digest
-		return AppendIDs(AppendUints(frame, kindDigest, r.Index, r.Hash, r.PrimaryHash, encodeBool(r.IsUnreadable)), r.UnconfirmedCopies)
+		return AppendIDs(AppendUints(frame, kindDigest, r.Index, r.Hash, r.PrimaryHash, encodeBool(r.IsInconsistent), encodeBool(r.IsUnreadable)), r.UnconfirmedCopies)
 	case e.Conflict != nil:
 		return AppendUints(frame, kindConflict, e.Conflict.Witness, e.Conflict.Leader, e.Conflict.Index)
 	default:
@@ -158,7 +159,7 @@ func (d *Decoder) readEnvelope() Envelope {
 	case kindChunkReply:
 		e.ChunkReply = &ChunkReply{d.ReadUint(), d.ReadUint(), d.ReadUint() != 0}
 	case kindDigest:
-		e.Digest = &DigestReport{Digest{d.ReadUint(), d.ReadUint(), d.ReadUint(), d.ReadUint() != 0}, d.ReadIDs()}
+		e.Digest = &DigestReport{Digest{d.ReadUint(), d.ReadUint(), d.ReadUint(), d.ReadUint() != 0, d.ReadUint() != 0}, d.ReadIDs()}
 	default:
 		d.require(false)
 	}

@@ -27,6 +27,9 @@ type partialState struct {
 
 // replayEntry applies entry if the result does not depend on unknown keys.
 func (s *partialState) replayEntry(entry *pb.Entry) error {
+	if derived, ok := s.machine.(interface{ InvalidateDerived() }); ok && consensus.IsRebuild(entry) {
+		derived.InvalidateDerived()
+	}
 	if !consensus.IsProposal(entry) {
 		return nil
 	}

@@ -98,6 +98,15 @@ func (s *Salvager) ReplayEntry(batch *pebble.Batch, logged consensus.Entry, comm
 	return nil
 }
 
+// InvalidateDerived stands for a rebuild entry, whose result depends on every head.
+func (s *Salvager) InvalidateDerived() {
+	s.hasUsage = false
+	s.unknown.AddSpan(journalSpan)
+	for _, span := range secondarySpans {
+		s.unknown.AddSpan(span)
+	}
+}
+
 // recordRenewedSummaries returns the keys that entry renewed from a summary. Their heads stay unknown, because they
 // lack the content type, the metadata and the witnesses.
 func (s *Salvager) recordRenewedSummaries(entry *wire.IndexEntry) (keys [][]byte) {
