@@ -14,8 +14,8 @@ import (
 const (
 	maxVoterCount = 5
 	minVoterCount = 3
-	// maxVoterChanges bounds the snapshots that are sent at one time.
-	maxVoterChanges = 4
+	// minVoterChangeLimit groups may change their voters at one time, however small the cluster is.
+	minVoterChangeLimit = 4
 	// A change that has not settled after this long no longer holds back those of other groups.
 	voterChangeTimeout = time.Minute
 )
@@ -119,11 +119,11 @@ func (s *Scheduler) planGroups(now time.Time) []*root.Command {
 		}
 	}
 	groups := slices.SortedFunc(maps.Values(s.state.Map.Groups), func(a, b *wire.Group) int { return cmp.Compare(a.Id, b.Id) })
-	changeCount := s.countVoterChanges(groups, now)
+	changeCount, changeLimit := s.countVoterChanges(groups, now), getVoterChangeLimit(len(groups)-1, len(plan.candidates))
 	for _, group := range slices.DeleteFunc(groups, (*wire.Group).GetIsUnconfirmed) {
 		voters := root.ListReplicaNodes(group.Voters)
 		planned := voters
-		if group.Phase == wire.GroupPhase_GROUP_PHASE_CHANGING || group.Phase == wire.GroupPhase_GROUP_PHASE_STABLE && changeCount < maxVoterChanges {
+		if group.Phase == wire.GroupPhase_GROUP_PHASE_CHANGING || group.Phase == wire.GroupPhase_GROUP_PHASE_STABLE && changeCount < changeLimit {
 			planned = plan.repairVoters(group, voters)
 		}
 		if changeCount == 0 && group.Phase == wire.GroupPhase_GROUP_PHASE_STABLE && slices.Equal(planned, voters) {
@@ -137,6 +137,12 @@ func (s *Scheduler) planGroups(now time.Time) []*root.Command {
 		}
 	}
 	return commands
+}
+
+// getVoterChangeLimit allows about one snapshot per control node. It leaves half of the index groups stable, which
+// confirm the tenant directory if the root group loses its quorum. See journal/token-revocation.md.
+func getVoterChangeLimit(indexGroupCount, controlNodeCount int) int {
+	return max(minVoterChangeLimit, min(indexGroupCount/2, controlNodeCount))
 }
 
 func (s *Scheduler) planSettlements(node *observedNode) (commands []*root.Command) {

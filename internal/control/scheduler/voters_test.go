@@ -63,7 +63,7 @@ func TestDeadVoterIsReplacedAndGetsNewReplicaIDsWhenItReturns(t *testing.T) {
 	s.runFor(testRepairDelay)
 	require.NotZero(t, countVoterLoads(s.state.Map).replicas[1])
 	s.runUntil(5*time.Second, func() bool { return len(s.scheduler.voterChanges) > 0 })
-	require.LessOrEqual(t, len(s.scheduler.voterChanges), maxVoterChanges)
+	require.LessOrEqual(t, len(s.scheduler.voterChanges), minVoterChangeLimit)
 	s.settle()
 	s.requireHealthyGroups()
 
@@ -164,4 +164,20 @@ func TestElectedSuccessorOfALostLeaderStaysWhileVotersChange(t *testing.T) {
 	}
 	s.settle()
 	s.requireHealthyGroups()
+}
+
+func TestLostDomainChangesHalfOfTheGroupsAtOnce(t *testing.T) {
+	s := newSimulation(t, clusterShape{6, 30, 6, 256})
+	for nodeID, node := range s.state.Map.Nodes {
+		s.getNode(nodeID).isSilent, s.getNode(nodeID).isStalled = node.Domain == getDomainName(0), true
+	}
+	s.runUntil(5*testRepairDelay, func() bool { return len(s.scheduler.voterChanges) > 0 })
+	s.runFor(voterChangeTimeout / 2)
+	require.Len(t, s.scheduler.voterChanges, len(s.state.Map.ListIndexGroups())/2)
+	for nodeID := range s.state.Map.Nodes {
+		s.getNode(nodeID).isStalled = false
+	}
+	s.runFor(voterChangeTimeout)
+	require.Zero(t, countVoterLoads(s.state.Map).replicas[1])
+	require.Empty(t, s.scheduler.voterChanges)
 }
