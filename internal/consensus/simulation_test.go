@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane/certkv/internal/consensus"
 	"github.com/corvane/certkv/internal/consensus/consensustest"
 )
 
@@ -50,7 +51,10 @@ func newFaultSimulation(t *testing.T, seed uint64) *faultSimulation {
 		backups: map[uint32][]*vfs.MemFS{}, targetNodes: listNodeIDs(3 + 2*int(seed%2)),
 	}
 	s.simulator.FrameDelays, s.simulator.TaskDelay = s.drawFrameDelays, s.drawTaskDelay
-	s.cluster = newCluster(t, s.simulator, len(s.targetNodes), simulatedGroupCount, useSmallLimits)
+	s.cluster = newCluster(t, s.simulator, len(s.targetNodes), simulatedGroupCount, func(options *consensus.Options) {
+		useSmallLimits(options)
+		options.Runtime = consensustest.ReplayableRuntime{Runtime: options.Runtime}
+	})
 	s.entryBytes = 100
 	return s
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/consensus/consensustest"
 	"github.com/corvane/certkv/internal/control"
 	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/wire"
@@ -136,7 +137,7 @@ func (w *world) initializeControlNodes() {
 
 func (w *world) buildHostOptions(n *node) consensus.Options {
 	options := consensus.Options{
-		Directory: dataDirectory, ClusterID: "simulation", NodeID: n.id, FS: n.disk.files, Transport: w.Transport(n.id), Runtime: hostRuntime{w.Runtime(n.machineID)},
+		Directory: dataDirectory, ClusterID: "simulation", NodeID: n.id, FS: n.disk.files, Transport: w.Transport(n.id), Runtime: consensustest.ReplayableRuntime{Runtime: w.Runtime(n.machineID)},
 		WallClock: func() time.Time { return w.readWallClock(n) }, Logger: w.newLogger(n.name),
 		BlockCacheBytes: 1 << 20, MemTableBytes: 4 << 20, LogFileBytes: 64 << 10,
 	}

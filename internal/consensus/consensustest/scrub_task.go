@@ -1,4 +1,4 @@
-package simulation
+package consensustest
 
 import (
 	"time"
@@ -6,11 +6,12 @@ import (
 	"github.com/corvane/certkv/internal/consensus"
 )
 
-// hostRuntime runs all steps of a scan in one event. Their number and pacing depend on Pebble's background
+// ReplayableRuntime runs all steps of a scan in one event. Their number and pacing depend on Pebble's background
 // compactions, so a seed would otherwise not replay.
-type hostRuntime struct{ consensus.Runtime }
+type ReplayableRuntime struct{ consensus.Runtime }
 
-func (r hostRuntime) NewTask(name string, run func()) consensus.Task {
+// NewTask implements consensus.Runtime.
+func (r ReplayableRuntime) NewTask(name string, run func()) consensus.Task {
 	if name != "scrub" {
 		return r.Runtime.NewTask(name, run)
 	}
