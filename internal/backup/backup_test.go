@@ -72,25 +72,27 @@ func TestDamagedPackIsFoundAndRepairedByTheNextBackup(t *testing.T) {
 		"truncation": func(content []byte) []byte { return content[:len(content)-1] },
 		"empty file": func([]byte) []byte { return nil },
 	} {
-		t.Run(name, func(t *testing.T) {
-			f, values := newFixture(t), map[string]string{"a": "first", "b": "second"}
-			id := f.createBackup(values).BackupID
-			paths, err := filepath.Glob(filepath.Join(f.directory, "packs/*/*"))
-			require.NoError(t, err)
-			content, err := os.ReadFile(paths[0])
-			require.NoError(t, err)
-			require.NoError(t, os.WriteFile(paths[0], damage(content), 0o600))
-			_, err = f.repository.Verify(t.Context(), id)
-			require.ErrorContains(t, err, "missing or damaged")
-			_, err = f.repository.Prune(t.Context(), 2)
-			require.ErrorContains(t, err, "nothing was deleted")
+		for kind, pattern := range map[string]string{"values": "packs/*/*-2", "heads": "packs/*/*-1"} {
+			t.Run(kind+"/"+name, func(t *testing.T) {
+				f, values := newFixture(t), map[string]string{"a": "first", "b": "second"}
+				id := f.createBackup(values).BackupID
+				paths, err := filepath.Glob(filepath.Join(f.directory, pattern))
+				require.NoError(t, err)
+				content, err := os.ReadFile(paths[0])
+				require.NoError(t, err)
+				require.NoError(t, os.WriteFile(paths[0], damage(content), 0o600))
+				_, err = f.repository.Verify(t.Context(), id)
+				require.ErrorContains(t, err, "missing or damaged")
+				_, err = f.repository.Prune(t.Context(), 2)
+				require.ErrorContains(t, err, "nothing was deleted")
 
-			f.createBackup(values)
-			_, err = f.repository.Prune(t.Context(), 2)
-			require.NoError(t, err)
-			require.NoFileExists(t, paths[0])
-			require.Equal(t, values, f.readValues(id))
-		})
+				f.createBackup(values)
+				_, err = f.repository.Prune(t.Context(), 2)
+				require.NoError(t, err)
+				require.NoFileExists(t, paths[0])
+				require.Equal(t, values, f.readValues(id))
+			})
+		}
 	}
 }
 

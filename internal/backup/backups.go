@@ -10,8 +10,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/corvane/certkv/internal/body"
 )
 
 const maxPartCount = 1024
@@ -30,25 +28,6 @@ type manifest struct {
 	ValueBytes int64   `json:"value_bytes"`
 	// DeletedTenantIDs were deleted during the run, so the part has only some of their keys.
 	DeletedTenantIDs []uint64 `json:"deleted_tenant_ids"`
-}
-
-// chunk describes an object with heads in the order of tenant id and key.
-type chunk struct {
-	Name          string `json:"name"`
-	FirstTenantID uint64 `json:"first_tenant_id"`
-	LastTenantID  uint64 `json:"last_tenant_id"`
-	// StartAfter is the first tenant's last key in the previous chunk, if it has one.
-	StartAfter string `json:"start_after"`
-}
-
-type head struct {
-	TenantID    uint64    `json:"tenant_id"`
-	Key         string    `json:"key"`
-	Hash        body.Hash `json:"hash"`
-	Size        int64     `json:"size"`
-	ExpiresAt   int64     `json:"expires_at,omitzero"`
-	ContentType string    `json:"content_type,omitzero"`
-	Metadata    string    `json:"metadata,omitzero"`
 }
 
 // Backup describes one backup.

@@ -128,7 +128,7 @@ func (f *fixture) readValues(id string) map[string]string {
 	require.NoError(f.t, err)
 	defer index.close()
 	for _, source := range backup.chunks {
-		heads, err := readDocument[[]head](ctx, f.repository, source.Name)
+		heads, err := index.readHeads(ctx, source)
 		require.NoError(f.t, err)
 		for _, saved := range heads {
 			put := &plannedPut{head: saved}

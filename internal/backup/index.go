@@ -121,6 +121,41 @@ func (x *bodyIndex) findBody(hash body.Hash) (found location, isFound bool, err 
 	return parsePosition(hash, position), true, nil
 }
 
+// findBodies omits the hashes that are in no pack.
+func (x *bodyIndex) findBodies(hashes []body.Hash) (locations []location, err error) {
+	for _, hash := range hashes {
+		if found, isFound, err := x.findBody(hash); err != nil {
+			return nil, err
+		} else if isFound {
+			locations = append(locations, found)
+		}
+	}
+	return locations, nil
+}
+
+// isStored reports whether a new backup may depend on the repository's copy of a body.
+func (x *bodyIndex) isStored(hash body.Hash) (bool, error) {
+	found, isFound, err := x.findBody(hash)
+	return isFound && !x.packs[found.packIndex].isRetired, err
+}
+
+func buildMarkKey(marked location) []byte {
+	return append(appendPosition([]byte{markPrefix}, marked), marked.hash[:]...)
+}
+
+// markDocuments marks the bases and deltas of backup as needed.
+func (x *bodyIndex) markDocuments(backup *Backup) error {
+	var hashes []body.Hash
+	for _, source := range backup.chunks {
+		hashes = append(hashes, source.Base, source.Delta)
+	}
+	locations, err := x.findBodies(hashes)
+	for index := 0; err == nil && index < len(locations); index++ {
+		err = x.database.Set(buildMarkKey(locations[index]), nil, pebble.NoSync)
+	}
+	return err
+}
+
 // markBodies marks the bodies of backup as needed, and reports the keys whose body is in no pack to meter.
 func (x *bodyIndex) markBodies(ctx context.Context, backup *Backup, meter *meter) error {
 	prepare := func(source chunk) pipeline.Job[struct{}] {
@@ -136,8 +171,11 @@ func (x *bodyIndex) markBodies(ctx context.Context, backup *Backup, meter *meter
 }
 
 func (x *bodyIndex) markChunk(ctx context.Context, source chunk, meter *meter) error {
-	heads, err := readDocument[[]head](ctx, x.repository, source.Name)
-	if err != nil {
+	heads, err := x.readHeads(ctx, source)
+	if errors.Is(err, errUndecodable) {
+		meter.reportFailure("%v", err)
+		return nil
+	} else if err != nil {
 		return err
 	}
 	batch := x.database.NewBatch()
@@ -145,9 +183,9 @@ func (x *bodyIndex) markChunk(ctx context.Context, source chunk, meter *meter) e
 	for _, saved := range heads {
 		found, isFound, err := x.findBody(saved.Hash)
 		if isFound {
-			err = batch.Set(append(appendPosition([]byte{markPrefix}, found), saved.Hash[:]...), nil, nil)
+			err = batch.Set(buildMarkKey(found), nil, nil)
 		} else if err == nil {
-			meter.reportFailure("no pack has the value of key %q of tenant %016x in %s", saved.Key, saved.TenantID, source.Name)
+			meter.reportFailure("no pack has the value of key %q of tenant %016x", saved.Key, saved.TenantID)
 		}
 		if err != nil {
 			return err

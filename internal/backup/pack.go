@@ -149,11 +149,6 @@ func (u *uploader) flushPack() {
 	})
 }
 
-func (u *uploader) addDocument(name string, document any) error {
-	u.uploads.Go(func() error { return u.repository.createDocument(u.ctx, name, document) })
-	return context.Cause(u.ctx)
-}
-
 func (u *uploader) finish() error {
 	u.flushPack()
 	return u.uploads.Wait()

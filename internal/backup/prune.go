@@ -56,7 +56,7 @@ func (r *Repository) Prune(ctx context.Context, keepCount int) (*PruneSummary, e
 	defer index.close()
 	for _, backup := range run.kept {
 		run.markData(backup)
-		if err := index.markBodies(ctx, backup, meter); err != nil {
+		if err := cmp.Or(index.markBodies(ctx, backup, meter), index.markDocuments(backup)); err != nil {
 			return nil, err
 		}
 	}
@@ -98,9 +98,6 @@ func (p *pruneRun) markData(backup *Backup) {
 	p.isNeeded[backup.getCatalogName()] = true
 	for part := 1; part <= backup.PartCount; part++ {
 		p.isNeeded[backup.getManifestName(part)] = true
-	}
-	for _, needed := range backup.chunks {
-		p.isNeeded[needed.Name] = true
 	}
 }
 

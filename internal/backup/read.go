@@ -16,6 +16,28 @@ import (
 // maxGapBytes of unneeded content between two bodies cost less than another request.
 const maxGapBytes = 64 << 10
 
+// readHashes is readBodies for the bodies with hashes.
+func (x *bodyIndex) readHashes(ctx context.Context, hashes []body.Hash) (map[body.Hash][]byte, error) {
+	locations, err := x.findBodies(hashes)
+	if err != nil {
+		return nil, err
+	}
+	return x.readBodies(ctx, locations)
+}
+
+// verifyStored is isStored, but also reads the body, and retires its pack if it is damaged.
+func (x *bodyIndex) verifyStored(ctx context.Context, hash body.Hash) (bool, error) {
+	found, isFound, err := x.findBody(hash)
+	if !isFound || x.packs[found.packIndex].isRetired {
+		return false, err
+	}
+	values, err := x.readBodies(ctx, []location{found})
+	if err == nil && len(values) == 0 {
+		_, err = x.repository.retirePacks(ctx, []string{x.packs[found.packIndex].Name})
+	}
+	return len(values) > 0, err
+}
+
 // readBodies sorts locations, and reads neighbors with one request. It omits the bodies that are gone or damaged.
 func (x *bodyIndex) readBodies(ctx context.Context, locations []location) (map[body.Hash][]byte, error) {
 	slices.SortFunc(locations, func(a, b location) int {

@@ -141,11 +141,15 @@ func (r *Repository) createDocument(ctx context.Context, name string, document a
 }
 
 func readDocument[Document any](ctx context.Context, r *Repository, name string) (document Document, err error) {
-	decompressor, err := getDecompressor()
+	content, err := r.store.Read(ctx, name)
 	if err != nil {
 		return document, err
 	}
-	content, err := r.store.Read(ctx, name)
+	return decodeDocument[Document](name, content)
+}
+
+func decodeDocument[Document any](name string, content []byte) (document Document, err error) {
+	decompressor, err := getDecompressor()
 	if err != nil {
 		return document, err
 	}

@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"iter"
 	"slices"
 	"strings"
 
 	"github.com/corvane/certkv/client"
+	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/pipeline"
 )
 
@@ -156,8 +156,8 @@ func (r *restoreRun) hasSelectedTenant(source chunk) bool {
 }
 
 func (r *restoreRun) planChunk(ctx context.Context, source chunk) ([]*plannedPut, error) {
-	heads, err := readDocument[[]head](ctx, r.index.repository, source.Name)
-	if errors.Is(err, errUndecodable) || errors.Is(err, fs.ErrNotExist) {
+	heads, err := r.index.readHeads(ctx, source)
+	if errors.Is(err, errUndecodable) {
 		r.meter.reportFailure("up to %d keys were not restored: %v", maxChunkHeadCount, err)
 		return nil, nil
 	} else if err != nil {
@@ -221,15 +221,11 @@ func hasSameContent(saved head, entry *client.Entry) bool {
 }
 
 func (r *restoreRun) loadValues(ctx context.Context, batch []*plannedPut) error {
-	var locations []location
-	for _, put := range batch {
-		if found, isFound, err := r.index.findBody(put.Hash); err != nil {
-			return err
-		} else if isFound {
-			locations = append(locations, found)
-		}
+	hashes := make([]body.Hash, len(batch))
+	for index, put := range batch {
+		hashes[index] = put.Hash
 	}
-	values, err := r.index.readBodies(ctx, locations)
+	values, err := r.index.readHashes(ctx, hashes)
 	for _, put := range batch {
 		put.value, put.hasValue = values[put.Hash]
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"path"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -20,7 +19,6 @@ import (
 const (
 	getConcurrency    = 128
 	lookupBatchSize   = 256
-	maxChunkHeadCount = 1 << 14
 	codeTenantDeleted = "tenant_deleted"
 )
 
@@ -35,9 +33,7 @@ type partRun struct {
 
 	// isRequested has the listed hashes whose get is in progress.
 	isRequested map[body.Hash]bool
-	heads       []head
-	// lastFlushed is the last head of the previous chunk.
-	lastFlushed head
+	chunks      *chunkWriter
 	manifest    manifest
 }
 
@@ -76,9 +72,14 @@ func (r *Repository) Run(ctx context.Context, cluster Cluster, id string, part i
 	defer run.index.close()
 	run.index.packs = append(run.index.packs, &pack{}) // It stands for all packs of this run.
 	run.uploader = r.newUploader(ctx)
-	if err := cmp.Or(run.copyKeys(ctx, tenants), run.uploader.finish()); err != nil {
+	run.chunks = &chunkWriter{index: run.index, uploader: r.newUploader(ctx)}
+	if run.chunks.earlierChunks, err = r.findEarlierChunks(ctx, backup, part); err != nil {
 		return nil, err
 	}
+	if err := cmp.Or(run.copyKeys(ctx, tenants), run.uploader.finish(), run.chunks.uploader.finish()); err != nil {
+		return nil, err
+	}
+	run.manifest.Chunks = run.chunks.chunks
 	if err := r.createDocument(ctx, backup.getManifestName(part), run.manifest); err != nil {
 		return nil, err
 	}
@@ -108,7 +109,7 @@ func (p *partRun) copyKeys(ctx context.Context, tenants []*wire.Tenant) error {
 			return err
 		}
 	}
-	return p.flushHeads()
+	return p.chunks.finish(ctx)
 }
 
 // scanTenant yields the tenant's keys that belong to the part, and reports whether to continue.
@@ -132,17 +133,12 @@ func (p *partRun) scanTenant(ctx context.Context, scanned *wire.Tenant, yield fu
 	return true
 }
 
-func (p *partRun) isStored(hash body.Hash) (bool, error) {
-	found, isFound, err := p.index.findBody(hash)
-	return isFound && !p.index.packs[found.packIndex].isRetired, err
-}
-
 // markStored sets isStored concurrently, because each lookup in a large index reads the disk.
 func (p *partRun) markStored(ctx context.Context, keys iter.Seq2[*scannedKey, error]) iter.Seq2[*scannedKey, error] {
 	prepare := func(batch []*scannedKey) pipeline.Job[[]*scannedKey] {
 		return pipeline.Job[[]*scannedKey]{Run: func() (_ []*scannedKey, err error) {
 			for index := 0; err == nil && index < len(batch); index++ {
-				batch[index].isStored, err = p.isStored(batch[index].Hash)
+				batch[index].isStored, err = p.index.isStored(batch[index].Hash)
 			}
 			return batch, err
 		}}
@@ -154,7 +150,7 @@ func (p *partRun) markStored(ctx context.Context, keys iter.Seq2[*scannedKey, er
 func (p *partRun) prepareFetch(ctx context.Context, key *scannedKey) pipeline.Job[*scannedKey] {
 	var err error
 	if !key.isStored { // This run may have stored the value since markStored.
-		key.isStored, err = p.isStored(key.Hash)
+		key.isStored, err = p.index.isStored(key.Hash)
 	}
 	if err != nil || key.isStored || key.isTenantDeleted || p.isRequested[key.Hash] {
 		return pipeline.Job[*scannedKey]{Run: func() (*scannedKey, error) { return key, err }}
@@ -182,7 +178,7 @@ func (k *scannedKey) fetchValue(ctx context.Context) error {
 
 func (p *partRun) saveKey(ctx context.Context, key *scannedKey) error {
 	if key.isStored {
-		return p.addHead(key.head)
+		return p.addHead(ctx, key.head)
 	}
 	delete(p.isRequested, key.listedHash)
 	if key.isTenantDeleted && !slices.Contains(p.manifest.DeletedTenantIDs, key.TenantID) {
@@ -192,7 +188,7 @@ func (p *partRun) saveKey(ctx context.Context, key *scannedKey) error {
 	if key.isTenantDeleted || key.isAbsent {
 		return nil
 	}
-	switch isStored, err := p.isStored(key.Hash); {
+	switch isStored, err := p.index.isStored(key.Hash); {
 	case err != nil:
 		return err
 	case isStored:
@@ -209,30 +205,12 @@ func (p *partRun) saveKey(ctx context.Context, key *scannedKey) error {
 		}
 		return p.saveKey(ctx, key)
 	}
-	return p.addHead(key.head)
+	return p.addHead(ctx, key.head)
 }
 
-func (p *partRun) addHead(added head) error {
+func (p *partRun) addHead(ctx context.Context, added head) error {
 	p.meter.keyCount.Add(1)
 	p.manifest.KeyCount++
 	p.manifest.ValueBytes += added.Size
-	if p.heads = append(p.heads, added); len(p.heads) < maxChunkHeadCount {
-		return nil
-	}
-	return p.flushHeads()
-}
-
-func (p *partRun) flushHeads() error {
-	heads := p.heads
-	if len(heads) == 0 {
-		return nil
-	}
-	last := heads[len(heads)-1]
-	name := path.Join(dataDirectory, p.backup.ID, "heads-"+generateName())
-	flushed := chunk{Name: name, FirstTenantID: heads[0].TenantID, LastTenantID: last.TenantID}
-	if p.lastFlushed.TenantID == flushed.FirstTenantID {
-		flushed.StartAfter = p.lastFlushed.Key
-	}
-	p.heads, p.lastFlushed, p.manifest.Chunks = nil, last, append(p.manifest.Chunks, flushed)
-	return p.uploader.addDocument(name, heads)
+	return p.chunks.addHead(ctx, added)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -92,15 +93,16 @@ func TestRestoreCrossesChunksAndSkipsADamagedOne(t *testing.T) {
 	require.Equal(t, []int64{500, 500, 0}, []int64{summary.ValueCount, summary.UnchangedCount, summary.KeptCount})
 	require.Equal(t, expected, readValues(t, tenant))
 
-	chunkPaths, err := filepath.Glob(filepath.Join(directory, "data/*/heads-*"))
+	chunkPaths, err := filepath.Glob(filepath.Join(directory, "packs/*/*-1"))
 	require.NoError(t, err)
 	require.Len(t, chunkPaths, 2)
-	for _, path := range chunkPaths {
-		content, err := os.ReadFile(path)
+	getSize := func(path string) int {
+		info, err := os.Stat(path)
 		require.NoError(t, err)
-		// Only the first chunk is this long.
-		require.NoError(t, os.WriteFile(path, content[:min(len(content), 100_000)], 0o600))
+		return int(info.Size())
 	}
+	firstPath := slices.MinFunc(chunkPaths, func(a, b string) int { return getSize(a) - getSize(b) }) // It has 8,192 keys.
+	require.NoError(t, os.Truncate(firstPath, 100_000))
 	_, err = c.tryRestore(repository, backup.RestoreOptions{Tenant: "default", TargetTenant: "partial"})
-	require.ErrorContains(t, err, "incomplete, with 1 failures and 616 restored keys")
+	require.ErrorContains(t, err, "incomplete, with 1 failures and 8808 restored keys")
 }
