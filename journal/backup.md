@@ -23,8 +23,9 @@ against another went unnoticed: a loss needs two copies of a value, and prunes t
 ## No checkpoints and no chain
 
 Packs deduplicate a repeated run, so a checkpoint would save only the listing. With the content type in list entries, an increment needs no previous backup.
-Each backup has all heads, at 35 bytes each: an increment of 1% writes 1.0% for values of 1 MiB, and 4.1% for 1 KiB. Content-defined chunks of heads would not
-help, because 1% of random changes touches every chunk of useful size. Deltas would, but make backups depend on each other. Neither was built.
+At first each backup had all heads, at 35 bytes each: an increment of 1% wrote 1.0% for values of 1 MiB, and 4.1% for 1 KiB. Content-defined chunks of heads would not
+help, because 1% of random changes touches every chunk of useful size. A chunk is now a shared base and one delta, both stored as bodies in packs, so pruning needs no new rule.
+With 1% of 40,960 heads changed, a test requires under 2% of the heads' bytes. The limit of a delta, 15%, is calculated and not measured: 1/n + n/200 is least near n = 14.
 
 The index from hash to pack is a temporary Pebble store. With 3 million values a lookup took 12 µs of CPU time, so lookups run in 8 concurrent batches.
 `verify` took 26 to 46 s there. With 12 million it had marked 8.3 million keys when it was stopped after 3 minutes, in 970 MB. At billions of values this
