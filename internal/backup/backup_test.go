@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -104,6 +106,11 @@ func TestPruneKeepsTheIntactDuplicateOfADamagedBody(t *testing.T) {
 		require.NoError(t, errors.Join(duplicate.addBody(body.Sum([]byte("value")), []byte("value")), duplicate.finish()))
 		paths, err := filepath.Glob(filepath.Join(f.directory, "packs/*/*"))
 		require.NoError(t, err)
+		paths = slices.DeleteFunc(paths, func(path string) bool { // One pack has the key list.
+			content, err := os.ReadFile(path)
+			return err == nil && !bytes.HasSuffix(content, []byte("value"))
+		})
+		require.Len(t, paths, 2)
 		content, err := os.ReadFile(paths[damagedIndex])
 		require.NoError(t, err)
 		content[len(content)-1] ^= 1

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 
 	formatName           = "certkv-repository"
 	backupsDirectory     = "backups"
