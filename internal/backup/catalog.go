@@ -101,7 +101,15 @@ func (r *Repository) restoreCatalog(ctx context.Context, cluster Cluster, backup
 		}
 	}
 	if err == nil {
-		err = options.importDirectory(ctx, cluster, directory, targetIDs)
+		var created []*wire.TenantDelta
+		for _, saved := range directory.Tenants {
+			if targetIDs[saved.Id] == 0 {
+				tenant := saved.CloneVT()
+				tenant.Id, tenant.Nonce, tenant.Tokens = 0, getOrigin(saved), nil
+				created = append(created, &wire.TenantDelta{Tenants: []*wire.Tenant{tenant}})
+			}
+		}
+		err = importDirectories(ctx, cluster, created)
 	}
 	if err != nil {
 		return nil, err
@@ -121,10 +129,28 @@ func restoreSettings(ctx context.Context, cluster Cluster, saved *admin.Settings
 	return err
 }
 
-func (o *RestoreOptions) importDirectory(ctx context.Context, cluster Cluster, directory *wire.TenantDelta, targetIDs map[uint64]uint64) error {
+// restoreTokens follows the keys, so that the clients of the old cluster find no key absent.
+func (r *restoreRun) restoreTokens(ctx context.Context, backup *Backup) error {
+	_, directory, err := r.index.repository.readCatalog(ctx, backup)
+	if err != nil {
+		return err
+	}
+	var tokens []*wire.TenantDelta
+	for _, saved := range directory.Tenants {
+		if targetID := r.targetIDs[saved.Id]; r.RestoresTokens && targetID != 0 && len(saved.Tokens) > 0 {
+			tokens = append(tokens, &wire.TenantDelta{Tenants: []*wire.Tenant{{Id: targetID, Tokens: saved.Tokens}}})
+		}
+	}
+	if r.RestoresAdminTokens {
+		tokens = append(tokens, &wire.TenantDelta{AdminTokens: directory.AdminTokens})
+	}
+	return importDirectories(ctx, r.cluster, tokens)
+}
+
+func importDirectories(ctx context.Context, cluster Cluster, directories []*wire.TenantDelta) error {
 	imports, ctx := errgroup.WithContext(ctx)
 	imports.SetLimit(importConcurrency)
-	startImport := func(imported *wire.TenantDelta) {
+	for _, imported := range directories {
 		imports.Go(func() error {
 			encoded, err := imported.MarshalVT()
 			if err != nil {
@@ -132,19 +158,6 @@ func (o *RestoreOptions) importDirectory(ctx context.Context, cluster Cluster, d
 			}
 			return cluster.Admin.ImportDirectory(ctx, encoded)
 		})
-	}
-	for _, saved := range directory.Tenants {
-		tenant := saved.CloneVT()
-		tenant.Id, tenant.Nonce = targetIDs[saved.Id], getOrigin(saved)
-		if !o.RestoresTokens {
-			tenant.Tokens = nil
-		}
-		if tenant.Id == 0 || len(tenant.Tokens) > 0 {
-			startImport(&wire.TenantDelta{Tenants: []*wire.Tenant{tenant}})
-		}
-	}
-	if o.RestoresAdminTokens {
-		startImport(&wire.TenantDelta{AdminTokens: directory.AdminTokens})
 	}
 	return imports.Wait()
 }

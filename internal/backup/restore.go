@@ -42,6 +42,10 @@ func (o *RestoreOptions) validate() error {
 	if o.Part < 1 || o.Part > o.PartCount {
 		return fmt.Errorf("part is %d; expected 1 to parts, which is %d", o.Part, o.PartCount)
 	}
+	if o.PartCount > 1 && (o.RestoresTokens || o.RestoresAdminTokens) {
+		return errors.New("with --parts, a restored token could miss the keys of another part; " +
+			"once all parts are done, repeat the restore with --tokens or --admin-tokens and without --parts")
+	}
 	return nil
 }
 
@@ -94,6 +98,9 @@ func (r *Repository) Restore(ctx context.Context, cluster Cluster, options Resto
 	}
 	defer run.index.close()
 	if err := run.restoreKeys(ctx, backup); err != nil {
+		return nil, err
+	}
+	if err := run.restoreTokens(ctx, backup); err != nil {
 		return nil, err
 	}
 	run.summary.Summary = run.meter.buildSummary(backup.ID)

@@ -126,9 +126,10 @@ func checkRebuild(t *testing.T, location string) {
 
 	target := startCluster(t)
 	runConcurrently(t, 2, func(index int) error {
-		_, err := target.tryRestore(repository, backup.RestoreOptions{IsMerge: true, RestoresTokens: true, Part: index + 1, PartCount: 2})
+		_, err := target.tryRestore(repository, backup.RestoreOptions{IsMerge: true, Part: index + 1, PartCount: 2})
 		return err
 	})
+	require.Zero(t, target.restoreBackup(repository, backup.RestoreOptions{IsMerge: true, RestoresTokens: true}).ValueCount)
 	// The new generation must survive a restart and a collection.
 	target.nodes.KillNodes(target.nodes.ListNodes()...)
 	target.nodes.StartNodes(target.nodes.ListNodes()...)

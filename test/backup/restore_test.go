@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/internal/backup"
@@ -75,6 +76,29 @@ func TestTokensReturnOnlyOnRequestAndVersionsNever(t *testing.T) {
 	tenant, err := target.Admin.GetTenant(ctx, "shop")
 	require.NoError(t, err)
 	require.Equal(t, map[string]string{"key": "saved"}, readValues(t, target.connect(source.nodes.Admin.Token).ForTenant(tenant.ID)))
+}
+
+func TestRestoredTokenFindsNoKeyAbsent(t *testing.T) {
+	source, target, directory := startCluster(t), startCluster(t), t.TempDir()
+	token := source.createTenant("shop")
+	for index := range 40 {
+		putValue(t, source.connect(token), fmt.Sprintf("%02d", index), "value", nil)
+	}
+	source.createBackup(openRepository(t, directory, 0), 1)
+	repository, tenant := openRepository(t, directory, 20), target.connect(token)
+	_, err := target.tryRestore(repository, backup.RestoreOptions{IsMerge: true, RestoresTokens: true, PartCount: 2})
+	require.ErrorContains(t, err, "without --parts")
+
+	var restore errgroup.Group
+	restore.Go(func() error {
+		_, err := target.tryRestore(repository, backup.RestoreOptions{IsMerge: true, RestoresTokens: true})
+		return err
+	})
+	require.Eventually(t, func() bool {
+		_, err = tenant.Get(t.Context(), "39", nil)
+		return !errors.Is(err, client.ErrUnauthorized)
+	}, time.Minute, 20*time.Millisecond)
+	require.NoError(t, errors.Join(err, restore.Wait()))
 }
 
 func TestRestoreCrossesChunksAndSkipsADamagedOne(t *testing.T) {
