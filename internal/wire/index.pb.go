@@ -1108,9 +1108,13 @@ type ListReferencesRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	// body.Prefix.Encode.
-	Prefixes      []uint32 `protobuf:"varint,2,rep,packed,name=prefixes,proto3" json:"prefixes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Prefixes []uint32 `protobuf:"varint,2,rep,packed,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// The floor in the caller's map, which every index group has committed.
+	FencedFloor uint64 `protobuf:"varint,3,opt,name=fenced_floor,json=fencedFloor,proto3" json:"fenced_floor,omitempty"`
+	// If not 0, a list may come from the scan of another request whose fenced_floor was at least this.
+	MinSharedFloor uint64 `protobuf:"varint,4,opt,name=min_shared_floor,json=minSharedFloor,proto3" json:"min_shared_floor,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListReferencesRequest) Reset() {
@@ -1157,13 +1161,29 @@ func (x *ListReferencesRequest) GetPrefixes() []uint32 {
 	return nil
 }
 
+func (x *ListReferencesRequest) GetFencedFloor() uint64 {
+	if x != nil {
+		return x.FencedFloor
+	}
+	return 0
+}
+
+func (x *ListReferencesRequest) GetMinSharedFloor() uint64 {
+	if x != nil {
+		return x.MinSharedFloor
+	}
+	return 0
+}
+
 type ListReferencesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One per prefix: distinct references in hash order, each a 32-byte hash and a 4-byte big-endian size.
 	// The group may answer only the first prefixes, at least one, to bound the reply.
-	References    [][]byte `protobuf:"bytes,1,rep,name=references,proto3" json:"references,omitempty"`
-	EpochFloor    uint64   `protobuf:"varint,2,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
-	OwnedSpans    []*Span  `protobuf:"bytes,3,rep,name=owned_spans,json=ownedSpans,proto3" json:"owned_spans,omitempty"`
+	References [][]byte `protobuf:"bytes,1,rep,name=references,proto3" json:"references,omitempty"`
+	EpochFloor uint64   `protobuf:"varint,2,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
+	OwnedSpans []*Span  `protobuf:"bytes,3,rep,name=owned_spans,json=ownedSpans,proto3" json:"owned_spans,omitempty"`
+	// The lowest fenced_floor of this request and of those whose scans it shares.
+	FencedFloor   uint64 `protobuf:"varint,4,opt,name=fenced_floor,json=fencedFloor,proto3" json:"fenced_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1217,6 +1237,13 @@ func (x *ListReferencesResponse) GetOwnedSpans() []*Span {
 		return x.OwnedSpans
 	}
 	return nil
+}
+
+func (x *ListReferencesResponse) GetFencedFloor() uint64 {
+	if x != nil {
+		return x.FencedFloor
+	}
+	return 0
 }
 
 type RaiseEpochFloorRequest struct {
@@ -1972,10 +1999,12 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\rmatching_head\x18\x0e \x01(\fR\fmatchingHead\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"N\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\x9b\x01\n" +
 	"\x15ListReferencesRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1a\n" +
-	"\bprefixes\x18\x02 \x03(\rR\bprefixes\"\x88\x01\n" +
+	"\bprefixes\x18\x02 \x03(\rR\bprefixes\x12!\n" +
+	"\ffenced_floor\x18\x03 \x01(\x04R\vfencedFloor\x12(\n" +
+	"\x10min_shared_floor\x18\x04 \x01(\x04R\x0eminSharedFloor\"\xab\x01\n" +
 	"\x16ListReferencesResponse\x12\x1e\n" +
 	"\n" +
 	"references\x18\x01 \x03(\fR\n" +
@@ -1983,7 +2012,8 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\vepoch_floor\x18\x02 \x01(\x04R\n" +
 	"epochFloor\x12-\n" +
 	"\vowned_spans\x18\x03 \x03(\v2\f.certkv.SpanR\n" +
-	"ownedSpans\"{\n" +
+	"ownedSpans\x12!\n" +
+	"\ffenced_floor\x18\x04 \x01(\x04R\vfencedFloor\"{\n" +
 	"\x16RaiseEpochFloorRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1f\n" +
 	"\vepoch_floor\x18\x02 \x01(\x04R\n" +

@@ -427,6 +427,8 @@ func (m *ListReferencesRequest) CloneVT() *ListReferencesRequest {
 	}
 	r := new(ListReferencesRequest)
 	r.GroupId = m.GroupId
+	r.FencedFloor = m.FencedFloor
+	r.MinSharedFloor = m.MinSharedFloor
 	if rhs := m.Prefixes; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -449,6 +451,7 @@ func (m *ListReferencesResponse) CloneVT() *ListReferencesResponse {
 	}
 	r := new(ListReferencesResponse)
 	r.EpochFloor = m.EpochFloor
+	r.FencedFloor = m.FencedFloor
 	if rhs := m.References; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -1265,6 +1268,12 @@ func (this *ListReferencesRequest) EqualVT(that *ListReferencesRequest) bool {
 			return false
 		}
 	}
+	if this.FencedFloor != that.FencedFloor {
+		return false
+	}
+	if this.MinSharedFloor != that.MinSharedFloor {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1309,6 +1318,9 @@ func (this *ListReferencesResponse) EqualVT(that *ListReferencesResponse) bool {
 				return false
 			}
 		}
+	}
+	if this.FencedFloor != that.FencedFloor {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2621,6 +2633,16 @@ func (m *ListReferencesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinSharedFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinSharedFloor))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.FencedFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FencedFloor))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Prefixes) > 0 {
 		var pksize2 int
 		for _, num := range m.Prefixes {
@@ -2678,6 +2700,11 @@ func (m *ListReferencesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FencedFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FencedFloor))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.OwnedSpans) > 0 {
 		for iNdEx := len(m.OwnedSpans) - 1; iNdEx >= 0; iNdEx-- {
@@ -3736,6 +3763,12 @@ func (m *ListReferencesRequest) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.FencedFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FencedFloor))
+	}
+	if m.MinSharedFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinSharedFloor))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3760,6 +3793,9 @@ func (m *ListReferencesResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FencedFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FencedFloor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6729,6 +6765,44 @@ func (m *ListReferencesRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Prefixes", wireType)
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencedFloor", wireType)
+			}
+			m.FencedFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FencedFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinSharedFloor", wireType)
+			}
+			m.MinSharedFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinSharedFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6873,6 +6947,25 @@ func (m *ListReferencesResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error 
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencedFloor", wireType)
+			}
+			m.FencedFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FencedFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11167,6 +11260,44 @@ func (m *ListReferencesRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) e
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Prefixes", wireType)
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencedFloor", wireType)
+			}
+			m.FencedFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FencedFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinSharedFloor", wireType)
+			}
+			m.MinSharedFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinSharedFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11310,6 +11441,25 @@ func (m *ListReferencesResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) 
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencedFloor", wireType)
+			}
+			m.FencedFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FencedFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -751,7 +751,9 @@ type ReconcileOrder struct {
 	// lower, the node pulls missing copies once and then waits for the floor.
 	MinEpochFloor uint64 `protobuf:"varint,2,opt,name=min_epoch_floor,json=minEpochFloor,proto3" json:"min_epoch_floor,omitempty"`
 	// Copies are missing, as opposed to a periodic audit.
-	IsRepair      bool `protobuf:"varint,3,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
+	IsRepair bool `protobuf:"varint,3,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
+	// The other members may have the same order, so the node offers to share its scans with them.
+	IsShared      bool `protobuf:"varint,4,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -803,6 +805,13 @@ func (x *ReconcileOrder) GetMinEpochFloor() uint64 {
 func (x *ReconcileOrder) GetIsRepair() bool {
 	if x != nil {
 		return x.IsRepair
+	}
+	return false
+}
+
+func (x *ReconcileOrder) GetIsShared() bool {
+	if x != nil {
+		return x.IsShared
 	}
 	return false
 }
@@ -1207,11 +1216,12 @@ const file_internal_wire_root_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1d\n" +
 	"\n" +
 	"late_count\x18\x02 \x01(\rR\tlateCount\x12!\n" +
-	"\ftimely_count\x18\x03 \x01(\rR\vtimelyCount\"m\n" +
+	"\ftimely_count\x18\x03 \x01(\rR\vtimelyCount\"\x8a\x01\n" +
 	"\x0eReconcileOrder\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\rR\x06prefix\x12&\n" +
 	"\x0fmin_epoch_floor\x18\x02 \x01(\x04R\rminEpochFloor\x12\x1b\n" +
-	"\tis_repair\x18\x03 \x01(\bR\bisRepair\"\x85\x01\n" +
+	"\tis_repair\x18\x03 \x01(\bR\bisRepair\x12\x1b\n" +
+	"\tis_shared\x18\x04 \x01(\bR\bisShared\"\x85\x01\n" +
 	"\x11HeartbeatResponse\x12.\n" +
 	"\x06orders\x18\x01 \x03(\v2\x16.certkv.ReconcileOrderR\x06orders\x12#\n" +
 	"\rmust_register\x18\x02 \x01(\bR\fmustRegister\x12\x1b\n" +

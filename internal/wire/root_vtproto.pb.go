@@ -259,6 +259,7 @@ func (m *ReconcileOrder) CloneVT() *ReconcileOrder {
 	r.Prefix = m.Prefix
 	r.MinEpochFloor = m.MinEpochFloor
 	r.IsRepair = m.IsRepair
+	r.IsShared = m.IsShared
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -753,6 +754,9 @@ func (this *ReconcileOrder) EqualVT(that *ReconcileOrder) bool {
 		return false
 	}
 	if this.IsRepair != that.IsRepair {
+		return false
+	}
+	if this.IsShared != that.IsShared {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1619,6 +1623,16 @@ func (m *ReconcileOrder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsShared {
+		i--
+		if m.IsShared {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IsRepair {
 		i--
 		if m.IsRepair {
@@ -2225,6 +2239,9 @@ func (m *ReconcileOrder) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinEpochFloor))
 	}
 	if m.IsRepair {
+		n += 2
+	}
+	if m.IsShared {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4197,6 +4214,26 @@ func (m *ReconcileOrder) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsRepair = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsShared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsShared = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6883,6 +6920,26 @@ func (m *ReconcileOrder) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsRepair = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsShared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsShared = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
