@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -76,10 +75,10 @@ func (s *Store) readBody(hash body.Hash, mayCache bool, class diskqueue.Class) (
 		if !mayCache {
 			s.checkSegment(stored.fileID)
 		}
-		data, pooled, err = s.readCopy(stored, s.shouldReadDirectly(stored, mayCache), class)
+		data, pooled, err = s.readCopy(stored, selectCacheMode(stored, mayCache), class)
 		if err != nil {
 			// Only the disk's content condemns a copy, not a cached page or one failed read.
-			data, pooled, err = s.readCopy(stored, true, class)
+			data, pooled, err = s.readCopy(stored, bypassCache, class)
 		}
 		switch {
 		case err == nil:
@@ -94,18 +93,21 @@ func (s *Store) readBody(hash body.Hash, mayCache bool, class diskqueue.Class) (
 	}
 }
 
-// shouldReadDirectly lets a large body enter the page cache only at its second read. Without mayCache, only a body
-// that a put would cache enters it: the comparison of a duplicate must not make the next get faster.
-func (s *Store) shouldReadDirectly(stored entry, mayCache bool) bool {
-	if !mayCache {
-		return recordHeaderSize+stored.size >= directRecordBytes
+// selectCacheMode admits, without mayCache, only a body that a put would cache: the comparison of a duplicate must not
+// make the next get faster.
+func selectCacheMode(stored entry, mayCache bool) cacheMode {
+	switch {
+	case !mayCache && stored.size >= directRecordBytes:
+		return bypassCache
+	case stored.size >= directReadBytes:
+		return useCacheIfAdmitted
 	}
-	return stored.size >= directReadBytes && !s.recordRead(stored, stored.hash)
+	return useCache
 }
 
 func (s *Store) readCopy(stored entry, direct bool, class diskqueue.Class) (data, pooled []byte, err error) {
 	start, end := stored.getExtent()
-	extent, pooled, err := s.readFileExtent(stored, start, end, direct, class)
+	extent, pooled, err := s.readFileExtent(stored, start, end, mode, class)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -118,13 +120,16 @@ func (s *Store) readCopy(stored entry, direct bool, class diskqueue.Class) (data
 }
 
 // readFileExtent calls readExtent on the file that holds stored. A short read of class Bulk is urgent.
-func (s *Store) readFileExtent(stored entry, start, end int64, direct bool, class diskqueue.Class) (extent, pooled []byte, err error) {
-	direct = direct && s.directIO
+func (s *Store) readFileExtent(stored entry, start, end int64, mode cacheMode, class diskqueue.Class) (extent, pooled []byte, err error) {
+	direct := mode != useCache && s.directIO
 	shared, err := s.acquireCopyFile(stored, direct)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer shared.release()
+	if direct && mode == useCacheIfAdmitted && s.admission.admitExtent(stored, start, end, isInPageCache(shared.File, start, end)) {
+		return s.readFileExtent(stored, start, end, useCache, class)
+	}
 	if !direct {
 		if pooled = shared.readCachedExtent(start, end); pooled != nil {
 			return pooled, pooled, nil
@@ -167,11 +172,4 @@ func (s *Store) dropCorruptCopy(stored entry, cause error) bool {
 	s.options.Logger.Warn("dropped a corrupt copy", "hash", stored.hash.String(), "file_id", stored.fileID, "error", cause)
 	s.options.OnCorrupt(stored.hash)
 	return true
-}
-
-// recordRead reports whether key was read recently from the file of stored. A duplicate put gives a large body a
-// new file, whose first read must not show that another tenant has read the old one.
-func (s *Store) recordRead(stored entry, key body.Hash) (isRepeated bool) {
-	binary.LittleEndian.PutUint32(key[8:], binary.LittleEndian.Uint32(key[8:])^stored.fileID)
-	return body.RecentSet(s.recentReads[:]).Add(key)
 }

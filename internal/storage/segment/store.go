@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/corvane/certkv/internal/body"
@@ -45,10 +44,8 @@ type Store struct {
 	directIO      bool             // the filesystem supports O_DIRECT
 	files         fileCache
 	disk          diskqueue.Scheduler
-	recentReads   [1 << 14]atomic.Uint32 // a body.RecentSet of the large bodies that were read
-	// cachedResumeTime ends the effect of SuspendCached, in nanoseconds since processStartTime.
-	cachedResumeTime atomic.Int64
-	treeBuilds       treeBuilds
+	admission     cacheAdmission
+	treeBuilds    treeBuilds
 
 	compactionMutex sync.Mutex
 	writeBarrier    sync.RWMutex // shared by whatever changes the directory, exclusive in Close
