@@ -36,6 +36,12 @@ func (h *Hasher) Finish() (Hash, Tree) {
 	return getRootHash(tree.mergeSubtrees()), tree
 }
 
+// Verify is Finish for a body whose hash is known. Its error wraps ErrCorrupt.
+func (h *Hasher) Verify(expected Hash) (Tree, error) {
+	actual, tree := h.Finish()
+	return tree, compareHashes(actual, expected, h.size)
+}
+
 // SumTree returns the hash and the Tree of data.
 func SumTree(data []byte) (Hash, Tree) {
 	hasher := Hasher{tree: make(Tree, 0, GetTreeSize(len(data)))}

@@ -19,19 +19,16 @@ func ReadChunks(source io.Reader, destination []byte, visit func(chunk []byte, o
 	return nil
 }
 
-// ReadAndVerify fills destination with a whole body, and passes each chunk to observe unless that is nil.
-// The error wraps ErrCorrupt if all bytes were read, but they do not have the expected hash.
-func ReadAndVerify(source io.Reader, destination []byte, expected Hash, observe func(chunk []byte)) (Tree, error) {
+// ReadAndVerify fills destination with a whole body. The error wraps ErrCorrupt if all bytes were read, but they do
+// not have the expected hash.
+func ReadAndVerify(source io.Reader, destination []byte, expected Hash) (Tree, error) {
 	hasher := Hasher{tree: make(Tree, 0, GetTreeSize(len(destination)))}
 	err := ReadChunks(source, destination, func(chunk []byte, _ int) error {
-		if hasher.AddChunk(chunk); observe != nil {
-			observe(chunk)
-		}
+		hasher.AddChunk(chunk)
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	actual, tree := hasher.Finish()
-	return tree, compareHashes(actual, expected, len(destination))
+	return hasher.Verify(expected)
 }

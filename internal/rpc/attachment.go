@@ -16,6 +16,12 @@ func (a Attachments) countBytes() (byteCount int) {
 	return byteCount
 }
 
+// SizedReader is a reader that knows the number of its unread bytes, such as an AttachmentReader.
+type SizedReader interface {
+	io.Reader
+	Len() int
+}
+
 // AttachmentReader reads the attachment of a frame from its connection, so that the receiver chooses the
 // buffers and can hash the bytes as they arrive. It is valid only during the call that receives it.
 // A failed read ends the connection.

@@ -18,12 +18,13 @@ import (
 var upload = rpc.NewMethod[wire.Span, wire.Span](201, "Upload", rpc.LaneData, rpc.FromGateway)
 
 func registerUpload(server *rpc.Server) {
-	rpc.HandleUpload(upload, server, func(request *wire.Span, source io.Reader, attachment []byte) ([]byte, error) {
+	rpc.HandleUpload(upload, server, func(request *wire.Span, source rpc.SizedReader) ([]byte, error) {
 		if len(request.Start) == 0 {
 			return nil, rpc.Errorf(rpc.CodeInvalid, "start is empty")
 		}
-		count, err := io.ReadFull(source, attachment[:len(request.Start)])
-		return attachment[:count], err
+		prefix := make([]byte, len(request.Start))
+		count, err := io.ReadFull(source, prefix)
+		return prefix[:count], err
 	}, func(_ context.Context, _ *rpc.Incoming, prefix []byte) (*wire.Span, error) {
 		return &wire.Span{Start: prefix}, nil
 	})

@@ -141,7 +141,7 @@ func (m Method[Q, R, PQ, PR]) Send(client *Client, target Target, request PQ) er
 // Incoming is a request that is being served.
 type Incoming struct {
 	Peer *credentials.Identity
-	// Attachment is a pooled buffer that is valid until the handler returns.
+	// Attachment is that of the request, for a handler of Handle.
 	Attachment []byte
 	// Reply is sent with a successful response.
 	Reply Attachments
@@ -149,28 +149,30 @@ type Incoming struct {
 
 // Handle serves the method with one goroutine per request. ctx ends when the connection closes.
 func (m Method[Q, R, PQ, PR]) Handle(server *Server, handle func(ctx context.Context, call *Incoming, request PQ) (PR, error)) {
-	server.register(m.id, handler{name: m.name, callers: m.callers, receive: func(encoded []byte, source io.Reader, attachment []byte) serveFunc {
+	server.register(m.id, handler{name: m.name, callers: m.callers, receive: func(encoded []byte, source SizedReader) serveFunc {
+		attachment := make([]byte, source.Len())
 		_, _ = io.ReadFull(source, attachment) // a failure ends the connection before the request is served
 		return func(ctx context.Context, call *Incoming) (Encodable, error) {
 			request, err := decodeMessage[Q, PQ](m.name, encoded, CodeInvalid)
 			if err != nil {
 				return nil, err
 			}
+			call.Attachment = attachment
 			return handle(ctx, call, request)
 		}
 	}})
 }
 
 // HandleUpload is Handle for a method that processes its attachment as it arrives. read runs on the
-// connection's reader and fills attachment from source. handle gets its result, and the caller its error.
+// connection's reader, and the caller gets its error. If it has read the whole attachment, handle gets its result.
 func HandleUpload[U, Q, R any, PQ Message[Q], PR Message[R]](m Method[Q, R, PQ, PR], server *Server,
-	read func(request PQ, source io.Reader, attachment []byte) (U, error), handle func(ctx context.Context, call *Incoming, upload U) (PR, error),
+	read func(request PQ, attachment SizedReader) (U, error), handle func(ctx context.Context, call *Incoming, upload U) (PR, error),
 ) {
-	server.register(m.id, handler{name: m.name, callers: m.callers, receive: func(encoded []byte, source io.Reader, attachment []byte) serveFunc {
+	server.register(m.id, handler{name: m.name, callers: m.callers, receive: func(encoded []byte, source SizedReader) serveFunc {
 		var upload U
 		request, err := decodeMessage[Q, PQ](m.name, encoded, CodeInvalid)
 		if err == nil {
-			upload, err = read(request, source, attachment)
+			upload, err = read(request, source)
 		}
 		return func(ctx context.Context, call *Incoming) (Encodable, error) {
 			if err != nil {

@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"sync"
@@ -14,7 +13,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/socket"
 )
@@ -37,7 +35,7 @@ type handler struct {
 	name    string
 	callers Callers
 	inline  func(connection *serverConnection, callID uint32, encoded []byte) (isServed bool)
-	receive func(encoded []byte, source io.Reader, attachment []byte) serveFunc
+	receive func(encoded []byte, source SizedReader) serveFunc
 }
 
 // Server accepts connections from the cluster's nodes. Methods are registered before Serve.
@@ -218,35 +216,33 @@ func (c *serverConnection) startRequest(ctx context.Context, callID uint32, meth
 	if err := c.flushReplies(); err != nil {
 		return err
 	}
-	var attachment []byte
-	if size := source.Len(); size > 0 {
+	size := source.Len()
+	if size > 0 {
 		if err := c.server.attachmentMemory.Acquire(ctx, int64(size)); err != nil {
 			return err
 		}
 		if size >= minTimedAttachmentBytes {
 			defer time.AfterFunc(attachmentTimeout, c.abort).Stop()
 		}
-		attachment = buffer.Get(size)
 	}
-	serve := method.receive(message, source, attachment)
+	serve := method.receive(message, source)
 	if err := source.discardRest(); err != nil {
-		c.releaseAttachment(attachment)
+		c.releaseAttachment(size)
 		return err
 	}
 	c.server.running.Go(func() {
-		call := Incoming{Peer: &c.peer, Attachment: attachment}
+		call := Incoming{Peer: &c.peer}
 		response, err := serve(ctx, &call)
 		c.sendReply(callID, response, err, call.Reply)
-		c.releaseAttachment(attachment)
+		c.releaseAttachment(size)
 		c.handlerSlots.Release(1)
 	})
 	return nil
 }
 
-func (c *serverConnection) releaseAttachment(attachment []byte) {
-	if attachment != nil {
-		buffer.Put(attachment)
-		c.server.attachmentMemory.Release(int64(len(attachment)))
+func (c *serverConnection) releaseAttachment(size int) {
+	if size > 0 {
+		c.server.attachmentMemory.Release(int64(size))
 	}
 }
 

@@ -198,10 +198,11 @@ func serveStore(server *process, _ *node, request attached[*wire.StoreBodiesRequ
 	for index, item := range items {
 		wasCorrupt[index] = server.isCorruptOnDisk(server.node, body.Hash(item.Hash))
 	}
-	uploads, err := storage.ReadUploads(request.message, bytes.NewReader(request.data), make([]byte, len(request.data)))
+	uploads, err := server.storage.service.ReadUploads(request.message, bytes.NewReader(request.data))
 	if err != nil {
 		return nil, err
 	}
+	defer storage.ReleaseUploads(uploads)
 	response := server.storage.service.StoreBodies(newEndedContext(), uploads)
 	for index, item := range items {
 		var value []byte

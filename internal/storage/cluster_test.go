@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"io"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -312,10 +313,11 @@ func (n *testNode) renewReceipt(value segment.Body, epoch uint64) wire.StoreStat
 }
 
 func (n *testNode) serveStore(ctx context.Context, request *wire.StoreBodiesRequest, attachment []byte) (*wire.StoreBodiesResponse, error) {
-	uploads, err := ReadUploads(request, bytes.NewReader(attachment), make([]byte, len(attachment)))
+	uploads, err := n.ReadUploads(request, bytes.NewReader(attachment))
 	if err != nil {
 		return nil, err
 	}
+	defer ReleaseUploads(uploads)
 	return n.StoreBodies(ctx, uploads), nil
 }
 
@@ -431,6 +433,14 @@ func (m *memoryStore) List(prefix body.Prefix) []body.Hash {
 	m.runStep("before list")
 	hashes := slices.SortedFunc(maps.Keys(m.bodies), func(a, b body.Hash) int { return bytes.Compare(a[:], b[:]) })
 	return slices.DeleteFunc(hashes, func(hash body.Hash) bool { return !prefix.Contains(hash) })
+}
+
+func (*memoryStore) ReceiveBody(source io.Reader, size int, expected body.Hash) (segment.Body, error) {
+	data := make([]byte, size)
+	if _, err := body.ReadAndVerify(source, data, expected); err != nil {
+		return segment.Body{}, err
+	}
+	return segment.Body{Hash: expected, Data: data}, nil
 }
 
 func (m *memoryStore) Put(bodies []segment.Body) error {

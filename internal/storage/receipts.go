@@ -110,6 +110,7 @@ func (s *Service) admitItem(current *clustermap.Map, item Upload) wire.StoreStat
 // admitStaleUpload reports whether to store a large upload without a receipt, as if it had the map's epoch. The gateway
 // can then renew it. Otherwise an upload that takes longer than the time between fences would never succeed.
 func (s *Service) admitStaleUpload(current *clustermap.Map, item Upload) bool {
+	isRenewal := item.IsRenewal
 	item.StoreItem = &wire.StoreItem{Hash: item.Hash, Size: item.Size, Epoch: current.Epoch}
-	return len(item.verified.Data) >= wire.MinKeptStaleUploadSize && s.admitItem(current, item) == wire.StoreStatus_STORE_STATUS_STORED
+	return !isRenewal && item.Size >= wire.MinKeptStaleUploadSize && s.admitItem(current, item) == wire.StoreStatus_STORE_STATUS_STORED
 }

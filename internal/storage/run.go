@@ -184,7 +184,8 @@ func (p *process) makeReply(attachments Attachments) rpc.Attachments {
 }
 
 func (p *process) registerHandlers(server *rpc.Server) {
-	rpc.HandleUpload(wire.StoreBodies, server, ReadUploads, func(ctx context.Context, call *rpc.Incoming, uploads []Upload) (*wire.StoreBodiesResponse, error) {
+	rpc.HandleUpload(wire.StoreBodies, server, p.service.ReadUploads, func(ctx context.Context, call *rpc.Incoming, uploads []Upload) (*wire.StoreBodiesResponse, error) {
+		defer ReleaseUploads(uploads)
 		if err := p.admitRequest(call); err != nil {
 			return nil, err
 		}

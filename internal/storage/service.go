@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"sync/atomic"
 
@@ -32,6 +33,7 @@ const (
 // BodyStore holds the node's copies. *segment.Store implements it.
 type BodyStore interface {
 	reconcile.Store
+	ReceiveBody(source io.Reader, size int, expected body.Hash) (segment.Body, error)
 	// Put returns nil only when every body is fsynced.
 	Put(bodies []segment.Body) error
 	Size(hash body.Hash) (size int, found bool)

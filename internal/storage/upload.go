@@ -2,7 +2,6 @@ package storage
 
 import (
 	"errors"
-	"io"
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/rpc"
@@ -18,9 +17,9 @@ type Upload struct {
 	hashErr  error
 }
 
-// ReadUploads fills attachment from source, and verifies each body in it as it arrives.
-func ReadUploads(request *wire.StoreBodiesRequest, source io.Reader, attachment []byte) ([]Upload, error) {
-	if err := validateItems(request.Items, len(attachment)); err != nil {
+// ReadUploads verifies each body in an attachment as it arrives. The caller passes the result to ReleaseUploads.
+func (s *Service) ReadUploads(request *wire.StoreBodiesRequest, attachment rpc.SizedReader) ([]Upload, error) {
+	if err := validateItems(request.Items, attachment.Len()); err != nil {
 		return nil, err
 	}
 	uploads := make([]Upload, len(request.Items))
@@ -30,13 +29,20 @@ func ReadUploads(request *wire.StoreBodiesRequest, source io.Reader, attachment 
 		if item.IsRenewal {
 			continue
 		}
-		upload.verified, upload.hashErr = segment.ReadBody(source, attachment[:item.Size], body.Hash(item.Hash))
+		upload.verified, upload.hashErr = s.config.Store.ReceiveBody(attachment, int(item.Size), body.Hash(item.Hash))
 		if upload.hashErr != nil && !errors.Is(upload.hashErr, body.ErrCorrupt) {
+			ReleaseUploads(uploads)
 			return nil, upload.hashErr
 		}
-		attachment = attachment[item.Size:]
 	}
 	return uploads, nil
+}
+
+// ReleaseUploads frees the memory of uploads, and the disk space of those that were not stored.
+func ReleaseUploads(uploads []Upload) {
+	for _, upload := range uploads {
+		upload.verified.Release()
+	}
 }
 
 func validateItems(items []*wire.StoreItem, attachmentSize int) error {

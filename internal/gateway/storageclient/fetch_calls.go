@@ -112,7 +112,7 @@ func (t fetchTask) receiveData(source io.Reader, size int, receivedTree body.Tre
 
 func (f *bodyFetch) readAndVerify(source io.Reader, data []byte, receivedTree body.Tree) (body.Tree, error) {
 	if f.selected.Len() == f.size {
-		return body.ReadAndVerify(source, data, f.hash, nil)
+		return body.ReadAndVerify(source, data, f.hash)
 	}
 	tree := f.tree
 	if tree == nil {

@@ -5,30 +5,94 @@ import (
 	"hash/crc32"
 	"io"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/buffer"
+	"github.com/corvane/certkv/internal/storage/diskqueue"
 )
+
+// receiveSliceBytes of a large body are written while the next ones arrive, so that they need little memory.
+const receiveSliceBytes = 512 << 10
 
 // Body is one value to store. Hash must equal body.Sum(Data): recovery recomputes it.
 type Body struct {
 	Hash body.Hash
+	// Data lacks the bytes that ReceiveBody has written to file.
 	Data []byte
 
+	file        *largeFile
 	checksum    uint32
 	hasChecksum bool
 	tree        body.Tree
 }
 
-// ReadBody fills destination from source, and computes its hash, tree and checksum in the same pass.
+// ReceiveBody reads size bytes from source, and computes their hash, tree and checksum in the same pass. The caller
+// may pass the result to Put once, which also reports the disk's errors, and must then call Release.
 // The error wraps body.ErrCorrupt if all bytes were read, but they do not have the expected hash.
-func ReadBody(source io.Reader, destination []byte, expected body.Hash) (Body, error) {
-	checksum := checksumBody(expected, nil)
-	tree, err := body.ReadAndVerify(source, destination, expected, func(chunk []byte) {
-		checksum = crc32.Update(checksum, castagnoli, chunk)
-	})
+func (s *Store) ReceiveBody(source io.Reader, size int, expected body.Hash) (value Body, err error) {
+	value = Body{Hash: expected, checksum: checksumBody(expected, nil), hasChecksum: true}
+	var hasher body.Hasher
+	receive := func(destination []byte) error {
+		return body.ReadChunks(source, destination, func(chunk []byte, _ int) error {
+			hasher.AddChunk(chunk)
+			value.checksum = crc32.Update(value.checksum, castagnoli, chunk)
+			return nil
+		})
+	}
+	if size >= s.options.LargeBodyBytes {
+		s.writeBarrier.RLock()
+		value.file = s.createLargeFile(expected, size, diskqueue.Bulk)
+		s.writeBarrier.RUnlock()
+		err = s.receiveSlices(value.file, size/receiveSliceBytes, receive)
+		size %= receiveSliceBytes
+	}
+	if value.Data = buffer.Get(size); err == nil {
+		err = receive(value.Data)
+	}
+	if err == nil {
+		value.tree, err = hasher.Verify(expected)
+	}
 	if err != nil {
+		value.Release()
 		return Body{}, err
 	}
-	return Body{Hash: expected, Data: destination, checksum: checksum, hasChecksum: true, tree: tree}, nil
+	return value, nil
+}
+
+// receiveSlices does not wait for the disk, because other requests share the source's connection.
+func (s *Store) receiveSlices(large *largeFile, sliceCount int, receive func([]byte) error) (err error) {
+	type slice struct{ blocks, pooled []byte }
+	received := make(chan slice, sliceCount)
+	writeSlices := func() {
+		for next := range received {
+			large.appendBlocks(next.blocks)
+			buffer.Put(next.pooled)
+		}
+	}
+	if s.options.FS == vfs.Default {
+		large.writes.Go(writeSlices)
+	} else {
+		defer writeSlices() // An injected file system gets its calls in a reproducible order.
+	}
+	defer close(received)
+	for ; sliceCount > 0; sliceCount-- {
+		blocks, pooled := getAlignedBuffer(receiveSliceBytes)
+		if err := receive(blocks); err != nil {
+			return err
+		}
+		received <- slice{blocks, pooled}
+	}
+	return nil
+}
+
+// Release recycles a result of ReceiveBody, and removes its file unless Put has stored it.
+func (b Body) Release() {
+	if buffer.Put(b.Data); b.file != nil {
+		b.file.store.writeBarrier.RLock()
+		defer b.file.store.writeBarrier.RUnlock()
+		b.file.discard()
+	}
 }
 
 func (b Body) getChecksum() uint32 {

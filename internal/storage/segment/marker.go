@@ -7,8 +7,6 @@ import (
 	"io/fs"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/corvane/certkv/internal/buffer"
 )
 
@@ -35,10 +33,7 @@ func (s *Store) checkMarker(names []string) error {
 	if err := s.syncAncestors(); err != nil {
 		return err
 	}
-	return s.createFileAtomically(markerName, func(file vfs.File) error {
-		_, err := file.WriteAt(expected, 0)
-		return err
-	})
+	return s.createFileAtomically(markerName, expected)
 }
 
 // verifyDataFiles fails if a data file has a foreign identity, or if none has an intact one and some are unreadable.

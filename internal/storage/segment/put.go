@@ -65,7 +65,7 @@ func (s *Store) putBodies(bodies []Body, class diskqueue.Class) error {
 		if bodyIndex%prefetchCount == 0 {
 			s.prefetchCopies(bodies[bodyIndex:])
 		}
-		if len(value.Data) < s.options.LargeBodyBytes {
+		if value.file == nil && len(value.Data) < s.options.LargeBodyBytes {
 			records = append(records, record{Body: value, isPadding: s.Has(value.Hash)})
 		} else if err := s.putLargeBody(value, class); err != nil {
 			return err
@@ -187,45 +187,6 @@ func (s *Store) commitRecords(records []record) error {
 	return group.err
 }
 
-// putLargeBody writes a file outside the group commit, so that it delays no small body.
-func (s *Store) putLargeBody(value Body, class diskqueue.Class) error {
-	fileBytes := getLargeFileSize(len(value.Data))
-	if err := s.reserveSpace(fileBytes); err != nil {
-		return err
-	}
-	defer s.releaseSpace(fileBytes)
-	stored := entry{value.Hash, location{s.allocateFileID(), largeOffset, uint32(len(value.Data))}}
-	err := s.createFileAtomically(formatLargeName(stored), func(file vfs.File) error {
-		if s.directIO {
-			enableDirectIO(file)
-		}
-		return s.writeLargeBody(scheduledFile{file, &s.disk, class}, stored, value)
-	})
-	if err != nil {
-		return err
-	}
-	return s.publishCopies([]entry{stored}, nil)
-}
-
-func (s *Store) writeLargeBody(file scheduledFile, stored entry, value Body) error {
-	// Large Go allocations are page-aligned, so usually only the last block is copied.
-	var offset int64
-	if getMisalignment(value.Data) == 0 {
-		offset = alignDown(int64(len(value.Data)))
-		if _, err := file.WriteAt(value.Data[:offset], 0); err != nil {
-			return err
-		}
-	}
-	staging, pooled := getAlignedBuffer(getLargeFileSize(len(value.Data)) - offset)
-	defer buffer.Put(pooled)
-	filled := s.identity.withFileID(stored.fileID).appendLargeTrailer(append(staging[:0], value.Data[offset:]...), value)
-	clear(staging[len(filled):])
-	treeStart, _ := stored.getTreeExtent()
-	copy(staging[treeStart-offset:], value.getTree())
-	_, err := file.WriteAt(staging, offset)
-	return err
-}
-
 func (s *Store) createFile(name string) (vfs.File, error) {
 	if err := s.checkDirectory(); err != nil {
 		return nil, err
@@ -238,20 +199,26 @@ func (s *Store) createFile(name string) (vfs.File, error) {
 }
 
 // createFileAtomically returns nil when name is durable. name never refers to incomplete content.
-func (s *Store) createFileAtomically(name string, writeContent func(vfs.File) error) (err error) {
-	temporaryName := name + temporarySuffix
-	file, err := s.createFile(temporaryName)
+func (s *Store) createFileAtomically(name string, content []byte) error {
+	file, err := s.createFile(name + temporarySuffix)
 	if err != nil {
 		return err
 	}
+	_, err = file.WriteAt(content, 0)
+	return s.commitTemporaryFile(file, name, err)
+}
+
+// commitTemporaryFile closes file, and makes it durable as name unless writeErr is set.
+func (s *Store) commitTemporaryFile(file vfs.File, name string, writeErr error) (err error) {
+	temporaryName := name + temporarySuffix
 	defer func() {
 		_ = file.Close() // The fsync has reported any write error.
 		if err != nil {
 			_ = s.removeFile(temporaryName) // Open removes it otherwise.
 		}
 	}()
-	if err := writeContent(file); err != nil {
-		return s.classifyWriteError("write "+temporaryName, err)
+	if writeErr != nil {
+		return s.classifyWriteError("write "+temporaryName, writeErr)
 	}
 	if err := file.SyncData(); err != nil {
 		return s.failDisk("fsync "+temporaryName, err)

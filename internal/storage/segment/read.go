@@ -97,7 +97,7 @@ func (s *Store) readBody(hash body.Hash, mayCache bool, class diskqueue.Class) (
 // make the next get faster.
 func selectCacheMode(stored entry, mayCache bool) cacheMode {
 	switch {
-	case !mayCache && stored.size >= directRecordBytes:
+	case !mayCache && recordHeaderSize+stored.size >= directRecordBytes:
 		return bypassCache
 	case stored.size >= directReadBytes:
 		return useCacheIfAdmitted
@@ -105,7 +105,7 @@ func selectCacheMode(stored entry, mayCache bool) cacheMode {
 	return useCache
 }
 
-func (s *Store) readCopy(stored entry, direct bool, class diskqueue.Class) (data, pooled []byte, err error) {
+func (s *Store) readCopy(stored entry, mode cacheMode, class diskqueue.Class) (data, pooled []byte, err error) {
 	start, end := stored.getExtent()
 	extent, pooled, err := s.readFileExtent(stored, start, end, mode, class)
 	if err != nil {
