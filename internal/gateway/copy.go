@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/gateway/admission"
@@ -16,29 +15,12 @@ import (
 	"github.com/corvane/certkv/internal/wire"
 )
 
-const (
-	// Below this size, storing a value again costs less than a search for its hash. See journal/duplicate-puts.md.
-	minDuplicateSearchSize = 1 << 20
-	duplicateSearchTimeout = 500 * time.Millisecond
-)
-
 var errHashUnknown = apierror.Errorf(http.StatusNotFound, "hash_unknown", "the tenant has no available value with from_hash; upload the value")
 
 // CopySource names a value of the tenant: by Key, or by Hash if Key is nil.
 type CopySource struct {
 	Key  []byte
 	Hash body.Hash
-}
-
-// isDuplicate reports whether the tenant is known to store upload already.
-func (o *Operation) isDuplicate(upload *Upload) bool {
-	if upload.Size < minDuplicateSearchSize {
-		return false
-	}
-	defer o.timing.endStage(stageIndex)
-	// After a failure the value is sent, which is always correct.
-	head, _ := o.gateway.index.FindHash(o.task, o.tenant.ID, upload.Hash, time.Now().Add(duplicateSearchTimeout))
-	return head != nil
 }
 
 // Copy puts a value that the tenant stores, without moving its bytes. It gets new receipts, because the source's

@@ -66,7 +66,7 @@ func (o *Operation) Put(key []byte, upload *Upload, attributes Attributes, optio
 	if err := o.chargeQuota(countChargedBytes(key, upload.Size, attributes)); err != nil {
 		return o.findStoredResult(w, err) // The first request may have taken effect before the quota was reached.
 	}
-	w.certification.IsDuplicate = o.isDuplicate(upload)
+	w.certification.IsDuplicate = o.isDuplicate(w.Write.Key, upload)
 	result, err := o.commitWrite(w)
 	if err != nil {
 		return result, err
