@@ -42,9 +42,9 @@ func (o *RestoreOptions) validate() error {
 	if o.Part < 1 || o.Part > o.PartCount {
 		return fmt.Errorf("part is %d; expected 1 to parts, which is %d", o.Part, o.PartCount)
 	}
-	if o.PartCount > 1 && (o.RestoresTokens || o.RestoresAdminTokens) {
-		return errors.New("with --parts, a restored token could miss the keys of another part; " +
-			"once all parts are done, repeat the restore with --tokens or --admin-tokens and without --parts")
+	if (o.PartCount > 1 || o.Prefix != "") && (o.RestoresTokens || o.RestoresAdminTokens) {
+		return errors.New("with --parts or --prefix, a restored token could find keys absent; " +
+			"restore tokens in a last run without --parts and --prefix")
 	}
 	return nil
 }
@@ -100,15 +100,12 @@ func (r *Repository) Restore(ctx context.Context, cluster Cluster, options Resto
 	if err := run.restoreKeys(ctx, backup); err != nil {
 		return nil, err
 	}
-	if err := run.restoreTokens(ctx, backup); err != nil {
-		return nil, err
-	}
 	run.summary.Summary = run.meter.buildSummary(backup.ID)
 	if count := run.meter.failureCount.Load(); count > 0 {
-		return nil, fmt.Errorf("the restore is incomplete, with %d failures and %d restored keys; if a prune ran meanwhile, repeat it",
+		return nil, fmt.Errorf("the restore is incomplete, with %d failures and %d restored keys, and restored no token; if a prune ran meanwhile, repeat it",
 			count, run.summary.ValueCount)
 	}
-	return &run.summary, nil
+	return &run.summary, run.restoreTokens(ctx, backup)
 }
 
 func (r *restoreRun) restoreKeys(ctx context.Context, backup *Backup) error {
