@@ -98,3 +98,12 @@ because followers that read the head themselves removed it.
 Conditions at first still followed the leader's copy, on the assumption that all replicas then decide alike. An audit showed that they do not: a follower reads its own head for an equal hash.
 Only the replicas that committed the write used a version, so the leader acknowledged every later put of any key under another version than the followers stored, and a stale `If-Match` could commit.
 Now every put uses up a version whatever its outcome, and every replica reads the head for a condition. That costs a point read per conditional write and replica; unconditional writes pay nothing.
+
+## Records that concern every key
+
+An audit changed one record on a follower, restarted it and made it lead. A lost journal record reused versions, a wrong elapsed time expired every TTL, a wrong tombstone purged a tenant in another group,
+an old ownership record ended a move early, and a lost tenant record changed the ids of all later tenants. Each harmed the intact replicas before any scrub.
+
+Confirming each of these by a second replica would need five mechanisms. But all such records are read only when a store is opened, so the host keeps a sum of their hashes in the record of the applied position,
+and verifies it before the state machine loads them. It derives the change of the sum from each batch, at one point read per such record: about one per entry of an index group. A checksum of the machines' memory was rejected,
+because any difference between a running and a restored machine would set every replica aside. The record belongs to the host, so digests and logs are unchanged. A store of format 1 is unchecked at its first start.

@@ -181,13 +181,16 @@ func (r *Replica) applyEntries(batch *pebble.Batch, entries []protocol.Committed
 		}
 		last = entry.Position
 	}
-	return notifications, proposalCount, writeApplied(batch, last)
+	if err := r.machineStore.updateChecksum(batch, r.options.Machine.ListCheckedKinds()); err != nil {
+		return nil, 0, err
+	}
+	return notifications, proposalCount, writeApplied(batch, last, r.machineStore.checksum)
 }
 
 // switchMachineStore has the state machine restore store, and takes over one reference to it.
 func (r *Replica) switchMachineStore(store *Store) error {
 	r.scrub.isUnconfirmed.Store(true)
-	err := r.options.Machine.Restore(store)
+	err := r.restoreMachine(store)
 	r.host.mutex.Lock()
 	previous := r.machineStore
 	r.machineStore = store

@@ -162,7 +162,7 @@ func (r *Replica) load(stored *logRecord) (store *Store, recovered protocol.Reco
 		store, err = h.createStore(r.GroupID())
 	}
 	if err == nil {
-		err = r.options.Machine.Restore(store)
+		err = r.restoreMachine(store)
 	}
 	if err == nil {
 		return store, recovered, nil

@@ -72,6 +72,8 @@ func (m *chainMachine) Commit(commitBatch func() error) error {
 	return commitBatch()
 }
 
+func (m *chainMachine) ListCheckedKinds() []byte { return nil }
+
 func (m *chainMachine) Close() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

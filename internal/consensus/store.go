@@ -15,7 +15,7 @@ import (
 
 // The host's keys in a store. A store without them is empty.
 const (
-	appliedKey    = "\x00applied"    // term and index of the last applied entry
+	appliedKey    = "\x00applied"    // term and index of the last applied entry, and the checksum
 	membershipKey = "\x00membership" // format version, cluster id, and the membership as of that entry
 )
 
@@ -37,6 +37,7 @@ type Store struct {
 	isDamaged      atomic.Bool // a read has failed, or a scrub has selected the store for replacement
 	isObsolete     atomic.Bool // the log no longer names this store
 	onClose        func(closeErr error)
+	checksum       uint64         // of the checked records; owned by the apply task
 	savedFindings  digestFindings // guarded by Host.mutex once a replica uses the store
 }
 
@@ -181,8 +182,10 @@ func (s *Store) readMetadata(clusterID string) (applied protocol.Position, membe
 	return applied, membership, err
 }
 
-func writeApplied(batch *pebble.Batch, applied protocol.Position) error {
-	return batch.Set([]byte(appliedKey), protocol.AppendUints(make([]byte, 0, 20), applied.Term, applied.Index), nil)
+// writeApplied takes at most one checksum.
+func writeApplied(batch *pebble.Batch, applied protocol.Position, checksum ...uint64) error {
+	value := protocol.AppendUints(make([]byte, 0, 30), applied.Term, applied.Index)
+	return batch.Set([]byte(appliedKey), protocol.AppendUints(value, checksum...), nil)
 }
 
 func writeMembership(batch *pebble.Batch, clusterID string, membership Membership) error {

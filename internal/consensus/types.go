@@ -53,6 +53,10 @@ type StateMachine interface {
 	// read barriers are notified after Commit returns.
 	Commit(commitBatch func() error) error
 
+	// ListCheckedKinds returns the first bytes of the keys that the host verifies before each Restore. Only Apply
+	// writes them, and each write costs a read. A range deletion must stay within one kind.
+	ListCheckedKinds() []byte
+
 	// Close ends the machine's use of the store: afterwards it must start no read.
 	Close()
 }

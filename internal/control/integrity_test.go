@@ -11,20 +11,47 @@ import (
 
 	api "github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/consensus/protocol"
 	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/wire"
 )
 
 // removeTenantRecords damages the root replica of a stopped member, and leaves its checksums valid.
-func removeTenantRecords(t *testing.T, member *testMember) {
+func removeTenantRecords(t *testing.T, member *testMember, keepsChecksum bool) {
 	const tenantKind = 8
 	storePaths, err := filepath.Glob(filepath.Join(member.directory, "replicas/state/1-*"))
 	require.NoError(t, err)
 	database, err := pebble.Open(storePaths[0], &pebble.Options{DisableWAL: true})
 	require.NoError(t, err)
 	require.NoError(t, database.DeleteRange([]byte{tenantKind}, []byte{tenantKind + 1}, pebble.NoSync))
+	if !keepsChecksum { // as in a store of format 1
+		applied, closer, err := database.Get([]byte(consensus.AppliedKey))
+		require.NoError(t, err)
+		position := protocol.NewDecoder(applied).ReadPosition()
+		require.NoError(t, closer.Close())
+		require.NoError(t, database.Set([]byte(consensus.AppliedKey), protocol.AppendUints(nil, position.Term, position.Index), pebble.NoSync))
+	}
 	require.NoError(t, database.Flush())
 	require.NoError(t, database.Close())
+}
+
+// As a leader, it would accept the tenant's name again, and assign other ids to all later tenants.
+func TestRootReplicaThatLostATenantIsReplacedAtItsStart(t *testing.T) {
+	c := startCluster(t, 3)
+	c.createTenant("shop")
+	c.waitUntilHealthy()
+	member := c.members[0]
+	c.waitUntil(func() bool {
+		target := c.gateway.Maps.Get().GetTarget(member.config.Credentials.Identity.NodeID)
+		_, err := wire.WatchMap.Call(c.newContext(), c.gateway.Client, target, &wire.WatchMapRequest{IsLinearizable: true})
+		return err == nil
+	})
+	c.stop(member)
+	removeTenantRecords(t, member, true)
+	c.start(member)
+	c.waitUntilHealthy()
+	require.DirExists(t, filepath.Join(member.directory, "replicas", "damaged"))
 }
 
 func TestDisputedRootLeaderAnswersOnlyTheStatus(t *testing.T) {
@@ -33,7 +60,7 @@ func TestDisputedRootLeaderAnswersOnlyTheStatus(t *testing.T) {
 	c.waitUntilHealthy()
 	caller := c.startClient("caller", credentials.RoleControl, 0)
 	c.stop(c.members[0])
-	removeTenantRecords(t, c.members[0])
+	removeTenantRecords(t, c.members[0], false)
 	c.start(c.members[0])
 	target := c.gateway.Maps.Get().GetTarget(c.members[0].config.Credentials.Identity.NodeID)
 	c.waitUntil(func() bool { // The replica has rejoined once it passes a read barrier.

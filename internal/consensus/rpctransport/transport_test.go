@@ -44,7 +44,9 @@ func (m *entryMachine) Apply(batch *pebble.Batch, entry consensus.Entry) (any, e
 }
 
 func (m *entryMachine) Commit(commitBatch func() error) error { return commitBatch() }
-func (m *entryMachine) Close()                                {}
+func (m *entryMachine) ListCheckedKinds() []byte              { return nil }
+
+func (m *entryMachine) Close() {}
 
 type member struct {
 	replica *consensus.Replica

@@ -29,6 +29,7 @@ const (
 	kindTenant
 	kindRequestTotals
 	kindLastReport
+	kindLimit
 )
 
 // Machine is the consensus.StateMachine of the root group. It answers all reads from memory. The
@@ -78,6 +79,14 @@ func (m *Machine) Restore(store *consensus.Store) error {
 	m.applied = state
 	m.publish()
 	return nil
+}
+
+// ListCheckedKinds implements consensus.StateMachine.
+func (m *Machine) ListCheckedKinds() (kinds []byte) {
+	for kind := kindHeader; kind < kindLimit; kind++ {
+		kinds = append(kinds, kind)
+	}
+	return kinds
 }
 
 // Close implements consensus.StateMachine.

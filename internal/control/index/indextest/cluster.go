@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -39,6 +40,8 @@ type Cluster struct {
 	Services []*index.Service
 	Hosts    []*consensus.Host
 
+	groupIDs     []uint32
+	stops        []func()
 	signers      [witnessCount]*receipt.Signer
 	requestCount atomic.Uint64
 	leaderIndex  atomic.Uint32
@@ -46,7 +49,7 @@ type Cluster struct {
 
 // Start starts a cluster that runs until the end of the test.
 func Start(t testing.TB, nodeCount uint32, groupIDs ...uint32) *Cluster {
-	c := &Cluster{Maps: clustermap.NewHolder(), Network: consensustest.NewNetwork(), Directory: t.TempDir()}
+	c := &Cluster{Maps: clustermap.NewHolder(), Network: consensustest.NewNetwork(), Directory: t.TempDir(), groupIDs: groupIDs}
 	t.Cleanup(c.Network.Close)
 	first := &clustermap.Map{
 		Epoch: 1, Nodes: map[uint32]*wire.Node{}, Routes: []*wire.Route{{GroupId: groupIDs[0]}},
@@ -65,32 +68,47 @@ func Start(t testing.TB, nodeCount uint32, groupIDs ...uint32) *Cluster {
 	for _, groupID := range groupIDs {
 		groups[groupID] = consensus.Genesis{Voters: voters, Entries: index.BuildGenesisEntries(groupID, first.Routes)}
 	}
-	for _, replicaID := range voters {
-		c.startNode(t, replicaID, groups)
+	c.Services, c.Hosts, c.stops = make([]*index.Service, nodeCount), make([]*consensus.Host, nodeCount), make([]func(), nodeCount)
+	for nodeID := uint32(1); nodeID <= nodeCount; nodeID++ {
+		require.NoError(t, consensus.Initialize(c.getOptions(nodeID), groups))
+		c.startNode(t, nodeID)
 	}
 	return c
 }
 
-func (c *Cluster) startNode(t testing.TB, replicaID uint64, groups map[uint32]consensus.Genesis) {
-	nodeID := consensus.GetReplicaNodeID(replicaID)
-	options := consensus.Options{
+func (c *Cluster) getOptions(nodeID uint32) consensus.Options {
+	return consensus.Options{
 		Directory: filepath.Join(c.Directory, fmt.Sprint(nodeID)), ClusterID: "test", NodeID: nodeID,
 		Transport: c.Network.Transport(nodeID), Logger: slog.New(slog.DiscardHandler),
 	}
-	require.NoError(t, consensus.Initialize(options, groups))
+}
+
+func (c *Cluster) startNode(t testing.TB, nodeID uint32) {
+	options := c.getOptions(nodeID)
 	host, err := consensus.Open(options)
 	require.NoError(t, err)
 	c.Network.Attach(nodeID, host)
 	service := index.NewService(index.Options{Host: host, Maps: c.Maps, Verifier: receipt.NewVerifier([]byte(masterKey)), Logger: options.Logger})
-	t.Cleanup(func() {
+	stop := sync.OnceFunc(func() {
 		service.Close()
 		require.NoError(t, host.Close(t.Context()))
 	})
-	for groupID := range groups {
-		_, err := service.StartReplica(consensus.ReplicaOptions{GroupID: groupID, ReplicaID: replicaID})
+	t.Cleanup(stop)
+	var peers []uint32
+	for index := range c.Hosts {
+		peers = append(peers, uint32(index+1))
+	}
+	for _, groupID := range c.groupIDs {
+		_, err := service.StartReplica(consensus.ReplicaOptions{GroupID: groupID, ReplicaID: consensus.MakeReplicaID(1, nodeID), Peers: peers})
 		require.NoError(t, err)
 	}
-	c.Services, c.Hosts = append(c.Services, service), append(c.Hosts, host)
+	c.Services[nodeID-1], c.Hosts[nodeID-1], c.stops[nodeID-1] = service, host, stop
+}
+
+// RestartNode must not run concurrently with a call.
+func (c *Cluster) RestartNode(t testing.TB, nodeID uint32) {
+	c.stops[nodeID-1]()
+	c.startNode(t, nodeID)
 }
 
 // NewPut returns a write of value with valid receipts and a new request id.

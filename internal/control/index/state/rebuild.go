@@ -27,6 +27,11 @@ type recordAudit struct {
 	missingHeadCount uint64
 }
 
+// ListCheckedKinds implements consensus.StateMachine. A wrong record of another kind affects only its own key.
+func (m *Machine) ListCheckedKinds() []byte {
+	return []byte{store.OwnershipPrefix, store.JournalPrefix, store.AcceptedClockPrefix}
+}
+
 // StartAudit implements consensus.DerivedRecords.
 func (m *Machine) StartAudit() consensus.RecordAudit {
 	return &recordAudit{sums: make([]uint64, 1), missingHeadCount: m.next.KeyCount}

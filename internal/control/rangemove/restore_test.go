@@ -1,0 +1,65 @@
+package rangemove
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/control/index/state"
+	"github.com/corvane/certkv/internal/control/index/store"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+// changeLastRecord deletes the record if change returns nil.
+func changeLastRecord(t *testing.T, replica *consensus.Replica, prefix byte, change func(value []byte) []byte) {
+	database := replica.RetainStore()
+	defer database.Release()
+	iterator, err := database.DB.NewIter(&pebble.IterOptions{LowerBound: []byte{prefix}, UpperBound: []byte{prefix + 1}})
+	require.NoError(t, err)
+	defer iterator.Close()
+	require.True(t, iterator.Last())
+	if value := change(bytes.Clone(iterator.Value())); value == nil {
+		require.NoError(t, database.DB.Delete(iterator.Key(), pebble.NoSync))
+	} else {
+		require.NoError(t, database.DB.Set(iterator.Key(), value, pebble.NoSync))
+	}
+	require.NoError(t, database.DB.Flush())
+}
+
+// As a leader, such a replica would reuse versions, expire keys, purge a tenant or end a move early, also on the others.
+func TestReplicaWithWrongRecordOfTheWholeGroupIsReplacedAtItsStart(t *testing.T) {
+	flipBit := func(offset int) func([]byte) []byte {
+		return func(value []byte) []byte {
+			value[min(offset, len(value)-1)] ^= 1
+			return value
+		}
+	}
+	for name, damage := range map[string]struct {
+		prefix byte
+		change func(value []byte) []byte
+	}{
+		"intact":              {store.JournalPrefix, bytes.Clone},
+		"lost journal record": {store.JournalPrefix, func([]byte) []byte { return nil }},
+		"elapsed time":        {store.JournalPrefix, flipBit(state.CountersSize + 4)},
+		"tombstone":           {store.JournalPrefix, flipBit(state.CountersSize + 32)},
+		"ownership":           {store.OwnershipPrefix, func(value []byte) []byte { return value[:2] }},
+		"accepted clock":      {store.AcceptedClockPrefix, flipBit(1)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			e := startEnvironment(t)
+			e.preloadKeys(t, 10)
+			require.NoError(t, e.newMover(Policy{}).MoveSpan(e.ctx, &wire.Span{Start: makeKey(0), End: makeKey(5)}, secondGroup))
+			replica := e.Hosts[0].Replica(firstGroup)
+			require.Eventually(t, func() bool { return replica.Status().AppliedIndex > 5 }, 10*time.Second, time.Millisecond)
+			changeLastRecord(t, replica, damage.prefix, damage.change)
+			e.RestartNode(t, 1)
+			replica = e.Hosts[0].Replica(firstGroup)
+			require.Equal(t, name != "intact", replica.GetDamage().IsReplacing)
+			require.Eventually(t, func() bool { return !replica.GetDamage().IsReplacing }, 30*time.Second, 10*time.Millisecond)
+		})
+	}
+}
