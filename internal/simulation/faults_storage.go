@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"io/fs"
 	"slices"
 	"syscall"
 
@@ -22,9 +23,9 @@ func (s *storageProcess) wrapFiles() vfs.FS {
 	}))
 }
 
-// requireExplained accepts only the failure that removed files cause.
+// requireExplained accepts only the failures that removed files cause, such as the temporary file of a put.
 func (s *storageProcess) requireExplained(err error) {
-	if !s.hasRemovedFiles || !errors.Is(err, segment.ErrDirectoryChanged) {
+	if !s.hasRemovedFiles || !errors.Is(err, segment.ErrDirectoryChanged) && !errors.Is(err, fs.ErrNotExist) {
 		requireNoError(err)
 	}
 }
