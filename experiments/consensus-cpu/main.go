@@ -47,6 +47,7 @@ type machine struct{}
 
 func (machine) Restore(*consensus.Store) error        { return nil }
 func (machine) Commit(commitBatch func() error) error { return commitBatch() }
+func (machine) ListCheckedKinds() []byte              { return nil }
 func (machine) Close()                                {}
 
 func (machine) Apply(batch *pebble.Batch, entry consensus.Entry) (any, error) {
