@@ -217,6 +217,8 @@ func (r *Report) computeScore() {
 // Err returns an error if the run had a wrong answer or ended early.
 func (r *Report) Err() error {
 	switch {
+	case r.WrongAnswerCount > 0 && r.Failure != "" && r.Failure != errWrongAnswer.Error():
+		return fmt.Errorf("the run is void: %d wrong answers; %s", r.WrongAnswerCount, r.Failure)
 	case r.WrongAnswerCount > 0:
 		return fmt.Errorf("the run is void: %d wrong answers", r.WrongAnswerCount)
 	case r.Failure != "":

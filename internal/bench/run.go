@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -101,7 +102,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	} else if !errors.Is(err, errWrongAnswer) {
 		return nil, err
 	}
-	if err != nil {
+	if err = cmp.Or(s.clock.checkWallClock(), err); err != nil {
 		report.Failure = err.Error()
 	}
 	report.WrongAnswerCount, report.WrongAnswerExamples = s.wrongAnswers.count.Load(), s.wrongAnswers.examples

@@ -116,19 +116,6 @@ func repeatInBackground(period time.Duration, task func()) (stop func()) {
 	}
 }
 
-// clock gives Unix nanoseconds that follow the monotonic clock.
-type clock struct {
-	origin     time.Time
-	originUnix int64
-}
-
-func newClock() clock {
-	now := time.Now()
-	return clock{origin: now, originUnix: now.UnixNano()}
-}
-
-func (c *clock) getTime() int64 { return c.originUnix + int64(time.Since(c.origin)) }
-
 // wrongAnswerLog counts wrong answers and keeps the first few.
 type wrongAnswerLog struct {
 	mutex    sync.Mutex
