@@ -35,7 +35,7 @@ profiled. Pooled buffers or a binary format would be the next things to try.
 ## Second design
 
 The comparison above was unfair in both directions: curl did not fsync, and it left out text and arrays, which were far worse.
-`BenchmarkTransfer` replaces it; docs/cli.md has the method and the final figures. Milliseconds on a quiet 32-core VM: one run before, and medians of 3 after each step.
+`BenchmarkTransfer` replaces it; [typescript-hashing.md](typescript-hashing.md#all-clients-against-plain-http) has the method. Milliseconds on a quiet 32-core VM: one run before, and medians of 3 after each step.
 
 | twelve 16 MiB values | before | step 1 | step 2 | native |
 |---|---|---|---|---|

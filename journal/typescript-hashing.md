@@ -93,8 +93,36 @@ The registry still answers 404 for `@awasm/noble`, and the other packages have n
 `hash-wasm` 520; `@noble/hashes` 360. None is near 1,500, and `blake3-jit` is slow incrementally, so the client is unchanged.
 
 Plain `fetch` verifies nothing, so the benchmark gained a second reference: `fetch` and one call of the fastest package, which is the addon or `blake3-jit`.
-Against it the client's medians for 4 MiB are 1.0 to 1.2; against plain `fetch` they are 1.9 to 2.5 without the addon. docs/cli.md has both.
+Against it the client's medians for 4 MiB are 1.0 to 1.2; against plain `fetch` they are 1.9 to 2.5 without the addon. The next section has both.
 
 The benchmark now takes the median of several rounds, where it took one, and ran on another machine. **That, and no change of the client, lowered the gets' 3.0 and 4.2, and raised the puts' 1.0, 1.6 and 2.0 to 1.4, 1.9 and 2.4.**
 Alternating the sides in each round flattered the client, probably because each side collected the garbage of the last. Gets in JavaScript were at 2.2 times `fetch` that way,
 at 2.8 with a collection between rounds, and at 3.0 with each side's rounds in a row (one run each). The benchmark runs them in a row.
+
+## All clients against plain HTTP
+
+Elapsed time relative to the native API on the default local cluster, as the median and range of 3 alternating runs.
+
+| client, and what it is compared with | put, 300 B | get, 300 B | put, large | get, large | list |
+|---|---|---|---|---|---|
+| one command, with curl; 16 MiB | 1.1 (0.9-1.2) | 1.0 (1.0-1.1) | 1.3 (1.3-1.3) | 1.3 (1.2-1.3) | 1.2 (1.2-1.3) |
+| Go client, with `net/http`; 16 MiB; shared cores | 1.1 (1.0-1.2) | 0.9 (0.9-0.9) | 1.0 (0.9-1.1) | 1.2 (1.2-1.3) | 0.7 (0.6-0.7) |
+| TypeScript client, with `fetch` on Node.js 20; 4 MiB | 1.1 (1.0-1.6) | 1.3 (1.3-1.5) | 1.4 (1.1-1.5) | 1.3 (0.8-1.3) | 1.2 (1.1-1.4) |
+| the same, hashing in WebAssembly, as in a browser | 1.0 (1.0-1.3) | 1.2 (1.1-1.3) | **1.9** (1.8-2.0) | **2.1** (1.5-2.6) | 1.2 (0.6-1.2) |
+| the same, hashing in JavaScript, as in Cloudflare Workers | 1.1 (1.0-1.2) | 1.1 (0.8-1.1) | **2.4** (2.3-3.2) | **2.5** (2.4-2.9) | 1.0 (0.9-1.1) |
+
+Gets find their values in the gateway's cache, and a list has 1,000 keys. The clients hash every value, and raw HTTP does not.
+The TypeScript client hashes on one thread, with a native addon where it can load one. The next table compares it with `fetch` and one call of the fastest
+BLAKE3 package that was found for each runtime, which gives the same protection.
+
+| TypeScript client, 4 MiB | the reference's package | put | get |
+|---|---|---|---|
+| with the addon | `@napi-rs/blake-hash` | 1.1 (0.9-1.3) | 1.1 (1.0-1.1) |
+| in WebAssembly | `blake3-jit`, with SIMD | 1.2 (1.1-1.3) | 1.2 (1.2-1.5) |
+| in JavaScript | `blake3-jit` | 1.0 (0.9-1.0) | 1.1 (1.0-1.2) |
+
+All its rows are from Node.js over loopback on the 32-core VM, whose host was busy in two runs of three. A get's ratio to plain `fetch` varies: without the addon,
+single rounds on shared cores gave **3.0** and **4.2**. The client hashes a value while it arrives, so on a 1 Gbit/s link a large get is at 0.9 with each implementation.
+
+The commands are `go test ./test/api -run '^$' -bench 'Transfer/large/^escapes$' -benchtime 1x`, with each content of `test/api/content_test.go` and with `small`;
+the same with `-bench 'Client|Command'`; and `npm run benchmark -- addon`, `wasm` or `javascript` in `clients/typescript`.
