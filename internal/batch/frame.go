@@ -29,6 +29,9 @@ type Frame struct {
 	Header, Body []byte
 }
 
+// GetSize returns the length of the frame's encoding.
+func (f Frame) GetSize() int { return prefixBytes + len(f.Header) + len(f.Body) }
+
 // AppendFrame appends the encoding of frame.
 func AppendFrame(destination []byte, frame Frame) []byte {
 	destination = binary.BigEndian.AppendUint16(destination, frame.ID)

@@ -16,10 +16,11 @@ import (
 var SharedHeaders = [...]string{"Authorization", "X-Tenant-Id"}
 
 // IsOperation reports whether a batch can carry a request with this method and path.
-func IsOperation(method, path string) bool {
-	switch method {
+func IsOperation[T string | []byte](method, path T) bool {
+	const keyPathPrefix = "/v1/keys/"
+	switch string(method) {
 	case http.MethodGet, http.MethodHead, http.MethodPut, http.MethodDelete:
-		return path == "/v1/key" || strings.HasPrefix(path, "/v1/keys/")
+		return string(path) == "/v1/key" || string(path[:min(len(path), len(keyPathPrefix))]) == keyPathPrefix
 	}
 	return false
 }

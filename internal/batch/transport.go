@@ -91,7 +91,7 @@ func (t *Transport) tryStartDirect(target destination) *queue {
 func (t *Transport) enqueueCall(target destination, c *call) *outgoing {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	q, size := t.getQueueLocked(target), prefixBytes+len(c.frame.Header)+len(c.frame.Body)
+	q, size := t.getQueueLocked(target), c.frame.GetSize()
 	if q.unsent != nil && q.unsent.byteCount+size > MaxRequestBytes {
 		t.flushLocked(q)
 	}

@@ -34,9 +34,9 @@ type Loop struct {
 	stopped        chan struct{}
 
 	mutex       sync.Mutex
-	jobs        []func()
+	jobs        []job
 	nextJob     int
-	flushes     []func() // run once jobs is empty
+	flushes     []job // run once jobs is empty
 	timers      timerHeap
 	runnerCount int
 	meanJobTime time.Duration
@@ -44,6 +44,12 @@ type Loop struct {
 	// blockedUntil is the timeout of the poll in progress, or zero unless that needs an interruption to end.
 	blockedUntil time.Time
 	isClosed     bool
+}
+
+// job has one of its fields.
+type job struct {
+	run       func()
+	runAsTask func(*Task)
 }
 
 // New starts a loop.
@@ -66,11 +72,21 @@ func (l *Loop) Close() {
 	l.idleTasks.close()
 }
 
-// Post queues job.
-func (l *Loop) Post(job func()) {
+// Post queues a job.
+func (l *Loop) Post(run func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.jobs = append(l.jobs, job)
+	l.jobs = append(l.jobs, job{run: run})
+	l.requireRunner()
+}
+
+// Go starts each function as a task.
+func (l *Loop) Go(functions ...func(*Task)) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, function := range functions {
+		l.jobs = append(l.jobs, job{runAsTask: function})
+	}
 	l.requireRunner()
 }
 
@@ -78,7 +94,7 @@ func (l *Loop) Post(job func()) {
 func (l *Loop) PostFlush(flush func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.flushes = append(l.flushes, flush)
+	l.flushes = append(l.flushes, job{run: flush})
 	l.requireRunner()
 }
 
@@ -138,22 +154,30 @@ func (l *Loop) startRunner() {
 
 // runJobs ends a runner once nothing is queued.
 func (l *Loop) runJobs() {
-	var chunk [chunkLength]func()
+	var chunk [chunkLength]job
+	var spare *Task // Tasks that end without waiting share it, so that its stack stays in the CPU's cache.
 	count, startedAt := 0, time.Now()
 	for {
 		elapsed := time.Since(startedAt)
 		startedAt = startedAt.Add(elapsed)
 		if count = l.takeJobs(chunk[:], count, elapsed); count == 0 {
-			return
+			break
 		}
-		for _, job := range chunk[:count] {
-			job()
+		for _, next := range chunk[:count] {
+			if next.run != nil {
+				next.run()
+			} else {
+				spare = l.startTask(spare, next.runAsTask)
+			}
 		}
+	}
+	if spare != nil {
+		l.idleTasks.add(spare)
 	}
 }
 
 // takeJobs fills chunk, after the runner has taken elapsed for finishedCount jobs.
-func (l *Loop) takeJobs(chunk []func(), finishedCount int, elapsed time.Duration) (count int) {
+func (l *Loop) takeJobs(chunk []job, finishedCount int, elapsed time.Duration) (count int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	// A runner that was descheduled must not make all jobs look long.

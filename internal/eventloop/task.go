@@ -41,16 +41,21 @@ type Task struct {
 	stop   func()
 }
 
-// Go starts function as a task.
-func (l *Loop) Go(function func(*Task)) {
-	t := l.idleTasks.take()
+// startTask runs function in t, or in another task if t is nil. It returns the task if function has ended.
+func (l *Loop) startTask(t *Task, function func(*Task)) (spare *Task) {
+	if t == nil {
+		t = l.idleTasks.take()
+	}
 	if t == nil {
 		t = &Task{loop: l}
 		t.job, t.timer = t.runOnLoop, Timer{loop: l, job: t.Wake}
 		t.resume, t.stop = iter.Pull(t.runFunctions)
 	}
-	t.function = function
-	l.Post(t.job)
+	t.state.Store(stateRunning)
+	if t.function, t.isDetached = function, false; t.runUntilSuspended() {
+		return t
+	}
+	return nil
 }
 
 // AdoptGoroutine returns a Task for an ordinary goroutine, whose waits then block it.
@@ -79,20 +84,24 @@ func (t *Task) runFunctions(yield func(suspension) bool) {
 func (t *Task) runOnLoop() {
 	t.state.Swap(stateRunning)
 	t.isDetached = false
-	t.runUntilSuspended()
+	t.continueFunction()
 }
 
-func (t *Task) runUntilSuspended() {
-	switch reason, _ := t.resume(); reason {
-	case parking:
-		if !t.state.CompareAndSwap(stateRunning, stateParked) {
-			t.loop.Post(t.job)
-		}
-	case detaching:
-		go t.runUntilSuspended()
-	case finishing:
+func (t *Task) continueFunction() {
+	if t.runUntilSuspended() {
 		t.loop.idleTasks.add(t)
 	}
+}
+
+func (t *Task) runUntilSuspended() (isFinished bool) {
+	reason, _ := t.resume()
+	switch {
+	case reason == detaching:
+		go t.continueFunction()
+	case reason == parking && !t.state.CompareAndSwap(stateRunning, stateParked):
+		t.loop.Post(t.job)
+	}
+	return reason == finishing
 }
 
 // Wake makes a task in WaitUntil check its condition again. A needless call is harmless, also after the task has ended.

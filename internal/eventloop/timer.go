@@ -49,9 +49,9 @@ func (t *Timer) Stop() {
 func (l *Loop) queueDueTimers(now time.Time) {
 	for len(l.timers) > 0 && !l.timers[0].dueAt.After(now) {
 		if timer := heap.Pop(&l.timers).(*Timer); timer.isFlush {
-			l.flushes = append(l.flushes, timer.job)
+			l.flushes = append(l.flushes, job{run: timer.job})
 		} else {
-			l.jobs = append(l.jobs, timer.job)
+			l.jobs = append(l.jobs, job{run: timer.job})
 		}
 	}
 }

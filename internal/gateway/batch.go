@@ -9,6 +9,7 @@ import (
 	"github.com/corvane/certkv/internal/batch"
 	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/fairshare"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 )
 
@@ -37,4 +38,9 @@ func (o *Operation) ReceiveBatch(tenant clustermap.Account, source io.Reader, si
 	o.requestLease.Release()
 	o.requestLease, err = o.gateway.scheduler.AdmitBatch(tenant.ID, len(frames))
 	return frames, err
+}
+
+// TakeAdmission lets a batched operation count as in progress after Close, while its response waits to be sent.
+func (o *Operation) TakeAdmission() fairshare.Lease {
+	return o.requestLease.Split(o.requestLease.GetSize())
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/eventloop"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/bodycache"
 	"github.com/corvane/certkv/internal/wire"
@@ -11,25 +12,46 @@ import (
 const maxFetchRounds = 5
 
 // GetHead returns the key's current head, or ErrNotFound.
-func (o *Operation) GetHead(key []byte) (*wire.Head, error) { return o.findHead(key, false) }
+func (o *Operation) GetHead(key []byte) (*wire.Head, error) { return o.storeHead(o.lookUp(key, false)) }
 
-func (o *Operation) findHead(key []byte, needsBarrier bool) (*wire.Head, error) {
-	encoded, err := o.lookUp(key, needsBarrier)
-	if err != nil {
-		return nil, err
+func (o *Operation) storeHead(encoded []byte, lookupErr error) (*wire.Head, error) {
+	if lookupErr != nil {
+		return nil, lookupErr
 	}
 	o.resetHead()
 	return &o.head, decodeHead(&o.head, encoded)
 }
 
-func (o *Operation) lookUp(key []byte, needsBarrier bool) (encodedHead []byte, err error) {
+// PrepareGet precedes StartLookup.
+func (o *Operation) PrepareGet(key []byte) error {
 	if err := ValidateKey(key); err != nil {
+		return err
+	}
+	o.lookup.IndexKey, o.lookup.NeedsBarrier = wire.AppendIndexKey(o.lookup.IndexKey[:0], o.tenant.ID, key), false
+	return nil
+}
+
+// StartLookup passes the operation to a new task, which runs resume and then calls FinishGet.
+func (o *Operation) StartLookup(resume func(*eventloop.Task)) {
+	o.gateway.index.StartLookup(&o.lookup, o.deadline, resume)
+}
+
+func (o *Operation) lookUp(key []byte, needsBarrier bool) (encodedHead []byte, err error) {
+	if err := o.PrepareGet(key); err != nil {
 		return nil, err
 	}
-	o.lookup.IndexKey, o.lookup.NeedsBarrier = wire.AppendIndexKey(o.lookup.IndexKey[:0], o.tenant.ID, key), needsBarrier
+	return o.runLookup(needsBarrier)
+}
+
+func (o *Operation) runLookup(needsBarrier bool) (encodedHead []byte, err error) {
+	o.lookup.NeedsBarrier = needsBarrier
+	return o.finishLookup(o.gateway.index.LookUp(o.task, &o.lookup, o.deadline))
+}
+
+// finishLookup takes the result of the first attempt, and repeats one that failed.
+func (o *Operation) finishLookup(encodedHead []byte, err error) ([]byte, error) {
 	for attempt := 0; ; attempt++ {
 		startOffset := o.timing.assigned
-		encodedHead, err = o.gateway.index.LookUp(o.task, &o.lookup, o.deadline)
 		o.timing.endStage(stageIndex)
 		if err == nil && o.input != nil { // The timing of a bulk request's part includes the request's upload.
 			o.gateway.scheduler.RecordLookup(o.timing.assigned-startOffset, o.timing.startedAt.Add(o.timing.assigned))
@@ -42,6 +64,7 @@ func (o *Operation) lookUp(key []byte, needsBarrier bool) (encodedHead []byte, e
 		case !o.waitToRetry(attempt):
 			return nil, apierror.Unavailablef("%v", err)
 		}
+		encodedHead, err = o.gateway.index.LookUp(o.task, &o.lookup, o.deadline)
 	}
 }
 
@@ -67,6 +90,23 @@ func SelectWholeValue(head *wire.Head) (body.Range, bool) {
 // reports false, no storage node is contacted.
 func (o *Operation) Get(key []byte, selectRange func(*wire.Head) (body.Range, bool)) (*wire.Head, Value, error) {
 	head, err := o.GetHead(key)
+	if err != nil {
+		return nil, Value{}, err
+	}
+	return o.loadSelectedRange(head, selectRange)
+}
+
+// FinishGet is Get for the key of PrepareGet, in the task that StartLookup has started.
+func (o *Operation) FinishGet(task *eventloop.Task, selectRange func(*wire.Head) (body.Range, bool)) (*wire.Head, Value, error) {
+	o.task = task
+	head, err := o.storeHead(o.finishLookup(o.lookup.TakeResult()))
+	if err != nil {
+		return nil, Value{}, err
+	}
+	return o.loadSelectedRange(head, selectRange)
+}
+
+func (o *Operation) loadSelectedRange(head *wire.Head, selectRange func(*wire.Head) (body.Range, bool)) (_ *wire.Head, _ Value, err error) {
 	for round := 1; err == nil; round++ {
 		selected, needsValue := selectRange(head)
 		if !needsValue {
@@ -85,7 +125,7 @@ func (o *Operation) Get(key []byte, selectRange func(*wire.Head) (body.Range, bo
 		if !o.waitToRefetch(round) {
 			return nil, Value{}, loadErr
 		}
-		head, err = o.findHead(key, true)
+		head, err = o.storeHead(o.runLookup(true))
 		if head.GetVersion() != failedVersion {
 			round = 0
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"net/url"
 	"slices"
 	"time"
 
@@ -28,8 +29,8 @@ var monitoringPaths = []string{"/metrics", "/v1/admin/status", scrapeTargetsPath
 
 // authenticateAdmin also accepts a monitoring token on the paths that it opens.
 func authenticateAdmin(ctx *httpserver.Exchange, operation *gateway.Operation) error {
-	grant, err := operation.AuthenticateOperator(httpio.GetBearerToken(&ctx.Request.Header))
-	if err != nil || grant.IsMonitoring() && slices.Contains(monitoringPaths, string(ctx.Target.PathOriginal())) {
+	grant, err := operation.AuthenticateOperator(httpio.GetBearerToken(ctx))
+	if err != nil || grant.IsMonitoring() && slices.Contains(monitoringPaths, string(ctx.Target.Path)) {
 		return err
 	}
 	return tenants.CheckAdmin(grant)
@@ -57,7 +58,7 @@ func (s *server) serveAdmin(ctx *httpserver.Exchange, operation *gateway.Operati
 		return err
 	}
 	response, err := operation.CallAdmin(&wire.AdminRequest{
-		Method: string(ctx.Method()), Target: string(ctx.RequestURI()), Body: content, Token: string(httpio.GetBearerToken(&ctx.Request.Header)),
+		Method: string(ctx.Method()), Target: string(ctx.RequestURI()), Body: content, Token: string(httpio.GetBearerToken(ctx)),
 	})
 	if err != nil {
 		return err
@@ -76,7 +77,7 @@ func serveLocate(ctx *httpserver.Exchange, operation *gateway.Operation) error {
 		return httpio.RefuseMethod(ctx, "GET")
 	}
 	// This route reads a key, so an operator's token needs the same confirmation as a tenant's.
-	if _, err := operation.Authenticate(httpio.GetBearerToken(&ctx.Request.Header)); err != nil {
+	if _, err := operation.Authenticate(httpio.GetBearerToken(ctx)); err != nil {
 		return err
 	}
 	query, err := httpio.ParseQuery(ctx)
@@ -110,7 +111,8 @@ func (s *server) serveDiagnostics(ctx *httpserver.Exchange, operation *gateway.O
 	ctx.Task.Detach()
 	callCtx, cancel := context.WithTimeout(context.Background(), diagnosticsTimeout)
 	defer cancel()
-	response, err := s.gateway.GetNodeDiagnostics(callCtx, string(ctx.Target.QueryArgs().Peek("node")), string(ctx.RequestURI()))
+	query, _ := url.ParseQuery(string(ctx.Target.Query)) // The node checks its own parameters.
+	response, err := s.gateway.GetNodeDiagnostics(callCtx, query.Get("node"), string(ctx.RequestURI()))
 	if err != nil {
 		return err
 	}

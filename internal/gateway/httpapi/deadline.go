@@ -24,9 +24,9 @@ func isRenewalRequested(headers *fasthttp.RequestHeader) bool {
 }
 
 // renewDeadline adds a new deadline to the response, if the request asks for one or failed for lack of one.
-func (s *server) renewDeadline(ctx *httpserver.Exchange, tenantID uint64, err error) {
+func (r *tenantRequest) renewDeadline(ctx *httpserver.Exchange, err error) {
 	isRefused := errors.Is(err, gateway.ErrDeadlineRequired) || errors.Is(err, gateway.ErrDeadlineExpired)
-	if isRefused || isRenewalRequested(&ctx.Request.Header) {
-		ctx.Response.Header.SetBytesV(deadlineHeader, s.gateway.IssueDeadline(tenantID))
+	if isRefused || r.isRenewalRequested {
+		ctx.Response.Header.SetBytesV(deadlineHeader, r.gateway.IssueDeadline(r.tenantID))
 	}
 }

@@ -31,7 +31,7 @@ func (s *server) serveScrapeTargets(ctx *httpserver.Exchange) error {
 	for _, node := range s.gateway.Maps.Get().Nodes {
 		if role, ok := scrapedRoles[node.Role]; ok && node.State != wire.NodeState_NODE_STATE_REMOVED {
 			groups = append(groups, targetGroup{
-				Targets: []string{string(ctx.Target.Host())},
+				Targets: []string{string(ctx.Target.Host)},
 				Labels:  map[string]string{"__param_node": node.Name, "instance": node.Name, "node_role": string(role), "domain": node.Domain},
 			})
 		}

@@ -17,7 +17,6 @@ import (
 
 // ServeError implements httpserver.Handler.
 func (*server) ServeError(ctx *httpserver.Exchange, err error) {
-	httpio.SetCommonHeaders(ctx)
 	if netErr, ok := errors.AsType[net.Error](err); ok && netErr.Timeout() {
 		writeError(ctx, gateway.NewUploadError(0, os.ErrDeadlineExceeded))
 		return

@@ -15,11 +15,9 @@ import (
 
 // ServeRequest implements httpserver.Handler.
 func (s *server) ServeRequest(ctx *httpserver.Exchange) {
-	httpio.SetCommonHeaders(ctx)
 	operation := s.gateway.Begin(ctx.Task, ctx, ctx.StartedAt)
-	ctx.Holder = operation
-	// The original path is used throughout, because normalization would merge distinct keys.
-	if err := s.route(ctx, operation, ctx.Target.PathOriginal()); err != nil {
+	ctx.Holder, ctx.IsTimingRequested = operation, len(ctx.Request.Header.Peek("X-Server-Timing")) > 0
+	if err := s.route(ctx, operation, ctx.Target.Path); err != nil {
 		writeError(ctx, err)
 	}
 }

@@ -27,8 +27,8 @@ const (
 // authenticateTenant lets an admin token act for the tenant that X-Tenant-Id names. Backups and restores do that, so
 // the tenant's rate limit and quota do not apply.
 func authenticateTenant(ctx *httpserver.Exchange, operation *gateway.Operation) (clustermap.Grant, error) {
-	grant, err := operation.Authenticate(httpio.GetBearerToken(&ctx.Request.Header))
-	idText := ctx.Request.Header.Peek("X-Tenant-Id")
+	grant, err := operation.Authenticate(httpio.GetBearerToken(ctx))
+	idText := ctx.GetSharedHeader("X-Tenant-Id")
 	switch {
 	case err != nil || len(idText) == 0 && !grant.IsAdmin():
 		return grant, err
@@ -44,27 +44,44 @@ func authenticateTenant(ctx *httpserver.Exchange, operation *gateway.Operation) 
 	return grant, err
 }
 
+// tenantRequest is what the end of a response needs of its request.
+type tenantRequest struct {
+	gateway            *gateway.Gateway
+	operation          *gateway.Operation
+	tenantID           uint64
+	kind               gateway.RequestKind
+	isRenewalRequested bool
+}
+
 // serveTenant writes its own errors, so that it can record the status.
 func (s *server) serveTenant(ctx *httpserver.Exchange, operation *gateway.Operation, path []byte) error {
-	kind := gateway.KindWrite
+	request := tenantRequest{gateway: s.gateway, operation: operation, kind: gateway.KindWrite}
 	if string(path) == listPath && ctx.IsGet() {
-		kind = gateway.KindList
+		request.kind = gateway.KindList
 	} else if ctx.IsGet() || ctx.IsHead() {
-		kind = gateway.KindRead
+		request.kind = gateway.KindRead
 	}
 	grant, err := authenticateTenant(ctx, operation)
 	if err == nil {
-		err = runOperation(ctx, operation, grant, path)
-		s.renewDeadline(ctx, grant.Tenant.ID, err)
+		request.tenantID, request.isRenewalRequested = grant.Tenant.ID, isRenewalRequested(&ctx.Request.Header)
+		err = request.runOperation(ctx, grant, path)
 	}
-	if err != nil {
-		writeError(ctx, err)
+	if !ctx.IsSuspended() {
+		request.finishResponse(ctx, err)
 	}
-	httpio.RecordOutcome(ctx, operation, kind, err)
 	return nil
 }
 
-func runOperation(ctx *httpserver.Exchange, operation *gateway.Operation, grant clustermap.Grant, path []byte) error {
+func (r *tenantRequest) finishResponse(ctx *httpserver.Exchange, err error) {
+	r.renewDeadline(ctx, err)
+	if err != nil {
+		writeError(ctx, err)
+	}
+	httpio.RecordOutcome(ctx, r.operation, r.kind, err)
+}
+
+func (r *tenantRequest) runOperation(ctx *httpserver.Exchange, grant clustermap.Grant, path []byte) error {
+	operation := r.operation
 	if err := httpio.AdmitRequest(ctx, operation, grant.Tenant); err != nil {
 		return err
 	}
@@ -84,7 +101,7 @@ func runOperation(ctx *httpserver.Exchange, operation *gateway.Operation, grant 
 	}
 	switch {
 	case ctx.IsGet() || ctx.IsHead():
-		return serveGet(ctx, operation, key)
+		return startGet(ctx, r, key)
 	case ctx.IsPut():
 		return servePut(ctx, operation, grant, key, query)
 	case ctx.IsDelete():

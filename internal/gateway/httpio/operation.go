@@ -23,12 +23,12 @@ func AdmitRequest(ctx *httpserver.Exchange, operation *gateway.Operation, tenant
 
 // RecordOutcome follows the setting of the response to a tenant's request.
 func RecordOutcome(ctx *httpserver.Exchange, operation *gateway.Operation, kind gateway.RequestKind, failure error) {
-	if len(ctx.Request.Header.Peek("X-Server-Timing")) > 0 {
+	if ctx.IsTimingRequested {
 		ctx.Response.Header.Set("Server-Timing", operation.FormatTiming())
 	}
 	outcome := gateway.Outcome{Kind: kind, Status: ctx.Response.StatusCode()}
 	outcome.ReceivedBytes, outcome.SentBytes = ctx.GetBodySizes()
-	operation.RecordOutcome(outcome, ctx.Response.Header.Peek("X-Request-Id"), failure)
+	operation.RecordOutcome(outcome, ctx.RequestID[:], failure)
 }
 
 // ReadBody returns a small request body.

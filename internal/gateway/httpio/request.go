@@ -15,8 +15,8 @@ import (
 )
 
 // GetBearerToken returns the token of the Authorization header, or nil.
-func GetBearerToken(header *fasthttp.RequestHeader) []byte {
-	scheme, token, _ := bytes.Cut(header.Peek(fasthttp.HeaderAuthorization), []byte(" "))
+func GetBearerToken(ctx *httpserver.Exchange) []byte {
+	scheme, token, _ := bytes.Cut(ctx.GetSharedHeader(fasthttp.HeaderAuthorization), []byte(" "))
 	if !bytes.EqualFold(scheme, []byte("Bearer")) {
 		return nil
 	}
@@ -38,10 +38,10 @@ func DecodeKey(encoded []byte) ([]byte, error) {
 // ParseQuery returns the request's parameters, or nil if it has none.
 func ParseQuery(ctx *httpserver.Exchange) (query url.Values, err error) {
 	// The parser has cut the target at the #, so the rest would name another key or a shorter prefix.
-	if target := ctx.Request.Header.RequestURI(); bytes.IndexByte(target, '#') >= 0 {
-		return nil, apierror.Invalidf("key_invalid", "the request target %.200q contains #; write it as %%23", target)
+	if ctx.Target.HasFragment {
+		return nil, apierror.Invalidf("key_invalid", "the request target %.200q contains #; write it as %%23", ctx.RequestURI())
 	}
-	if raw := ctx.Target.QueryString(); len(raw) > 0 {
+	if raw := ctx.Target.Query; len(raw) > 0 {
 		if query, err = url.ParseQuery(string(raw)); err != nil {
 			err = apierror.Invalidf("query_invalid", "query %.200q cannot be decoded: %v", raw, err)
 		}

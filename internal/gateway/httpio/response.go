@@ -1,10 +1,7 @@
 package httpio
 
 import (
-	"encoding/binary"
-	"encoding/hex"
 	"encoding/json"
-	"math/rand/v2"
 	"net/http"
 
 	"github.com/corvane/certkv/internal/gateway/apierror"
@@ -13,17 +10,6 @@ import (
 
 // JSONContentType is the type of every response that is not a value.
 const JSONContentType = "application/json"
-
-// SetCommonHeaders adds the request id, and keeps stored content from running in a browser.
-func SetCommonHeaders(ctx *httpserver.Exchange) {
-	var id [8]byte
-	var text [16]byte
-	binary.LittleEndian.PutUint64(id[:], rand.Uint64())
-	headers := &ctx.Response.Header
-	headers.SetCanonical([]byte("X-Request-Id"), hex.AppendEncode(text[:0], id[:]))
-	headers.SetCanonical([]byte("X-Content-Type-Options"), []byte("nosniff"))
-	headers.SetCanonical([]byte("Content-Security-Policy"), []byte("sandbox"))
-}
 
 // SetFailureStatus sets the status of a JSON response, with the headers that the status requires.
 func SetFailureStatus(ctx *httpserver.Exchange, status int) {

@@ -2,34 +2,39 @@ package httpserver
 
 import (
 	"bufio"
-	"cmp"
+	"io"
 	"net/http/httputil"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
 	"github.com/corvane/certkv/internal/batch"
+	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/eventloop"
+	"github.com/corvane/certkv/internal/fairshare"
 	"github.com/corvane/certkv/internal/socket"
 )
 
+// responseChunkBytes is the size of the buffers in which response frames wait to be sent.
+const responseChunkBytes = 32 << 10
+
 // runningBatch connects the task that owns a connection with those of its batch's operations.
 type runningBatch struct {
-	connection   *socket.PolledConn
-	owner        *eventloop.Task
-	arrivalTime  time.Time
-	sharedValues [len(batch.SharedHeaders)][]byte
+	server                 *Server
+	connection             *socket.PolledConn
+	owner                  *eventloop.Task
+	startedAt, arrivalTime time.Time
+	sharedValues           [len(batch.SharedHeaders)][]byte
+	frames                 []batch.Frame
+	startedCount           atomic.Int32
 
 	mutex             sync.Mutex
-	completed         []completion
+	chunks            [][]byte          // of encoded responses
+	admissions        []fairshare.Lease // one for each of those responses
 	disconnectWaiters []*eventloop.Task
-}
-
-type completion struct {
-	exchange *Exchange
-	id       uint16
 }
 
 // SetBatch makes the server pass each frame to the Handler, in a task of its own, and respond with their responses.
@@ -39,9 +44,9 @@ func (e *Exchange) SetBatch(frames []batch.Frame) {
 	header.SetContentType(batch.ContentType)
 	header.Set("X-Accel-Buffering", "no") // By default nginx would delay the first results.
 	header.SetContentLength(ChunkedLength)
-	if !e.Request.Header.IsHTTP11() { // The body ends with the connection.
+	if !e.isHTTP11 { // The body ends with the connection.
 		header.Del(fasthttp.HeaderTransferEncoding)
-		e.Request.Header.SetConnectionClose()
+		e.isLastRequest = true
 	}
 }
 
@@ -51,60 +56,74 @@ func (e *Exchange) IsBatched() bool { return e.batch != nil }
 // answerBatch returns once all operations have ended, also if the connection fails.
 func (s *Server) answerBatch(parent *Exchange, isReusable bool) error {
 	running := s.startOperations(parent)
-	// The writers keep their first error. frames makes one chunk of the responses that complete together.
-	output, frames := writerPool.Get().(*bufio.Writer), writerPool.Get().(*bufio.Writer)
+	output := writerPool.Get().(*bufio.Writer) // It keeps its first error.
 	defer writerPool.Put(output)
-	defer writerPool.Put(frames)
 	output.Reset(parent.input.connection)
-	frames.Reset(output)
-	terminator := ""
-	if parent.Request.Header.IsHTTP11() {
-		frames.Reset(httputil.NewChunkedWriter(output))
-		terminator = "0\r\n\r\n"
+	body, terminator := io.Writer(output), ""
+	if parent.isHTTP11 {
+		body, terminator = httputil.NewChunkedWriter(output), "0\r\n\r\n"
 	}
 	if !isReusable {
 		parent.Response.SetConnectionClose()
 	}
-	_ = parent.Response.Header.Write(output)
-	for remainingCount := len(parent.frames); ; {
-		for _, completed := range running.waitForCompletions() {
-			exchange := completed.exchange
-			_, _ = frames.Write(exchange.appendResponseFrame(frames.AvailableBuffer(), completed.id))
-			exchange.finish()
-			exchangePool.Put(exchange)
-			remainingCount--
+	_, _ = output.Write(parent.encodeResponseHeader())
+	for remainingCount := len(parent.frames); remainingCount > 0; {
+		chunks, admissions := running.waitForResponses()
+		for _, chunk := range chunks {
+			_, _ = body.Write(chunk)
 		}
-		if err := frames.Flush(); remainingCount == 0 {
+		buffer.PutAll(chunks)
+		for index := range admissions {
+			admissions[index].Release()
+		}
+		if remainingCount -= len(admissions); remainingCount == 0 {
 			_, _ = output.WriteString(terminator)
-			return cmp.Or(err, output.Flush())
 		}
 		_ = output.Flush()
 	}
+	return output.Flush()
 }
 
 func (s *Server) startOperations(parent *Exchange) *runningBatch {
 	running := &runningBatch{
-		connection: parent.input.connection, owner: parent.Task, arrivalTime: parent.GetArrivalTime(),
-		completed: make([]completion, 0, len(parent.frames)),
+		server: s, connection: parent.input.connection, owner: parent.Task, startedAt: parent.StartedAt, arrivalTime: parent.GetArrivalTime(),
+		frames: parent.frames, admissions: make([]fairshare.Lease, 0, len(parent.frames)),
 	}
 	for index, name := range batch.SharedHeaders {
 		running.sharedValues[index] = parent.Request.Header.Peek(name)
 	}
-	for _, frame := range parent.frames {
-		s.loop.Go(func(task *eventloop.Task) {
-			exchange := exchangePool.Get().(*Exchange)
-			exchange.Task, exchange.StartedAt, exchange.batch, exchange.input.connection = task, parent.StartedAt, running, running.connection
-			s.callHandler(exchange, exchange.readFrame(frame))
-			running.mutex.Lock()
-			running.completed = append(running.completed, completion{exchange, frame.ID})
-			running.mutex.Unlock()
-			running.owner.Wake()
-		})
-	}
+	s.loop.Go(slices.Repeat([]func(*eventloop.Task){running.serveNextFrame}, len(parent.frames))...)
 	return running
 }
 
-func (b *runningBatch) waitForCompletions() (completed []completion) {
+func (b *runningBatch) serveNextFrame(task *eventloop.Task) {
+	exchange := b.server.takeExchange(task, b.connection, b.startedAt)
+	exchange.batch = b
+	if exchange.callHandler(exchange.readFrame(b.frames[b.startedCount.Add(1)-1])) {
+		b.completeOperation(exchange)
+	}
+}
+
+// completeOperation encodes the response while it is in the CPU's cache. The operation stays admitted until that is sent.
+func (b *runningBatch) completeOperation(exchange *Exchange) {
+	var admission fairshare.Lease
+	if exchange.Holder != nil {
+		admission = exchange.Holder.TakeAdmission()
+	}
+	frame := exchange.getResponseFrame()
+	b.mutex.Lock()
+	last := len(b.chunks) - 1
+	if last < 0 || cap(b.chunks[last])-len(b.chunks[last]) < frame.GetSize() {
+		b.chunks, last = append(b.chunks, buffer.Get(max(frame.GetSize(), responseChunkBytes))[:0]), last+1
+	}
+	b.chunks[last], b.admissions = batch.AppendFrame(b.chunks[last], frame), append(b.admissions, admission)
+	b.mutex.Unlock()
+	exchange.finish()
+	exchange.recycle()
+	b.owner.Wake()
+}
+
+func (b *runningBatch) waitForResponses() (chunks [][]byte, admissions []fairshare.Lease) {
 	b.owner.WaitUntil(time.Time{}, func() bool {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
@@ -114,10 +133,11 @@ func (b *runningBatch) waitForCompletions() (completed []completion) {
 			}
 			b.disconnectWaiters = nil
 		}
-		completed, b.completed = b.completed, b.completed[len(b.completed):]
-		return len(completed) > 0
+		chunks, b.chunks = b.chunks, nil
+		admissions, b.admissions = b.admissions, b.admissions[len(b.admissions):]
+		return len(admissions) > 0
 	})
-	return completed
+	return chunks, admissions
 }
 
 // isDisconnected has the owner, which a disconnection wakes, wake task too.

@@ -2,18 +2,18 @@ package httpserver
 
 import (
 	"bufio"
-	"fmt"
 	"io"
 	"sync"
 	"time"
 
 	"github.com/valyala/fasthttp"
-	"golang.org/x/net/http/httpguts"
 
 	"github.com/corvane/certkv/internal/batch"
 	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/eventloop"
+	"github.com/corvane/certkv/internal/fairshare"
 	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/socket"
 )
 
 const (
@@ -25,32 +25,89 @@ const (
 
 var (
 	exchangePool = sync.Pool{New: func() any { return new(Exchange) }}
+	messagesPool = sync.Pool{New: func() any { return new(messages) }}
 	writerPool   = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferBytes) }}
 )
 
 // Exchange is a request and its response.
 type Exchange struct {
-	// RequestCtx holds only the request's header and the response.
-	fasthttp.RequestCtx
-	Target fasthttp.URI
-	Task   *eventloop.Task
+	*messages // nil while the exchange is suspended
+	Task      *eventloop.Task
 	// StartedAt is when the server noticed the request.
 	StartedAt time.Time
+	// IsTimingRequested is for the handler to set and read.
+	IsTimingRequested bool
 	// Holder, if set, keeps the response's body valid. It is closed once the response has been sent.
 	Holder interface {
 		SendParts(output gateway.Output, parts [][]byte, onSpilled func()) error
+		// TakeAdmission returns the lease that bounds the memory of a small response. Close then leaves it.
+		TakeAdmission() fairshare.Lease
 		Close()
 	}
 
+	server       *Server
+	continuation Continuation
+	resume       func(*eventloop.Task) // runContinuation, bound once
+	batch        *runningBatch         // of a request that is an operation of one
+	frameID      uint16
+	// These outlast a suspension.
+	isHead, isHTTP11, isLastRequest bool
+
 	input input
 	body  bodyReader
+}
+
+// messages is the large part of an Exchange. Requests that do not wait share one, which stays in the CPU's cache.
+type messages struct {
+	// RequestCtx holds only the request's header and the response.
+	fasthttp.RequestCtx
+	Target    Target
+	RequestID [16]byte
+	// SecurityPolicy, unless empty, replaces the default Content-Security-Policy.
+	SecurityPolicy string
+
+	fields       []byte // of AddField, encoded
+	headerBuffer []byte
+	validHost    []byte // the last one that checkHost accepted
 	// One of these, unless both are nil, is the response's body.
 	download *gateway.Download
 	parts    [][]byte
-
-	frames []batch.Frame // of a request that is a batch
-	batch  *runningBatch // of a request that is an operation of one
+	frames   []batch.Frame // of a request that is a batch
 }
+
+func (s *Server) takeExchange(task *eventloop.Task, connection *socket.PolledConn, startedAt time.Time) *Exchange {
+	e := exchangePool.Get().(*Exchange)
+	if e.resume == nil {
+		e.resume = e.runContinuation
+	}
+	e.server, e.Task, e.StartedAt, e.input.connection = s, task, startedAt, connection
+	return e
+}
+
+// recycle follows finish.
+func (e *Exchange) recycle() {
+	e.input.releaseBuffer()
+	e.batch, e.body.frameBody = nil, nil
+	exchangePool.Put(e)
+}
+
+func (e *Exchange) takeMessages() {
+	e.messages = messagesPool.Get().(*messages)
+	e.assignRequestID()
+}
+
+func (e *Exchange) releaseMessages() {
+	if m := e.messages; m != nil {
+		m.Request.Reset()
+		m.Response.Reset()
+		m.Target, m.SecurityPolicy, m.fields, m.download, m.parts, m.frames = Target{}, "", m.fields[:0], nil, nil, nil
+		e.messages = nil
+		messagesPool.Put(m)
+	}
+}
+
+// IsHead reports the request's method, also after a suspension.
+func (e *Exchange) IsHead() bool { return e.isHead }
 
 // SetValue makes value the body of the response.
 func (e *Exchange) SetValue(value gateway.Value) {
@@ -95,24 +152,28 @@ func (e *Exchange) IsDisconnected() bool {
 func (e *Exchange) SetTenantID(tenantID uint64) { e.input.connection.SetTenantID(tenantID) }
 
 // readHeader waits only for a request that has begun.
-func (e *Exchange) readHeader() error {
+func (e *Exchange) readHeader() (err error) {
+	e.takeMessages()
 	e.input.deadline = time.Time{}
 	reader, header := e.input.getReader(), &e.Request.Header
 	if _, err := reader.Peek(1); err != nil {
 		return err
 	}
 	e.input.deadline = e.StartedAt.Add(headerTimeout)
-	if err := header.Read(reader); err == io.EOF { //nolint:errorlint // A wrapped EOF is a truncated header.
+	err = header.Read(reader)
+	e.isHead, e.isHTTP11, e.isLastRequest = header.IsHead(), header.IsHTTP11(), header.ConnectionClose()
+	if err == io.EOF { //nolint:errorlint // A wrapped EOF is a truncated header.
 		return errPeerClosed
 	} else if err != nil {
 		return err
 	}
-	if host := header.Host(); len(host) > 0 && !httpguts.ValidHostHeader(string(host)) {
-		return fmt.Errorf("the Host header %.100q is invalid", host)
+	if err := e.checkHost(header.Host()); err != nil {
+		return err
 	}
 	e.openBody()
 	e.input.releaseEmptyBuffer()
-	return e.Target.Parse(header.Host(), header.RequestURI())
+	e.Target, err = parseTarget(header.Host(), header.RequestURI())
+	return err
 }
 
 func (e *Exchange) writeResponse(isReusable bool) error {
@@ -120,11 +181,9 @@ func (e *Exchange) writeResponse(isReusable bool) error {
 	if len(response.Body()) > maxOnLoopBytes && e.Holder != nil {
 		e.SetBodyParts([][]byte{response.Body()})
 	}
-	response.SkipBody = e.IsHead() || e.isBodySeparate()
-	response.Header.SetNoDefaultContentType(true)
 	if !isReusable {
 		response.SetConnectionClose()
-	} else if !e.Request.Header.IsHTTP11() {
+	} else if !e.isHTTP11 {
 		response.Header.Set(fasthttp.HeaderConnection, "keep-alive")
 	}
 	switch err := e.writeBuffered(); {
@@ -141,16 +200,29 @@ func (e *Exchange) writeBuffered() error {
 	writer := writerPool.Get().(*bufio.Writer)
 	defer writerPool.Put(writer)
 	writer.Reset(e.input.connection)
-	if err := e.Response.Write(writer); err != nil {
-		return err
-	}
+	body := e.prepareInlineBody()
+	_, _ = writer.Write(e.encodeResponseHeader()) // The writer keeps its first error.
+	_, _ = writer.Write(body)
 	return writer.Flush()
 }
 
+// prepareInlineBody sets Content-Length, and returns the bytes that directly follow the header.
+func (e *Exchange) prepareInlineBody() []byte {
+	body, status := e.Response.Body(), e.Response.StatusCode()
+	if e.isBodySeparate() || status == fasthttp.StatusNoContent || status == fasthttp.StatusNotModified {
+		return nil
+	}
+	if len(body) > 0 || !e.IsHead() {
+		e.Response.Header.SetContentLength(len(body))
+	}
+	if e.IsHead() {
+		return nil
+	}
+	return body
+}
+
 func (e *Exchange) finish() {
-	e.Request.Reset()
-	e.Response.Reset()
-	e.download, e.parts, e.frames, e.batch = nil, nil, nil, nil
+	e.releaseMessages()
 	if e.Holder != nil {
 		e.Holder.Close()
 		e.Holder = nil

@@ -6,19 +6,25 @@ import (
 	"io"
 	"slices"
 
+	"github.com/valyala/fasthttp"
+
 	"github.com/corvane/certkv/internal/batch"
 )
 
 var lineEnd = []byte("\r\n")
 
 // readFrame is readHeader for an operation of a batch.
-func (e *Exchange) readFrame(frame batch.Frame) error {
+func (e *Exchange) readFrame(frame batch.Frame) (err error) {
+	e.takeMessages()
 	header := &e.Request.Header
 	e.body = bodyReader{length: len(frame.Body), frameBody: frame.Body, err: io.EOF}
 	startLine, fields, _ := bytes.Cut(frame.Header, lineEnd)
 	method, target, _ := bytes.Cut(startLine, []byte(" "))
-	path, _, _ := bytes.Cut(target, []byte("?"))
-	if !batch.IsOperation(string(method), string(path)) || slices.ContainsFunc(target, isControl) || bytes.ContainsAny(target, " \t") {
+	e.frameID, e.isHead = frame.ID, string(method) == fasthttp.MethodHead
+	if e.Target, err = parseTarget(nil, target); err != nil {
+		return err
+	}
+	if !bytes.HasPrefix(target, []byte("/")) || !batch.IsOperation(method, e.Target.Path) || bytes.IndexByte(target, ' ') >= 0 {
 		return fmt.Errorf("the start line is %.200q; expected GET, HEAD, PUT or DELETE and the target of a key", startLine)
 	}
 	header.SetMethodBytes(method)
@@ -28,27 +34,30 @@ func (e *Exchange) readFrame(frame batch.Frame) error {
 			continue
 		}
 		name, value, isField := bytes.Cut(line, []byte(":"))
-		if !isField || len(name) == 0 || bytes.ContainsAny(name, " \t") || slices.ContainsFunc(line, isControl) {
+		if !isField || len(name) == 0 || bytes.ContainsAny(name, " \t") || hasControl(line) {
 			return fmt.Errorf("the header field %.30q is malformed", name)
 		}
 		header.AddBytesKV(name, bytes.Trim(value, " \t"))
 	}
-	for index, name := range batch.SharedHeaders {
-		header.SetBytesV(name, e.batch.sharedValues[index])
+	if len(frame.Body) > 0 || len(fields) > 0 {
+		header.SetContentLength(len(frame.Body))
 	}
-	header.SetContentLength(len(frame.Body))
-	return e.Target.Parse([]byte("batch"), header.RequestURI())
+	return nil
 }
 
-func isControl(character byte) bool { return character < ' ' && character != '\t' || character == 0x7f }
+// GetSharedHeader returns the value of one of batch.SharedHeaders. An operation of a batch has the batch's.
+func (e *Exchange) GetSharedHeader(name string) []byte {
+	if e.IsBatched() {
+		return e.batch.sharedValues[slices.Index(batch.SharedHeaders[:], name)]
+	}
+	return e.Request.Header.Peek(name)
+}
 
-// appendResponseFrame is writeResponse for an operation of a batch.
-func (e *Exchange) appendResponseFrame(destination []byte, id uint16) []byte {
-	frame := batch.Frame{ID: id}
+// getResponseFrame is writeResponse for an operation of a batch. The result is valid until finish.
+func (e *Exchange) getResponseFrame() batch.Frame {
+	frame := batch.Frame{ID: e.frameID, Header: e.encodeResponseHeader()}
 	if !e.IsHead() {
 		frame.Body = e.Response.Body()
 	}
-	e.Response.Header.SetNoDefaultContentType(true)
-	frame.Header = e.Response.Header.Header()
-	return batch.AppendFrame(destination, frame)
+	return frame
 }

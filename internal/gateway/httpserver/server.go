@@ -89,42 +89,50 @@ func (s *Server) closeIdleConnections() {
 	}
 }
 
-// serveConnection answers the requests that have arrived, and then releases or closes the connection.
 func (s *Server) serveConnection(connection *socket.PolledConn) {
-	exchange := exchangePool.Get().(*Exchange)
-	defer exchangePool.Put(exchange)
-	defer exchange.input.releaseBuffer()
-	exchange.Task, exchange.StartedAt, exchange.input.connection = connection.Task, connection.ReadyAt, connection
-	for ; ; exchange.StartedAt = time.Now() {
+	s.serveRequests(s.takeExchange(connection.Task, connection, connection.ReadyAt))
+}
+
+// serveRequests answers the requests that have arrived, until one is suspended.
+func (s *Server) serveRequests(exchange *Exchange) {
+	for {
 		err := exchange.readHeader()
-		switch {
-		case errors.Is(err, errNoInput):
-		case errors.Is(err, errPeerClosed) || !s.answerRequest(exchange, err):
-			connection.Close()
+		if err != nil && (errors.Is(err, errNoInput) || errors.Is(err, errPeerClosed)) {
+			exchange.finish()
+			leaveConnection(exchange, errors.Is(err, errNoInput))
 			return
-		case exchange.input.countBuffered() > 0:
-			continue
 		}
+		if !exchange.callHandler(err) || !s.finishRequest(exchange, err) {
+			return
+		}
+	}
+}
+
+// finishRequest sends the response. Unless another request has begun, it then leaves the connection.
+func (s *Server) finishRequest(exchange *Exchange, headerErr error) (hasNextRequest bool) {
+	isReusable := s.sendResponse(exchange, headerErr)
+	if exchange.finish(); !isReusable || exchange.input.countBuffered() == 0 {
+		leaveConnection(exchange, isReusable)
+		return false
+	}
+	exchange.StartedAt = time.Now()
+	return true
+}
+
+func leaveConnection(exchange *Exchange, isReusable bool) {
+	connection := exchange.input.connection
+	if exchange.recycle(); isReusable {
 		connection.Release(time.Now().Add(idleTimeout))
-		return
-	}
-}
-
-func (s *Server) callHandler(exchange *Exchange, headerErr error) {
-	if headerErr == nil {
-		s.handler.ServeRequest(exchange)
 	} else {
-		s.handler.ServeError(exchange, headerErr)
+		connection.Close()
 	}
 }
 
-// answerRequest reports whether the connection can carry another request.
-func (s *Server) answerRequest(exchange *Exchange, headerErr error) (isReusable bool) {
-	defer exchange.finish()
-	s.callHandler(exchange, headerErr)
+// sendResponse reports whether the connection can carry another request.
+func (s *Server) sendResponse(exchange *Exchange, headerErr error) (isReusable bool) {
 	// The rest of a body must never be taken for the next request.
 	isConsumed := headerErr == nil && exchange.body.discardRest()
-	isReusable = isConsumed && !exchange.Request.Header.ConnectionClose()
+	isReusable = isConsumed && !exchange.isLastRequest
 	if s.isDraining.Load() {
 		isReusable = false
 		s.drainedCount.Add(1)

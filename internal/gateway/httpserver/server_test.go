@@ -82,12 +82,29 @@ func (s *testServer) ServeRequest(exchange *Exchange) {
 		s.ServeError(exchange, err)
 		return
 	}
-	exchange.Task.Sleep(time.Microsecond) // lets the requests of a batch interleave
-	key := exchange.Target.PathOriginal()[1:]
+	key := exchange.Target.Path[1:]
 	if string(key) == largeKey {
 		content = make([]byte, largePadding)
 	}
-	exchange.SetBody(slices.Concat(exchange.Request.Header.Peek("Authorization"), key, content))
+	response := delayedResponse{s.loop, slices.Concat(exchange.GetSharedHeader("Authorization"), key, content)}
+	if exchange.IsGet() {
+		exchange.Suspend(response)
+	} else {
+		response.FinishRequest(exchange)
+	}
+}
+
+// delayedResponse lets the requests of several connections interleave.
+type delayedResponse struct {
+	loop    *eventloop.Loop
+	content []byte
+}
+
+func (r delayedResponse) StartWait(resume func(*eventloop.Task)) { go r.loop.Go(resume) }
+
+func (r delayedResponse) FinishRequest(exchange *Exchange) {
+	exchange.Task.Sleep(time.Microsecond)
+	exchange.SetBody(r.content)
 }
 
 func (*testServer) ServeError(exchange *Exchange, err error) {

@@ -39,7 +39,7 @@ func Serve(ctx *httpserver.Exchange, path []byte) error {
 	if err != nil {
 		return err
 	}
-	ctx.Response.Header.Set("Content-Security-Policy", contentSecurityPolicy)
+	ctx.SecurityPolicy = contentSecurityPolicy
 	ctx.Response.Header.Set("Cache-Control", "no-cache")
 	ctx.SetStatusCode(http.StatusOK)
 	ctx.SetContentType(file.contentType)

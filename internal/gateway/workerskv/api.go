@@ -103,7 +103,7 @@ func (r *request) getKind() gateway.RequestKind {
 
 // getToken also takes the headers of Cloudflare's older key authentication.
 func getToken(ctx *httpserver.Exchange) []byte {
-	token := httpio.GetBearerToken(&ctx.Request.Header)
+	token := httpio.GetBearerToken(ctx)
 	for _, name := range [...]string{"X-Auth-Key", "X-Auth-User-Service-Key"} {
 		if len(token) == 0 {
 			token = ctx.Request.Header.Peek(name)
