@@ -153,3 +153,20 @@ Two more references: `jsontext.AppendUnquote` and then a native put, and an unca
 
 The guess that the decoding reference would be slower than plain native puts was wrong: it has 32 puts in progress and they have 8. So the put of `\u` emoji misses 1.5 against both.
 Three runs of bb2ef10 on a busy host gave 1.61, 1.75 and 1.54 for that put, and 1.81, 1.31 and 2.02 for the first get after it. Decoding each value while the rest of the request arrives is the next thing to try.
+
+## Cost against the native API
+
+Each cell is the elapsed time and, after the slash, the CPU time of the whole cluster, relative to native requests for the same keys. Figures are medians of 3
+alternating runs. The sections above have the ranges.
+
+| Work | Native CPU per key | Single | Multipart | Bulk |
+|---|---|---|---|---|
+| Put, 200 bytes | 390 µs | 0.9 / 1.1 | 0.9 / 1.1 | 0.1 / 0.3 to 0.4 |
+| Get, 200 bytes, cached | 66 µs | 0.9 / 0.9 | | 0.1 to 0.2 / 0.2 to 0.5 |
+| List, pages of 100 | 9 µs | 1.0 / 1.0 | | |
+| Put, 4 MiB | 45 ms | 1.0 / 1.1 | 1.0 / 1.1 | |
+| Get, 4 MiB, from a storage node | 16 ms | 0.9 / 1.0 | | |
+| Get, 4 MiB, cached | 2.6 ms | 1.0 / 0.9 | | |
+
+The command is `go test ./test/api -run '^$' -bench 'WorkersKV/large/^escapes$' -benchtime 1x`, with each content of `test/api/content_test.go` and with `small`.
+It starts the default local cluster. The 4 MiB rows are from a 32-core AMD EPYC VM, and the others from 20 shared cores.
