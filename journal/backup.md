@@ -48,3 +48,24 @@ p99 of small gets in ms, beside 3,000 requests/s of `mixed` with 15,000 keys, on
 | none | 19.8 | 17.7 | 9.3 | 14.9 | 15.0 | |
 | 1,000 (chosen) | 29.1 | 22.5 | 11.6 | 16.6 | 16.4 | 1.24 |
 | 2,000 | 50.9 | 31.7 | 9.2 | 28.9 | 13.1 | 1.80 |
+
+## Measurements
+
+Three runs each, without limits. The local cluster, the command and the repository shared 8 cores and one disk of a machine that was busy with other work.
+The plain copy is `dd bs=4M conv=fsync` of one file with as many bytes; for a restore, three at once, as the cluster writes three copies.
+
+| | 400 values of 1 MiB | 100,000 values of 1 KiB |
+|---|---|---|
+| first backup | 0.7 to 1.1 s | 5.3 to 7.8 s |
+| plain copy | 0.9 to 1.4 s | 0.3 to 0.4 s |
+| restore | 1.4 to 2.4 s | 7.0 to 9.1 s |
+| three plain copies | 1.4 to 1.9 s | 0.3 to 0.4 s |
+
+Small values are bound by one request each. Every backup lists all keys. It writes about 35 bytes for each that has changed since its base.
+At the default limits, beside 3,000 requests/s, the p99 of small gets rose by 9 to 46% in five pairs of runs, with a median of 24%.
+
+Each command that handles values first reads 36 bytes per stored value, and builds an index of them in `--scratch-dir`. Allow 200 bytes per value there, on an SSD.
+Memory holds fixed buffers, the tenants and one entry per 16 MiB pack: `verify` used 0.8 GB with 3 million values, and 1.0 GB in the first 3 minutes with 12 million.
+Larger repositories were not run.
+
+The S3 repository was tested with SeaweedFS.
