@@ -16,7 +16,9 @@ type KeyVersion struct {
 // DeletePage deletes the versions that one page of query lists, and returns the cursor of the next page.
 func (o *Operation) DeletePage(query ListQuery) (deletedCount int64, cursor string, err error) {
 	var versions []KeyVersion
-	cursor, err = o.List(query, func(key []byte, head *wire.Head) { versions = append(versions, KeyVersion{string(key), head.Version}) })
+	cursor, err = o.List(query, func(entry wire.ListEntry) {
+		versions = append(versions, KeyVersion{string(entry.GetKey()), entry.GetVersion()})
+	})
 	if err == nil {
 		deletedCount, err = o.DeleteVersions(versions)
 	}

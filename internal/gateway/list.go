@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/base64"
 
+	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/indexclient"
@@ -14,7 +15,8 @@ import (
 const (
 	cursorVersion = 1
 	// maxListEntryBytes is the size in a response of the largest entry that needs no escapes.
-	maxListEntryBytes = MaxKeySize + MaxMetadataSize + 192
+	maxListEntryBytes     = MaxKeySize + MaxMetadataSize + 192
+	typicalListEntryBytes = 256
 )
 
 // ListQuery selects one page of keys.
@@ -64,8 +66,8 @@ func (q *ListQuery) findSpan(tenantID uint64) (start, end []byte, err error) {
 }
 
 // List calls visit for each key of one page, in byte order, and returns the cursor of the next page, or
-// "" if the scan is complete. A page is full unless it is the last. visit must not keep its arguments.
-func (o *Operation) List(query ListQuery, visit func(key []byte, head *wire.Head)) (cursor string, err error) {
+// "" if the scan is complete. A page is full unless it is the last. visit must not keep its argument.
+func (o *Operation) List(query ListQuery, visit func(wire.ListEntry)) (cursor string, err error) {
 	start, end, err := query.findSpan(o.tenant.ID)
 	if err != nil {
 		return "", err
@@ -84,23 +86,35 @@ func (o *Operation) List(query ListQuery, visit func(key []byte, head *wire.Head
 		if err != nil {
 			return "", err
 		}
-		for index, indexKey := range response.Keys {
+		o.PrepareToProcess(len(response.Entries))
+		entry, rest := wire.CutListEntry(response.Entries)
+		for ; entry != nil; entry, rest = wire.CutListEntry(rest) {
+			indexKey := entry.GetIndexKey()
 			if remaining == 0 {
 				return encodeCursor(lastKey), nil
 			}
-			o.resetHead()
-			if err := decodeHead(&o.head, response.Heads[index]); err != nil {
-				return "", err
-			}
+			visit(entry)
 			_, lastKey = wire.SplitIndexKey(indexKey)
-			visit(lastKey, &o.head)
 			remaining--
+		}
+		if len(rest) > 0 {
+			return "", apierror.Unavailablef("the index returned a page that ends with %d malformed bytes", len(rest))
 		}
 		// The group's own span decides where to continue, because the map may be out of date.
 		start = response.NextStart
 	}
 	o.gateway.scheduler.RefundCost(o.tenant.ID, admission.SizedWork, admission.GetListCost(remaining))
 	return "", nil
+}
+
+// GrowPage moves the start of the response to a list of up to limit keys into a recycled buffer, unless it has done so.
+// The buffer counts as reserved only during a call of visit or after one, and is valid until Close.
+func (o *Operation) GrowPage(page []byte, limit int) []byte {
+	if o.page != nil {
+		return page
+	}
+	o.page = buffer.Get((1 + limit) * typicalListEntryBytes)
+	return append(o.page[:0], page...)
 }
 
 // listSpan returns a response that makes progress.
@@ -113,7 +127,7 @@ func (o *Operation) listSpan(start, end []byte, limit int) (*wire.ListKeysRespon
 		request := &wire.ListKeysRequest{GroupId: groupID, Start: start, End: end, Limit: uint32(limit)}
 		response, err := o.gateway.index.ListKeys(o.task, request, o.deadline)
 		o.timing.endStage(stageIndex)
-		if err == nil && bytes.Compare(response.NextStart, start) > 0 && len(response.Heads) == len(response.Keys) {
+		if err == nil && bytes.Compare(response.NextStart, start) > 0 {
 			return response, nil
 		}
 		if !o.waitToRetry(attempt) {

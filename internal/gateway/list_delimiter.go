@@ -16,7 +16,7 @@ const (
 
 // ListDelimited is List, except that keys with delimiter after the query's prefix are grouped: their common prefix, up
 // to and including the delimiter, counts as one entry. It seeks past large groups. A page that needs many seeks ends early.
-func (o *Operation) ListDelimited(query ListQuery, delimiter []byte, visit func(key []byte, head *wire.Head)) (prefixes []string, cursor string, err error) {
+func (o *Operation) ListDelimited(query ListQuery, delimiter []byte, visit func(wire.ListEntry)) (prefixes []string, cursor string, err error) {
 	_, _, err = query.findSpan(o.tenant.ID)
 	if err := cmp.Or(err, validateKeyText("delimiter", delimiter)); err != nil {
 		return nil, "", err
@@ -40,8 +40,8 @@ func (o *Operation) ListDelimited(query ListQuery, delimiter []byte, visit func(
 			batch.StartAfter = appendLargestSuffix(batch.StartAfter)
 		}
 		previousCount := entryCount
-		next, err := o.List(batch, func(key []byte, head *wire.Head) {
-			entry, isGroup := findEntry(key)
+		next, err := o.List(batch, func(listed wire.ListEntry) {
+			entry, isGroup := findEntry(listed.GetKey())
 			if bytes.Equal(entry, lastEntry) {
 				return
 			}
@@ -51,7 +51,7 @@ func (o *Operation) ListDelimited(query ListQuery, delimiter []byte, visit func(
 			if lastEntry = append(lastEntry[:0], entry...); isGroup {
 				prefixes = append(prefixes, string(entry))
 			} else {
-				visit(key, head)
+				visit(listed)
 			}
 		})
 		switch {

@@ -139,6 +139,10 @@ func (o *Operation) releaseBodies() {
 		o.gateway.loads.leave(loaded)
 	}
 	o.loaded = slices.Delete(o.loaded, 0, len(o.loaded))
+	if o.page != nil {
+		buffer.Put(o.page)
+		o.page = nil
+	}
 	if o.download != nil {
 		o.download.releaseWindow()
 		o.download = nil

@@ -49,6 +49,7 @@ type Operation struct {
 	head        wire.Head
 	loaded      []*loadedBody
 	download    *Download
+	page        []byte // from buffer.Get
 	reservation fairshare.Lease
 }
 

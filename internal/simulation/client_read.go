@@ -52,8 +52,12 @@ func (c *clientProcess) executeScan(indexKey []byte) error {
 		callTime, page := c.getElapsed(), &listPage{after: previous.last, last: slices.Concat(prefix, []byte{0xff})}
 		query := gateway.ListQuery{Cursor: []byte(previous.cursor), Limit: 1 + c.random.IntN(keysPerTenant)}
 		if err := c.sendRequest(indexKey, c.drawTimeout(), func(_ *gateway.Gateway, request *gateway.Operation, _ []byte) (err error) {
-			page.cursor, err = request.List(query, func(key []byte, head *wire.Head) {
-				page.keys, page.heads = append(page.keys, slices.Concat(prefix, key)), append(page.heads, head.CloneVT())
+			page.cursor, err = request.List(query, func(entry wire.ListEntry) {
+				entry = slices.Clone(entry)
+				page.keys, page.heads = append(page.keys, entry.GetIndexKey()), append(page.heads, &wire.Head{
+					Version: entry.GetVersion(), Hash: entry.GetHash(), Size: entry.GetSize(), ExpiresAtMs: entry.GetExpiresAtMs(),
+					ContentType: string(entry.GetContentType()), Metadata: entry.GetMetadata(),
+				})
 			})
 			return err
 		}); err != nil {

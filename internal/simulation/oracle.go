@@ -167,6 +167,9 @@ func (w *world) observeHead(key []byte, head *wire.Head, put *operation) {
 	if !bytes.Equal(key, put.key) || body.Hash(head.Hash) != put.hash || int(head.Size) != put.size {
 		w.reportViolation(VerifiedBodies, "key %q has head %v, which does not match %s", key, head, put)
 	}
+}
+
+func (w *world) observeWitnesses(head *wire.Head, put *operation) {
 	domains := map[string]bool{}
 	for _, nodeID := range head.Witnesses {
 		domains[w.getNode(nodeID).domain] = true

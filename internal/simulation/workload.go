@@ -253,7 +253,9 @@ func (w *world) recordRead(kind operationKind, key []byte, head *wire.Head, call
 	read := w.startOperation(kind, key)
 	if read.callTime = callTime; head != nil {
 		read.observedPut = w.findWriter(head)
-		w.observeHead(key, head, read.observedPut)
+		if w.observeHead(key, head, read.observedPut); kind != kindList { // A list entry has no witnesses.
+			w.observeWitnesses(head, read.observedPut)
+		}
 	}
 	w.finishOperation(read, outcomeSucceeded)
 	return read

@@ -907,6 +907,11 @@ type ListKeysRequest struct {
 	Start   []byte                 `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
 	End     []byte                 `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
 	Limit   uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// A term that a quorum of the voters has reported since the client's request arrived, or 0.
+	// The leader of that term needs no read barrier.
+	ConfirmedTerm uint64 `protobuf:"varint,5,opt,name=confirmed_term,json=confirmedTerm,proto3" json:"confirmed_term,omitempty"`
+	// Unless it is 0, the caller waits no longer than this.
+	TimeoutMs uint32 `protobuf:"varint,6,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// If set, the response has only matching_head.
 	Hash          []byte `protobuf:"bytes,14,opt,name=hash,proto3" json:"hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -971,6 +976,20 @@ func (x *ListKeysRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListKeysRequest) GetConfirmedTerm() uint64 {
+	if x != nil {
+		return x.ConfirmedTerm
+	}
+	return 0
+}
+
+func (x *ListKeysRequest) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
 func (x *ListKeysRequest) GetHash() []byte {
 	if x != nil {
 		return x.Hash
@@ -980,10 +999,9 @@ func (x *ListKeysRequest) GetHash() []byte {
 
 type ListKeysResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Keys  [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	// One encoded Head per key.
-	Heads [][]byte `protobuf:"bytes,2,rep,name=heads,proto3" json:"heads,omitempty"`
-	// Every live key in [start, next_start) is in keys. It equals start if the group does not own start,
+	// Consecutive values of the Go type ListEntry.
+	Entries []byte `protobuf:"bytes,4,opt,name=entries,proto3" json:"entries,omitempty"`
+	// Every live key in [start, next_start) is in entries. It equals start if the group does not own start,
 	// and end if the scan is complete.
 	NextStart []byte `protobuf:"bytes,3,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
 	// The encoded Head of a live, owned key in [start, end) with the hash, if a bounded search finds one.
@@ -1022,16 +1040,9 @@ func (*ListKeysResponse) Descriptor() ([]byte, []int) {
 	return file_internal_wire_index_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *ListKeysResponse) GetKeys() [][]byte {
+func (x *ListKeysResponse) GetEntries() []byte {
 	if x != nil {
-		return x.Keys
-	}
-	return nil
-}
-
-func (x *ListKeysResponse) GetHeads() [][]byte {
-	if x != nil {
-		return x.Heads
+		return x.Entries
 	}
 	return nil
 }
@@ -1984,16 +1995,18 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1b\n" +
 	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x04 \x01(\x03R\telapsedMs\"~\n" +
+	"elapsed_ms\x18\x04 \x01(\x03R\telapsedMs\"\xc4\x01\n" +
 	"\x0fListKeysRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x12\n" +
-	"\x04hash\x18\x0e \x01(\fR\x04hash\"\x80\x01\n" +
-	"\x10ListKeysResponse\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x14\n" +
-	"\x05heads\x18\x02 \x03(\fR\x05heads\x12\x1d\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12%\n" +
+	"\x0econfirmed_term\x18\x05 \x01(\x04R\rconfirmedTerm\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x06 \x01(\rR\ttimeoutMs\x12\x12\n" +
+	"\x04hash\x18\x0e \x01(\fR\x04hash\"p\n" +
+	"\x10ListKeysResponse\x12\x18\n" +
+	"\aentries\x18\x04 \x01(\fR\aentries\x12\x1d\n" +
 	"\n" +
 	"next_start\x18\x03 \x01(\fR\tnextStart\x12#\n" +
 	"\rmatching_head\x18\x0e \x01(\fR\fmatchingHead\".\n" +

@@ -7,7 +7,7 @@ var (
 	Lookup          = rpc.NewMethod[LookupRequest, LookupResponse](20, "Lookup", rpc.LaneControl, rpc.FromGateway|rpc.FromControl)
 	GetTerms        = rpc.NewMethod[Empty, GetTermsResponse](21, "GetTerms", rpc.LaneControl, rpc.FromGateway)
 	Commit          = rpc.NewMethod[CommitRequest, CommitResponse](22, "Commit", rpc.LaneControl, rpc.FromGateway)
-	ListKeys        = rpc.NewMethod[ListKeysRequest, ListKeysResponse](23, "ListKeys", rpc.LaneControl, rpc.FromGateway)
+	ListKeys        = rpc.NewMethod[ListKeysRequest, ListKeysResponse](23, "ListKeys", rpc.LaneData, rpc.FromGateway)
 	ListReferences  = rpc.NewMethod[ListReferencesRequest, ListReferencesResponse](24, "ListReferences", rpc.LaneBulk, rpc.FromStorage|rpc.FromControl)
 	RaiseEpochFloor = rpc.NewMethod[RaiseEpochFloorRequest, Empty](25, "RaiseEpochFloor", rpc.LaneControl, rpc.FromControl)
 	FindKeys        = rpc.NewMethod[FindKeysRequest, FindKeysResponse](26, "FindKeys", rpc.LaneBulk, rpc.FromControl)

@@ -263,6 +263,9 @@ func startCall[Q, R any](h *harness, method func(*Q, func(*R, error)), request *
 	f := &future[R]{h: h}
 	method(request, func(response *R, err error) {
 		require.False(h.t, f.isDone, "second reply")
+		if page, isPage := any(response).(*wire.ListKeysResponse); isPage { // Its entries are recycled.
+			response = any(page.CloneVT()).(*R)
+		}
 		f.isDone, f.response, f.err = true, response, err
 	})
 	return f
@@ -376,8 +379,8 @@ func decodeHead(t require.TestingT, encoded []byte) *wire.Head {
 func (h *harness) listPage(start []byte, limit uint32) (names []string, nextStart []byte) {
 	for _, groupID := range []uint32{firstGroup, secondGroup} {
 		response := call(h, h.service.ListKeys, &wire.ListKeysRequest{GroupId: groupID, Start: start, End: getTenantEnd(), Limit: limit})
-		for _, key := range response.Keys {
-			names = append(names, string(key[wire.TenantIDSize:]))
+		for entry, rest := wire.CutListEntry(response.Entries); entry != nil; entry, rest = wire.CutListEntry(rest) {
+			names = append(names, string(entry.GetKey()))
 		}
 		if nextStart = response.NextStart; !slices.Equal(nextStart, start) {
 			break

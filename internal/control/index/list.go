@@ -3,20 +3,23 @@ package index
 import (
 	"errors"
 	"slices"
+	"time"
 
+	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/control/index/state"
 	"github.com/corvane/certkv/internal/control/index/store"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
 
-// ListKeys serves wire.ListKeys.
+// ListKeys serves wire.ListKeys. The response is valid until reply returns. If the caller has confirmed the term and the
+// page is cached, it replies before it returns.
 func (s *Service) ListKeys(request *wire.ListKeysRequest, reply func(*wire.ListKeysResponse, error)) {
 	if request.Limit == 0 {
 		reply(nil, rpc.Errorf(rpc.CodeInvalid, "limit is 0, expected at least 1"))
 		return
 	}
-	g, _, err := s.getVerifiedGroup(request.GroupId)
+	g, status, err := s.getVerifiedGroup(request.GroupId)
 	var clock state.ClockReading
 	if err == nil {
 		clock, err = g.readClock()
@@ -25,32 +28,63 @@ func (s *Service) ListKeys(request *wire.ListKeysRequest, reply func(*wire.ListK
 		reply(nil, err)
 		return
 	}
-	read := func(s *state.Snapshot) (*wire.ListKeysResponse, error) {
-		if _, err := g.checkLeadership(); err != nil { // The snapshot is already open.
-			return nil, err
-		}
-		return s.ListKeys(request, clock)
+	l := &list{group: g, request: request, page: state.NewListPage(request, clock), reply: reply}
+	if request.TimeoutMs > 0 {
+		l.deadline = s.options.Runtime.Now().Add(time.Duration(request.TimeoutMs) * time.Millisecond)
 	}
-	tenantID := store.GetTenantID(slices.Concat(request.Start, make([]byte, wire.TenantIDSize))) // Start may be shorter.
-	finish := func(response *wire.ListKeysResponse, err error) {
-		if !errors.Is(err, state.ErrKeyIsDue) {
-			g.load.recordReads(response.GetKeys())
-			reply(response, err)
-			return
-		}
-		g.committer.advanceTime(&clock, func(err error) {
-			if err != nil {
-				reply(nil, err)
-				return
-			}
-			g.scheduleList(tenantID, read, reply)
-		})
+	if request.ConfirmedTerm == status.Term {
+		l.readCache(nil)
+		return
 	}
-	g.replica.ReadBarrier(func(err error) {
-		if err != nil {
-			reply(nil, classifyError(err))
-			return
-		}
-		g.scheduleList(tenantID, read, finish)
+	g.replica.ReadBarrier(func(err error) { l.readCache(classifyError(err)) })
+}
+
+// list is a request in progress. Its methods continue after a step that ended with err.
+type list struct {
+	group    *group
+	request  *wire.ListKeysRequest
+	page     *state.ListPage
+	deadline time.Time
+	reply    func(*wire.ListKeysResponse, error)
+}
+
+func (l *list) readCache(err error) {
+	if err == nil && len(l.request.Hash) == 0 {
+		err = l.group.machine.ReadCachedEntries(l.page)
+	}
+	l.scanRest(err)
+}
+
+func (l *list) scanRest(err error) {
+	g := l.group
+	if _, err := g.checkLeadership(); err != nil { // It follows each read.
+		l.reply(nil, err)
+		return
+	}
+	switch {
+	case errors.Is(err, state.ErrKeyIsDue):
+		g.committer.advanceTime(&l.page.Clock, l.readCache)
+		return
+	case err != nil:
+		l.reply(nil, err) // The page would claim to cover keys that it has not read.
+	case l.page.IsComplete:
+		g.load.recordList(l.page.Response.Entries, l.page.KeyCount)
+		l.reply(&l.page.Response, nil)
+	default:
+		tenantID := store.GetTenantID(slices.Concat(l.request.Start, make([]byte, wire.TenantIDSize))) // Start may be shorter.
+		g.service.scheduleScan(tenantID, l.deadline, l.scan, l.scanRest)
+		return
+	}
+	buffer.Put(l.page.Response.Entries)
+}
+
+func (l *list) scan() error {
+	if len(l.request.Hash) == 0 {
+		return l.group.machine.ScanEntries(l.page)
+	}
+	l.page.IsComplete = true
+	return l.group.machine.ReadSnapshot(func(s *state.Snapshot) (err error) {
+		l.page.Response.MatchingHead, err = s.FindLiveHead(l.request, l.page.Clock)
+		return err
 	})
 }

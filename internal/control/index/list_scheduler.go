@@ -1,29 +1,33 @@
 package index
 
 import (
-	"github.com/corvane/certkv/internal/control/index/state"
+	"time"
+
 	"github.com/corvane/certkv/internal/fairshare"
 	"github.com/corvane/certkv/internal/rpc"
-	"github.com/corvane/certkv/internal/wire"
 )
 
-// maxQueuedListsPerWorker bounds one tenant's queue, and with it the work that is done for callers that have gone.
+// maxQueuedListsPerWorker bounds one tenant's queue.
 const maxQueuedListsPerWorker = 64
 
-// scheduleList runs read on a list worker in the tenant's turn. The pool's own queue thus holds at most one list per
-// worker, and a tenant whose lists scan many keys delays only itself.
-func (g *group) scheduleList(tenantID uint64, read func(*state.Snapshot) (*wire.ListKeysResponse, error),
-	reply func(*wire.ListKeysResponse, error),
-) {
-	s := g.service
+// scheduleScan runs scan on a list worker in the tenant's turn, unless deadline has passed by then. A long list takes
+// many turns of bounded work, so each tenant is charged for the heads that it scans, and a short list overtakes it.
+func (s *Service) scheduleScan(tenantID uint64, deadline time.Time, scan func() error, done func(error)) {
 	if count := s.listShares.CountWaiters(tenantID); count >= maxQueuedListsPerWorker*len(s.listWorkers.workers) {
-		reply(nil, rpc.Errorf(rpc.CodeBusy, "the tenant's list queue is full: length=%d", count))
+		done(rpc.Errorf(rpc.CodeBusy, "the tenant's list queue is full: length=%d", count))
 		return
 	}
 	s.listShares.Enqueue(tenantID, 1, func(lease fairshare.Lease) {
-		serveSnapshot(g, s.listWorkers, read, func(response *wire.ListKeysResponse, err error) {
+		finish := func(err error) {
 			lease.Release()
-			reply(response, err)
-		})
+			done(err)
+		}
+		s.listWorkers.submit(job{fail: finish, run: func() {
+			if excess := s.options.Runtime.Now().Sub(deadline); !deadline.IsZero() && excess > 0 {
+				finish(rpc.Errorf(rpc.CodeBusy, "the list has waited until %s after its caller's timeout", excess))
+				return
+			}
+			finish(scan())
+		}})
 	})
 }

@@ -6,11 +6,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/corvane/certkv/internal/wire"
 )
 
 const (
 	// WriteCost is the load of a write, in reads: it is applied on every replica.
-	WriteCost = 32
+	WriteCost         = 32
+	listedKeysPerRead = 16
 	// One key is sampled per sampledLoad reads or their equivalent in writes, so samples weigh the same.
 	sampledLoad    = 4 * WriteCost
 	maxSampleCount = 2048
@@ -35,6 +38,13 @@ type loadSampler struct {
 }
 
 func (l *loadSampler) recordReads(keys [][]byte) { l.record(&l.readCount, sampledLoad, keys, false) }
+
+// recordList counts a page as one read per listedKeysPerRead keys, all at its first key.
+func (l *loadSampler) recordList(entries []byte, keyCount int) {
+	if first, _ := wire.CutListEntry(entries); first != nil {
+		l.recordReads(slices.Repeat([][]byte{first.GetIndexKey()}, 1+keyCount/listedKeysPerRead))
+	}
+}
 
 func (l *loadSampler) recordWrites(keys [][]byte) {
 	l.record(&l.writeCount, sampledLoad/WriteCost, keys, true)

@@ -17,53 +17,51 @@ func serveList(ctx *httpserver.Exchange, operation *gateway.Operation, query url
 	if err := cmp.Or(httpio.CheckParameters(query, "prefix", "start_after", "limit", "cursor", "delimiter"), err); err != nil {
 		return err
 	}
-	entry, separator := make([]byte, 0, 512), ""
-	ctx.SetContentType(httpio.JSONContentType)
-	ctx.SetBodyString(`{"keys":[`)
-	visit := func(key []byte, head *wire.Head) {
-		entry = append(append(entry[:0], separator...), `{"key":`...)
-		entry = appendHeadFields(append(httpio.AppendJSONString(entry, key), ','), head)
-		entry = httpio.AppendJSONOrNull(append(entry, `,"metadata":`...), head.Metadata)
-		if head.ContentType != "" {
-			entry = httpio.AppendJSONString(append(entry, `,"content_type":`...), []byte(head.ContentType))
-		}
-		ctx.Response.AppendBody(append(entry, '}'))
-		separator = ","
-	}
+	page := []byte(`{"keys":[`)
+	visit := func(entry wire.ListEntry) { page = appendListEntry(operation.GrowPage(page, listQuery.Limit), entry) }
 	var cursor string
 	if delimiter := query.Get("delimiter"); delimiter == "" {
 		cursor, err = operation.List(listQuery, visit)
 	} else {
 		var prefixes []string
 		prefixes, cursor, err = operation.ListDelimited(listQuery, []byte(delimiter), visit)
-		ctx.Response.AppendBody(appendJSONStrings([]byte(`],"prefixes":[`), prefixes))
+		page = appendJSONStrings(append(page, `],"prefixes":[`...), prefixes)
 	}
 	if cursor == "" {
-		ctx.Response.AppendBodyString(`],"cursor":null}`)
+		page = append(page, `],"cursor":null}`...)
 	} else {
-		ctx.Response.AppendBodyString(`],"cursor":"` + cursor + `"}`)
+		page = append(page, `],"cursor":"`+cursor+`"}`...)
 	}
+	ctx.SetContentType(httpio.JSONContentType)
+	ctx.Response.SetBodyRaw(page)
 	return err
 }
 
+func appendListEntry(page []byte, entry wire.ListEntry) []byte {
+	page = httpio.AppendJSONString(append(httpio.AppendJSONSeparator(page), `{"key":`...), entry.GetKey())
+	page = appendHeadFields(append(page, ','), entry.GetVersion(), entry.GetHash(), entry.GetSize(), entry.GetExpiresAtMs())
+	page = httpio.AppendJSONOrNull(append(page, `,"metadata":`...), entry.GetMetadata())
+	if contentType := entry.GetContentType(); len(contentType) > 0 {
+		page = httpio.AppendJSONString(append(page, `,"content_type":`...), contentType)
+	}
+	return append(page, '}')
+}
+
 func appendJSONStrings(destination []byte, texts []string) []byte {
-	for index, text := range texts {
-		if index > 0 {
-			destination = append(destination, ',')
-		}
-		destination = httpio.AppendJSONString(destination, []byte(text))
+	for _, text := range texts {
+		destination = httpio.AppendJSONString(httpio.AppendJSONSeparator(destination), []byte(text))
 	}
 	return destination
 }
 
 // appendHeadFields appends the JSON members that a put response and a list entry share.
-func appendHeadFields(destination []byte, head *wire.Head) []byte {
-	destination = strconv.AppendUint(append(destination, `"version":"`...), head.Version, 10)
-	destination = hex.AppendEncode(append(destination, `","hash":"`...), head.Hash)
-	destination = strconv.AppendUint(append(destination, `","size":`...), uint64(head.Size), 10)
+func appendHeadFields(destination []byte, version uint64, hash []byte, size uint32, expiresAtMs int64) []byte {
+	destination = strconv.AppendUint(append(destination, `"version":"`...), version, 10)
+	destination = hex.AppendEncode(append(destination, `","hash":"`...), hash)
+	destination = strconv.AppendUint(append(destination, `","size":`...), uint64(size), 10)
 	destination = append(destination, `,"expires_at":`...)
-	if head.ExpiresAtMs == 0 {
+	if expiresAtMs == 0 {
 		return append(destination, "null"...)
 	}
-	return strconv.AppendInt(destination, gateway.ConvertExpiry(head.ExpiresAtMs), 10)
+	return strconv.AppendInt(destination, gateway.ConvertExpiry(expiresAtMs), 10)
 }

@@ -55,9 +55,8 @@ func checkUpload(headers *fasthttp.RequestHeader, upload *gateway.Upload) error 
 func writePutResult(ctx *httpserver.Exchange, upload *gateway.Upload, result *wire.WriteResult) {
 	var scratch [192]byte
 	ctx.Response.Header.SetCanonical([]byte("ETag"), appendETag(scratch[:0], result.Version))
-	head := wire.Head{Version: result.Version, Hash: upload.Hash[:], Size: uint32(upload.Size), ExpiresAtMs: result.ExpiresAtMs}
 	ctx.SetContentType(httpio.JSONContentType)
-	ctx.SetBody(append(appendHeadFields(append(scratch[:0], '{'), &head), '}'))
+	ctx.SetBody(append(appendHeadFields(append(scratch[:0], '{'), result.Version, upload.Hash[:], uint32(upload.Size), result.ExpiresAtMs), '}'))
 }
 
 func serveDelete(ctx *httpserver.Exchange, operation *gateway.Operation, grant clustermap.Grant, key []byte) error {

@@ -18,6 +18,14 @@ func AppendJSONString(destination, text []byte) []byte {
 	return append(append(append(destination, '"'), text...), '"')
 }
 
+// AppendJSONSeparator precedes an element of the array that destination has begun.
+func AppendJSONSeparator(destination []byte) []byte {
+	if destination[len(destination)-1] == '[' {
+		return destination
+	}
+	return append(destination, ',')
+}
+
 // AppendJSONOrNull appends a JSON document, or null if it is empty.
 func AppendJSONOrNull(destination, document []byte) []byte {
 	if len(document) == 0 {

@@ -2,8 +2,6 @@
 package indexclient
 
 import (
-	"time"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -11,7 +9,6 @@ import (
 	"github.com/corvane/certkv/internal/gateway/nodehealth"
 	"github.com/corvane/certkv/internal/node"
 	"github.com/corvane/certkv/internal/pace"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // Client batches the calls of many tasks. It is safe for concurrent use.
@@ -36,9 +33,4 @@ func Start(base *node.Base, metrics promauto.Factory) *Client {
 		Name: "read_barriers_total", Help: "Lookup batches whose term the gateway could not confirm itself.",
 	})
 	return c
-}
-
-// ListKeys sends request to its group's leader.
-func (c *Client) ListKeys(task *eventloop.Task, request *wire.ListKeysRequest, deadline time.Time) (*wire.ListKeysResponse, error) {
-	return callLeader(c.leaders, task, request.GroupId, wire.ListKeys, request, deadline)
 }

@@ -18,7 +18,7 @@ var ErrNotOwned = errors.New("the key's range is moving between index groups, or
 
 // Lookup is one linearizable read of a head.
 type Lookup struct {
-	IndexKey []byte
+	IndexKey []byte // nil to confirm only the term
 	// NeedsBarrier asks for a state that has every committed write, not only the acknowledged ones.
 	NeedsBarrier bool
 
@@ -26,6 +26,7 @@ type Lookup struct {
 	deadline    time.Time
 	finished    eventloop.Event
 	encodedHead []byte
+	term        uint64 // that a quorum has confirmed, or 0
 	err         error
 }
 
@@ -57,9 +58,11 @@ func (c *Client) startReadRound(lookups []*Lookup) {
 	describe := func(item *Lookup) (uint32, int) { return item.groupID, 1 }
 	eventloop.SplitBatch(lookups, maxLookupsPerRequest, describe, func(groupID uint32, items []*Lookup) {
 		batch := &lookupBatch{clocks: &c.clocks, groupID: groupID, leader: c.Router.GetLeader(groupID), lookups: items, deadline: items[0].deadline}
-		batch.request.GroupId, batch.request.Keys = groupID, make([][]byte, len(items))
-		for index, item := range items {
-			batch.request.Keys[index] = item.IndexKey
+		batch.request.GroupId, batch.request.Keys = groupID, make([][]byte, 0, len(items))
+		for _, item := range items {
+			if item.IndexKey != nil {
+				batch.request.Keys = append(batch.request.Keys, item.IndexKey)
+			}
 			if item.deadline.Before(batch.deadline) {
 				batch.deadline = item.deadline
 			}
@@ -82,16 +85,18 @@ func (c *Client) sendWithBarrier(batch *lookupBatch) {
 
 // finish delivers a response that is known to be linearizable, or a failure.
 func (b *lookupBatch) finish(response *wire.LookupResponse, err error) {
-	if err == nil && len(response.Heads) != len(b.lookups) {
-		err = rpc.Errorf(rpc.CodeUnknown, "group %d returned %d heads for %d keys", b.groupID, len(response.Heads), len(b.lookups))
+	if err == nil && len(response.Heads) != len(b.request.Keys) {
+		err = rpc.Errorf(rpc.CodeUnknown, "group %d returned %d heads for %d keys", b.groupID, len(response.Heads), len(b.request.Keys))
 	}
 	// A recent sample is kept, because this one has aged while its term was confirmed.
 	b.clocks.record(b.groupID, response, time.Second)
-	for index, item := range b.lookups {
-		if item.err = err; err == nil && slices.Contains(response.UnownedIndexes, uint32(index)) {
-			item.err = ErrNotOwned
-		} else if err == nil {
-			item.encodedHead = response.Heads[index]
+	keyIndex := 0
+	for _, item := range b.lookups {
+		if item.err, item.term = err, response.GetTerm(); err == nil && item.IndexKey != nil {
+			if item.encodedHead = response.Heads[keyIndex]; slices.Contains(response.UnownedIndexes, uint32(keyIndex)) {
+				item.err = ErrNotOwned
+			}
+			keyIndex++
 		}
 		item.finished.Set()
 	}

@@ -137,7 +137,7 @@ func (q *bulkGetRequest) appendItem(response *segmentedBody, item gateway.BulkIt
 	}
 	if q.WithMetadata {
 		response.tail = httpio.AppendJSONOrNull(append(response.tail, `{"metadata":`...), item.Head.Metadata)
-		response.tail = append(appendExpiration(response.tail, item.Head), `,"value":`...)
+		response.tail = append(appendExpiration(response.tail, item.Head.ExpiresAtMs), `,"value":`...)
 	}
 	delimiter := q.getEncoding().delimiter
 	response.tail = append(response.tail, delimiter...)

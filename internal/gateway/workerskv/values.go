@@ -3,6 +3,7 @@ package workerskv
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"strconv"
 
 	"github.com/corvane/certkv/internal/gateway"
@@ -117,29 +118,25 @@ func (r *request) listKeys() error {
 		return err
 	}
 	startSuccess(r.Exchange)
-	r.Response.AppendBodyString("[")
-	entry, keyCount := make([]byte, 0, 512), 0
-	cursor, err := r.operation.List(listQuery, func(key []byte, head *wire.Head) {
-		entry = entry[:0]
-		if keyCount > 0 {
-			entry = append(entry, ',')
+	page, keyCount := append(slices.Clone(r.Response.Body()), '['), 0
+	cursor, err := r.operation.List(listQuery, func(entry wire.ListEntry) {
+		page = append(httpio.AppendJSONSeparator(r.operation.GrowPage(page, listQuery.Limit)), `{"name":`...)
+		page = appendExpiration(httpio.AppendJSONString(page, entry.GetKey()), entry.GetExpiresAtMs())
+		if metadata := entry.GetMetadata(); len(metadata) > 0 {
+			page = append(append(page, `,"metadata":`...), metadata...)
 		}
-		entry = appendExpiration(httpio.AppendJSONString(append(entry, `{"name":`...), key), head)
-		if len(head.Metadata) > 0 {
-			entry = append(append(entry, `,"metadata":`...), head.Metadata...)
-		}
-		r.Response.AppendBody(append(entry, '}'))
+		page = append(page, '}')
 		keyCount++
 	})
 	// Version 5 of the cloudflare npm package reads cursors.after instead of cursor.
-	r.Response.AppendBodyString(`],"result_info":{"count":` + strconv.Itoa(keyCount) + `,"cursor":"` + cursor + `","cursors":{"after":"` + cursor + `"}}}`)
+	r.Response.SetBodyRaw(append(page, `],"result_info":{"count":`+strconv.Itoa(keyCount)+`,"cursor":"`+cursor+`","cursors":{"after":"`+cursor+`"}}}`...))
 	return err
 }
 
 // appendExpiration appends a comma and the JSON member, if the key expires.
-func appendExpiration(destination []byte, head *wire.Head) []byte {
-	if head.ExpiresAtMs == 0 {
+func appendExpiration(destination []byte, expiresAtMs int64) []byte {
+	if expiresAtMs == 0 {
 		return destination
 	}
-	return strconv.AppendInt(append(destination, `,"expiration":`...), gateway.ConvertExpiry(head.ExpiresAtMs), 10)
+	return strconv.AppendInt(append(destination, `,"expiration":`...), gateway.ConvertExpiry(expiresAtMs), 10)
 }

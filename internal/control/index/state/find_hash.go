@@ -13,9 +13,9 @@ import (
 // maxCandidateCount bounds the heads read for a hash whose keys have expired but are not swept yet.
 const maxCandidateCount = 16
 
-// findLiveKey serves a ListKeysRequest with a hash. It reads no reference outside the request's span, so its work
+// FindLiveHead serves a ListKeysRequest with a hash. It reads no reference outside the request's span, so its work
 // does not depend on other tenants' keys.
-func (s *Snapshot) findLiveKey(request *wire.ListKeysRequest, clock ClockReading) (*wire.ListKeysResponse, error) {
+func (s *Snapshot) FindLiveHead(request *wire.ListKeysRequest, clock ClockReading) (matchingHead []byte, err error) {
 	if _, err := body.HashFromBytes(request.Hash); err != nil {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "%v", err)
 	}
@@ -25,27 +25,26 @@ func (s *Snapshot) findLiveKey(request *wire.ListKeysRequest, clock ClockReading
 	}
 	var candidates [][]byte
 	scanCount := 0
-	err := s.scan(references, func(databaseKey, _ []byte) bool {
+	err = s.scan(references, func(databaseKey, _ []byte) bool {
 		if key := databaseKey[store.ReferenceKeyOffset:]; s.Owns(key) {
 			candidates = append(candidates, bytes.Clone(key))
 		}
 		scanCount++
 		return len(candidates) < maxCandidateCount && scanCount < MaxListScanCount
 	})
-	response := &wire.ListKeysResponse{}
 	for _, key := range candidates {
 		bounds := store.GetHeadBounds(&wire.Span{Start: key, End: append(bytes.Clone(key), 0)})
 		err = cmp.Or(err, s.scan(bounds, func(_, head []byte) bool {
 			summary := store.ParseHeadSummary(head)
 			isLive := !clock.IsUndecided(summary.Expiry) && !store.IsExpired(summary.ExpiresAtMs, max(s.TimeMs, clock.NowMs))
 			if isLive && bytes.Equal(summary.Hash, request.Hash) { // A damaged store may have a stale reference.
-				response.MatchingHead = bytes.Clone(head)
+				matchingHead = bytes.Clone(head)
 			}
 			return false
 		}))
-		if response.MatchingHead != nil {
+		if matchingHead != nil {
 			break
 		}
 	}
-	return response, err
+	return matchingHead, err
 }

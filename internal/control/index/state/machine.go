@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/control/index/listcache"
 	"github.com/corvane/certkv/internal/control/index/store"
 	"github.com/corvane/certkv/internal/keyspan"
 	"github.com/corvane/certkv/internal/wire"
@@ -110,12 +111,14 @@ type Machine struct {
 	// highestIndex exceeds published.AppliedIndex after Restore has gone back to an older database.
 	highestIndex uint64
 	Cache        store.HeadCache
+	lists        *listcache.Cache
 }
 
 // NewMachine returns a Machine that needs a Restore. applyReads counts the heads that Apply reads from the database.
 func NewMachine(cacheBytes int64, applyReads prometheus.Counter) *Machine {
 	m := &Machine{seed: maphash.MakeSeed(), applyReads: applyReads}
 	m.Cache = store.NewHeadCache(cacheBytes, m.seed)
+	m.lists = listcache.New(int(cacheBytes / 2))
 	m.published.Ownership = &wire.Ownership{}
 	return m
 }
@@ -231,6 +234,10 @@ func (m *Machine) publish(updateCache func()) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	updateCache()
+	if m.next.generation != m.published.generation || m.next.rescanIndex != m.published.rescanIndex {
+		m.lists.Clear()
+	}
+	m.lists.ReplaceAll(m.pendingHeads)
 	m.published, m.highestIndex = m.next, max(m.highestIndex, m.next.AppliedIndex)
 }
 
@@ -242,6 +249,7 @@ func (m *Machine) Close() {
 	defer m.mutex.Unlock()
 	m.published.store = nil
 	m.Cache.Clear()
+	m.lists.Clear()
 }
 
 // FormatVersion is that of the ownership record.

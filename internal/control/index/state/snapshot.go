@@ -186,16 +186,18 @@ func (m *Machine) FillCache(read *Summary, keys, heads [][]byte, indexes []int) 
 	}
 }
 
-// ClearCache empties the head cache.
+// ClearCache empties the caches of heads and lists.
 func (m *Machine) ClearCache() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.Cache.Clear()
+	m.lists.Clear()
 }
 
-// DivideCache limits the head cache to one of groupCount equal shares.
+// DivideCache limits each cache to one of groupCount equal shares.
 func (m *Machine) DivideCache(groupCount int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.Cache.DivideCapacity(groupCount)
+	m.lists.DivideCapacity(groupCount)
 }
