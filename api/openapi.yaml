@@ -61,6 +61,7 @@ paths:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/WriteDeadline"
         - $ref: "#/components/parameters/RenewDeadline"
+        - $ref: "#/components/parameters/RenewAffinity"
       requestBody: {$ref: "#/components/requestBodies/Value"}
       responses:
         "200": {$ref: "#/components/responses/PutResult"}
@@ -80,6 +81,7 @@ paths:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/WriteDeadline"
         - $ref: "#/components/parameters/RenewDeadline"
+        - $ref: "#/components/parameters/RenewAffinity"
       responses:
         "200": {$ref: "#/components/responses/WriteResult"}
         default: {$ref: "#/components/responses/Error"}
@@ -95,6 +97,7 @@ paths:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/WriteDeadline"
         - $ref: "#/components/parameters/RenewDeadline"
+        - $ref: "#/components/parameters/RenewAffinity"
       responses:
         "200": {$ref: "#/components/responses/WriteResult"}
         default: {$ref: "#/components/responses/Error"}
@@ -108,6 +111,7 @@ paths:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/WriteDeadline"
         - $ref: "#/components/parameters/RenewDeadline"
+        - $ref: "#/components/parameters/RenewAffinity"
       responses:
         "204": {description: The key is absent now.}
         default: {$ref: "#/components/responses/Error"}
@@ -156,6 +160,7 @@ paths:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/WriteDeadline"
         - $ref: "#/components/parameters/RenewDeadline"
+        - $ref: "#/components/parameters/RenewAffinity"
       requestBody: {$ref: "#/components/requestBodies/Value"}
       responses:
         "200": {$ref: "#/components/responses/PutResult"}
@@ -175,6 +180,7 @@ paths:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/WriteDeadline"
         - $ref: "#/components/parameters/RenewDeadline"
+        - $ref: "#/components/parameters/RenewAffinity"
       responses:
         "200": {$ref: "#/components/responses/WriteResult"}
         default: {$ref: "#/components/responses/Error"}
@@ -190,6 +196,7 @@ paths:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/WriteDeadline"
         - $ref: "#/components/parameters/RenewDeadline"
+        - $ref: "#/components/parameters/RenewAffinity"
       responses:
         "200": {$ref: "#/components/responses/WriteResult"}
         default: {$ref: "#/components/responses/Error"}
@@ -203,6 +210,7 @@ paths:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/WriteDeadline"
         - $ref: "#/components/parameters/RenewDeadline"
+        - $ref: "#/components/parameters/RenewAffinity"
       responses:
         "204": {description: The key is absent now.}
         default: {$ref: "#/components/responses/Error"}
@@ -929,6 +937,11 @@ components:
       name: X-Renew-Deadline
       in: header
       description: Adds X-Write-Deadline to the response. Every tenant route accepts it.
+      schema: {type: string, example: "1"}
+    RenewAffinity:
+      name: X-Renew-Affinity
+      in: header
+      description: Adds X-Affinity, the gateways that the tenant should prefer, to the response. Every tenant route accepts it.
       schema: {type: string, example: "1"}
     IdempotencyKey:
       name: Idempotency-Key

@@ -14,6 +14,8 @@ import (
 	"strconv"
 	"syscall"
 	"time"
+
+	"github.com/corvane/certkv/internal/affinity"
 )
 
 const (
@@ -58,6 +60,8 @@ type connection struct {
 	// multiplexer, unless nil, replaces the socket.
 	multiplexer     http.RoundTripper
 	multiplexedBody bytes.Buffer
+	// renewed, unless nil, asks for its range with the current request.
+	renewed *affinity.Preference
 
 	socket     net.Conn
 	host       string
@@ -146,6 +150,9 @@ func (c *connection) beginRequest(method, targetPrefix string) {
 func (c *connection) endHeader(token string, contentLength int) {
 	request := append(append(c.request, " HTTP/1.1\r\nHost: "...), c.host...)
 	request = append(append(request, "\r\nAuthorization: Bearer "...), token...)
+	if c.renewed != nil {
+		request = append(request, "\r\n"+affinity.RequestHeader+": 1"...)
+	}
 	if contentLength >= 0 {
 		request = strconv.AppendInt(append(request, "\r\nContent-Length: "...), int64(contentLength), 10)
 	}

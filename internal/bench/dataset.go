@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+
+	"github.com/corvane/certkv/internal/affinity"
 )
 
 // dataset holds the tenants of one shard and everything that is known about their keys.
@@ -26,6 +28,7 @@ type tenant struct {
 	nameSeed      uint64
 	firstKeyIndex int
 	keys          []preloadedKey
+	preference    affinity.Preference
 }
 
 // preloadedKey also holds the new keys that sort between it and the next preloaded key.

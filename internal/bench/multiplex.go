@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/corvane/certkv/internal/affinity"
 	"github.com/corvane/certkv/internal/batch"
 )
 
@@ -33,6 +34,9 @@ func (c *connection) sendMultiplexed(tail []byte) (header responseHeader, err er
 		return header, err
 	}
 	defer response.Body.Close()
+	if c.renewed != nil {
+		c.renewed.RecordHeader(response.Header.Get(affinity.ResponseHeader))
+	}
 	c.multiplexedBody.Reset()
 	header.status = response.StatusCode
 	for _, name := range [...]string{"Etag", "X-Content-Hash", "X-Expires-At"} {
@@ -55,8 +59,12 @@ func (c *connection) convertRequest(ctx context.Context, tail []byte) (*http.Req
 	authorization, _, _ := strings.Cut(rest, "\r\n")
 	body := bytes.NewReader(bytes.Join([][]byte{stamp, tail}, nil))
 	request, err := http.NewRequestWithContext(ctx, method, c.endpoints[c.preferredIndex].url+target, body)
-	if err == nil {
-		request.Header.Set("Authorization", authorization)
+	if err != nil {
+		return nil, err
 	}
-	return request, err
+	request.Header.Set("Authorization", authorization)
+	if c.renewed != nil {
+		request.Header.Set(affinity.RequestHeader, "1")
+	}
+	return request, nil
 }

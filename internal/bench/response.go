@@ -8,6 +8,8 @@ import (
 	"io"
 	"net/http"
 	"net/http/httputil"
+
+	"github.com/corvane/certkv/internal/affinity"
 )
 
 // responseHeader holds the fields of a response that the checks need.
@@ -36,6 +38,9 @@ func (c *connection) readHeader() (header responseHeader, err error) {
 		}
 		name, content, _ := bytes.Cut(line, []byte(":"))
 		header.setField(name, bytes.TrimSpace(content))
+		if c.renewed != nil && bytes.EqualFold(name, []byte(affinity.ResponseHeader)) {
+			c.renewed.RecordHeader(string(bytes.TrimSpace(content)))
+		}
 	}
 }
 

@@ -54,6 +54,8 @@ type Options struct {
 	ConnectionCount  int
 	// IsMultiplexed coalesces the concurrent operations of each tenant into batches.
 	IsMultiplexed bool
+	// UsesAffinity sends each tenant's requests to the gateways that it prefers.
+	UsesAffinity bool
 	// VerifyKeyCount bounds the written keys that are read back at the end.
 	VerifyKeyCount int
 	Shard          Shard

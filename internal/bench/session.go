@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,17 +33,19 @@ type session struct {
 
 	multiplexer      http.RoundTripper // nil unless options.IsMultiplexed
 	closeMultiplexer func()
+	spareConnections []connectionPool // by endpoint
 }
 
 func newSession(options *Options) (*session, error) {
 	s := &session{options: options, workload: options.Workload, clock: newClock(), openScans: make(chan scan, maxOpenScanCount)}
-	for _, text := range options.Endpoints {
+	for _, text := range slices.Sorted(slices.Values(options.Endpoints)) {
 		parsed, err := parseEndpoint(text)
 		if err != nil {
 			return nil, err
 		}
 		s.endpoints = append(s.endpoints, parsed)
 	}
+	s.spareConnections = make([]connectionPool, len(s.endpoints))
 	s.data, s.values = newDataset(s.workload, options.Shard), newValueSource(s.workload)
 	if options.IsMultiplexed {
 		s.multiplexer, s.closeMultiplexer = newMultiplexer(options.ConnectionCount)
@@ -59,6 +62,9 @@ func (s *session) closeConnections() {
 	}
 	for _, w := range s.workers {
 		w.connection.close()
+	}
+	for index := range s.spareConnections {
+		s.spareConnections[index].closeConnections()
 	}
 }
 

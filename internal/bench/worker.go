@@ -97,6 +97,7 @@ func (w *worker) beginRequest(requestClass class, method, targetPrefix string) o
 }
 
 func (w *worker) beginKeyRequest(requestClass class, method string, key keyReference) outcome {
+	w.selectGateway(key.tenant)
 	result := w.beginRequest(requestClass, method, keyPathPrefix)
 	w.connection.request = w.data.appendName(w.connection.request, key)
 	return result

@@ -3,7 +3,10 @@ package control
 import (
 	"context"
 	"slices"
+	"time"
 
+	"github.com/corvane/certkv/internal/affinity/layout"
+	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/metering"
 	"github.com/corvane/certkv/internal/rpc"
@@ -14,27 +17,33 @@ type receivedReport struct {
 	id       *root.ReportID
 	rows     []metering.Row
 	isUrgent bool
-	result   chan<- error
+	result   chan<- reportResult
+}
+
+type reportResult struct {
+	layout *wire.AffinityLayout
+	err    error
 }
 
 // reportBatch sums the reports of all gateways, so that the root log has one row per tenant and interval.
 type reportBatch struct {
 	ids     []*root.ReportID
 	sums    metering.Table
-	results []chan<- error
+	results []chan<- reportResult
 	isDue   bool
 }
 
-func (n *controlNode) receiveRequestReport(ctx context.Context, call *rpc.Incoming, report *wire.RequestReport) (*wire.Empty, error) {
+func (n *controlNode) receiveRequestReport(ctx context.Context, call *rpc.Incoming, report *wire.RequestReport) (*wire.AffinityLayout, error) {
 	rows, err := metering.DecodeRows(report.Counts)
 	if err != nil {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "%v", err)
 	}
 	id := &root.ReportID{NodeId: call.Peer.NodeID, Incarnation: report.Incarnation, Sequence: report.Sequence}
-	result := make(chan error, 1)
+	result := make(chan reportResult, 1)
 	select {
 	case n.requestReports <- receivedReport{id, rows, report.IsUrgent, result}:
-		return &wire.Empty{}, <-result
+		answer := <-result
+		return answer.layout, answer.err
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -42,13 +51,14 @@ func (n *controlNode) receiveRequestReport(ctx context.Context, call *rpc.Incomi
 
 // commitRequestReports answers every report that it receives.
 func (n *controlNode) commitRequestReports(ctx context.Context) {
+	var planner layout.Planner
 	for {
 		select {
 		case first := <-n.requestReports:
 			if current, err := n.getLeader(); err != nil {
-				first.result <- err
+				first.result <- reportResult{err: err}
 			} else {
-				n.collectReports(ctx, current, first).commit(ctx, current)
+				n.collectReports(ctx, current, first).commit(ctx, current, &planner, n.tenants)
 			}
 		case <-ctx.Done():
 			return
@@ -75,11 +85,11 @@ func (n *controlNode) collectReports(ctx context.Context, current *leader, first
 func (b *reportBatch) addReport(state *root.State, report receivedReport) {
 	switch id := report.id; {
 	case state.Requests.HasReport(id):
-		report.result <- nil
+		report.result <- reportResult{layout: &wire.AffinityLayout{}}
 		return
 	case state.Map.Nodes[id.NodeId].GetIncarnation() != id.Incarnation:
 		// The totals recognize the repeated reports of only one incarnation.
-		report.result <- rpc.Errorf(rpc.CodeUnavailable, "incarnation %x of node %d is not registered", id.Incarnation, id.NodeId)
+		report.result <- reportResult{err: rpc.Errorf(rpc.CodeUnavailable, "incarnation %x of node %d is not registered", id.Incarnation, id.NodeId)}
 		return
 	case !slices.ContainsFunc(b.ids, id.EqualVT):
 		b.ids = append(b.ids, id)
@@ -89,16 +99,18 @@ func (b *reportBatch) addReport(state *root.State, report receivedReport) {
 	b.isDue = report.isUrgent || len(b.sums.Rows) >= metering.TargetRowCount
 }
 
-func (b *reportBatch) commit(ctx context.Context, current *leader) {
+func (b *reportBatch) commit(ctx context.Context, current *leader, planner *layout.Planner, tenants *clustermap.Tenants) {
 	if len(b.ids) == 0 {
 		return
 	}
 	add := &root.AddRequestCounts{ReportIds: b.ids, Counts: metering.EncodeRows(b.sums.Rows...)}
-	err := current.Propose(ctx, &root.Command{Kind: &root.Command_AddRequestCounts{AddRequestCounts: add}})
-	if err != nil {
-		err = rpc.Errorf(rpc.CodeUnknown, "add request counts: %v", err) // Each gateway repeats its report.
+	var answer reportResult
+	if err := current.Propose(ctx, &root.Command{Kind: &root.Command_AddRequestCounts{AddRequestCounts: add}}); err != nil {
+		answer.err = rpc.Errorf(rpc.CodeUnknown, "add request counts: %v", err) // Each gateway repeats its report.
+	} else {
+		answer.layout = planner.UpdateLayout(time.Now(), b.sums.Rows, current.GetState().Map, tenants)
 	}
 	for _, result := range b.results {
-		result <- err
+		result <- answer
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -59,6 +60,7 @@ type Gateway struct {
 	adminLog        *adminLog
 	requestLogLimit *rate.Limiter
 	tenantRoutes    tenantRouteCache
+	affinityLayout  atomic.Pointer[wire.AffinityLayout]
 }
 
 // Start returns a gateway whose background work runs until base is closed.
@@ -81,11 +83,12 @@ func Start(base *node.Base, options Options) (*Gateway, error) {
 		Base: base, directory: tenants.Start(base), scheduler: scheduler, cache: cache, metrics: metrics,
 		index: indexclient.Start(base, factory), storage: storageclient.Start(base, factory),
 		requestLogLimit: rate.NewLimiter(maxLoggedPerSecond, maxLoggedRequestBurst),
-		meter:           startMeter(base), adminLog: newAdminLog(base.Logger), spools: spools,
+		adminLog:        newAdminLog(base.Logger), spools: spools,
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "temporary_free_bytes", Help: "Space that is left for slow uploads."},
 		func() float64 { return float64(spools.GetFreeBytes()) })
 	g.loads.loaded = map[bodycache.Key]*loadedBody{}
+	g.startMeter()
 	base.Go(g.adminLog.logRepeats)
 	base.Go(cache.RebalanceContinually)
 	base.Go(func(ctx context.Context) {

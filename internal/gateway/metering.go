@@ -7,20 +7,21 @@ import (
 
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/metering"
-	"github.com/corvane/certkv/internal/node"
 	"github.com/corvane/certkv/internal/routing"
 	"github.com/corvane/certkv/internal/wire"
 )
 
 const finalReportTimeout = 3 * time.Second
 
-func startMeter(base *node.Base) *metering.Meter {
-	meter := metering.NewMeter(base.Incarnation, func(ctx context.Context, report *wire.RequestReport) error {
-		_, err := routing.CallLeader(ctx, base.Router, clustermap.RootGroupID, wire.ReportRequests, report, 2*metering.CommitInterval)
+func (g *Gateway) startMeter() {
+	g.meter = metering.NewMeter(g.Incarnation, func(ctx context.Context, report *wire.RequestReport) error {
+		layout, err := routing.CallLeader(ctx, g.Router, clustermap.RootGroupID, wire.ReportRequests, report, 2*metering.CommitInterval)
+		if len(layout.GetCells()) > 0 {
+			g.affinityLayout.Store(layout)
+		}
 		return err
 	})
-	base.Go(meter.ReportContinually)
-	return meter
+	g.Go(g.meter.ReportContinually)
 }
 
 // FlushRequestCounts reports the remaining counts of a gateway that serves no more requests.

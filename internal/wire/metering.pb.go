@@ -178,6 +178,113 @@ func (x *RequestReport) GetIsUrgent() bool {
 	return false
 }
 
+// Positions of an endpoint list; see affinity.Range.
+type CellRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         uint32                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	Width         uint32                 `protobuf:"varint,2,opt,name=width,proto3" json:"width,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellRange) Reset() {
+	*x = CellRange{}
+	mi := &file_internal_wire_metering_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellRange) ProtoMessage() {}
+
+func (x *CellRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_metering_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellRange.ProtoReflect.Descriptor instead.
+func (*CellRange) Descriptor() ([]byte, []int) {
+	return file_internal_wire_metering_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CellRange) GetStart() uint32 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *CellRange) GetWidth() uint32 {
+	if x != nil {
+		return x.Width
+	}
+	return 0
+}
+
+// The answer to a RequestReport. It has no cells if the report was a repetition.
+type AffinityLayout struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cells map[uint32]*CellRange  `protobuf:"bytes,1,rep,name=cells,proto3" json:"cells,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The positions that each busy tenant needs, as far as its cell has them; affinity.PositionCount for all gateways.
+	TenantWidths  map[uint64]uint32 `protobuf:"bytes,2,rep,name=tenant_widths,json=tenantWidths,proto3" json:"tenant_widths,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AffinityLayout) Reset() {
+	*x = AffinityLayout{}
+	mi := &file_internal_wire_metering_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AffinityLayout) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AffinityLayout) ProtoMessage() {}
+
+func (x *AffinityLayout) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_metering_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AffinityLayout.ProtoReflect.Descriptor instead.
+func (*AffinityLayout) Descriptor() ([]byte, []int) {
+	return file_internal_wire_metering_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AffinityLayout) GetCells() map[uint32]*CellRange {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+func (x *AffinityLayout) GetTenantWidths() map[uint64]uint32 {
+	if x != nil {
+		return x.TenantWidths
+	}
+	return nil
+}
+
 var File_internal_wire_metering_proto protoreflect.FileDescriptor
 
 const file_internal_wire_metering_proto_rawDesc = "" +
@@ -198,7 +305,20 @@ const file_internal_wire_metering_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12-\n" +
 	"\x06counts\x18\x03 \x01(\v2\x15.certkv.RequestCountsR\x06counts\x12\x1b\n" +
-	"\tis_urgent\x18\x04 \x01(\bR\bisUrgentB)Z'github.com/corvane/certkv/internal/wireb\x06proto3"
+	"\tis_urgent\x18\x04 \x01(\bR\bisUrgent\"7\n" +
+	"\tCellRange\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\rR\x05start\x12\x14\n" +
+	"\x05width\x18\x02 \x01(\rR\x05width\"\xa6\x02\n" +
+	"\x0eAffinityLayout\x127\n" +
+	"\x05cells\x18\x01 \x03(\v2!.certkv.AffinityLayout.CellsEntryR\x05cells\x12M\n" +
+	"\rtenant_widths\x18\x02 \x03(\v2(.certkv.AffinityLayout.TenantWidthsEntryR\ftenantWidths\x1aK\n" +
+	"\n" +
+	"CellsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12'\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.certkv.CellRangeR\x05value:\x028\x01\x1a?\n" +
+	"\x11TenantWidthsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B)Z'github.com/corvane/certkv/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_metering_proto_rawDescOnce sync.Once
@@ -212,18 +332,25 @@ func file_internal_wire_metering_proto_rawDescGZIP() []byte {
 	return file_internal_wire_metering_proto_rawDescData
 }
 
-var file_internal_wire_metering_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_wire_metering_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_wire_metering_proto_goTypes = []any{
-	(*RequestCounts)(nil), // 0: certkv.RequestCounts
-	(*RequestReport)(nil), // 1: certkv.RequestReport
+	(*RequestCounts)(nil),  // 0: certkv.RequestCounts
+	(*RequestReport)(nil),  // 1: certkv.RequestReport
+	(*CellRange)(nil),      // 2: certkv.CellRange
+	(*AffinityLayout)(nil), // 3: certkv.AffinityLayout
+	nil,                    // 4: certkv.AffinityLayout.CellsEntry
+	nil,                    // 5: certkv.AffinityLayout.TenantWidthsEntry
 }
 var file_internal_wire_metering_proto_depIdxs = []int32{
 	0, // 0: certkv.RequestReport.counts:type_name -> certkv.RequestCounts
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 1: certkv.AffinityLayout.cells:type_name -> certkv.AffinityLayout.CellsEntry
+	5, // 2: certkv.AffinityLayout.tenant_widths:type_name -> certkv.AffinityLayout.TenantWidthsEntry
+	2, // 3: certkv.AffinityLayout.CellsEntry.value:type_name -> certkv.CellRange
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_metering_proto_init() }
@@ -237,7 +364,7 @@ func file_internal_wire_metering_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_metering_proto_rawDesc), len(file_internal_wire_metering_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

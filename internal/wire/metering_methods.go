@@ -3,4 +3,4 @@ package wire
 import "github.com/corvane/certkv/internal/rpc"
 
 // ReportRequests is served by the root leader.
-var ReportRequests = rpc.NewMethod[RequestReport, Empty](84, "ReportRequests", rpc.LaneBulk, rpc.FromGateway)
+var ReportRequests = rpc.NewMethod[RequestReport, AffinityLayout](84, "ReportRequests", rpc.LaneBulk, rpc.FromGateway)

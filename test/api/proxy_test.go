@@ -3,12 +3,14 @@ package api_test
 import (
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -17,6 +19,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane/certkv/internal/affinity"
 	"github.com/corvane/certkv/internal/body"
 )
 
@@ -69,32 +72,36 @@ func startProcess(t *testing.T, executable string, arguments ...string) *os.Proc
 	return command.Process
 }
 
-// runWithEachProxy changes only addresses, paths and users in the files of deploy/.
+var proxyFlags = map[string][]string{"nginx.conf": {"-e", "stderr", "-g", "daemon off;", "-c"}, "haproxy.cfg": {"-db", "-n", "256", "-f"}}
+
+// startProxy changes only addresses, paths and users in a file of deploy/.
+func startProxy(t *testing.T, name, firstAddress, secondURL string) httpsEndpoint {
+	executable, err := exec.LookPath("/usr/sbin/" + strings.TrimSuffix(name, filepath.Ext(name)))
+	if err != nil {
+		t.Skipf("%v; .ci/run installs it", err)
+	}
+	directory, err := os.MkdirTemp("", "proxy") // That of t.TempDir is too long for a socket.
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = os.RemoveAll(directory) })
+	require.NoError(t, os.Chmod(directory, 0o711))
+	proxy := httpsEndpoint{t, findFreeAddress(t), writeCertificate(t, filepath.Join(directory, "proxy.pem"), time.Now().Add(time.Hour))}
+	configuration, err := os.ReadFile("../../deploy/" + name)
+	require.NoError(t, err)
+	adapted := strings.NewReplacer(
+		"*:443", proxy.address, "10.0.0.21:7400", firstAddress, "10.0.0.22:7400", strings.TrimPrefix(secondURL, "http://"),
+		"/etc/certkv", directory, "/run", directory, "/var/log/nginx", directory,
+		"user haproxy", "", "group haproxy", "", "worker_processes auto", "worker_processes 2",
+	).Replace(string(configuration))
+	path := filepath.Join(directory, name)
+	require.NoError(t, os.WriteFile(path, []byte(adapted), 0o600))
+	startProcess(t, executable, append(proxyFlags[name], path)...)
+	proxy.waitUntilReady()
+	return proxy
+}
+
 func runWithEachProxy(t *testing.T, stoppedAddress, gatewayURL string, check func(*testing.T, httpsEndpoint)) {
-	for name, flags := range map[string][]string{"nginx.conf": {"-e", "stderr", "-g", "daemon off;", "-c"}, "haproxy.cfg": {"-db", "-n", "256", "-f"}} {
-		t.Run(name, func(t *testing.T) {
-			executable, err := exec.LookPath("/usr/sbin/" + strings.TrimSuffix(name, filepath.Ext(name)))
-			if err != nil {
-				t.Skipf("%v; .ci/run installs it", err)
-			}
-			directory, err := os.MkdirTemp("", "proxy") // That of t.TempDir is too long for a socket.
-			require.NoError(t, err)
-			t.Cleanup(func() { _ = os.RemoveAll(directory) })
-			require.NoError(t, os.Chmod(directory, 0o711))
-			proxy := httpsEndpoint{t, findFreeAddress(t), writeCertificate(t, filepath.Join(directory, "proxy.pem"), time.Now().Add(time.Hour))}
-			configuration, err := os.ReadFile("../../deploy/" + name)
-			require.NoError(t, err)
-			adapted := strings.NewReplacer(
-				"*:443", proxy.address, "10.0.0.21:7400", stoppedAddress, "10.0.0.22:7400", strings.TrimPrefix(gatewayURL, "http://"),
-				"/etc/certkv", directory, "/run", directory, "/var/log/nginx", directory,
-				"user haproxy", "", "group haproxy", "", "worker_processes auto", "worker_processes 2",
-			).Replace(string(configuration))
-			path := filepath.Join(directory, name)
-			require.NoError(t, os.WriteFile(path, []byte(adapted), 0o600))
-			startProcess(t, executable, append(flags, path)...)
-			proxy.waitUntilReady()
-			check(t, proxy)
-		})
+	for name := range proxyFlags {
+		t.Run(name, func(t *testing.T) { check(t, startProxy(t, name, stoppedAddress, gatewayURL)) })
 	}
 }
 
@@ -212,4 +219,35 @@ func TestProxiesUseAGatewayThatHasJustReturned(t *testing.T) {
 		defer func() { second = startServer(second.Listener.Addr().String()) }()
 		callRepeatedly()
 	})
+}
+
+func TestHAProxyFollowsTheAffinity(t *testing.T) {
+	ranges := map[string]string{"Bearer first": "100/1", "Bearer second": "65535/1", "Bearer both": "16384/32768"}
+	startGateway := func(name string) *httptest.Server {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if text := ranges[request.Header.Get("Authorization")]; text != "" && request.Header.Get(affinity.RequestHeader) != "" {
+				writer.Header().Set(affinity.ResponseHeader, text)
+			}
+			writer.Header().Set("Connection", "close")
+			fmt.Fprint(writer, name)
+		}))
+		t.Cleanup(server.Close)
+		return server
+	}
+	first, second := startGateway("g1"), startGateway("g2")
+	proxy := startProxy(t, "haproxy.cfg", first.Listener.Addr().String(), second.URL)
+	listGateways := func(token string) []string {
+		proxy.call(200, token, "GET", "/v1/keys/k", "")
+		names := map[string]bool{}
+		for range 40 {
+			names[string(proxy.call(200, token, "PUT", "/v1/keys/k", "").body)] = true
+		}
+		return slices.Sorted(maps.Keys(names))
+	}
+	require.Equal(t, []string{"g1"}, listGateways("first"))
+	require.Equal(t, []string{"g2"}, listGateways("second"))
+	require.Equal(t, []string{"g1", "g2"}, listGateways("both"))
+	require.Equal(t, []string{"g1", "g2"}, listGateways("unknown"))
+	first.Close()
+	require.Equal(t, []string{"g2"}, listGateways("first"))
 }

@@ -12,6 +12,8 @@ import (
 	"net/http/httptrace"
 	"sync/atomic"
 	"time"
+
+	"github.com/corvane/certkv/internal/affinity"
 )
 
 type attemptResult struct {
@@ -83,6 +85,9 @@ func (t *Transport) exchange(ctx context.Context, baseURL string, request *Reque
 	outgoing.Header["Authorization"] = t.authorization
 	t.deadlines.addRequestHeaders(outgoing.Header, request)
 	request.resumption.addRequestHeaders(outgoing.Header)
+	if len(t.endpoints) > 1 && t.preference.NeedsRenewal() {
+		outgoing.Header.Set(affinity.RequestHeader, "1")
+	}
 	if len(request.Body) > 0 {
 		outgoing.ContentLength, outgoing.Body = int64(len(request.Body)), newRequestBody(request.Body, onProgress)
 	}
@@ -92,6 +97,9 @@ func (t *Transport) exchange(ctx context.Context, baseURL string, request *Reque
 	}
 	defer incoming.Body.Close()
 	t.deadlines.recordResponse(incoming.Header)
+	if t.preference.RecordHeader(incoming.Header.Get(affinity.ResponseHeader)); incoming.StatusCode == http.StatusTooManyRequests {
+		t.preference.RecordRange(affinity.AllGateways) // The limit applies on each gateway.
+	}
 	response := &Response{StatusCode: incoming.StatusCode, Header: incoming.Header}
 	if request.Method != http.MethodHead {
 		response.Body, err = readBody(progressReader{incoming.Body, onProgress}, incoming.ContentLength, request.MaxResponseBytes)

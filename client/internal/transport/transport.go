@@ -11,10 +11,12 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
+	"github.com/corvane/certkv/internal/affinity"
 	"github.com/corvane/certkv/internal/batch"
 )
 
@@ -27,7 +29,6 @@ const (
 	dialTimeout         = 3 * time.Second
 	initialBackoff      = 25 * time.Millisecond
 	maxBackoff          = time.Second
-	avoidanceDuration   = 10 * time.Second
 	maxIdleConnections  = 256
 	// With maxDirectRequests in flight to a gateway, further operations on keys share batches.
 	maxDirectRequests = 2
@@ -35,7 +36,8 @@ const (
 
 // Config says how to reach a cluster. Only Endpoints and Token are required.
 type Config struct {
-	// Endpoints are the base URLs of gateways, such as http://127.0.0.1:7400. Requests rotate over those that work.
+	// Endpoints are the base URLs of gateways, such as http://127.0.0.1:7400. Requests go to those that work,
+	// and that the cluster names for the tenant. Clients with equal lists then share the gateways' caches.
 	Endpoints []string
 	Token     string
 	// TLSConfig is for https endpoints. Nil trusts the system's certificate authorities.
@@ -80,18 +82,14 @@ type Response struct {
 	Body       []byte
 }
 
-type endpoint struct {
-	baseURL      string
-	avoidedUntil atomic.Int64 // Unix nanoseconds
-}
-
 // Transport is safe for concurrent use.
 type Transport struct {
 	config        Config
 	authorization []string
 	connections   *http.Transport
 	batches       *batch.Transport // sends through connections
-	endpoints     []endpoint
+	endpoints     []endpoint       // sorted
+	preference    affinity.Preference
 	nextIndex     atomic.Uint64
 	deadlines     deadlineCache
 }
@@ -111,7 +109,7 @@ func New(config Config) (*Transport, error) {
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, defaultRetryTimeout)
 	config.StallTimeout = cmp.Or(config.StallTimeout, defaultStallTimeout)
 	t := &Transport{config: config, authorization: []string{"Bearer " + config.Token}, endpoints: make([]endpoint, len(config.Endpoints))}
-	for index, text := range config.Endpoints {
+	for index, text := range slices.Sorted(slices.Values(config.Endpoints)) {
 		parsed, err := url.Parse(text)
 		if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" || strings.ContainsAny(text, "?#") {
 			return nil, fmt.Errorf("endpoint is %q; expected a URL such as http://127.0.0.1:7400", text)
@@ -146,6 +144,9 @@ func (t *Transport) Send(ctx context.Context, request *Request) error {
 	for attemptCount := 1; ; attemptCount++ {
 		gateway, receivedLength := t.chooseEndpoint(), request.resumption.maxLength
 		result := t.attemptWithDeadline(ctx, gateway.baseURL, request, mayHaveApplied)
+		if ctx.Err() == nil {
+			gateway.recordAttempt(result.isGatewayFault)
+		}
 		if result.err == nil || errors.Is(result.err, ErrPreconditionFailed) {
 			return result.err
 		}
@@ -153,9 +154,6 @@ func (t *Transport) Send(ctx context.Context, request *Request) error {
 			deadline = time.Now().Add(t.config.RetryTimeout) // A download has no time limit while it progresses.
 		}
 		mayHaveApplied = mayHaveApplied || request.isWrite() && result.mayHaveApplied
-		if result.isGatewayFault && ctx.Err() == nil {
-			gateway.avoidedUntil.Store(time.Now().Add(avoidanceDuration).UnixNano())
-		}
 		isRetryable := result.isRetryable && (request.IsIdempotent || !mayHaveApplied)
 		if !isRetryable || !t.waitToRetry(ctx, result, attemptCount, deadline) {
 			return buildFinalError(ctx, result.err, mayHaveApplied)
@@ -195,22 +193,4 @@ func (t *Transport) waitToRetry(ctx context.Context, result attemptResult, attem
 	case <-ctx.Done():
 		return false
 	}
-}
-
-// chooseEndpoint rotates over the gateways that did not fail recently. If all did, it takes the oldest failure.
-func (t *Transport) chooseEndpoint() *endpoint {
-	now := time.Now().UnixNano()
-	first := t.nextIndex.Add(1)
-	var oldest *endpoint
-	for offset := range uint64(len(t.endpoints)) {
-		candidate := &t.endpoints[(first+offset)%uint64(len(t.endpoints))]
-		if candidate.avoidedUntil.Load() <= now {
-			t.nextIndex.Add(offset)
-			return candidate
-		}
-		if oldest == nil || candidate.avoidedUntil.Load() < oldest.avoidedUntil.Load() {
-			oldest = candidate
-		}
-	}
-	return oldest
 }

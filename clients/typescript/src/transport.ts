@@ -1,3 +1,4 @@
+import { GatewaySelector } from "./affinity.js";
 import { Batcher } from "./batch.js";
 import { DEADLINE_HEADER, DeadlineCache, mayReplaceDeadline, NO_DEADLINE } from "./deadline.js";
 import { ApiError, OutcomeUnknownError, PreconditionFailedError, UnavailableError } from "./errors.js";
@@ -43,10 +44,10 @@ export class Transport {
   readonly #batchers: Batcher[];
   readonly #onRetry: ClientOptions["onRetry"];
   readonly #deadlines = new DeadlineCache();
-  #endpointIndex: number;
+  readonly #gateways: GatewaySelector;
 
   constructor(options: ClientOptions) {
-    this.#endpoints = [options.endpoints].flat().map(parseEndpoint);
+    this.#endpoints = [options.endpoints].flat().map(parseEndpoint).sort();
     checkRange("endpoint count", this.#endpoints.length, 1, Infinity);
     // Checked here, because the exception of Headers would quote the token.
     if (!/^[!-~]+$/.test(options.token ?? "")) {
@@ -58,8 +59,7 @@ export class Transport {
     // Edge runtimes refuse a fetch that is called as a method of another object.
     this.#batchers = this.#endpoints.map((endpoint) => new Batcher(endpoint, this.#authorization, (input, init) => (options.fetch ?? fetch)(input, init)));
     this.#onRetry = options.onRetry;
-    // The random start spreads clients over the gateways.
-    this.#endpointIndex = Math.floor(Math.random() * this.#endpoints.length);
+    this.#gateways = new GatewaySelector(this.#endpoints.length);
   }
 
   async sendCall<Result>(call: Call<Result>): Promise<Result> {
@@ -70,7 +70,7 @@ export class Transport {
     if (idempotencyKey !== null) {
       headers.set(DEADLINE_HEADER, await this.#chooseDeadline(call));
     }
-    let endpointIndex = this.#endpointIndex;
+    let rank = this.#gateways.chooseFirstRank();
     let mayHaveTakenEffect = false;
     for (let attemptCount = 1; ; attemptCount++) {
       call.signal?.throwIfAborted();
@@ -78,7 +78,7 @@ export class Transport {
       const receivedLength = call.resumption?.maxLength;
       call.resumption?.setRequestHeaders(headers);
       try {
-        return await this.#sendWithDeadline(() => this.#sendAttempt(call, headers, endpointIndex, attempt), headers, mayHaveTakenEffect);
+        return await this.#sendWithDeadline(() => this.#sendAttempt(call, headers, rank, attempt), headers, mayHaveTakenEffect);
       } catch (error) {
         call.signal?.throwIfAborted();
         // A download has no time limit while it progresses.
@@ -88,7 +88,7 @@ export class Transport {
         mayHaveTakenEffect ||= !isRefusal(error);
         const isRetryable = isTransient(error) || mayReplaceDeadline(error, mayHaveTakenEffect);
         if (isRetryable) {
-          this.#endpointIndex = endpointIndex = (endpointIndex + 1) % this.#endpoints.length;
+          rank = this.#gateways.recordFailure(rank);
           await sleepFor(this.#computeDelayMs(error, attemptCount, attempt.retryAfterMs, deadline), call.signal);
         }
         // The time is read after the delay, because the process may have been suspended meanwhile.
@@ -147,7 +147,7 @@ export class Transport {
     return Math.min(Math.max(backoffMs, retryAfterMs), Math.ceil(deadline - performance.now()) + 1);
   }
 
-  async #sendAttempt<Result>(call: Call<Result>, headers: Headers, endpointIndex: number, attempt: { retryAfterMs: number }): Promise<Result> {
+  async #sendAttempt<Result>(call: Call<Result>, headers: Headers, rank: number, attempt: { retryAfterMs: number }): Promise<Result> {
     call.signal?.throwIfAborted();
     const controller = new AbortController();
     const abortAttempt = () => controller.abort(call.signal?.reason ?? new Error(`no answer within ${this.#attemptTimeoutMs} ms`));
@@ -158,9 +158,15 @@ export class Transport {
     };
     call.signal?.addEventListener("abort", abortAttempt);
     try {
-      const init: Attempt = { method: call.method, headers: this.#deadlines.requestRenewal(headers), body: call.body ?? null, redirect: "manual", signal: controller.signal };
-      const response = await this.#batchers[endpointIndex]!.sendAttempt(call.target, init);
+      const attemptHeaders = this.#deadlines.requestRenewal(headers);
+      this.#gateways.requestRenewal(attemptHeaders);
+      const init: Attempt = { method: call.method, headers: attemptHeaders, body: call.body ?? null, redirect: "manual", signal: controller.signal };
+      const response = await this.#batchers[this.#gateways.getEndpointIndex(rank)]!.sendAttempt(call.target, init);
       this.#deadlines.recordResponse(response.headers);
+      this.#gateways.recordResponse(response.headers);
+      if (!isTransientStatus(response.status)) {
+        this.#gateways.recordSuccess(rank);
+      }
       if (response.ok || response.status === 304) {
         return await call.readResponse(response, reportProgress);
       }
@@ -178,7 +184,11 @@ export class Transport {
 }
 
 function isTransient(error: unknown): boolean {
-  return !(error instanceof ApiError) || error.status === 408 || error.status === 429 || error.status >= 500;
+  return !(error instanceof ApiError) || isTransientStatus(error.status);
+}
+
+function isTransientStatus(status: number): boolean {
+  return status === 408 || status === 429 || status >= 500;
 }
 
 /** Returns whether the attempt certainly had no effect. A proxy's 503 does not promise that. */

@@ -258,3 +258,33 @@ test("a get resumes only the same version", async () => {
     assert.deepEqual(requests.map((request) => request.headers.get("Range")), expectedRanges);
   }
 });
+
+test("a client follows the affinity, and one call probes a failed gateway", async (context) => {
+  let nowMs = 0;
+  let isPreferredDown = false;
+  context.mock.method(performance, "now", () => nowMs);
+  const reply: Reply = async (request) => {
+    const response = await (isPreferredDown && request.url.startsWith("http://c.") ? failConnection : replyWithValue(""))(request);
+    if (request.headers.has("X-Renew-Affinity")) {
+      response.headers.set("X-Affinity", "40000/1");
+    }
+    return response;
+  };
+  const { client, requests } = createMockClient([reply], { endpoints: ["d", "c", "a", "b"].map((name) => `http://${name}.invalid`) });
+  const listHosts = async (callCount: number) => {
+    requests.length = 0;
+    for (let count = 0; count < callCount; count++) {
+      await client.get("k");
+    }
+    return requests.map((request) => new URL(request.url).host[0]).join("");
+  };
+  await listHosts(1);
+  assert.equal(await listHosts(3), "ccc");
+  isPreferredDown = true;
+  assert.equal(await listHosts(3), "caaa");
+  nowMs += 10_000;
+  assert.equal(await listHosts(3), "caaa");
+  isPreferredDown = false;
+  nowMs += 10_000;
+  assert.equal(await listHosts(3), "ccc");
+});

@@ -12,16 +12,12 @@ import (
 	"github.com/corvane/certkv/internal/wire"
 )
 
-func getCellID(current *clustermap.Map, groupID uint32) uint32 {
-	return current.Nodes[current.Groups[groupID].GetPreferredLeader()].GetCellId()
-}
-
 // planCellMoves balances each cell before it moves anything between cells, first by load and then by size. So a
 // tenant spreads over the groups of its cell before it leaves the cell.
 func (p Policy) planCellMoves(current *clustermap.Map, groups []groupStats) (plans []plan) {
 	cells := map[uint32][]groupStats{}
 	for _, group := range groups {
-		cellID := getCellID(current, group.id)
+		cellID := current.GetGroupCell(group.id)
 		cells[cellID] = append(cells[cellID], group)
 	}
 	for _, cellID := range slices.Sorted(maps.Keys(cells)) {

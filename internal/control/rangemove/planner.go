@@ -100,7 +100,7 @@ func (m *Mover) rebalance(ctx context.Context) (time.Duration, error) {
 		suggestCtx, cancel := context.WithTimeout(ctx, suggestionTimeout)
 		suggestion, err := m.options.Groups.SuggestSpan(suggestCtx, planned.request)
 		cancel()
-		if suggestion.GetSpan() != nil && getCellID(current, planned.request.GroupId) != getCellID(current, planned.targetGroupID) {
+		if suggestion.GetSpan() != nil && current.GetGroupCell(planned.request.GroupId) != current.GetGroupCell(planned.targetGroupID) {
 			suggestion.Span = trimToTenants(suggestion.Span, current.Routes)
 		}
 		switch isByLoad := planned.request.LoadShare > 0; {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 
+	"github.com/corvane/certkv/internal/affinity"
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/admission"
@@ -15,6 +16,11 @@ import (
 // AdmitRequest admits operation at the fixed cost of its request.
 func AdmitRequest(ctx *httpserver.Exchange, operation *gateway.Operation, tenant clustermap.Account) error {
 	ctx.SetTenantID(tenant.ID)
+	if len(ctx.Request.Header.Peek(affinity.RequestHeader)) > 0 {
+		if preferred, ok := operation.FindAffinity(tenant); ok {
+			ctx.Response.Header.Set(affinity.ResponseHeader, preferred.String())
+		}
+	}
 	if ctx.IsGet() || ctx.IsHead() {
 		return operation.Admit(tenant, admission.ReadCost)
 	}
