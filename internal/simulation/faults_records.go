@@ -11,7 +11,7 @@ import (
 	"github.com/corvane/certkv/internal/wire"
 )
 
-// The kinds of index records, as in docs/formats.md.
+// The kinds of index records, as in internal/control/index/store/README.md.
 const (
 	headPrefix      byte = 3
 	referencePrefix byte = 4

@@ -15,7 +15,7 @@ import (
 	"github.com/corvane/certkv/internal/body"
 )
 
-// docs/formats.md describes the layouts that this file encodes.
+// README.md describes the layouts that this file encodes.
 const (
 	formatVersion = 2
 	formatMagic   = "certkvbd"
