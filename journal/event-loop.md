@@ -51,8 +51,7 @@ A control or storage node has 2 threads. One that blocks in `epoll_wait` has its
 their CPU time. The cause of the latency was not found. A next attempt should wait in the runtime's poller unless the loop is paced. The gateway's node connections
 and their wakeups are about a third of its time at that rate, and a tenth at 60,000/s.
 
-**The second attempt saves CPU at low rates, and raises the tail.** In `experiments/gateway/node-connections-in-the-runtime-poller.patch`
-(against f4d702a) the loop waits in the runtime's poller, on a timerfd while paced. Readers are tasks that skip the read that ends in EAGAIN,
+**The second attempt saves CPU at low rates, and seemed to raise the tail.** In it the loop waits in the runtime's poller, on a timerfd while paced. Readers are tasks that skip the read that ends in EAGAIN,
 and a turn's frames leave in one non-blocking write. Transfers above 128 KiB take a goroutine. Alternating runs of 4 s against 7360f47, on 6 server cores
 of a busy host, with 20,000 (`mixed`) or 50,000 (`small`) keys, 2,000 tenants and no profile-guided optimization:
 
@@ -64,10 +63,30 @@ of a busy host, with 20,000 (`mixed`) or 50,000 (`small`) keys, 2,000 tenants an
 | `small`, 5,000/s | 124+142+64, 106+115+48 | 79+157+62, 70+119+47 | 10.2, 6.0 | 10.7, 7.3 |
 | `small`, 50,000/s | 47+26+10, 41+23+9 | 43+24+9, 44+23+9 | 66, 21 | 91, 53 |
 
-At 5,000/s the gateway saves 18 to 36%, and the other roles nothing. Get p99 was higher in 7 of 9 pairs, so the patch was not kept. The cause was not established.
+At 5,000/s the gateway saves 18 to 36%, and the other roles nothing. Get p99 was higher in 7 of 9 pairs, so the patch was at first not kept. The cause was not established.
 Two candidates: a reply now waits for the next poll, which follows a whole turn, and the runtime polls late while every processor has a runnable goroutine.
 
 **Wrong guess:** that wakeups are over half of the time. Before the patch, on `mixed` at 5,000/s, the scheduler and the monitor thread took about 25% of the gateway's
 samples, 26% of the control nodes' and 24% of the storage nodes'. Removing both would give 1.3x, far from the target of 3x. `sendto` takes 26% of the gateway,
 the log's write and sync 17% of a control node, and storing bodies 38% of a storage node. So the target needs fewer messages and syncs too.
-Not tried: the patch on gateways only, polling between chunks of jobs, and `GOMAXPROCS` following the load.
+Not tried: polling between chunks of jobs.
+
+**The second attempt was kept after a measurement on idle machines.** On separate machines at 6,000 requests/s per gateway, switching and waking threads took 35% of a gateway's
+samples. So it was repeated with one 8-core virtual machine per workload: 6 server cores, three alternating runs of 5 s, medians, against a3d2799 or 460a28b.
+
+| workload | before, µs: gateway + control + storage | all connections on the loop | get p99 before, ms | after |
+|---|---|---|---|---|
+| `mixed`, 1,000/s | 649 + 581 + 168 | 334 + 578 + 152 | 10.8 | 9.0 |
+| `large`, 2,000/s | 531 + 371 + 193 | 349 + 350 + 190 | 9.8 | 8.2 |
+| `mixed`, 5,000/s (the least disturbed run of each) | 121 + 112 + 54 | 73 + 79 + 42 | 9.7 | 9.9 |
+| `spread` on 60 storage and 12 control nodes, 6,000/s | 179 + 276 + 116 | 123 + 291 + 130 | 16.3 | 23.0 |
+| `writes`, 10,000/s | 83 + 94 + 64 | 73 + 99 + 54 | 12.9 | 11.6 |
+| `mixed`, 15,000/s | 80 + 53 + 35 | 71 + 51 + 34 | 13.1 | 15.1 |
+| `small`, 50,000/s | 44 + 26 + 10 | 43 + 25 + 9 | 50 | 57 |
+
+The gateway saves a third to a half where the deployment runs. A control or storage node gains nothing: it still wakes once per message, and now calls two pollers.
+
+| also tried | result |
+|---|---|
+| One thread for every process, as a bound on what `GOMAXPROCS` following the load could gain | 1.17x on `mixed` at 5,000/s, with a get p99 of 26 to 34 ms in place of 10 to 15. |
+| The paced loop sleeps without telling the scheduler, so that the monitor thread stays idle | Alone, gateway 121 to 106 µs. With the connections on the loop (`experiments/gateway/sleep-outside-the-scheduler.patch`), 86 to 75 at the median, and nothing on `spread`. Not kept: the sleeping loop holds one of a gateway's processors. |

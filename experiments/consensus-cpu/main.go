@@ -23,6 +23,7 @@ import (
 	"github.com/corvane/certkv/internal/consensus"
 	"github.com/corvane/certkv/internal/consensus/rpctransport"
 	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/eventloop"
 	"github.com/corvane/certkv/internal/rpc"
 )
 
@@ -114,11 +115,11 @@ func startHost(node *credentials.Node) *consensus.Host {
 	}
 	options := consensus.Options{
 		Directory: *childPath + ".data", ClusterID: "experiment", NodeID: node.Identity.NodeID, Logger: slog.New(slog.DiscardHandler),
-		Transport: rpctransport.New(rpc.NewClient(node, nil, nil), func(nodeID uint32) (string, bool) { return addresses[nodeID], true }),
+		Transport: rpctransport.New(rpc.NewClient(requireValue(eventloop.New()), node, nil, nil), func(nodeID uint32) (string, bool) { return addresses[nodeID], true }),
 	}
 	requireSuccess(consensus.Initialize(options, groups))
 	host := requireValue(consensus.Open(options))
-	server := requireValue(rpc.Listen(addresses[options.NodeID], node, nil, options.Logger))
+	server := requireValue(rpc.Listen(requireValue(eventloop.New()), addresses[options.NodeID], node, nil, options.Logger))
 	rpctransport.Register(server, host)
 	server.Serve()
 	for _, info := range host.ListReplicas() {

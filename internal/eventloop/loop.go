@@ -6,10 +6,13 @@
 package eventloop
 
 import (
+	"os"
 	"runtime"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/corvane/certkv/internal/pace"
 )
@@ -98,6 +101,19 @@ func (l *Loop) PostFlush(flush func()) {
 	l.requireRunner()
 }
 
+// RunFlush is PostFlush while jobs are running. Otherwise the caller runs flush, which saves a wakeup.
+func (l *Loop) RunFlush(flush func()) {
+	l.mutex.Lock()
+	hasRunner := l.runnerCount > 0
+	if hasRunner {
+		l.flushes = append(l.flushes, job{run: flush})
+	}
+	l.mutex.Unlock()
+	if !hasRunner {
+		flush()
+	}
+}
+
 func (l *Loop) requireRunner() {
 	if l.runnerCount == 0 {
 		l.interruptPoll()
@@ -111,38 +127,71 @@ func (l *Loop) interruptPoll() {
 	}
 }
 
+// pollContinually waits in the runtime's poller: for the tick while the loop is paced, otherwise for any event.
+// A thread that blocked in a system call of its own would keep the runtime's monitor thread polling.
 func (l *Loop) pollContinually() {
 	defer close(l.stopped)
 	defer l.poller.close()
-	for {
-		isPaced := l.Pacing.Update(time.Now())
+	for isClosed := false; !isClosed; {
+		isPaced, descriptor := l.Pacing.IsPaced(), l.poller.epoll
 		if isPaced {
-			l.sleepUntilTick()
+			descriptor = l.poller.timer
 		}
-		timeout, isClosed := l.preparePoll(isPaced)
-		if isClosed {
-			return
+		runTurns := func(uintptr) (isDone bool) {
+			for mustWait := false; !mustWait && !isClosed; {
+				l.startRunner()
+				l.poller.poll()
+				l.runJobs()
+				if l.Pacing.Update(time.Now()) != isPaced {
+					return true
+				}
+				mustWait, isClosed = l.prepareWait(isPaced)
+			}
+			return isClosed
 		}
-		l.poller.poll(timeout, l.startRunner)
-		l.runJobs()
+		if repeatWhenReadable(descriptor, runTurns) != nil && !runTurns(0) {
+			time.Sleep(pace.Tick) // The process has no free descriptor.
+		}
 	}
 }
 
-// preparePoll returns how long the next poll may wait.
-func (l *Loop) preparePoll(isPaced bool) (timeout time.Duration, isClosed bool) {
+// repeatWhenReadable calls attempt at once, and after each event of descriptor, until it reports true.
+func repeatWhenReadable(descriptor int, attempt func(uintptr) bool) error {
+	duplicate, err := unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	file := os.NewFile(uintptr(duplicate), "event loop")
+	defer file.Close()
+	raw, err := file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	return raw.Read(attempt)
+}
+
+// prepareWait sets the poller's timer, unless the next turn is due.
+func (l *Loop) prepareWait(isPaced bool) (mustWait, isClosed bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if isPaced || len(l.jobs)+len(l.flushes) > 0 {
-		return 0, l.isClosed
+	now, dueAt := time.Now(), l.tickAt.Add(pace.Tick)
+	if !isPaced {
+		dueAt = l.timers.getNextTime(now.Add(time.Hour))
 	}
-	now := time.Now()
-	if !l.isClosed {
-		l.blockedUntil = l.timers.getNextTime(now.Add(time.Hour))
+	if l.isClosed || !dueAt.After(now) || !isPaced && len(l.jobs)+len(l.flushes) > 0 {
+		return false, l.isClosed
 	}
-	return max(l.blockedUntil.Sub(now), 0), l.isClosed
+	if !isPaced {
+		l.blockedUntil = dueAt
+	}
+	// Most timers are stopped, so an earlier expiry is kept: it costs one empty turn.
+	if setAt := l.poller.timerDueAt; dueAt.Before(setAt) || !setAt.After(now) {
+		l.poller.setTimer(dueAt)
+	}
+	return true, false
 }
 
-// startRunner follows a poll, and precedes the handling of its events.
+// startRunner precedes a poll.
 func (l *Loop) startRunner() {
 	now := time.Now()
 	l.mutex.Lock()

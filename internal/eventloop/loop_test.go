@@ -95,3 +95,22 @@ func TestSplitBatchKeepsOrderAndWeight(t *testing.T) {
 		func(_ uint32, items []int) { parts = append(parts, items) })
 	require.Equal(t, [][]int{{1, 3}, {9}, {5}, {2, 4}}, parts)
 }
+
+func TestRunDetachedBlocksNoOtherJobAfterAWait(t *testing.T) {
+	loop, err := New()
+	require.NoError(t, err)
+	t.Cleanup(loop.Close)
+	finished := make(chan struct{})
+	loop.Go(func(task *Task) {
+		task.RunDetached(func() {
+			task.Sleep(time.Millisecond)
+			loop.Post(func() { close(finished) })
+			<-finished
+		})
+	})
+	select {
+	case <-finished:
+	case <-time.After(time.Minute):
+		require.Fail(t, "the blocked task kept the loop from running a job")
+	}
+}

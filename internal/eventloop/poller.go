@@ -7,10 +7,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/corvane/certkv/internal/pace"
 )
 
 const maxEventsPerPoll = 1024
@@ -30,11 +29,13 @@ func ConvertInstant(instant Instant) time.Time { return processStart.Add(time.Du
 // a job. It may get a spurious event, meant for an earlier owner of the descriptor.
 type Watcher interface{ HandleEvents(events uint32) }
 
-// poller is an epoll instance whose wait can be interrupted.
+// poller is an epoll instance with a timer. None of its system calls blocks, so they bypass the Go scheduler,
+// which would wake its monitor thread after every idle period.
 type poller struct {
-	epoll, interrupter int
-	events             []unix.EpollEvent
-	polledAt           atomic.Int64
+	epoll, interrupter, timer int
+	events                    []unix.EpollEvent
+	timerDueAt                time.Time
+	polledAt                  atomic.Int64
 
 	mutex    sync.Mutex
 	watchers map[int32]Watcher // nil after close
@@ -48,10 +49,16 @@ func (p *poller) open() (err error) {
 	if p.interrupter, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
 		return errors.Join(fmt.Errorf("create eventfd: %w", err), unix.Close(p.epoll))
 	}
+	if p.timer, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK); err != nil {
+		return errors.Join(fmt.Errorf("create timerfd: %w", err), unix.Close(p.epoll), unix.Close(p.interrupter))
+	}
 	p.events, p.watchers = make([]unix.EpollEvent, maxEventsPerPoll), map[int32]Watcher{}
 	p.polledAt.Store(GetInstant())
-	// Every write gives an edge, so the counter is never read.
-	if err = p.setEvents(unix.EPOLL_CTL_ADD, p.interrupter, unix.EPOLLIN|unix.EPOLLET); err != nil {
+	// Every write or expiry gives an edge, so the counters are never read.
+	const events = unix.EPOLLIN | unix.EPOLLET
+	err = errors.Join(p.setEvents(unix.EPOLL_CTL_ADD, p.interrupter, events),
+		p.setEvents(unix.EPOLL_CTL_ADD, p.timer, events), unix.SetNonblock(p.epoll, true))
+	if err != nil {
 		p.close()
 	}
 	return err
@@ -61,10 +68,21 @@ func (p *poller) close() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.watchers = nil
-	_, _ = unix.Close(p.epoll), unix.Close(p.interrupter)
+	_, _, _ = unix.Close(p.epoll), unix.Close(p.interrupter), unix.Close(p.timer)
 }
 
-func (p *poller) interrupt() { _, _ = unix.Write(p.interrupter, []byte{1, 0, 0, 0, 0, 0, 0, 0}) }
+//nolint:gosec // The kernel takes the address of increment.
+func (p *poller) interrupt() {
+	increment := uint64(1)
+	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(p.interrupter), uintptr(unsafe.Pointer(&increment)), 8)
+}
+
+//nolint:gosec // The kernel takes the address of setting.
+func (p *poller) setTimer(dueAt time.Time) {
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(max(int64(time.Until(dueAt)), 1))}
+	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timer), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+	p.timerDueAt = dueAt
+}
 
 func (p *poller) setEvents(operation, descriptor int, events uint32) error {
 	if p.watchers == nil {
@@ -73,18 +91,23 @@ func (p *poller) setEvents(operation, descriptor int, events uint32) error {
 	return unix.EpollCtl(p.epoll, operation, descriptor, &unix.EpollEvent{Events: events, Fd: int32(descriptor)})
 }
 
-// poll waits up to timeout for an event, calls afterWaiting, and then reports all events.
-func (p *poller) poll(timeout time.Duration, afterWaiting func()) {
-	startedAt := GetInstant()
-	count, err := unix.EpollWait(p.epoll, p.events, int((timeout + time.Millisecond - 1).Milliseconds()))
-	afterWaiting()
-	for err == nil {
+// poll reports all events, without waiting.
+//
+//nolint:gosec // The kernel takes the address of events.
+func (p *poller) poll() {
+	for startedAt := GetInstant(); ; {
+		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll),
+			uintptr(unsafe.Pointer(&p.events[0])), maxEventsPerPoll, 0, 0, 0)
+		if errno == unix.EINTR {
+			continue
+		} else if errno != 0 {
+			panic(fmt.Errorf("poll epoll descriptor %d: %w", p.epoll, errno))
+		}
 		p.reportEvents(p.events[:count])
-		if count < len(p.events) {
+		if count < maxEventsPerPoll {
 			p.polledAt.Store(startedAt)
 			return
 		}
-		count, err = unix.EpollWait(p.epoll, p.events, 0)
 	}
 }
 
@@ -130,10 +153,3 @@ func (l *Loop) Unwatch(descriptor int) {
 
 // GetPolledAt returns an instant before which all events have been reported.
 func (l *Loop) GetPolledAt() Instant { return l.poller.polledAt.Load() }
-
-// sleepUntilTick blocks the thread, because the runtime would round a sleep up to a millisecond and wake two threads.
-func (l *Loop) sleepUntilTick() {
-	if delay := time.Until(l.tickAt.Add(pace.Tick)); delay > 0 {
-		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(delay))), nil) // an interruption costs one early poll
-	}
-}

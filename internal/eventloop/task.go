@@ -33,6 +33,7 @@ type Task struct {
 	function   func(*Task)
 	state      atomic.Int32
 	isDetached bool
+	mayBlock   bool // set during RunDetached
 	timer      Timer
 
 	job    func() // runOnLoop, bound once
@@ -125,6 +126,9 @@ func (t *Task) WaitUntil(deadline time.Time, isDone func() bool) bool {
 			t.yield(parking)
 			t.timer.Stop()
 		}
+		if t.mayBlock {
+			t.Detach()
+		}
 	}
 	return true
 }
@@ -140,6 +144,14 @@ func (t *Task) Detach() {
 		t.isDetached = true
 		t.yield(detaching)
 	}
+}
+
+// RunDetached calls function, which may both block and wait: the task leaves the loop again after each wait.
+func (t *Task) RunDetached(function func()) {
+	t.Detach()
+	t.mayBlock = true
+	function()
+	t.mayBlock = false
 }
 
 // taskPool keeps finished tasks, whose stacks have grown already. It is last in, first out, for the CPU's cache.

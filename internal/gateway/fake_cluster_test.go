@@ -16,6 +16,7 @@ import (
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/eventloop/eventlooptest"
 	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/node"
 	"github.com/corvane/certkv/internal/rpc"
@@ -67,7 +68,7 @@ func startFakeCluster(t *testing.T, configure func(*fakeCluster)) *fakeCluster {
 	for _, nodeID := range append(controlIDs[:3:3], storageIDs...) {
 		issued, err := authority.Issue(fmt.Sprint("node-", nodeID), credentials.RoleControl, fmt.Sprint("domain-", nodeID))
 		require.NoError(t, err)
-		server, err := rpc.Listen("127.0.0.1:0", issued, nil, logger)
+		server, err := rpc.Listen(eventlooptest.StartLoop(t), "127.0.0.1:0", issued, nil, logger)
 		require.NoError(t, err)
 		c.registerIndex(server, nodeID)
 		c.registerStorage(server, nodeID)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/eventloop/eventlooptest"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -67,7 +68,7 @@ func (f *fixture) openRegistry(issued *credentials.Node, directory string) (*Reg
 			if _, isUnreachable := f.unreachable.Load(target.Address); isUnreachable {
 				return nil, errors.New("unreachable")
 			}
-			return rpc.NewClient(issued, nil, nil).Probe(target)
+			return rpc.NewClient(eventlooptest.StartLoop(f.t), issued, nil, nil).Probe(target)
 		},
 	})
 }
@@ -75,8 +76,8 @@ func (f *fixture) openRegistry(issued *credentials.Node, directory string) (*Reg
 func (f *fixture) startProcess(issued *credentials.Node, directory string) *process {
 	registry, err := f.openRegistry(issued, directory)
 	require.NoError(f.t, err)
-	p := &process{Registry: registry, fixture: f, credentials: issued, client: rpc.NewClient(issued, nil, registry)}
-	p.server, err = rpc.Listen(p.self.Address, issued, registry, registry.options.Logger)
+	p := &process{Registry: registry, fixture: f, credentials: issued, client: rpc.NewClient(eventlooptest.StartLoop(f.t), issued, nil, registry)}
+	p.server, err = rpc.Listen(eventlooptest.StartLoop(f.t), p.self.Address, issued, registry, registry.options.Logger)
 	require.NoError(f.t, err)
 	ping.HandleInline(p.server, func(_ *credentials.Identity, request *wire.Empty, reply func(*wire.Empty, error)) {
 		p.handledCount.Add(1)
@@ -216,7 +217,7 @@ func TestRunningCopiesOfClusterRefuseEachOther(t *testing.T) {
 
 	for _, pair := range [][2]*process{{copyOfA, c}, {c, copyOfA}, {a, copyOfB}, {copyOfB, a}, {gateway, c}} {
 		// A new client has no other address of the peer to fall back to.
-		_, err := ping.Call(t.Context(), rpc.NewClient(pair[0].credentials, nil, pair[0]), pair[1].getTarget(), &wire.Empty{})
+		_, err := ping.Call(t.Context(), rpc.NewClient(eventlooptest.StartLoop(t), pair[0].credentials, nil, pair[0]), pair[1].getTarget(), &wire.Empty{})
 		require.ErrorContains(t, err, "another copy of the cluster")
 		require.NoError(t, errors.Join(pair[0].Err(), pair[1].Err()))
 	}

@@ -79,18 +79,19 @@ func Start(config Config, role credentials.Role) (*Base, error) {
 		config.ControlAddresses = config.Credentials.ControlAddresses
 	}
 	base := &Base{Config: config, Identity: identity, Maps: clustermap.NewHolder()}
-	base.Incarnations, err = incarnation.Open(incarnation.Options{
-		Identity: identity, Address: config.AdvertiseAddress, DataDirectory: config.IncarnationDirectory, Maps: base.Maps,
-		Probe: rpc.NewClient(config.Credentials, config.SourceIP, nil).Probe, Logger: config.Logger,
-	})
-	if err != nil {
-		return nil, err
-	}
 	if base.Loop, err = eventloop.New(); err != nil {
 		return nil, err
 	}
+	base.Incarnations, err = incarnation.Open(incarnation.Options{
+		Identity: identity, Address: config.AdvertiseAddress, DataDirectory: config.IncarnationDirectory, Maps: base.Maps,
+		Probe: rpc.NewClient(base.Loop, config.Credentials, config.SourceIP, nil).Probe, Logger: config.Logger,
+	})
+	if err != nil {
+		base.Loop.Close()
+		return nil, err
+	}
 	base.Incarnation = base.Incarnations.GetID()
-	base.Client = rpc.NewClient(config.Credentials, config.SourceIP, base.Incarnations)
+	base.Client = rpc.NewClient(base.Loop, config.Credentials, config.SourceIP, base.Incarnations)
 	base.Router = routing.NewRouter(base.Client, base.Maps, config.ControlAddresses)
 	base.Registry = newRegistry(base)
 	base.Router.OnConflict = base.Incarnations.ReportConflict
@@ -124,7 +125,7 @@ func (b *Base) Go(task func(ctx context.Context)) {
 
 // Listen binds the node's RPC server, which Close closes. The caller registers its methods and calls Serve.
 func (b *Base) Listen() (*rpc.Server, error) {
-	server, err := rpc.Listen(b.ListenAddress, b.Credentials, b.Incarnations, b.Logger)
+	server, err := rpc.Listen(b.Loop, b.ListenAddress, b.Credentials, b.Incarnations, b.Logger)
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/eventloop/eventlooptest"
 	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
@@ -34,7 +35,7 @@ func startRouter(t *testing.T, register func(server *rpc.Server, nodeID uint32))
 	for index := range controlCount {
 		issued, err := authority.Issue(fmt.Sprint("control-", index), credentials.RoleControl, "domain")
 		require.NoError(t, err)
-		server, err := rpc.Listen("127.0.0.1:0", issued, nil, testLogger)
+		server, err := rpc.Listen(eventlooptest.StartLoop(t), "127.0.0.1:0", issued, nil, testLogger)
 		require.NoError(t, err)
 		register(server, issued.Identity.NodeID)
 		server.Serve()
@@ -43,7 +44,7 @@ func startRouter(t *testing.T, register func(server *rpc.Server, nodeID uint32))
 	}
 	issued, err := authority.Issue("gateway", credentials.RoleGateway, "domain")
 	require.NoError(t, err)
-	router := NewRouter(rpc.NewClient(issued, nil, nil), clustermap.NewHolder(), nil)
+	router := NewRouter(rpc.NewClient(eventlooptest.StartLoop(t), issued, nil, nil), clustermap.NewHolder(), nil)
 	t.Cleanup(router.Client.Close)
 	require.NoError(t, router.Maps.Apply(delta))
 	return router

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/eventloop"
 	"github.com/corvane/certkv/internal/socket"
 )
 
@@ -31,6 +32,7 @@ type connectionKey struct {
 
 // Client keeps one connection per peer and lane, and dials on demand.
 type Client struct {
+	loop      *eventloop.Loop
 	sourceIP  net.IP
 	tlsConfig *tls.Config
 	admission Admission
@@ -45,11 +47,11 @@ type Client struct {
 }
 
 // NewClient returns a client that dials from sourceIP, unless that is nil. A nil admission selects AdmitAll.
-func NewClient(node *credentials.Node, sourceIP net.IP, admission Admission) *Client {
+func NewClient(loop *eventloop.Loop, node *credentials.Node, sourceIP net.IP, admission Admission) *Client {
 	if admission == nil {
 		admission = &AdmitAll{}
 	}
-	return &Client{sourceIP: sourceIP, tlsConfig: newTLSConfig(node), admission: admission, connections: map[connectionKey]*clientConnection{}}
+	return &Client{loop: loop, sourceIP: sourceIP, tlsConfig: newTLSConfig(node), admission: admission, connections: map[connectionKey]*clientConnection{}}
 }
 
 // Close fails the calls in progress and all later ones.
@@ -72,7 +74,7 @@ func (c *Client) HasUnreadInput(target Target, lane Lane) bool {
 	connection.mutex.Lock()
 	secure := connection.socket
 	connection.mutex.Unlock()
-	return secure != nil && secure.raw.Conn.(*socket.Conn).HasUnreadInput()
+	return secure != nil && secure.raw.hasUnreadInput()
 }
 
 func (c *Client) getConnection(target Target, lane Lane) *clientConnection {
@@ -89,7 +91,7 @@ func (c *Client) getConnection(target Target, lane Lane) *clientConnection {
 	if connection != nil {
 		return connection
 	}
-	connection = newClientConnection(target, c.admission)
+	connection = newClientConnection(c.loop, target, c.admission)
 	if c.isClosed {
 		connection.fail(net.ErrClosed)
 		return connection

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/corvane/certkv/internal/eventloop"
 )
 
 const (
@@ -20,11 +22,12 @@ type responseHandler func(message []byte, attachment *AttachmentReader, err erro
 
 type pendingCall struct {
 	done  responseHandler
-	timer *time.Timer
+	timer *eventloop.Timer
 }
 
 // clientConnection queues frames from its creation, and sends them once its dial has succeeded.
 type clientConnection struct {
+	loop      *eventloop.Loop
 	target    Target
 	admission Admission
 	queue     *sendQueue
@@ -39,9 +42,9 @@ type clientConnection struct {
 	greetedVersion uint64
 }
 
-func newClientConnection(target Target, admission Admission) *clientConnection {
+func newClientConnection(loop *eventloop.Loop, target Target, admission Admission) *clientConnection {
 	return &clientConnection{
-		target: target, admission: admission, queue: newSendQueue(), calls: map[uint32]pendingCall{},
+		loop: loop, target: target, admission: admission, queue: newSendQueue(loop), calls: map[uint32]pendingCall{},
 		greetedVersion: admission.GetVersion(),
 	}
 }
@@ -66,9 +69,8 @@ func (c *clientConnection) run(dial func(Target) (*secureSocket, error)) {
 		c.fail(err)
 		return
 	}
-	go func() { c.fail(c.queue.writeFrames(socket)) }()
 	time.AfterFunc(idleTimeout, c.closeIfIdle)
-	c.fail(c.readResponses(socket))
+	c.fail(c.queue.runConnection(socket, func(*eventloop.Task) error { return c.readResponses(socket) }))
 }
 
 func (c *clientConnection) closeIfIdle() {
@@ -138,9 +140,10 @@ func (c *clientConnection) startCall(methodID uint8, request Encodable, attachme
 	c.lastCallID = max(c.lastCallID+1, 1)
 	callID, call := c.lastCallID, pendingCall{done: done}
 	if timeout > 0 {
-		call.timer = time.AfterFunc(timeout, func() {
+		call.timer = c.loop.NewTimer(func() {
 			c.failCall(callID, Errorf(CodeUnknown, "no response from %s within %s", c.target.Address, timeout))
 		})
+		call.timer.Set(time.Now().Add(timeout))
 	}
 	c.calls[callID] = call
 	// Encoding under the mutex keeps a timeout from handing request back to the caller meanwhile.

@@ -165,6 +165,7 @@ func (m Method[Q, R, PQ, PR]) Handle(server *Server, handle func(ctx context.Con
 
 // HandleUpload is Handle for a method that processes its attachment as it arrives. read runs on the
 // connection's reader, and the caller gets its error. If it has read the whole attachment, handle gets its result.
+// read may block only for an attachment above socket.MaxLoopBytes.
 func HandleUpload[U, Q, R any, PQ Message[Q], PR Message[R]](m Method[Q, R, PQ, PR], server *Server,
 	read func(request PQ, attachment SizedReader) (U, error), handle func(ctx context.Context, call *Incoming, upload U) (PR, error),
 ) {

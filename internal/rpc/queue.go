@@ -1,9 +1,11 @@
 package rpc
 
 import (
-	"runtime"
 	"slices"
 	"sync"
+
+	"github.com/corvane/certkv/internal/eventloop"
+	"github.com/corvane/certkv/internal/socket"
 )
 
 const (
@@ -11,8 +13,8 @@ const (
 	maxCopiedAttachment = 8 << 10
 	maxQueuedBytes      = 256 << 20
 	maxRetainedBytes    = 256 << 10
-	// A longer write could keep a reader from its requests for too long.
-	maxReaderWriteBytes = 256 << 10
+	// The TLS records of this many bytes fit a socketBuffer.
+	maxUnflushedBytes = socketBufferSize - 16<<10
 )
 
 // insertion is an attachment that belongs at offset in frameBatch.encoded.
@@ -29,24 +31,26 @@ type frameBatch struct {
 	size       int
 }
 
-func (b *frameBatch) writeTo(socket *secureSocket) (err error) {
+// encryptTo buffers the batch in secure. It blocks only to flush after each maxUnflushedBytes.
+func (b *frameBatch) encryptTo(secure *secureSocket) (ok bool) {
+	ok = true
+	freeBytes, offset := maxUnflushedBytes, 0
 	write := func(data []byte) {
-		if err == nil && len(data) > 0 {
-			_, err = socket.Write(data)
+		for ok && len(data) > 0 {
+			count, err := secure.Write(data[:min(len(data), freeBytes)])
+			data, freeBytes, ok = data[count:], freeBytes-count, err == nil
+			if ok && freeBytes == 0 {
+				freeBytes, ok = maxUnflushedBytes, secure.raw.flushOutput((*socket.DuplexConn).Write)
+			}
 		}
 	}
-	socket.raw.startBatch()
-	offset := 0
 	for _, attachment := range b.insertions {
 		write(b.encoded[offset:attachment.offset])
 		write(attachment.data)
 		offset = attachment.offset
 	}
 	write(b.encoded[offset:])
-	if flushErr := socket.raw.finishBatch(); err == nil {
-		err = flushErr
-	}
-	return err
+	return ok
 }
 
 func (b *frameBatch) reset() {
@@ -61,24 +65,47 @@ func (b *frameBatch) reset() {
 	*b = frameBatch{encoded: b.encoded[:0], insertions: b.insertions[:0], releases: b.releases[:0]}
 }
 
-// sendQueue lets any goroutine queue frames without blocking, and coalesces them for one writer.
+// sendQueue lets any goroutine queue frames without blocking. The frames of one turn of the loop leave in one write.
+// Only a large batch or a full socket takes a goroutine.
 type sendQueue struct {
-	wakeup chan struct{}
+	loop     *eventloop.Loop
+	flushJob func()
+	writing  frameBatch // belongs to the writer
+	writer   sync.WaitGroup
 
-	writeMutex sync.Mutex
-	writing    frameBatch
-
-	mutex    sync.Mutex
-	pending  frameBatch
-	isClosed bool
-	// isHeld is true between hold and flushHeld. Only their goroutine writes it.
-	isHeld bool
+	mutex     sync.Mutex
+	socket    *secureSocket // nil before runConnection
+	pending   frameBatch
+	hasWriter bool
+	isClosed  bool
 }
 
-func newSendQueue() *sendQueue { return &sendQueue{wakeup: make(chan struct{}, 1)} }
+func newSendQueue(loop *eventloop.Loop) *sendQueue {
+	q := &sendQueue{loop: loop}
+	q.flushJob = q.writeWithoutBlocking
+	return q
+}
 
-// push queues a frame. attachments.Release is called only if it succeeds.
+// runConnection moves secure to the loop, writes the frames to it, and returns the result of the task readFrames.
+func (q *sendQueue) runConnection(secure *secureSocket, readFrames func(*eventloop.Task) error) error {
+	finished := make(chan error, 1)
+	q.loop.Go(func(reader *eventloop.Task) {
+		err := secure.raw.moveToLoop(q.loop, reader)
+		if err == nil {
+			q.mutex.Lock()
+			q.socket = secure
+			q.mutex.Unlock()
+			q.requireWriter()
+			err = readFrames(reader)
+		}
+		finished <- err
+	})
+	return <-finished
+}
+
+// push queues a frame. attachments.Release is called only if it succeeds, possibly before it returns.
 func (q *sendQueue) push(callID uint32, kind uint8, message Encodable, attachments Attachments) error {
+	defer q.requireWriter()
 	frame := header{messageSize: message.SizeVT(), attachmentSize: attachments.countBytes(), callID: callID, kind: kind}
 	if err := frame.checkSizes(); err != nil {
 		return err
@@ -104,76 +131,68 @@ func (q *sendQueue) push(callID uint32, kind uint8, message Encodable, attachmen
 	if attachments.Release != nil {
 		batch.releases = append(batch.releases, attachments.Release)
 	}
-	if batch.size == 0 && !q.isHeld {
-		q.wakeWriter()
-	}
 	batch.encoded = encoded
 	batch.size += headerSize + frame.messageSize + frame.attachmentSize
 	return nil
 }
 
-// wakeWriter requires mutex, and an open queue.
-func (q *sendQueue) wakeWriter() {
-	select {
-	case q.wakeup <- struct{}{}:
-	default:
+func (q *sendQueue) requireWriter() {
+	q.mutex.Lock()
+	isNeeded := !q.hasWriter && q.socket != nil && q.pending.size > 0
+	if isNeeded {
+		q.hasWriter = true
+		q.writer.Add(1)
 	}
-}
-
-// writeFrames runs until the queue is closed or a write fails.
-func (q *sendQueue) writeFrames(socket *secureSocket) error {
-	for range q.wakeup {
-		runtime.Gosched() // lets runnable goroutines add their frames to this write
-		q.writeMutex.Lock()
-		q.mutex.Lock()
-		if err := q.writeAndUnlock(socket); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// writeAndUnlock writes the pending frames. It requires and releases both mutexes.
-func (q *sendQueue) writeAndUnlock(socket *secureSocket) error {
-	defer q.writeMutex.Unlock()
-	q.writing, q.pending = q.pending, q.writing
 	q.mutex.Unlock()
-	defer q.writing.reset()
-	return q.writing.writeTo(socket)
+	if isNeeded {
+		q.loop.RunFlush(q.flushJob)
+	}
 }
 
-// hold keeps new frames from waking the writer, because a wakeup costs more than a short request. The caller
-// is the connection's reader, which must call flushHeld before it waits. See journal/uncached-gets.md.
-func (q *sendQueue) hold() {
+// takeBatch moves the pending frames to writing. If there are none, the caller ceases to be the writer.
+func (q *sendQueue) takeBatch() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.isHeld = true
+	if q.hasWriter = q.pending.size > 0; q.hasWriter {
+		q.writing, q.pending = q.pending, q.writing
+	} else {
+		q.writer.Done()
+	}
+	return q.hasWriter
 }
 
-// flushHeld ends hold. It writes the pending frames, unless they are large or the writer is busy.
-func (q *sendQueue) flushHeld(socket *secureSocket) error {
-	if !q.isHeld {
-		return nil
+func (q *sendQueue) encryptBatch() {
+	if !q.writing.encryptTo(q.socket) {
+		q.socket.abort()
 	}
-	q.mutex.Lock()
-	q.isHeld = false
-	if size := q.pending.size; size > 0 {
-		if size <= maxReaderWriteBytes && q.writeMutex.TryLock() {
-			return q.writeAndUnlock(socket)
+	q.writing.reset()
+}
+
+func (q *sendQueue) writeWithoutBlocking() {
+	for q.takeBatch() {
+		if q.writing.size <= socket.MaxLoopBytes {
+			if q.encryptBatch(); q.socket.raw.flushOutput((*socket.DuplexConn).TryWrite) {
+				continue
+			}
 		}
-		q.wakeWriter()
+		go q.writeUntilEmpty()
+		return
 	}
-	q.mutex.Unlock()
-	return nil
 }
 
-// close discards the queued frames and stops the writer.
+// writeUntilEmpty continues with the current batch. After a failure, the reader ends the connection.
+func (q *sendQueue) writeUntilEmpty() {
+	for hasBatch := true; hasBatch; hasBatch = q.takeBatch() {
+		if q.encryptBatch(); !q.socket.raw.flushOutput((*socket.DuplexConn).Write) {
+			q.socket.abort()
+		}
+	}
+}
+
+// close discards the queued frames.
 func (q *sendQueue) close() {
 	q.mutex.Lock()
 	discarded := q.pending
-	if !q.isClosed {
-		close(q.wakeup)
-	}
 	q.pending, q.isClosed = frameBatch{}, true
 	q.mutex.Unlock()
 	discarded.reset()

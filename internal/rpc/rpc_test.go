@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/eventloop/eventlooptest"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -45,7 +46,7 @@ func startServer(t *testing.T, handle func(context.Context, *rpc.Incoming, *wire
 	f := &fixture{authority: newAuthority(t)}
 	node, err := f.authority.Issue("server", credentials.RoleStorage, "a")
 	require.NoError(t, err)
-	f.server, err = rpc.Listen("127.0.0.1:0", node, f, slog.New(slog.DiscardHandler))
+	f.server, err = rpc.Listen(eventlooptest.StartLoop(t), "127.0.0.1:0", node, f, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	echo.Handle(f.server, handle)
 	registerUpload(f.server)
@@ -67,7 +68,7 @@ func newClient(t *testing.T, authority *credentials.Authority, role credentials.
 	t.Helper()
 	node, err := authority.Issue("client-"+string(role), role, "a")
 	require.NoError(t, err)
-	client := rpc.NewClient(node, nil, nil)
+	client := rpc.NewClient(eventlooptest.StartLoop(t), node, nil, nil)
 	t.Cleanup(client.Close)
 	return client
 }

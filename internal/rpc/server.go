@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/eventloop"
 	"github.com/corvane/certkv/internal/socket"
 )
 
@@ -40,6 +41,7 @@ type handler struct {
 
 // Server accepts connections from the cluster's nodes. Methods are registered before Serve.
 type Server struct {
+	loop             *eventloop.Loop
 	listener         net.Listener
 	tlsConfig        *tls.Config
 	admission        Admission
@@ -55,7 +57,7 @@ type Server struct {
 }
 
 // Listen binds address. A nil admission selects AdmitAll.
-func Listen(address string, node *credentials.Node, admission Admission, logger *slog.Logger) (*Server, error) {
+func Listen(loop *eventloop.Loop, address string, node *credentials.Node, admission Admission, logger *slog.Logger) (*Server, error) {
 	listener, err := socket.Listen(address, stallTimeout)
 	if err != nil {
 		return nil, err
@@ -64,7 +66,7 @@ func Listen(address string, node *credentials.Node, admission Admission, logger 
 		admission = &AdmitAll{}
 	}
 	server := &Server{
-		listener: listener, tlsConfig: newTLSConfig(node), admission: admission, logger: logger,
+		loop: loop, listener: listener, tlsConfig: newTLSConfig(node), admission: admission, logger: logger,
 		attachmentMemory: semaphore.NewWeighted(maxAttachmentMemory), connections: map[*serverConnection]struct{}{},
 	}
 	server.tlsConfig.GetConfigForClient = newMismatchLogger(logger)
@@ -129,20 +131,22 @@ func (s *Server) serveConnection(accepted net.Conn) {
 		s.logger.Debug("handshake failed", "remote_address", accepted.RemoteAddr(), "error", err)
 		return
 	}
-	connection := &serverConnection{secureSocket: secure, server: s, queue: newSendQueue(), handlerSlots: semaphore.NewWeighted(maxHandlersPerConnection)}
+	context.AfterFunc(ctx, secure.abort)
+	connection := &serverConnection{secureSocket: secure, server: s, queue: newSendQueue(s.loop), handlerSlots: semaphore.NewWeighted(maxHandlersPerConnection)}
 	s.mutex.Lock()
 	s.connections[connection] = struct{}{}
 	s.mutex.Unlock()
-	s.running.Go(func() {
-		_ = connection.queue.writeFrames(secure) // the reader fails too
-		cancel()
-	})
 	// Reauthorize may have run since the handshake.
 	if err = s.admission.Authorize(&secure.peer, secure.incarnation); err == nil {
-		err = connection.readRequests(ctx)
+		err = connection.queue.runConnection(secure, func(reader *eventloop.Task) error {
+			connection.reader = reader
+			return connection.readRequests(ctx)
+		})
 	}
 	s.logger.Debug("connection closed", "peer", secure.peer.Name, "error", err)
 	connection.queue.close()
+	secure.abort()
+	connection.queue.writer.Wait() // for the release of its attachments
 	s.mutex.Lock()
 	delete(s.connections, connection)
 	s.mutex.Unlock()
@@ -151,13 +155,13 @@ func (s *Server) serveConnection(accepted net.Conn) {
 type serverConnection struct {
 	*secureSocket
 	server       *Server
+	reader       *eventloop.Task
 	queue        *sendQueue
 	handlerSlots *semaphore.Weighted
 }
 
 func (c *serverConnection) readRequests(ctx context.Context) error {
 	reader, source := frameReader{source: c.Conn}, &AttachmentReader{source: c.secureSocket, peerName: c.peer.Name}
-	c.raw.beforeReceive = c.flushReplies
 	for {
 		frame, message, err := reader.readFrame()
 		if err != nil {
@@ -172,6 +176,9 @@ func (c *serverConnection) readRequests(ctx context.Context) error {
 
 func (c *serverConnection) serveFrame(ctx context.Context, frame header, message []byte, source *AttachmentReader) error {
 	admission := c.server.admission
+	if frame.kind == greetingKind || len(message) > socket.MaxLoopBytes {
+		c.reader.Detach() // Merging a greeting may write a file.
+	}
 	if frame.kind == greetingKind {
 		if err := c.checkPeer(admission); err != nil {
 			return err
@@ -189,7 +196,7 @@ func (c *serverConnection) serveFrame(ctx context.Context, frame header, message
 		return err
 	case method.callers&callersByRole[c.peer.Role] == 0:
 		c.sendReply(frame.callID, nil, Errorf(CodeInvalid, "method %d (%s) is not served to role %s", frame.kind, method.name, c.peer.Role), Attachments{})
-	case c.serveInline(method, frame.callID, message):
+	case method.inline != nil && method.inline(c, frame.callID, message):
 	case !c.handlerSlots.TryAcquire(1):
 		c.sendReply(frame.callID, nil, Errorf(CodeUnavailable, "connection has %d requests in progress", maxHandlersPerConnection), Attachments{})
 	default:
@@ -198,34 +205,26 @@ func (c *serverConnection) serveFrame(ctx context.Context, frame header, message
 	return nil
 }
 
-// serveInline reports false if the request needs a goroutine. The reader itself writes the replies that it makes.
-func (c *serverConnection) serveInline(method *handler, callID uint32, message []byte) bool {
-	if method.inline == nil {
-		return false
-	}
-	if callID != 0 {
-		c.queue.hold()
-	}
-	return method.inline(c, callID, message)
-}
-
-func (c *serverConnection) flushReplies() error { return c.queue.flushHeld(c.secureSocket) }
-
 // startRequest receives the attachment, and serves the request on a goroutine that releases the handler slot.
 func (c *serverConnection) startRequest(ctx context.Context, callID uint32, method *handler, message []byte, source *AttachmentReader) error {
-	if err := c.flushReplies(); err != nil {
-		return err
-	}
 	size := source.Len()
 	if size > 0 {
-		if err := c.server.attachmentMemory.Acquire(ctx, int64(size)); err != nil {
-			return err
+		if !c.server.attachmentMemory.TryAcquire(int64(size)) {
+			c.reader.Detach()
+			if err := c.server.attachmentMemory.Acquire(ctx, int64(size)); err != nil {
+				return err
+			}
 		}
 		if size >= minTimedAttachmentBytes {
 			defer time.AfterFunc(attachmentTimeout, c.abort).Stop()
 		}
 	}
-	serve := method.receive(message, source)
+	var serve serveFunc
+	if size > socket.MaxLoopBytes {
+		c.reader.RunDetached(func() { serve = method.receive(message, source) })
+	} else {
+		serve = method.receive(message, source)
+	}
 	if err := source.discardRest(); err != nil {
 		c.releaseAttachment(size)
 		return err

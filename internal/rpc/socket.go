@@ -1,11 +1,9 @@
 package rpc
 
 import (
-	"bufio"
 	"crypto/tls"
 	"fmt"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -72,75 +70,3 @@ func (s *secureSocket) authenticate() (err error) {
 
 // abort closes the socket without the TLS alert, whose write could block.
 func (s *secureSocket) abort() { _ = s.raw.Close() }
-
-var (
-	writerPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, socketBufferSize) }}
-	readerPool = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, socketBufferSize) }}
-)
-
-// bufferedSocket sits below TLS, which would otherwise make a system call for every 16 KiB record.
-// It holds buffers only during a transfer, so that an idle connection is small.
-type bufferedSocket struct {
-	net.Conn
-
-	writeMutex sync.Mutex // TLS writes alerts from its reader
-	writer     *bufio.Writer
-
-	reader      *bufio.Reader
-	isStreaming bool // the last read filled its buffer, so more is probably waiting
-	// beforeReceive, if set, precedes each read from the kernel.
-	beforeReceive func() error
-}
-
-// startBatch buffers writes until finishBatch.
-func (s *bufferedSocket) startBatch() {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	s.writer = writerPool.Get().(*bufio.Writer)
-	s.writer.Reset(s.Conn)
-}
-
-func (s *bufferedSocket) finishBatch() error {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	err := s.writer.Flush()
-	writerPool.Put(s.writer)
-	s.writer = nil
-	return err
-}
-
-func (s *bufferedSocket) Write(data []byte) (int, error) {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	if s.writer == nil {
-		return s.Conn.Write(data)
-	}
-	return s.writer.Write(data)
-}
-
-func (s *bufferedSocket) Read(destination []byte) (int, error) {
-	if s.reader == nil {
-		if s.beforeReceive != nil {
-			if err := s.beforeReceive(); err != nil {
-				return 0, err
-			}
-		}
-		if !s.isStreaming {
-			count, err := s.Conn.Read(destination)
-			s.isStreaming = count == len(destination)
-			return count, err
-		}
-		s.reader = readerPool.Get().(*bufio.Reader)
-		s.reader.Reset(s.Conn)
-		if _, err := s.reader.Peek(1); err != nil {
-			return 0, err
-		}
-		s.isStreaming = s.reader.Buffered() >= 16<<10
-	}
-	count, err := s.reader.Read(destination)
-	if s.reader.Buffered() == 0 {
-		readerPool.Put(s.reader)
-		s.reader = nil
-	}
-	return count, err
-}

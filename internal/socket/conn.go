@@ -21,13 +21,6 @@ func (c *Conn) Read(destination []byte) (int, error) {
 	return c.input.transferSome(syscall.SYS_RECVFROM, destination, c.raw.Read)
 }
 
-// HasUnreadInput reports whether the kernel holds bytes that Read has not taken. Any goroutine may call it.
-func (c *Conn) HasUnreadInput() bool {
-	hasInput := false
-	_ = c.raw.Control(func(descriptor uintptr) { hasInput = hasUnreadInput(int(descriptor)) })
-	return hasInput
-}
-
 func hasUnreadInput(descriptor int) bool {
 	byteCount, _ := unix.IoctlGetInt(descriptor, unix.SIOCINQ) // 0 after a failure
 	return byteCount > 0

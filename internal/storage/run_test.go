@@ -17,6 +17,7 @@ import (
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/eventloop/eventlooptest"
 	"github.com/corvane/certkv/internal/node"
 	"github.com/corvane/certkv/internal/receipt"
 	"github.com/corvane/certkv/internal/rpc"
@@ -54,7 +55,7 @@ func startFakeControl(t *testing.T) *fakeControl {
 	var controlNodes []*wire.Node
 	for _, name := range []string{"control-1", "control-2"} {
 		issued := f.issueCredentials(name, credentials.RoleControl)
-		server, err := rpc.Listen("127.0.0.1:0", issued, nil, slog.New(slog.DiscardHandler))
+		server, err := rpc.Listen(eventlooptest.StartLoop(t), "127.0.0.1:0", issued, nil, slog.New(slog.DiscardHandler))
 		require.NoError(t, err)
 		f.registerHandlers(server)
 		server.Serve()
@@ -62,7 +63,7 @@ func startFakeControl(t *testing.T) *fakeControl {
 		authority.ControlAddresses = append(authority.ControlAddresses, server.Address())
 		controlNodes = append(controlNodes, &wire.Node{Id: issued.Identity.NodeID, Role: wire.Role_ROLE_CONTROL, Address: server.Address()})
 	}
-	f.gateway = rpc.NewClient(f.issueCredentials("gateway", credentials.RoleGateway), nil, nil)
+	f.gateway = rpc.NewClient(eventlooptest.StartLoop(t), f.issueCredentials("gateway", credentials.RoleGateway), nil, nil)
 	f.publishDelta(&wire.MapDelta{
 		Nodes:           controlNodes,
 		Groups:          []*wire.Group{{Id: 2, ReplicaIds: []uint64{99, 1, 2}}}, // node 99 does not exist

@@ -18,6 +18,7 @@ import (
 	"github.com/corvane/certkv/internal/consensus"
 	"github.com/corvane/certkv/internal/consensus/rpctransport"
 	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/eventloop/eventlooptest"
 	"github.com/corvane/certkv/internal/rpc"
 )
 
@@ -64,14 +65,14 @@ func startGroup(t testing.TB, voterCount, emptyCount int) (members []member) {
 	for i := range voterCount {
 		node, err := authority.Issue(fmt.Sprintf("control-%d", i), credentials.RoleControl, fmt.Sprintf("d%d", i))
 		require.NoError(t, err)
-		server, err := rpc.Listen("127.0.0.1:0", node, nil, logger)
+		server, err := rpc.Listen(eventlooptest.StartLoop(t), "127.0.0.1:0", node, nil, logger)
 		require.NoError(t, err)
 		t.Cleanup(server.Close)
 		nodes, servers, addresses[node.Identity.NodeID] = append(nodes, node), append(servers, server), server.Address()
 		genesis.Voters = append(genesis.Voters, consensus.MakeReplicaID(1, node.Identity.NodeID))
 	}
 	for i, node := range nodes {
-		client := rpc.NewClient(node, nil, nil)
+		client := rpc.NewClient(eventlooptest.StartLoop(t), node, nil, nil)
 		t.Cleanup(client.Close)
 		options := consensus.Options{
 			Directory: t.TempDir(), ClusterID: authority.ClusterID().String(), NodeID: node.Identity.NodeID, Logger: logger,

@@ -13,6 +13,7 @@ import (
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/eventloop/eventlooptest"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/node"
 	"github.com/corvane/certkv/internal/pace"
@@ -39,7 +40,7 @@ func Start(t *testing.T) *gateway.Gateway {
 	control, err := authority.Issue("control", credentials.RoleControl, "domain")
 	require.NoError(t, err)
 	logger := slog.New(slog.DiscardHandler)
-	server, err := rpc.Listen("127.0.0.1:0", control, nil, logger)
+	server, err := rpc.Listen(eventlooptest.StartLoop(t), "127.0.0.1:0", control, nil, logger)
 	require.NoError(t, err)
 	wire.WatchTenants.Handle(server, watchTenants)
 	wire.Lookup.Handle(server, lookUpHeads)
