@@ -10,16 +10,13 @@ import (
 
 	"github.com/corvane/certkv/internal/consensus/protocol"
 	"github.com/corvane/certkv/internal/consensus/wal"
-	"github.com/corvane/certkv/internal/pace"
 )
 
 const (
 	// maxLogFiles is the number of log files above which all groups flush and write a checkpoint.
-	maxLogFiles        = 4
-	diskRetryInterval  = 500 * time.Millisecond
-	maxRetainedBuffer  = 4 << 20
-	syncDelayPerRecord = 500 * time.Microsecond
-	maxSyncInterval    = 2 * time.Millisecond
+	maxLogFiles       = 4
+	diskRetryInterval = 500 * time.Millisecond
+	maxRetainedBuffer = 4 << 20
 )
 
 // logBatch is the content of one sync.
@@ -33,7 +30,6 @@ type logBatch struct {
 type logWriter struct {
 	mutex   sync.Mutex
 	wal     *wal.Log
-	pacer   pace.Pacer
 	writing logBatch // stays set after an error, and is then written again
 }
 
@@ -51,7 +47,6 @@ func (h *Host) openLog() error {
 		}, func(frame []byte) error { return replayFrame(h.dormant, frame) })
 		return err
 	}
-	h.writer.pacer = pace.Pacer{PerItem: syncDelayPerRecord, Max: maxSyncInterval}
 	err := open()
 	if !errors.Is(err, wal.ErrDamaged) {
 		return err
@@ -78,12 +73,7 @@ func (h *Host) enqueueRecord(record *logRecord, onDurable func()) {
 // runLogTask syncs the queued records. After an error the host behaves as if its disk had stalled,
 // so it gives up leadership, and it recovers by itself when space is freed.
 func (h *Host) runLogTask() {
-	h.writer.mutex.Lock()
-	delay := h.writer.pacer.Delay(h.options.Runtime.Now())
-	h.writer.mutex.Unlock()
-	if delay > 0 {
-		h.logTask.Schedule(delay)
-	} else if err := h.syncLog(); err != nil {
+	if err := h.syncLog(); err != nil {
 		h.options.Logger.Error("writing the log failed", "error", err)
 	}
 }
@@ -143,7 +133,6 @@ func (h *Host) appendBatch() error {
 		return err
 	}
 	start := h.options.Runtime.Now()
-	w.pacer.Record(start, max(len(w.writing.completions), 1))
 	if err := errors.Join(w.wal.Append(w.writing.frame), h.checkLogFile()); err != nil {
 		return err
 	}

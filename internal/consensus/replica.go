@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/consensus/protocol"
-	"github.com/corvane/certkv/internal/pace"
 )
 
 // Replica is this node's member of one group. Its methods are safe for concurrent use.
@@ -29,7 +28,6 @@ type Replica struct {
 	isDirty        bool
 	isStopped      bool
 	applyQueue     applyQueue
-	readPacer      pace.Pacer
 	lastReadStart  time.Time
 	hedgeIndex     uint64 // the entry whose commit hedgeTask checks, or 0
 	outgoing       *outgoingSnapshot

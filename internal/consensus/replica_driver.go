@@ -6,13 +6,10 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/consensus/protocol"
-	"github.com/corvane/certkv/internal/pace"
 )
 
 const (
-	readDelayPerBarrier = 100 * time.Microsecond
-	// maxReadInterval is the longest that barriers wait for the next round, also when the previous
-	// round is still in flight on a slow network.
+	// maxReadInterval is the longest that barriers wait for the end of the previous round.
 	maxReadInterval = time.Millisecond
 	// hedgeDelay is how long an entry waits for the prompt followers before the others receive it too.
 	hedgeDelay = 5 * time.Millisecond
@@ -22,9 +19,8 @@ func newReplica(h *Host, options ReplicaOptions) *Replica {
 	options.Peers = slices.Clone(options.Peers)
 	r := &Replica{
 		host: h, options: options, logger: h.options.Logger.With("group", options.GroupID),
-		readPacer: pace.Pacer{PerItem: readDelayPerBarrier, Max: maxReadInterval},
-		scrub:     scrubState{dueTick: getFirstScrubTick(options.GroupID), digests: newDigestTable(options.ReplicaID)},
-		archive:   archiveFiles{files: map[*protocol.Segment]segmentFile{}},
+		scrub:   scrubState{dueTick: getFirstScrubTick(options.GroupID), digests: newDigestTable(options.ReplicaID)},
+		archive: archiveFiles{files: map[*protocol.Segment]segmentFile{}},
 	}
 	r.status.Store(&Status{})
 	r.applyTask = h.options.Runtime.NewTask("apply", r.runApplyTask)
@@ -149,20 +145,14 @@ func (r *Replica) armHedge() {
 }
 
 func (r *Replica) paceReads() {
-	count := r.node.UnsentReadCount()
-	if count == 0 {
+	if r.node.UnsentReadCount() == 0 {
 		return
 	}
 	now := r.host.options.Runtime.Now()
-	delay := r.readPacer.Delay(now)
-	if r.node.HasUnconfirmedReads() {
-		delay = maxReadInterval - now.Sub(r.lastReadStart)
-	}
-	if delay > 0 {
+	if delay := maxReadInterval - now.Sub(r.lastReadStart); delay > 0 && r.node.HasUnconfirmedReads() {
 		r.readTask.Schedule(delay)
 		return
 	}
-	r.readPacer.Record(now, count)
 	r.lastReadStart = now
 	r.host.metrics.readRounds.Inc()
 	r.node.StartReadBatch()

@@ -80,8 +80,8 @@ func Start(base *node.Base) *Directory {
 		case <-ctx.Done():
 		}
 	})
-	d.refreshTenants = startSharedReads(base, refreshPacing, d.readFromRoot)
-	d.confirmNames = startSharedReads(base, namePacing, d.readDeletions)
+	d.refreshTenants = startSharedReads(base, refreshPause, d.readFromRoot)
+	d.confirmNames = startSharedReads(base, namePause, d.readDeletions)
 	return d
 }
 

@@ -11,10 +11,11 @@ import (
 	"github.com/corvane/certkv/internal/pace"
 )
 
-// Reads are serial and paced, so that a flood of invalid tokens or of names puts a fixed load on the root group.
-var (
-	refreshPacing = pace.Pacer{PerItem: time.Millisecond, Max: 10 * time.Millisecond}
-	namePacing    = pace.Pacer{PerItem: 100 * time.Microsecond, Max: time.Millisecond}
+// Reads are serial, and a pause follows one that callers shared. So a flood of invalid tokens or of names puts a
+// fixed load on the root group, and a lone sequential caller is not delayed.
+const (
+	refreshPause = 10 * time.Millisecond
+	namePause    = time.Millisecond
 )
 
 // sharedRead waits for a read that starts after the call. Concurrent callers share one.
@@ -26,11 +27,11 @@ type readRound struct {
 	err         error
 }
 
-func startSharedReads(base *node.Base, pacer pace.Pacer, read func(context.Context) error) sharedRead {
+func startSharedReads(base *node.Base, pause time.Duration, read func(context.Context) error) sharedRead {
 	var mutex sync.Mutex
 	next, requested := &readRound{}, make(chan struct{}, 1)
 	base.Go(func(ctx context.Context) {
-		for pace.Sleep(ctx, pacer.Delay(time.Now())) {
+		for {
 			select {
 			case <-requested:
 			case <-ctx.Done():
@@ -40,11 +41,13 @@ func startSharedReads(base *node.Base, pacer pace.Pacer, read func(context.Conte
 			round := next
 			next = &readRound{}
 			mutex.Unlock()
-			pacer.Record(time.Now(), round.waiterCount)
 			readCtx, cancel := context.WithTimeout(ctx, refreshTimeout)
 			round.err = read(readCtx)
 			cancel()
 			round.finished.Set()
+			if round.waiterCount > 1 {
+				pace.Sleep(ctx, pause)
+			}
 		}
 	})
 	return func(task *eventloop.Task, deadline time.Time) error {
