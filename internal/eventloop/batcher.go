@@ -12,52 +12,73 @@ import (
 type Batcher[T any] struct {
 	// FullCount, unless 0, is the size from which a batch gains too little from waiting for its interval.
 	FullCount int
+	// EarlySchedule has the times of AddEarly.
+	EarlySchedule pace.Schedule
 
-	interval time.Duration
+	schedule pace.Schedule // nil if the batcher never waits
 	send     func([]T)
 	timer    Timer
 
 	mutex          sync.Mutex
 	pending, spare []T
+	hasEarlyItem   bool
 }
 
 // NewBatcher returns a batcher that calls send as a job once the loop has no other. While the loop is paced, it
 // also waits for the next multiple of interval, unless that is 0. send must not keep the slice.
 func NewBatcher[T any](loop *Loop, interval time.Duration, send func([]T)) *Batcher[T] {
-	b := &Batcher[T]{interval: interval, send: send}
+	if interval == 0 {
+		return NewScheduledBatcher(loop, nil, send)
+	}
+	return NewScheduledBatcher(loop, func(now time.Time) time.Time { return pace.GetNextMultiple(now, interval) }, send)
+}
+
+// NewScheduledBatcher is NewBatcher with the times of schedule in place of an interval.
+func NewScheduledBatcher[T any](loop *Loop, schedule pace.Schedule, send func([]T)) *Batcher[T] {
+	b := &Batcher[T]{schedule: schedule, send: send}
 	b.timer = Timer{loop: loop, job: b.flush, isFlush: true}
 	return b
 }
 
 // Add queues item.
-func (b *Batcher[T]) Add(item T) {
+func (b *Batcher[T]) Add(item T) { b.addItem(item, false) }
+
+// AddEarly queues item, and sends the whole batch by the next time of EarlySchedule.
+func (b *Batcher[T]) AddEarly(item T) { b.addItem(item, true) }
+
+func (b *Batcher[T]) addItem(item T, isEarly bool) {
 	b.mutex.Lock()
 	b.pending = append(b.pending, item)
-	count := len(b.pending)
+	count, isFirstEarly := len(b.pending), isEarly && !b.hasEarlyItem
+	b.hasEarlyItem = b.hasEarlyItem || isEarly
 	b.mutex.Unlock()
-	switch count {
-	case 1:
-		b.scheduleFlush()
-	case b.FullCount:
+	switch {
+	case count == b.FullCount:
 		b.timer.loop.PostFlush(b.timer.job)
+	case isFirstEarly:
+		b.scheduleFlush(b.EarlySchedule)
+	case count == 1:
+		b.scheduleFlush(b.schedule)
 	}
 }
 
-func (b *Batcher[T]) scheduleFlush() {
+func (b *Batcher[T]) scheduleFlush(schedule pace.Schedule) {
 	l := b.timer.loop
-	if b.interval == 0 || !l.Pacing.IsPaced() {
+	if schedule == nil || !l.Pacing.IsPaced() {
 		l.PostFlush(b.timer.job)
 		return
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	b.timer.setLocked(pace.RoundDown(l.tickAt, b.interval).Add(b.interval))
+	if dueAt := schedule(l.tickAt); b.timer.position == 0 || dueAt.Before(b.timer.dueAt) {
+		b.timer.setLocked(dueAt)
+	}
 }
 
 func (b *Batcher[T]) flush() {
 	b.mutex.Lock()
 	batch := b.pending
-	b.pending, b.spare = b.spare, nil
+	b.pending, b.spare, b.hasEarlyItem = b.spare, nil, false
 	b.mutex.Unlock()
 	if len(batch) > 0 {
 		b.send(batch)

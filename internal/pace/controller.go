@@ -1,3 +1,5 @@
+// Package pace spaces batches under load, so that one fsync or one round trip serves many requests. It also
+// throttles background work, and has the cancelable sleep that all packages use.
 package pace
 
 import (
@@ -10,8 +12,13 @@ import (
 const (
 	Tick           = time.Millisecond
 	LookupInterval = 2 * Tick
-	StoreInterval  = 8 * Tick
-	CommitInterval = 2 * Tick // the leader paces its log
+
+	// A write round sends its stores at a multiple of its interval, and its commits CommitInterval later.
+	// Puts whose receipts arrive after that follow every CommitInterval. See journal/write-rounds.md.
+	writeInterval      = 24 * Tick
+	shortWriteInterval = 16 * Tick
+	// CommitInterval divides both, and is a multiple of LookupInterval, so commits share the messages of lookups.
+	CommitInterval = 8 * Tick
 )
 
 // FullLookupCount is the size from which a round of lookups does not wait for LookupInterval.
@@ -22,7 +29,9 @@ const (
 	minPacedRate = 3000
 	// Pacing ends only well below minPacedRate, so that a steady rate does not alternate.
 	maxUnpacedRate = 2000
-	windowLength   = 50 * time.Millisecond
+	// From this many writes per second, rounds are short, because a larger round would delay gets.
+	minShortRoundRate = 12_000
+	windowLength      = 50 * time.Millisecond
 	// Pacing that has slowed its callers is tried again after a delay that doubles between these bounds.
 	minRetrialDelay = 100 * time.Millisecond
 	maxRetrialDelay = 10 * time.Second
@@ -31,8 +40,10 @@ const (
 // Controller decides whether a node sends its batches at intervals, or at once. Intervals save CPU time at high rates.
 // But a few callers that each wait for a reply are slowed by them, so pacing ends if it halves the rate.
 type Controller struct {
-	requestCount atomic.Int64
-	isPaced      atomic.Bool
+	requestCount   atomic.Int64
+	isPaced        atomic.Bool
+	writeCount     atomic.Int64
+	hasShortRounds atomic.Bool
 
 	windowStart  time.Time
 	unpacedRate  float64 // before the current window, if that is the first paced one
@@ -43,6 +54,33 @@ type Controller struct {
 // CountRequests adds to the rate. Any goroutine may call it.
 func (c *Controller) CountRequests(count int) { c.requestCount.Add(int64(count)) }
 
+// CountWrites adds to the rate that selects the interval of write rounds. Any goroutine may call it.
+func (c *Controller) CountWrites(count int) { c.writeCount.Add(int64(count)) }
+
+// Schedule returns the time after now at which a paced node sends a kind of batch.
+type Schedule func(now time.Time) time.Time
+
+// GetStoreTime is the Schedule of stores.
+func (c *Controller) GetStoreTime(now time.Time) time.Time {
+	if c.hasShortRounds.Load() {
+		return GetNextMultiple(now, shortWriteInterval)
+	}
+	return GetNextMultiple(now, writeInterval)
+}
+
+// GetCommitTime is the Schedule of commits that have not waited for a store.
+func (c *Controller) GetCommitTime(now time.Time) time.Time {
+	return c.GetStoreTime(now.Add(-CommitInterval)).Add(CommitInterval)
+}
+
+// GetCertifiedCommitTime is the Schedule of commits with receipts. It includes every time of GetCommitTime.
+func GetCertifiedCommitTime(now time.Time) time.Time {
+	return GetNextMultiple(now, CommitInterval)
+}
+
+// GetEntryTime is the Schedule of a leader's log entries. They follow the commits of all gateways by one Tick.
+func GetEntryTime(now time.Time) time.Time { return GetCertifiedCommitTime(now.Add(-Tick)).Add(Tick) }
+
 // IsPaced returns the result of the last Update. Any goroutine may call it.
 func (c *Controller) IsPaced() bool { return c.isPaced.Load() }
 
@@ -50,6 +88,7 @@ func (c *Controller) IsPaced() bool { return c.isPaced.Load() }
 func (c *Controller) Update(now time.Time) (isPaced bool) {
 	if elapsed := now.Sub(c.windowStart); elapsed >= windowLength {
 		c.windowStart = now
+		c.hasShortRounds.Store(float64(c.writeCount.Swap(0))/elapsed.Seconds() >= minShortRoundRate)
 		c.isPaced.Store(c.shouldPace(float64(c.requestCount.Swap(0))/elapsed.Seconds(), now))
 	}
 	return c.isPaced.Load()
@@ -67,6 +106,11 @@ func (c *Controller) shouldPace(rate float64, now time.Time) bool {
 	}
 	c.unpacedRate, c.retrialDelay = 0, 0
 	return rate > maxUnpacedRate
+}
+
+// GetNextMultiple returns the first multiple of interval on the wall clock after instant.
+func GetNextMultiple(instant time.Time, interval time.Duration) time.Time {
+	return RoundDown(instant, interval).Add(interval)
 }
 
 // RoundDown returns the last multiple of interval on the wall clock, with the monotonic reading of instant. The batches

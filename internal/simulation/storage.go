@@ -59,7 +59,7 @@ func startStorage(p *process) {
 	var err error
 	s.store, err = segment.Open(segment.Options{
 		FS: s.wrapFiles(), Directory: dataDirectory, ClusterID: [16]byte{1}, NodeID: p.node.id, CapacityBytes: storageNodeBytes,
-		SegmentBytes: 8 << 10, LargeBodyBytes: 2 << 10, MaxCommitInterval: -1, OnCorrupt: s.restoreCorruptCopy, Logger: p.logger,
+		SegmentBytes: 8 << 10, LargeBodyBytes: 2 << 10, OnCorrupt: s.restoreCorruptCopy, Logger: p.logger,
 	})
 	requireNoError(err)
 	p.observeRecovery(p.node, s.store.List(body.Prefix{}))

@@ -13,6 +13,7 @@ import (
 	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/control/index/state"
 	"github.com/corvane/certkv/internal/control/index/store"
+	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -239,7 +240,7 @@ func TestNewerFormatIsRefused(t *testing.T) {
 	require.ErrorContains(t, state.NewMachine(0, newMetrics(nil).applyReads).Restore(database), "format_version 2")
 }
 
-func TestOnlyConcurrentWritersArePaced(t *testing.T) {
+func TestOnlyHighCommitRatesArePaced(t *testing.T) {
 	h := newHarness(t)
 	replica, start := h.replicas[firstGroup], h.runtime.now
 	for range 20 {
@@ -247,17 +248,20 @@ func TestOnlyConcurrentWritersArePaced(t *testing.T) {
 	}
 	require.Equal(t, start, h.runtime.now)
 
-	// The first writes overlap, and then 500 arrive per second.
-	entryCount := len(replica.log)
-	for index := range 500 {
-		replica.isApplyPaused = index < 4
-		h.startCommit(firstGroup, h.newPut("k", "v"))
-		h.advanceClock(2 * time.Millisecond)
+	countEntries := func(writesPerSecond int) int {
+		previousCount := len(replica.log)
+		for range writesPerSecond {
+			h.startCommit(firstGroup, h.newPut("k", "v"))
+			h.advanceClock(time.Second / time.Duration(writesPerSecond))
+		}
+		return len(replica.log) - previousCount
 	}
-	require.InDelta(t, float64(time.Second/maxPaceInterval), len(replica.log)-entryCount, 8)
+	require.GreaterOrEqual(t, countEntries(500), 500)
+	countEntries(4000) // The controller needs one window to measure the rate.
+	require.InDelta(t, float64(time.Second/pace.CommitInterval), countEntries(4000), 8)
 
-	h.advanceClock(maxPaceInterval)
-	entryCount = len(replica.log)
+	h.advanceClock(pace.CommitInterval)
+	entryCount := len(replica.log)
 	for range fullWriteCount - 1 {
 		h.startCommit(firstGroup, h.newPut("k", "v"))
 	}

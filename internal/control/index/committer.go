@@ -11,10 +11,9 @@ import (
 )
 
 const (
-	// An entry costs a log sync on every voter, as much CPU time as 30 writes, so concurrent writes wait
-	// for each other. See journal/index-commit-pacing.md.
-	paceIntervalPerWrite = 32 * time.Millisecond
-	maxPaceInterval      = 16 * time.Millisecond
+	// An entry costs a log sync on every voter, so a commit request counts as this many requests for pacing.
+	// That bounds the entries of many gateways that are not paced themselves. See journal/write-rounds.md.
+	commitRequestWeight = 3
 	// An entry of fullWriteCount writes gains little from more, and does not wait.
 	fullWriteCount = 256
 
@@ -31,16 +30,16 @@ type committer struct {
 
 	closableQueue[*pendingCommit] // its mutex also guards the fields below
 
-	pacer        pace.Pacer
+	pacing       pace.Controller
 	pendingBytes int
 	// newWriteCount counts the writes that were queued since the task last ran.
 	newWriteCount int
-	// isScheduled reports that the task will run when the pacer permits.
+	// isScheduled reports that the task will run by pace.GetEntryTime.
 	isScheduled bool
 }
 
 func newCommitter(g *group) *committer {
-	c := &committer{group: g, runtime: g.service.options.Runtime, pacer: pace.Pacer{PerItem: paceIntervalPerWrite, Max: maxPaceInterval}}
+	c := &committer{group: g, runtime: g.service.options.Runtime}
 	c.task = c.runtime.NewTask("index commit", c.proposeQueued)
 	return c
 }
@@ -65,10 +64,13 @@ func (c *committer) enqueue(pending *pendingCommit) {
 	c.queue = append(c.queue, pending)
 	c.pendingBytes += pending.byteCount
 	c.newWriteCount += len(pending.writes)
-	if isForRead := len(pending.writes) == 0; isForRead || c.newWriteCount >= fullWriteCount {
+	c.pacing.CountRequests(commitRequestWeight)
+	now := c.runtime.Now()
+	isPaced := c.pacing.Update(now)
+	if isForRead := len(pending.writes) == 0; isForRead || !isPaced || c.newWriteCount >= fullWriteCount {
 		c.task.Schedule(0)
 	} else if !c.isScheduled {
-		c.task.Schedule(c.pacer.AlignedDelay(c.runtime.Now()))
+		c.task.Schedule(pace.GetEntryTime(now).Sub(now))
 	}
 	c.isScheduled = true
 }
@@ -94,26 +96,21 @@ func (c *committer) proposeQueued() {
 func (c *committer) takeReady(mapEpoch uint64) []*pendingCommit {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	now, queued, writeCount, proposedBytes := c.runtime.Now(), c.queue, 0, c.pendingBytes
+	now, queued := c.runtime.Now(), c.queue
 	ready := queued[:0]
 	c.queue, c.newWriteCount, c.isScheduled = nil, 0, false
 	for _, pending := range queued {
-		proposedBytes -= pending.byteCount
 		if pending.maxEpoch > mapEpoch && pending.mapDeadline.IsZero() {
 			pending.mapDeadline = now.Add(mapTimeout)
 		}
 		if pending.maxEpoch > mapEpoch && now.Before(pending.mapDeadline) {
 			c.queue = append(c.queue, pending)
 		} else {
-			ready, writeCount = append(ready, pending), writeCount+len(pending.writes)
+			ready = append(ready, pending)
 		}
 	}
 	if len(c.queue) > 0 {
 		c.task.Schedule(mapPollInterval)
-	}
-	if writeCount > 0 {
-		// An entry in flight shows concurrency even if every batch has one write.
-		c.pacer.Record(now, writeCount+min(proposedBytes, 1))
 	}
 	return ready
 }

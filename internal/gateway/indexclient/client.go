@@ -28,7 +28,8 @@ func Start(base *node.Base, metrics promauto.Factory) *Client {
 	c.clocks.byGroup = map[uint32]groupClock{}
 	c.lookups = eventloop.NewBatcher(base.Loop, pace.LookupInterval, c.startReadRound)
 	c.lookups.FullCount = pace.FullLookupCount
-	c.commits = eventloop.NewBatcher(base.Loop, pace.CommitInterval, c.sendCommits)
+	c.commits = eventloop.NewScheduledBatcher(base.Loop, base.Loop.Pacing.GetCommitTime, c.sendCommits)
+	c.commits.EarlySchedule = pace.GetCertifiedCommitTime
 	c.readBarriers = metrics.NewCounter(prometheus.CounterOpts{
 		Name: "read_barriers_total", Help: "Lookup batches whose term the gateway could not confirm itself.",
 	})

@@ -30,12 +30,17 @@ type Commit struct {
 func (c *Client) Commit(task *eventloop.Task, commit *Commit, deadline time.Time) error {
 	commit.deadline = deadline
 	commit.finished.Reset()
-	c.commits.Add(commit)
+	if len(commit.Write.Receipts) > 0 {
+		c.commits.AddEarly(commit)
+	} else {
+		c.commits.Add(commit)
+	}
 	commit.finished.Wait(task)
 	return commit.err
 }
 
 func (c *Client) sendCommits(commits []*Commit) {
+	c.Loop.Pacing.CountWrites(len(commits))
 	describe := func(item *Commit) (uint32, int) { return item.GroupID, 1 }
 	eventloop.SplitBatch(commits, maxWritesPerRequest, describe, c.sendCommitRequest)
 }

@@ -38,7 +38,7 @@ type Client struct {
 // Start returns a client whose background work runs until base is closed.
 func Start(base *node.Base, metrics promauto.Factory) *Client {
 	c := &Client{Base: base, health: nodehealth.NewTracker(), lateness: newLatenessTracker()}
-	c.stores = eventloop.NewBatcher(base.Loop, pace.StoreInterval, c.sendStores)
+	c.stores = eventloop.NewScheduledBatcher(base.Loop, base.Loop.Pacing.GetStoreTime, c.sendStores)
 	c.fetches = eventloop.NewBatcher(base.Loop, 0, c.sendFetches) // they follow the paced lookups
 	c.hedges = metrics.NewCounter(prometheus.CounterOpts{Name: "hedges_total", Help: "Body fetches that outlasted the hedge delay."})
 	base.Go(c.trackSettledEpoch)

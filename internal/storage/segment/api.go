@@ -11,7 +11,6 @@ package segment
 import (
 	"errors"
 	"log/slog"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -48,9 +47,6 @@ type Options struct {
 	SegmentBytes int64
 	// LargeBodyBytes is the size from which a body gets its own file. By default, it is any above 1 MiB.
 	LargeBodyBytes int
-	// MaxCommitInterval bounds the spacing of group commits under concurrent load. The default is
-	// 2 ms, and a negative value disables pacing. A sequential caller is never delayed.
-	MaxCommitInterval time.Duration
 	// OnCorrupt, if set, is called after any method has dropped a corrupt copy, or found one unreadable.
 	// It runs on that method's goroutine, and must not block or call the Store.
 	OnCorrupt func(body.Hash)

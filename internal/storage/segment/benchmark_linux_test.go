@@ -73,32 +73,28 @@ func BenchmarkPutAndRead(b *testing.B) {
 	}
 }
 
-// BenchmarkPacedPuts issues 4 single puts of 1 KiB per millisecond, each on its own goroutine.
+// BenchmarkConcurrentPuts issues 4 single puts of 1 KiB per millisecond, each on its own goroutine.
 // Run it with -benchtime 1000x.
-func BenchmarkPacedPuts(b *testing.B) {
-	for _, interval := range []time.Duration{-1, defaultMaxCommitInterval} {
-		b.Run(interval.String(), func(b *testing.B) {
-			store := openStore(b, Options{Directory: b.TempDir(), MaxCommitInterval: interval})
-			defer closeStore(b, store)
-			var calls sync.WaitGroup
-			data, bodyCount, start := make([]byte, 1<<10), 0, getCPUTime(b)
-			for b.Loop() {
-				for range 4 {
-					value := Body{Hash: makeNumberedHash(bodyCount), Data: data}
-					bodyCount++
-					calls.Go(func() {
-						if err := store.Put([]Body{value}); err != nil {
-							b.Error(err)
-						}
-					})
+func BenchmarkConcurrentPuts(b *testing.B) {
+	store := openStore(b, Options{Directory: b.TempDir()})
+	defer closeStore(b, store)
+	var calls sync.WaitGroup
+	data, bodyCount, start := make([]byte, 1<<10), 0, getCPUTime(b)
+	for b.Loop() {
+		for range 4 {
+			value := Body{Hash: makeNumberedHash(bodyCount), Data: data}
+			bodyCount++
+			calls.Go(func() {
+				if err := store.Put([]Body{value}); err != nil {
+					b.Error(err)
 				}
-				time.Sleep(time.Millisecond)
-			}
-			calls.Wait()
-			reportCPUTime(b, start, bodyCount, "put-cpu-us/body")
-			b.ReportMetric(float64(bodyCount)/float64(store.Stats().CommitCount), "bodies/commit")
-		})
+			})
+		}
+		time.Sleep(time.Millisecond)
 	}
+	calls.Wait()
+	reportCPUTime(b, start, bodyCount, "put-cpu-us/body")
+	b.ReportMetric(float64(bodyCount)/float64(store.Stats().CommitCount), "bodies/commit")
 }
 
 // BenchmarkRestart opens 10 million bodies of 200 bytes (2.5 GB) with a cold page cache.

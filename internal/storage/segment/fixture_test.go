@@ -29,7 +29,7 @@ type reporter interface {
 func makeOptions(filesystem vfs.FS) Options {
 	return Options{
 		FS: filesystem, Directory: testDirectory, ClusterID: [16]byte{1, 2, 3}, NodeID: 7,
-		SegmentBytes: testSegmentBytes, LargeBodyBytes: testLargeBodyBytes, MaxCommitInterval: -1,
+		SegmentBytes: testSegmentBytes, LargeBodyBytes: testLargeBodyBytes,
 	}
 }
 

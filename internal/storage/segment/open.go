@@ -8,23 +8,19 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/fileutil"
-	"github.com/corvane/certkv/internal/pace"
 )
 
 const (
-	defaultSegmentBytes      = 64 << 20
-	minSegmentBytes          = 256
-	maxSegmentBytes          = 1 << 30
-	defaultLargeBodyBytes    = 1<<20 + 1
-	defaultMaxCommitInterval = 2 * time.Millisecond
-	commitIntervalPerCall    = time.Millisecond
+	defaultSegmentBytes   = 64 << 20
+	minSegmentBytes       = 256
+	maxSegmentBytes       = 1 << 30
+	defaultLargeBodyBytes = 1<<20 + 1
 )
 
 // Open locks the directory, checks that it belongs to this cluster and node, loads the index and
@@ -44,7 +40,6 @@ func Open(options Options) (*Store, error) {
 	}
 	s.treeBuilds.slots = make(chan struct{}, maxTreeBuildCount)
 	s.files.openFile, s.files.files = s.openForRead, make(map[fileKey]*sharedFile)
-	s.commits.pacer = pace.Pacer{PerItem: commitIntervalPerCall, Max: options.MaxCommitInterval}
 	err := options.FS.MkdirAll(options.Directory, 0o700)
 	if err != nil {
 		return nil, fmt.Errorf("create directory %s: %w", options.Directory, err)
@@ -67,7 +62,6 @@ func (o *Options) applyDefaults() error {
 		}
 	}
 	o.LargeBodyBytes = cmp.Or(o.LargeBodyBytes, defaultLargeBodyBytes)
-	o.MaxCommitInterval = cmp.Or(o.MaxCommitInterval, defaultMaxCommitInterval)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	if o.OnCorrupt == nil {
 		o.OnCorrupt = func(body.Hash) {}

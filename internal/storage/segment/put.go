@@ -7,13 +7,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/buffer"
-	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/storage/diskqueue"
 )
 
@@ -36,7 +34,6 @@ type commitGroup struct {
 type commitQueue struct {
 	mutex     sync.Mutex
 	pending   *commitGroup
-	pacer     pace.Pacer // guarded by Store.writerMutex
 	syncCount atomic.Int64
 }
 
@@ -176,11 +173,9 @@ func (s *Store) commitRecords(records []record) error {
 	}
 
 	s.writerMutex.Lock()
-	time.Sleep(queue.pacer.Delay(time.Now()))
 	queue.mutex.Lock()
 	queue.pending = nil
 	queue.mutex.Unlock()
-	queue.pacer.Record(time.Now(), group.callCount)
 	group.err = s.appendRecords(group.records)
 	s.writerMutex.Unlock()
 	close(group.done)

@@ -266,7 +266,7 @@ func TestCompactionRespectsChangesDuringCopy(t *testing.T) {
 func TestConcurrentOperationsKeepBodies(t *testing.T) {
 	t.Parallel()
 	runOnFilesystems(t, func(t *testing.T, options Options) {
-		options.SegmentBytes, options.LargeBodyBytes, options.MaxCommitInterval = 256<<10, 60_000, 0
+		options.SegmentBytes, options.LargeBodyBytes = 256<<10, 60_000
 		store := openStore(t, options)
 		stable := makeBodies(0, 30, 2000)
 		requireNoError(t, store.Put(stable))

@@ -1,0 +1,28 @@
+package pace
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestPutsAndDeletesOfARoundCommitTogether(t *testing.T) {
+	for writeCount, expectedInterval := range map[int]time.Duration{100: writeInterval, minShortRoundRate: shortWriteInterval} {
+		var controller Controller
+		now := time.Unix(1_000_000, 0)
+		controller.Update(now.Add(-time.Second))
+		controller.CountWrites(writeCount)
+		controller.Update(now)
+		for range 50 {
+			now = now.Add(Tick)
+			storeTime := controller.GetStoreTime(now)
+			require.WithinRange(t, storeTime, now.Add(Tick), now.Add(expectedInterval))
+			require.Equal(t, expectedInterval, controller.GetStoreTime(storeTime).Sub(storeTime))
+			commitTime := controller.GetCommitTime(storeTime)
+			require.Equal(t, commitTime, GetCertifiedCommitTime(storeTime.Add(Tick)))
+			require.Equal(t, CommitInterval, GetCertifiedCommitTime(commitTime).Sub(commitTime))
+			require.Equal(t, commitTime.Add(Tick), GetEntryTime(commitTime))
+		}
+	}
+}
