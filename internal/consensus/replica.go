@@ -22,18 +22,19 @@ type Replica struct {
 	applyTask, readTask, hedgeTask, snapshotTask, scrubTask, archiveTask Task
 
 	// Guarded by Host.mutex.
-	node           *protocol.Node
-	store          *Store // the store that the newest log record names; holds one reference
-	nodeGeneration int    // counts the replacements of node
-	isDirty        bool
-	isStopped      bool
-	applyQueue     applyQueue
-	lastReadStart  time.Time
-	hedgeIndex     uint64 // the entry whose commit hedgeTask checks, or 0
-	outgoing       *outgoingSnapshot
-	incoming       incomingSnapshot
-	scrub          scrubState
-	archive        archiveFiles
+	node                *protocol.Node
+	store               *Store // the store that the newest log record names; holds one reference
+	nodeGeneration      int    // counts the replacements of node
+	preferredSuccessors []uint32
+	isDirty             bool
+	isStopped           bool
+	applyQueue          applyQueue
+	lastReadStart       time.Time
+	hedgeIndex          uint64 // the entry whose commit hedgeTask checks, or 0
+	outgoing            *outgoingSnapshot
+	incoming            incomingSnapshot
+	scrub               scrubState
+	archive             archiveFiles
 
 	// machineStore is the store of the last Restore. It holds one reference. Only the apply task
 	// replaces it, under Host.mutex.
@@ -116,6 +117,15 @@ func (r *Replica) SetPeers(nodeIDs []uint32) {
 	node := r.lock()
 	r.options.Peers = slices.Clone(nodeIDs)
 	node.SetPeers(r.options.Peers)
+}
+
+// SetPreferredSuccessors names the nodes whose voters campaign first, and receive entries at once. Voters that
+// disagree on them risk only a split vote.
+func (r *Replica) SetPreferredSuccessors(nodeIDs []uint32) {
+	defer r.host.unlock()
+	node := r.lock()
+	r.preferredSuccessors = slices.Clone(nodeIDs)
+	node.SetPreferredSuccessors(r.preferredSuccessors)
 }
 
 // TransferLeadership starts a transfer to the voter on nodeID. Only the leader accepts it, and only

@@ -43,7 +43,8 @@ func newReplica(h *Host, options ReplicaOptions) *Replica {
 func (r *Replica) startNode(recovered protocol.Recovered) {
 	node, err := protocol.NewNode(protocol.Config{
 		GroupID: r.GroupID(), ID: r.ID(), Peers: r.options.Peers, IsEager: r.options.IsEager,
-		RetainedLogBytes: r.host.options.RetainedLogBytes, Logger: r.logger, Output: (*replicaOutput)(r),
+		PreferredSuccessors: r.preferredSuccessors,
+		RetainedLogBytes:    r.host.options.RetainedLogBytes, Logger: r.logger, Output: (*replicaOutput)(r),
 		Random: rand.New(rand.NewPCG(drawRandomID(), drawRandomID())),
 	}, recovered)
 	if err != nil {

@@ -82,7 +82,15 @@ func (n *Node) getElectionTimeout() int {
 func (n *Node) listSuccessors(leader uint64) []uint64 {
 	voters := slices.DeleteFunc(n.membership.ListVoters(), func(id uint64) bool { return id == leader })
 	first := (n.getTerm() + uint64(n.config.GroupID)) % uint64(max(len(voters), 1))
-	return slices.Concat(voters[first:], voters[:first])
+	var preferred, others []uint64
+	for _, id := range slices.Concat(voters[first:], voters[:first]) {
+		if slices.Contains(n.config.PreferredSuccessors, GetReplicaNodeID(id)) {
+			preferred = append(preferred, id)
+		} else {
+			others = append(others, id)
+		}
+	}
+	return append(preferred, others...)
 }
 
 func (n *Node) tickElection() {

@@ -22,14 +22,15 @@ const (
 
 // Config configures a Node.
 type Config struct {
-	GroupID          uint32
-	ID               uint64
-	Peers            []uint32 // nodes to poll besides the known members
-	IsEager          bool     // withhold no append
-	RetainedLogBytes int
-	Random           *rand.Rand // must differ between starts: it supplies the nonces
-	Logger           *slog.Logger
-	Output           Output
+	GroupID             uint32
+	ID                  uint64
+	Peers               []uint32 // nodes to poll besides the known members
+	PreferredSuccessors []uint32 // nodes whose voters campaign first, and so receive entries at once
+	IsEager             bool     // withhold no append
+	RetainedLogBytes    int
+	Random              *rand.Rand // must differ between starts: it supplies the nonces
+	Logger              *slog.Logger
+	Output              Output
 }
 
 // Recovered is what a replica found on disk. Log contains Applied. The zero value is an empty replica.
@@ -123,6 +124,9 @@ func (n *Node) IsLeader() bool { return n.role == raft.StateLeader }
 func (n *Node) NeedsPromptApply() bool {
 	return n.config.IsEager || n.IsLeader() || n.leader == raft.None || len(n.reads.batches) > 0
 }
+
+// SetPreferredSuccessors replaces Config.PreferredSuccessors.
+func (n *Node) SetPreferredSuccessors(nodeIDs []uint32) { n.config.PreferredSuccessors = nodeIDs }
 
 // SetPeers replaces Config.Peers.
 func (n *Node) SetPeers(nodeIDs []uint32) { n.config.Peers = nodeIDs }

@@ -76,7 +76,7 @@ func (s *Supervisor) StartStored() error {
 // SuperviseGroups takes one step toward current in every group, and returns the stats for the next
 // heartbeat. Call it again after a new map, after a change of a replica's status, and every Interval.
 func (s *Supervisor) SuperviseGroups(ctx context.Context, current *clustermap.Map, now time.Time) *wire.ControlStats {
-	stats := &wire.ControlStats{}
+	stats, leaders := &wire.ControlStats{}, listPreferredLeaders(current)
 	for _, groupID := range slices.Sorted(maps.Keys(current.Groups)) {
 		group := current.Groups[groupID]
 		if err := s.followAssignment(ctx, current, group); err != nil && ctx.Err() == nil {
@@ -91,6 +91,9 @@ func (s *Supervisor) SuperviseGroups(ctx context.Context, current *clustermap.Ma
 			replica.peers = peers
 			replica.SetPeers(peers)
 		}
+		if group.Id != clustermap.RootGroupID {
+			replica.SetPreferredSuccessors(leaders)
+		}
 		status := replica.Status()
 		stats.IsRecovering = stats.IsRecovering || !status.IsCaughtUp
 		if !status.IsServingLeader {
@@ -101,6 +104,15 @@ func (s *Supervisor) SuperviseGroups(ctx context.Context, current *clustermap.Ma
 		replica.transferToPreferred(current, group, now)
 	}
 	return stats
+}
+
+// listPreferredLeaders returns the nodes that already wake and sync in every write round. As the followers that a
+// commit waits for, they cost less than the others. See journal/write-rounds.md.
+func listPreferredLeaders(current *clustermap.Map) (nodeIDs []uint32) {
+	for _, group := range current.Groups {
+		nodeIDs = append(nodeIDs, group.PreferredLeader)
+	}
+	return nodeIDs
 }
 
 func (s *Supervisor) followAssignment(ctx context.Context, current *clustermap.Map, group *wire.Group) error {
