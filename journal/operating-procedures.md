@@ -79,3 +79,41 @@ and interrupted imports and exports. An export at the end equalled one from the 
 |---|---|
 | Ctrl-C during an export reported that the gateway was unavailable. | The Go client returns the cause of the cancellation. |
 | With all control nodes stopped, `/readyz` answered 200 while every request got 503. | Readiness fails as soon as the gateway refuses tokens. |
+
+## Details behind the procedures
+
+A storage node is also `suspect` if most writes to it take 300 ms plus 8 times as long as on another member. It is tried again after 5 s, and after 4 times as long each
+further time, up to 10 minutes or its restart. It becomes `dead` after the repair delay, or 30 s if that is longer. Two domains and a third of the nodes always stay in use.
+
+The repair delay is 4 times as long if a domain has several storage nodes and each is silent or has been back for under 10 s. It is at least 10 s for a control node.
+A node that returns within it copies only the writes that it missed. One that keeps returning receives no rebalanced data for up to 10 minutes.
+
+A gateway stops in three steps:
+
+1. For `--shutdown-delay` (10 s in the example unit, otherwise 0), `/readyz` answers 503 and everything else is served as usual.
+2. It refuses new connections (before Linux 5.7, only in step 3). Each open one gets `Connection: close` with its next response.
+3. Once no request was in progress for 1 s, and after 8 s at the latest, it closes the idle connections and finishes the remaining requests.
+
+So no request fails behind a load balancer. A client without one must connect to another gateway when it is refused, and must notice
+that an idle connection was closed, as common HTTP libraries do. It can lose only a request that is on the wire, on a long idle connection, at the instant of step 3. With a single gateway, connections are refused until it is back.
+
+`certkv missing` lists a key once a reconciliation has found that each such node lacks the value. Until then, its placement group is **unconfirmed**
+if a node that is up does not answer a member's fetches, or if no member that is up has completed a reconciliation since its start
+(or, while another is down, since it last missed writes).
+`status` counts these groups. `missing` names the unresponsive nodes, and lists the keys that depend on them separately.
+
+After `declare-lost`, the root group reads voters and ranges from the index groups, which needs every remaining control node. Until then the groups that continued without
+a quorum answer 503. New versions and group ids are far above the old ones. If a range was lost in the middle of a move, its keys get 503, and `certkv status` prints
+the `range move --accept-loss` command that makes it usable and empty.
+
+| trigger | what moves |
+|---|---|
+| The largest group exceeds the smallest by 1 million keys and 20%. | Up to 500,000 keys per move. A tenant that only appends gives up its oldest keys. |
+| A group serves 600,000 reads/s, with a write counted as 32, and 30% more than the least busy one. | A range with about half the difference. The writes to one key, or appends at one position, cannot be divided. |
+
+| command | limit |
+|---|---|
+| `tenant create` | 40 MiB of records: about 35 bytes plus the name for each tenant that is not purged, and 60 for each token |
+| `tenant token create` | 64 tokens per tenant, and 44 MiB of records |
+| `range move`, and automatic moves | 4 MiB of routes. A move adds up to two, and a range that lies wholly inside a purged tenant is merged into its neighbor. Moving adjacent ranges to one group merges their routes, and is always allowed. |
+| `credentials issue` | 65,536 nodes in the cluster's life, because a removed node's record revokes its certificate. A gateway keeps no state, so give a replacement the credentials of the stopped one. |
