@@ -286,6 +286,7 @@ paths:
       summary: Send up to 128 independent gets, heads, puts and deletes
       description: >-
         Both bodies are frames: a 16-bit id, a 16-bit header size and a 32-bit body size, all big-endian, then the header and the body.
+        A response has its request's id.
         A request's header is `METHOD TARGET` and header fields, each ended by CRLF. A frame's body is up to 32 KiB, and the request up to 256 KiB.
       tags: [tenant]
       requestBody:
