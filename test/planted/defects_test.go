@@ -7,9 +7,9 @@ var lostBody = []history.Promise{history.PromiseDurable, history.PromiseCopies}
 
 // omitReferences damages the replicas of node 1 in a way that no scrub finds.
 var omitReferences = substitution{
-	"control/index/references.go", "			response.References, spare =",
+	"control/index/references.go", "			response.References = append",
 	"if g := s.getGroup(request.GroupId); g != nil && uint32(g.replica.(interface{ ID() uint64 }).ID()) == 1 {\n" +
-		"references = references[:0]\n}\nresponse.References, spare =",
+		"references = references[:0]\n}\nresponse.References = append",
 }
 
 var defects = []defect{

@@ -136,6 +136,18 @@ var removedSafeguards = []struct {
 		substitution{"storage/segment/writer.go", "!s.checkSegment(s.active.identity.fileID)", "false"},
 	},
 	{
+		"floor of a shared scan", "storage", "TestSharedScanDeletesAndReportsUnderItsOwnFence",
+		substitution{"storage/reconcile/pass.go", "references, current.epochFloor)", "references, epochFloor)"},
+	},
+	{
+		"order of shared and earlier lists", "storage", "TestSharedScanDoesNotDeleteWhatANewerListBrought",
+		substitution{"storage/reconcile/sharing.go", "getFloor(candidate.prefix)+1", "getFloor(candidate.prefix)"},
+	},
+	{
+		"fence of a shared scan", "control/index", "TestScanIsSharedOnlyWhileItIsValid",
+		substitution{"control/index/shared_lists.go", "fencedFloor >= minFloor", "fencedFloor > 0"},
+	},
+	{
 		"read barrier of reference lists", "control/index", "TestLaggingFollowerListsEveryCommittedReference",
 		substitution{"control/index/references.go", "serveAfterBarrier(", "serveSnapshot("},
 	},

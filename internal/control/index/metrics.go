@@ -10,7 +10,8 @@ import (
 )
 
 type metrics struct {
-	lookups, lookupMisses, applyReads, writeEntries, sweptKeys, scannedReferences prometheus.Counter
+	lookups, lookupMisses, applyReads, writeEntries, sweptKeys prometheus.Counter
+	listedReferences, scannedReferences                        prometheus.Counter
 
 	writes map[wire.WriteStatus]prometheus.Counter
 }
@@ -26,7 +27,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		applyReads:        factory.NewCounter(getOptions("apply_reads_total", "Heads that apply read from the database.")),
 		writeEntries:      factory.NewCounter(getOptions("write_entries_total", "Log entries proposed for writes.")),
 		sweptKeys:         factory.NewCounter(getOptions("swept_keys_total", "Expired or purged keys proposed for removal.")),
-		scannedReferences: factory.NewCounter(getOptions("listed_references_total", "References sent to storage nodes.")),
+		scannedReferences: factory.NewCounter(getOptions("scanned_references_total", "References read from the database for storage nodes.")),
+		listedReferences:  factory.NewCounter(getOptions("listed_references_total", "References sent to storage nodes.")),
 		writes:            map[wire.WriteStatus]prometheus.Counter{},
 	}
 	writes := factory.NewCounterVec(getOptions("writes_total", "Writes answered, by status."), []string{"status"})

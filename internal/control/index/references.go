@@ -12,7 +12,7 @@ import (
 // ListReferences serves wire.ListReferences.
 func (s *Service) ListReferences(request *wire.ListReferencesRequest, reply func(*wire.ListReferencesResponse, error)) {
 	serveScan(s, request.GroupId, reply, func(read *state.Snapshot) (*wire.ListReferencesResponse, error) {
-		response := &wire.ListReferencesResponse{EpochFloor: read.EpochFloor, OwnedSpans: read.GetOwnedSpans()}
+		response := &wire.ListReferencesResponse{EpochFloor: read.EpochFloor, OwnedSpans: read.GetOwnedSpans(), FencedFloor: request.FencedFloor}
 		byteCount := 0
 		var spare []byte
 		for _, encoded := range request.Prefixes {
@@ -20,22 +20,41 @@ func (s *Service) ListReferences(request *wire.ListReferencesRequest, reply func
 			if err != nil {
 				return nil, rpc.Errorf(rpc.CodeInvalid, "%v", err)
 			}
-			if spare == nil {
-				spare = make([]byte, 0, state.EstimateReplyBytes(read.KeyCount, prefix, len(request.Prefixes)))
-			}
-			references, err := read.AppendReferences(spare, prefix)
+			listed, err := s.listPrefix(request, read, prefix, &spare)
 			if err != nil {
 				return nil, err
 			}
-			response.References, spare = append(response.References, references), references[len(references):]
+			references := listed.references
+			response.References = append(response.References, references)
+			response.FencedFloor = min(response.FencedFloor, listed.fencedFloor)
 			byteCount += len(references)
 			if byteCount >= state.MaxReferenceBytes {
 				break
 			}
 		}
-		s.metrics.scannedReferences.Add(float64(byteCount / state.ReferenceSize))
+		s.metrics.listedReferences.Add(float64(byteCount / state.ReferenceSize))
 		return response, s.checkIndependence(request.GroupId)
 	})
+}
+
+// listPrefix appends the result of a new scan to spare, the unused part of the buffer of the request's scans.
+func (s *Service) listPrefix(request *wire.ListReferencesRequest, read *state.Snapshot, prefix body.Prefix, spare *[]byte) (referenceScan, error) {
+	scan := func() (referenceScan, error) {
+		if *spare == nil {
+			*spare = make([]byte, 0, state.EstimateReplyBytes(read.KeyCount, prefix, len(request.Prefixes)))
+		}
+		references, err := read.AppendReferences(*spare, prefix)
+		if err != nil {
+			return referenceScan{}, err
+		}
+		*spare = references[len(references):]
+		s.metrics.scannedReferences.Add(float64(len(references) / state.ReferenceSize))
+		return referenceScan{references, request.FencedFloor, read.GetOwnedSpans()}, s.checkIndependence(request.GroupId)
+	}
+	if request.MinSharedFloor == 0 || read.EpochFloor < request.FencedFloor {
+		return scan()
+	}
+	return s.sharedLists.getOrScan(sharedListKey{request.GroupId, prefix}, request.MinSharedFloor, read.GetOwnedSpans(), scan)
 }
 
 // FindKeys serves wire.FindKeys, on any replica. A limit of 0 selects the largest limit.

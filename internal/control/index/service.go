@@ -61,6 +61,7 @@ type Service struct {
 	// Separate pools keep slow requests from delaying fast ones.
 	lookupWorkers, commitWorkers, listWorkers, standbyWorkers, scanWorkers *workerPool
 	listShares                                                             *fairshare.Pool // of listWorkers
+	sharedLists                                                            *sharedLists
 
 	mutex  sync.Mutex // serializes changes of groups
 	groups atomic.Pointer[map[uint32]*group]
@@ -83,6 +84,7 @@ func NewService(options Options) *Service {
 		listWorkers:    newWorkerPool(options.Runtime, "index list", readWorkerCount, false),
 		listShares:     fairshare.NewPool(int64(readWorkerCount)),
 		scanWorkers:    newWorkerPool(options.Runtime, "index scan", max(1, options.CoreCount/coresPerScanWorker), true),
+		sharedLists:    newSharedLists(options.Runtime),
 	}
 	service.groups.Store(&map[uint32]*group{})
 	return service
@@ -181,6 +183,7 @@ func (s *Service) Close() {
 	s.listWorkers.close()
 	s.standbyWorkers.close()
 	s.scanWorkers.close()
+	s.sharedLists.expiryTask.Stop()
 }
 
 func (s *Service) getGroup(groupID uint32) *group { return (*s.groups.Load())[groupID] }

@@ -71,6 +71,7 @@ func (s *Scheduler) listOrders(node *observedNode) []*wire.ReconcileOrder {
 		order := &wire.ReconcileOrder{Prefix: s.state.Map.PlacementGroups[member.index].Prefix, MinEpochFloor: floor}
 		rank := math.MaxInt
 		order.IsRepair = done < s.state.GetLastLossEpoch(member.index, member.slot)
+		order.IsShared = done < max(required, s.passFloor)
 		if order.IsRepair {
 			rank = s.countLiveCopies(member.index)
 		} else if done < required {

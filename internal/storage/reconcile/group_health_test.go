@@ -34,7 +34,7 @@ func TestGroupIsSkippedOnlyAfterASlowFailure(t *testing.T) {
 			lister := &failingLister{delay: delay}
 			reconciler := New(Config{Lister: lister, Runtime: pace.SystemRuntime{}, Logger: slog.New(slog.DiscardHandler)})
 			for range 2 {
-				require.Empty(t, reconciler.queryGroup(t.Context(), 2, []uint32{1}, []body.Prefix{{}}, minListTimeout))
+				require.Empty(t, reconciler.queryGroup(t.Context(), 2, []uint32{1}, []body.Prefix{{}}, listQuery{}, minListTimeout))
 			}
 			require.Equal(t, expectedCallCount, lister.callCount, "delay=%s", delay)
 		})

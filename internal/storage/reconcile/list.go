@@ -31,8 +31,12 @@ const (
 	maxRelistCount = 2
 )
 
+// listQuery has the floors of a wire.ListReferencesRequest.
+type listQuery struct{ epochFloor, minSharedFloor uint64 }
+
 // referenceList holds the references of one placement group.
 type referenceList struct {
+	pass       *pass
 	references []reference // sorted and distinct
 	// fencedSnapshots are the snapshots that had applied the pass's floor. A snapshot with a
 	// lower floor contributes references, but may lack a put that is not pinned either.
@@ -48,9 +52,12 @@ type groupAnswer struct {
 
 // listReferences returns one list per pass, and the replicas that answered, none of which is in excluded.
 // A group that does not answer leaves the lists incomplete.
-func (r *Reconciler) listReferences(ctx context.Context, passes []*pass, epochFloor uint64, excluded replicaSet) ([]referenceList, replicaSet) {
+func (r *Reconciler) listReferences(ctx context.Context, passes []*pass, query listQuery, excluded replicaSet) ([]referenceList, replicaSet) {
 	lists := make([]referenceList, len(passes))
-	selector := &replicaSelector{rotation: r.drawRotation(), excluded: excluded, answered: replicaSet{}}
+	for index, current := range passes {
+		lists[index].pass = current
+	}
+	selector := &replicaSelector{rotation: r.drawRotation(), isShared: query.minSharedFloor != 0, excluded: excluded, answered: replicaSet{}}
 	doublingCount := maxListDoublings
 	for _, current := range passes {
 		doublingCount = min(doublingCount, current.failureCount)
@@ -67,7 +74,8 @@ func (r *Reconciler) listReferences(ctx context.Context, passes []*pass, epochFl
 		if len(prefixes) == 0 || relistCount > 0 && !r.config.Runtime.Sleep(ctx, relistDelay) {
 			return lists, selector.answered
 		}
-		haveAllAnswered := r.extendLists(ctx, selector, prefixes, incomplete, epochFloor, timeout)
+		haveAllAnswered := r.extendLists(ctx, selector, prefixes, incomplete, query, timeout)
+		query.minSharedFloor = 0
 		if !haveAllAnswered || relistCount == maxRelistCount {
 			return lists, selector.answered
 		}
@@ -77,7 +85,7 @@ func (r *Reconciler) listReferences(ctx context.Context, passes []*pass, epochFl
 // confirmLists merges a second list, from replicas outside answered, into each complete one of lists, and returns
 // the references that each has gained. A list stays complete only if the second one is complete by itself.
 // One damaged replica contributes to at most one of the two, so the union lacks no reference.
-func (r *Reconciler) confirmLists(ctx context.Context, passes []*pass, lists []referenceList, epochFloor uint64, answered replicaSet) [][]reference {
+func (r *Reconciler) confirmLists(ctx context.Context, passes []*pass, lists []referenceList, query listQuery, answered replicaSet) [][]reference {
 	var indexes []int
 	var completePasses []*pass
 	for index, list := range lists {
@@ -85,7 +93,7 @@ func (r *Reconciler) confirmLists(ctx context.Context, passes []*pass, lists []r
 			indexes, completePasses = append(indexes, index), append(completePasses, passes[index])
 		}
 	}
-	secondLists, _ := r.listReferences(ctx, completePasses, epochFloor, answered)
+	secondLists, _ := r.listReferences(ctx, completePasses, query, answered)
 	gained := make([][]reference, len(lists))
 	for position, index := range indexes {
 		list, second := &lists[index], secondLists[position]
@@ -97,7 +105,7 @@ func (r *Reconciler) confirmLists(ctx context.Context, passes []*pass, lists []r
 
 // extendLists adds one answer of every index group to each list.
 func (r *Reconciler) extendLists(ctx context.Context, selector *replicaSelector, prefixes []body.Prefix, lists []*referenceList,
-	epochFloor uint64, timeout time.Duration,
+	query listQuery, timeout time.Duration,
 ) (haveAllAnswered bool) {
 	current := r.config.GetMap()
 	groupIDs := current.ListIndexGroups()
@@ -105,7 +113,7 @@ func (r *Reconciler) extendLists(ctx context.Context, selector *replicaSelector,
 	r.config.Runtime.RunAll(len(groupIDs), maxConcurrentLists, func(index int) {
 		// Nodes start at different groups, so that a repair storm does not arrive at one group after another.
 		index = (index + int(r.config.NodeID)) % len(groupIDs)
-		answers[index] = r.queryGroup(ctx, groupIDs[index], selector.listCandidates(current, groupIDs[index]), prefixes, timeout)
+		answers[index] = r.queryGroup(ctx, groupIDs[index], selector.listCandidates(current, groupIDs[index]), prefixes, query, timeout)
 	})
 	work := r.config.CPUThrottle.StartWork()
 	defer work.Pause()
@@ -122,7 +130,8 @@ func (r *Reconciler) extendLists(ctx context.Context, selector *replicaSelector,
 			for encoded := range slices.Chunk(answer.encodedReferences, encodedReferenceSize) {
 				list.references = append(list.references, reference{body.Hash(encoded), binary.BigEndian.Uint32(encoded[body.HashSize:])})
 			}
-			if answer.snapshot.EpochFloor >= epochFloor {
+			list.pass.recordAnswer(answer.snapshot.ListReferencesResponse, query)
+			if answer.snapshot.EpochFloor >= query.epochFloor {
 				list.fencedSnapshots = append(list.fencedSnapshots, answer.snapshot)
 			}
 		}
@@ -170,9 +179,10 @@ func coversKeySpace(snapshots []ReplicaResponse) bool {
 }
 
 // queryGroup returns answers for the first prefixes: for all of them, unless the group failed.
-func (r *Reconciler) queryGroup(ctx context.Context, groupID uint32, nodeIDs []uint32, prefixes []body.Prefix, timeout time.Duration) (answers []groupAnswer) {
+func (r *Reconciler) queryGroup(ctx context.Context, groupID uint32, nodeIDs []uint32, prefixes []body.Prefix, query listQuery, timeout time.Duration,
+) (answers []groupAnswer) {
 	for len(prefixes) > 0 && len(nodeIDs) > 0 && r.groups.tryStartCall(groupID, r.config.Runtime.Now(), timeout) {
-		request := &wire.ListReferencesRequest{GroupId: groupID}
+		request := &wire.ListReferencesRequest{GroupId: groupID, FencedFloor: query.epochFloor, MinSharedFloor: query.minSharedFloor}
 		for _, prefix := range prefixes {
 			request.Prefixes = append(request.Prefixes, prefix.Encode())
 		}

@@ -19,6 +19,12 @@ type pass struct {
 	order *order // its prefix is constant; the rest is guarded by Reconciler.mutex
 	// failureCount is that of the order when the pass started.
 	failureCount int
+	// minSharedFloor is the result of getMinSharedFloor.
+	minSharedFloor uint64
+	// epochFloor is that of the batch, or the lower one under which another member started a shared scan.
+	epochFloor uint64
+	// listedFloor is the highest floor of a snapshot that answered.
+	listedFloor uint64
 	// isComplete: two lists were complete, and each listed body is fsynced here, in missing, or no longer referenced.
 	isComplete bool
 	missing    []reference
@@ -26,9 +32,9 @@ type pass struct {
 	answeredSources []uint32
 }
 
-func (p *pass) buildReport(epochFloor uint64) *wire.ReconcileReport {
+func (p *pass) buildReport() *wire.ReconcileReport {
 	return &wire.ReconcileReport{
-		Prefix: p.order.prefix.Encode(), EpochFloor: epochFloor, IsComplete: p.isComplete,
+		Prefix: p.order.prefix.Encode(), EpochFloor: p.epochFloor, IsComplete: p.isComplete,
 		MissingCount: uint32(len(p.missing)), MissingHashes: concatenateHashes(p.missing[:min(len(p.missing), maxReportedHashes)]),
 		AnsweredNodeIds: p.answeredSources,
 	}
@@ -37,15 +43,24 @@ func (p *pass) buildReport(epochFloor uint64) *wire.ReconcileReport {
 // runPasses lists, pulls and deletes for each pass, and returns the weight of the batch. epochFloor was
 // read before any list, and stays fixed.
 func (r *Reconciler) runPasses(ctx context.Context, passes []*pass, epochFloor uint64) (weight int64) {
-	lists, answered := r.listReferences(ctx, passes, epochFloor, nil)
+	query := listQuery{epochFloor, combineSharedFloors(passes)}
+	lists, answered := r.listReferences(ctx, passes, query, nil)
 	for index, current := range passes {
 		current.missing = r.selectAbsent(lists[index].references)
 		weight += int64(len(lists[index].references))*referenceWeight + sumSizes(current.missing)
 	}
-	// The first list suffices for pulls, so repair does not wait for the second.
-	_, err := r.pullMissing(ctx, passes, healthySources)
+	// The first list suffices for pulls, so repair does not wait for the second. That is read while it can be shared.
+	var err error
+	var gainedLists [][]reference
+	r.config.Runtime.RunAll(2, 2, func(taskIndex int) {
+		if taskIndex == 0 {
+			_, err = r.pullMissing(ctx, passes, healthySources)
+		} else {
+			gainedLists = r.confirmLists(ctx, passes, lists, query, answered)
+		}
+	})
 	var extended []*pass
-	for index, gained := range r.confirmLists(ctx, passes, lists, epochFloor, answered) {
+	for index, gained := range gainedLists {
 		current := passes[index]
 		current.isComplete = lists[index].isComplete
 		if absent := r.selectAbsent(gained); len(absent) > 0 {
@@ -59,7 +74,7 @@ func (r *Reconciler) runPasses(ctx context.Context, passes []*pass, epochFloor u
 	// Deletion goes on after a failed pull, because it makes room on a full disk.
 	for index, current := range passes {
 		if lists[index].isComplete && ctx.Err() == nil {
-			if !r.deleteUnlisted(current.order.prefix, lists[index].references, epochFloor) {
+			if !r.deleteUnlisted(current.order.prefix, lists[index].references, current.epochFloor) {
 				current.isComplete = false
 			}
 		}
@@ -128,8 +143,9 @@ func (r *Reconciler) forgetUnreferenced(ctx context.Context, passes []*pass, epo
 	if len(passes) == 0 {
 		return
 	}
-	lists, answered := r.listReferences(ctx, passes, epochFloor, nil)
-	r.confirmLists(ctx, passes, lists, epochFloor, answered)
+	query := listQuery{epochFloor: epochFloor}
+	lists, answered := r.listReferences(ctx, passes, query, nil)
+	r.confirmLists(ctx, passes, lists, query, answered)
 	for index, list := range lists {
 		current := passes[index]
 		current.isComplete = current.isComplete && list.isComplete

@@ -44,6 +44,7 @@ type order struct {
 	prefix        body.Prefix
 	minEpochFloor uint64
 	isRepair      bool
+	isShared      bool
 	receiveTime   time.Time
 	retryTime     time.Time
 	failureCount  int    // consecutive passes that were not done
@@ -71,6 +72,7 @@ type Reconciler struct {
 	orders      []*order // most urgent first
 	claims      []body.Prefix
 	batchLength int
+	listed      listedFloors
 	outbox      outbox
 	restores    restoreQueue
 	drops       dropProgress
@@ -100,7 +102,7 @@ func (r *Reconciler) replaceOrders(received []*wire.ReconcileOrder) {
 		if next == nil || next.minEpochFloor != message.MinEpochFloor {
 			next = &order{prefix: prefix, minEpochFloor: message.MinEpochFloor, receiveTime: now}
 		}
-		next.isRepair = message.IsRepair
+		next.isRepair, next.isShared = message.IsRepair, message.IsShared
 		if next.isReporting && r.outbox.findReport(message.Prefix) < 0 {
 			next.isReporting, next.retryTime = false, now.Add(repeatDelay)
 		}
@@ -154,14 +156,18 @@ func (r *Reconciler) ClaimBatch() *Batch {
 	current, now := r.config.GetMap(), r.config.Runtime.Now()
 	var passes []*pass
 	for _, candidate := range r.orders {
-		// A repair does not wait for the lists of audits.
-		if len(passes) == r.batchLength || len(passes) > 0 && passes[0].order.isRepair && !candidate.isRepair {
+		// A repair does not wait for the lists of audits, and an audit would keep a batch from sharing its scans.
+		if len(passes) == r.batchLength || len(passes) > 0 &&
+			(passes[0].order.isRepair && !candidate.isRepair || passes[0].order.isShared && !candidate.isShared) {
 			break
 		}
 		// An order for another prefix length waits for the next map or is replaced by the next heartbeat.
 		if candidate.prefix.Length == current.PrefixLength && r.isMember(current, candidate.prefix.FirstHash()) &&
 			candidate.isDue(now, current) && r.tryClaim(candidate.prefix) {
-			passes = append(passes, &pass{order: candidate, failureCount: candidate.failureCount})
+			passes = append(passes, &pass{
+				order: candidate, failureCount: candidate.failureCount, epochFloor: current.EpochFloor,
+				minSharedFloor: r.getMinSharedFloor(candidate, current),
+			})
 		}
 	}
 	if len(passes) == 0 {
@@ -180,8 +186,9 @@ func (b *Batch) Run(ctx context.Context) {
 	r.batchLength = int(max(1, min(targetBatchWeight*int64(len(b.passes))/max(weight, 1), maxBatchLength)))
 	for _, finished := range b.passes {
 		r.releaseClaim(finished.order.prefix)
+		r.listed.raiseFloor(finished.order.prefix, finished.listedFloor)
 		if ctx.Err() == nil {
-			r.recordPass(finished, b.epochFloor)
+			r.recordPass(finished)
 		}
 	}
 }
@@ -208,14 +215,14 @@ func (r *Reconciler) releaseClaim(prefix body.Prefix) {
 	r.claims = slices.DeleteFunc(r.claims, func(claimed body.Prefix) bool { return claimed == prefix })
 }
 
-func (r *Reconciler) recordPass(finished *pass, epochFloor uint64) {
-	r.outbox.addReport(finished.buildReport(epochFloor))
+func (r *Reconciler) recordPass(finished *pass) {
+	r.outbox.addReport(finished.buildReport())
 	r.Counters.MissingBodies.Add(int64(len(finished.missing)))
 	progress := finished.order
-	progress.attemptFloor = epochFloor
+	progress.attemptFloor = finished.epochFloor
 	if finished.isComplete && len(finished.missing) == 0 {
 		r.Counters.DonePasses.Add(1)
-		progress.hasPulled, progress.isReporting, progress.failureCount = true, epochFloor >= progress.minEpochFloor, 0
+		progress.hasPulled, progress.isReporting, progress.failureCount = true, finished.epochFloor >= progress.minEpochFloor, 0
 		return
 	}
 	r.Counters.UnfinishedPasses.Add(1)

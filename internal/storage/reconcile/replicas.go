@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 
@@ -15,6 +16,7 @@ type replicaSet map[uint32][]uint32
 // replicaSelector chooses the replicas of one listReferences call.
 type replicaSelector struct {
 	rotation uint32 // spreads the scans over the replicas
+	isShared bool   // all members must choose the same replicas
 	excluded replicaSet
 	answered replicaSet
 }
@@ -28,8 +30,28 @@ func (r *Reconciler) drawRotation() uint32 {
 // leaves the others for a second list. Those that are down come last.
 func (s *replicaSelector) listCandidates(current *clustermap.Map, groupID uint32) []uint32 {
 	answered := s.answered[groupID]
-	others := current.OrderReplicaNodes(groupID, s.rotation+groupID, slices.Concat(answered, s.excluded[groupID])...)
+	rotation := s.rotation
+	if s.isShared {
+		rotation = 0
+	}
+	others := current.OrderReplicaNodes(groupID, rotation+groupID, slices.Concat(answered, s.excluded[groupID])...)
+	if s.isShared {
+		slices.SortStableFunc(others, func(a, b uint32) int { return cmp.Compare(rankScanNode(current, a), rankScanNode(current, b)) })
+	}
 	return slices.Concat(answered, others)
+}
+
+// rankScanNode is lowest for the nodes that are up and lead no index group, and so serve no lookups.
+func rankScanNode(current *clustermap.Map, nodeID uint32) int {
+	if !current.IsUp(nodeID) {
+		return 2
+	}
+	for _, group := range current.Groups {
+		if group.PreferredLeader == nodeID && group.Id != clustermap.RootGroupID {
+			return 1
+		}
+	}
+	return 0
 }
 
 func (s *replicaSelector) recordAnswer(groupID, nodeID uint32) {
