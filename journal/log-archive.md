@@ -1,0 +1,27 @@
+# The log that a new voter needs
+
+## Problem
+
+A leader kept at most 256 MiB of log in memory for a follower that was catching up. A write logs about 150 bytes (measured), so a group that takes all 20,000 writes/s
+overruns that in 90 s, and the snapshot of 133 million keys takes minutes. The receiver then needed another snapshot, forever. A follower that was down had only 16 MiB: a restart of 6 s cost a whole snapshot.
+
+## Options (reasoned; only the last was built)
+
+| option | verdict |
+|---|---|
+| More memory, in proportion to the store | 20 lines, but gigabytes on a heap that grows 2.5-fold between collections, pinned by any slow follower. |
+| Slow the writes while a snapshot runs | A repair would become an outage for the busiest tenant. |
+| Send the log with the snapshot | The receiver cannot apply it before the snapshot ends, so it needs the same files, and a second way to apply. |
+| Read the write-ahead log | It interleaves all groups, and one slow follower would pin the files of all. |
+| **Chosen:** the leader moves the entries to files of 4 MiB | They are a cache with checksums in memory, so they need no sync and no recovery. |
+
+The protocol performs no I/O and runs under the host's mutex. While a file is loading, the library gets no entries and sends an empty append; it asks again at the follower's next response.
+
+| follower | limit of the archive | why |
+|---|---|---|
+| answers, or did within 10 s | the store's size, at least 256 MiB | A transfer during which the log outgrows the store is slower than the writes, and cannot catch up. |
+| absent | a sixteenth of the store | Applying a write costs over 20 times as much as copying a key. |
+
+A transfer also ended if its receiver was silent for 1 s. It now survives 5 s.
+
+Only a leader archives. After a change of leader, the transfer starts again, and an absent follower has the 16 MiB in the successor's memory.
