@@ -66,3 +66,8 @@ was 50 to 90 on 32 cores, so these runs test the generator and the answers; thei
 Two shards also ran `writes` on 4,000 keys with TTLs of 1 to 10 s, while a control node and a storage node were killed and restarted, another
 control node was paused for 5 s, and one of two gateways was killed. The checker raised no alarm, and the only errors were 139 connections to the
 killed gateway. One shard's state file was then used after a restart of the whole cluster, again without a wrong answer.
+
+## The generator's own limit
+
+With `small` values and no lists, it sends 320,000 requests/s on 7.8 cores of an AMD EPYC virtual machine over loopback, with a median lag of 0.3 ms,
+measured against an in-memory stand-in for the gateway.

@@ -41,7 +41,7 @@ const (
 	allOperations     = "all"
 )
 
-// Workload describes a data set and its traffic. docs/benchmark.md defines the fields.
+// Workload describes a data set and its traffic. workloads/README.md defines the fields.
 type Workload struct {
 	Name              string             `json:"name"`
 	Seed              uint64             `json:"seed"`
