@@ -49,3 +49,14 @@ None of the rejected ones was built; each failed on paper.
 - A point from more than 1,024 elections ago is not checked. Its node reports its copies as after a new history.
 - If every node with newer evidence is down, the others confirm the restored history. The first one that returns stops the cluster.
 - Control nodes that resume from snapshots of their memory keep their branch. That is detected only if a heartbeat arrives before the epoch has caught up.
+
+## The mechanism
+
+Raft assumes that a voter never forgets, but a node cannot tell that its disk was rolled back. So at every start, each replica **rejoins**: it has its peers raise
+the term, which voids its earlier votes and acknowledgements, and it serves nothing until its log is as new as theirs (`consensus/protocol/rejoin.go`).
+Damaged state is set aside and treated as empty. Only `control init` creates a cluster, so an empty directory never starts an empty store.
+
+If all voters go back in time, the evidence is elsewhere. Each term of the root group adds a **branch** with a random id to the map's **history** (`clustermap/history.go`).
+A storage node saves its branch and epoch before it deletes, and every node reports its own. One that the history lacks is a **mismatch**, which stops the cluster (`control/root/history.go`).
+Each fence requires the previous one, so an index group that has lost one refuses requests (`control/index/history.go`). When an operator starts a new history,
+storage nodes become previous members wherever they hold unassigned copies, and delete nothing before that (`storage/reconcile/history.go`).

@@ -107,3 +107,13 @@ an old ownership record ended a move early, and a lost tenant record changed the
 Confirming each of these by a second replica would need five mechanisms. But all such records are read only when a store is opened, so the host keeps a sum of their hashes in the record of the applied position,
 and verifies it before the state machine loads them. It derives the change of the sum from each batch, at one point read per such record: about one per entry of an index group. A checksum of the machines' memory was rejected,
 because any difference between a running and a restored machine would set every replica aside. The record belongs to the host, so digests and logs are unchanged. A store of format 1 is unchecked at its first start.
+
+## The mechanism
+
+A store opens only if its MANIFEST is valid up to its synced length (`consensus/manifest.go`). Any failed read of a table sets the store aside, and the replica rejoins empty.
+
+Every 6 hours a leader logs a **scrub** entry. Each replica then verifies its files from disk, at 32 MiB/s, and hashes its records as of that entry (`consensus/scrub.go`).
+A replica whose **digest** differs from a majority's replaces its store. So does one with an unreadable file, once the group can restore it (`consensus/digests.go`).
+If a majority agrees only on the heads, every replica computes its reverse index and usage from them again (`consensus/rebuild.go`).
+A snapshot starts only after a scrub in which a second voter had the leader's digest, unless no other voter answers (`consensus/snapshot_gate.go`).
+Its receiver counts toward no majority of digests and no deletion until a further scrub has confirmed it.
