@@ -89,3 +89,9 @@ No rule about tokens can prevent that: the minority's state is the same whether 
 - `TestRevocationReachesGatewayWithMinority` fails on the earlier code.
 
 The 60 s were at first 64: a survey in the last second still confirmed the directory for 4 s. Only readiness ended at 60 s, through a second check. Surveys now stop confirming after 56 s, and that check is gone.
+
+## Which voters count
+
+A restarted control node counts toward a majority only after it has made the same comparison. A new process counts toward an acknowledgement only once it has rejoined, and then its predecessor no longer counts. While a group's voters change, the majority is that of its previous voters.
+Once the new ones have taken over, the group confirms nothing until the root group has recorded that. So without the root group, tenant requests do get 503
+if a majority of every index group restarts at once, or if over half of the groups complete a change of voters.
