@@ -97,7 +97,7 @@ A gateway stops in three steps:
 So no request fails behind a load balancer. A client without one must connect to another gateway when it is refused, and must notice
 that an idle connection was closed, as common HTTP libraries do. It can lose only a request that is on the wire, on a long idle connection, at the instant of step 3. With a single gateway, connections are refused until it is back.
 
-`certkv missing` lists a key once a reconciliation has found that each such node lacks the value. Until then, its placement group is **unconfirmed**
+`certkv missing` lists a key once a reconciliation has found that each storage node that is up lacks the value. Until then, its placement group is **unconfirmed**
 if a node that is up does not answer a member's fetches, or if no member that is up has completed a reconciliation since its start
 (or, while another is down, since it last missed writes).
 `status` counts these groups. `missing` names the unresponsive nodes, and lists the keys that depend on them separately.
