@@ -22,6 +22,13 @@ Nothing is batched at this rate, and idle work is included.
 A search costs about 2 ms. It pays at 256 KiB if half of all puts are duplicates, and at 1 MiB if a quarter to a third are. The threshold is 1 MiB.
 The latency of a new 1 MiB value rose from 13.7 to 15.5 ms. The cost under load was not measured.
 
+## Smaller values
+
+A redeploy writes the same keys again, so from 16 KiB a put looks up its own key. That shares the messages of the gets' lookups, which a search cannot, and adds one
+round to the put. On a site of 206 MB in 3,000 files, 1.5 MB of them changed, plain puts of all files then sent 32 MB to the storage nodes (one run).
+Its files below 1 MiB would have sent 399 MB (computed). The same bytes under a new key are still sent below 1 MiB; searching whenever a tenant's recent
+searches have matched would cover that, at 2 ms of CPU for each, and was not built.
+
 ## Import
 
 3,000 files with log-normal sizes had 206.4 MB. After 30 of them (1.22 MB) changed, the command wrote 2.37 MB instead of 207.5 MB, in one run. On loopback it
