@@ -22,7 +22,7 @@ func openStoreWithCachedBody(t *testing.T, size int) (store *Store, value Body) 
 	value = bodies[1]
 	stored, err := store.findCopy(value.Hash)
 	require.NoError(t, err)
-	file, err := store.acquireCopyFile(stored, false)
+	file, err := store.acquireCopyFile(stored, useCache)
 	require.NoError(t, err)
 	defer file.release()
 	var status unix.Cachestat_t
@@ -42,7 +42,7 @@ func TestRangeEntersThePageCacheAtItsSecondReadUnlessSuspended(t *testing.T) {
 	store, value := openStoreWithCachedBody(t, 3*body.ChunkSize)
 	stored, err := store.findCopy(value.Hash)
 	require.NoError(t, err)
-	file, err := store.acquireCopyFile(stored, false)
+	file, err := store.acquireCopyFile(stored, useCache)
 	require.NoError(t, err)
 	defer file.release()
 	isCachedAfterRead := func() bool {
@@ -79,9 +79,9 @@ func TestReadCachedReturnsOnlyAnIntactCopyFromThePageCache(t *testing.T) {
 	stored, err := store.findCopy(value.Hash)
 	require.NoError(t, err)
 
-	store.files.evictSegment(stored.fileID)
+	store.files.evictFile(stored.fileID)
 	require.Nil(t, store.ReadCached(value.Hash), "closed file")
-	file, err := store.acquireCopyFile(stored, false)
+	file, err := store.acquireCopyFile(stored, useCache)
 	require.NoError(t, err)
 	defer file.release()
 	fileutil.DropCachedPages(file.File)
@@ -106,7 +106,7 @@ func TestDuplicateLeavesThePageCacheLikeANewBody(t *testing.T) {
 			require.NoError(t, store.Put([]Body{value}))
 			stored, err := store.findCopy(value.Hash)
 			require.NoError(t, err)
-			file, err := store.acquireCopyFile(stored, false)
+			file, err := store.acquireCopyFile(stored, useCache)
 			require.NoError(t, err)
 			start, _ := stored.getExtent()
 			isCached[index] = isInPageCache(file.File, start, start+1)

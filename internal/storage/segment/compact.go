@@ -167,7 +167,7 @@ func (s *Store) removeSegment(fileID uint32) error {
 	if err := s.removeFile(formatSegmentName(fileID)); err != nil {
 		return err
 	}
-	s.files.evictSegment(fileID)
+	s.files.evictFile(fileID)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.segments, fileID)

@@ -3,6 +3,7 @@ package segment
 import (
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -10,7 +11,8 @@ import (
 )
 
 const (
-	maxCachedFiles = 256
+	// A large file stays open only for the further ranges of a download.
+	maxOpenLargeFiles = 64
 	// A longer read could keep the garbage collector waiting, so the scheduler is told about it.
 	maxUnscheduledReadBytes = 256 << 10
 )
@@ -54,74 +56,92 @@ func (f *sharedFile) readCachedExtent(start, end int64) []byte {
 	return extent
 }
 
+// retain and release accept nil.
+func (f *sharedFile) retain() *sharedFile {
+	if f != nil {
+		f.referenceCount.Add(1)
+	}
+	return f
+}
+
 func (f *sharedFile) release() {
-	if f.referenceCount.Add(-1) == 0 {
+	if f != nil && f.referenceCount.Add(-1) == 0 {
 		_ = f.Close() // The file was only read.
 	}
 }
 
-// fileCache keeps at most maxCachedFiles segments open for reading. It evicts an arbitrary one,
-// because opening a file costs little beside the disk read that follows.
+// fileCache keeps at most maxCount files open for reading, and evicts an arbitrary one.
 type fileCache struct {
-	openFile func(name string, direct bool) (vfs.File, error)
+	maxCount int
 
 	mutex sync.RWMutex
 	files map[fileKey]*sharedFile // nil after closeFiles
+	// removalCount keeps a file that was removed while it was being opened out of files.
+	removalCount uint64
 }
 
-func (c *fileCache) acquireFile(key fileKey) (*sharedFile, error) {
-	if shared := c.tryAcquireFile(key); shared != nil {
+func (c *fileCache) initialize(maxCount int) {
+	c.maxCount, c.files = maxCount, make(map[fileKey]*sharedFile)
+}
+
+// getMaxOpenSegments allows two descriptors for each segment of a disk of 1 TiB, within a quarter of the process's limit.
+func getMaxOpenSegments() int {
+	limit := syscall.Rlimit{Cur: 1024}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // The usual limit remains after a failure.
+	return int(min(limit.Cur/4, 2<<40/defaultSegmentBytes))
+}
+
+// acquireFile holds no lock during openFile, which may wait for the disk.
+func (c *fileCache) acquireFile(key fileKey, openFile func() (*sharedFile, error)) (*sharedFile, error) {
+	c.mutex.RLock()
+	shared, isClosed, removalCount := c.files[key].retain(), c.files == nil, c.removalCount
+	c.mutex.RUnlock()
+	if shared != nil {
 		return shared, nil
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.files == nil {
+	} else if isClosed {
 		return nil, ErrClosed
 	}
-	shared := c.files[key]
-	if shared == nil {
-		// Opening under the mutex ensures that no descriptor of a removed segment stays cached.
-		file, err := c.openFile(formatSegmentName(key.fileID), key.direct)
-		if err != nil {
-			return nil, err
-		}
-		for evictedID := range c.files {
-			if len(c.files) < maxCachedFiles {
-				break
-			}
-			c.files[evictedID].release()
-			delete(c.files, evictedID)
-		}
-		shared = newSharedFile(file)
-		c.files[key] = shared
+	shared, err := openFile()
+	if err == nil {
+		c.addFile(key, shared, removalCount).release()
 	}
-	shared.referenceCount.Add(1)
-	return shared, nil
+	return shared, err
 }
 
-// tryAcquireFile returns nil unless the file is open, and does not wait while another one is opened.
-func (c *fileCache) tryAcquireFile(key fileKey) *sharedFile {
-	if !c.mutex.TryRLock() {
+// addFile returns the file that it has evicted, or nil.
+func (c *fileCache) addFile(key fileKey, shared *sharedFile, removalCount uint64) (evicted *sharedFile) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.files == nil || c.files[key] != nil || c.removalCount != removalCount {
 		return nil
 	}
-	defer c.mutex.RUnlock()
-	shared := c.files[key]
-	if shared != nil {
-		shared.referenceCount.Add(1)
+	if len(c.files) >= c.maxCount {
+		for evictedKey, file := range c.files {
+			evicted = file
+			delete(c.files, evictedKey)
+			break
+		}
 	}
-	return shared
+	c.files[key] = shared.retain()
+	return evicted
 }
 
-// evictSegment follows the removal of the segment's file.
-func (c *fileCache) evictSegment(fileID uint32) {
+// tryAcquireFile returns nil unless the file is open.
+func (c *fileCache) tryAcquireFile(key fileKey) *sharedFile {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.files[key].retain()
+}
+
+// evictFile follows the removal of the file.
+func (c *fileCache) evictFile(fileID uint32) {
 	for _, key := range []fileKey{{fileID, false}, {fileID, true}} {
 		c.mutex.Lock()
 		shared := c.files[key]
 		delete(c.files, key)
+		c.removalCount++
 		c.mutex.Unlock()
-		if shared != nil {
-			shared.release() // The last close frees the blocks, which is slow.
-		}
+		shared.release() // The last close frees the blocks, which is slow.
 	}
 }
 

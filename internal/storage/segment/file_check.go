@@ -63,7 +63,7 @@ func (s *Store) checkSegment(fileID uint32) bool {
 	if usage == nil || s.checkFile(formatSegmentName(fileID), expected.inode, expected.fileBytes) == nil {
 		return true
 	}
-	s.files.evictSegment(fileID)
+	s.files.evictFile(fileID)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	usage.damaged = true

@@ -39,7 +39,8 @@ func Open(options Options) (*Store, error) {
 		unreadable:  make(map[body.Hash]bool),
 	}
 	s.treeBuilds.slots = make(chan struct{}, maxTreeBuildCount)
-	s.files.openFile, s.files.files = s.openForRead, make(map[fileKey]*sharedFile)
+	s.files.initialize(getMaxOpenSegments())
+	s.largeFiles.initialize(maxOpenLargeFiles)
 	err := options.FS.MkdirAll(options.Directory, 0o700)
 	if err != nil {
 		return nil, fmt.Errorf("create directory %s: %w", options.Directory, err)

@@ -97,7 +97,7 @@ func (s *Store) readBody(hash body.Hash, mayCache bool, class diskqueue.Class) (
 // make the next get faster.
 func selectCacheMode(stored entry, mayCache bool) cacheMode {
 	switch {
-	case !mayCache && recordHeaderSize+stored.size >= directRecordBytes:
+	case !mayCache && (stored.isLarge() || recordHeaderSize+stored.size >= directRecordBytes):
 		return bypassCache
 	case stored.size >= directReadBytes:
 		return useCacheIfAdmitted
@@ -121,8 +121,8 @@ func (s *Store) readCopy(stored entry, mode cacheMode, class diskqueue.Class) (d
 
 // readFileExtent calls readExtent on the file that holds stored. A short read of class Bulk is urgent.
 func (s *Store) readFileExtent(stored entry, start, end int64, mode cacheMode, class diskqueue.Class) (extent, pooled []byte, err error) {
-	direct := mode != useCache && s.directIO
-	shared, err := s.acquireCopyFile(stored, direct)
+	direct := s.isDirect(mode)
+	shared, err := s.acquireCopyFile(stored, mode)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -141,17 +141,31 @@ func (s *Store) readFileExtent(stored entry, start, end int64, mode cacheMode, c
 	return readExtent(scheduledFile{shared.File, &s.disk, class}, start, end, direct)
 }
 
-// acquireCopyFile returns the file that holds stored, which the caller releases.
-func (s *Store) acquireCopyFile(stored entry, direct bool) (*sharedFile, error) {
-	if !stored.isLarge() {
-		return s.files.acquireFile(fileKey{stored.fileID, direct})
+// acquireCopyFile returns the file that holds stored, which the caller releases. With bypassCache a large file is opened
+// again, so that the read finds its removal.
+func (s *Store) acquireCopyFile(stored entry, mode cacheMode) (*sharedFile, error) {
+	key := fileKey{stored.fileID, s.isDirect(mode)}
+	openFile := func() (*sharedFile, error) {
+		name := formatSegmentName(stored.fileID)
+		if stored.isLarge() {
+			name = formatLargeName(stored)
+		}
+		file, err := s.openForRead(name, key.direct)
+		if err != nil {
+			return nil, err
+		}
+		return newSharedFile(file), nil
 	}
-	file, err := s.openForRead(formatLargeName(stored), direct)
-	if err != nil {
-		return nil, err
+	switch {
+	case !stored.isLarge():
+		return s.files.acquireFile(key, openFile)
+	case mode != bypassCache:
+		return s.largeFiles.acquireFile(key, openFile)
 	}
-	return newSharedFile(file), nil
+	return openFile()
 }
+
+func (s *Store) isDirect(mode cacheMode) bool { return mode != useCache && s.directIO }
 
 // dropCorruptCopy removes stored from the index, and reports whether it was still the current copy.
 func (s *Store) dropCorruptCopy(stored entry, cause error) bool {

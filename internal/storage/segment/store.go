@@ -42,7 +42,8 @@ type Store struct {
 	directoryLock io.Closer
 	fixedFiles    map[string]inode // the lock and the marker; constant after Open
 	directIO      bool             // the filesystem supports O_DIRECT
-	files         fileCache
+	files         fileCache        // of segments
+	largeFiles    fileCache
 	disk          diskqueue.Scheduler
 	admission     cacheAdmission
 	treeBuilds    treeBuilds
@@ -201,6 +202,7 @@ func (s *Store) releaseCopyLocked(obsolete []entry, stored entry) []entry {
 func (s *Store) removeLargeFiles(obsolete []entry) (err error) {
 	for _, stored := range obsolete {
 		err = errors.Join(err, s.removeFile(formatLargeName(stored)))
+		s.largeFiles.evictFile(stored.fileID)
 	}
 	return err
 }
@@ -269,5 +271,6 @@ func (s *Store) Close() error {
 	s.index.releaseMemory()
 	s.mutex.Unlock()
 	s.files.closeFiles()
+	s.largeFiles.closeFiles()
 	return errors.Join(err, s.directoryLock.Close())
 }

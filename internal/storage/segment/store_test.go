@@ -331,15 +331,17 @@ func TestOpenFilesAreBounded(t *testing.T) {
 	options.SegmentBytes = minSegmentBytes
 	store := openStore(t, options)
 	defer closeStore(t, store)
-	bodies := makeBodies(0, 2*maxCachedFiles, minSegmentBytes)
+	const maxCount = 16
+	store.files.maxCount, store.largeFiles.maxCount = maxCount, maxCount
+	bodies := append(makeBodies(0, 2*maxCount, minSegmentBytes), makeBodies(2*maxCount, 2*maxCount, testLargeBodyBytes)...)
 	requireNoError(t, store.Put(bodies))
 	requireBodies(t, store, bodies)
-	if fileCount := len(store.files.files); fileCount != maxCachedFiles {
-		t.Fatalf("%d files are open, expected %d", fileCount, maxCachedFiles)
+	if len(store.files.files) != maxCount || len(store.largeFiles.files) != maxCount {
+		t.Fatalf("%d segments and %d large files are open, expected %d", len(store.files.files), len(store.largeFiles.files), maxCount)
 	}
 	deleteBodies(t, store, bodies)
 	requireNoError(t, store.Compact(nil))
-	if fileCount := len(store.files.files); fileCount != 0 {
+	if fileCount := len(store.files.files) + len(store.largeFiles.files); fileCount != 0 {
 		t.Fatalf("%d removed files are open", fileCount)
 	}
 }
