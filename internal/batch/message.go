@@ -12,8 +12,8 @@ import (
 	"golang.org/x/net/http/httpguts"
 )
 
-// SharedHeaders are those of a batch that apply to all of its operations.
-var SharedHeaders = [...]string{"Authorization", "X-Tenant-Id"}
+// sharedHeaders are those of a batch that apply to all of its operations.
+var sharedHeaders = [...]string{"Authorization", "X-Tenant-Id"}
 
 // IsOperation reports whether a batch can carry a request with this method and path.
 func IsOperation[T string | []byte](method, path T) bool {
@@ -28,7 +28,7 @@ func IsOperation[T string | []byte](method, path T) bool {
 // destination is what the requests of one batch have in common.
 type destination struct {
 	scheme, host, basePath string
-	sharedValues           [len(SharedHeaders)]string
+	sharedValues           [len(sharedHeaders)]string
 }
 
 // findDestination reports false if no batch can carry request.
@@ -40,7 +40,7 @@ func findDestination(request *http.Request) (found destination, ok bool) {
 		return found, false
 	}
 	found = destination{scheme: request.URL.Scheme, host: request.URL.Host, basePath: path[:start]}
-	for index, name := range SharedHeaders {
+	for index, name := range sharedHeaders {
 		found.sharedValues[index] = request.Header.Get(name)
 	}
 	return found, true
@@ -50,7 +50,7 @@ func findDestination(request *http.Request) (found destination, ok bool) {
 func encodeHeader(request *http.Request, basePath string) (header []byte, ok bool) {
 	header = appendStrings(make([]byte, 0, 256), request.Method, " ", request.URL.RequestURI()[len(basePath):], "\r\n")
 	for name, values := range request.Header {
-		if slices.Contains(SharedHeaders[:], name) {
+		if slices.Contains(sharedHeaders[:], name) {
 			continue
 		}
 		for _, value := range values {

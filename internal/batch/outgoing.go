@@ -113,7 +113,7 @@ func (o *outgoing) exchangeFrames(base http.RoundTripper, target destination) er
 	request.Header.Set("Content-Type", ContentType)
 	for index, value := range target.sharedValues {
 		if value != "" {
-			request.Header.Set(SharedHeaders[index], value)
+			request.Header.Set(sharedHeaders[index], value)
 		}
 	}
 	response, err := base.RoundTrip(request)

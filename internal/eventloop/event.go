@@ -13,8 +13,6 @@ type Event struct {
 	mutex        sync.Mutex
 	firstWaiter  *Task // saves most events an allocation
 	otherWaiters []*Task
-	loop         *Loop
-	continuation func(*Task)
 }
 
 // Set ends all waits, now and until Reset.
@@ -28,17 +26,7 @@ func (e *Event) Set() {
 	for _, waiter := range e.otherWaiters {
 		waiter.Wake()
 	}
-	if e.continuation != nil {
-		e.loop.Go(e.continuation)
-	}
-	e.firstWaiter, e.otherWaiters, e.continuation = nil, nil, nil
-}
-
-// SetContinuation makes the next Set start function as a task. It precedes whatever may call Set.
-func (e *Event) SetContinuation(loop *Loop, function func(*Task)) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.loop, e.continuation = loop, function
+	e.firstWaiter, e.otherWaiters = nil, nil
 }
 
 // Reset clears an event for which no task waits.

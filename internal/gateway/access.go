@@ -21,6 +21,23 @@ func (o *Operation) Authenticate(token []byte) (clustermap.Grant, error) {
 	return grant, err
 }
 
+// SharedGrant is the authentication of a batch, made once all of it has arrived.
+type SharedGrant struct {
+	grant        clustermap.Grant
+	adminTokenID string
+}
+
+// ShareGrant follows Authenticate. An admin's grant names the tenant for which it acts.
+func (o *Operation) ShareGrant(grant clustermap.Grant) *SharedGrant {
+	return &SharedGrant{grant, o.adminTokenID}
+}
+
+// AcceptGrant is Authenticate for an operation of a batch.
+func (o *Operation) AcceptGrant(shared *SharedGrant) (clustermap.Grant, error) {
+	o.adminTokenID = shared.adminTokenID
+	return shared.grant, o.checkDeadline()
+}
+
 // AuthenticateOperator is Authenticate for routes that expose no keys. It accepts a monitoring token.
 func (o *Operation) AuthenticateOperator(token []byte) (clustermap.Grant, error) {
 	if err := o.checkDeadline(); err != nil {

@@ -7,6 +7,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -15,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane/certkv/client"
+	"github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/batch"
 )
 
@@ -188,4 +191,42 @@ func TestProxiesCarryBatches(t *testing.T) {
 			require.Equal(t, buildValue(index), items[index].Value)
 		}
 	})
+}
+
+func TestBatchOfAnAdminActsForItsTenantAndIsLogged(t *testing.T) {
+	tenant := createNamespace(t)
+	tenantID := decodeJSON[admin.Tenant](t, callAdmin(t, 200, "GET", "/tenants/"+tenant.Name, "")).ID
+	request := newRequest(t, description.AdminToken, "POST", batch.Path, encodeFrames("PUT /v1/keys/a|v"), "X-Tenant-Id", tenantID)
+	_, statuses := decodeFrames(t, requireStatus(t, 200, request))
+	require.Equal(t, []int{200}, statuses)
+	requireStatus(t, 200, newRequest(t, tenant.Token, "GET", "/v1/keys/a", ""))
+	logged, err := os.ReadFile(filepath.Join(cluster.Directory, "logs", "gateway-0.log"))
+	require.NoError(t, err)
+	require.Regexp(t, "admin token used on tenant data.*"+tenant.Name, string(logged))
+}
+
+func TestTokenThatEndsDuringTheUploadOfABatchStartsNoOperation(t *testing.T) {
+	tenant, content := createNamespace(t), encodeFrames("PUT /v1/keys/a|v")
+	connection, err := net.Dial("tcp", strings.TrimPrefix(description.Gateways[0], "http://"))
+	require.NoError(t, err)
+	defer connection.Close()
+	_, err = fmt.Fprintf(connection, "POST /v1/batch HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer %s\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n",
+		tenant.Token, len(content))
+	require.NoError(t, err)
+	responses := bufio.NewReader(connection)
+	readStatus := func() int {
+		received, err := http.ReadResponse(responses, nil)
+		require.NoError(t, err)
+		require.NoError(t, received.Body.Close())
+		return received.StatusCode
+	}
+	require.Equal(t, http.StatusContinue, readStatus())
+	callAdmin(t, 200, "DELETE", "/tenants/"+tenant.Name, "")
+	require.Eventually(t, func() bool {
+		received, err := fetchResponse(newRequest(t, tenant.Token, "GET", "/v1/usage", ""))
+		return err == nil && received.status == http.StatusUnauthorized
+	}, waitTimeout, pollInterval)
+	_, err = io.WriteString(connection, content)
+	require.NoError(t, err)
+	require.Equal(t, http.StatusUnauthorized, readStatus())
 }

@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"github.com/corvane/certkv/internal/batch"
+	"github.com/corvane/certkv/internal/clustermap"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
@@ -16,12 +17,16 @@ var errValueNotBatched = apierror.Errorf(http.StatusMisdirectedRequest, "value_n
 // serveBatch only receives the frames. The server then passes each of them to ServeRequest.
 func serveBatch(ctx *httpserver.Exchange, operation *gateway.Operation) {
 	frames, err := receiveBatch(ctx, operation)
+	var grant clustermap.Grant
+	if err == nil { // The token may have been revoked during a slow upload.
+		grant, err = authenticateTenant(ctx, operation)
+	}
 	if err != nil {
 		writeError(ctx, err)
 		httpio.RecordOutcome(ctx, operation, gateway.KindWrite, err)
 		return
 	}
-	ctx.SetBatch(frames)
+	ctx.SetBatch(frames, operation.ShareGrant(grant))
 }
 
 func receiveBatch(ctx *httpserver.Exchange, operation *gateway.Operation) ([]batch.Frame, error) {

@@ -27,8 +27,11 @@ const (
 // authenticateTenant lets an admin token act for the tenant that X-Tenant-Id names. Backups and restores do that, so
 // the tenant's rate limit and quota do not apply.
 func authenticateTenant(ctx *httpserver.Exchange, operation *gateway.Operation) (clustermap.Grant, error) {
+	if ctx.IsBatched() {
+		return operation.AcceptGrant(ctx.GetBatchGrant())
+	}
 	grant, err := operation.Authenticate(httpio.GetBearerToken(ctx))
-	idText := ctx.GetSharedHeader("X-Tenant-Id")
+	idText := ctx.Request.Header.Peek("X-Tenant-Id")
 	switch {
 	case err != nil || len(idText) == 0 && !grant.IsAdmin():
 		return grant, err

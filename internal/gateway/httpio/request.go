@@ -16,7 +16,7 @@ import (
 
 // GetBearerToken returns the token of the Authorization header, or nil.
 func GetBearerToken(ctx *httpserver.Exchange) []byte {
-	scheme, token, _ := bytes.Cut(ctx.GetSharedHeader(fasthttp.HeaderAuthorization), []byte(" "))
+	scheme, token, _ := bytes.Cut(ctx.Request.Header.Peek(fasthttp.HeaderAuthorization), []byte(" "))
 	if !bytes.EqualFold(scheme, []byte("Bearer")) {
 		return nil
 	}

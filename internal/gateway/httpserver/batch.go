@@ -15,6 +15,7 @@ import (
 	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/eventloop"
 	"github.com/corvane/certkv/internal/fairshare"
+	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/socket"
 )
 
@@ -27,7 +28,7 @@ type runningBatch struct {
 	connection             *socket.PolledConn
 	owner                  *eventloop.Task
 	startedAt, arrivalTime time.Time
-	sharedValues           [len(batch.SharedHeaders)][]byte
+	grant                  *gateway.SharedGrant
 	frames                 []batch.Frame
 	startedCount           atomic.Int32
 
@@ -38,8 +39,8 @@ type runningBatch struct {
 }
 
 // SetBatch makes the server pass each frame to the Handler, in a task of its own, and respond with their responses.
-func (e *Exchange) SetBatch(frames []batch.Frame) {
-	e.frames = frames
+func (e *Exchange) SetBatch(frames []batch.Frame, grant *gateway.SharedGrant) {
+	e.frames, e.batchGrant = frames, grant
 	header := &e.Response.Header
 	header.SetContentType(batch.ContentType)
 	header.Set("X-Accel-Buffering", "no") // By default nginx would delay the first results.
@@ -52,6 +53,9 @@ func (e *Exchange) SetBatch(frames []batch.Frame) {
 
 // IsBatched reports whether the request is an operation of a batch. Its response's body must then fit a frame.
 func (e *Exchange) IsBatched() bool { return e.batch != nil }
+
+// GetBatchGrant returns the grant of SetBatch to an operation of that batch.
+func (e *Exchange) GetBatchGrant() *gateway.SharedGrant { return e.batch.grant }
 
 // answerBatch returns once all operations have ended, also if the connection fails.
 func (s *Server) answerBatch(parent *Exchange, isReusable bool) error {
@@ -87,10 +91,7 @@ func (s *Server) answerBatch(parent *Exchange, isReusable bool) error {
 func (s *Server) startOperations(parent *Exchange) *runningBatch {
 	running := &runningBatch{
 		server: s, connection: parent.input.connection, owner: parent.Task, startedAt: parent.StartedAt, arrivalTime: parent.GetArrivalTime(),
-		frames: parent.frames, admissions: make([]fairshare.Lease, 0, len(parent.frames)),
-	}
-	for index, name := range batch.SharedHeaders {
-		running.sharedValues[index] = parent.Request.Header.Peek(name)
+		grant: parent.batchGrant, frames: parent.frames, admissions: make([]fairshare.Lease, 0, len(parent.frames)),
 	}
 	s.loop.Go(slices.Repeat([]func(*eventloop.Task){running.serveNextFrame}, len(parent.frames))...)
 	return running

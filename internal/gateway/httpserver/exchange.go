@@ -72,7 +72,9 @@ type messages struct {
 	// One of these, unless both are nil, is the response's body.
 	download *gateway.Download
 	parts    [][]byte
-	frames   []batch.Frame // of a request that is a batch
+	// These are set for a request that is a batch.
+	frames     []batch.Frame
+	batchGrant *gateway.SharedGrant
 }
 
 func (s *Server) takeExchange(task *eventloop.Task, connection *socket.PolledConn, startedAt time.Time) *Exchange {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/valyala/fasthttp"
 
@@ -43,14 +42,6 @@ func (e *Exchange) readFrame(frame batch.Frame) (err error) {
 		header.SetContentLength(len(frame.Body))
 	}
 	return nil
-}
-
-// GetSharedHeader returns the value of one of batch.SharedHeaders. An operation of a batch has the batch's.
-func (e *Exchange) GetSharedHeader(name string) []byte {
-	if e.IsBatched() {
-		return e.batch.sharedValues[slices.Index(batch.SharedHeaders[:], name)]
-	}
-	return e.Request.Header.Peek(name)
 }
 
 // getResponseFrame is writeResponse for an operation of a batch. The result is valid until finish.

@@ -86,7 +86,7 @@ func (s *testServer) ServeRequest(exchange *Exchange) {
 	if string(key) == largeKey {
 		content = make([]byte, largePadding)
 	}
-	response := delayedResponse{s.loop, slices.Concat(exchange.GetSharedHeader("Authorization"), key, content)}
+	response := delayedResponse{s.loop, slices.Concat(exchange.Request.Header.Peek("Authorization"), key, content)}
 	if exchange.IsGet() {
 		exchange.Suspend(response)
 	} else {

@@ -24,28 +24,39 @@ type Lookup struct {
 
 	groupID     uint32
 	deadline    time.Time
-	finished    eventloop.Event
+	resume      func(*eventloop.Task) // nil if a task waits for finished
 	encodedHead []byte
 	term        uint64 // that a quorum has confirmed, or 0
 	err         error
+	finished    eventloop.Event
 }
 
 // LookUp returns the key's encoded head, which is empty if the key is absent.
 func (c *Client) LookUp(task *eventloop.Task, lookup *Lookup, deadline time.Time) (encodedHead []byte, err error) {
-	lookup.groupID, lookup.deadline = c.Maps.Get().FindIndexGroup(lookup.IndexKey), deadline
 	lookup.finished.Reset()
-	c.lookups.Add(lookup)
+	c.StartLookup(lookup, deadline, nil)
 	lookup.finished.Wait(task)
-	if lookup.err != nil {
-		return nil, fmt.Errorf("index group %d did not answer: %w", lookup.groupID, lookup.err)
+	return lookup.TakeResult()
+}
+
+// StartLookup is LookUp without a waiting task. It starts resume once TakeResult may be called.
+func (c *Client) StartLookup(lookup *Lookup, deadline time.Time, resume func(*eventloop.Task)) {
+	lookup.groupID, lookup.deadline, lookup.resume = c.Maps.Get().FindIndexGroup(lookup.IndexKey), deadline, resume
+	c.lookups.Add(lookup)
+}
+
+// TakeResult returns the result of LookUp.
+func (l *Lookup) TakeResult() (encodedHead []byte, err error) {
+	if l.err != nil {
+		return nil, fmt.Errorf("index group %d did not answer: %w", l.groupID, l.err)
 	}
-	encodedHead, lookup.encodedHead = lookup.encodedHead, nil
+	encodedHead, l.encodedHead = l.encodedHead, nil
 	return encodedHead, nil
 }
 
 // lookupBatch is the lookups of one request to one group.
 type lookupBatch struct {
-	clocks   *groupClocks
+	client   *Client
 	groupID  uint32
 	leader   rpc.Target
 	lookups  []*Lookup
@@ -57,7 +68,7 @@ func (c *Client) startReadRound(lookups []*Lookup) {
 	round := &readRound{client: c}
 	describe := func(item *Lookup) (uint32, int) { return item.groupID, 1 }
 	eventloop.SplitBatch(lookups, maxLookupsPerRequest, describe, func(groupID uint32, items []*Lookup) {
-		batch := &lookupBatch{clocks: &c.clocks, groupID: groupID, leader: c.Router.GetLeader(groupID), lookups: items, deadline: items[0].deadline}
+		batch := &lookupBatch{client: c, groupID: groupID, leader: c.Router.GetLeader(groupID), lookups: items, deadline: items[0].deadline}
 		batch.request.GroupId, batch.request.Keys = groupID, make([][]byte, 0, len(items))
 		for _, item := range items {
 			if item.IndexKey != nil {
@@ -89,8 +100,8 @@ func (b *lookupBatch) finish(response *wire.LookupResponse, err error) {
 		err = rpc.Errorf(rpc.CodeUnknown, "group %d returned %d heads for %d keys", b.groupID, len(response.Heads), len(b.request.Keys))
 	}
 	// A recent sample is kept, because this one has aged while its term was confirmed.
-	b.clocks.record(b.groupID, response, time.Second)
-	keyIndex := 0
+	b.client.clocks.record(b.groupID, response, time.Second)
+	keyIndex, continuations := 0, make([]func(*eventloop.Task), 0, len(b.lookups))
 	for _, item := range b.lookups {
 		if item.err, item.term = err, response.GetTerm(); err == nil && item.IndexKey != nil {
 			if item.encodedHead = response.Heads[keyIndex]; slices.Contains(response.UnownedIndexes, uint32(keyIndex)) {
@@ -98,6 +109,11 @@ func (b *lookupBatch) finish(response *wire.LookupResponse, err error) {
 			}
 			keyIndex++
 		}
-		item.finished.Set()
+		if item.resume == nil {
+			item.finished.Set()
+		} else {
+			continuations = append(continuations, item.resume)
+		}
 	}
+	b.client.Loop.Go(continuations...)
 }
