@@ -8,7 +8,25 @@ All figures are from a shared machine with a load average of 25 to 100 on 32 cor
 An admin token with `X-Tenant-Id` lists, gets and puts. That inherits linearizable reads, the second lookup after a collected body, certified puts and retries.
 Reading storage nodes directly would be a second path for all of these, and temporary tenant tokens would outlive a crash; neither was built.
 The price is one request per value. Large values take as long as a plain copy, but values of 1 KiB take 17 to 30 times as long, which misses the goal of 2.
-A batched binary get and put is the way to close that.
+The clients' batches alone did not close that.
+
+200,000 values of 1 KiB on the default local cluster, with 6 cores for the nodes, 3 for the command and one disk that other work shared. Each round ran both programs and the plain copy:
+
+| | round 1 | 2 | 3 | ratio to the plain copy |
+|---|---|---|---|---|
+| backup before | 7.9 s | 9.4 s | 7.9 s | 7 to 12 |
+| backup now | 2.5 s | 3.6 s | 2.3 s | 2.1 to 3.8 |
+| one plain copy | 0.66 s | 1.09 s | 1.07 s | |
+| restore before | 26.8 s | 14.8 s | 11.8 s | 12 to 17 |
+| restore now | 8.1 s | 9.7 s | 6.9 s | 5 to 10 |
+| three plain copies | 1.58 s | 1.24 s | 0.72 s | |
+
+A backup spent 39% of its CPU time on three lookups per key in the index's memtable, two of them serial. It now keeps its own recent hashes in memory, and flushes the index after loading it.
+That and 1,024 gets in flight instead of 128 took one profiled run from 11.3 to 4.3 s. Reusing the pipeline's goroutines then removed stack growth, 12% of the profile. A restore gains from 4,096 puts
+in flight instead of 512, since each waits for two paced commits. The changes were not timed one by one.
+
+Both still miss the goal. A backup costs the command 28 µs and the cluster 16 to 21 µs per value. A restore is bound by the cluster's 170 to 190 µs per put, which is 6 s on 6 cores;
+only ingesting whole tables and segments would avoid that, as a second write path. An increment with 1% of the values changed grew the repository by 1.05%.
 
 ## Pruning without a lock
 

@@ -8,11 +8,21 @@ import (
 
 	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/batch"
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/pipeline"
 )
 
 // listedKeysPerRequest keys of a listing cost the cluster about as much as one get.
 const listedKeysPerRequest = 50
+
+// getRequestWeight is the size of a request's job. A value that needs its own connection limits these to 512.
+func getRequestWeight(valueSize int64) int64 {
+	if valueSize <= batch.MaxValueBytes {
+		return valueSize
+	}
+	return max(valueSize, pipeline.MaxBytesInFlight/512)
+}
 
 // Cluster has two clients with an admin token.
 type Cluster struct {

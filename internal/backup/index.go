@@ -76,7 +76,7 @@ func (x *bodyIndex) loadTables(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	return x.database.Flush() // A lookup in a table is several times as fast as one in a large memtable.
 }
 
 // addLocations lets a copy in a retired pack replace no other.

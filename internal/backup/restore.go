@@ -15,7 +15,7 @@ import (
 
 const (
 	// A put waits for two group commits, so its throughput needs more concurrency than that of a get.
-	putConcurrency   = 512
+	putConcurrency   = 4096
 	maxBatchBytes    = 8 << 20
 	maxBatchKeyCount = 1024
 )
@@ -122,7 +122,7 @@ func (r *restoreRun) restoreKeys(ctx context.Context, backup *Backup) error {
 	loaded := flattenGroups(pipeline.MapInOrder(ctx, batches, storeConcurrency, prepareRead))
 	preparePut := func(put *plannedPut) pipeline.Job[*plannedPut] {
 		r.meter.waitForRate(ctx, 1, put.Size)
-		return pipeline.Job[*plannedPut]{SizeBytes: put.Size, Run: func() (*plannedPut, error) {
+		return pipeline.Job[*plannedPut]{SizeBytes: getRequestWeight(put.Size), Run: func() (*plannedPut, error) {
 			put.err = put.send(ctx)
 			put.value = nil // The plan of the chunk outlives the put.
 			return put, nil

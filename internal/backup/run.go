@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	getConcurrency    = 128
+	getConcurrency    = 1024
 	lookupBatchSize   = 256
 	codeTenantDeleted = "tenant_deleted"
 )
@@ -28,6 +28,7 @@ type partRun struct {
 	part     int
 	cluster  Cluster
 	index    *bodyIndex
+	recent   *recentHashes
 	uploader *uploader
 	meter    *meter
 
@@ -70,7 +71,7 @@ func (r *Repository) Run(ctx context.Context, cluster Cluster, id string, part i
 		return nil, err
 	}
 	defer run.index.close()
-	run.index.packs = append(run.index.packs, &pack{}) // It stands for all packs of this run.
+	run.recent = newRecentHashes(run.index)
 	run.uploader = r.newUploader(ctx)
 	run.chunks = &chunkWriter{index: run.index, uploader: r.newUploader(ctx)}
 	if run.chunks.earlierChunks, err = r.findEarlierChunks(ctx, backup, part); err != nil {
@@ -148,16 +149,13 @@ func (p *partRun) markStored(ctx context.Context, keys iter.Seq2[*scannedKey, er
 }
 
 func (p *partRun) prepareFetch(ctx context.Context, key *scannedKey) pipeline.Job[*scannedKey] {
-	var err error
-	if !key.isStored { // This run may have stored the value since markStored.
-		key.isStored, err = p.index.isStored(key.Hash)
-	}
-	if err != nil || key.isStored || key.isTenantDeleted || p.isRequested[key.Hash] {
-		return pipeline.Job[*scannedKey]{Run: func() (*scannedKey, error) { return key, err }}
+	key.isStored = key.isStored || p.recent.contains(key.Hash)
+	if key.isStored || key.isTenantDeleted || p.isRequested[key.Hash] {
+		return pipeline.Job[*scannedKey]{Run: func() (*scannedKey, error) { return key, nil }}
 	}
 	p.isRequested[key.Hash] = true
 	p.meter.waitForRate(ctx, 1, key.Size)
-	return pipeline.Job[*scannedKey]{SizeBytes: key.Size, Run: func() (*scannedKey, error) { return key, key.fetchValue(ctx) }}
+	return pipeline.Job[*scannedKey]{SizeBytes: getRequestWeight(key.Size), Run: func() (*scannedKey, error) { return key, key.fetchValue(ctx) }}
 }
 
 // fetchValue replaces the head if the key has changed since the listing.
@@ -188,14 +186,17 @@ func (p *partRun) saveKey(ctx context.Context, key *scannedKey) error {
 	if key.isTenantDeleted || key.isAbsent {
 		return nil
 	}
-	switch isStored, err := p.index.isStored(key.Hash); {
+	var err error
+	if key.Hash != key.listedHash {
+		key.isStored, err = p.index.isStored(key.Hash)
+	}
+	switch {
 	case err != nil:
 		return err
-	case isStored:
+	case key.isStored || p.recent.contains(key.Hash):
 	case key.hasValue:
 		p.meter.countValue(len(key.value))
-		added := location{hash: key.Hash, packIndex: len(p.index.packs) - 1}
-		if err := cmp.Or(p.uploader.addBody(key.Hash, key.value), p.index.addLocations(added)); err != nil {
+		if err := cmp.Or(p.uploader.addBody(key.Hash, key.value), p.recent.addHash(key.Hash)); err != nil {
 			return err
 		}
 	default: // An earlier key was listed with the same value, but changed before its get.

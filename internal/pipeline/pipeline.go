@@ -34,19 +34,30 @@ type jobQueue[Result any] struct {
 	// slots has an element for each running job.
 	slots     chan struct{}
 	hasFailed atomic.Bool
+	// idleWorkers reuses goroutines, because the growth of a new one's stack costs a tenth of a small request.
+	idleWorkers chan func()
 }
 
 func (q *jobQueue[Result]) start(next Job[Result]) {
 	q.slots <- struct{}{}
 	started := &startedJob[Result]{sizeBytes: next.SizeBytes, done: make(chan struct{})}
 	q.jobs, q.sizeBytes = append(q.jobs, started), q.sizeBytes+next.SizeBytes
-	go func() {
+	run := func() {
 		if started.result, started.err = next.Run(); started.err != nil {
 			q.hasFailed.Store(true)
 		}
 		close(started.done)
 		<-q.slots
-	}()
+	}
+	select {
+	case q.idleWorkers <- run:
+	default:
+		go func() {
+			for ; run != nil; run = <-q.idleWorkers {
+				run()
+			}
+		}()
+	}
 }
 
 func (q *jobQueue[Result]) isOldestRunning() bool {
@@ -80,7 +91,8 @@ func (q *jobQueue[Result]) yieldUntil(yield func(Result, error) bool, isDone fun
 // first error. prepare runs on the caller's goroutine. No job is running when the iteration ends.
 func MapInOrder[Input, Result any](ctx context.Context, inputs iter.Seq2[Input, error], concurrency int, prepare func(Input) Job[Result]) iter.Seq2[Result, error] {
 	return func(yield func(Result, error) bool) {
-		queue := jobQueue[Result]{slots: make(chan struct{}, concurrency)}
+		queue := jobQueue[Result]{slots: make(chan struct{}, concurrency), idleWorkers: make(chan func())}
+		defer close(queue.idleWorkers)
 		defer func() {
 			for _, started := range queue.jobs {
 				<-started.done
