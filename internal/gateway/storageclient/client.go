@@ -15,6 +15,7 @@ import (
 	"github.com/corvane/certkv/internal/gateway/nodehealth"
 	"github.com/corvane/certkv/internal/node"
 	"github.com/corvane/certkv/internal/pace"
+	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -30,6 +31,8 @@ type Client struct {
 	damage    damageSet
 	lateness  *latenessTracker
 	hedges    prometheus.Counter
+	// hasUnreadInput is rpc.Client.HasUnreadInput.
+	hasUnreadInput func(rpc.Target, rpc.Lane) bool
 	// settledEpoch is an epoch that the other nodes have had time to learn.
 	settledEpoch   atomic.Uint64
 	fetchLatencies laneLatencies
@@ -37,7 +40,7 @@ type Client struct {
 
 // Start returns a client whose background work runs until base is closed.
 func Start(base *node.Base, metrics promauto.Factory) *Client {
-	c := &Client{Base: base, health: nodehealth.NewTracker(), lateness: newLatenessTracker()}
+	c := &Client{Base: base, health: nodehealth.NewTracker(), lateness: newLatenessTracker(), hasUnreadInput: base.Router.Client.HasUnreadInput}
 	c.stores = eventloop.NewScheduledBatcher(base.Loop, base.Loop.Pacing.GetStoreTime, c.sendStores)
 	c.fetches = eventloop.NewBatcher(base.Loop, 0, c.sendFetches) // they follow the paced lookups
 	c.hedges = metrics.NewCounter(prometheus.CounterOpts{Name: "hedges_total", Help: "Body fetches that outlasted the hedge delay."})

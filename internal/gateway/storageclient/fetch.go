@@ -112,7 +112,7 @@ func (f *bodyFetch) handleTimeout() {
 	c := f.client
 	f.mutex.Lock()
 	lastSource := f.sources[f.startedCount-1]
-	isPostponed := f.postponeHedge(c.Router.Client.HasUnreadInput(c.Maps.Get().GetTarget(lastSource), f.lane))
+	isPostponed := f.postponeHedge(c.hasUnreadInput(c.Maps.Get().GetTarget(lastSource), f.lane))
 	f.setTimerLocked()
 	f.mutex.Unlock()
 	if !isPostponed {

@@ -4,9 +4,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/eventloop"
+	"github.com/corvane/certkv/internal/eventloop/eventlooptest"
+	"github.com/corvane/certkv/internal/gateway/nodehealth"
+	"github.com/corvane/certkv/internal/node"
 	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/wire"
 )
 
 func TestHedgeDelayFollowsTheLatencyOfItsOwnLane(t *testing.T) {
@@ -26,10 +34,41 @@ func TestHedgeDelayFollowsTheLatencyOfItsOwnLane(t *testing.T) {
 }
 
 func TestHedgeIsPostponedWhileTheGatewayIsBehind(t *testing.T) {
-	require.False(t, new(bodyFetch).postponeHedge(false), "silent node")
-	var fetch bodyFetch
-	for range maxHedgePostponements {
-		require.True(t, fetch.postponeHedge(true))
+	const never = 100
+	for name, testCase := range map[string]struct {
+		timeout                                                               time.Duration
+		behindCount, resultCheckCount, expectedCheckCount, expectedHedgeCount int
+	}{
+		"silent node":           {time.Hour, 0, never, 1, 1},
+		"result behind backlog": {time.Hour, never, 2, 2, 0},
+		"backlog ends":          {time.Hour, 1, never, 2, 1},
+		"backlog never ends":    {time.Hour, never, never, maxHedgePostponements + 1, 1},
+		"deadline":              {0, never, never, 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			base := &node.Base{Maps: clustermap.NewHolder(), Loop: eventlooptest.StartLoop(t)}
+			base.Maps.Publish(&clustermap.Map{Epoch: 1, Nodes: map[uint32]*wire.Node{1: {Id: 1}, 2: {Id: 2}}})
+			c := &Client{Base: base, health: nodehealth.NewTracker(), hedges: prometheus.NewCounter(prometheus.CounterOpts{})}
+			sent, results, checkCount, hedgeCount := make(chan fetchTask, 2), make(chan FetchResult, 1), 0, 0
+			c.fetches = eventloop.NewBatcher(base.Loop, 0, func(tasks []fetchTask) {
+				for _, task := range tasks {
+					if sent <- task; task.nodeID == 2 { // Only the second node answers by itself.
+						hedgeCount++
+						task.recordResult(FetchResult{})
+					}
+				}
+			})
+			c.hasUnreadInput = func(rpc.Target, rpc.Lane) bool {
+				if checkCount++; checkCount == testCase.resultCheckCount {
+					(<-sent).recordResult(FetchResult{})
+				}
+				return checkCount <= testCase.behindCount
+			}
+			head := &wire.Head{Hash: make([]byte, body.HashSize), Witnesses: []uint32{1, 2}}
+			c.StartFetch(FetchRequest{Head: head, Deadline: time.Now().Add(testCase.timeout)}, func(result FetchResult) { results <- result })
+			require.Equal(t, testCase.timeout == 0, (<-results).Err != nil)
+			require.Equal(t, testCase.expectedCheckCount, checkCount)
+			require.Equal(t, testCase.expectedHedgeCount, hedgeCount)
+		})
 	}
-	require.False(t, fetch.postponeHedge(true), "backlog never ends")
 }
