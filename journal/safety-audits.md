@@ -33,18 +33,34 @@ Most findings lay between two mechanisms, such as a recovery command that erased
 | 2 | loss | an index group that has lost a fence replaces the intact voter that is down, which then deletes the last copy of the lost entries. | fixed |
 | 2 | wrong | a salvage from a minority of intact logs brings back older values with --accept-loss alone; it now needs --accept-rollback. | fixed |
 | 2 | wrong | tables that a store lost under 0.1.0 leave no local evidence; the scrub that finds them now starts with the upgrade instead of 10 to 60 min later (docs/guarantees.md). | limit |
-| 2 | wrong | before any scrub, a leader's wrong record with a valid checksum can spread through PreviousHeads, or through snapshots to every other voter in turn (docs/guarantees.md). | limit |
-| 2 | wrong | a replaced control process counts in the token confirmation of a gateway whose map lacks its successor (docs/guarantees.md); not fixed or reproduced, and another voter may know the successor. | limit |
+| 2 | wrong | before any scrub, a leader's wrong record with a valid checksum can spread through snapshots to every other voter in turn (docs/guarantees.md); what spreads through PreviousHeads is now repaired. | limit |
+| 2 | wrong | a replaced control process counts in the token confirmation of a gateway whose map lacks its successor. | fixed |
 | 3 | loss | after accept-rollback, `node remove` without --force accepts a stopped storage node whose placement groups the restored map forgot, although it may hold last copies. | fixed |
 | 3 | loss | a ttl near the limit gives an expires_at above the limit, so `restore` counts the live key as expired and skips it with success, and `import` refuses the export. | fixed |
 | 3 | wrong | with Transfer-Encoding: identity, the body of any request but a PUT is executed as the next request. | fixed |
 | 4 | loss | a copy of a key onto itself commits the value that it read earlier, so it undoes a put or delete that was acknowledged meanwhile. | fixed |
 | 4 | wrong | a put by hash follows a stale reference on a damaged leader without comparing hashes, and acknowledges another value. | fixed |
 | 4 | wrong | a salvage replays a TTL renewal of an unreadable head from the leader's summary, so the key silently loses its content type, metadata and witnesses. | fixed |
-| 4 | outage | one put through a leader that lost the key's head leaves a stale reference on every replica (PreviousHeads); since fbc77ae the next scrub makes all digests conflict, so the group answers 503 until a salvage (not fixed; docs/guarantees.md states it). | open |
+| 4 | outage | one put through a leader that lost the key's head leaves a stale reference on every replica (PreviousHeads); since fbc77ae the next scrub makes all digests conflict, so the group answers 503 until a salvage. | fixed |
 | 5 | loss | a delete that is repeated within 60 s under its Idempotency-Key (no X-Write-Deadline), in a batch whose upload outlasts the stored result, executes again and removes a later put; only puts checked the upload duration. | fixed |
 | 5 | wrong | since 2b95bcf, an import whose put by hash may have applied and whose upload is then refused (422 or 503) reports a refusal without effect (exit status 1) instead of an unknown outcome (5). | fixed |
 | 5 | loss | an unescaped # in a query was cut off silently, so DELETE /v1/keys?prefix=user#1 deleted every key under "user" (also key= and from_key=); only keys in the path were checked. | fixed |
+| after 5 | loss | a storage node that registered again after a rollback could stop, and be removed, before its heartbeat named the copies that the restored map had lost. | fixed |
+| after 5 | loss | a prune could keep the damaged copy of a body and delete the intact duplicate. | fixed |
+| after 5 | loss | an import uploaded a value while its unanswered put by hash could still apply; both applied, and the second overwrote a concurrent write. | fixed |
+| after 5 | wrong | `import` accepted a truncated export if another export followed it in the file. | fixed |
+| after 5 | wrong | a get of a value above 32 KiB, which a batch refuses, took two tokens of the rate limit. | fixed |
+| after 5 | outage | a gateway that restarted without a root leader could stay unregistered, because refusals kept moving its guess of the leader. | fixed |
+| after 5 | wrong | `restore --tokens` revived tokens before the keys, and also after a failure, so old clients got 404; only a warning in the manual prevented it. | fixed |
+| 6 | wrong | both clients took a proxy's 404 or 503 with an X-Request-Id for a gateway's: a live key was absent, and an applied put without effect. The TypeScript client also stored an unpaired surrogate as U+FFFD. | fixed |
+| 6 | loss | just after `accept-rollback`, `node remove` without --force accepted running nodes that the restored map showed as drained, with the last copies. | fixed |
+| 6 | health | two control processes that are replaced together look like a copy of the cluster, so they are refused but do not exit (simulation seed 80; docs/guarantees.md). | limit |
+| 7 | loss | only replicas on which a condition held used up a version, so one wrong head on a leader changed the versions of all later puts, and a stale If-Match committed. | fixed |
+| 7 | wrong | the leader alone decided that a moved span was purged; a head that it had lost stayed on the others, and returned when the span moved back. | fixed |
+| 7 | loss | the verification of an export excused a key whose hash slot another key had changed, so a damaged exporter could omit it. | fixed |
+| 7 | loss | the first version of the rebuild let two stores that lacked a head replace the only consistent one; a salvage also skipped the rebuild entry (that fix has no test). | fixed |
+| 8 | loss | one wrong journal or ownership record on a replica that then led reused versions, expired every TTL, purged a tenant in another group, or ended a move early. | fixed |
+| 8 | loss | a root leader that had lost a tenant's record accepted its name again, and gave later tenants other ids than the intact replicas did. | fixed |
 | simulation | loss | a replica that installed an unconfirmed snapshot of a leader without references supplies the second list, so collection deletes live bodies (simulation seed 216); the same copy confirms exports, drops and purges. | fixed |
 | simulation | loss | damage that a leader suffers between the snapshot gate's scrub and a snapshot (the scan plus 10 s) is copied to a replica that counts as independent (simulation seed 183). | fixed |
 | simulation | outage | with 3 voters, one wrong replica and another that needs a snapshot leave no majority of digests, so the group refuses until an operator acts (docs/guarantees.md). | limit |
