@@ -1035,10 +1035,12 @@ type AdminResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status uint32                 `protobuf:"varint,1,opt,name=status,proto3" json:"status,omitempty"`
 	// JSON.
-	Body          []byte       `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
-	Time          *ProcessTime `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Body []byte       `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
+	Time *ProcessTime `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
+	// Set with status 405.
+	AllowedMethods []string `protobuf:"bytes,10,rep,name=allowed_methods,json=allowedMethods,proto3" json:"allowed_methods,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AdminResponse) Reset() {
@@ -1088,6 +1090,13 @@ func (x *AdminResponse) GetBody() []byte {
 func (x *AdminResponse) GetTime() *ProcessTime {
 	if x != nil {
 		return x.Time
+	}
+	return nil
+}
+
+func (x *AdminResponse) GetAllowedMethods() []string {
+	if x != nil {
+		return x.AllowedMethods
 	}
 	return nil
 }
@@ -1237,11 +1246,13 @@ const file_internal_wire_root_proto_rawDesc = "" +
 	"\vProcessTime\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12\x1b\n" +
-	"\tuptime_ms\x18\x02 \x01(\x03R\buptimeMs\"d\n" +
+	"\tuptime_ms\x18\x02 \x01(\x03R\buptimeMs\"\x8d\x01\n" +
 	"\rAdminResponse\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12'\n" +
-	"\x04time\x18\x03 \x01(\v2\x13.certkv.ProcessTimeR\x04time\"J\n" +
+	"\x04time\x18\x03 \x01(\v2\x13.certkv.ProcessTimeR\x04time\x12'\n" +
+	"\x0fallowed_methods\x18\n" +
+	" \x03(\tR\x0eallowedMethods\"J\n" +
 	"\x12DeclareLostRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x19\n" +
 	"\bnode_ids\x18\x02 \x03(\rR\anodeIdsB)Z'github.com/corvane/certkv/internal/wireb\x06proto3"

@@ -96,6 +96,7 @@ func checkTenantLimits(c client) {
 }
 
 func checkAdminAPI(c client) {
+	require.Equal(c.t, "GET, PATCH", c.sendAdmin(http.MethodPut, "settings", "").header.Get("Allow"))
 	var created map[string]any
 	c.sendAdmin(http.MethodPost, "tenants", `{"name": "shop"}`).requireStatus(http.StatusCreated).decodeJSON(&created)
 	require.Equal(c.t, "shop", created["name"])

@@ -101,7 +101,9 @@ func (c connection) readResponse(method string) response {
 	result := response{c.t, received.StatusCode, received.Header, string(body)}
 	if result.status != http.StatusContinue {
 		require.NotEmpty(c.t, result.header.Get("X-Request-Id"), "status %d has no X-Request-Id", result.status)
+		require.Equal(c.t, "no-store", result.header.Get("Cache-Control"))
 	}
+	require.Equal(c.t, result.status == http.StatusMethodNotAllowed, result.header.Get("Allow") != "", "status %d", result.status)
 	if result.status == http.StatusTooManyRequests || result.status == http.StatusServiceUnavailable {
 		require.NotEmpty(c.t, result.header.Get("Retry-After"))
 	}

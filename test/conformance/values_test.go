@@ -42,6 +42,7 @@ func checkRoundTrip(c client) {
 	c.selectGateway(1).getKey("key").requireError(http.StatusNotFound)
 	// 404 means that a key is absent, so neither of these may get it.
 	c.sendRequest(http.MethodPost, formatTarget("key"), "value").requireError(http.StatusMethodNotAllowed, "POST")
+	require.Equal(c.t, "GET, HEAD, PUT, POST, PATCH, DELETE", c.sendRequest(http.MethodOptions, formatTarget("key"), "").header.Get("Allow"))
 	c.sendRequest(http.MethodGet, "/v2/keys/key", "").requireError(http.StatusBadRequest, "/v2/keys/key")
 }
 

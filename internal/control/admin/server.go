@@ -147,8 +147,12 @@ func (s *Server) dispatch(ctx context.Context, request *wire.AdminRequest, c *ca
 	}
 	serve := match.endpoints[c.Method]
 	if serve == nil {
-		message := fmt.Sprintf("method is %s, expected %s", c.Method, strings.Join(slices.Sorted(maps.Keys(match.endpoints)), " or "))
-		return nil, &httpError{http.StatusMethodNotAllowed, "method_not_allowed", message}
+		allowed := slices.Sorted(maps.Keys(match.endpoints))
+		message := fmt.Sprintf("method is %s, expected %s", c.Method, strings.Join(allowed, " or "))
+		if response, err = encodeFailure(&httpError{http.StatusMethodNotAllowed, "method_not_allowed", message}); err == nil {
+			response.AllowedMethods = allowed
+		}
+		return response, err
 	}
 	if len(c.seed) != seedSize {
 		c.seed = []byte(rand.Text() + rand.Text())

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/corvane/certkv/client/admin"
@@ -64,6 +65,9 @@ func (s *server) serveAdmin(ctx *httpserver.Exchange, operation *gateway.Operati
 		return err
 	}
 	httpio.SetFailureStatus(ctx, int(response.Status))
+	if len(response.AllowedMethods) > 0 {
+		ctx.Response.Header.Set("Allow", strings.Join(response.AllowedMethods, ", "))
+	}
 	var document struct{ Error apierror.Error }
 	if response.Status >= http.StatusBadRequest && json.Unmarshal(response.Body, &document) == nil {
 		ctx.Response.Header.Set(errorCodeHeader, document.Error.Code)

@@ -112,7 +112,11 @@ func (r *tenantRequest) runOperation(ctx *httpserver.Exchange, grant clustermap.
 	case ctx.IsPost() && (query.Has("from_key") || query.Has("from_hash")) || ctx.Request.Header.IsPatch():
 		return serveWriteWithoutValue(ctx, operation, grant, key, query)
 	}
-	return httpio.RefuseMethod(ctx, "GET, HEAD, PUT, PATCH, DELETE")
+	err = httpio.RefuseMethod(ctx, "GET, HEAD, PUT, POST, PATCH, DELETE")
+	if ctx.IsPost() {
+		return apierror.Errorf(http.StatusMethodNotAllowed, "method_not_allowed", "POST needs from_key or from_hash; send a value with PUT")
+	}
+	return err
 }
 
 func serveKeys(ctx *httpserver.Exchange, operation *gateway.Operation, grant clustermap.Grant, query url.Values) error {

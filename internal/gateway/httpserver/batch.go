@@ -70,7 +70,7 @@ func (s *Server) answerBatch(parent *Exchange, isReusable bool) error {
 	if !isReusable {
 		parent.Response.SetConnectionClose()
 	}
-	_, _ = output.Write(parent.encodeResponseHeader())
+	_, _ = output.Write(parent.encodeResponseHeader(false))
 	for remainingCount := len(parent.frames); remainingCount > 0; {
 		chunks, admissions := running.waitForResponses()
 		for _, chunk := range chunks {

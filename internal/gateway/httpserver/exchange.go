@@ -203,7 +203,7 @@ func (e *Exchange) writeBuffered() error {
 	defer writerPool.Put(writer)
 	writer.Reset(e.input.connection)
 	body := e.prepareInlineBody()
-	_, _ = writer.Write(e.encodeResponseHeader()) // The writer keeps its first error.
+	_, _ = writer.Write(e.encodeResponseHeader(false)) // The writer keeps its first error.
 	_, _ = writer.Write(body)
 	return writer.Flush()
 }

@@ -46,7 +46,7 @@ func (e *Exchange) readFrame(frame batch.Frame) (err error) {
 
 // getResponseFrame is writeResponse for an operation of a batch. The result is valid until finish.
 func (e *Exchange) getResponseFrame() batch.Frame {
-	frame := batch.Frame{ID: e.frameID, Header: e.encodeResponseHeader()}
+	frame := batch.Frame{ID: e.frameID, Header: e.encodeResponseHeader(true)}
 	if !e.IsHead() {
 		frame.Body = e.Response.Body()
 	}

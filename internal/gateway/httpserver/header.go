@@ -22,13 +22,17 @@ func (e *Exchange) assignRequestID() {
 }
 
 // encodeResponseHeader includes the fields of every response, which keep stored content from running in a browser.
-func (m *messages) encodeResponseHeader() []byte {
+// No cache may store a response, because tenants share URLs and ETags. A cache cannot see a frame.
+func (m *messages) encodeResponseHeader(isFrame bool) []byte {
 	m.Response.Header.SetNoDefaultContentType(true)
 	header := m.Response.Header.AppendBytes(m.headerBuffer[:0])
 	header = append(header[:len(header)-len(lineEnd)], m.fields...)
 	header = appendField(header, "X-Request-Id", m.RequestID[:])
 	header = append(header, "X-Content-Type-Options: nosniff\r\n"...)
 	header = appendField(header, "Content-Security-Policy", cmp.Or(m.SecurityPolicy, "sandbox"))
+	if !isFrame {
+		header = append(header, "Cache-Control: no-store\r\n"...)
+	}
 	header = append(header, lineEnd...)
 	m.headerBuffer = header
 	return header

@@ -40,7 +40,6 @@ func Serve(ctx *httpserver.Exchange, path []byte) error {
 		return err
 	}
 	ctx.SecurityPolicy = contentSecurityPolicy
-	ctx.Response.Header.Set("Cache-Control", "no-cache")
 	ctx.SetStatusCode(http.StatusOK)
 	ctx.SetContentType(file.contentType)
 	ctx.Response.SetBodyRaw(content)
