@@ -89,24 +89,19 @@ func SelectWholeValue(head *wire.Head) (body.Range, bool) {
 // Get returns the key's head, and the range of its value that selectRange returns for that head. If selectRange
 // reports false, no storage node is contacted.
 func (o *Operation) Get(key []byte, selectRange func(*wire.Head) (body.Range, bool)) (*wire.Head, Value, error) {
-	head, err := o.GetHead(key)
-	if err != nil {
+	if err := o.PrepareGet(key); err != nil {
 		return nil, Value{}, err
 	}
-	return o.loadSelectedRange(head, selectRange)
+	var finished eventloop.Event
+	o.StartLookup(func(*eventloop.Task) { finished.Set() })
+	finished.Wait(o.task)
+	return o.FinishGet(o.task, selectRange)
 }
 
 // FinishGet is Get for the key of PrepareGet, in the task that StartLookup has started.
 func (o *Operation) FinishGet(task *eventloop.Task, selectRange func(*wire.Head) (body.Range, bool)) (*wire.Head, Value, error) {
 	o.task = task
 	head, err := o.storeHead(o.finishLookup(o.lookup.TakeResult()))
-	if err != nil {
-		return nil, Value{}, err
-	}
-	return o.loadSelectedRange(head, selectRange)
-}
-
-func (o *Operation) loadSelectedRange(head *wire.Head, selectRange func(*wire.Head) (body.Range, bool)) (_ *wire.Head, _ Value, err error) {
 	for round := 1; err == nil; round++ {
 		selected, needsValue := selectRange(head)
 		if !needsValue {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/valyala/fasthttp"
 
@@ -28,22 +29,28 @@ type pendingGet struct {
 	ifMatchText, rangeText, ifRange string
 }
 
+var pendingGetPool = sync.Pool{New: func() any { return new(pendingGet) }}
+
 // startGet suspends the exchange, unless it returns an error.
-func startGet(ctx *httpserver.Exchange, request *tenantRequest, key []byte) (err error) {
-	headers, get := &ctx.Request.Header, &pendingGet{tenantRequest: *request}
-	if get.ifMatch, get.ifNoneMatch, err = httpio.ParseTagHeaders(headers); err != nil {
+func startGet(ctx *httpserver.Exchange, request *tenantRequest, key []byte) error {
+	headers := &ctx.Request.Header
+	ifMatch, ifNoneMatch, err := httpio.ParseTagHeaders(headers)
+	if err != nil {
 		return err
 	}
-	if get.ifMatch.IsPresent {
+	if err := request.operation.PrepareGet(key); err != nil {
+		return err
+	}
+	get := pendingGetPool.Get().(*pendingGet)
+	*get = pendingGet{tenantRequest: *request, ifMatch: ifMatch, ifNoneMatch: ifNoneMatch, rangeText: string(headers.Peek("Range"))}
+	if ifMatch.IsPresent {
 		get.ifMatchText = string(headers.Peek("If-Match"))
 	}
-	if get.rangeText = string(headers.Peek("Range")); get.rangeText != "" {
+	if get.rangeText != "" {
 		get.ifRange = string(headers.Peek("If-Range"))
 	}
-	if err = request.operation.PrepareGet(key); err == nil {
-		ctx.Suspend(get)
-	}
-	return err
+	ctx.Suspend(get)
+	return nil
 }
 
 // StartWait implements httpserver.Continuation.
@@ -52,6 +59,7 @@ func (g *pendingGet) StartWait(resume func(*eventloop.Task)) { g.operation.Start
 // FinishRequest implements httpserver.Continuation.
 func (g *pendingGet) FinishRequest(ctx *httpserver.Exchange) {
 	g.finishResponse(ctx, g.setResponse(ctx))
+	pendingGetPool.Put(g)
 }
 
 func (g *pendingGet) setResponse(ctx *httpserver.Exchange) error {

@@ -36,7 +36,7 @@ func Serve(ctx *httpserver.Exchange, operation *gateway.Operation, path []byte) 
 	if err != nil {
 		writeFailure(ctx, err, r.partialResult)
 	}
-	if r.route.isKeyRoute() {
+	if r.route.isKeyRoute() && !ctx.IsSuspended() {
 		httpio.RecordOutcome(ctx, operation, r.getKind(), err)
 	}
 }

@@ -6,8 +6,10 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/corvane/certkv/internal/eventloop"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/httpio"
+	"github.com/corvane/certkv/internal/gateway/httpserver"
 	"github.com/corvane/certkv/internal/gateway/tenants"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -26,17 +28,30 @@ func (r *request) getValue() error {
 	if err != nil {
 		return err
 	}
-	head, value, err := r.operation.Get(key, gateway.SelectWholeValue)
+	if err = r.operation.PrepareGet(key); err == nil {
+		r.Suspend(pendingGet{r.operation})
+	}
+	return err
+}
+
+// pendingGet is the httpserver.Continuation of getValue.
+type pendingGet struct{ operation *gateway.Operation }
+
+func (g pendingGet) StartWait(resume func(*eventloop.Task)) { g.operation.StartLookup(resume) }
+
+func (g pendingGet) FinishRequest(ctx *httpserver.Exchange) {
+	head, value, err := g.operation.FinishGet(ctx.Task, gateway.SelectWholeValue)
 	if err != nil {
-		return err
+		writeFailure(ctx, err, nil)
+	} else {
+		if head.ExpiresAtMs != 0 {
+			ctx.AddField("Expiration", strconv.AppendInt(nil, gateway.ConvertExpiry(head.ExpiresAtMs), 10))
+		}
+		// Clients would parse a value that came with a stored JSON type.
+		ctx.SetContentType("application/octet-stream")
+		ctx.SetValue(value)
 	}
-	if head.ExpiresAtMs != 0 {
-		r.Response.Header.Set("Expiration", strconv.FormatInt(gateway.ConvertExpiry(head.ExpiresAtMs), 10))
-	}
-	// Clients would parse a value that came with a stored JSON type.
-	r.SetContentType("application/octet-stream")
-	r.SetValue(value)
-	return nil
+	httpio.RecordOutcome(ctx, g.operation, gateway.KindRead, err)
 }
 
 func (r *request) getMetadata() error {
