@@ -108,6 +108,9 @@ Confirming each of these by a second replica would need five mechanisms. But all
 and verifies it before the state machine loads them. It derives the change of the sum from each batch, at one point read per such record: about one per entry of an index group. A checksum of the machines' memory was rejected,
 because any difference between a running and a restored machine would set every replica aside. The record belongs to the host, so digests and logs are unchanged. A store of format 1 is unchecked at its first start.
 
+The next audit found two gaps. The applied position itself was not covered, so one wrong bit repeated entries; its record now ends with its own hash. And a wrong record that is overwritten leaves
+a wrong sum, so every receiver refused that store's snapshots; a scrub now verifies the sum too.
+
 ## The mechanism
 
 A store opens only if its MANIFEST is valid up to its synced length (`consensus/manifest.go`). Any failed read of a table sets the store aside, and the replica rejoins empty.

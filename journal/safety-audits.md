@@ -61,6 +61,8 @@ Most findings lay between two mechanisms, such as a recovery command that erased
 | 7 | loss | the first version of the rebuild let two stores that lacked a head replace the only consistent one; a salvage also skipped the rebuild entry (that fix has no test). | fixed |
 | 8 | loss | one wrong journal or ownership record on a replica that then led reused versions, expired every TTL, purged a tenant in another group, or ended a move early. | fixed |
 | 8 | loss | a root leader that had lost a tenant's record accepted its name again, and gave later tenants other ids than the intact replicas did. | fixed |
+| 9 | loss | the new checksum omitted the applied position, so one wrong bit in it made a replica repeat entries and reuse versions. | fixed |
+| 9 | outage | a store whose wrong record had been overwritten kept a wrong checksum, which no scrub found, and its snapshots were refused. | fixed |
 | simulation | loss | a replica that installed an unconfirmed snapshot of a leader without references supplies the second list, so collection deletes live bodies (simulation seed 216); the same copy confirms exports, drops and purges. | fixed |
 | simulation | loss | damage that a leader suffers between the snapshot gate's scrub and a snapshot (the scan plus 10 s) is copied to a replica that counts as independent (simulation seed 183). | fixed |
 | simulation | outage | with 3 voters, one wrong replica and another that needs a snapshot leave no majority of digests, so the group refuses until an operator acts (docs/guarantees.md). | limit |

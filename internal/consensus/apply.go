@@ -184,7 +184,7 @@ func (r *Replica) applyEntries(batch *pebble.Batch, entries []protocol.Committed
 	if err := r.machineStore.updateChecksum(batch, r.options.Machine.ListCheckedKinds()); err != nil {
 		return nil, 0, err
 	}
-	return notifications, proposalCount, writeApplied(batch, last, r.machineStore.checksum)
+	return notifications, proposalCount, appliedRecord{last, true, r.machineStore.checksum}.writeTo(batch)
 }
 
 // switchMachineStore has the state machine restore store, and takes over one reference to it.

@@ -8,8 +8,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/corvane/certkv/internal/consensus/protocol"
 )
 
 // The applied position of a store is saved with a sum of the hashes of its checked records: the membership, and those
@@ -29,8 +27,8 @@ func (h recordHashes) computeSum() (sum uint64) {
 func hashRecord(key, value []byte) uint64 { return (xxhash.Sum64(key) | 1) * (xxhash.Sum64(value) | 1) }
 
 // visitHashes visits the records in [start, end).
-func (s *Store) visitHashes(start, end []byte, visit func(key []byte, hash uint64)) error {
-	iterator, err := s.DB.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+func visitHashes(view pebble.Reader, start, end []byte, visit func(key []byte, hash uint64)) error {
+	iterator, err := view.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 	if err != nil {
 		return err
 	}
@@ -40,25 +38,24 @@ func (s *Store) visitHashes(start, end []byte, visit func(key []byte, hash uint6
 	return iterator.Close()
 }
 
+// verifyChecksum returns the sum of the checked records in view.
+func verifyChecksum(view pebble.Reader, checkedKinds []byte) (sum uint64, err error) {
+	addHash := func(_ []byte, hash uint64) { sum += hash }
+	err = visitHash(view, []byte(membershipKey), addHash)
+	for _, kind := range checkedKinds {
+		err = errors.Join(err, visitHashes(view, []byte{kind}, []byte{kind + 1}, addHash))
+	}
+	applied, readErr := readAppliedRecord(view)
+	if err = errors.Join(err, readErr); err == nil && applied.hasChecksum && applied.checksum != sum {
+		err = fmt.Errorf("the records that are loaded into memory have checksum=%x, expected %x: %w", sum, applied.checksum, errStoreDamaged)
+	}
+	return sum, err
+}
+
 // restoreMachine verifies the checked records of store before the state machine loads them.
-func (r *Replica) restoreMachine(store *Store) error {
-	store.checksum = 0
-	addHash := func(_ []byte, hash uint64) { store.checksum += hash }
-	err := store.visitHash([]byte(membershipKey), addHash)
-	for _, kind := range r.options.Machine.ListCheckedKinds() {
-		err = errors.Join(err, store.visitHashes([]byte{kind}, []byte{kind + 1}, addHash))
-	}
-	expected := store.checksum // A new or salvaged store has none, and neither has one of format 1.
-	err = errors.Join(err, store.readValue(appliedKey, func(decoder *protocol.Decoder) {
-		if decoder.ReadPosition(); decoder.HasMore() {
-			expected = decoder.ReadUint()
-		}
-	}))
-	if err != nil {
+func (r *Replica) restoreMachine(store *Store) (err error) {
+	if store.checksum, err = verifyChecksum(store.DB, r.options.Machine.ListCheckedKinds()); err != nil {
 		return err
-	}
-	if store.checksum != expected {
-		return fmt.Errorf("the records that are loaded into memory have checksum=%x, expected %x: %w", store.checksum, expected, errStoreDamaged)
 	}
 	return r.options.Machine.Restore(store)
 }
@@ -79,11 +76,11 @@ func (s *Store) updateChecksum(batch *pebble.Batch, checkedKinds []byte) error {
 		switch kind {
 		case pebble.InternalKeyKindRangeDelete:
 			maps.DeleteFunc(added, func(other string, _ uint64) bool { return string(key) <= other && other < string(value) })
-			err = s.visitHashes(key, value, addReplaced)
+			err = visitHashes(s.DB, key, value, addReplaced)
 		case pebble.InternalKeyKindSet:
-			added[string(key)], err = hashRecord(key, value), s.visitHash(key, addReplaced)
+			added[string(key)], err = hashRecord(key, value), visitHash(s.DB, key, addReplaced)
 		default:
-			added[string(key)], err = 0, s.visitHash(key, addReplaced)
+			added[string(key)], err = 0, visitHash(s.DB, key, addReplaced)
 		}
 		if err != nil {
 			return err
@@ -92,8 +89,8 @@ func (s *Store) updateChecksum(batch *pebble.Batch, checkedKinds []byte) error {
 }
 
 // visitHash is visitHashes for one key, which uses the tables' filters.
-func (s *Store) visitHash(key []byte, visit func(key []byte, hash uint64)) error {
-	value, closer, err := s.DB.Get(key)
+func visitHash(view pebble.Reader, key []byte, visit func(key []byte, hash uint64)) error {
+	value, closer, err := view.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
 	} else if err != nil {

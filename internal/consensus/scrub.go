@@ -105,6 +105,7 @@ func (r *Replica) proposeScrub(entry string) (isAppended bool) {
 // startScrub follows the commit of a scrub entry on the apply task. It supersedes a scan in progress.
 func (r *Replica) startScrub(entry protocol.Committed) {
 	scan := newScrubScan(r.machineStore, r.host.options.FS, entry.Index, string(entry.Data) != scrubEntry)
+	scan.checkedKinds = r.options.Machine.ListCheckedKinds()
 	if r.options.Derived != nil {
 		scan.audit = r.options.Derived.StartAudit()
 	}

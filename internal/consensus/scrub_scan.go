@@ -25,12 +25,13 @@ const (
 // scrubScan verifies every file of a store, and then hashes the state machine's records as of one log index.
 // The files come first and bypass the database, in which a failed read would stop the replica at once.
 type scrubScan struct {
-	index    uint64
-	isUrgent bool
-	store    *Store // holds one reference
-	view     *pebble.Snapshot
-	fs       vfs.FS
-	audit    RecordAudit // may be nil
+	index        uint64
+	isUrgent     bool
+	store        *Store // holds one reference
+	view         *pebble.Snapshot
+	fs           vfs.FS
+	audit        RecordAudit // may be nil
+	checkedKinds []byte
 
 	hasListedTables bool
 	tablePaths      []string // not yet verified
@@ -74,7 +75,11 @@ func (s *scrubScan) runStep(throttle *pace.Throttle) (byteCount int64, isDone bo
 		}
 		return byteCount, false, err
 	default:
-		return s.hashRecords(&work)
+		if byteCount, isDone, err = s.hashRecords(&work); isDone && err == nil {
+			// A wrong record that has been overwritten leaves a wrong sum, which the receiver of a snapshot would refuse.
+			_, err = verifyChecksum(s.view, s.checkedKinds)
+		}
+		return byteCount, isDone, err
 	}
 }
 

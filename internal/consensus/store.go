@@ -15,7 +15,7 @@ import (
 
 // The host's keys in a store. A store without them is empty.
 const (
-	appliedKey    = "\x00applied"    // term and index of the last applied entry, and the checksum
+	appliedKey    = "\x00applied"    // an appliedRecord
 	membershipKey = "\x00membership" // format version, cluster id, and the membership as of that entry
 )
 
@@ -158,11 +158,6 @@ func (s *Store) readValue(key string, decode func(*protocol.Decoder)) error {
 	return errors.Join(err, closer.Close())
 }
 
-func (s *Store) readApplied() (applied protocol.Position, err error) {
-	err = s.readValue(appliedKey, func(decoder *protocol.Decoder) { applied = decoder.ReadPosition() })
-	return applied, err
-}
-
 // readMetadata returns the applied position and membership of a store that is not being written,
 // and loads its findings.
 func (s *Store) readMetadata(clusterID string) (applied protocol.Position, membership Membership, err error) {
@@ -180,12 +175,6 @@ func (s *Store) readMetadata(clusterID string) (applied protocol.Position, membe
 		err = s.readFindings()
 	}
 	return applied, membership, err
-}
-
-// writeApplied takes at most one checksum.
-func writeApplied(batch *pebble.Batch, applied protocol.Position, checksum ...uint64) error {
-	value := protocol.AppendUints(make([]byte, 0, 30), applied.Term, applied.Index)
-	return batch.Set([]byte(appliedKey), protocol.AppendUints(value, checksum...), nil)
 }
 
 func writeMembership(batch *pebble.Batch, clusterID string, membership Membership) error {

@@ -152,7 +152,10 @@ func inspectStore(path string, overrides Overrides) (store *Store, err error) {
 		case current.kind == kindGap:
 			store.SkipReason = "its applied index is unreadable"
 		case string(current.key) == consensus.AppliedKey:
-			store.Applied, store.SkipReason = protocol.NewDecoder(current.value).ReadPosition(), ""
+			store.SkipReason = "its applied index is unreadable"
+			if applied, err := consensus.DecodeApplied(current.value); err == nil {
+				store.Applied, store.SkipReason = applied, ""
+			}
 		}
 	}
 	return store, nil

@@ -14,11 +14,13 @@ import (
 	"github.com/corvane/certkv/internal/wire"
 )
 
+var appliedBounds = store.Bounds{Lower: []byte(consensus.AppliedKey), Upper: []byte(consensus.AppliedKey + "\x00")}
+
 // changeLastRecord deletes the record if change returns nil.
-func changeLastRecord(t *testing.T, replica *consensus.Replica, prefix byte, change func(value []byte) []byte) {
+func changeLastRecord(t *testing.T, replica *consensus.Replica, keys store.Bounds, change func(value []byte) []byte) {
 	database := replica.RetainStore()
 	defer database.Release()
-	iterator, err := database.DB.NewIter(&pebble.IterOptions{LowerBound: []byte{prefix}, UpperBound: []byte{prefix + 1}})
+	iterator, err := database.DB.NewIter(&pebble.IterOptions{LowerBound: keys.Lower, UpperBound: keys.Upper})
 	require.NoError(t, err)
 	defer iterator.Close()
 	require.True(t, iterator.Last())
@@ -39,15 +41,17 @@ func TestReplicaWithWrongRecordOfTheWholeGroupIsReplacedAtItsStart(t *testing.T)
 		}
 	}
 	for name, damage := range map[string]struct {
-		prefix byte
+		keys   store.Bounds
 		change func(value []byte) []byte
 	}{
-		"intact":              {store.JournalPrefix, bytes.Clone},
-		"lost journal record": {store.JournalPrefix, func([]byte) []byte { return nil }},
-		"elapsed time":        {store.JournalPrefix, flipBit(state.CountersSize + 4)},
-		"tombstone":           {store.JournalPrefix, flipBit(state.CountersSize + 32)},
-		"ownership":           {store.OwnershipPrefix, func(value []byte) []byte { return value[:2] }},
-		"accepted clock":      {store.AcceptedClockPrefix, flipBit(1)},
+		"intact":              {store.GetPrefixBounds(store.JournalPrefix), bytes.Clone},
+		"lost journal record": {store.GetPrefixBounds(store.JournalPrefix), func([]byte) []byte { return nil }},
+		"elapsed time":        {store.GetPrefixBounds(store.JournalPrefix), flipBit(state.CountersSize + 4)},
+		"tombstone":           {store.GetPrefixBounds(store.JournalPrefix), flipBit(state.CountersSize + 32)},
+		"ownership":           {store.GetPrefixBounds(store.OwnershipPrefix), func(value []byte) []byte { return value[:2] }},
+		"applied term":        {appliedBounds, flipBit(0)},
+		"applied index":       {appliedBounds, flipBit(1)},
+		"accepted clock":      {store.GetPrefixBounds(store.AcceptedClockPrefix), flipBit(1)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			e := startEnvironment(t)
@@ -55,11 +59,25 @@ func TestReplicaWithWrongRecordOfTheWholeGroupIsReplacedAtItsStart(t *testing.T)
 			require.NoError(t, e.newMover(Policy{}).MoveSpan(e.ctx, &wire.Span{Start: makeKey(0), End: makeKey(5)}, secondGroup))
 			replica := e.Hosts[0].Replica(firstGroup)
 			require.Eventually(t, func() bool { return replica.Status().AppliedIndex > 5 }, 10*time.Second, time.Millisecond)
-			changeLastRecord(t, replica, damage.prefix, damage.change)
+			changeLastRecord(t, replica, damage.keys, damage.change)
 			e.RestartNode(t, 1)
 			replica = e.Hosts[0].Replica(firstGroup)
 			require.Equal(t, name != "intact", replica.GetDamage().IsReplacing)
 			require.Eventually(t, func() bool { return !replica.GetDamage().IsReplacing }, 30*time.Second, 10*time.Millisecond)
 		})
 	}
+}
+
+func TestScrubReplacesAStoreWhoseWrongRecordWasOverwritten(t *testing.T) {
+	e := startEnvironment(t)
+	e.preloadKeys(t, 10)
+	require.NoError(t, e.newMover(Policy{}).MoveSpan(e.ctx, &wire.Span{Start: makeKey(0), End: makeKey(5)}, secondGroup))
+	replica := e.Hosts[0].Replica(firstGroup)
+	require.Eventually(t, func() bool { return replica.Status().AppliedIndex > 5 }, 10*time.Second, time.Millisecond)
+	changeLastRecord(t, replica, store.GetPrefixBounds(store.OwnershipPrefix), func(value []byte) []byte { return value[:2] })
+	require.NoError(t, e.newMover(Policy{}).MoveSpan(e.ctx, &wire.Span{Start: makeKey(5), End: makeKey(9)}, secondGroup))
+	for _, host := range e.Hosts {
+		host.RequestScrub()
+	}
+	require.Eventually(t, func() bool { return replica.GetDamage().IsReplacing }, 30*time.Second, time.Millisecond)
 }
