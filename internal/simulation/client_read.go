@@ -43,6 +43,7 @@ type listPage struct {
 	keys        [][]byte
 	heads       []*wire.Head
 	cursor      string
+	core        *gateway.Gateway
 }
 
 // executeScan lists the keys of the tenant of indexKey, in small pages.
@@ -51,7 +52,8 @@ func (c *clientProcess) executeScan(indexKey []byte) error {
 	for previous := (&listPage{last: prefix}); ; {
 		callTime, page := c.getElapsed(), &listPage{after: previous.last, last: slices.Concat(prefix, []byte{0xff})}
 		query := gateway.ListQuery{Cursor: []byte(previous.cursor), Limit: 1 + c.random.IntN(keysPerTenant)}
-		if err := c.sendRequest(indexKey, c.drawTimeout(), func(_ *gateway.Gateway, request *gateway.Operation, _ []byte) (err error) {
+		if err := c.sendRequest(indexKey, c.drawTimeout(), func(core *gateway.Gateway, request *gateway.Operation, _ []byte) (err error) {
+			page.core = core
 			page.cursor, err = request.List(query, func(entry wire.ListEntry) {
 				entry = slices.Clone(entry)
 				page.keys, page.heads = append(page.keys, entry.GetIndexKey()), append(page.heads, &wire.Head{
@@ -85,7 +87,7 @@ func (w *world) recordPage(page *listPage, callTime time.Duration) {
 			head = page.heads[matchedCount]
 			matchedCount++
 		}
-		w.recordRead(kindList, key, head, callTime)
+		w.recordRead(kindList, key, head, callTime).mayLagLog = w.oracle.laggingLookupTimes[gatewayKey{page.core, string(key)}] >= callTime
 	}
 	if matchedCount != len(page.keys) {
 		w.reportViolation(CompleteScans, "page (%q, %q] has keys %q, expected distinct ascending keys inside it", page.after, page.last, page.keys)

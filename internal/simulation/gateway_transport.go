@@ -48,6 +48,7 @@ func (g *gatewayProcess) StartCall(target rpc.Target, request rpc.Encodable, att
 		g.observeLookup(request)
 		forwardCall(c, lookupMethod, request)
 	case *wire.ListKeysRequest:
+		g.observeList(request)
 		forwardCall(c, listKeysMethod, request)
 	case *wire.CommitRequest:
 		c.sendCommit(request.CloneVT())

@@ -5,6 +5,7 @@ import (
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/keyspan"
 	"github.com/corvane/certkv/internal/rpc"
 	"github.com/corvane/certkv/internal/wire"
 )
@@ -21,6 +22,13 @@ func (g *gatewayProcess) observeLookup(request *wire.LookupRequest) {
 			g.oracle.laggingLookupTimes[gatewayKey{g.core, string(key)}] = g.getElapsed()
 		}
 	}
+}
+
+// observeList is observeLookup for the keys that a page may cover.
+func (g *gatewayProcess) observeList(request *wire.ListKeysRequest) {
+	span := &wire.Span{Start: request.Start, End: request.End}
+	keys := slices.DeleteFunc(slices.Clone(g.history.keys), func(key []byte) bool { return !keyspan.Contains(span, key) })
+	g.observeLookup(&wire.LookupRequest{GroupId: request.GroupId, Keys: keys, CallerConfirmsTerm: request.ConfirmedTerm != 0})
 }
 
 // observeAttempt records the witnesses of a put that the gateway is about to send, and the value that a copy has read.
