@@ -12,10 +12,23 @@ func (o *Operation) Admit(tenant clustermap.Account, cost admission.Cost) (err e
 	if err := o.checkRateLimit(); err != nil {
 		return err
 	}
-	if o.requestLease, err = o.gateway.scheduler.AdmitRequest(tenant.ID); err != nil {
+	if err := o.waitToStart(); err != nil {
 		return err
 	}
-	return o.waitForShare(admission.RequestWork, cost)
+	if err := o.waitForShare(admission.RequestWork, cost); err != nil {
+		return err
+	}
+	o.requestLease, err = o.gateway.scheduler.AdmitRequest(tenant.ID)
+	return err
+}
+
+// waitToStart applies to a connection's own request. The operations of a batch are cheap to refuse.
+func (o *Operation) waitToStart() error {
+	if o.input == nil || o.input.IsBatched() || o.gateway.scheduler.TryStart() {
+		return nil
+	}
+	defer o.timing.endStage(stageQueue)
+	return o.gateway.scheduler.WaitToStart(o.describeRequest())
 }
 
 func (o *Operation) isAdmitted() bool { return o.requestLease.GetSize() > 0 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/eventloop"
@@ -22,12 +23,21 @@ const (
 
 	maxRequests     = 8192
 	minMemoryBudget = 2 * body.MaxSize
+
+	// Requests that wait to start or for their share are not in progress yet. From sheddingWaiterCount on they are refused,
+	// but only at a bounded rate: a refusal costs over half as much as a get, so more would displace the answers.
+	sheddingWaiterCount   = maxRequests
+	maxWaiterCount        = 2 * maxRequests
+	refusalsPerCoreSecond = 1000
 )
 
 // ErrAbandoned ends the work of a client that has reset its connection.
 var ErrAbandoned = apierror.Unavailablef("the client reset its connection while the request waited")
 
-var errTooManyRequests = newOverloadError("the tenant has its share of the gateway's %d requests in progress", maxRequests)
+var (
+	errTooManyRequests = newOverloadError("the tenant has its share of the gateway's %d requests in progress", maxRequests)
+	errBacklog         = newOverloadError("the tenant has its share of the gateway's %d waiting requests", sheddingWaiterCount)
+)
 
 func newOverloadError(format string, arguments ...any) error {
 	return apierror.Errorf(http.StatusServiceUnavailable, "overloaded", format, arguments...)
@@ -36,6 +46,8 @@ func newOverloadError(format string, arguments ...any) error {
 // Scheduler is safe for concurrent use. Without contention, small requests cost it only atomic operations.
 type Scheduler struct {
 	requests, memory *fairshare.Pool
+	starts           startQueue
+	refusals         *rate.Limiter
 	work             workQueue
 	congestion       congestionDetector
 	delayCounter     prometheus.Counter
@@ -47,6 +59,8 @@ func NewScheduler(loop *eventloop.Loop, coreCount int, budgetBytes int64, delayC
 		return nil, fmt.Errorf("memory budget is %d bytes; the minimum is %d", budgetBytes, minMemoryBudget)
 	}
 	s := &Scheduler{requests: fairshare.NewPool(maxRequests), memory: fairshare.NewPool(budgetBytes), delayCounter: delayCounter}
+	s.starts = startQueue{loop: loop, timer: loop.NewTimer(s.starts.startChunk), coreCount: coreCount, tenants: map[uint64]*tenantQueue{}}
+	s.refusals = rate.NewLimiter(rate.Limit(refusalsPerCoreSecond*coreCount), startsPerChunkOfCore*coreCount)
 	s.work.minRate = float64(minCostPerCoreSecond * max(coreCount, minCoreCount))
 	s.work.flows = map[flowKey]flow{}
 	s.work.timer = loop.NewTimer(func() {
@@ -58,7 +72,12 @@ func NewScheduler(loop *eventloop.Loop, coreCount int, budgetBytes int64, delayC
 	return s, nil
 }
 
-// AdmitRequest counts a request as in progress. It refuses at once, because a waiting request would be one too.
+// shouldShed reports whether a request is refused instead of joining waiterCount others.
+func (s *Scheduler) shouldShed(waiterCount int) bool {
+	return waiterCount >= maxWaiterCount || waiterCount >= sheddingWaiterCount && s.refusals.Allow()
+}
+
+// AdmitRequest counts a request as in progress, or refuses at once.
 func (s *Scheduler) AdmitRequest(tenantID uint64) (fairshare.Lease, error) {
 	lease, ok := s.requests.TryAcquire(tenantID, 1)
 	if !ok {

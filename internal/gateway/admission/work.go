@@ -77,6 +77,7 @@ type workWaiter struct {
 	key       flowKey
 	cost      Cost
 	startTag  float64
+	index     int // in the queue, at its arrival
 	task      *eventloop.Task
 	isGranted atomic.Bool
 }
@@ -100,8 +101,12 @@ func (s *Scheduler) WaitForShare(request Request, class Class, cost Cost) error 
 	now := time.Now()
 	s.finishWindowIfDue(now)
 	waiter := s.work.submitWork(flowKey{request.TenantID, class}, cost, request.Task, now)
-	if waiter == nil {
+	switch {
+	case waiter == nil:
 		return nil
+	case class == RequestWork && s.shouldShed(waiter.index) && s.work.removeWaiter(waiter):
+		s.RefundCost(request.TenantID, class, cost)
+		return errBacklog
 	}
 	s.delayCounter.Inc()
 	if request.waitUntil(waiter.isGranted.Load); waiter.isGranted.Load() {
@@ -146,11 +151,8 @@ func (q *workQueue) submitWork(key flowKey, cost Cost, task *eventloop.Task, now
 		q.countStartedWork(key, cost)
 		return nil
 	}
-	waiter := &workWaiter{key: key, cost: cost, startTag: startTag, task: task}
-	index, _ := slices.BinarySearchFunc(q.waiters, startTag, func(queued *workWaiter, tag float64) int {
-		return cmp.Compare(queued.startTag, tag)
-	})
-	if q.waiters = slices.Insert(q.waiters, index, waiter); len(q.waiters) == 1 {
+	waiter := &workWaiter{key: key, cost: cost, startTag: startTag, index: q.findIndex(startTag), task: task}
+	if q.waiters = slices.Insert(q.waiters, waiter.index, waiter); len(q.waiters) == 1 {
 		q.timer.Set(now)
 	}
 	return waiter
@@ -162,10 +164,24 @@ func (q *workQueue) countStartedWork(key flowKey, cost Cost) {
 	q.flows[key] = current
 }
 
-func (q *workQueue) removeWaiter(waiter *workWaiter) {
+// removeWaiter reports false if the waiter has been granted.
+func (q *workQueue) removeWaiter(waiter *workWaiter) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.waiters = slices.DeleteFunc(q.waiters, func(queued *workWaiter) bool { return queued == waiter })
+	index := q.findIndex(waiter.startTag)
+	offset := slices.Index(q.waiters[index:], waiter)
+	if offset >= 0 {
+		q.waiters = slices.Delete(q.waiters, index+offset, index+offset+1)
+	}
+	return offset >= 0
+}
+
+// findIndex returns the index of the first waiter whose tag is at least startTag.
+func (q *workQueue) findIndex(startTag float64) int {
+	index, _ := slices.BinarySearchFunc(q.waiters, startTag, func(queued *workWaiter, tag float64) int {
+		return cmp.Compare(queued.startTag, tag)
+	})
+	return index
 }
 
 func (q *workQueue) advanceVirtualTime(now time.Time) {

@@ -1,0 +1,53 @@
+package admission
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"github.com/corvane/certkv/internal/eventloop"
+)
+
+func TestBacklogStartsInTurnsAndOnlyItsTenantIsRefused(t *testing.T) {
+	const refusalBurst, excessCount = 10, 100
+	loop := eventloop.NewStepped()
+	defer loop.Close()
+	scheduler, err := NewScheduler(loop, 1, minMemoryBudget, prometheus.NewCounter(prometheus.CounterOpts{}))
+	require.NoError(t, err)
+	scheduler.refusals = rate.NewLimiter(0, refusalBurst)
+	time.Sleep(maxCycleTime) // A stepped loop never polls, so its cycle began with the process.
+	tenantIDs := append(slices.Repeat([]uint64{1}, maxCycleStartCount+sheddingWaiterCount+excessCount), 2, 2)
+	var started, refused []uint64
+	for _, tenantID := range tenantIDs {
+		loop.Go(func(task *eventloop.Task) {
+			if scheduler.TryStart() || scheduler.WaitToStart(Request{TenantID: tenantID, Task: task}) == nil {
+				started = append(started, tenantID)
+			} else {
+				refused = append(refused, tenantID)
+			}
+		})
+	}
+	loop.Step()
+	require.Len(t, started, maxCycleStartCount)
+	require.Equal(t, slices.Repeat([]uint64{1}, refusalBurst), refused)
+	for !loop.Step().IsZero() {
+		require.Zero(t, (len(started)-maxCycleStartCount)%startsPerChunkOfCore)
+	}
+	require.Equal(t, []uint64{1, 2, 1, 2, 1}, started[maxCycleStartCount:][:5])
+	require.Len(t, started, len(tenantIDs)-refusalBurst)
+	require.True(t, scheduler.TryStart())
+}
+
+func TestWaitersForAShareAreBounded(t *testing.T) {
+	scheduler, request := startScheduler(t)
+	limitRate(scheduler)
+	for range maxWaiterCount + 1 {
+		scheduler.work.submitWork(busyFlow, 1e9, request.Task, time.Now())
+	}
+	require.Equal(t, errBacklog, scheduler.WaitForShare(request, RequestWork, ReadCost))
+	require.NoError(t, scheduler.WaitForShare(Request{TenantID: quietFlow.tenantID}, RequestWork, ReadCost))
+}
