@@ -60,16 +60,27 @@ func (r *Replica) advanceIncomingSnapshot() {
 		}
 		return
 	}
+	// An early acknowledgement lets the sender read the next chunk meanwhile. After a failure, that one is rejected.
+	isAcknowledgedEarly := !chunk.IsLast && chunk.TransferID == s.transferID && chunk.Sequence == s.nextSequence
+	if isAcknowledgedEarly {
+		r.answerChunk(from, chunk, true)
+	}
 	isAccepted, err := r.storeChunk(from, chunk)
 	if err != nil {
 		r.logger.Error("receiving a snapshot failed", "error", err)
 		s.abort()
 	}
-	h.mutex.Lock()
-	h.outbox.add(&protocol.Envelope{GroupID: r.GroupID(), From: r.ID(), To: from, ChunkReply: &protocol.ChunkReply{
-		TransferID: chunk.TransferID, Sequence: chunk.Sequence, IsRejected: !isAccepted || err != nil,
+	if !isAcknowledgedEarly {
+		r.answerChunk(from, chunk, isAccepted && err == nil)
+	}
+}
+
+func (r *Replica) answerChunk(from uint64, chunk *protocol.Chunk, isAccepted bool) {
+	r.host.mutex.Lock()
+	r.host.outbox.add(&protocol.Envelope{GroupID: r.GroupID(), From: r.ID(), To: from, ChunkReply: &protocol.ChunkReply{
+		TransferID: chunk.TransferID, Sequence: chunk.Sequence, IsRejected: !isAccepted,
 	}})
-	h.unlock()
+	r.host.unlock()
 }
 
 func (r *Replica) storeChunk(from uint64, chunk *protocol.Chunk) (isAccepted bool, err error) {

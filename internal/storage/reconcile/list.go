@@ -135,10 +135,7 @@ func (r *Reconciler) extendLists(ctx context.Context, selector *replicaSelector,
 				list.fencedSnapshots = append(list.fencedSnapshots, answer.snapshot)
 			}
 		}
-		slices.SortFunc(list.references, func(a, b reference) int {
-			work.CountStep()
-			return compareReferences(a, b)
-		})
+		list.references = body.SortByHash(list.references, prefixes[index].Length, func(item *reference) *body.Hash { return &item.hash }, work.CountStep)
 		list.references = slices.CompactFunc(list.references, func(a, b reference) bool { return a.hash == b.hash })
 		r.Counters.ListedReferences.Add(int64(len(list.references)))
 	}
