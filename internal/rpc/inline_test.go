@@ -27,11 +27,12 @@ func registerRepeat(server *rpc.Server, releaseCount *atomic.Int64) {
 		call.Reply = makeReply(request)
 		return &wire.Span{Start: []byte("handler")}, nil
 	})
-	repeat.AddFastPath(server, func(request *wire.Span) (*wire.Span, rpc.Attachments) {
+	repeat.AddFastPath(server, func(request *wire.Span, reply func(*wire.Span, rpc.Attachments)) bool {
 		if len(request.End)%2 == 0 {
-			return nil, rpc.Attachments{}
+			return false
 		}
-		return &wire.Span{Start: []byte("fast path")}, makeReply(request)
+		reply(&wire.Span{Start: []byte("fast path")}, makeReply(request))
+		return true
 	})
 }
 

@@ -200,17 +200,11 @@ func (m Method[Q, R, PQ, PR]) HandleInline(server *Server, handle func(peer *cre
 }
 
 // AddFastPath follows Handle, for a method without request attachments. tryHandle gets each request first, on the
-// connection's reader, so it must not block. If it returns a nil response, the request goes to the method's handler.
-func (m Method[Q, R, PQ, PR]) AddFastPath(server *Server, tryHandle func(request PQ) (PR, Attachments)) {
+// connection's reader, so it must not block. If it returns true, it calls reply once, from any goroutine. Otherwise the
+// request goes to the method's handler.
+func (m Method[Q, R, PQ, PR]) AddFastPath(server *Server, tryHandle func(request PQ, reply func(PR, Attachments)) bool) {
 	server.handlers[m.id].inline = func(connection *serverConnection, callID uint32, encoded []byte) bool {
 		request, err := decodeMessage[Q, PQ](m.name, encoded, CodeInvalid)
-		if err != nil {
-			return false
-		}
-		response, attachments := tryHandle(request)
-		if response != nil {
-			connection.sendReply(callID, response, nil, attachments)
-		}
-		return response != nil
+		return err == nil && tryHandle(request, func(response PR, attachments Attachments) { connection.sendReply(callID, response, nil, attachments) })
 	}
 }

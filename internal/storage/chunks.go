@@ -20,7 +20,7 @@ func (p *process) fetchChunks(ctx context.Context, request *wire.FetchChunksRequ
 	if err != nil {
 		return nil, Attachments{}, err
 	}
-	attachments := Attachments{memory: memory, byteCount: selected.Len()}
+	attachments := Attachments{memory: memory, reservedBytes: selected.Len()}
 	chunks, err := p.store.ReadChunks(body.Hash(request.Hash), selected, request.NeedsTree)
 	if !s.checkRead(err) {
 		s.absentCount.Add(1)

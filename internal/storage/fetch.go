@@ -2,7 +2,6 @@ package storage
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -17,9 +16,6 @@ import (
 const (
 	maxResponseBytes      = 32 << 20
 	maxSmallResponseBytes = 1 << 20
-	// These bound the time for which FetchCachedBodies occupies a connection's reader, to under a millisecond.
-	maxCachedBodyCount     = 128
-	maxCachedResponseBytes = 128 << 10
 	// These bound the bodies that have been read and not yet written to a socket.
 	smallResponseMemory = 64 << 20
 	largeResponseMemory = 256 << 20
@@ -28,19 +24,13 @@ const (
 	maxRepairWait = 500 * time.Millisecond
 )
 
-// CachedStore gives access to the copies in the page cache. *segment.Store implements it.
-type CachedStore interface {
-	ReadCached(hash body.Hash) []byte
-	SuspendCached()
-}
-
 // Attachments holds the bodies of a response until Release.
 type Attachments struct {
 	Bodies [][]byte
 	pooled [][]byte // the buffers that contain Bodies
 
-	memory    *semaphore.Weighted
-	byteCount int
+	memory        *semaphore.Weighted
+	reservedBytes int
 }
 
 func (a *Attachments) addBody(data, pooled []byte) {
@@ -51,7 +41,7 @@ func (a *Attachments) addBody(data, pooled []byte) {
 func (a *Attachments) Release() {
 	buffer.PutAll(a.pooled)
 	if a.memory != nil {
-		a.memory.Release(int64(a.byteCount))
+		a.memory.Release(int64(a.reservedBytes))
 	}
 }
 
@@ -80,7 +70,7 @@ func (s *Service) FetchBodies(ctx context.Context, request *wire.FetchBodiesRequ
 	if err != nil {
 		return nil, Attachments{}, err
 	}
-	attachments := Attachments{Bodies: make([][]byte, 0, bodyCount), memory: memory, byteCount: byteCount}
+	attachments := Attachments{Bodies: make([][]byte, 0, bodyCount), memory: memory, reservedBytes: byteCount}
 	for index, size := range sizes {
 		if size >= 0 {
 			sizes[index] = s.attachBody(&attachments, body.Hash(request.Hashes[index*body.HashSize:]), request.IsRepair)
@@ -90,37 +80,13 @@ func (s *Service) FetchBodies(ctx context.Context, request *wire.FetchBodiesRequ
 	return response, attachments, nil
 }
 
-// FetchCachedBodies is FetchBodies for a gateway's request whose bodies are all small and in the page cache.
-// It returns a nil response for any other request, and never waits for the disk or for memory.
-func (s *Service) FetchCachedBodies(request *wire.FetchBodiesRequest) (*wire.FetchBodiesResponse, Attachments) {
-	if s.config.CachedStore == nil || request.IsRepair || len(request.Hashes)%body.HashSize != 0 || len(request.Hashes) > maxCachedBodyCount*body.HashSize {
-		return nil, Attachments{}
-	}
-	startTime := s.config.Runtime.Now()
-	sizes, bodyCount, byteCount := s.planResponse(request.Hashes)
-	if bodyCount < len(sizes) || byteCount > maxCachedResponseBytes || !s.smallResponseMemory.TryAcquire(int64(byteCount)) {
-		return nil, Attachments{}
-	}
-	attachments := Attachments{Bodies: make([][]byte, 0, bodyCount), memory: s.smallResponseMemory, byteCount: byteCount}
-	for hash := range slices.Chunk(request.Hashes, body.HashSize) {
-		data := s.config.CachedStore.ReadCached(body.Hash(hash))
-		if data == nil {
-			attachments.Release()
-			return nil, Attachments{}
-		}
-		attachments.addBody(data, data)
-	}
-	s.recordFetch(&attachments, false, startTime)
-	return &wire.FetchBodiesResponse{Sizes: sizes}, attachments
-}
-
 func (s *Service) recordFetch(attachments *Attachments, isRepair bool, startTime time.Time) {
-	bodyCount := len(attachments.Bodies)
-	if !isRepair && bodyCount > 0 && attachments.byteCount <= maxTimedRequestBytes {
+	bodyCount, byteCount := len(attachments.Bodies), buffer.CountBytes(attachments.Bodies)
+	if !isRepair && bodyCount > 0 && byteCount <= maxTimedRequestBytes {
 		s.governor.Reads.Record(s.config.Runtime.Now().Sub(startTime))
 	}
 	s.sentBodies.Add(int64(bodyCount))
-	s.sentBytes.Add(int64(attachments.byteCount))
+	s.sentBytes.Add(int64(byteCount))
 }
 
 // attachBody returns the size of the body that it added, or wire.SizeAbsent.

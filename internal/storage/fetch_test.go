@@ -93,3 +93,26 @@ func TestBatchOfSmallBodiesKeepsItsOrder(t *testing.T) {
 		require.True(t, bytes.Equal(expected, attachment), "attachment of %d bytes in round %d", len(attachment), round)
 	}
 }
+
+// More misses than the page cache admits make the node mix asynchronous reads with those of goroutines.
+func TestUncachedBatchesKeepTheirOrder(t *testing.T) {
+	t.Parallel()
+	const bodyCount, batchLength = 1000, 8
+	f := startFakeControl(t)
+	started := f.startServingNodes(2)[0]
+	var hashes, content []byte
+	store := &wire.StoreBodiesRequest{}
+	for index := range bodyCount {
+		value := newBody(index, 10_000)
+		store.Items = append(store.Items, newItem(value, f.maps.Get().Epoch))
+		hashes, content = append(hashes, value.Hash[:]...), append(content, value.Data...)
+	}
+	_, _, err := wire.StoreBodies.Exchange(t.Context(), f.gateway, started.getTarget(), store, [][]byte{content})
+	require.NoError(t, err)
+	for index := 0; index < bodyCount; index += batchLength {
+		request := &wire.FetchBodiesRequest{Hashes: hashes[index*body.HashSize:][:batchLength*body.HashSize]}
+		_, attachment, err := wire.FetchBodies.Exchange(t.Context(), f.gateway, started.getTarget(), request, nil)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(content[index*10_000:][:batchLength*10_000], attachment), "batch at body %d", index)
+	}
+}

@@ -21,6 +21,7 @@ import (
 	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/receipt"
 	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/storage/aio"
 	"github.com/corvane/certkv/internal/storage/historyfile"
 	"github.com/corvane/certkv/internal/storage/segment"
 	"github.com/corvane/certkv/internal/wire"
@@ -74,7 +75,14 @@ func Run(ctx context.Context, config node.Config, options Options) (err error) {
 	ctx, cancel := base.Incarnations.BindContext(ctx)
 	defer cancel()
 	err = base.RunIfMounted(ctx, options.DataDirectory, func(ctx context.Context) error {
-		running, err := openProcess(base, options)
+		var asyncReader segment.AsyncReader
+		if queue, err := aio.NewQueue(base.Loop); err != nil {
+			base.Logger.Warn("every read from the disk takes a thread; check fs.aio-max-nr", "error", err)
+		} else {
+			defer queue.Close()
+			asyncReader = queue
+		}
+		running, err := openProcess(base, options, asyncReader)
 		if err != nil {
 			return err
 		}
@@ -85,7 +93,7 @@ func Run(ctx context.Context, config node.Config, options Options) (err error) {
 	return cmp.Or(err, base.Incarnations.Err())
 }
 
-func openProcess(base *node.Base, options Options) (*process, error) {
+func openProcess(base *node.Base, options Options, asyncReader segment.AsyncReader) (*process, error) {
 	p := &process{
 		Base: base, options: options, heartbeatSignal: node.NewSignal(), passSignal: node.NewSignal(), restoreSignal: node.NewSignal(),
 		dropSignal: node.NewSignal(), compactionSignal: node.NewSignal(), scrubSignal: node.NewSignal(),
@@ -95,6 +103,7 @@ func openProcess(base *node.Base, options Options) (*process, error) {
 	p.store, err = segment.Open(segment.Options{
 		Directory: options.DataDirectory, ClusterID: base.Identity.ClusterID, NodeID: base.Identity.NodeID,
 		CapacityBytes: options.CapacityBytes, OnCorrupt: p.restoreCorruptCopy, Logger: base.Logger, CPUThrottle: cpuThrottle,
+		AsyncReader: asyncReader,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open data directory %s: %w", options.DataDirectory, err)
@@ -102,7 +111,7 @@ func openProcess(base *node.Base, options Options) (*process, error) {
 	remote := peers{base.Client, base.Maps}
 	p.service = NewService(ServiceConfig{
 		NodeID: base.Identity.NodeID, Incarnation: base.Incarnation, ReceiptKey: base.Credentials.ReceiptKey, Maps: base.Maps,
-		Store: p.store, CachedStore: p.store, Lister: remote, Source: remote, Runtime: pace.SystemRuntime{}, Logger: base.Logger,
+		Store: p.store, AsyncStore: p.store, Lister: remote, Source: remote, Runtime: pace.SystemRuntime{}, Logger: base.Logger,
 		CPUThrottle: cpuThrottle, History: historyfile.Load(vfs.Default, options.DataDirectory, base.Logger),
 	})
 	p.finishRequest = p.requestGate.RUnlock
@@ -199,16 +208,17 @@ func (p *process) registerHandlers(server *rpc.Server) {
 		call.Reply = p.makeReply(attachments)
 		return response, err
 	})
-	wire.FetchBodies.AddFastPath(server, func(request *wire.FetchBodiesRequest) (*wire.FetchBodiesResponse, rpc.Attachments) {
+	wire.FetchBodies.AddFastPath(server, func(request *wire.FetchBodiesRequest, reply func(*wire.FetchBodiesResponse, rpc.Attachments)) bool {
 		if !p.requestGate.TryRLock() {
-			return nil, rpc.Attachments{}
+			return false
 		}
-		response, attachments := p.service.FetchCachedBodies(request)
-		if response == nil {
+		isStarted := p.service.StartFetch(request, func(response *wire.FetchBodiesResponse, attachments Attachments) {
+			reply(response, p.makeReply(attachments))
+		})
+		if !isStarted {
 			p.finishRequest()
-			return nil, rpc.Attachments{}
 		}
-		return response, p.makeReply(attachments)
+		return isStarted
 	})
 	wire.FetchChunks.Handle(server, func(ctx context.Context, call *rpc.Incoming, request *wire.FetchChunksRequest) (*wire.FetchChunksResponse, error) {
 		if err := p.admitRequest(call); err != nil {

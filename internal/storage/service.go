@@ -44,7 +44,7 @@ type BodyStore interface {
 	Verify(hash body.Hash) (size int, err error)
 }
 
-// ServiceConfig holds the dependencies of a Service. All but CachedStore and CPUThrottle are required.
+// ServiceConfig holds the dependencies of a Service. All but AsyncStore and CPUThrottle are required.
 type ServiceConfig struct {
 	NodeID      uint32
 	Incarnation uint64
@@ -52,7 +52,7 @@ type ServiceConfig struct {
 	Maps        *clustermap.Holder
 	Store       BodyStore
 	History     reconcile.HistoryRecord
-	CachedStore CachedStore
+	AsyncStore  AsyncStore
 	Lister      reconcile.ReferenceLister
 	Source      reconcile.BodySource
 	Runtime     reconcile.Runtime
@@ -118,8 +118,8 @@ func (s *Service) VerifyBody(ctx context.Context, request *wire.VerifyBodyReques
 	if err != nil {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "%v", err)
 	}
-	if s.config.CachedStore != nil {
-		s.config.CachedStore.SuspendCached() // The damage may be in a cached page, which Verify bypasses.
+	if s.config.AsyncStore != nil {
+		s.config.AsyncStore.SuspendCached() // The damage may be in a cached page, which Verify bypasses.
 	}
 	size, _ := s.config.Store.Size(hash)
 	memory, err := s.acquireMemory(ctx, size)

@@ -51,6 +51,8 @@ type Options struct {
 	// It runs on that method's goroutine, and must not block or call the Store.
 	OnCorrupt func(body.Hash)
 	Logger    *slog.Logger // default: discard
+	// AsyncReader, if set, lets StartRead read from the disk.
+	AsyncReader AsyncReader
 	// CPUThrottle, if set, slows List.
 	CPUThrottle *pace.Throttle
 }

@@ -15,7 +15,7 @@ import (
 // openStoreWithCachedBody returns a store that holds value between two other bodies, and has read it twice.
 func openStoreWithCachedBody(t *testing.T, size int) (store *Store, value Body) {
 	t.Helper()
-	store = openStore(t, Options{Directory: t.TempDir(), LargeBodyBytes: 2 * directReadBytes})
+	store = openStore(t, Options{Directory: t.TempDir(), LargeBodyBytes: 2 * minFilteredBytes})
 	t.Cleanup(func() { closeStore(t, store) })
 	bodies := makeBodies(0, 3, size)
 	require.NoError(t, store.Put(bodies))
@@ -59,7 +59,7 @@ func TestRangeEntersThePageCacheAtItsSecondReadUnlessSuspended(t *testing.T) {
 }
 
 func TestReadsDoNotUpdateTheAccessTime(t *testing.T) {
-	store, value := openStoreWithCachedBody(t, directReadBytes)
+	store, value := openStoreWithCachedBody(t, minFilteredBytes)
 	stored, err := store.findCopy(value.Hash)
 	require.NoError(t, err)
 	path, accessTime := store.getPath(formatSegmentName(stored.fileID)), time.Unix(1e9, 0)
@@ -72,32 +72,32 @@ func TestReadsDoNotUpdateTheAccessTime(t *testing.T) {
 	require.EqualValues(t, accessTime.Unix(), status.Atim.Sec)
 }
 
-func TestReadCachedReturnsOnlyAnIntactCopyFromThePageCache(t *testing.T) {
-	store, value := openStoreWithCachedBody(t, directReadBytes+1)
-	require.Equal(t, value.Data, store.ReadCached(value.Hash))
-	require.Nil(t, store.ReadCached(makeBodies(3, 1, 1)[0].Hash), "absent body")
+func TestStartReadWithoutAReaderReturnsOnlyAnIntactCopyFromThePageCache(t *testing.T) {
+	store, value := openStoreWithCachedBody(t, minFilteredBytes+1)
+	require.Equal(t, value.Data, readWithoutBlocking(store, value.Hash))
+	require.Nil(t, readWithoutBlocking(store, makeBodies(3, 1, 1)[0].Hash), "absent body")
 	stored, err := store.findCopy(value.Hash)
 	require.NoError(t, err)
 
 	store.files.evictFile(stored.fileID)
-	require.Nil(t, store.ReadCached(value.Hash), "closed file")
+	require.Nil(t, readWithoutBlocking(store, value.Hash), "closed file")
 	file, err := store.acquireCopyFile(stored, useCache)
 	require.NoError(t, err)
 	defer file.release()
 	fileutil.DropCachedPages(file.File)
-	require.Nil(t, store.ReadCached(value.Hash), "evicted pages")
+	require.Nil(t, readWithoutBlocking(store, value.Hash), "evicted pages")
 
 	path := store.getPath(formatSegmentName(stored.fileID))
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	content[stored.getDataOffset()] ^= 1
 	require.NoError(t, os.WriteFile(path, content, 0o600))
-	require.Nil(t, store.ReadCached(value.Hash), "damaged copy")
+	require.Nil(t, readWithoutBlocking(store, value.Hash), "damaged copy")
 }
 
 func TestDuplicateLeavesThePageCacheLikeANewBody(t *testing.T) {
 	t.Parallel()
-	for _, size := range []int{directRecordBytes / 2, directRecordBytes, directReadBytes - 1, 2 * directReadBytes} {
+	for _, size := range []int{directRecordBytes / 2, directRecordBytes, minFilteredBytes - 1, 2 * minFilteredBytes} {
 		store := openStore(t, Options{Directory: t.TempDir()})
 		t.Cleanup(func() { closeStore(t, store) })
 		value := makeBody(1, size)
@@ -114,4 +114,50 @@ func TestDuplicateLeavesThePageCacheLikeANewBody(t *testing.T) {
 		}
 		require.Equal(t, isCached[0], isCached[1], "size=%d", size)
 	}
+}
+
+// readWithoutBlocking requires an AsyncReader that finishes at once, or none.
+func readWithoutBlocking(store *Store, hash body.Hash) (result []byte) {
+	store.StartRead(hash, func(data, _ []byte) { result = data })
+	return result
+}
+
+// immediateReader passes each read's bytes to change, which returns their count.
+type immediateReader struct{ change func(read []byte) int }
+
+func (r *immediateReader) StartRead(descriptor uintptr, destination []byte, offset int64, done func(int)) bool {
+	count, err := unix.Pread(int(descriptor), destination, offset)
+	if err == nil {
+		done(r.change(destination[:count]))
+	}
+	return err == nil
+}
+
+func TestStartReadLeavesFailuresAndAdmissionsToRead(t *testing.T) {
+	t.Parallel()
+	reader, value := &immediateReader{}, makeBody(1, 2*directRecordBytes)
+	store := openStore(t, Options{Directory: t.TempDir(), AsyncReader: reader})
+	defer closeStore(t, store)
+	if !store.directIO {
+		t.Skip("the test needs direct I/O")
+	}
+	require.NoError(t, store.Put([]Body{value}))
+	_, err := store.Verify(value.Hash) // opens the segment, and caches no page
+	require.NoError(t, err)
+	require.Nil(t, readWithoutBlocking(store, value.Hash), "admitted to the page cache")
+
+	store.admission.debtBytes.Store(2 * maxAdmissionDebt)
+	for name, change := range map[string]func([]byte) int{
+		"error": func([]byte) int { return -int(unix.EIO) },
+		"short": func([]byte) int { return blockSize },
+		"damaged": func(read []byte) int {
+			read[blockSize] ^= 1
+			return len(read)
+		},
+	} {
+		reader.change = change
+		require.Nil(t, readWithoutBlocking(store, value.Hash), name)
+	}
+	reader.change = func(read []byte) int { return len(read) }
+	require.Equal(t, value.Data, readWithoutBlocking(store, value.Hash))
 }

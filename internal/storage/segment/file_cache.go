@@ -70,6 +70,13 @@ func (f *sharedFile) release() {
 	}
 }
 
+// releaseInBackground does not wait while the last close of a removed file frees its blocks.
+func (f *sharedFile) releaseInBackground() {
+	if f != nil && f.referenceCount.Add(-1) == 0 {
+		go func() { _ = f.Close() }()
+	}
+}
+
 // fileCache keeps at most maxCount files open for reading, and evicts an arbitrary one.
 type fileCache struct {
 	maxCount int

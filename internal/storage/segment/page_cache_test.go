@@ -8,7 +8,7 @@ import (
 
 func TestAdmissionFollowsTheHitsOfThePageCache(t *testing.T) {
 	t.Parallel()
-	const extentBytes, readCount = 1 << 20, 10 * missesPerAdmission
+	const extentBytes, readCount = 1<<20 - readOverheadBytes, 10 * missesPerAdmission
 	var admission cacheAdmission
 	stored := entry{hash: makeBody(1, 1).Hash}
 	countAdmissions := func(hitCountPerMiss int) (count int) {
@@ -22,7 +22,7 @@ func TestAdmissionFollowsTheHitsOfThePageCache(t *testing.T) {
 		}
 		return count
 	}
-	require.InDelta(t, maxAdmissionDebt/extentBytes+readCount/missesPerAdmission, countAdmissions(0), 1)
+	require.InDelta(t, maxAdmissionDebt/(extentBytes+readOverheadBytes)+readCount/missesPerAdmission, countAdmissions(0), 1)
 	require.InDelta(t, readCount/missesPerAdmission, countAdmissions(0), 1)
 	require.Equal(t, readCount, countAdmissions(1))
 }

@@ -9,9 +9,6 @@ import (
 	"github.com/corvane/certkv/internal/storage/diskqueue"
 )
 
-// directReadBytes is the size from which filling the page cache costs more than one read saves.
-const directReadBytes = 32 << 10
-
 // Read returns a body whose checksum matched, in a slice from buffer.Get. The error wraps ErrNotFound,
 // or body.ErrCorrupt if the copy is damaged or unreadable, and no longer counts.
 func (s *Store) Read(hash body.Hash) ([]byte, error) { return s.readWhole(hash, diskqueue.Bulk) }
@@ -96,11 +93,10 @@ func (s *Store) readBody(hash body.Hash, mayCache bool, class diskqueue.Class) (
 // selectCacheMode admits, without mayCache, only a body that a put would cache: the comparison of a duplicate must not
 // make the next get faster.
 func selectCacheMode(stored entry, mayCache bool) cacheMode {
-	switch {
-	case !mayCache && (stored.isLarge() || recordHeaderSize+stored.size >= directRecordBytes):
-		return bypassCache
-	case stored.size >= directReadBytes:
+	if mayCache {
 		return useCacheIfAdmitted
+	} else if stored.isLarge() || recordHeaderSize+stored.size >= directRecordBytes {
+		return bypassCache
 	}
 	return useCache
 }

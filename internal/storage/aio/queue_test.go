@@ -1,0 +1,58 @@
+package aio
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/corvane/certkv/internal/eventloop/eventlooptest"
+)
+
+const blockSize = 4096
+
+func TestEachReadGetsItsOwnBytesAndCount(t *testing.T) {
+	const blockCount = 4 * maxReadCount
+	var content []byte
+	for index := range blockCount {
+		content = append(content, bytes.Repeat([]byte{byte(index)}, blockSize)...)
+	}
+	content = content[:len(content)-1]
+	path := filepath.Join(t.TempDir(), "blocks")
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_DIRECT, 0)
+	if err != nil {
+		t.Skipf("the test needs O_DIRECT: %v", err)
+	}
+	defer file.Close()
+	require.NoError(t, file.Sync())
+	memory, err := unix.Mmap(-1, 0, blockCount*blockSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	require.NoError(t, err)
+	queue, err := NewQueue(eventlooptest.StartLoop(t))
+	require.NoError(t, err)
+
+	var reads sync.WaitGroup
+	for offset := 0; offset < len(content); offset += blockSize {
+		if offset%(maxReadCount*blockSize) == 0 {
+			reads.Wait()
+		}
+		reads.Add(1)
+		require.True(t, queue.StartRead(file.Fd(), memory[offset:][:blockSize], int64(offset), func(count int) {
+			defer reads.Done()
+			// The shared disk's queue may be full.
+			if expected := content[offset:min(offset+blockSize, len(content))]; count != -int(unix.EAGAIN) {
+				assert.True(t, count == len(expected) && bytes.Equal(expected, memory[offset:][:count]), "offset=%d count=%d", offset, count)
+			}
+		}))
+	}
+	reads.Wait()
+	require.False(t, bytes.Equal(make([]byte, len(memory)), memory), "no read succeeded")
+	require.False(t, queue.StartRead(^uintptr(0), memory, 0, nil), "invalid descriptor")
+	queue.Close()
+	require.False(t, queue.StartRead(file.Fd(), memory, 0, nil), "closed queue")
+}

@@ -1,0 +1,82 @@
+package storage
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/wire"
+)
+
+const (
+	// These bound the time for which StartFetch occupies the event loop, to under a millisecond.
+	maxAsyncBodyCount     = 128
+	maxAsyncResponseBytes = 128 << 10
+	// minAsyncReservedBytes bounds the number of requests that wait for a stalled disk.
+	minAsyncReservedBytes = 16 << 10
+)
+
+// AsyncStore reads without blocking. *segment.Store implements it.
+type AsyncStore interface {
+	StartRead(hash body.Hash, done func(data, pooled []byte))
+	SuspendCached()
+}
+
+// asyncFetch is a request of StartFetch.
+type asyncFetch struct {
+	service      *Service
+	hashes       []byte
+	sizes        []int32
+	attachments  Attachments // has a nil body for each read that needs a goroutine
+	pendingCount atomic.Int32
+	startTime    time.Time
+	reply        func(*wire.FetchBodiesResponse, Attachments)
+}
+
+// StartFetch is FetchBodies for a gateway's request whose bodies are all small and present, and reports false for any
+// other. It never blocks, and calls reply once, possibly before it returns.
+func (s *Service) StartFetch(request *wire.FetchBodiesRequest, reply func(*wire.FetchBodiesResponse, Attachments)) bool {
+	hashes := request.Hashes
+	if s.config.AsyncStore == nil || request.IsRepair || len(hashes) == 0 || len(hashes)%body.HashSize != 0 || len(hashes) > maxAsyncBodyCount*body.HashSize {
+		return false
+	}
+	sizes, bodyCount, byteCount := s.planResponse(hashes)
+	reservedBytes := max(byteCount, minAsyncReservedBytes)
+	if bodyCount < len(sizes) || byteCount > maxAsyncResponseBytes || !s.smallResponseMemory.TryAcquire(int64(reservedBytes)) {
+		return false
+	}
+	f := &asyncFetch{service: s, hashes: hashes, sizes: sizes, startTime: s.config.Runtime.Now(), reply: reply}
+	f.attachments = Attachments{Bodies: make([][]byte, bodyCount), pooled: make([][]byte, bodyCount), memory: s.smallResponseMemory, reservedBytes: reservedBytes}
+	f.pendingCount.Store(int32(bodyCount))
+	for index := range bodyCount {
+		s.config.AsyncStore.StartRead(body.Hash(hashes[index*body.HashSize:]), func(data, pooled []byte) { f.recordRead(index, data, pooled) })
+	}
+	return true
+}
+
+func (f *asyncFetch) recordRead(index int, data, pooled []byte) {
+	f.attachments.Bodies[index], f.attachments.pooled[index] = data, pooled
+	switch {
+	case f.pendingCount.Add(-1) > 0:
+	case slices.ContainsFunc(f.attachments.Bodies, func(data []byte) bool { return data == nil }):
+		go f.finish()
+	default:
+		f.finish()
+	}
+}
+
+// finish blocks only to read the missing bodies.
+func (f *asyncFetch) finish() {
+	s, started := f.service, f.attachments
+	f.attachments.Bodies, f.attachments.pooled = started.Bodies[:0], started.pooled[:0]
+	for index, data := range started.Bodies {
+		if data != nil {
+			f.attachments.addBody(data, started.pooled[index])
+		} else {
+			f.sizes[index] = s.attachBody(&f.attachments, body.Hash(f.hashes[index*body.HashSize:]), false)
+		}
+	}
+	s.recordFetch(&f.attachments, false, f.startTime)
+	f.reply(&wire.FetchBodiesResponse{Sizes: f.sizes}, f.attachments)
+}
