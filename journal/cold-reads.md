@@ -35,7 +35,8 @@ The host was overloaded and the disk shared: AES-GCM took 1.3 to 1.8 times its q
 | Both | Storage nodes 367 to 290 and 252, alternating. |
 | Large files stay open between ranges | Uniform 4 MiB: opening and closing 128 to 32 in the kernel, and about 100 less in Go. |
 | All segments stay open | Not measured: no test has over 256 segments per node. A disk of 900 GB has 14,000, so 98% of its reads opened a file under an exclusive lock. |
-AIO_ROW
+| Small bodies are read with Linux's asynchronous I/O, and admitted to the page cache by the same rule | Storage nodes, alternating: uniform 200 B to 16 KiB at 12,000/s, 83, 94, 86 to 61, 83, 62; `cold` at 6,000/s, 284, 262, 258, 261 to 253, 254, 202, 232. Uniform 64 KiB while the disk stalled: 197, 166 to 208, 227. |
+| A read for repair skips the `stat` of its segment | Half of a source's CPU in one profile of a repair; not measured again. |
 
 - **Page cache.** A range entered it at its second read, whatever happened to it afterwards. With data far beyond memory, most were evicted unused, and each had cost a page allocation, its zeroing and a copy.
   This virtual machine exaggerates that, because the host must map each fresh page. Now a hit pays for two admissions, and every 32nd miss for one. The price: data that fits takes about three passes to become cached, not two (computed).

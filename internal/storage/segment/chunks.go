@@ -43,7 +43,7 @@ func (s *Store) ReadChunks(hash body.Hash, selected body.Range, needsTree bool) 
 	chunks.Data, chunks.Pooled, err = s.readFileExtent(stored, start, end, useCacheIfAdmitted, diskqueue.Bulk)
 	if err != nil {
 		// The copy was moved, or a read of all of it decides whether it is damaged.
-		if _, chunks.Data, chunks.Pooled, err = s.readBody(hash, false, diskqueue.Bulk); err != nil {
+		if _, chunks.Data, chunks.Pooled, err = s.readBody(hash, forVerification, diskqueue.Bulk); err != nil {
 			return Chunks{}, err
 		}
 		chunks.Data = chunks.Data[selected.Start:selected.End]

@@ -122,7 +122,7 @@ func (s *Store) prefetchCopies(bodies []Body) {
 
 func (s *Store) hasIntactCopy(value Body) bool {
 	// A wait for the scheduler would make a duplicate slower than a new body.
-	stored, data, pooled, err := s.readBody(value.Hash, false, diskqueue.Urgent)
+	stored, data, pooled, err := s.readBody(value.Hash, forVerification, diskqueue.Urgent)
 	if err != nil {
 		return false
 	}

@@ -9,17 +9,29 @@ import (
 	"github.com/corvane/certkv/internal/storage/diskqueue"
 )
 
+// readPurpose says what depends on the result of a read.
+type readPurpose int
+
+const (
+	forGet readPurpose = iota
+	forRepair
+	// forVerification may lead to a receipt, so it must not use a descriptor of a removed file.
+	forVerification
+)
+
 // Read returns a body whose checksum matched, in a slice from buffer.Get. The error wraps ErrNotFound,
 // or body.ErrCorrupt if the copy is damaged or unreadable, and no longer counts.
-func (s *Store) Read(hash body.Hash) ([]byte, error) { return s.readWhole(hash, diskqueue.Bulk) }
+func (s *Store) Read(hash body.Hash) ([]byte, error) {
+	return s.readWhole(hash, forGet, diskqueue.Bulk)
+}
 
 // ReadForRepair is Read behind the tenants' requests.
 func (s *Store) ReadForRepair(hash body.Hash) ([]byte, error) {
-	return s.readWhole(hash, diskqueue.Background)
+	return s.readWhole(hash, forRepair, diskqueue.Background)
 }
 
-func (s *Store) readWhole(hash body.Hash, class diskqueue.Class) ([]byte, error) {
-	_, data, pooled, err := s.readBody(hash, class != diskqueue.Background, class)
+func (s *Store) readWhole(hash body.Hash, purpose readPurpose, class diskqueue.Class) ([]byte, error) {
+	_, data, pooled, err := s.readBody(hash, purpose, class)
 	if err != nil {
 		return nil, err
 	}
@@ -41,7 +53,7 @@ func (s *Store) Verify(hash body.Hash) (size int, err error) {
 }
 
 func (s *Store) verifyBody(hash body.Hash) (size int, tree body.Tree, err error) {
-	stored, data, pooled, err := s.readBody(hash, false, diskqueue.Bulk)
+	stored, data, pooled, err := s.readBody(hash, forVerification, diskqueue.Bulk)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -63,16 +75,15 @@ func (s *Store) verifyData(stored entry, data []byte) (body.Tree, error) {
 }
 
 // readBody returns the current copy of hash. data is a part of pooled, which goes to buffer.Put.
-// Without mayCache the result may lead to a receipt, so it must not come from a descriptor of a removed file.
-func (s *Store) readBody(hash body.Hash, mayCache bool, class diskqueue.Class) (stored entry, data, pooled []byte, err error) {
+func (s *Store) readBody(hash body.Hash, purpose readPurpose, class diskqueue.Class) (stored entry, data, pooled []byte, err error) {
 	for {
 		if stored, err = s.findCopy(hash); err != nil {
 			return entry{}, nil, nil, err
 		}
-		if !mayCache {
+		if purpose == forVerification {
 			s.checkSegment(stored.fileID)
 		}
-		data, pooled, err = s.readCopy(stored, selectCacheMode(stored, mayCache), class)
+		data, pooled, err = s.readCopy(stored, selectCacheMode(stored, purpose), class)
 		if err != nil {
 			// Only the disk's content condemns a copy, not a cached page or one failed read.
 			data, pooled, err = s.readCopy(stored, bypassCache, class)
@@ -90,10 +101,10 @@ func (s *Store) readBody(hash body.Hash, mayCache bool, class diskqueue.Class) (
 	}
 }
 
-// selectCacheMode admits, without mayCache, only a body that a put would cache: the comparison of a duplicate must not
+// selectCacheMode admits, except for a get, only a body that a put would cache: the comparison of a duplicate must not
 // make the next get faster.
-func selectCacheMode(stored entry, mayCache bool) cacheMode {
-	if mayCache {
+func selectCacheMode(stored entry, purpose readPurpose) cacheMode {
+	if purpose == forGet {
 		return useCacheIfAdmitted
 	} else if stored.isLarge() || recordHeaderSize+stored.size >= directRecordBytes {
 		return bypassCache

@@ -74,7 +74,7 @@ func (s *Store) readRun(run []entry, visit func([]loadedCopy) error) error {
 			}
 		}
 		// A read of this copy alone decides whether it is corrupt. Its buffer is not recycled.
-		switch current, data, _, err := s.readBody(stored.hash, false, diskqueue.Background); {
+		switch current, data, _, err := s.readBody(stored.hash, forVerification, diskqueue.Background); {
 		case err == nil:
 			copies = append(copies, loadedCopy{entry: current, data: data})
 		case errors.Is(err, body.ErrCorrupt):

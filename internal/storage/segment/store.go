@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -110,10 +109,7 @@ func (s *Store) List(prefix body.Prefix) []body.Hash {
 			work.Pause()
 		}
 	}
-	slices.SortFunc(hashes, func(a, b body.Hash) int {
-		work.CountStep()
-		return bytes.Compare(a[:], b[:])
-	})
+	hashes = body.SortByHash(hashes, prefix.Length, func(hash *body.Hash) *body.Hash { return hash }, work.CountStep)
 	return slices.Compact(hashes) // A bucket split between two batches can repeat a hash.
 }
 
