@@ -58,7 +58,7 @@ Most findings lay between two mechanisms, such as a recovery command that erased
 | 7 | loss | only replicas on which a condition held used up a version, so one wrong head on a leader changed the versions of all later puts, and a stale If-Match committed. | fixed |
 | 7 | wrong | the leader alone decided that a moved span was purged; a head that it had lost stayed on the others, and returned when the span moved back. | fixed |
 | 7 | loss | the verification of an export excused a key whose hash slot another key had changed, so a damaged exporter could omit it. | fixed |
-| 7 | loss | the first version of the rebuild let two stores that lacked a head replace the only consistent one; a salvage also skipped the rebuild entry (that fix has no test). | fixed |
+| 7 | loss | the first version of the rebuild let two stores that lacked a head replace the only consistent one; a salvage also skipped the rebuild entry. | fixed |
 | 8 | loss | one wrong journal or ownership record on a replica that then led reused versions, expired every TTL, purged a tenant in another group, or ended a move early. | fixed |
 | 8 | loss | a root leader that had lost a tenant's record accepted its name again, and gave later tenants other ids than the intact replicas did. | fixed |
 | 9 | loss | the new checksum omitted the applied position, so one wrong bit in it made a replica repeat entries and reuse versions. | fixed |

@@ -283,3 +283,17 @@ func TestInstallRefusesOtherNodeRepetitionAndDamagedOutput(t *testing.T) {
 	f.flipBit(tables[0].path, 0.5)
 	require.ErrorContains(t, installResult(t.TempDir(), "test", 1), "copy it again")
 }
+
+// InvalidateDerived takes every key for a derived one.
+func (m *batchMachine) InvalidateDerived() {
+	m.unknown.AddSpan(&wire.Span{Start: makeKey(0), End: makeKey(2 * keyCount)})
+}
+
+func TestStoreFromAfterARebuildDoesNotContradictTheLog(t *testing.T) {
+	f := newFixture(t, 1)
+	before, _ := f.writeStore(lastIndex - 1)
+	after, _ := f.writeStore(lastIndex)
+	f.entries[len(f.entries)-1].Data = []byte("\x00rebuild")
+	_, unknownCount := f.rebuildAndCheck(f.makeOptions(true, []string{before, after}, f.getFragment(lastIndex-1, lastIndex)))
+	require.Zero(t, unknownCount)
+}
