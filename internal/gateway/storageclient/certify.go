@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -86,11 +87,42 @@ type Certification struct {
 
 // storeRound sends a body to its members once.
 type storeRound struct {
-	epoch   uint64
-	upload  *Upload
-	waiter  *eventloop.Task
-	results chan storeResult // has room for every member's result
-	timing  roundTiming
+	epoch  uint64
+	upload *Upload
+	waiter *eventloop.Task
+	timing roundTiming
+
+	mutex       sync.Mutex
+	results     []storeResult // those that the waiter has not taken
+	storedCount int
+
+	// A round is cold in the CPU cache at each step, so it holds the arrays of its slices.
+	resultArray [clustermap.CopyCount]storeResult
+	targetArray [clustermap.CopyCount]uint32
+	receipts    [clustermap.MinDomainCount]wire.Receipt
+}
+
+// addResult wakes the waiter only for a failure, and for the receipt that completes the round.
+func (r *storeRound) addResult(result storeResult) {
+	r.mutex.Lock()
+	isComplete := r.storedCount >= clustermap.MinDomainCount
+	if r.results = append(r.results, result); result.isStored() {
+		r.storedCount++
+	}
+	shouldWake := !isComplete && (!result.isStored() || r.storedCount == clustermap.MinDomainCount)
+	r.mutex.Unlock()
+	if shouldWake {
+		r.waiter.Wake()
+	}
+}
+
+func (r *storeRound) takeResult() (result storeResult, ok bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if ok = len(r.results) > 0; ok {
+		result, r.results = r.results[0], r.results[1:]
+	}
+	return result, ok
 }
 
 type storeTask struct {
@@ -107,6 +139,10 @@ type storeResult struct {
 	err       error
 }
 
+func (r *storeResult) isStored() bool {
+	return r.err == nil && r.status == wire.StoreStatus_STORE_STATUS_STORED
+}
+
 // Certify runs one round, and returns receipts as soon as enough domains hold the body. The remaining write continues
 // in the background. Members are in distinct domains; the index group checks that again.
 func (c *Client) Certify(task *eventloop.Task, certification *Certification, deadline time.Time) ([]*wire.Receipt, error) {
@@ -116,7 +152,8 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 		return nil, errors.New("the cluster has too few storage nodes; start or add some")
 	}
 	certification.Epoch = max(cmp.Or(certification.Epoch, c.settledEpoch.Load()), current.EpochFloor, group.ChangedEpoch)
-	round := &storeRound{certification.Epoch, upload, task, make(chan storeResult, len(group.Members)), roundTiming{}}
+	round := &storeRound{epoch: certification.Epoch, upload: upload, waiter: task}
+	round.results = round.resultArray[:0]
 	if certification.IsDuplicate || certification.IsRenewalOnly {
 		certification.holders, certification.IsDuplicate = slices.Clone(group.Members), false
 	}
@@ -125,7 +162,8 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 	receipts, cause := make([]*wire.Receipt, 0, clustermap.MinDomainCount), errTooFewAnswers
 	fullCount := 0
 	for len(receipts) < cap(receipts) && len(receipts)+pendingCount >= cap(receipts) {
-		if !task.WaitUntil(time.Now().Add(roundCheckInterval), func() bool { return len(round.results) > 0 }) {
+		result, hasResult := round.takeResult()
+		if !hasResult && !task.WaitUntil(time.Now().Add(roundCheckInterval), func() bool { result, hasResult = round.takeResult(); return hasResult }) {
 			if c.Maps.Get().FindPlacementGroup(upload.Hash).ChangedEpoch > round.epoch {
 				cause = errPlacementChanged
 				break
@@ -135,11 +173,11 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 			}
 			continue
 		}
-		result := <-round.results
 		pendingCount--
 		err := certification.recordResult(result, c.Maps.Get().Epoch)
 		if err == nil {
-			receipts = append(receipts, &wire.Receipt{NodeId: result.nodeID, Signature: result.signature})
+			signed := &round.receipts[len(receipts)]
+			signed.NodeId, signed.Signature, receipts = result.nodeID, result.signature, append(receipts, signed)
 			continue
 		}
 		if result.status == wire.StoreStatus_STORE_STATUS_FULL && c.fullNodes.recordRefusal(result.nodeID, time.Now()) {
@@ -164,11 +202,11 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 
 func (c *Client) startStores(round *storeRound, current *clustermap.Map, members, holders []uint32) (startedCount int) {
 	// A skipped member needs no report of damage: its return or replacement has a later epoch, and is reconciled.
-	targets := slices.DeleteFunc(slices.Clone(members), func(nodeID uint32) bool { return !current.IsUp(nodeID) })
+	targets := slices.DeleteFunc(append(make([]uint32, 0, clustermap.CopyCount), members...), func(nodeID uint32) bool { return !current.IsUp(nodeID) })
 	if len(targets) < clustermap.MinDomainCount {
 		targets = members
 	}
-	round.timing = roundTiming{startedAt: time.Now(), transferTime: estimateTransferTime(round.upload.Size), pendingNodeIDs: slices.Clone(targets)}
+	round.timing = roundTiming{startedAt: time.Now(), transferTime: estimateTransferTime(round.upload.Size), pendingNodeIDs: append(round.targetArray[:0], targets...)}
 	for _, nodeID := range targets {
 		round.upload.otherUserCount.Add(1)
 		task, size := storeTask{round, nodeID, slices.Contains(holders, nodeID)}, round.upload.Size
@@ -227,21 +265,21 @@ func (c *Client) sendStoreRequest(lane rpc.Lane, nodeID uint32, tasks []storeTas
 		if err == nil && len(response.Results) != len(tasks) {
 			err = fmt.Errorf("%d results for %d bodies", len(response.Results), len(tasks))
 		}
+		now := time.Now()
 		for index, task := range tasks {
 			result := storeResult{nodeID: nodeID, err: err}
 			if err == nil {
 				result.status, result.signature, result.mapEpoch = response.Results[index].Status, response.Results[index].Signature, response.MapEpoch
 			}
-			if err != nil || result.status != wire.StoreStatus_STORE_STATUS_STORED {
+			if !result.isStored() {
 				c.damage.add(c.Maps.Get().FindPlacementGroup(task.upload.Hash).Prefix)
 			}
 			if err != nil {
 				task.upload.mayBeQueued.Store(true)
 			}
-			c.lateness.recordAnswer(&task.timing, nodeID, err == nil && result.status == wire.StoreStatus_STORE_STATUS_STORED, time.Now())
+			c.lateness.recordAnswer(&task.timing, nodeID, result.isStored(), now)
 			task.upload.Release()
-			task.results <- result
-			task.waiter.Wake()
+			task.addResult(result)
 		}
 	})
 }
