@@ -2,8 +2,8 @@
 package pin
 
 import (
+	"cmp"
 	"encoding/binary"
-	"maps"
 	"slices"
 	"sync"
 
@@ -29,11 +29,16 @@ type Table struct{ shards [shardCount]shard }
 
 // shard holds the pins of the hashes that share their first byte.
 type shard struct {
-	mutex      sync.Mutex
-	baseEpoch  uint64
-	epochs     map[uint64]uint64 // by getKey; hashes with the same key share a pin
+	mutex     sync.Mutex
+	baseEpoch uint64
+	// pins may repeat a key unless isSorted. Puts far outnumber deletions, and an append misses no CPU cache.
+	pins       []bodyPin
+	isSorted   bool
 	mergeCount int
 }
+
+// bodyPin applies to all hashes of its shard for which getKey returns key.
+type bodyPin struct{ key, epoch uint64 }
 
 func getKey(hash *body.Hash) uint64 { return binary.LittleEndian.Uint64(hash[8:]) }
 
@@ -43,31 +48,50 @@ func (t *Table) Raise(hash body.Hash, epoch, epochFloor uint64) {
 	shard, key := &t.shards[hash[0]], getKey(&hash)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	if epoch <= max(shard.baseEpoch, shard.epochs[key]) {
+	if epoch <= shard.baseEpoch {
 		return
 	}
-	if shard.epochs == nil {
-		shard.epochs = map[uint64]uint64{}
-	}
-	shard.epochs[key] = epoch
-	if len(shard.epochs) >= max(shard.mergeCount, minShardPinCount) {
+	shard.pins, shard.isSorted = append(shard.pins, bodyPin{key, epoch}), false
+	if len(shard.pins) >= max(shard.mergeCount, minShardPinCount) {
 		shard.mergePins(epochFloor)
 	}
 }
 
 // mergePins merges the pins below epochFloor and, if fences lag, as many more as leave the shard half full.
 func (s *shard) mergePins(epochFloor uint64) {
-	if len(s.epochs) >= maxShardPinCount {
-		epochs := slices.Sorted(maps.Values(s.epochs))
-		epochFloor = max(epochFloor, epochs[len(epochs)/2]+1)
-	}
-	for key, epoch := range s.epochs {
-		if epoch < epochFloor {
-			s.baseEpoch = max(s.baseEpoch, epoch)
-			delete(s.epochs, key)
+	if s.mergeBelow(epochFloor); len(s.pins) >= maxShardPinCount {
+		s.sortPins() // Repeated puts of one body must not pin the whole shard.
+		if len(s.pins) > maxShardPinCount/2 {
+			byEpoch := slices.SortedFunc(slices.Values(s.pins), func(a, b bodyPin) int { return cmp.Compare(a.epoch, b.epoch) })
+			s.mergeBelow(byEpoch[len(byEpoch)/2].epoch + 1)
 		}
 	}
-	s.mergeCount = min(2*len(s.epochs), maxShardPinCount)
+	s.mergeCount = min(2*len(s.pins), maxShardPinCount)
+}
+
+func (s *shard) mergeBelow(epoch uint64) {
+	s.pins = slices.DeleteFunc(s.pins, func(pin bodyPin) bool {
+		if pin.epoch < epoch {
+			s.baseEpoch = max(s.baseEpoch, pin.epoch)
+		}
+		return pin.epoch < epoch
+	})
+}
+
+// sortPins orders the pins by key, and keeps only the newest of each.
+func (s *shard) sortPins() {
+	if !s.isSorted {
+		slices.SortFunc(s.pins, func(a, b bodyPin) int { return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(b.epoch, a.epoch)) })
+		s.pins, s.isSorted = slices.CompactFunc(s.pins, func(a, b bodyPin) bool { return a.key == b.key }), true
+	}
+}
+
+func (s *shard) getEpoch(hash *body.Hash) uint64 {
+	s.sortPins()
+	if index, ok := slices.BinarySearchFunc(s.pins, getKey(hash), func(pin bodyPin, key uint64) int { return cmp.Compare(pin.key, key) }); ok {
+		return max(s.baseEpoch, s.pins[index].epoch)
+	}
+	return s.baseEpoch
 }
 
 // RaiseAll pins every body at epoch or later.
@@ -101,7 +125,7 @@ func (s *shard) deleteUnpinned(hashes []body.Hash, minEpoch uint64, deleteBodies
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, hash := range hashes {
-		if max(s.baseEpoch, s.epochs[getKey(&hash)]) < minEpoch {
+		if s.getEpoch(&hash) < minEpoch {
 			unpinned = append(unpinned, hash)
 		}
 	}
@@ -116,7 +140,7 @@ func (t *Table) CountPins() (count int) {
 	for index := range t.shards {
 		shard := &t.shards[index]
 		shard.mutex.Lock()
-		count += len(shard.epochs)
+		count += len(shard.pins)
 		shard.mutex.Unlock()
 	}
 	return count

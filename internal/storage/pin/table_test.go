@@ -45,6 +45,17 @@ func TestPinsAreBoundedAndNeverDecrease(t *testing.T) {
 	}
 }
 
+func TestRepeatedPutsPinOnlyTheirBody(t *testing.T) {
+	table := &Table{}
+	for step := range 10 * maxShardPinCount {
+		table.Raise(newHash(1), uint64(7-step%3), 1)
+	}
+	require.False(t, isDeletable(table, newHash(1), 7))
+	require.True(t, isDeletable(table, newHash(2), 1))
+	table.Raise(newHash(0), 7, 1)
+	require.False(t, isDeletable(table, newHash(0), 7), "a pin that follows a deletion")
+}
+
 func TestRaiseAllPinsEveryBody(t *testing.T) {
 	table := &Table{}
 	table.RaiseAll(5)
