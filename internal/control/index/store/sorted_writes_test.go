@@ -17,6 +17,7 @@ func TestSortedWritesKeepTheOrderOfOneKeyAndOmitReplacedValues(t *testing.T) {
 	}{
 		{set, "refs-b"}, {set, "head-b"}, {removeSingle, "refs-b"}, {set, "head-a"}, {set, "head-b"},
 		{set, "refs-b"}, {remove, "head-a"}, {set, "head"}, {removeSingle, "refs-a"}, {set, "head-a"},
+		{removeSingle, "refs-c"}, {set, "refs-c"}, {removeSingle, "refs-c"},
 	} {
 		writes.Add(write.kind, []byte(write.key), fmt.Append(nil, number))
 	}
@@ -31,6 +32,7 @@ func TestSortedWritesKeepTheOrderOfOneKeyAndOmitReplacedValues(t *testing.T) {
 		actual = append(actual, fmt.Sprintf("%s %s=%s", kind, key, value))
 	}
 	require.Equal(t, []string{
-		"SET head=7", "DEL head-a=", "SET head-a=9", "SET head-b=4", "SINGLEDEL refs-a=", "SET refs-b=0", "SINGLEDEL refs-b=", "SET refs-b=5",
+		"SET head=7", "DEL head-a=", "SET head-a=9", "SET head-b=4", "SINGLEDEL refs-a=", "SET refs-b=5",
+		"SINGLEDEL refs-c=",
 	}, actual)
 }
