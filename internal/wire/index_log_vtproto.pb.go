@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	sync "sync"
 )
 
 const (
@@ -66,7 +67,7 @@ func (m *IndexEntry) CloneVT() *IndexEntry {
 	if m == nil {
 		return (*IndexEntry)(nil)
 	}
-	r := new(IndexEntry)
+	r := IndexEntryFromVTPool()
 	r.TimeMs = m.TimeMs
 	r.ElapsedMs = m.ElapsedMs
 	r.LatestTimeMs = m.LatestTimeMs
@@ -927,6 +928,44 @@ func (m *Ownership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+var vtprotoPool_IndexEntry = sync.Pool{
+	New: func() interface{} {
+		return &IndexEntry{}
+	},
+}
+
+func (m *IndexEntry) ResetVT() {
+	if m != nil {
+		clear(m.PreviousHeads)
+		f0 := m.PreviousHeads[:0]
+		for _, mm := range m.Writes {
+			mm.Reset()
+		}
+		f1 := m.Writes[:0]
+		clear(m.SweepKeys)
+		f2 := m.SweepKeys[:0]
+		f3 := m.DeletedTenantIds[:0]
+		for _, mm := range m.InitialSpans {
+			mm.Reset()
+		}
+		f4 := m.InitialSpans[:0]
+		m.Reset()
+		m.PreviousHeads = f0
+		m.Writes = f1
+		m.SweepKeys = f2
+		m.DeletedTenantIds = f3
+		m.InitialSpans = f4
+	}
+}
+func (m *IndexEntry) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_IndexEntry.Put(m)
+	}
+}
+func IndexEntryFromVTPool() *IndexEntry {
+	return vtprotoPool_IndexEntry.Get().(*IndexEntry)
+}
 func (m *LoggedWrite) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1638,7 +1677,14 @@ func (m *IndexEntry) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Writes = append(m.Writes, &LoggedWrite{})
+			if len(m.Writes) == cap(m.Writes) {
+				m.Writes = append(m.Writes, &LoggedWrite{})
+			} else {
+				m.Writes = m.Writes[:len(m.Writes)+1]
+				if m.Writes[len(m.Writes)-1] == nil {
+					m.Writes[len(m.Writes)-1] = &LoggedWrite{}
+				}
+			}
 			if err := m.Writes[len(m.Writes)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
@@ -1731,7 +1777,7 @@ func (m *IndexEntry) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.DeletedTenantIds) == 0 {
+				if elementCount != 0 && len(m.DeletedTenantIds) == 0 && cap(m.DeletedTenantIds) < elementCount {
 					m.DeletedTenantIds = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -1811,7 +1857,14 @@ func (m *IndexEntry) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.InitialSpans = append(m.InitialSpans, &Span{})
+			if len(m.InitialSpans) == cap(m.InitialSpans) {
+				m.InitialSpans = append(m.InitialSpans, &Span{})
+			} else {
+				m.InitialSpans = m.InitialSpans[:len(m.InitialSpans)+1]
+				if m.InitialSpans[len(m.InitialSpans)-1] == nil {
+					m.InitialSpans[len(m.InitialSpans)-1] = &Span{}
+				}
+			}
 			if err := m.InitialSpans[len(m.InitialSpans)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -2947,7 +3000,14 @@ func (m *IndexEntry) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Writes = append(m.Writes, &LoggedWrite{})
+			if len(m.Writes) == cap(m.Writes) {
+				m.Writes = append(m.Writes, &LoggedWrite{})
+			} else {
+				m.Writes = m.Writes[:len(m.Writes)+1]
+				if m.Writes[len(m.Writes)-1] == nil {
+					m.Writes[len(m.Writes)-1] = &LoggedWrite{}
+				}
+			}
 			if err := m.Writes[len(m.Writes)-1].unmarshalVTUnsafeDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
@@ -3039,7 +3099,7 @@ func (m *IndexEntry) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.DeletedTenantIds) == 0 {
+				if elementCount != 0 && len(m.DeletedTenantIds) == 0 && cap(m.DeletedTenantIds) < elementCount {
 					m.DeletedTenantIds = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -3119,7 +3179,14 @@ func (m *IndexEntry) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.InitialSpans = append(m.InitialSpans, &Span{})
+			if len(m.InitialSpans) == cap(m.InitialSpans) {
+				m.InitialSpans = append(m.InitialSpans, &Span{})
+			} else {
+				m.InitialSpans = m.InitialSpans[:len(m.InitialSpans)+1]
+				if m.InitialSpans[len(m.InitialSpans)-1] == nil {
+					m.InitialSpans[len(m.InitialSpans)-1] = &Span{}
+				}
+			}
 			if err := m.InitialSpans[len(m.InitialSpans)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}

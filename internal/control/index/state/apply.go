@@ -19,7 +19,7 @@ import (
 // Apply implements consensus.StateMachine. The result is a []outcome for writes, a
 // *wire.StepMoveResponse for a move step, a *wire.RepairGroupResponse for a repair, and otherwise nil.
 func (m *Machine) Apply(batch *pebble.Batch, logged consensus.Entry) (result any, err error) {
-	entry, err := decodeEntry(logged.Data)
+	entry, err := m.decoder.decodeEntry(logged.Data)
 	if err != nil {
 		return nil, fmt.Errorf("decode index entry %d: %w", logged.Index, err)
 	}

@@ -6,10 +6,18 @@ import (
 	"github.com/corvane/certkv/internal/wire"
 )
 
-// decodeEntry fails on anything that a later release has added. The entry refers to data.
-func decodeEntry(data []byte) (*wire.IndexEntry, error) {
-	entry := &wire.IndexEntry{}
-	if err := entry.UnmarshalVTUnsafe(data); err != nil {
+// entryDecoder reuses the messages of writes, which would be the largest allocation of a follower.
+type entryDecoder struct{ writes []*wire.LoggedWrite }
+
+// decodeEntry fails on anything that a later release has added. The entry refers to data, and its writes are valid
+// until the next call.
+func (d *entryDecoder) decodeEntry(data []byte) (*wire.IndexEntry, error) {
+	for _, write := range d.writes {
+		*write = wire.LoggedWrite{}
+	}
+	entry := &wire.IndexEntry{Writes: d.writes[:0]}
+	err := entry.UnmarshalVTUnsafe(data)
+	if d.writes = entry.Writes; err != nil {
 		return nil, err
 	}
 	for _, write := range entry.Writes {

@@ -86,6 +86,7 @@ func (s *Summary) IsMoving(key []byte, phase wire.MovePhase) bool {
 type Machine struct {
 	// The fields of this paragraph belong to Restore, Apply and Commit.
 	next            Summary
+	decoder         entryDecoder
 	batch           *pebble.Batch
 	writes          store.SortedWrites // of heads and secondary indexes, for batch
 	pendingHeads    map[string][]byte  // the uncommitted heads; empty for a deleted key

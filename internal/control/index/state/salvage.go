@@ -63,7 +63,7 @@ func (s *Salvager) LoadState(database *pebble.DB, unknown *salvage.UnknownKeys) 
 
 // ReplayEntry implements salvage.Machine.
 func (s *Salvager) ReplayEntry(batch *pebble.Batch, logged consensus.Entry, commitBatch func() error) error {
-	entry, err := decodeEntry(logged.Data)
+	entry, err := new(entryDecoder).decodeEntry(logged.Data)
 	if err != nil {
 		return fmt.Errorf("decode index entry %d: %w", logged.Index, err)
 	}
