@@ -125,8 +125,18 @@ func (o *Operation) listSpan(start, end []byte, limit int) (*wire.ListKeysRespon
 		}
 		groupID := o.gateway.Maps.Get().FindIndexGroup(start)
 		request := &wire.ListKeysRequest{GroupId: groupID, Start: start, End: end, Limit: uint32(limit)}
-		response, err := o.gateway.index.ListKeys(o.task, request, o.deadline)
-		o.timing.endStage(stageIndex)
+		var response *wire.ListKeysResponse
+		var err error
+		request.ConfirmedTerm, err = o.gateway.index.ConfirmTerm(o.task, groupID, o.deadline)
+		if o.timing.endStage(stageIndex); err == nil {
+			lease, refusal := o.gateway.scheduler.AdmitListCall(o.describeRequest(), groupID, limit)
+			if o.timing.endStage(stageQueue); refusal != nil {
+				return nil, refusal
+			}
+			response, err = o.gateway.index.ListKeys(o.task, request, o.deadline)
+			lease.Release()
+			o.timing.endStage(stageIndex)
+		}
 		if err == nil && bytes.Compare(response.NextStart, start) > 0 {
 			return response, nil
 		}

@@ -6,6 +6,7 @@ package admission
 import (
 	"fmt"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -46,6 +47,7 @@ func newOverloadError(format string, arguments ...any) error {
 // Scheduler is safe for concurrent use. Without contention, small requests cost it only atomic operations.
 type Scheduler struct {
 	requests, memory *fairshare.Pool
+	listPools        sync.Map // of *fairshare.Pool, by index group
 	starts           startQueue
 	refusals         *rate.Limiter
 	work             workQueue

@@ -11,7 +11,7 @@ const (
 )
 
 const (
-	listedKeysPerCost = 12
+	listedKeysPerCost = 24
 	// weightedBytesPerCost applies to a value's bytes times their transferWeight.
 	weightedBytesPerCost = 32 << 10
 	// A longer transfer occupies a core for milliseconds.

@@ -28,8 +28,13 @@ func (s *Scheduler) ReserveMemory(request Request, size int) (fairshare.Lease, e
 	if refusal == nil {
 		return lease, nil
 	}
+	return waitForLease(s.memory, request, size, refusal)
+}
+
+// waitForLease returns refusal if the wait times out.
+func waitForLease(pool *fairshare.Pool, request Request, size int, refusal error) (lease fairshare.Lease, _ error) {
 	var granted atomic.Pointer[fairshare.Lease]
-	waiter := s.memory.Enqueue(request.TenantID, int64(size), func(lease fairshare.Lease) {
+	waiter := pool.Enqueue(request.TenantID, int64(size), func(lease fairshare.Lease) {
 		granted.Store(&lease)
 		request.Task.Wake()
 	})

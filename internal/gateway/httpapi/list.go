@@ -2,10 +2,10 @@ package httpapi
 
 import (
 	"cmp"
-	"encoding/hex"
 	"net/url"
 	"strconv"
 
+	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
@@ -57,7 +57,7 @@ func appendJSONStrings(destination []byte, texts []string) []byte {
 // appendHeadFields appends the JSON members that a put response and a list entry share.
 func appendHeadFields(destination []byte, version uint64, hash []byte, size uint32, expiresAtMs int64) []byte {
 	destination = strconv.AppendUint(append(destination, `"version":"`...), version, 10)
-	destination = hex.AppendEncode(append(destination, `","hash":"`...), hash)
+	destination = httpio.AppendHash(append(destination, `","hash":"`...), (*body.Hash)(hash))
 	destination = strconv.AppendUint(append(destination, `","size":`...), uint64(size), 10)
 	destination = append(destination, `,"expires_at":`...)
 	if expiresAtMs == 0 {

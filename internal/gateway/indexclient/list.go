@@ -7,15 +7,17 @@ import (
 	"github.com/corvane/certkv/internal/wire"
 )
 
-// ListKeys sends request to its group's leader. It first confirms the leader's term in the read round of the lookups,
-// which spares the group a round of heartbeats.
-func (c *Client) ListKeys(task *eventloop.Task, request *wire.ListKeysRequest, deadline time.Time) (*wire.ListKeysResponse, error) {
-	confirmation := &Lookup{groupID: request.GroupId, deadline: deadline}
+// ConfirmTerm returns a value for wire.ListKeysRequest.ConfirmedTerm. It shares the read round of the lookups, which
+// spares the group a round of heartbeats.
+func (c *Client) ConfirmTerm(task *eventloop.Task, groupID uint32, deadline time.Time) (uint64, error) {
+	confirmation := &Lookup{groupID: groupID, deadline: deadline}
 	c.lookups.Add(confirmation)
-	if confirmation.finished.Wait(task); confirmation.err != nil {
-		return nil, confirmation.err
-	}
-	request.ConfirmedTerm = confirmation.term
+	confirmation.finished.Wait(task)
+	return confirmation.term, confirmation.err
+}
+
+// ListKeys sends request to its group's leader.
+func (c *Client) ListKeys(task *eventloop.Task, request *wire.ListKeysRequest, deadline time.Time) (*wire.ListKeysResponse, error) {
 	request.TimeoutMs = uint32(max(time.Until(deadline), minLeaderCallTimeout).Milliseconds())
 	return callLeader(c.leaders, task, request.GroupId, wire.ListKeys, request, deadline)
 }
