@@ -121,7 +121,7 @@ func (h *Host) StartReplica(options ReplicaOptions) (*Replica, error) {
 	i, _ := slices.BinarySearchFunc(h.listRunning(), options.GroupID, compareGroupID)
 	h.running.Store(new(slices.Insert(slices.Clone(h.listRunning()), i, r)))
 	h.unlock()
-	h.blockCache.setReplicaCount(len(h.listRunning()))
+	h.resizeBlockCache()
 	if needsCheckpoint {
 		_ = h.syncLog() // The log task repeats a failed write, and the replica promises nothing before it.
 	}
@@ -232,7 +232,7 @@ func (h *Host) RemoveReplica(groupID uint32) error {
 		h.enqueueRecord(h.dormant[groupID], nil)
 	}
 	h.unlock()
-	h.blockCache.setReplicaCount(len(h.listRunning()))
+	h.resizeBlockCache()
 	err := h.syncLog()
 	switch {
 	case r != nil && err == nil:

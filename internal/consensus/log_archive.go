@@ -83,6 +83,7 @@ func (r *Replica) measureStore() {
 		byteCount := store.DB.Metrics().Total().TablesSize
 		r.archive.storeBytes.Store(byteCount - byteCount%int64(r.host.options.MemTableBytes))
 		store.Release()
+		r.host.resizeBlockCache()
 	}
 }
 

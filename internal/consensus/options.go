@@ -45,6 +45,8 @@ type Options struct {
 	LogFileBytes       int   // size of one write-ahead log file; default 16 MiB
 	RetainedLogBytes   int   // applied entries kept in memory per replica for slow followers; default 16 MiB
 	SnapshotChunkBytes int   // default 1 MiB
+	// IsBlockCacheGrowing adds room for the filters and index blocks of large stores to BlockCacheBytes.
+	IsBlockCacheGrowing bool
 }
 
 // ReplicaOptions configures Host.StartReplica.

@@ -34,7 +34,7 @@ const (
 // Options configures a control node.
 type Options struct {
 	DataDirectory string
-	// CacheBytes is divided between the block cache and the head caches. 0 selects the default.
+	// CacheBytes is divided between the block cache and the head caches. 0 selects a default that grows with the index.
 	CacheBytes int64
 }
 
@@ -98,7 +98,6 @@ func runIncarnation(ctx context.Context, config node.Config, options Options) er
 }
 
 func runReplicas(ctx context.Context, base *node.Base, options Options) error {
-	options.CacheBytes = cmp.Or(options.CacheBytes, defaultCacheBytes)
 	n := &controlNode{
 		Base: base, options: options, tenants: clustermap.NewTenants(), rootChanged: node.NewSignal(),
 		admin: admin.NewServer(base.Router, base.Credentials, base.Logger), requestReports: make(chan receivedReport),
@@ -124,7 +123,8 @@ func (n *controlNode) openReplicas() (err error) {
 		return err
 	}
 	options := newHostOptions(n.options.DataDirectory, n.Identity, n.Logger)
-	options.Registerer, options.BlockCacheBytes = n.Registry, n.options.CacheBytes/2
+	cacheBytes := cmp.Or(n.options.CacheBytes, defaultCacheBytes)
+	options.Registerer, options.BlockCacheBytes, options.IsBlockCacheGrowing = n.Registry, cacheBytes/2, n.options.CacheBytes == 0
 	options.Throttle = pace.NewThrottle(runtime.GOMAXPROCS(0))
 	options.ScrubThrottle = pace.NewThrottle(runtime.GOMAXPROCS(0))
 	options.Transport = rpctransport.New(n.Client, func(nodeID uint32) (string, bool) {
@@ -137,7 +137,7 @@ func (n *controlNode) openReplicas() (err error) {
 	n.Incarnations.NotifyReplaced(n.host.ForgetReports)
 	n.index = index.NewService(index.Options{
 		Host: n.host, Maps: n.Maps, Verifier: receipt.NewVerifier(n.Credentials.ReceiptKey, n.Credentials.PreviousReceiptKey),
-		Logger: n.Logger, Registerer: n.Registry, CacheBytes: n.options.CacheBytes / 2,
+		Logger: n.Logger, Registerer: n.Registry, CacheBytes: cacheBytes / 2,
 		IsHistoryVerified: n.isHistoryVerified.Load,
 		// Scans have a share of their own, so that compactions cannot starve a repair.
 		Throttle: pace.NewThrottle(runtime.GOMAXPROCS(0)),
