@@ -42,7 +42,7 @@ func (h *Host) resizeBlockCache() {
 	defer h.blockCache.mutex.Unlock()
 	replicas, tableBytes := h.listRunning(), int64(0)
 	for _, r := range replicas {
-		tableBytes += r.archive.storeBytes.Load()
+		tableBytes += r.GetStoreBytes()
 	}
 	h.blockCache.resize(len(replicas), tableBytes)
 }

@@ -74,8 +74,11 @@ func (o *replicaOutput) DeleteSegment(segment *protocol.Segment) {
 func (o *replicaOutput) EstimateStoreBytes() int64 {
 	r := (*Replica)(o)
 	r.enqueueArchiveOperation(r.measureStore)
-	return r.archive.storeBytes.Load()
+	return r.GetStoreBytes()
 }
+
+// GetStoreBytes returns the size of the tables at the replica's start or at a recent compaction of its log. It takes no lock.
+func (r *Replica) GetStoreBytes() int64 { return r.archive.storeBytes.Load() }
 
 // measureStore rounds down to whole memtables, so that a simulation does not depend on the timing of a compaction.
 func (r *Replica) measureStore() {

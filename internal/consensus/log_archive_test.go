@@ -122,3 +122,12 @@ func TestAbsentFollowerReplaysOnlyALogMuchSmallerThanTheStore(t *testing.T) {
 		require.Equal(t, isSnapshotExpected, machine.store != store, "entry_count=%d", entryCount)
 	}
 }
+
+func TestRestartedReplicaKnowsTheSizeOfItsStore(t *testing.T) {
+	t.Parallel()
+	c := newArchiveCluster(t)
+	c.restart(c.leader)
+	c.requireConvergence(testGroup, c.leader)
+	c.simulator.RunFor(time.Second)
+	require.InDelta(t, 2<<20, c.getReplica(c.leader).GetStoreBytes(), 256<<10)
+}

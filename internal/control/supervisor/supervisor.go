@@ -24,6 +24,9 @@ const (
 	// transfer, so that a node that keeps losing leadership does not keep receiving it.
 	minTransferDelay = 2 * time.Second
 	maxTransferDelay = 2 * time.Minute
+	// During the delay the leader warms the preferred node's caches, which takes longer for a large store.
+	// See journal/large-index.md.
+	warmedBytesPerSecond = 256 << 20
 )
 
 // Config holds the dependencies of a Supervisor. All but LacksFence are required.
@@ -217,7 +220,8 @@ func (r *supervisedReplica) transferToPreferred(current *clustermap.Map, group *
 	if now.Sub(r.transferredAt) > 2*maxTransferDelay {
 		r.transferDelay = minTransferDelay
 	}
-	if now.Sub(r.preferredSince) >= r.transferDelay && r.TransferLeadership(preferred) == nil {
+	warmingDelay := min(time.Duration(r.GetStoreBytes()/warmedBytesPerSecond)*time.Second, maxTransferDelay)
+	if now.Sub(r.preferredSince) >= max(r.transferDelay, warmingDelay) && r.TransferLeadership(preferred) == nil {
 		r.preferredSince, r.transferredAt, r.transferDelay = time.Time{}, now, min(2*r.transferDelay, maxTransferDelay)
 	}
 }
