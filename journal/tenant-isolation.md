@@ -294,7 +294,7 @@ the congestion ends and grow after that. Each is at least 10,000 units per secon
 | | any other request | 12, plus 1 per KiB of a body of up to 32 KiB | |
 | sized work | upload above 32 KiB | 1 per KiB, and twice that beyond its first MiB | 3 uploads of 25 MiB |
 | | download above 32 KiB | 1 per 32 KiB, and 6 times that beyond its first MiB | |
-| | list | 1 per 12 keys returned | |
+| | list | 1 per 24 keys returned | |
 | | each key of a Workers KV bulk request | as for one get or put | |
 
 Work beyond a share waits, and is counted in `certkv_gateway_share_delays_total`. After 4.5 s it gets 503 `overloaded`.
