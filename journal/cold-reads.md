@@ -36,6 +36,7 @@ The host was overloaded and the disk shared: AES-GCM took 1.3 to 1.8 times its q
 | Large files stay open between ranges | Uniform 4 MiB: opening and closing 128 to 32 in the kernel, and about 100 less in Go. |
 | All segments stay open | Not measured: no test has over 256 segments per node. A disk of 900 GB has 14,000, so 98% of its reads opened a file under an exclusive lock. |
 | Small bodies are read with Linux's asynchronous I/O, and admitted to the page cache by the same rule | Storage nodes, alternating: uniform 200 B to 16 KiB at 12,000/s, 83, 94, 86 to 61, 83, 62; `cold` at 6,000/s, 284, 262, 258, 261 to 253, 254, 202, 232. Uniform 64 KiB while the disk stalled: 197, 166 to 208, 227. |
+| So are ranges that need no tree and no wait for the disk scheduler | Storage nodes, alternating: `cold` at 6,000/s, 245, 252, 192, 171, 173 to 203, 214, 227, 155, 156; at 9,000/s, 166, 161 to 136, 143. Uniform 4 MiB: 4,030, 5,000, 4,989 to 4,038, 3,730, 4,602. Small get p99 was higher in 5 of these 7 pairs of `cold`, and list p99, which no storage node affects, in 6. |
 | A read for repair skips the `stat` of its segment | Half of a source's CPU in one profile of a repair; not measured again. |
 
 - **Page cache.** A range entered it at its second read, whatever happened to it afterwards. With data far beyond memory, most were evicted unused, and each had cost a page allocation, its zeroing and a copy.
@@ -43,7 +44,6 @@ The host was overloaded and the disk shared: AES-GCM took 1.3 to 1.8 times its q
 - **Uploads.** A node took one buffer for a whole body. One of 25 MiB is too rare to survive in a `sync.Pool`, so each was faulted in on the connection's reader. Slices of 512 KiB now go to the temporary file through a goroutine,
   because a reader that waited for the disk would delay the ranges that share its connection. The file gets its name only after the pin, as before.
 - **Asynchronous reads** extend the path that served cached bodies. Any failure, and a read that is admitted to the page cache, goes to the blocking read, which alone may condemn a copy.
-  Ranges keep their goroutine, since encrypting them would occupy the loop.
 
 ## Not kept
 

@@ -2,31 +2,72 @@ package storage
 
 import (
 	"context"
+	"time"
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/storage/segment"
 	"github.com/corvane/certkv/internal/wire"
 )
 
-// fetchChunks returns a range of a body to a gateway, which verifies it.
-func (p *process) fetchChunks(ctx context.Context, request *wire.FetchChunksRequest) (*wire.FetchChunksResponse, Attachments, error) {
-	s, selected := p.service, body.Range{Start: int(request.Start), End: int(request.End)}
+func parseChunksRequest(request *wire.FetchChunksRequest) (body.Hash, body.Range, error) {
+	selected := body.Range{Start: int(request.Start), End: int(request.End)}
 	if len(request.Hash) != body.HashSize || selected.Len() <= 0 || selected.Len() > maxSmallResponseBytes {
-		return nil, Attachments{}, rpc.Errorf(rpc.CodeInvalid, "hash is %d bytes and the range %d; expected %d, and 1 to %d",
+		return body.Hash{}, selected, rpc.Errorf(rpc.CodeInvalid, "hash is %d bytes and the range %d; expected %d, and 1 to %d",
 			len(request.Hash), selected.Len(), body.HashSize, maxSmallResponseBytes)
 	}
+	return body.Hash(request.Hash), selected, nil
+}
+
+// fetchChunks returns a range of a body to a gateway, which verifies it.
+func (p *process) fetchChunks(ctx context.Context, request *wire.FetchChunksRequest) (*wire.FetchChunksResponse, Attachments, error) {
+	hash, selected, err := parseChunksRequest(request)
+	if err != nil {
+		return nil, Attachments{}, err
+	}
+	s := p.service
 	startTime := s.config.Runtime.Now()
 	memory, err := s.acquireMemory(ctx, selected.Len())
 	if err != nil {
 		return nil, Attachments{}, err
 	}
 	attachments := Attachments{memory: memory, reservedBytes: selected.Len()}
-	chunks, err := p.store.ReadChunks(body.Hash(request.Hash), selected, request.NeedsTree)
-	if !s.checkRead(err) {
+	chunks, err := p.store.ReadChunks(hash, selected, request.NeedsTree)
+	response := s.attachChunks(&attachments, chunks, err, startTime)
+	return response, attachments, nil
+}
+
+// startFetchChunks is fetchChunks under the rules of Service.StartFetch.
+func (p *process) startFetchChunks(request *wire.FetchChunksRequest, reply func(*wire.FetchChunksResponse, Attachments)) bool {
+	hash, selected, err := parseChunksRequest(request)
+	s, reservedBytes := p.service, max(selected.Len(), minAsyncReservedBytes)
+	if err != nil || request.NeedsTree || !s.smallResponseMemory.TryAcquire(int64(reservedBytes)) {
+		return false
+	}
+	attachments, startTime := Attachments{memory: s.smallResponseMemory, reservedBytes: reservedBytes}, s.config.Runtime.Now()
+	finish := func(chunks segment.Chunks, err error) {
+		response := s.attachChunks(&attachments, chunks, err, startTime)
+		reply(response, attachments)
+	}
+	isStarted := p.store.StartReadChunks(hash, selected, func(chunks segment.Chunks) {
+		if chunks.Data != nil {
+			finish(chunks, nil)
+		} else {
+			go func() { finish(p.store.ReadChunks(hash, selected, false)) }()
+		}
+	})
+	if !isStarted {
+		attachments.Release()
+	}
+	return isStarted
+}
+
+func (s *Service) attachChunks(attachments *Attachments, chunks segment.Chunks, readErr error, startTime time.Time) *wire.FetchChunksResponse {
+	if !s.checkRead(readErr) {
 		s.absentCount.Add(1)
-		return &wire.FetchChunksResponse{}, attachments, nil
+		return &wire.FetchChunksResponse{}
 	}
 	attachments.addBody(chunks.Data, chunks.Pooled)
-	s.recordFetch(&attachments, false, startTime)
-	return &wire.FetchChunksResponse{IsFound: true, Tree: chunks.Tree}, attachments, nil
+	s.recordFetch(attachments, false, startTime)
+	return &wire.FetchChunksResponse{IsFound: true, Tree: chunks.Tree}
 }

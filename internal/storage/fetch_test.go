@@ -116,3 +116,25 @@ func TestUncachedBatchesKeepTheirOrder(t *testing.T) {
 		require.True(t, bytes.Equal(content[index*10_000:][:batchLength*10_000], attachment), "batch at body %d", index)
 	}
 }
+
+// The first pass bypasses the page cache, the second enters it, and the third is served from it.
+func TestRangesWithoutATreeAreCorrectOnEveryReadPath(t *testing.T) {
+	t.Parallel()
+	f := startFakeControl(t)
+	started := f.startServingNodes(2)[0]
+	for _, size := range []int{700_001, 3<<20 + 1} {
+		value := newBody(size, size)
+		started.storeBody(value)
+		for range 3 {
+			for start := 0; start < size; start += 4 * body.ChunkSize {
+				request := &wire.FetchChunksRequest{Hash: value.Hash[:], Start: uint32(start), End: uint32(min(start+4*body.ChunkSize, size))}
+				_, attachment, err := wire.FetchChunks.Exchange(t.Context(), f.gateway, started.getTarget(), request, nil)
+				require.NoError(t, err)
+				require.True(t, bytes.Equal(value.Data[start:request.End], attachment), "size=%d start=%d", size, start)
+			}
+		}
+		response, err := wire.FetchChunks.Call(t.Context(), f.gateway, started.getTarget(), &wire.FetchChunksRequest{Hash: value.Hash[:], Start: uint32(size), End: uint32(size + 1)})
+		require.NoError(t, err)
+		require.False(t, response.IsFound, "a range beyond the body")
+	}
+}

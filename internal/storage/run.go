@@ -192,6 +192,20 @@ func (p *process) makeReply(attachments Attachments) rpc.Attachments {
 	}}
 }
 
+// admitAsync is admitRequest and makeReply for a fast path.
+func admitAsync[Q, R any](p *process, start func(Q, func(R, Attachments)) bool) func(Q, func(R, rpc.Attachments)) bool {
+	return func(request Q, reply func(R, rpc.Attachments)) bool {
+		if !p.requestGate.TryRLock() {
+			return false
+		}
+		isStarted := start(request, func(response R, attachments Attachments) { reply(response, p.makeReply(attachments)) })
+		if !isStarted {
+			p.finishRequest()
+		}
+		return isStarted
+	}
+}
+
 func (p *process) registerHandlers(server *rpc.Server) {
 	rpc.HandleUpload(wire.StoreBodies, server, p.service.ReadUploads, func(ctx context.Context, call *rpc.Incoming, uploads []Upload) (*wire.StoreBodiesResponse, error) {
 		defer ReleaseUploads(uploads)
@@ -208,18 +222,7 @@ func (p *process) registerHandlers(server *rpc.Server) {
 		call.Reply = p.makeReply(attachments)
 		return response, err
 	})
-	wire.FetchBodies.AddFastPath(server, func(request *wire.FetchBodiesRequest, reply func(*wire.FetchBodiesResponse, rpc.Attachments)) bool {
-		if !p.requestGate.TryRLock() {
-			return false
-		}
-		isStarted := p.service.StartFetch(request, func(response *wire.FetchBodiesResponse, attachments Attachments) {
-			reply(response, p.makeReply(attachments))
-		})
-		if !isStarted {
-			p.finishRequest()
-		}
-		return isStarted
-	})
+	wire.FetchBodies.AddFastPath(server, admitAsync(p, p.service.StartFetch))
 	wire.FetchChunks.Handle(server, func(ctx context.Context, call *rpc.Incoming, request *wire.FetchChunksRequest) (*wire.FetchChunksResponse, error) {
 		if err := p.admitRequest(call); err != nil {
 			return nil, err
@@ -228,6 +231,7 @@ func (p *process) registerHandlers(server *rpc.Server) {
 		call.Reply = p.makeReply(attachments)
 		return response, err
 	})
+	wire.FetchChunks.AddFastPath(server, admitAsync(p, p.startFetchChunks))
 	wire.SignEmptyClaim.Handle(server, func(context.Context, *rpc.Incoming, *wire.Empty) (*wire.Receipt, error) {
 		signature := p.service.signer.Sign(receipt.Claim{})
 		return &wire.Receipt{NodeId: p.Identity.NodeID, Signature: signature[:]}, nil

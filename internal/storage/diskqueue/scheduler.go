@@ -83,6 +83,18 @@ func (s *Scheduler) Run(class Class, byteCount int, operation func() error) erro
 	return operation()
 }
 
+// TryStart admits an operation of at most one slice if it need not wait. The caller then calls finish after it.
+func (s *Scheduler) TryStart(class Class, byteCount int) (finish func(), isAdmitted bool) {
+	if class == Urgent {
+		s.RecordUrgent()
+		return func() {}, true
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isAdmitted = byteCount <= s.GetSliceBytes()+MaxUrgentBytes && len(s.queues[Bulk])+len(s.queues[Background]) == 0 && s.tryAdmitLocked(byteCount)
+	return func() { s.releaseBytes(byteCount) }, isAdmitted
+}
+
 // Transfer passes data in slices to call, which is the ReadAt or WriteAt of a file. Slices keep the alignment of data.
 func (s *Scheduler) Transfer(class Class, call func([]byte, int64) (int, error), data []byte, offset int64) (total int, err error) {
 	for total < len(data) && err == nil {

@@ -90,3 +90,20 @@ func TestTransferUsesSmallSlicesOnlyAfterAnUrgentOperation(t *testing.T) {
 	}
 	require.Equal(t, 1, countCalls())
 }
+
+func TestTryStartKeepsToSlicesAndTheWindow(t *testing.T) {
+	var scheduler Scheduler
+	tryStart := func(class Class, byteCount int, isExpected bool) func() {
+		finish, isAdmitted := scheduler.TryStart(class, byteCount)
+		require.Equal(t, isExpected, isAdmitted, "class=%d byteCount=%d", class, byteCount)
+		return finish
+	}
+	tryStart(Urgent, 1, true)()
+	tryStart(Bulk, 2*sliceBytes, false)
+	tryStart(Bulk, sliceBytes, true)
+	finish := tryStart(Bulk, sliceBytes, true)
+	tryStart(Bulk, sliceBytes, false)
+	tryStart(Urgent, 1, true)()
+	finish()
+	tryStart(Bulk, sliceBytes, true)
+}

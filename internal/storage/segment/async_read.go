@@ -3,6 +3,7 @@ package segment
 import (
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/buffer"
+	"github.com/corvane/certkv/internal/storage/diskqueue"
 )
 
 // AsyncReader reads files that have O_DIRECT. *aio.Queue implements it.
@@ -40,27 +41,50 @@ func (s *Store) StartRead(hash body.Hash, done func(data, pooled []byte)) {
 			return
 		}
 	}
-	direct := s.files.tryAcquireFile(fileKey{stored.fileID, true})
-	if direct == nil || s.options.AsyncReader == nil || buffered == nil && isInPageCache(direct.File, start, end) || s.admission.recordMiss(stored, start, end) {
-		direct.releaseInBackground()
+	if !s.startDirectRead(stored, start, end, finish) {
 		done(nil, nil)
-		return
 	}
-	s.startDirectRead(direct, start, end, finish)
 }
 
-// startDirectRead releases file. done gets a nil extent after any failure.
-func (s *Store) startDirectRead(file *sharedFile, start, end int64, done func(extent, pooled []byte)) {
+// StartReadChunks is ReadChunks without the tree, for a range that bypasses the page cache. It never blocks. If it
+// reports true, it calls done once, with nil Data if the caller must use ReadChunks.
+func (s *Store) StartReadChunks(hash body.Hash, selected body.Range, done func(Chunks)) bool {
+	stored, err := s.findCopy(hash)
+	start := stored.getDataOffset() + int64(selected.Start)
+	return err == nil && selected.End <= int(stored.size) && s.startDirectRead(stored, start, start+int64(selected.Len()), func(extent, pooled []byte) {
+		done(Chunks{Data: extent, Pooled: pooled})
+	})
+}
+
+// startDirectRead reports false if the read needs to wait or to use the page cache. done gets nil slices after a failure.
+func (s *Store) startDirectRead(stored entry, start, end int64, done func(extent, pooled []byte)) bool {
+	files := &s.files
+	if stored.isLarge() {
+		files = &s.largeFiles
+	}
+	file := files.tryAcquireFile(fileKey{stored.fileID, true})
+	if file == nil || s.options.AsyncReader == nil || isInPageCache(file.File, start, end) {
+		file.releaseInBackground()
+		return false
+	}
+	finishOperation, isAdmitted := s.disk.TryStart(diskqueue.ClassifyRead(int(end-start)), int(end-start))
+	if !isAdmitted {
+		file.releaseInBackground()
+		return false
+	}
 	offset := alignDown(start)
 	target, pooled := getAlignedBuffer(alignUp(end) - offset)
 	finish := func(count int) {
-		if file.releaseInBackground(); int64(count) < end-offset {
-			done(nil, pooled)
-		} else {
+		finishOperation()
+		if file.releaseInBackground(); int64(count) >= end-offset {
 			done(target[start-offset:end-offset], pooled)
+			return
 		}
+		buffer.Put(pooled)
+		done(nil, nil)
 	}
-	if s.disk.RecordUrgent(); !s.options.AsyncReader.StartRead(file.Fd(), target, offset, finish) {
+	if s.admission.recordMiss(stored, start, end) || !s.options.AsyncReader.StartRead(file.Fd(), target, offset, finish) {
 		finish(0)
 	}
+	return true
 }
