@@ -109,7 +109,8 @@ and verifies it before the state machine loads them. It derives the change of th
 because any difference between a running and a restored machine would set every replica aside. The record belongs to the host, so digests and logs are unchanged. A store of format 1 is unchecked at its first start.
 
 The next audit found two gaps. The applied position itself was not covered, so one wrong bit repeated entries; its record now ends with its own hash. And a wrong record that is overwritten leaves
-a wrong sum, so every receiver refused that store's snapshots; a scrub now verifies the sum too.
+a wrong sum, so every receiver refused that store's snapshots; a scrub now verifies the sum too. A leader that finds its store damaged in the scrub before a snapshot
+hands over to a readable voter, and gets no leadership back until it is replaced.
 
 ## The mechanism
 

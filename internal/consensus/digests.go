@@ -106,6 +106,22 @@ func (t *digestTable) isConfirmedAfter(index uint64, voters []uint64) bool {
 	return own.Index > index && t.hasAgreement(own, voters, 2)
 }
 
+// hasBetterSender reports whether the last scrub found this store unreadable, and that of one of replicaIDs readable.
+func (t *digestTable) hasBetterSender(replicaIDs []uint64) bool {
+	own := t.getOwnDigest()
+	return own.IsUnreadable && slices.ContainsFunc(replicaIDs, func(id uint64) bool { return t.latest[id].Index == own.Index && hasHash(t.latest[id]) })
+}
+
+// hasUnreadableStore reports whether the last scrub found the store of a replica on nodeID unreadable.
+func (t *digestTable) hasUnreadableStore(nodeID uint32) bool {
+	for id, digest := range t.latest {
+		if GetReplicaNodeID(id) == nodeID && digest.IsUnreadable {
+			return true
+		}
+	}
+	return false
+}
+
 // shouldReplaceStore reports whether a majority has another state than this replica. An unreadable store is also
 // replaced if all readable ones agree, but only one per scrub, because two empty replicas may be unable to rejoin.
 func (t *digestTable) shouldReplaceStore(voters []uint64) bool {

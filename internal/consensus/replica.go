@@ -129,10 +129,14 @@ func (r *Replica) SetPreferredSuccessors(nodeIDs []uint32) {
 }
 
 // TransferLeadership starts a transfer to the voter on nodeID. Only the leader accepts it, and only
-// for a voter that is responsive and nearly up to date.
+// for a voter that is responsive, nearly up to date and not known to be damaged.
 func (r *Replica) TransferLeadership(nodeID uint32) error {
 	defer r.host.unlock()
-	return r.lock().TransferLeadership(nodeID)
+	node := r.lock()
+	if r.scrub.digests.hasUnreadableStore(nodeID) {
+		return fmt.Errorf("the last scrub could not read the store of group %d on node_id=%d", r.GroupID(), nodeID)
+	}
+	return node.TransferLeadership(nodeID)
 }
 
 // ConvergeVoters makes the leader move the group to exactly these voters: it adds learners, waits

@@ -52,6 +52,8 @@ func (r *Replica) tickSnapshotGate() {
 	switch {
 	case !r.node.IsLeader():
 		gate.isWaiting = !hasTimedOut // The scrub survives a re-election.
+	case s.digests.hasBetterSender(available):
+		r.node.HandOverLeadership()
 	case isConfirmed || hasTimedOut || len(available) <= len(voters)/2:
 		*gate = snapshotGate{permitEndTick: s.tickCount + snapshotPermitTicks}
 	case gate.appliedIndex == 0 && r.proposeScrub(urgentScrubEntry):

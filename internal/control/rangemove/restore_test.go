@@ -32,6 +32,12 @@ func changeLastRecord(t *testing.T, replica *consensus.Replica, keys store.Bound
 	require.NoError(t, database.DB.Flush())
 }
 
+// waitUntilApplied waits for the followers of firstGroup, which would otherwise overwrite a damaged record.
+func (e *environment) waitUntilApplied(t *testing.T) {
+	getIndex := func(hostIndex int) uint64 { return e.Hosts[hostIndex].Replica(firstGroup).Status().AppliedIndex }
+	require.Eventually(t, func() bool { return getIndex(0) == getIndex(1) && getIndex(1) == getIndex(2) }, 10*time.Second, time.Millisecond)
+}
+
 // As a leader, such a replica would reuse versions, expire keys, purge a tenant or end a move early, also on the others.
 func TestReplicaWithWrongRecordOfTheWholeGroupIsReplacedAtItsStart(t *testing.T) {
 	flipBit := func(offset int) func([]byte) []byte {
@@ -58,7 +64,7 @@ func TestReplicaWithWrongRecordOfTheWholeGroupIsReplacedAtItsStart(t *testing.T)
 			e.preloadKeys(t, 10)
 			require.NoError(t, e.newMover(Policy{}).MoveSpan(e.ctx, &wire.Span{Start: makeKey(0), End: makeKey(5)}, secondGroup))
 			replica := e.Hosts[0].Replica(firstGroup)
-			require.Eventually(t, func() bool { return replica.Status().AppliedIndex > 5 }, 10*time.Second, time.Millisecond)
+			e.waitUntilApplied(t)
 			changeLastRecord(t, replica, damage.keys, damage.change)
 			e.RestartNode(t, 1)
 			replica = e.Hosts[0].Replica(firstGroup)
@@ -73,11 +79,33 @@ func TestScrubReplacesAStoreWhoseWrongRecordWasOverwritten(t *testing.T) {
 	e.preloadKeys(t, 10)
 	require.NoError(t, e.newMover(Policy{}).MoveSpan(e.ctx, &wire.Span{Start: makeKey(0), End: makeKey(5)}, secondGroup))
 	replica := e.Hosts[0].Replica(firstGroup)
-	require.Eventually(t, func() bool { return replica.Status().AppliedIndex > 5 }, 10*time.Second, time.Millisecond)
+	e.waitUntilApplied(t)
 	changeLastRecord(t, replica, store.GetPrefixBounds(store.OwnershipPrefix), func(value []byte) []byte { return value[:2] })
 	require.NoError(t, e.newMover(Policy{}).MoveSpan(e.ctx, &wire.Span{Start: makeKey(5), End: makeKey(9)}, secondGroup))
 	for _, host := range e.Hosts {
 		host.RequestScrub()
 	}
 	require.Eventually(t, func() bool { return replica.GetDamage().IsReplacing }, 30*time.Second, time.Millisecond)
+}
+
+// A receiver would refuse the snapshot of the damaged leader.
+func TestDamagedLeaderLeavesASnapshotToTheIntactVoter(t *testing.T) {
+	e := startEnvironment(t)
+	getReplica := func(nodeID int) *consensus.Replica { return e.Hosts[nodeID-1].Replica(firstGroup) }
+	require.Eventually(t, func() bool {
+		for nodeID := 1; nodeID <= 3; nodeID++ {
+			_ = getReplica(nodeID).TransferLeadership(2)
+		}
+		return getReplica(2).Status().IsServingLeader
+	}, 30*time.Second, 50*time.Millisecond)
+	e.preloadKeys(t, 10)
+	changeLastRecord(t, getReplica(2), store.GetPrefixBounds(store.OwnershipPrefix), func(value []byte) []byte { return value[:2] })
+	require.NoError(t, e.newMover(Policy{}).MoveSpan(e.ctx, &wire.Span{Start: makeKey(0), End: makeKey(5)}, secondGroup))
+	e.waitUntilApplied(t)
+	changeLastRecord(t, getReplica(1), appliedBounds, func([]byte) []byte { return []byte{0xff} })
+	e.RestartNode(t, 1)
+	require.Eventually(t, func() bool { return getReplica(2).GetDamage().IsReplacing }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool {
+		return !getReplica(1).GetDamage().IsReplacing && !getReplica(2).GetDamage().IsReplacing
+	}, time.Minute, 10*time.Millisecond)
 }
