@@ -19,6 +19,8 @@ import (
 
 	"github.com/corvane/certkv/internal/body"
 	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/consensus/protocol"
 	"github.com/corvane/certkv/internal/control/index/state"
 	"github.com/corvane/certkv/internal/control/index/store"
 	"github.com/corvane/certkv/internal/wire"
@@ -180,6 +182,15 @@ func (d *dataSet) buildJournalRows() (rows []byte) {
 	return rows
 }
 
+// removeChecksum leaves only the applied position, as in a store of format 1. The replica then computes a new checksum.
+func removeChecksum(database *pebble.DB) {
+	value, closer, err := database.Get([]byte(consensus.AppliedKey))
+	check(err)
+	position := must(consensus.DecodeApplied(value))
+	check(closer.Close())
+	check(database.Set([]byte(consensus.AppliedKey), protocol.AppendUints(nil, position.Term, position.Index), pebble.NoSync))
+}
+
 func (d *dataSet) ingestTables(storePath string, journalRows []byte) {
 	database := must(pebble.Open(storePath, makeOptions()))
 	// Replicas stop at different entries, but agree on the last one that changed a tenant.
@@ -189,6 +200,7 @@ func (d *dataSet) ingestTables(storePath string, journalRows []byte) {
 			break
 		}
 	}
+	removeChecksum(database)
 	check(database.DeleteRange([]byte{store.HeadPrefix}, []byte{store.ReferencePrefix + 1}, pebble.NoSync))
 	check(database.Flush())
 	check(database.Compact(context.Background(), []byte{0}, []byte{0xff}, false))
