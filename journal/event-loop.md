@@ -42,8 +42,7 @@ That is within the noise and costs 1 to 9 ms, so none was kept.
 
 **Wrong guess.** Parsing a get once in place of twice was expected to save CPU at high rates too. It saves none. The kernel takes 11 µs of a small get (send 8.7,
 receive 1.9, epoll 0.7), which is the roofline for one request per connection. The rest of the profile is flat, and looks like cache misses: each waiting request now
-has its own stack and fasthttp messages, where the dispatcher answered a whole batch with one warm set. Not tried: taking the response object only after the lookup,
-and a queue and task pool per thread.
+has its own stack and fasthttp messages, where the dispatcher answered a whole batch with one warm set. [suspended-gets.md](suspended-gets.md) has the remedy.
 
 **Node connections on the loop lost.** `experiments/gateway/node-connections-on-the-loop.patch` runs every reader and writer of `rpc` as a task, in all three roles.
 On `mixed` at 5,000/s it took 477 and 498 µs against 346 and 424, with a get p50 of 25 ms, and it collapsed at 15,000/s (a host with up to 20% steal time).

@@ -35,6 +35,6 @@ We expected all three commands to get faster. What limits import and backup was 
 A client sends directly while it has fewer than 2 requests in flight to the gateway. Further calls wait until it has fewer again, the batch is full, or 1 ms has passed.
 These constants were not tuned. A batched get of a value above 32 KiB is refused and repeated alone, which costs a round trip and a second charge to the rate limit.
 
-**The target of 100,000 gets per CPU-second is missed by over 3x.** It allows 10 µs per get, and full batches take 35. System calls are down to 9% of the gateway's profile.
+**The first version missed the target of 100,000 gets per CPU-second by over 3x.** That allows 10 µs per get, and full batches took 35. System calls are down to 9% of the gateway's profile.
 The rest is spread out: `Operation.Get` 15%, the handler around it 30% (authentication 5%, the query 5%), parsing frames 11%, encoding them 6%, releasing exchanges 6%,
-and the loop 9%. So typed operations alone would not reach it either. Not tried: one task and one authentication for all cached gets of a batch.
+and the loop 9%. So typed operations alone would not reach it either. [suspended-gets.md](suspended-gets.md) has what followed.

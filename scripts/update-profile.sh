@@ -10,14 +10,20 @@ make build
 bin/certkv cluster up --dir "$directory/cluster" --port "${1:-7400}" --detach >/dev/null
 gateway=$(jq -r '.gateways[0]' "$directory/cluster/cluster.json")
 token=$(jq -r .admin_token "$directory/cluster/cluster.json")
-jq '.key_count = 60000' workloads/mixed.json >"$directory/workload.json"
-bench=(bin/certkv bench --cluster-dir "$directory/cluster" --workload "$directory/workload.json" --state "$directory/state")
-"${bench[@]}" --preload-only
-"${bench[@]}" --rate 40000 --warmup 1s --duration 12s &
-for node in gateway-0 control-{0..2} storage-{0..1}; do
-  curl --fail --silent --header "Authorization: Bearer $token" --output "$directory/$node.pprof" \
-    "$gateway/debug/pprof/profile?seconds=12&node=$node" &
-done
-wait
+# record_profiles WORKLOAD RATE [BENCH_FLAG]
+record_profiles() {
+  jq '.key_count = 60000' "workloads/$1.json" >"$directory/workload.json"
+  local bench=(bin/certkv bench --cluster-dir "$directory/cluster" --workload "$directory/workload.json" --state "$directory/$1.state")
+  "${bench[@]}" --preload-only
+  "${bench[@]}" --rate "$2" --warmup 1s --duration 12s "${@:3}" &
+  for node in gateway-0 control-{0..2} storage-{0..1}; do
+    curl --fail --silent --header "Authorization: Bearer $token" --output "$directory/$1-$2-$node.pprof" \
+      "$gateway/debug/pprof/profile?seconds=12&node=$node" &
+  done
+  wait
+}
+record_profiles mixed 30000
+record_profiles small 60000
+record_profiles small 30000 --multiplex
 go tool pprof -proto "$directory"/*.pprof >"$directory/merged"
 mv "$directory/merged" cmd/certkv/default.pgo
