@@ -22,6 +22,10 @@ const (
 	chunkLength = 16
 	// Another runner starts if each would otherwise have more than this much work ahead.
 	maxRunnerBacklog = 250 * time.Microsecond
+	// Sharing memory with another runner costs a job about 2 µs, so short jobs get one only for a longer backlog.
+	// See journal/suspended-gets.md.
+	maxShortJobTime    = 6 * time.Microsecond
+	maxShortJobBacklog = time.Millisecond
 )
 
 // Loop runs jobs, which must not block and should end within about 100 µs. Jobs may run concurrently.
@@ -243,7 +247,11 @@ func (l *Loop) takeJobs(chunk []job, finishedCount int, elapsed time.Duration) (
 		l.jobs, l.nextJob = slices.Delete(l.jobs, 0, l.nextJob), 0
 	}
 	backlog := time.Duration(len(l.jobs)-l.nextJob) * l.meanJobTime
-	if l.runnerCount < l.maxRunnerCount && backlog > time.Duration(l.runnerCount)*maxRunnerBacklog {
+	maxBacklog := maxRunnerBacklog
+	if l.meanJobTime <= maxShortJobTime {
+		maxBacklog = maxShortJobBacklog
+	}
+	if l.runnerCount < l.maxRunnerCount && backlog > time.Duration(l.runnerCount)*maxBacklog {
 		l.runnerCount++
 		go l.runJobs()
 	}
