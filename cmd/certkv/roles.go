@@ -30,7 +30,7 @@ func newControlCommand() *cobra.Command {
 		return control.Run(ctx, config, options)
 	})
 	command.Flags().StringVar(&options.DataDirectory, "data-dir", "", "directory of the Raft logs and the key index")
-	command.Flags().Var((*byteSize)(&options.CacheBytes), "cache", "memory for caching the key index (default: chosen by the node)")
+	command.Flags().Var((*byteSize)(&options.CacheBytes), "cache", "memory for caching the key index and small values (default: chosen by the node)")
 	markRequired(command, "data-dir")
 	command.AddCommand(newControlInitCommand(), newSalvageCommand(), newInstallSalvageCommand())
 	return command

@@ -93,16 +93,22 @@ func (c *Cache) MayContain(key []byte) bool {
 	return ok
 }
 
-// Put copies key and value into the cache.
-func (c *Cache) Put(key, value []byte) {
-	chunk := c.getChunk(c.chunkNumber)
-	if HeaderSize+len(key)+len(value) > cap(*chunk)-len(*chunk) {
+// Put copies key, and the concatenation of valueParts, into the cache.
+func (c *Cache) Put(key []byte, valueParts ...[]byte) {
+	chunk, valueSize := c.getChunk(c.chunkNumber), 0
+	for _, part := range valueParts {
+		valueSize += len(part)
+	}
+	if HeaderSize+len(key)+valueSize > cap(*chunk)-len(*chunk) {
 		chunk = c.startChunk()
 	}
 	c.positions[maphash.Bytes(c.seed, key)] = c.chunkNumber<<chunkShift | uint64(len(*chunk))
 	*chunk = binary.LittleEndian.AppendUint16(*chunk, uint16(len(key)))
-	*chunk = binary.LittleEndian.AppendUint16(*chunk, uint16(len(value)))
-	*chunk = append(append(*chunk, key...), value...)
+	*chunk = binary.LittleEndian.AppendUint16(*chunk, uint16(valueSize))
+	*chunk = append(*chunk, key...)
+	for _, part := range valueParts {
+		*chunk = append(*chunk, part...)
+	}
 }
 
 // startChunk evicts at most two chunks, so a cache shrinks without a long pause.

@@ -27,14 +27,14 @@ import (
 )
 
 const (
-	defaultCacheBytes = 512 << 20
+	defaultCacheBytes = 768 << 20
 	shutdownTimeout   = 3 * time.Second
 )
 
 // Options configures a control node.
 type Options struct {
 	DataDirectory string
-	// CacheBytes is divided between the block cache and the head caches. 0 selects a default that grows with the index.
+	// CacheBytes is divided equally among the block cache, the head caches and the value cache. 0 selects a default that grows with the index.
 	CacheBytes int64
 }
 
@@ -124,7 +124,7 @@ func (n *controlNode) openReplicas() (err error) {
 	}
 	options := newHostOptions(n.options.DataDirectory, n.Identity, n.Logger)
 	cacheBytes := cmp.Or(n.options.CacheBytes, defaultCacheBytes)
-	options.Registerer, options.BlockCacheBytes, options.IsBlockCacheGrowing = n.Registry, cacheBytes/2, n.options.CacheBytes == 0
+	options.Registerer, options.BlockCacheBytes, options.IsBlockCacheGrowing = n.Registry, cacheBytes/3, n.options.CacheBytes == 0
 	options.Throttle = pace.NewThrottle(runtime.GOMAXPROCS(0))
 	options.ScrubThrottle = pace.NewThrottle(runtime.GOMAXPROCS(0))
 	options.Transport = rpctransport.New(n.Client, func(nodeID uint32) (string, bool) {
@@ -137,7 +137,7 @@ func (n *controlNode) openReplicas() (err error) {
 	n.Incarnations.NotifyReplaced(n.host.ForgetReports)
 	n.index = index.NewService(index.Options{
 		Host: n.host, Maps: n.Maps, Verifier: receipt.NewVerifier(n.Credentials.ReceiptKey, n.Credentials.PreviousReceiptKey),
-		Logger: n.Logger, Registerer: n.Registry, CacheBytes: cacheBytes / 2,
+		Logger: n.Logger, Registerer: n.Registry, CacheBytes: cacheBytes / 3,
 		IsHistoryVerified: n.isHistoryVerified.Load,
 		// Scans have a share of their own, so that compactions cannot starve a repair.
 		Throttle: pace.NewThrottle(runtime.GOMAXPROCS(0)),

@@ -15,6 +15,8 @@ import (
 type BulkItem struct {
 	Head  *wire.Head
 	Value []byte // must not be modified
+
+	copies valueCopies
 }
 
 // GetMany reads each key linearizably, but not all at one instant. It reserves memory for the values and
@@ -43,7 +45,7 @@ func (o *Operation) GetMany(keys [][]byte, maxBytes int) ([]BulkItem, error) {
 		o.releaseBodies()
 		err = o.runConcurrently(stageFetch, len(items), func(worker *Operation, index int) (err error) {
 			if item := &items[index]; item.Head != nil {
-				item.Value, err = worker.loadBulkValue(item.Head)
+				item.Value, err = worker.loadBulkValue(keys[index], item)
 			}
 			return err
 		})
@@ -53,7 +55,11 @@ func (o *Operation) GetMany(keys [][]byte, maxBytes int) ([]BulkItem, error) {
 	}
 }
 
-func (o *Operation) loadBulkValue(head *wire.Head) ([]byte, error) {
+func (o *Operation) loadBulkValue(key []byte, item *BulkItem) ([]byte, error) {
+	head := item.Head
+	if isSmallValue(int(head.Size)) {
+		return o.loadSmallValue(wire.AppendIndexKey(nil, o.tenant.ID, key), head, item.copies)
+	}
 	if head.Size <= bodycache.MaxWholeSize {
 		return o.loadBody(head, true)
 	}
@@ -73,7 +79,7 @@ func (o *Operation) readHeads(keys [][]byte, needsBarrier bool) (items []BulkIte
 		} else if err != nil {
 			return err
 		}
-		items[index].Head = &wire.Head{}
+		items[index] = BulkItem{Head: &wire.Head{}, copies: valueCopies{worker.cachedValue, worker.lookup.Value}}
 		return decodeHead(items[index].Head, encoded)
 	})
 	for _, item := range items {

@@ -44,6 +44,9 @@ type fakeCluster struct {
 	onLookup    func(nodeID uint32, request *wire.LookupRequest) (*wire.Head, error)
 	onWrite     func(write *wire.Write) (wire.WriteStatus, error)
 	onUsage     func() (valueBytes uint64, err error)
+	// Every lookup returns leaderValue.
+	leaderValue   []byte
+	offeredValues []string
 	// onChunks, unless nil, may change or fail the answer to a FetchChunks request.
 	onChunks func(answer *chunksAnswer) error
 	// brokenNodes fail every store, and silentNodes never answer a fetch.
@@ -102,6 +105,8 @@ func (c *fakeCluster) registerIndex(server *rpc.Server, nodeID uint32) {
 		head, err := c.onLookup(nodeID, request)
 		encoded, _ := head.MarshalVT()
 		response := &wire.LookupResponse{Heads: slices.Repeat([][]byte{encoded}, len(request.Keys))}
+		response.Values = slices.Repeat([][]byte{c.leaderValue}, len(request.Keys))
+		c.recordOffers(request.OfferedValues)
 		if request.CallerConfirmsTerm {
 			response.Term, response.Voters = c.terms[nodeID], []uint64{1, 2, 3}
 		}
@@ -121,6 +126,7 @@ func (c *fakeCluster) registerIndex(server *rpc.Server, nodeID uint32) {
 			return
 		}
 		response := &wire.CommitResponse{TimeMs: time.Now().Add(c.clockOffset).UnixMilli(), ElapsedMs: time.Now().UnixMilli(), MapEpoch: c.gateway.Maps.Get().Epoch}
+		c.recordOffers(request.OfferedValues)
 		for _, write := range request.Writes {
 			status, err := c.onWrite(write)
 			if err != nil {
@@ -131,6 +137,12 @@ func (c *fakeCluster) registerIndex(server *rpc.Server, nodeID uint32) {
 		}
 		reply(response, nil)
 	})
+}
+
+func (c *fakeCluster) recordOffers(offers [][]byte) {
+	for _, offer := range offers {
+		c.offeredValues = append(c.offeredValues, string(offer[wire.ValueIDSize:]))
+	}
 }
 
 func (c *fakeCluster) registerStorage(server *rpc.Server, nodeID uint32) {

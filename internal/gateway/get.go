@@ -28,6 +28,8 @@ func (o *Operation) PrepareGet(key []byte) error {
 		return err
 	}
 	o.lookup.IndexKey, o.lookup.NeedsBarrier = wire.AppendIndexKey(o.lookup.IndexKey[:0], o.tenant.ID, key), false
+	o.cachedValue = o.gateway.cache.GetByKey(o.lookup.IndexKey)
+	o.lookup.CachedHashPrefix = wire.GetHashPrefix(o.cachedValue.Hash)
 	return nil
 }
 
@@ -128,12 +130,17 @@ func (o *Operation) FinishGet(task *eventloop.Task, selectRange func(*wire.Head)
 	return nil, Value{}, err
 }
 
-func (o *Operation) loadValue(head *wire.Head, selected body.Range) (Value, error) {
+func (o *Operation) loadValue(head *wire.Head, selected body.Range) (_ Value, err error) {
 	if head.Size > maxUnstreamedBytes {
 		download, err := o.openDownload(head, selected, false)
 		return Value{Download: download}, err
 	}
-	data, err := o.loadBody(head, false)
+	var data []byte
+	if isSmallValue(int(head.Size)) {
+		data, err = o.loadSmallValue(o.lookup.IndexKey, head, valueCopies{o.cachedValue, o.lookup.Value})
+	} else {
+		data, err = o.loadBody(head, false)
+	}
 	if err != nil {
 		return Value{}, err
 	}

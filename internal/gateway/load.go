@@ -61,8 +61,12 @@ func (o *Operation) loadBody(head *wire.Head, isReserved bool) ([]byte, error) {
 	if o.gateway.metrics.countCacheLookup(isCached); isCached {
 		return data, nil
 	}
+	return o.fetchBody(head)
+}
+
+func (o *Operation) fetchBody(head *wire.Head) ([]byte, error) {
 	defer o.timing.endStage(stageFetch)
-	loaded := o.joinFetch(key, head, nil)
+	loaded := o.joinFetch(bodycache.NewKey(o.getCacheKey(body.Hash(head.Hash)), int(head.Size)), head, nil)
 	if o.loaded = append(o.loaded, loaded); !loaded.ready.WaitUntil(o.task, o.deadline) {
 		return nil, errFetchTimeout
 	}
@@ -78,7 +82,7 @@ func (o *Operation) joinFetch(key bodycache.Key, head *wire.Head, tree body.Tree
 	}
 	request := storageclient.FetchRequest{Head: head, Range: key.Range, Tree: tree, Deadline: o.deadline}
 	g.storage.StartFetch(request, func(result storageclient.FetchResult) {
-		if g.loads.finish(loaded, result); result.Err == nil {
+		if g.loads.finish(loaded, result); result.Err == nil && !isSmallValue(key.Size) {
 			g.cache.Offer(key, result.Data)
 		}
 		g.loads.leave(loaded)

@@ -30,6 +30,7 @@ var (
 
 type metrics struct {
 	cacheHits, cacheMisses, retries, shareDelays, truncatedDownloads prometheus.Counter
+	leaderValues                                                     prometheus.Counter
 
 	latencies [kindCount]prometheus.Histogram
 	failures  *prometheus.CounterVec
@@ -50,12 +51,13 @@ func newMetrics(factory promauto.Factory) *metrics {
 	}
 	m := &metrics{
 		cacheHits:   newCounter("body_cache_hits_total", "Gets whose body was cached."),
-		cacheMisses: newCounter("body_cache_misses_total", "Gets whose body came from a storage node."),
+		cacheMisses: newCounter("body_cache_misses_total", "Gets whose body came from a storage node or an index leader."),
 		retries:     newCounter("retries_total", "Attempts repeated inside the cluster."),
 		shareDelays: newCounter("share_delays_total", "Work that waited because its tenant was over its fair share."),
 		errors:      newCounter("errors_total", "Tenant requests answered with a 5xx status."),
 		failures:    factory.NewCounterVec(prometheus.CounterOpts{Name: "failures_total", Help: "Tenant requests that failed, except with 404."}, []string{"status"}),
 	}
+	m.leaderValues = newCounter("leader_values_total", "Misses of the body cache that an index leader's cache served.")
 	m.truncatedDownloads = newCounter("truncated_downloads_total", "Responses that ended early because no storage node supplied the rest.")
 	for kind, name := range kindNames {
 		m.latencies[kind] = factory.NewHistogram(prometheus.HistogramOpts{

@@ -10,6 +10,7 @@ import (
 	"github.com/corvane/certkv/internal/fairshare"
 	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/bodycache"
 	"github.com/corvane/certkv/internal/gateway/indexclient"
 	"github.com/corvane/certkv/internal/routing"
 	"github.com/corvane/certkv/internal/wire"
@@ -46,6 +47,7 @@ type Operation struct {
 	requestLease fairshare.Lease
 
 	lookup      indexclient.Lookup
+	cachedValue bodycache.KeyValue // of lookup's key
 	head        wire.Head
 	loaded      []*loadedBody
 	download    *Download
@@ -95,6 +97,7 @@ func (o *Operation) Close() {
 	o.reservation.Release()
 	o.requestLease.Release()
 	o.task, o.input, o.adminTokenID = nil, nil, ""
+	o.cachedValue, o.lookup.Value = bodycache.KeyValue{}, nil
 	o.resetHead()
 	operationPool.Put(o)
 }

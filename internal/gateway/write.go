@@ -66,6 +66,11 @@ func (o *Operation) Put(key []byte, upload *Upload, attributes Attributes, optio
 	if err := o.chargeQuota(countChargedBytes(key, upload.Size, attributes)); err != nil {
 		return o.findStoredResult(w, err) // The first request may have taken effect before the quota was reached.
 	}
+	var smallValue []byte
+	if isSmallValue(upload.Size) {
+		smallValue = upload.JoinParts()
+		o.gateway.index.OfferValue(w.Write.Key, upload.Hash[:], smallValue)
+	}
 	w.certification.IsDuplicate = o.isDuplicate(w.Write.Key, upload)
 	result, err := o.commitWrite(w)
 	if err != nil {
@@ -73,7 +78,9 @@ func (o *Operation) Put(key []byte, upload *Upload, attributes Attributes, optio
 	}
 	cache, cacheKey := o.gateway.cache, o.getCacheKey(upload.Hash)
 	cache.RecordCurrentBody(w.Write.Key, cacheKey, upload.Size)
-	if upload.Size <= maxWriteThroughBytes {
+	if smallValue != nil {
+		cache.AddByKey(w.Write.Key, upload.Hash, smallValue)
+	} else if upload.Size <= maxWriteThroughBytes {
 		cache.Add(cacheKey, upload.JoinParts())
 	}
 	return result, nil

@@ -72,7 +72,8 @@ func startControl(p *process) {
 	c.host, err = consensus.Open(options)
 	requireNoError(err)
 	c.index = index.NewService(index.Options{
-		Host: c.host, Maps: p.maps, Verifier: receipt.NewVerifier([]byte(receiptKey)), Runtime: p.Runtime(p.node.machineID), Logger: p.logger, CacheBytes: 1, CoreCount: 1,
+		Host: c.host, Maps: p.maps, Verifier: receipt.NewVerifier([]byte(receiptKey)), Runtime: p.Runtime(p.node.machineID), Logger: p.logger, CoreCount: 1,
+		CacheBytes:        pickElement(p.world, []int64{1, 1, 256 << 10}), // The first caches no values.
 		IsHistoryVerified: func() bool { return c.isHistoryVerified },
 	})
 	c.supervisor = supervisor.New(supervisor.Config{

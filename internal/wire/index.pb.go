@@ -213,8 +213,12 @@ type LookupRequest struct {
 	Keys    [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Skip the read barrier: the caller confirms term with a quorum of the voters through GetTerms.
 	CallerConfirmsTerm bool `protobuf:"varint,3,opt,name=caller_confirms_term,json=callerConfirmsTerm,proto3" json:"caller_confirms_term,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// By position in keys: GetHashPrefix of the value that the caller has cached, or 0.
+	CachedHashPrefixes []uint32 `protobuf:"fixed32,4,rep,packed,name=cached_hash_prefixes,json=cachedHashPrefixes,proto3" json:"cached_hash_prefixes,omitempty"`
+	// For the leader's cache: each is AppendValueID followed by the value.
+	OfferedValues [][]byte `protobuf:"bytes,5,rep,name=offered_values,json=offeredValues,proto3" json:"offered_values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
@@ -268,6 +272,20 @@ func (x *LookupRequest) GetCallerConfirmsTerm() bool {
 	return false
 }
 
+func (x *LookupRequest) GetCachedHashPrefixes() []uint32 {
+	if x != nil {
+		return x.CachedHashPrefixes
+	}
+	return nil
+}
+
+func (x *LookupRequest) GetOfferedValues() [][]byte {
+	if x != nil {
+		return x.OfferedValues
+	}
+	return nil
+}
+
 type LookupResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One encoded Head per key; empty if the key is absent, expired or not owned.
@@ -282,7 +300,9 @@ type LookupResponse struct {
 	Term   uint64   `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	Voters []uint64 `protobuf:"varint,5,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	// As in CommitResponse.
-	ElapsedMs     int64 `protobuf:"varint,6,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	ElapsedMs int64 `protobuf:"varint,6,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	// None, or one per key: an unverified copy of its value, or empty.
+	Values        [][]byte `protobuf:"bytes,7,rep,name=values,proto3" json:"values,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +377,13 @@ func (x *LookupResponse) GetElapsedMs() int64 {
 		return x.ElapsedMs
 	}
 	return 0
+}
+
+func (x *LookupResponse) GetValues() [][]byte {
+	if x != nil {
+		return x.Values
+	}
+	return nil
 }
 
 type ReplicaTerm struct {
@@ -718,9 +745,11 @@ func (x *Write) GetIsRenewal() bool {
 
 // An empty request is answered at once, and reports the time.
 type CommitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GroupId       uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	Writes        []*Write               `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in LookupRequest.
+	OfferedValues [][]byte `protobuf:"bytes,4,rep,name=offered_values,json=offeredValues,proto3" json:"offered_values,omitempty"`
+	GroupId       uint32   `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Writes        []*Write `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -753,6 +782,13 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
 	return file_internal_wire_index_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CommitRequest) GetOfferedValues() [][]byte {
+	if x != nil {
+		return x.OfferedValues
+	}
+	return nil
 }
 
 func (x *CommitRequest) GetGroupId() uint32 {
@@ -1935,11 +1971,13 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\rexpires_at_ms\x18\x06 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
 	"\twitnesses\x18\a \x03(\rR\twitnesses\x12*\n" +
 	"\x11elapsed_expiry_ms\x18\b \x01(\x03R\x0felapsedExpiryMs\x12'\n" +
-	"\x0fattribute_bytes\x18\t \x01(\rR\x0eattributeBytes\"p\n" +
+	"\x0fattribute_bytes\x18\t \x01(\rR\x0eattributeBytes\"\xc9\x01\n" +
 	"\rLookupRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x120\n" +
-	"\x14caller_confirms_term\x18\x03 \x01(\bR\x12callerConfirmsTerm\"\xb3\x01\n" +
+	"\x14caller_confirms_term\x18\x03 \x01(\bR\x12callerConfirmsTerm\x120\n" +
+	"\x14cached_hash_prefixes\x18\x04 \x03(\aR\x12cachedHashPrefixes\x12%\n" +
+	"\x0eoffered_values\x18\x05 \x03(\fR\rofferedValues\"\xcb\x01\n" +
 	"\x0eLookupResponse\x12\x14\n" +
 	"\x05heads\x18\x01 \x03(\fR\x05heads\x12'\n" +
 	"\x0funowned_indexes\x18\x02 \x03(\rR\x0eunownedIndexes\x12\x17\n" +
@@ -1947,7 +1985,8 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x05 \x03(\x04R\x06voters\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x06 \x01(\x03R\telapsedMs\"[\n" +
+	"elapsed_ms\x18\x06 \x01(\x03R\telapsedMs\x12\x16\n" +
+	"\x06values\x18\a \x03(\fR\x06values\"[\n" +
 	"\vReplicaTerm\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
@@ -1982,8 +2021,9 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\x05epoch\x18\r \x01(\x04R\x05epoch\x12+\n" +
 	"\breceipts\x18\x0e \x03(\v2\x0f.certkv.ReceiptR\breceipts\x12\x1d\n" +
 	"\n" +
-	"is_renewal\x18\x1e \x01(\bR\tisRenewal\"Q\n" +
-	"\rCommitRequest\x12\x19\n" +
+	"is_renewal\x18\x1e \x01(\bR\tisRenewal\"x\n" +
+	"\rCommitRequest\x12%\n" +
+	"\x0eoffered_values\x18\x04 \x03(\fR\rofferedValues\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12%\n" +
 	"\x06writes\x18\x02 \x03(\v2\r.certkv.WriteR\x06writes\"x\n" +
 	"\vWriteResult\x12+\n" +

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/wire"
 	"github.com/corvane/certkv/test/testcluster"
 )
 
@@ -70,7 +72,8 @@ func TestOutageOfEveryCopy(t *testing.T) {
 	testcluster.RequireFullSuite(t)
 	testcluster.RunIsolated(t, func() {
 		c := startClient(t)
-		c.putKey("key", "value").requireHead()
+		value := strings.Repeat("v", wire.MaxCachedValueSize+1) // The index leader would serve a smaller one.
+		c.putKey("key", value).requireHead()
 		c.cluster.Reconcile()
 		var location admin.Location
 		c.sendAdmin(http.MethodGet, "locate?tenant=outage&key=key", "").decodeJSON(&location)
@@ -85,14 +88,14 @@ func TestOutageOfEveryCopy(t *testing.T) {
 		c.cluster.WaitUntil("the key is reported missing", func(ctx context.Context) error {
 			var missing admin.MissingList
 			err := c.cluster.Admin.Call(ctx, http.MethodGet, "/v1/admin/missing", nil, &missing)
-			if err != nil || len(missing.Keys) != 1 || missing.Keys[0] != (admin.MissingKey{Tenant: c.tenant, Key: "key", Hash: formatHash("value")}) {
+			if err != nil || len(missing.Keys) != 1 || missing.Keys[0] != (admin.MissingKey{Tenant: c.tenant, Key: "key", Hash: formatHash(value)}) {
 				return fmt.Errorf("missing is %+v: %w", missing, err)
 			}
 			return nil
 		})
 		c.sendAdmin(http.MethodDelete, "nodes/"+holders[0], "").requireError(http.StatusConflict, "last copy")
 		c.cluster.StartNodes(holders[0])
-		c.waitForStatus(http.StatusOK, func() response { return c.selectGateway(1).getKey("key") }).requireValue("value")
+		c.waitForStatus(http.StatusOK, func() response { return c.selectGateway(1).getKey("key") }).requireValue(value)
 		c.cluster.WaitForStatus("no body is missing", func(status *admin.Status) error {
 			if status.MissingBodyCount != 0 {
 				return fmt.Errorf("missing_body_count is %d", status.MissingBodyCount)
@@ -126,5 +129,17 @@ func TestPausedGatewayRefusesNoValidRequest(t *testing.T) {
 				assert.NotEqual(t, http.StatusBadRequest, reply.status, "paused after %d bytes: %s", splitIndex, reply.body)
 			}
 		}
+	})
+}
+
+func TestIndexLeaderSuppliesASmallValue(t *testing.T) {
+	testcluster.RequireFullSuite(t)
+	testcluster.RunIsolated(t, func() {
+		c := startClient(t)
+		value := strings.Repeat("v", wire.MaxCachedValueSize)
+		c.putKey("key", value).requireHead()
+		c.cluster.KillNodes(c.cluster.ListNodes(testcluster.Storage)...)
+		c.selectGateway(1).getKey("key").requireValue(value)
+		c.putKey("key", "uncertified").requireError(http.StatusServiceUnavailable)
 	})
 }

@@ -28,6 +28,8 @@ func (s *Service) Commit(request *wire.CommitRequest, reply func(*wire.CommitRes
 		reply(nil, err)
 		return
 	}
+	s.values.addOffers(request.OfferedValues)
+	request.OfferedValues = nil // They are no part of the log entry.
 	pending, err := newPendingCommit(request)
 	if err != nil {
 		reply(nil, err)

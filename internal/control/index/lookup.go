@@ -20,7 +20,8 @@ func (s *Service) Lookup(request *wire.LookupRequest, reply func(*wire.LookupRes
 		reply(nil, err)
 		return
 	}
-	l := &lookup{group: g, keys: request.Keys, reply: reply}
+	s.values.addOffers(request.OfferedValues)
+	l := &lookup{group: g, request: request, keys: request.Keys, reply: reply}
 	if l.clock, err = g.readClock(); err != nil {
 		reply(nil, err)
 		return
@@ -54,6 +55,7 @@ func (s *Service) GetTerms(_ *wire.Empty, reply func(*wire.GetTermsResponse, err
 // keys may come from different states, all of which are current at some time during the request.
 type lookup struct {
 	group    *group
+	request  *wire.LookupRequest
 	keys     [][]byte
 	reply    func(*wire.LookupResponse, error)
 	response wire.LookupResponse
@@ -131,6 +133,7 @@ func (l *lookup) finish() {
 		l.group.committer.advanceTime(&l.clock, l.readCache)
 		return
 	}
+	l.group.service.values.attachValues(l.request, &l.response)
 	l.response.TimeMs, l.response.ElapsedMs = l.clock.NowMs, l.clock.ElapsedMs
 	slices.Sort(l.response.UnownedIndexes)
 	l.reply(&l.response, nil)

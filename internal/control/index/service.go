@@ -47,7 +47,7 @@ type Options struct {
 	Throttle *pace.Throttle
 	// SendWarmHeads sends wire.WarmHeads without blocking.
 	SendWarmHeads func(nodeID uint32, request *wire.LookupRequest)
-	// CacheBytes bounds the head caches. The groups that this node leads get equal shares, and its standbys
+	// CacheBytes bounds the value cache, and likewise the head caches. The groups that this node leads get equal shares, and its standbys
 	// share a quarter more. The default is 256 MiB.
 	CacheBytes int64
 	// CoreCount sizes the worker pools. The default is GOMAXPROCS.
@@ -56,6 +56,7 @@ type Options struct {
 
 // Service serves the index groups of one control node.
 type Service struct {
+	values  *valueCache
 	options Options
 	metrics *metrics
 	// Separate pools keep slow requests from delaying fast ones.
@@ -77,6 +78,7 @@ func NewService(options Options) *Service {
 	options.CoreCount = cmp.Or(options.CoreCount, runtime.GOMAXPROCS(0))
 	readWorkerCount := max(minReadWorkerCount, options.CoreCount)
 	service := &Service{
+		values:  newValueCache(options.CacheBytes),
 		options: options, metrics: newMetrics(options.Registerer),
 		lookupWorkers:  newWorkerPool(options.Runtime, "index lookup", lookupWorkerFactor*readWorkerCount, false),
 		commitWorkers:  newWorkerPool(options.Runtime, "index entry", readWorkerCount, false),

@@ -23,6 +23,7 @@ const (
 type Cache struct {
 	capacityBytes uint64
 	classes       [len(sizeClasses)]classCache
+	small         *smallBodies // the first of classes
 	keys          *keyBodies
 	limits        [len(sizeClasses)]uint64 // used only by rebalance
 }
@@ -33,7 +34,8 @@ func New(capacityBytes int64) (*Cache, error) {
 		return nil, fmt.Errorf("cache size is %d bytes; expected a positive number", capacityBytes)
 	}
 	c := &Cache{capacityBytes: uint64(capacityBytes), keys: newKeyBodies(uint64(capacityBytes))}
-	c.classes = [...]classCache{newSmallBodies(c.capacityBytes), newLargeBodies(), newLargeBodies()}
+	c.small = newSmallBodies(c.capacityBytes)
+	c.classes = [...]classCache{c.small, newLargeBodies(), newLargeBodies()}
 	c.rebalance()
 	return c, nil
 }

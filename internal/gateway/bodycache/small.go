@@ -16,7 +16,9 @@ const (
 
 // smallBodies packs bodies into chunks. As separate objects, two million of them would keep the garbage
 // collector running for much of the time.
-type smallBodies [smallShardCount]struct {
+type smallBodies [smallShardCount]smallShard
+
+type smallShard struct {
 	sync.RWMutex
 	chunkcache.Cache
 }
@@ -29,26 +31,32 @@ func newSmallBodies(capacityBytes uint64) *smallBodies {
 	return c
 }
 
-func (c *smallBodies) get(hash body.Hash) ([]byte, bool) {
-	shard := &c[hash[0]%smallShardCount]
+func (c *smallBodies) getShard(entryKey []byte) *smallShard { return &c[entryKey[0]%smallShardCount] }
+
+func (c *smallBodies) get(hash body.Hash) ([]byte, bool) { return c.getEntry(hash[:]) }
+
+func (c *smallBodies) getEntry(entryKey []byte) ([]byte, bool) {
+	shard := c.getShard(entryKey)
 	shard.RLock()
-	data, isOld, ok := shard.GetWithAge(hash[:])
+	data, isOld, ok := shard.GetWithAge(entryKey)
 	shard.RUnlock()
 	if !ok {
 		return nil, false
 	}
 	if isOld {
-		c.add(hash, data)
+		shard.addEntry(entryKey, data)
 	}
 	return data, true
 }
 
-func (c *smallBodies) add(hash body.Hash, data []byte) {
-	shard := &c[hash[0]%smallShardCount]
-	shard.Lock()
-	defer shard.Unlock()
-	if _, isOld, ok := shard.GetWithAge(hash[:]); isOld || !ok {
-		shard.Put(hash[:], data)
+func (c *smallBodies) add(hash body.Hash, data []byte) { c.getShard(hash[:]).addEntry(hash[:], data) }
+
+// addEntry keeps an entry that is not close to eviction.
+func (s *smallShard) addEntry(entryKey, data []byte) {
+	s.Lock()
+	defer s.Unlock()
+	if _, isOld, ok := s.GetWithAge(entryKey); isOld || !ok {
+		s.Put(entryKey, data)
 	}
 }
 

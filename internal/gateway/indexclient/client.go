@@ -14,6 +14,7 @@ import (
 // Client batches the calls of many tasks. It is safe for concurrent use.
 type Client struct {
 	*node.Base
+	offers       valueOffers
 	health       *nodehealth.Tracker
 	leaders      *leaderTracker
 	clocks       groupClocks
@@ -25,6 +26,7 @@ type Client struct {
 // Start returns a client whose background work runs until base is closed.
 func Start(base *node.Base, metrics promauto.Factory) *Client {
 	c := &Client{Base: base, health: nodehealth.NewTracker(), leaders: startLeaderTracker(base)}
+	c.offers.byGroup = map[uint32]groupOffers{}
 	c.clocks.byGroup = map[uint32]groupClock{}
 	c.lookups = eventloop.NewBatcher(base.Loop, pace.LookupInterval, c.startReadRound)
 	c.lookups.FullCount = pace.FullLookupCount

@@ -53,6 +53,7 @@ func (c *Client) sendCommitRequest(groupID uint32, items []*Commit) {
 			deadline = item.deadline
 		}
 	}
+	request.OfferedValues = c.offers.takeOffers(groupID)
 	startLeaderCall(c.leaders, groupID, c.Router.GetLeader(groupID), wire.Commit, request, deadline, func(response *wire.CommitResponse, err error) {
 		if err == nil && len(response.Results) != len(items) {
 			err = rpc.Errorf(rpc.CodeUnknown, "group %d returned %d results for %d writes", groupID, len(response.Results), len(items))

@@ -21,6 +21,10 @@ type Lookup struct {
 	IndexKey []byte // nil to confirm only the term
 	// NeedsBarrier asks for a state that has every committed write, not only the acknowledged ones.
 	NeedsBarrier bool
+	// CachedHashPrefix names a value that the leader need not return.
+	CachedHashPrefix uint32
+	// Value is set with the result, to the leader's unverified copy of the head's value or to nil.
+	Value []byte
 
 	groupID     uint32
 	deadline    time.Time
@@ -70,9 +74,11 @@ func (c *Client) startReadRound(lookups []*Lookup) {
 	eventloop.SplitBatch(lookups, maxLookupsPerRequest, describe, func(groupID uint32, items []*Lookup) {
 		batch := &lookupBatch{client: c, groupID: groupID, leader: c.Router.GetLeader(groupID), lookups: items, deadline: items[0].deadline}
 		batch.request.GroupId, batch.request.Keys = groupID, make([][]byte, 0, len(items))
+		batch.request.CachedHashPrefixes, batch.request.OfferedValues = make([]uint32, 0, len(items)), c.offers.takeOffers(groupID)
 		for _, item := range items {
 			if item.IndexKey != nil {
 				batch.request.Keys = append(batch.request.Keys, item.IndexKey)
+				batch.request.CachedHashPrefixes = append(batch.request.CachedHashPrefixes, item.CachedHashPrefix)
 			}
 			if item.deadline.Before(batch.deadline) {
 				batch.deadline = item.deadline
@@ -90,7 +96,7 @@ func (c *Client) startReadRound(lookups []*Lookup) {
 // sendWithBarrier has the leader confirm its own leadership.
 func (c *Client) sendWithBarrier(batch *lookupBatch) {
 	c.readBarriers.Inc()
-	request := &wire.LookupRequest{GroupId: batch.groupID, Keys: batch.request.Keys}
+	request := &wire.LookupRequest{GroupId: batch.groupID, Keys: batch.request.Keys, CachedHashPrefixes: batch.request.CachedHashPrefixes}
 	startLeaderCall(c.leaders, batch.groupID, batch.leader, wire.Lookup, request, batch.deadline, batch.finish)
 }
 
@@ -106,6 +112,9 @@ func (b *lookupBatch) finish(response *wire.LookupResponse, err error) {
 		if item.err, item.term = err, response.GetTerm(); err == nil && item.IndexKey != nil {
 			if item.encodedHead = response.Heads[keyIndex]; slices.Contains(response.UnownedIndexes, uint32(keyIndex)) {
 				item.err = ErrNotOwned
+			}
+			if item.Value = nil; keyIndex < len(response.Values) {
+				item.Value = response.Values[keyIndex]
 			}
 			keyIndex++
 		}
