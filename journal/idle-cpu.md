@@ -26,3 +26,6 @@ The references listed per hour are the same, and no timer changed. The price is 
 On a quiet machine, by node took 0.53 cores; the old version was not run there.
 
 Not built, since the target is met: fences once a minute while nothing is written (they come every 10 s, with two map changes each), a longer map poll, and heartbeats on a common grid.
+
+With cells and node connections on the event loop, 600 storage nodes, 30 control nodes and 4 gateways without keys idled at 0.36 + 0.36 + 0.03 = 0.75 cores (30 s on busy cores, one run), and at 0.44 with 150 storage nodes on quiet ones.
+The profile is spread over the wakeups of heartbeats and ticks, so no timer was changed.

@@ -25,3 +25,16 @@ The protocol performs no I/O and runs under the host's mutex. While a file is lo
 A transfer also ended if its receiver was silent for 1 s. It now survives 5 s.
 
 Only a leader archives. After a change of leader, the transfer starts again, and an absent follower has the 16 MiB in the successor's memory.
+
+## Measurements
+
+A voter was added to a group of 2 million keys, and its process was stopped for 98% of the first 120 s of the transfer. Of 20,000 writes/s, the busy machine served 14,500.
+The archive had 237 MiB at the last sample. The voter installed one snapshot and had joined within 14 s of running freely, and no answer was wrong. The old code was not run.
+In `TestVoterIsAddedAlthoughWritesOverrunTheRetainedLog`, the log grows to over ten times the old limit.
+
+## Time to replace a lost domain's voters
+
+The receiver now acknowledges a chunk before it writes it, and half of the groups change at once, not 4. With 8 million keys and 8 threads, the transfer took 9 s in place of 22 s, and the scrub before it 9 to 11 s (one run each).
+
+Extrapolated to 15 groups of 133 million keys: 123 s until a silent domain counts as dead, 60 s for the second half of the groups, 250 s for three scrubs on a node's two background cores, and 150 s for the transfer.
+That is 9.7 minutes, without margin. Running the scrub during the transfer would save 150 s, and was not built.

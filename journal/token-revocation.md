@@ -55,7 +55,7 @@ the root side assigned successors to the voters that were cut off, and the succe
 | Carry the version in the index groups' logs | It needs no reasoning about voters, but changes the log's format. |
 
 The cost: a group that finishes a change while the root group has no quorum confirms nothing until that returns. If more than half of the groups do so, tenant requests stop after 60 s, and if all do, after 4 s.
-At most 4 groups start a change at a time.
+At most half of the index groups, or 4, start a change at a time.
 
 A replica at first reported the configuration that it had processed. One whose state machine stalls behind a backlog of 4 MiB acknowledges a change of voters and still reports the earlier ones,
 as a test in `consensus` shows. With a partition, it could have completed a majority that confirms an older directory; that part was reasoned, not reproduced. A replica now counts only while its log holds no later configuration.
