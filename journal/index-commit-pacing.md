@@ -1,5 +1,7 @@
 # Pacing the log entries of an index group
 
+[write-rounds.md](write-rounds.md) has the design that replaced this one.
+
 ## Problem
 
 On the first working cluster the control nodes used more CPU than the gateway: 2.3 cores at 2,000 operations/s.

@@ -32,7 +32,7 @@ Together: 9,666 and 9,388 (4,571) puts per CPU-second, which is 2.08 and 2.02 ti
 
 ## Not adopted
 
-The patches in `experiments/small-puts` apply to 364b3f8.
+The two `fewer-` patches in `experiments/small-puts` apply to 364b3f8.
 
 | option | result |
 |---|---|

@@ -18,10 +18,55 @@ system calls are the better evidence. CPU time is µs per operation for gateway 
 | `flat`, 5,000/s | 105 + 129 + 75 | 20.2 | 99 + 111 + 38 | 22.1 |
 | `flat`, 15,000/s | 58 + 59 + 31 | 20.6 | 55 + 53 + 20 | 23.9 |
 
-The low latency of an idle cluster costs a quarter more CPU time at 2,000/s.
+These are single runs of the first version, whose commits followed after 5 ms. The low latency of an idle cluster costs a quarter more CPU time at 2,000/s.
 
 | further change | own gain on `flat` at 5,000/s |
 |---|---|
 | One batcher for puts and deletes, and commits after 8 ms in place of 5, at the time of a lookup round. Two batchers made two entries, and stores often took over 5 ms. | Context switches of the control nodes: 13,100 and 12,300 per second to 9,200 and 9,500, on a contended host. |
 | The followers that receive an entry at once are the leaders of the other groups. They used to rotate with the term, so a round woke all six nodes. | Log syncs: 426 to 322 per second. Context switches: 9,200 and 9,500 to 7,900 and 8,100. The gain in CPU time was within the noise. |
 | One index group in place of three, as a bound for one node that leads all groups. | 144 syncs per second, and 81 or 83 µs in the control nodes against 104 to 118. Nothing at 15,000/s. Not adopted: leaders would have to spread again during a burst. |
+| A paced commit delays the node's next log sync by 1 ms, so that the entries of three groups share it (`experiments/small-puts/shared-log-sync.patch`, against 9860038; run `scripts/generate.sh`). | On `mixed`: 306 to 202 syncs per second, but 84, 69, 86, 101 and 126 µs in the control nodes against 80, 69, 79, 108 and 86. The timer's wakeups probably cost what the syncs save; the guess was a gain of 12%. Not adopted. |
+
+## The work per put
+
+With 25,000 overwrites of 1 KiB per second, four changes together took 135, 139 and 122 µs per put against 156, 158 and 148, in alternating runs with up to 28% steal time.
+In two earlier pairs they took 160 and 139 µs against 153 and 134, with a backlog in the first. They were not timed one by one. Shares are from one profile before and one after.
+
+| change | share of its role |
+|---|---|
+| A put wakes once for its receipts, not once per member, and a round is one allocation. | Gateway, `attemptWrite`: 11.7% to 10.3%. |
+| Pins are appended to a list, which is sorted only when it is full or for a deletion. | Storage: 5.3% to 2.1%. |
+| A reference that its own batch removes is not written. | Control, memtable insertion: 33% to 25%, part of which is fewer page faults. |
+| Replicas reuse the messages of decoded writes. | Control, decoding: 5.6% to 2.7%. |
+
+Less heap headroom (`GOGC=30`) did not lower the control nodes' CPU time, although first touches of memory were 26% of their profile: most of the growth is live memtables and results.
+
+## Against 0.1.0
+
+Three alternating rounds of `writes`, with every other change up to that day. The burst of the run at 2,000/s is paced, which sets its p99.
+
+| rate | 33f4980: µs per operation | put p50, ms | now: µs per operation | put p50, ms |
+|--:|---|---|---|---|
+| 500/s | 1,563, 1,700, 1,398 | 9.5, 10.7, 9.5 | 1,656, 1,647, 1,293 | 2.9, 2.4, 1.8 |
+| 2,000/s | 768, 728, 698 | 14.3, 18.0, 15.3 | 985, 892, 743 | 2.6, 6.3, 2.0 |
+| 20,000/s | 119, 123, 116 | 23.0, 22.7, 22.0 | 97, 90, 83 | 24.4, 24.4, 24.2 |
+
+The target of 2x at 20,000/s is missed: the ratios are 1.23, 1.37 and 1.40. In the one run of `mixed` at 35,000/s, put p99 was 70 ms against 46; both missed the limit for gets.
+
+## Roofline
+
+µs per overwrite of 1 KiB, derived from the shares of a profile at 25,000/s that totals 145 µs.
+
+| work | µs | bound by |
+|---|--:|---|
+| The client's socket | 13 | one request per connection |
+| BLAKE3 on the gateway and three members | 7 | one chunk is hashed serially |
+| Encryption and copies of three bodies, and their file writes | 12 | bytes, and new pages in the page cache |
+| Three memtable insertions on each of five replicas | 21 | dependent cache misses in the skip list |
+| The rest of apply | 14 | five replicas |
+| Log and segment syncs, with the log's writes | 10 | rounds per second, and so the limit of 50 ms |
+| HTTP, tasks, messages, scheduling and allocation | 68 | nothing physical: the remainder, in a flat profile |
+
+So this design's bound is about 75 µs, where 2x needs about 58. Going below it needs fewer replicas that apply, or no reverse index. Neither was built:
+their bounds were measured at 1.1x each on `writes`. Followers could also commit batches of half a memtable, which Pebble sorts and does not insert. That was not tried,
+because much smaller batches already lengthened the tail ([index-cpu.md](index-cpu.md)).
