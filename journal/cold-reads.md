@@ -45,6 +45,29 @@ The host was overloaded and the disk shared: AES-GCM took 1.3 to 1.8 times its q
   because a reader that waited for the disk would delay the ranges that share its connection. The file gets its name only after the pin, as before.
 - **Asynchronous reads** extend the path that served cached bodies. Any failure, and a read that is admitted to the page cache, goes to the blocking read, which alone may condemn a copy.
 
+## Result
+
+`score.py` on 03cee5f against 33f4980, one round of 4 s per rate, in operations per CPU-second. ‡ marks a missed limit.
+
+| `cold`, requests/s | 2,200 | 3,080 | 4,312 | | `large` | 5,000 | 7,000 | 9,800 | 13,720 | 19,208 |
+|---|--:|--:|--:|---|---|--:|--:|--:|--:|--:|
+| 33f4980 | 903 | 1,034‡ | 1,329‡ | | | 2,011 | 2,425 | 3,040 | 4,131‡ | 6,736 |
+| 03cee5f | 1,219 | 1,739‡ | 2,224‡ | | | 4,780 | 4,883 | 5,631‡ | 6,358‡ | |
+
+**Both targets are missed:** the scores are 1.35 and 0.72 times. The shared disk decides which rate passes; in calmer minutes `cold` passed at 6,000/s three times, with 2,260 to 2,748.
+`large` fails only the limit of small puts, whose [rounds](write-rounds.md) take up to 33 of their 50 ms.
+
+Profiles of the same build, as gateway and storage nodes. The second row is scaled by the quiet price of AES-GCM over its price in that profile, which assumes that the host slows all code alike.
+
+| CPU µs | uncached 64 KiB get | uncached 4 MiB get | 4 MiB put |
+|---|--:|--:|--:|
+| measured | 229 | 8,750 | 26,000 |
+| scaled, computed | 147 | 5,850 | 16,700 |
+| measured and scaled, over the roofline | 1.48, 0.95 | 1.51, 1.01 | 1.70, 1.09 |
+
+What is left of `cold` at 6,000/s: the cipher 15%, other Go code 27%, sockets 20%, scheduling 11%, files 8%, copies in user space 6% and hashes 5%.
+Creating a large body's file is 9% of a 4 MiB put here, because this ext4 has no journal and searches its recently deleted inodes.
+
 ## Not kept
 
 `experiments/large-values/own-records.patch` applies to 608dfc7. After the TLS handshake it sends records of 64 KiB with the library's cipher, and so saves all four copies in user space.

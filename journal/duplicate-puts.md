@@ -26,7 +26,8 @@ The latency of a new 1 MiB value rose from 13.7 to 15.5 ms. The cost under load 
 
 A redeploy writes the same keys again, so from 16 KiB a put looks up its own key. That shares the messages of the gets' lookups, which a search cannot, and adds one
 round to the put. On a site of 206 MB in 3,000 files, 1.5 MB of them changed, plain puts of all files then sent 32 MB to the storage nodes (one run).
-Its files below 1 MiB would have sent 399 MB (computed). The same bytes under a new key are still sent below 1 MiB; searching whenever a tenant's recent
+On a paced gateway that round raised the p99 of small puts from 41 to 43.5 ms (one pair), so a put of up to 64 KiB skips it in the last 4 ms before a round of stores.
+The site's files below 1 MiB would have sent 399 MB (computed). The same bytes under a new key are still sent below 1 MiB; searching whenever a tenant's recent
 searches have matched would cover that, at 2 ms of CPU for each, and was not built.
 
 ## Import

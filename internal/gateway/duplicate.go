@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/gateway/indexclient"
+	"github.com/corvane/certkv/internal/pace"
 	"github.com/corvane/certkv/internal/wire"
 )
 
@@ -13,13 +14,15 @@ import (
 const (
 	minDuplicateLookupSize = 16 << 10
 	minDuplicateSearchSize = 1 << 20
-	duplicateTimeout       = 500 * time.Millisecond
+	// Up to this size, the latency limit of a put has no room for a missed round of stores.
+	maxSmallPutSize  = 64 << 10
+	duplicateTimeout = 500 * time.Millisecond
 )
 
 // isDuplicate reports whether the tenant is known to store upload already. After a failure the value is sent, which is
 // always correct.
 func (o *Operation) isDuplicate(indexKey []byte, upload *Upload) bool {
-	if upload.Size < minDuplicateLookupSize {
+	if upload.Size < minDuplicateLookupSize || upload.Size <= maxSmallPutSize && o.isStoreRoundNear() {
 		return false
 	}
 	defer o.timing.endStage(stageIndex)
@@ -31,4 +34,10 @@ func (o *Operation) isDuplicate(indexKey []byte, upload *Upload) bool {
 	}
 	var head wire.Head
 	return head.UnmarshalVTUnsafe(encodedHead) == nil && bytes.Equal(head.Hash, upload.Hash[:])
+}
+
+// isStoreRoundNear reports whether a lookup could outlast the wait for the next round of stores.
+func (o *Operation) isStoreRoundNear() bool {
+	pacing, now := &o.gateway.Loop.Pacing, time.Now()
+	return pacing.IsPaced() && pacing.GetStoreTime(now).Sub(now) < 2*pace.LookupInterval
 }
