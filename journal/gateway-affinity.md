@@ -25,6 +25,17 @@ A tenant gets the smallest aligned half, quarter, … of its cell's range that i
 | 1 | 1.12 | 98% |
 | 1.3 | 1.14 | 68%; two tenants use all gateways |
 
+**Measurement.** `spread` with 2,000 tenants, 100,000 keys and gateway caches of 32 MiB, on 6 cores, alternately. Operations per CPU-second, with the
+[leaders' value caches](small-value-copies.md) holding every value, so that a gateway's hit saves little:
+
+| control nodes, gateways, rate | without affinity | with | gateway hits | get p99 without and with, ms |
+|---|---|---|---|---|
+| 30, 5, 20,000/s | 3,728, 3,970, 3,893 | 4,382, 4,596, 4,361 | 17% to 45% | 88, 82, 54; 33, 20, 20 |
+| 30, 5, 12,000/s | 2,718, 2,801, 2,856 | 2,938, 2,705, 2,640 | 17% to 37% | 27, 22, 15; 17, 21, 11 |
+| 12, 2, 10,000/s | 4,514, 4,236, 4,611 | 4,784, 4,179, 4,742 | 17% to 27% | 7, 8, 7; 8, 11, 7 |
+
+Affinity saves messages only in batches, and a gateway below 3,000 requests/s forms none. With 30 control nodes, no run met the limits on these cores.
+
 **Failures.** The second choice differs between the tenants of one gateway, so its load spreads over all others, and each tenant warms one further cache.
 With rotation, a silent gateway stalled a fraction of each client's requests whenever its avoidance ended. With affinity it would stall all of them, so one request probes it.
 

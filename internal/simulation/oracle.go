@@ -105,6 +105,11 @@ func (w *world) observeRootState(state *root.State) {
 	newest := w.oracle.root
 	if current.RoutesEpoch > max(newest.Map.RoutesEpoch, 1) {
 		w.recordEvent("range moved", "routes", current.Routes)
+		if slices.ContainsFunc(w.history.keys, func(key []byte) bool {
+			return current.GetGroupCell(current.FindIndexGroup(key)) != current.GetGroupCell(newest.Map.FindIndexGroup(key))
+		}) {
+			w.recordEvent("range moved between cells")
+		}
 	}
 	if current.Epoch > newest.Map.Epoch || current.Epoch == newest.Map.Epoch && state.Header.ClockMs >= newest.Header.ClockMs {
 		w.oracle.root = state
