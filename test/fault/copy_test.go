@@ -16,6 +16,7 @@ import (
 
 	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/test/testcluster"
 )
 
 // Each value's only key is deleted while the value is put under another key, and collection runs throughout.
@@ -44,7 +45,7 @@ func TestWritesWithoutUploadRaceCollection(t *testing.T) {
 		require.NoError(s.t, races.Wait())
 		s.t.Logf("%d of %d writes found no source", refusedCount.Load(), len(values))
 		s.Reconcile()
-		s.clearGatewayCaches()
+		s.clearGatewayCaches(s.ListNodes(testcluster.Gateway)...)
 		for index, expected := range values {
 			item, err := tenant.Get(ctx, fmt.Sprint("copy/", index), nil)
 			if expected == nil {

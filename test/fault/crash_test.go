@@ -96,7 +96,7 @@ func TestDomainLoss(t *testing.T) {
 		s.clearGatewayCaches(gateways...)
 		s.recorder.SetEndpoints(s.listEndpoints(gateways))
 		s.options.DomainCount = 1
-	})
+	}, disableValueCaches)
 }
 
 func TestLossOfEachDomain(t *testing.T) {

@@ -32,7 +32,7 @@ func TestDataFilesRemovedUnderRunningNode(t *testing.T) {
 		s.StartNodes(names...)
 		s.clearGatewayCaches(s.ListNodes(testcluster.Gateway)...)
 		s.waitForService()
-	}, useThreeNodes)
+	}, useThreeNodes, disableValueCaches)
 }
 
 func TestMissingMountIsNotRebuilt(t *testing.T) {

@@ -68,7 +68,7 @@ func TestBitFlipsNeverReachClients(t *testing.T) {
 		s.waitForService()
 		time.Sleep(faultDuration)
 		s.options.DomainCount = 3
-	})
+	}, disableValueCaches)
 }
 
 // A voter forgets entries that only it and two unreachable voters hold. It must not form a majority
@@ -136,7 +136,7 @@ func TestFullDisks(t *testing.T) {
 			s.GrowDisk(name)
 		}
 		s.requireFullRepair()
-	})
+	}, disableValueCaches)
 }
 
 // A new group makes the node create a store, and Pebble treats a failed write of its MANIFEST as fatal.

@@ -151,5 +151,5 @@ func TestRootGroupWithoutQuorum(t *testing.T) {
 		s.requireNoFailedAttempt(start)
 		s.StartNodes(names...)
 		s.waitForRecovery()
-	}, separateGroups)
+	}, separateGroups, disableValueCaches)
 }

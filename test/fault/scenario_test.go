@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/corvane/certkv/internal/chunkcache"
+	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/test/history"
 	"github.com/corvane/certkv/test/testcluster"
 )
@@ -189,7 +191,12 @@ func (s *scenario) requireFullRepair() {
 	s.options.DomainCount = 3
 }
 
-// clearGatewayCaches restarts the running gateways, so that later gets reach storage nodes.
+// disableValueCaches makes the control nodes' caches too small for values. Otherwise the index leaders serve most gets.
+func disableValueCaches(options *testcluster.Options) {
+	options.Arguments = map[credentials.Role][]string{credentials.RoleControl: {"--cache", fmt.Sprint(3 * chunkcache.ChunkSize)}}
+}
+
+// clearGatewayCaches restarts the running gateways. With disableValueCaches, all later gets reach storage nodes.
 func (s *scenario) clearGatewayCaches(gateways ...string) {
 	for _, name := range gateways {
 		s.KillNodes(name)
