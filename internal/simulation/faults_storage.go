@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"errors"
-	"io/fs"
 	"slices"
 	"syscall"
 
@@ -23,9 +22,9 @@ func (s *storageProcess) wrapFiles() vfs.FS {
 	}))
 }
 
-// requireExplained accepts only the failures that removed files cause, such as the temporary file of a put.
+// requireExplained accepts only the failure that removed files cause.
 func (s *storageProcess) requireExplained(err error) {
-	if !s.hasRemovedFiles || !errors.Is(err, segment.ErrDirectoryChanged) && !errors.Is(err, fs.ErrNotExist) {
+	if !s.hasRemovedFiles || !errors.Is(err, segment.ErrDirectoryChanged) {
 		requireNoError(err)
 	}
 }

@@ -3,6 +3,8 @@ package simulation
 import (
 	"bytes"
 	"context"
+	"errors"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -246,7 +248,9 @@ func (s observedStore) PutForRepair(bodies []segment.Body) error {
 func (s observedStore) observePut(put func([]segment.Body) error, bodies []segment.Body) error {
 	s.process.waitForDisk()
 	if err := put(bodies); err != nil {
-		s.process.storage.requireExplained(err)
+		if !s.process.storage.hasRemovedFiles || !errors.Is(err, fs.ErrNotExist) { // Its temporary file may have been removed.
+			s.process.storage.requireExplained(err)
+		}
 		return err
 	}
 	for _, stored := range bodies {
