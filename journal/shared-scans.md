@@ -38,4 +38,6 @@ The first draft missed one case. A pulled copy has no pin, so an older list woul
 That is 7.5 s for 10 million bodies (extrapolated), or 14% of the 3.07 cores and 17 s of the storm in [scale.md](scale.md): the target of 10% is missed on that cluster. Six transfers remain, besides the two scans.
 The sort alone took the lists' cost on storage nodes from 4.7 s to 1.0 s, in one profile each at 8,000 requests/s.
 
-Two runs at that rate say nothing about latency: on a busy machine, get p99 varied from 4 to 89 ms per second without a repair, and reached 200 and 370 ms during it.
+At that rate, with all 19 processes on 6 cores, get p99 was 5 to 12 ms in most seconds, and 42 to 88 ms in the 3 s of copying (two runs; 200 and 370 ms at worst in two earlier ones on a busier machine).
+The target of 25% is missed there: the storage nodes' 10 CPU seconds fall into those 3 s, on the cores of the gateway and the leaders. It was not run on separate machines.
+Both runs also had 3 s with up to 79 ms shortly before the kill, whose cause was not found.
