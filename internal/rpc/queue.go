@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/eventloop"
 	"github.com/corvane/certkv/internal/socket"
 )
@@ -53,6 +54,15 @@ func (b *frameBatch) encryptTo(secure *secureSocket) (ok bool) {
 	return ok
 }
 
+// reserve moves a batch that outgrows maxRetainedBytes to a recycled buffer, such as one of several list pages.
+func (b *frameBatch) reserve(byteCount int) {
+	if length := len(b.encoded) + byteCount; length > max(cap(b.encoded), maxRetainedBytes) && 2*length <= buffer.MaxPooledSize {
+		previous := b.encoded
+		b.encoded = append(buffer.Get(2 * length)[:0], previous...)
+		buffer.Put(previous)
+	}
+}
+
 func (b *frameBatch) reset() {
 	for _, release := range b.releases {
 		release()
@@ -60,6 +70,7 @@ func (b *frameBatch) reset() {
 	clear(b.insertions)
 	clear(b.releases)
 	if cap(b.encoded) > maxRetainedBytes {
+		buffer.Put(b.encoded)
 		b.encoded = nil
 	}
 	*b = frameBatch{encoded: b.encoded[:0], insertions: b.insertions[:0], releases: b.releases[:0]}
@@ -116,6 +127,7 @@ func (q *sendQueue) push(callID uint32, kind uint8, message Encodable, attachmen
 	if q.isClosed || batch.size > maxQueuedBytes {
 		return Errorf(CodeUnavailable, "connection accepts no frame: closed=%t, queued_bytes=%d", q.isClosed, batch.size)
 	}
+	batch.reserve(headerSize + frame.messageSize)
 	encoded := slices.Grow(frame.appendTo(batch.encoded), frame.messageSize)
 	encoded = encoded[:len(encoded)+frame.messageSize]
 	if _, err := message.MarshalToSizedBufferVT(encoded[len(encoded)-frame.messageSize:]); err != nil {
