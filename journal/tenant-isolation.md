@@ -300,3 +300,38 @@ the congestion ends and grow after that. Each is at least 10,000 units per secon
 Work beyond a share waits, and is counted in `certkv_gateway_share_delays_total`. After 4.5 s it gets 503 `overloaded`.
 A waiting request ends when its client resets the connection. A client that shuts down only its sending side gets its response.
 Waits for the fair share and for memory count toward the response time, also before a value is read. Each may take half of the remaining time.
+
+## Shedding load
+
+**Problem.** With 16,000 connections the event loop took over 100 ms from one poll to the next, and every refusal and every tenant waited for that.
+
+Sockets are half of the gateway's time, so a refusal costs over half as much as a small get. A gateway that is offered twice its saturation therefore cannot both answer every request and keep its throughput.
+
+| option | outcome |
+|---|---|
+| Refuse whatever exceeds a short queue | Not built. By the costs above, about 60% of the throughput of `mixed` would remain, and almost none of `small`. |
+| Lower the fair share's rate without a minimum | Not built. Congestion from outside would stop the gateway. |
+| Start requests only while the loop's cycle is short, queue the rest by tenant, and bound the rate of refusals | Chosen (`admission/starts.go`). It needs no estimate of the capacity. |
+
+Servers on 2 cores, `mixed` offered at twice the saturation that 2,048 connections reach, on 16,000 connections. Runs alternate:
+
+| | correct answers per second | of saturation | refusals per second | refusal p50 / p99 from the send, ms |
+|---|---|---|---|---|
+| before | 23,800; 22,300 | 88%; 67% | 19,000; 32,000 | 173 / 381; 156 / 283 |
+| after | 23,600; 22,800; 21,500 | 72%; 59%; 65% | about 1,700 | 9 / 29; 10 / 32; 10 / 36 |
+
+The median meets the 20 ms and the p99 does not. The load beyond answers and refusals is held back by the clients' connections, and admitted requests of the largest tenants wait up to 3 s.
+Throughput did not rise, although refusals became rare: short cycles mean small batches, and the control nodes' time per request doubles. A first version engaged after 256 starts per core and 2 ms.
+Saturation with 2,048 connections was 32,000/s with it and 47,000/s without, in one pair, so it now engages after 2,048 starts and 4 ms.
+
+## How much a flood gets
+
+On this machine, gets without any flood have a p99 of 4 to 17 ms from run to run. The congestion signal then holds a flood near the minimum rate, with 1.3 to 2.3 of 6 cores in use, so the aim of 90% of the idle capacity is missed.
+One run each, as the flood's rate and the others' get / put p99 in ms:
+
+| factors of the rate, congested and not | `small` | 1 KiB puts | 256 KiB puts |
+|---|---|---|---|
+| 0.85 and 1.02 (kept) | 25,600/s; 10.9 / 48 | 7,100/s; 9.3 / 41 | 321/s; 6.3 / 45 |
+| 0.95 and 1.06 | 87,800/s; 10.3 / 45 | 14,000/s; 12.7 / 40 | 276/s; 14.9 / 50 |
+
+The second row is promising for small requests, but misses the others' limit in all three columns. It needs a quiet machine to decide.
