@@ -14,7 +14,7 @@ Each page also took a round of Raft heartbeats and a worker, and shared its conn
 | Send the list in parallel with the term checks | Not built. It saves one message on an idle gateway and none on a busy one, but needs a second kind of read round. |
 | Prefix-compressed entries | Not built. It would halve the 122 KB between the nodes; the extrapolated gain is 60 µs, less the decoding. |
 
-The cache holds runs of 4 KiB in a B-tree, up to a quarter of the control node's `--cache` in addition to it. A scan registers before it opens its snapshot, and replays the writes that it has missed.
+The cache holds runs of 4 KiB in a B-tree, up to half the size of the head caches, in addition to the control node's `--cache`. A scan registers before it opens its snapshot, and replays the writes that it has missed.
 On `dominant` the updates take 1.5% of the control nodes' time.
 
 ## Measurements

@@ -58,7 +58,8 @@ func (b *frameBatch) encryptTo(secure *secureSocket) (ok bool) {
 func (b *frameBatch) reserve(byteCount int) {
 	if length := len(b.encoded) + byteCount; length > max(cap(b.encoded), maxRetainedBytes) && 2*length <= buffer.MaxPooledSize {
 		previous := b.encoded
-		b.encoded = append(buffer.Get(2 * length)[:0], previous...)
+		b.encoded = buffer.Get(2 * length)[:len(previous)]
+		copy(b.encoded, previous)
 		buffer.Put(previous)
 	}
 }

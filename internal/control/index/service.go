@@ -48,7 +48,7 @@ type Options struct {
 	// SendWarmHeads sends wire.WarmHeads without blocking.
 	SendWarmHeads func(nodeID uint32, request *wire.LookupRequest)
 	// CacheBytes bounds the value cache, and likewise the head caches. The groups that this node leads get equal shares, and its standbys
-	// share a quarter more. The default is 256 MiB.
+	// share a quarter more. The list caches take up to half as much again. The default is 256 MiB.
 	CacheBytes int64
 	// CoreCount sizes the worker pools. The default is GOMAXPROCS.
 	CoreCount int
