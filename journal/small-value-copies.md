@@ -40,5 +40,8 @@ With the limit of 8 KiB and default control caches, which hold all values here. 
 | `small`, default cluster, 25,000/s, 36% hits in a gateway cache of 8 MiB | 10,849, 14,086, 11,849 | 16,236, 15,777, 16,601 | 1.37 |
 | `writes`, 12,000/s | 8,328, 8,200, 6,922, 7,038, 6,671, 7,296 | 7,041, 7,771, 6,812, 6,590, 7,161, 6,613 | 0.97 |
 
+With default caches, 300,000 keys and no affinity, 7f14e0e gives 4,911, 4,597 and 4,602 on this `spread`, and 33f4980 gives 2,170, 2,231 and 2,119, all within the limits.
+That is 2.1x of all changes together, against a target of 3x. Of the remaining 214 µs, control nodes take 92 and storage nodes 63, although the leaders hold most values.
+
 **Limits.** The gain needs the small values that gateways miss to fit a third of the leaders' `--cache`; with 2 billion keys and the default they do not.
 A new leader starts empty, so storage nodes must be sized for no hits. Two keys with one small value now have two entries in a gateway's cache.
