@@ -23,7 +23,7 @@ A get also has 65 µs that do not depend on its size (HTTP 15, the lookup 10, a 
 
 ## Method
 
-One cluster on 6 cores is restarted with each build, and gets 4 s at a fixed rate with the evictions of `score.py --cold`; `cold` has 15,000 keys. No build had profile-guided optimization.
+One cluster on 6 cores is restarted with each build, and gets 4 s at a fixed rate with the evictions of `score.py --cold`; `cold` has 15,000 keys. Only the builds under Result had profile-guided optimization.
 The host was overloaded and the disk shared: AES-GCM took 1.3 to 1.8 times its quiet time, and equal builds differed by up to 25%. So most changes were judged by their own part of a `perf` profile, in µs per operation.
 
 ## Changes
@@ -47,17 +47,17 @@ The host was overloaded and the disk shared: AES-GCM took 1.3 to 1.8 times its q
 
 ## Result
 
-`score.py` on 03cee5f against 33f4980, one round of 4 s per rate, in operations per CPU-second. ‡ marks a missed limit.
+`score.py` with 4 s per rate, alternating, in operations per CPU-second at the highest passing rate. The first round is of 03cee5f, the others of e547031; both include unrelated changes.
 
-| `cold`, requests/s | 2,200 | 3,080 | 4,312 | | `large` | 5,000 | 7,000 | 9,800 | 13,720 | 19,208 |
-|---|--:|--:|--:|---|---|--:|--:|--:|--:|--:|
-| 33f4980 | 903 | 1,034‡ | 1,329‡ | | | 2,011 | 2,425 | 3,040 | 4,131‡ | 6,736 |
-| 03cee5f | 1,219 | 1,739‡ | 2,224‡ | | | 4,780 | 4,883 | 5,631‡ | 6,358‡ | |
+| | 33f4980 | new | ratios |
+|---|---|---|---|
+| `cold` | 903 at 2,200/s; 1,159 at 2,200; 1,109 at 3,080; 1,095 at 3,080 | 1,219 at 2,200/s; 2,774 at 8,452; 2,745 at 8,452; 3,439 at 11,833 | 1.35, 2.39, 2.48, 3.14 |
+| `large` | 6,736 at 19,208/s; 3,801 at 13,720; 6,904 at 19,208 | 4,883 at 7,000/s; 7,447 at 19,208; 7,562 at 13,720 | 0.72, 1.96, 1.10 |
 
-**Both targets are missed:** the scores are 1.35 and 0.72 times. The shared disk decides which rate passes; in calmer minutes `cold` passed at 6,000/s three times, with 2,260 to 2,748.
-`large` fails only the limit of small puts, whose [rounds](write-rounds.md) take up to 33 of their 50 ms.
+**Both targets, 3 and 2, are missed.** The shared disk and host decide which rate passes. `large` had 100% cache hits with its 5,000 keys, so it uses none of the read path.
+Its first round failed only the limit of small puts, whose [rounds](write-rounds.md) take up to 33 of their 50 ms. From 19,000/s on, it costs about as much as on 33f4980.
 
-Profiles of the same build, as gateway and storage nodes. The second row is scaled by the quiet price of AES-GCM over its price in that profile, which assumes that the host slows all code alike.
+Profiles of 03cee5f, as gateway and storage nodes. The second row is scaled by the quiet price of AES-GCM over its price in that profile, which assumes that the host slows all code alike.
 
 | CPU µs | uncached 64 KiB get | uncached 4 MiB get | 4 MiB put |
 |---|--:|--:|--:|
@@ -65,7 +65,7 @@ Profiles of the same build, as gateway and storage nodes. The second row is scal
 | scaled, computed | 147 | 5,850 | 16,700 |
 | measured and scaled, over the roofline | 1.48, 0.95 | 1.51, 1.01 | 1.70, 1.09 |
 
-What is left of `cold` at 6,000/s: the cipher 15%, other Go code 27%, sockets 20%, scheduling 11%, files 8%, copies in user space 6% and hashes 5%.
+What is left of `cold` at 6,000/s: the cipher 14%, other Go code 26%, sockets 21%, scheduling 13%, files 9%, copies in user space 6% and hashes 5%.
 Creating a large body's file is 9% of a 4 MiB put here, because this ext4 has no journal and searches its recently deleted inodes.
 
 ## Not kept
