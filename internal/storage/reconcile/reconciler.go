@@ -183,7 +183,7 @@ func (b *Batch) Run(ctx context.Context) {
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.batchLength = int(max(1, min(targetBatchWeight*int64(len(b.passes))/max(weight, 1), maxBatchLength)))
+	r.adaptBatchLength(b.passes, weight)
 	for _, finished := range b.passes {
 		r.releaseClaim(finished.order.prefix)
 		r.listed.raiseFloor(finished.order.prefix, finished.listedFloor)
@@ -191,6 +191,16 @@ func (b *Batch) Run(ctx context.Context) {
 			r.recordPass(finished)
 		}
 	}
+}
+
+// adaptBatchLength never lengthens batches after an incomplete pass. Its weight lacks the lists that failed,
+// and a batch holds all of its references in memory.
+func (r *Reconciler) adaptBatchLength(passes []*pass, weight int64) {
+	limit := maxBatchLength
+	if slices.ContainsFunc(passes, func(finished *pass) bool { return !finished.isComplete }) {
+		limit = r.batchLength
+	}
+	r.batchLength = int(max(1, min(targetBatchWeight*int64(len(passes))/max(weight, 1), int64(limit))))
 }
 
 func (r *Reconciler) isMember(current *clustermap.Map, hash body.Hash) bool {
