@@ -149,13 +149,15 @@ func TestRollingRestartFailsNoRequest(t *testing.T) {
 	})
 }
 
-// requireNoFailedAttempt checks the attempts that began at start or later.
+// requireNoFailedAttempt checks the attempts that began at start or later. It accepts the documented truncation of a value that was removed during its get.
 func (s *scenario) requireNoFailedAttempt(start time.Duration) {
 	s.t.Helper()
 	var failures []string
-	for _, operation := range s.recorder.GetHistory().Operations {
+	recorded := s.recorder.GetHistory()
+	for _, operation := range recorded.Operations {
 		for _, attempt := range operation.Attempts {
-			if attempt.Call >= start && (attempt.Outcome == history.OutcomeRejected || attempt.Outcome == history.OutcomeUnknown) {
+			isFailed := attempt.Outcome == history.OutcomeRejected || attempt.Outcome == history.OutcomeUnknown
+			if attempt.Call >= start && isFailed && !recorded.IsTruncatedByRemoval(operation, attempt) {
 				failures = append(failures, operation.String())
 			}
 		}
