@@ -40,7 +40,7 @@ type fakeControl struct {
 	mutex               sync.Mutex
 	isRegistrationHeld  bool
 	heldEpochFloor      uint64 // the floor of later maps, if it is not 0
-	reportCount         int
+	hasReportedByNodeID map[uint32]bool
 	heldAddress         string
 	references          []byte
 	orders              []*wire.ReconcileOrder
@@ -52,6 +52,7 @@ func startFakeControl(t *testing.T) *fakeControl {
 	authority, err := credentials.NewAuthority(nil)
 	require.NoError(t, err)
 	f := &fakeControl{t: t, authority: authority, maps: clustermap.NewHolder(), lastStatsByNodeID: map[uint32]*wire.StorageStats{}, nextStorageNodeName: 'a'}
+	f.hasReportedByNodeID = map[uint32]bool{}
 	var controlNodes []*wire.Node
 	for _, name := range []string{"control-1", "control-2"} {
 		issued := f.issueCredentials(name, credentials.RoleControl)
@@ -116,7 +117,10 @@ func (f *fakeControl) registerHandlers(server *rpc.Server) {
 	wire.Heartbeat.Handle(server, func(_ context.Context, call *rpc.Incoming, request *wire.HeartbeatRequest) (*wire.HeartbeatResponse, error) {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		f.lastStatsByNodeID[call.Peer.NodeID], f.reportCount = request.Storage, f.reportCount+len(request.Reports)
+		f.lastStatsByNodeID[call.Peer.NodeID] = request.Storage
+		if len(request.Reports) > 0 {
+			f.hasReportedByNodeID[call.Peer.NodeID] = true
+		}
 		return &wire.HeartbeatResponse{Orders: f.orders, MustRegister: f.maps.Get().Nodes[call.Peer.NodeID].Incarnation != request.Incarnation}, nil
 	})
 	wire.ListReferences.Handle(server, func(context.Context, *rpc.Incoming, *wire.ListReferencesRequest) (*wire.ListReferencesResponse, error) {
@@ -293,7 +297,7 @@ func TestRestartedNodeKeepsUnlistedCopiesUntilTheNextFence(t *testing.T) {
 	})
 	restarted := f.startProcess(stopped.issued, stopped.directory)
 	require.Eventually(t, func() (hasReported bool) {
-		f.runLocked(func() { hasReported = f.reportCount > 0 })
+		f.runLocked(func() { hasReported = f.hasReportedByNodeID[restarted.id] })
 		return hasReported
 	}, waitTimeout, pollInterval)
 	require.Equal(t, value.Data, restarted.fetchBody(value.Hash))
