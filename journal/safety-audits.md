@@ -4,7 +4,7 @@
 answer 404 or acknowledge a write, and aimed faults and operator mistakes at them. Each audit was by a model that had not written the code, and the next one read its fixes.
 Some findings were reproduced on real processes, and others come from reading.
 
-Most findings lay between two mechanisms, such as a recovery command that erased the evidence of a rollback. No round has come back empty yet.
+Most findings lay between two mechanisms, such as a recovery command that erased the evidence of a rollback. The tenth round, of `2a2389e..e547031`, was the first to find no loss, wrong answer or leak between tenants.
 
 | round | kind | finding | state |
 |---|---|---|---|
@@ -63,6 +63,8 @@ Most findings lay between two mechanisms, such as a recovery command that erased
 | 8 | loss | a root leader that had lost a tenant's record accepted its name again, and gave later tenants other ids than the intact replicas did. | fixed |
 | 9 | loss | the new checksum omitted the applied position, so one wrong bit in it made a replica repeat entries and reuse versions. | fixed |
 | 9 | outage | a store whose wrong record had been overwritten kept a wrong checksum, which no scrub found, and its snapshots were refused. | fixed |
+| 10 | tests | index leaders answered from their value caches the gets that five fault scenarios meant for storage nodes, and the simulation accepted a missing file from a scrub or compaction. | fixed |
+| 10 | outage | `io_submit` runs on a storage node's event loop, so on a stalled disk an uncached extent block or an access time update may pause the process (from reading; the fault model covers pauses). | open |
 | simulation | loss | a replica that installed an unconfirmed snapshot of a leader without references supplies the second list, so collection deletes live bodies (simulation seed 216); the same copy confirms exports, drops and purges. | fixed |
 | simulation | loss | damage that a leader suffers between the snapshot gate's scrub and a snapshot (the scan plus 10 s) is copied to a replica that counts as independent (simulation seed 183). | fixed |
 | simulation | outage | with 3 voters, one wrong replica and another that needs a snapshot leave no majority of digests, so the group refuses until an operator acts (docs/guarantees.md). | limit |
