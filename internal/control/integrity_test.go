@@ -42,14 +42,16 @@ func TestRootReplicaThatLostATenantIsReplacedAtItsStart(t *testing.T) {
 	c.createTenant("shop")
 	c.waitUntilHealthy()
 	member := c.members[0]
-	c.waitUntil(func() bool {
+	passesReadBarrier := func() bool {
 		target := c.gateway.Maps.Get().GetTarget(member.config.Credentials.Identity.NodeID)
 		_, err := wire.WatchMap.Call(c.newContext(), c.gateway.Client, target, &wire.WatchMapRequest{IsLinearizable: true})
 		return err == nil
-	})
+	}
+	c.waitUntil(passesReadBarrier)
 	c.stop(member)
 	removeTenantRecords(t, member, true)
 	c.start(member)
+	c.waitUntil(passesReadBarrier) // The status may still describe the stopped process.
 	c.waitUntilHealthy()
 	require.DirExists(t, filepath.Join(member.directory, "replicas", "damaged"))
 }
