@@ -11,7 +11,7 @@ func TestOnlyAConcurrentRemovalExplainsATruncatedGet(t *testing.T) {
 	put, truncated := Request{Kind: KindPut, Key: "a"}, Reply{Outcome: OutcomeUnknown, Status: 200}
 	for name, testCase := range map[string]struct {
 		write        Request
-		writeSecond  time.Duration
+		writeSecond  int
 		writeOutcome Outcome
 		getReply     Reply
 		expected     bool
@@ -28,7 +28,7 @@ func TestOnlyAConcurrentRemovalExplainsATruncatedGet(t *testing.T) {
 		"status 503":        {put, 11, OutcomeOK, Reply{Outcome: OutcomeRejected, Status: 503}, false},
 		"malformed reply":   {put, 11, OutcomeOK, Reply{Outcome: OutcomeUnknown, Status: 200, IsMalformed: true}, false},
 	} {
-		call := testCase.writeSecond * time.Second
+		call := time.Duration(testCase.writeSecond) * time.Second
 		write := &Operation{testCase.write, []Attempt{{Call: call, Return: call + time.Millisecond, Reply: Reply{Outcome: testCase.writeOutcome}}}}
 		get := &Operation{Request{Kind: KindGet, Key: "a"}, []Attempt{{Call: 10 * time.Second, Return: 12 * time.Second, Reply: testCase.getReply}}}
 		recorded := History{Operations: []*Operation{write, get}}
