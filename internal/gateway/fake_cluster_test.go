@@ -51,6 +51,8 @@ type fakeCluster struct {
 	onChunks func(answer *chunksAnswer) error
 	// brokenNodes fail every store, and silentNodes never answer a fetch.
 	brokenNodes, silentNodes map[uint32]bool
+	// beforeStore, unless nil, runs without the mutex, and may block.
+	beforeStore func(nodeID uint32)
 }
 
 // startFakeCluster calls configure before the gateway can send a request.
@@ -147,6 +149,9 @@ func (c *fakeCluster) recordOffers(offers [][]byte) {
 
 func (c *fakeCluster) registerStorage(server *rpc.Server, nodeID uint32) {
 	wire.StoreBodies.Handle(server, func(_ context.Context, call *rpc.Incoming, request *wire.StoreBodiesRequest) (*wire.StoreBodiesResponse, error) {
+		if c.beforeStore != nil {
+			c.beforeStore(nodeID)
+		}
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if c.brokenNodes[nodeID] {

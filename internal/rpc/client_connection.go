@@ -43,10 +43,15 @@ type clientConnection struct {
 }
 
 func newClientConnection(loop *eventloop.Loop, target Target, admission Admission) *clientConnection {
-	return &clientConnection{
+	c := &clientConnection{
 		loop: loop, target: target, admission: admission, queue: newSendQueue(loop), calls: map[uint32]pendingCall{},
 		greetedVersion: admission.GetVersion(),
 	}
+	c.queue.onExpired = func(callID uint32) {
+		// The writer may hold c.mutex.
+		go c.failCall(callID, Errorf(CodeUnavailable, "request to %s was not sent: it was queued for over half of its timeout", target.Address))
+	}
+	return c
 }
 
 func (c *clientConnection) run(dial func(Target) (*secureSocket, error)) {
@@ -139,15 +144,21 @@ func (c *clientConnection) startCall(methodID uint8, request Encodable, attachme
 	}
 	c.lastCallID = max(c.lastCallID+1, 1)
 	callID, call := c.lastCallID, pendingCall{done: done}
+	var sendDeadline time.Time
 	if timeout > 0 {
 		call.timer = c.loop.NewTimer(func() {
 			c.failCall(callID, Errorf(CodeUnknown, "no response from %s within %s", c.target.Address, timeout))
 		})
-		call.timer.Set(time.Now().Add(timeout))
+		now := time.Now()
+		call.timer.Set(now.Add(timeout))
+		if len(attachments) > 0 {
+			// Otherwise a long queue would spend the link on requests that time out, and on their retries.
+			sendDeadline = now.Add(timeout / 2)
+		}
 	}
 	c.calls[callID] = call
 	// Encoding under the mutex keeps a timeout from handing request back to the caller meanwhile.
-	err := c.queue.push(callID, methodID, request, Attachments{Parts: attachments})
+	err := c.queue.pushExpiring(callID, methodID, request, Attachments{Parts: attachments}, sendDeadline)
 	c.mutex.Unlock()
 	if err != nil {
 		c.failCall(callID, err)

@@ -81,6 +81,7 @@ func decodeMessage[T any, P Message[T]](name string, encoded []byte, code Code) 
 // Start sends a request without blocking, and calls done exactly once: possibly before Start returns,
 // otherwise on the connection's reader, so done must not block. request is encoded before Start
 // returns and before done is called. attachments must never be modified, because a call can time out while they are queued.
+// A request with attachments that is queued for over half of timeout is not sent, and fails with CodeUnavailable.
 func (m Method[Q, R, PQ, PR]) Start(client *Client, target Target, request PQ, attachments [][]byte, timeout time.Duration,
 	done func(response PR, err error),
 ) {

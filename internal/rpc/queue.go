@@ -3,6 +3,7 @@ package rpc
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/eventloop"
@@ -24,18 +25,31 @@ type insertion struct {
 	data   []byte
 }
 
+// batchPosition is a boundary between frames, as indexes of frameBatch.encoded and frameBatch.insertions.
+type batchPosition struct{ offset, insertionIndex int }
+
+// expiringFrame is discarded if its write has not begun at sendDeadline.
+type expiringFrame struct {
+	start, end   batchPosition
+	callID       uint32
+	sendDeadline time.Time
+}
+
 // frameBatch is a sequence of frames that is written with as few system calls as possible.
 type frameBatch struct {
 	encoded    []byte
 	insertions []insertion
+	expiring   []expiringFrame
 	releases   []func()
 	size       int
 }
 
-// encryptTo buffers the batch in secure. It blocks only to flush after each maxUnflushedBytes.
-func (b *frameBatch) encryptTo(secure *secureSocket) (ok bool) {
+func (b *frameBatch) getEnd() batchPosition { return batchPosition{len(b.encoded), len(b.insertions)} }
+
+// encryptTo buffers the batch in secure, except for expired frames. It blocks only to flush after each maxUnflushedBytes.
+func (b *frameBatch) encryptTo(secure *secureSocket, onExpired func(callID uint32)) (ok bool) {
 	ok = true
-	freeBytes, offset := maxUnflushedBytes, 0
+	freeBytes, position := maxUnflushedBytes, batchPosition{}
 	write := func(data []byte) {
 		for ok && len(data) > 0 {
 			count, err := secure.Write(data[:min(len(data), freeBytes)])
@@ -45,12 +59,27 @@ func (b *frameBatch) encryptTo(secure *secureSocket) (ok bool) {
 			}
 		}
 	}
-	for _, attachment := range b.insertions {
-		write(b.encoded[offset:attachment.offset])
-		write(attachment.data)
-		offset = attachment.offset
+	writeUntil := func(end batchPosition) {
+		for _, attachment := range b.insertions[position.insertionIndex:end.insertionIndex] {
+			write(b.encoded[position.offset:attachment.offset])
+			write(attachment.data)
+			position.offset = attachment.offset
+		}
+		write(b.encoded[position.offset:end.offset])
+		position = end
 	}
-	write(b.encoded[offset:])
+	for _, frame := range b.expiring {
+		// Only the write of many bytes can block. Smaller frames stay in one TLS record.
+		if frame.start.insertionIndex > position.insertionIndex || frame.start.offset-position.offset > maxRetainedBytes {
+			writeUntil(frame.start)
+		}
+		if time.Until(frame.sendDeadline) < 0 {
+			writeUntil(frame.start)
+			position = frame.end
+			onExpired(frame.callID)
+		}
+	}
+	writeUntil(b.getEnd())
 	return ok
 }
 
@@ -74,7 +103,7 @@ func (b *frameBatch) reset() {
 		buffer.Put(b.encoded)
 		b.encoded = nil
 	}
-	*b = frameBatch{encoded: b.encoded[:0], insertions: b.insertions[:0], releases: b.releases[:0]}
+	*b = frameBatch{encoded: b.encoded[:0], insertions: b.insertions[:0], expiring: b.expiring[:0], releases: b.releases[:0]}
 }
 
 // sendQueue lets any goroutine queue frames without blocking. The frames of one turn of the loop leave in one write.
@@ -84,6 +113,8 @@ type sendQueue struct {
 	flushJob func()
 	writing  frameBatch // belongs to the writer
 	writer   sync.WaitGroup
+	// onExpired runs on the writer, possibly inside push.
+	onExpired func(callID uint32)
 
 	mutex     sync.Mutex
 	socket    *secureSocket // nil before runConnection
@@ -117,6 +148,11 @@ func (q *sendQueue) runConnection(secure *secureSocket, readFrames func(*eventlo
 
 // push queues a frame. attachments.Release is called only if it succeeds, possibly before it returns.
 func (q *sendQueue) push(callID uint32, kind uint8, message Encodable, attachments Attachments) error {
+	return q.pushExpiring(callID, kind, message, attachments, time.Time{})
+}
+
+// pushExpiring is push for a frame that expires at sendDeadline, unless that is zero.
+func (q *sendQueue) pushExpiring(callID uint32, kind uint8, message Encodable, attachments Attachments, sendDeadline time.Time) error {
 	defer q.requireWriter()
 	frame := header{messageSize: message.SizeVT(), attachmentSize: attachments.countBytes(), callID: callID, kind: kind}
 	if err := frame.checkSizes(); err != nil {
@@ -128,6 +164,7 @@ func (q *sendQueue) push(callID uint32, kind uint8, message Encodable, attachmen
 	if q.isClosed || batch.size > maxQueuedBytes {
 		return Errorf(CodeUnavailable, "connection accepts no frame: closed=%t, queued_bytes=%d", q.isClosed, batch.size)
 	}
+	start := batch.getEnd()
 	batch.reserve(headerSize + frame.messageSize)
 	encoded := slices.Grow(frame.appendTo(batch.encoded), frame.messageSize)
 	encoded = encoded[:len(encoded)+frame.messageSize]
@@ -145,6 +182,9 @@ func (q *sendQueue) push(callID uint32, kind uint8, message Encodable, attachmen
 		batch.releases = append(batch.releases, attachments.Release)
 	}
 	batch.encoded = encoded
+	if !sendDeadline.IsZero() {
+		batch.expiring = append(batch.expiring, expiringFrame{start, batch.getEnd(), callID, sendDeadline})
+	}
 	batch.size += headerSize + frame.messageSize + frame.attachmentSize
 	return nil
 }
@@ -175,7 +215,7 @@ func (q *sendQueue) takeBatch() bool {
 }
 
 func (q *sendQueue) encryptBatch() {
-	if !q.writing.encryptTo(q.socket) {
+	if !q.writing.encryptTo(q.socket, q.onExpired) {
 		q.socket.abort()
 	}
 	q.writing.reset()

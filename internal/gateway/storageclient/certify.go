@@ -24,6 +24,8 @@ const (
 	storeTimeout       = 9 * time.Second
 	minRoundTimeout    = 250 * time.Millisecond
 	roundCheckInterval = 50 * time.Millisecond
+	minWindowPollDelay = 2 * time.Millisecond
+	maxWindowPollDelay = 100 * time.Millisecond
 )
 
 // ErrTooFewCopies reports that a Certification with IsRenewalOnly needs the body's bytes or a repair.
@@ -31,6 +33,7 @@ var ErrTooFewCopies = errors.New("too few members of its placement group have th
 
 var (
 	errPlacementChanged = errors.New("the body's placement group changed")
+	errWindowsFull      = errors.New("the storage nodes are overloaded: the send windows of the value's members are full")
 	errTooFewAnswers    = errors.New("too few members answered; see `certkv status`")
 )
 
@@ -146,6 +149,9 @@ func (r *storeResult) isStored() bool {
 // Certify runs one round, and returns receipts as soon as enough domains hold the body. The remaining write continues
 // in the background. Members are in distinct domains; the index group checks that again.
 func (c *Client) Certify(task *eventloop.Task, certification *Certification, deadline time.Time) ([]*wire.Receipt, error) {
+	if err := c.waitForWindows(task, certification, deadline); err != nil {
+		return nil, err
+	}
 	current, upload := c.Maps.Get(), certification.Upload
 	group := current.FindPlacementGroup(upload.Hash)
 	if len(group.GetMembers()) < clustermap.MinDomainCount {
@@ -200,12 +206,49 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 	return receipts, nil
 }
 
-func (c *Client) startStores(round *storeRound, current *clustermap.Map, members, holders []uint32) (startedCount int) {
-	// A skipped member needs no report of damage: its return or replacement has a later epoch, and is reconciled.
-	targets := slices.DeleteFunc(append(make([]uint32, 0, clustermap.CopyCount), members...), func(nodeID uint32) bool { return !current.IsUp(nodeID) })
-	if len(targets) < clustermap.MinDomainCount {
-		targets = members
+// waitForWindows waits until enough members for a certificate can be sent the body, so one slow member delays no put.
+func (c *Client) waitForWindows(task *eventloop.Task, certification *Certification, deadline time.Time) error {
+	if certification.IsDuplicate || certification.IsRenewalOnly {
+		return nil
 	}
+	lane := selectStoreLane(certification.Upload.Size)
+	for delay := minWindowPollDelay; ; delay = min(2*delay, maxWindowPollDelay) {
+		current, now, openCount := c.Maps.Get(), time.Now(), 0
+		targets := selectTargets(make([]uint32, 0, clustermap.CopyCount), current, current.FindPlacementGroup(certification.Upload.Hash).GetMembers())
+		for _, nodeID := range targets {
+			if slices.Contains(certification.holders, nodeID) || c.windows.isOpen(windowKey{nodeID, lane}, now, deadline) {
+				openCount++
+			}
+		}
+		if openCount >= min(len(targets), clustermap.MinDomainCount) {
+			return nil
+		}
+		if deadline.Sub(now) <= delay {
+			return errWindowsFull
+		}
+		task.Sleep(delay)
+	}
+}
+
+func selectStoreLane(size int) rpc.Lane {
+	if size <= maxBatchedBodySize {
+		return rpc.LaneData
+	}
+	return selectUnbatchedLane(size)
+}
+
+// selectTargets returns the members that are up, in the array of scratch, or all members if too few are up.
+func selectTargets(scratch []uint32, current *clustermap.Map, members []uint32) []uint32 {
+	// A skipped member needs no report of damage: its return or replacement has a later epoch, and is reconciled.
+	targets := slices.DeleteFunc(append(scratch, members...), func(nodeID uint32) bool { return !current.IsUp(nodeID) })
+	if len(targets) < clustermap.MinDomainCount {
+		return members
+	}
+	return targets
+}
+
+func (c *Client) startStores(round *storeRound, current *clustermap.Map, members, holders []uint32) (startedCount int) {
+	targets := selectTargets(make([]uint32, 0, clustermap.CopyCount), current, members)
 	round.timing = roundTiming{startedAt: time.Now(), transferTime: estimateTransferTime(round.upload.Size), pendingNodeIDs: append(round.targetArray[:0], targets...)}
 	for _, nodeID := range targets {
 		round.upload.otherUserCount.Add(1)
@@ -253,19 +296,23 @@ func (c *Client) sendStores(tasks []storeTask) {
 func (c *Client) sendStoreRequest(lane rpc.Lane, nodeID uint32, tasks []storeTask) {
 	items, attachments := make([]wire.StoreItem, len(tasks)), make([][]byte, 0, len(tasks))
 	request := &wire.StoreBodiesRequest{Items: make([]*wire.StoreItem, len(tasks))}
+	window, byteCount := windowKey{nodeID, lane}, 0
 	for index, task := range tasks {
 		item := &items[index]
 		item.Hash, item.Size, item.Epoch, item.IsRenewal = task.upload.Hash[:], uint32(task.upload.Size), task.epoch, task.isRenewal
 		request.Items[index] = item
 		if !task.isRenewal {
 			attachments = append(attachments, task.upload.Parts...)
+			byteCount += task.upload.Size
 		}
 	}
+	c.windows.recordRequest(window, byteCount)
 	wire.StoreBodies.On(lane).Start(c.Router.Client, c.Maps.Get().GetTarget(nodeID), request, attachments, storeTimeout, func(response *wire.StoreBodiesResponse, err error) {
 		if err == nil && len(response.Results) != len(tasks) {
 			err = fmt.Errorf("%d results for %d bodies", len(response.Results), len(tasks))
 		}
 		now := time.Now()
+		c.windows.recordResult(window, byteCount, err == nil, now)
 		for index, task := range tasks {
 			result := storeResult{nodeID: nodeID, err: err}
 			if err == nil {

@@ -29,6 +29,7 @@ type Client struct {
 	fetches   *eventloop.Batcher[fetchTask]
 	fullNodes fullNodes
 	damage    damageSet
+	windows   sendWindows
 	lateness  *latenessTracker
 	hedges    prometheus.Counter
 	// hasUnreadInput is rpc.Client.HasUnreadInput.

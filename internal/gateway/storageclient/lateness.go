@@ -87,4 +87,9 @@ func (t *latenessTracker) takeCounts(now time.Time) []*wire.StoreCounts {
 }
 
 // TakeStoreCounts returns the late and timely writes since its last call, for a heartbeat.
-func (c *Client) TakeStoreCounts() []*wire.StoreCounts { return c.lateness.takeCounts(time.Now()) }
+// It omits saturated nodes: their writes wait in this gateway's queue, and excluding them would worsen the overload.
+func (c *Client) TakeStoreCounts() []*wire.StoreCounts {
+	now := time.Now()
+	saturatedIDs := c.windows.findSaturatedNodes(now)
+	return slices.DeleteFunc(c.lateness.takeCounts(now), func(counts *wire.StoreCounts) bool { return slices.Contains(saturatedIDs, counts.NodeId) })
+}
