@@ -53,6 +53,7 @@ type Server struct {
 // Start serves a listener of socket.Listen until Shutdown. It serves HTTPS unless tlsConfig is nil.
 func Start(loop *eventloop.Loop, listener net.Listener, tlsConfig *tls.Config, handler Handler, logger *slog.Logger) *Server {
 	s := &Server{loop: loop, handler: handler, listener: listener, logger: logger, stopped: make(chan struct{})}
+	go socket.GrowDescriptorTable(maxConnections)
 	s.poller = socket.NewPoller(loop, tlsConfig, s.serveConnection)
 	go s.acceptConnections()
 	go s.closeIdleConnections()
