@@ -62,3 +62,25 @@ saving a system call (no difference beyond noise).
 | 1 × 4 MiB, own file | 1,377 (1,372–1,528) | 594 |
 
 These are within about 1.3 times the bare system calls above. A journaling filesystem was not measured.
+
+## One small store per commit
+
+On 600 storage nodes each got about 100 unbatched stores per second. A third of its CPU went to the runtime's monitor thread and to processor handoffs around the blocked `fdatasync`.
+Local cluster: 60 storage nodes with `GOMAXPROCS=1` on 6 cores, 2,000 puts/s of 2 KiB, alternating runs of 3 s. CPU µs per store from `schedstat`, median (range).
+The kernel workers of those cores are counted, because they run an asynchronous sync and the process's own CPU time omits them.
+
+| Change | Runs | Processes | With kernel workers | Verdict |
+|---|--:|--:|--:|---|
+| None | 4 | 347 (320–355) | 354 (327–364) | |
+| `IOCB_CMD_FDSYNC` through `aio` | 4 | 206 (165–214) | 299 (240–330) | Chosen |
+| Up to 4 idle handler goroutines, reused | 4 | 342 (317–343) | 348 (326–353) | Within noise |
+| Both | 4 | 191 (168–201) | 296 (263–310) | No further gain |
+| None, second series | 7 | 371 (273–410) | 373 (274–417) | |
+| The chosen change, second series | 7 | 204 (181–236) | 298 (267–339) | |
+
+So **the gain is 15 to 20%**, not the 40 to 45% that the processes show. Put latency varied more between runs than between builds.
+On 6 nodes at 10,000 puts/s, where commits are batched, a store went from 15–17 to 13–16 µs with the workers, and the CPU time of all processes did not change.
+Unexplained: there the cores' non-idle time in `/proc/stat` rose from 42–57 to 59–72 µs per store. For the old build that counter was at times below the processes' own CPU time.
+
+Not built: one asynchronous write with `RWF_DSYNC` needs `O_DIRECT`, which makes first reads cost 45 µs, and its submission can block on block allocation.
+An `fstat` of the open segment would miss a renamed or unmounted directory, so the check still uses the path.

@@ -75,14 +75,13 @@ func Run(ctx context.Context, config node.Config, options Options) (err error) {
 	ctx, cancel := base.Incarnations.BindContext(ctx)
 	defer cancel()
 	err = base.RunIfMounted(ctx, options.DataDirectory, func(ctx context.Context) error {
-		var asyncReader segment.AsyncReader
-		if queue, err := aio.NewQueue(base.Loop); err != nil {
+		queue, err := aio.NewQueue(base.Loop)
+		if err != nil {
 			base.Logger.Warn("every read from the disk takes a thread; check fs.aio-max-nr", "error", err)
 		} else {
 			defer queue.Close()
-			asyncReader = queue
 		}
-		running, err := openProcess(base, options, asyncReader)
+		running, err := openProcess(base, options, queue)
 		if err != nil {
 			return err
 		}
@@ -93,19 +92,22 @@ func Run(ctx context.Context, config node.Config, options Options) (err error) {
 	return cmp.Or(err, base.Incarnations.Err())
 }
 
-func openProcess(base *node.Base, options Options, asyncReader segment.AsyncReader) (*process, error) {
+// openProcess accepts a nil queue.
+func openProcess(base *node.Base, options Options, queue *aio.Queue) (*process, error) {
 	p := &process{
 		Base: base, options: options, heartbeatSignal: node.NewSignal(), passSignal: node.NewSignal(), restoreSignal: node.NewSignal(),
 		dropSignal: node.NewSignal(), compactionSignal: node.NewSignal(), scrubSignal: node.NewSignal(),
 	}
 	cpuThrottle := pace.NewThrottle(runtime.GOMAXPROCS(0))
-	var err error
-	p.store, err = segment.Open(segment.Options{
+	storeOptions := segment.Options{
 		Directory: options.DataDirectory, ClusterID: base.Identity.ClusterID, NodeID: base.Identity.NodeID,
 		CapacityBytes: options.CapacityBytes, OnCorrupt: p.restoreCorruptCopy, Logger: base.Logger, CPUThrottle: cpuThrottle,
-		AsyncReader: asyncReader,
-	})
-	if err != nil {
+	}
+	if queue != nil {
+		storeOptions.AsyncReader, storeOptions.AsyncSyncer = queue, queue
+	}
+	var err error
+	if p.store, err = segment.Open(storeOptions); err != nil {
 		return nil, fmt.Errorf("open data directory %s: %w", options.DataDirectory, err)
 	}
 	remote := peers{base.Client, base.Maps}

@@ -70,7 +70,7 @@ var defects = []defect{
 	},
 	{
 		name: "missing fsync of bodies", scenario: "TestPowerLoss", expected: lostBody,
-		substitutions: []substitution{{"storage/segment/writer.go", "err := file.SyncData(); err != nil", "err := error(nil); err != nil"}},
+		substitutions: []substitution{{"storage/segment/writer.go", "s.recordSync(s.syncRecords(file))", "s.recordSync(nil)"}},
 	},
 	{
 		name: "missing fsync of the log", scenario: "TestPowerLoss", expected: []history.Promise{history.PromiseDurable},

@@ -1,5 +1,5 @@
-// Package aio reads files that have O_DIRECT from an event loop, with Linux's asynchronous I/O. A blocking read would
-// cost a goroutine and three thread wakeups. Unlike io_uring, containers permit it. See journal/cold-reads.md.
+// Package aio reads files that have O_DIRECT, and syncs files, from an event loop with Linux's asynchronous I/O. A blocking
+// call would cost three thread wakeups. Unlike io_uring, containers permit it. See journal/cold-reads.md.
 package aio
 
 import (
@@ -14,16 +14,17 @@ import (
 )
 
 const (
-	// maxReadCount keeps 1,000 processes within the default of fs.aio-max-nr.
-	maxReadCount = 64
-	flagEventFD  = 1 // IOCB_FLAG_RESFD
+	// maxOperationCount keeps 1,000 processes within the default of fs.aio-max-nr.
+	maxOperationCount = 64
+	flagEventFD       = 1 // IOCB_FLAG_RESFD
+	opcodeSyncData    = 3 // IOCB_CMD_FDSYNC
 )
 
 // controlBlock is struct iocb on a little-endian machine. The zero opcode is a read.
 type controlBlock struct {
 	slot                    uint64
 	_, readFlags            uint32
-	_                       [2]uint16
+	opcode, _               uint16
 	descriptor              uint32
 	address, length, offset uint64
 	_                       uint64
@@ -36,7 +37,7 @@ type completion struct {
 	result, _ int64
 }
 
-type pendingRead struct {
+type pendingOperation struct {
 	destination []byte // kept alive for the kernel
 	done        func(count int)
 }
@@ -47,26 +48,26 @@ type Queue struct {
 	eventDescriptor int
 	finishJob       func()
 
-	mutex     sync.Mutex
-	context   uintptr // 0 after Close
-	reads     [maxReadCount]pendingRead
-	freeSlots []uint64
+	mutex      sync.Mutex
+	context    uintptr // 0 after Close
+	operations [maxOperationCount]pendingOperation
+	freeSlots  []uint64
 }
 
-// NewQueue returns a queue whose reads finish as jobs of loop.
+// NewQueue returns a queue whose operations finish as jobs of loop.
 //
 //nolint:gosec // The kernel takes the address.
 func NewQueue(loop *eventloop.Loop) (_ *Queue, err error) {
 	q := &Queue{loop: loop}
-	q.finishJob = q.finishReads
-	for slot := range uint64(maxReadCount) {
+	q.finishJob = q.finishOperations
+	for slot := range uint64(maxOperationCount) {
 		q.freeSlots = append(q.freeSlots, slot)
 	}
 	if q.eventDescriptor, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
 		return nil, fmt.Errorf("create eventfd: %w", err)
 	}
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, maxReadCount, uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 {
-		return nil, errors.Join(fmt.Errorf("io_setup for %d reads: %w", maxReadCount, errno), unix.Close(q.eventDescriptor))
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, maxOperationCount, uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 {
+		return nil, errors.Join(fmt.Errorf("io_setup for %d operations: %w", maxOperationCount, errno), unix.Close(q.eventDescriptor))
 	}
 	// Each completion is an edge, so the counter is never read.
 	if err := loop.Watch(q.eventDescriptor, unix.EPOLLIN|unix.EPOLLET, q); err != nil {
@@ -81,19 +82,35 @@ func NewQueue(loop *eventloop.Loop) (_ *Queue, err error) {
 //
 //nolint:gosec // The kernel takes the addresses.
 func (q *Queue) StartRead(descriptor uintptr, destination []byte, offset int64, done func(count int)) bool {
+	return q.submitOperation(&controlBlock{
+		readFlags: unix.RWF_NOWAIT, descriptor: uint32(descriptor),
+		address: uint64(uintptr(unsafe.Pointer(unsafe.SliceData(destination)))), length: uint64(len(destination)), offset: uint64(offset),
+	}, pendingOperation{destination, done})
+}
+
+// StartSyncData reports whether done will get the result of fdatasync on descriptor, which a kernel worker runs.
+func (q *Queue) StartSyncData(descriptor uintptr, done func(error)) bool {
+	return q.submitOperation(&controlBlock{opcode: opcodeSyncData, descriptor: uint32(descriptor)}, pendingOperation{done: func(result int) {
+		if result != 0 {
+			done(unix.Errno(-result))
+		} else {
+			done(nil)
+		}
+	}})
+}
+
+//nolint:gosec // The kernel takes the address.
+func (q *Queue) submitOperation(block *controlBlock, operation pendingOperation) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.context == 0 || len(q.freeSlots) == 0 {
 		return false
 	}
 	slot := q.freeSlots[len(q.freeSlots)-1]
-	q.reads[slot] = pendingRead{destination, done}
-	block := &controlBlock{
-		slot: slot, readFlags: unix.RWF_NOWAIT, descriptor: uint32(descriptor), flags: flagEventFD, eventDescriptor: uint32(q.eventDescriptor),
-		address: uint64(uintptr(unsafe.Pointer(unsafe.SliceData(destination)))), length: uint64(len(destination)), offset: uint64(offset),
-	}
+	q.operations[slot] = operation
+	block.slot, block.flags, block.eventDescriptor = slot, flagEventFD, uint32(q.eventDescriptor)
 	if _, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, q.context, 1, uintptr(unsafe.Pointer(&block))); errno != 0 {
-		q.reads[slot] = pendingRead{}
+		q.operations[slot] = pendingOperation{}
 		return false
 	}
 	q.freeSlots = q.freeSlots[:len(q.freeSlots)-1]
@@ -104,17 +121,17 @@ func (q *Queue) StartRead(descriptor uintptr, destination []byte, offset int64, 
 func (q *Queue) HandleEvents(uint32) { q.loop.Post(q.finishJob) }
 
 //nolint:gosec // The kernel takes the addresses.
-func (q *Queue) finishReads() {
-	var completions [maxReadCount]completion
-	var callbacks [maxReadCount]func(int)
+func (q *Queue) finishOperations() {
+	var completions [maxOperationCount]completion
+	var callbacks [maxOperationCount]func(int)
 	var timeout unix.Timespec
 	q.mutex.Lock()
-	count, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, q.context, 0, maxReadCount, uintptr(unsafe.Pointer(&completions)), uintptr(unsafe.Pointer(&timeout)), 0)
+	count, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, q.context, 0, maxOperationCount, uintptr(unsafe.Pointer(&completions)), uintptr(unsafe.Pointer(&timeout)), 0)
 	if errno != 0 { // The queue is closed, or a signal has interrupted a call that found no completion.
 		count = 0
 	}
 	for index, finished := range completions[:count] {
-		callbacks[index], q.reads[finished.slot] = q.reads[finished.slot].done, pendingRead{}
+		callbacks[index], q.operations[finished.slot] = q.operations[finished.slot].done, pendingOperation{}
 		q.freeSlots = append(q.freeSlots, finished.slot)
 	}
 	q.mutex.Unlock()
@@ -123,7 +140,7 @@ func (q *Queue) finishReads() {
 	}
 }
 
-// Close waits for the reads in progress, and abandons their callbacks.
+// Close waits for the operations in progress, and abandons their callbacks.
 func (q *Queue) Close() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

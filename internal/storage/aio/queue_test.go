@@ -17,7 +17,7 @@ import (
 const blockSize = 4096
 
 func TestEachReadGetsItsOwnBytesAndCount(t *testing.T) {
-	const blockCount = 4 * maxReadCount
+	const blockCount = 4 * maxOperationCount
 	var content []byte
 	for index := range blockCount {
 		content = append(content, bytes.Repeat([]byte{byte(index)}, blockSize)...)
@@ -38,7 +38,7 @@ func TestEachReadGetsItsOwnBytesAndCount(t *testing.T) {
 
 	var reads sync.WaitGroup
 	for offset := 0; offset < len(content); offset += blockSize {
-		if offset%(maxReadCount*blockSize) == 0 {
+		if offset%(maxOperationCount*blockSize) == 0 {
 			reads.Wait()
 		}
 		reads.Add(1)
@@ -55,4 +55,22 @@ func TestEachReadGetsItsOwnBytesAndCount(t *testing.T) {
 	require.False(t, queue.StartRead(^uintptr(0), memory, 0, nil), "invalid descriptor")
 	queue.Close()
 	require.False(t, queue.StartRead(file.Fd(), memory, 0, nil), "closed queue")
+}
+
+func TestSyncDataReportsItsResult(t *testing.T) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "records"))
+	require.NoError(t, err)
+	defer file.Close()
+	queue, err := NewQueue(eventlooptest.StartLoop(t))
+	require.NoError(t, err)
+	result := make(chan error, 1)
+	for range 2 * maxOperationCount {
+		_, err = file.WriteString("record")
+		require.NoError(t, err)
+		require.True(t, queue.StartSyncData(file.Fd(), func(err error) { result <- err }))
+		require.NoError(t, <-result)
+	}
+	require.False(t, queue.StartSyncData(^uintptr(0), nil), "invalid descriptor")
+	queue.Close()
+	require.False(t, queue.StartSyncData(file.Fd(), nil), "closed queue")
 }

@@ -53,6 +53,8 @@ type Options struct {
 	Logger    *slog.Logger // default: discard
 	// AsyncReader, if set, lets StartRead read from the disk.
 	AsyncReader AsyncReader
+	// AsyncSyncer, if set, syncs the group commits. Open and Close do not use it.
+	AsyncSyncer AsyncSyncer
 	// CPUThrottle, if set, slows List.
 	CPUThrottle *pace.Throttle
 }

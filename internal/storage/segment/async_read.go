@@ -63,7 +63,8 @@ func (s *Store) startDirectRead(stored entry, start, end int64, done func(extent
 		files = &s.largeFiles
 	}
 	file := files.tryAcquireFile(fileKey{stored.fileID, true})
-	if file == nil || s.options.AsyncReader == nil || isInPageCache(file.File, start, end) {
+	// An update of the access time may wait for the filesystem's journal.
+	if file == nil || !file.hasNoAccessTime || s.options.AsyncReader == nil || isInPageCache(file.File, start, end) {
 		file.releaseInBackground()
 		return false
 	}

@@ -225,7 +225,7 @@ func hasIntactHeader(loaded *segmentWriter) bool {
 // recoverSegment scans a segment without an intact footer, and seals it. A partial segment gets no footer, which
 // would hide its unreadable records for good.
 func (s *Store) recoverSegment(loaded *segmentWriter) (entries []entry, isPartial bool, err error) {
-	if err := s.syncSegment(loaded.buffered); err != nil {
+	if err := s.recordSync(loaded.buffered.SyncData()); err != nil {
 		return nil, false, err
 	}
 	// After a failed fsync in an earlier process, the page cache can hold bytes that the disk lacks.

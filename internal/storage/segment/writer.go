@@ -23,6 +23,12 @@ const (
 	maxZeroFillBytes   = 1 << 20
 )
 
+// AsyncSyncer runs fdatasync without blocking a thread. *aio.Queue implements it.
+type AsyncSyncer interface {
+	// StartSyncData reports whether done will get the result.
+	StartSyncData(descriptor uintptr, done func(error)) bool
+}
+
 // segmentWriter appends to a segment, or seals a recovered one. Store.writerMutex guards the active one.
 //
 // Writes cover whole blocks, so each repeats the durable bytes of the last partial block, as page
@@ -132,7 +138,7 @@ func (s *Store) writeRecords(records []record, byteCount int64) error {
 	if byteCount < zeroFillWriteBytes && active.fileBytes == alignUp(end) {
 		active.fillZeros(s.options.SegmentBytes)
 	}
-	if err := s.syncSegment(file); err != nil {
+	if err := s.recordSync(s.syncRecords(file)); err != nil {
 		return err
 	}
 
@@ -174,8 +180,19 @@ func (a *segmentWriter) fillZeros(segmentBytes int64) {
 	_ = a.writeAt(a.direct, zeros, a.fileBytes) // The records do not depend on it.
 }
 
-func (s *Store) syncSegment(file vfs.File) error {
-	if err := file.SyncData(); err != nil {
+// syncRecords is file.SyncData. With an AsyncSyncer it blocks no thread, so the runtime's monitor thread
+// neither polls meanwhile nor hands the processor to another thread.
+func (s *Store) syncRecords(file vfs.File) error {
+	result := make(chan error, 1)
+	if syncer := s.options.AsyncSyncer; syncer != nil && syncer.StartSyncData(file.Fd(), func(err error) { result <- err }) {
+		return <-result
+	}
+	return file.SyncData()
+}
+
+// recordSync takes the result of a segment's fsync.
+func (s *Store) recordSync(err error) error {
+	if err != nil {
 		return s.failDisk("fsync segment", err)
 	}
 	s.commits.syncCount.Add(1)
@@ -221,5 +238,5 @@ func (s *Store) writeFooter(active *segmentWriter) error {
 		s.options.Logger.Warn("segment has no footer", "error", err)
 		return s.checkWritable()
 	}
-	return s.syncSegment(active.buffered)
+	return s.recordSync(active.buffered.SyncData())
 }
