@@ -70,7 +70,7 @@ So the intervals stay. These lost or were inconclusive:
 |---|---|
 | Rounds of 16 ms | `mixed` at 28,000, 39,000 and 55,000/s, one pair: 10,718, 12,598 and 13,825 operations per CPU-second against 12,486, 13,538 and 14,849, with no better get p99. `large`, six pairs: a median put p99 of 48 ms against 57, but all twelve runs missed the limit for gets. |
 | Rounds of 8 ms, commits after 4 ms | The same rates of `mixed`: 10,036, 10,844 and 12,976. |
-| Rounds of 16 ms while over 0.5% of recent writes take over 45 ms (`experiments/small-puts/short-rounds-when-late.patch`, against 6af28bf) | `large` at 10,000 and 14,000/s, three alternating rounds: 0 of 6 runs passed against 5 of 6. Median put p99 was 42 ms against 44, but get p99 was 14.4 against 9.3, and operations per CPU-second fell by 14%. The cause was not profiled. |
+| Rounds of 16 ms while over 0.5% of recent writes take over 45 ms (`experiments/small-puts/short-rounds-when-late.patch`, against 6af28bf) | `large` at 10,000 and 14,000/s, three alternating rounds: 0 of 6 runs passed against 5 of 6. Median put p99 was 42 ms against 44, but get p99 was 14.4 against 9.3, and operations per CPU-second fell by 14%. On `mixed` at 28,000 and 39,000/s it was the reverse: 3 of 6 passed against 0 of 6, with a median get p99 of 12.4 ms against 14.5. Undecided; repeat on an idle machine. |
 | Lookups every 1 ms | Get p99 was lower in 5 of 8 pairs on `small` and `mixed`, which is within the noise. Worth repeating on an idle machine. |
 | A backlog threshold of 250 µs for short jobs too | `small` at 70,000/s: get p99 of 12.9 and 15.6 ms against 9.3 and 22. No clear difference. |
 
@@ -78,7 +78,7 @@ So the intervals stay. These lost or were inconclusive:
 the gateway's accepts for an RCU grace period. The gateway now sizes the table at startup. Of 2,100 consecutive new connections, 5, 3 and 5 took 22 to 114 ms before,
 each at a doubling; now none takes over 20 ms. On a new cluster, `writes` at 14,000/s had a get p99 of 5.9, 16 and 6.8 ms against 21, 11 and 20.
 
-That may explain some isolated runs with a get p99 near 100 ms, but not all. The generator's table doubles too. Sizing it in advance made the burst worse
+That may explain some isolated runs with a get p99 near 100 ms, but not all: one later run of `mixed` at 39,000/s had 195 ms. The generator's table doubles too. Sizing it in advance made the burst worse
 (get p99 of 65, 52 and 106 ms) for an unknown reason, so the generator is unchanged.
 
 ## Roofline
