@@ -64,6 +64,7 @@ func (c *Client) StartFetch(request FetchRequest, done func(FetchResult)) {
 	}
 	f.lane, f.timer = selectFetchLane(request), c.Loop.NewTimer(f.handleTimeout)
 	f.hedgeDelay = c.fetchLatencies.getHedgeDelay(f.lane, f.selected.Len())
+	c.fetchLatencies[f.lane].recordFetch()
 	if len(f.sources) == 0 {
 		f.fail(errNoCopy)
 	}
@@ -115,7 +116,7 @@ func (f *bodyFetch) handleTimeout() {
 	isPostponed := f.postponeHedge(c.hasUnreadInput(c.Maps.Get().GetTarget(lastSource), f.lane))
 	f.setTimerLocked()
 	f.mutex.Unlock()
-	if !isPostponed {
+	if !isPostponed && c.fetchLatencies[f.lane].tryTakeHedge() {
 		c.hedges.Inc()
 		c.health.Record(lastSource, false)
 		f.askNextSource()

@@ -14,6 +14,9 @@ const (
 	hedgeToLatencyRatio = 4
 	// maxHedgePostponements bounds the wait for a node that answers other fetches, but not this one.
 	maxHedgePostponements = 3
+	// After a burst of maxHedgeBurst, one in fetchesPerHedge fetches may hedge.
+	fetchesPerHedge = 10
+	maxHedgeBurst   = 1024
 )
 
 // latencyAverage is a moving average that one slow node cannot raise much. Lost updates are harmless.
@@ -28,7 +31,27 @@ func (a *latencyAverage) observe(latency time.Duration) {
 
 // laneLatencies holds the latency of the fetches on each lane. A hedge repeats the transfer, so the
 // queueing that all nodes share must not cause one.
-type laneLatencies [rpc.LaneLong + 1]latencyAverage
+type laneLatencies [rpc.LaneLong + 1]struct {
+	latencyAverage
+	hedgeBudget
+}
+
+// hedgeBudget keeps hedges from sustaining an overload: once queues exceed maxHedgeDelay, every fetch would ask every source.
+type hedgeBudget struct{ debt atomic.Int64 }
+
+func (b *hedgeBudget) recordFetch() {
+	if b.debt.Load() > 0 {
+		b.debt.Add(-1)
+	}
+}
+
+func (b *hedgeBudget) tryTakeHedge() bool {
+	if b.debt.Load() >= maxHedgeBurst*fetchesPerHedge {
+		return false
+	}
+	b.debt.Add(fetchesPerHedge)
+	return true
+}
 
 // getHedgeDelay returns how long a fetch of size bytes waits for one node before it also asks the next.
 func (l *laneLatencies) getHedgeDelay(lane rpc.Lane, size int) time.Duration {

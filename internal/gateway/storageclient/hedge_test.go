@@ -72,3 +72,21 @@ func TestHedgeIsPostponedWhileTheGatewayIsBehind(t *testing.T) {
 		})
 	}
 }
+
+func TestHedgesAddATenthToAnOverload(t *testing.T) {
+	const fetchCount = 100_000
+	var budget hedgeBudget
+	countHedges := func(attemptCount int) (hedgeCount int) {
+		for range attemptCount {
+			if budget.recordFetch(); budget.tryTakeHedge() {
+				hedgeCount++
+			}
+		}
+		return hedgeCount
+	}
+	require.Equal(t, maxHedgeBurst+fetchCount/fetchesPerHedge, countHedges(fetchCount))
+	for range maxHedgeBurst * fetchesPerHedge {
+		budget.recordFetch()
+	}
+	require.Equal(t, maxHedgeBurst, countHedges(maxHedgeBurst))
+}
