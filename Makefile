@@ -8,7 +8,7 @@ FIRST_SEED ?= 1
 SEED_COUNT ?= 1000
 JOB_COUNT ?= $(shell getconf _NPROCESSORS_ONLN)
 
-GO_BUILD = CGO_ENABLED=0 go build -trimpath -ldflags '-X github.com/corvane/certkv/internal/release.version=$(VERSION)'
+GO_BUILD = CGO_ENABLED=0 go build -trimpath -ldflags '-X github.com/corvane/certkv/internal/cluster/release.version=$(VERSION)'
 DIST_NAME = certkv-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 DIST_DIRECTORY = dist
 DIST_PATH = $(DIST_DIRECTORY)/$(DIST_NAME)

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/client"
-	"github.com/corvane/certkv/internal/affinity"
+	"github.com/corvane/certkv/internal/cluster/affinity"
 )
 
 func TestRequestsFollowTheAffinity(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/corvane/certkv/internal/batch"
+	"github.com/corvane/certkv/internal/encoding/batch"
 )
 
 // GetMany returns the items of keys in their order, with nil for an absent key. Each is read like by Get, so they

@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	"github.com/corvane/certkv/client/internal/transport"
-	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/cluster/body"
 )
 
 // Item is a value with its description.

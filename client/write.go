@@ -15,8 +15,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/corvane/certkv/client/internal/transport"
-	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/jsonescape"
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/encoding/jsonescape"
 )
 
 // PutOptions modify a put. A put replaces the content type, metadata and expiry along with the value.

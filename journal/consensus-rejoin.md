@@ -1,7 +1,7 @@
 # Rejoin with asynchronous writes and apply lag
 
 Raft loses committed entries if a voter forgets its log or its vote, and a node cannot tell that its disk is old. The term fence that prevents this
-(`internal/consensus/protocol/rejoin.go`) had been model-checked with synchronous writes and no apply lag. The real host has both.
+(`internal/control/consensus/protocol/rejoin.go`) had been model-checked with synchronous writes and no apply lag. The real host has both.
 
 ## What asynchrony required
 

@@ -91,8 +91,8 @@ A second checker, which also wrote none of the product, repeated the soak with n
 |---|---|---|
 | `HEAD` and `Range` are linearizable, and a range has its value's bytes | `api.md` | **added** to a quarter of the native gets |
 | Recycled buffers and early puts mix up no values | requirements | **added** log-uniform sizes from 2 KiB to 8 MiB, beside those of 200 B to 25 MiB |
-| A new token works at once, and a revoked one stops within 5 s | `guarantees.md` | **added** `scripts/soak/check-revocation.py` |
-| Bulk gets are linearizable, and a refused bulk put changes nothing | `workers-kv.md` | **added** `scripts/soak/check-bulk.py`, with one writer per key |
+| A new token works at once, and a revoked one stops within 5 s | `guarantees.md` | **added** `test/soak/check-revocation.py` |
+| Bulk gets are linearizable, and a refused bulk put changes nothing | `workers-kv.md` | **added** `test/soak/check-bulk.py`, with one writer per key |
 | HTTPS has the same guarantees | `operations.md` | 4 of the 9 gateways |
 | A gateway's graceful stop fails no request | `operations.md` | a count of lost connections in the short runs |
 | Late clock samples do not shift expiry | `guarantees.md` | `expiry-punctual`, with all control nodes paused, and with round trips of 0.8 to 3 s |

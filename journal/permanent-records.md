@@ -73,7 +73,7 @@ Counts asserted by the churn tests; no speed was measured.
 | 20,000 tenants, 100 live | 20,000 records | 100 records and under 300 history entries, also on a follower that missed all of it |
 | 32,768 tenants, 20 live, purged in random order | 32,748 tombstones | at most 21 intervals throughout |
 
-On 13 local processes, `scripts/soak/check-tenant-deletion.py` ran once for 90 s without faults: 819 purges and 104 range moves, and all 11,004 probes with a deleted or purged tenant's token got 401.
+On 13 local processes, `test/soak/check-tenant-deletion.py` ran once for 90 s without faults: 819 purges and 104 range moves, and all 11,004 probes with a deleted or purged tenant's token got 401.
 
 Of 8 deliberate defects, the first tests missed 2: a horizon that compaction reset after a restart, and a handed-over tombstone that was not saved unless its tenant had heads. Each now has a test.
 

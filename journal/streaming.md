@@ -26,7 +26,7 @@ The options in these tables were reasoned, and only the chosen ones were built.
 - An upload arrives in chunks, so a timer can move it to a file while the reader is blocked. It reserves disk space for its whole size, and can then always arrive.
 - The first version forgot bulk gets: of 30 slow ones of 24 MiB, some got 503. They and list pages now spill too, and all 30 finish.
 
-`scripts/soak/check-slow-clients.py`, one run with default settings and the temporary files in a memory file system: 2,000 downloads and 500 uploads of 25 MiB all finished.
+`test/soak/check-slow-clients.py`, one run with default settings and the temporary files in a memory file system: 2,000 downloads and 500 uploads of 25 MiB all finished.
 The gateway's resident memory peaked at 1.18 GiB, its 1 GiB cache included, and the files at about 7 GiB. The first client had a thread per transfer, and timed out by itself.
 
 ## Slow uploads and stored results

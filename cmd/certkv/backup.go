@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/corvane/certkv/client"
-	"github.com/corvane/certkv/internal/backup"
-	"github.com/corvane/certkv/internal/backup/objectstore"
-	"github.com/corvane/certkv/internal/display"
+	"github.com/corvane/certkv/internal/cli/backup"
+	"github.com/corvane/certkv/internal/cli/backup/objectstore"
+	"github.com/corvane/certkv/internal/cli/display"
 )
 
 const (

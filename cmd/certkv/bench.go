@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/corvane/certkv/internal/bench"
-	"github.com/corvane/certkv/internal/discovery"
-	"github.com/corvane/certkv/internal/localcluster"
+	"github.com/corvane/certkv/internal/cli/bench"
+	"github.com/corvane/certkv/internal/cli/discovery"
+	"github.com/corvane/certkv/internal/cli/localcluster"
 )
 
 // benchFlags holds the flags that need conversion. The others are bound to options.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane/certkv/internal/discovery"
+	"github.com/corvane/certkv/internal/cli/discovery"
 )
 
 func TestBenchRefusesInvalidFlags(t *testing.T) {

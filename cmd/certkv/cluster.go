@@ -14,9 +14,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/corvane/certkv/internal/credentials"
-	"github.com/corvane/certkv/internal/discovery"
-	"github.com/corvane/certkv/internal/localcluster"
+	"github.com/corvane/certkv/internal/cli/discovery"
+	"github.com/corvane/certkv/internal/cli/localcluster"
+	"github.com/corvane/certkv/internal/cluster/credentials"
 )
 
 func newClusterCommand() *cobra.Command {

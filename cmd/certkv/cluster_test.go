@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/discovery"
-	"github.com/corvane/certkv/internal/localcluster"
+	"github.com/corvane/certkv/internal/cli/discovery"
+	"github.com/corvane/certkv/internal/cli/localcluster"
 )
 
 func TestLocalClusterLifecycle(t *testing.T) {

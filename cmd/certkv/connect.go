@@ -10,9 +10,9 @@ import (
 
 	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/discovery"
-	"github.com/corvane/certkv/internal/display"
-	"github.com/corvane/certkv/internal/tuning"
+	"github.com/corvane/certkv/internal/cli/discovery"
+	"github.com/corvane/certkv/internal/cli/display"
+	"github.com/corvane/certkv/internal/platform/tuning"
 )
 
 // invocation is one run of a command that calls the API through a client of type Client.

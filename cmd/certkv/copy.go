@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/corvane/certkv/client"
-	"github.com/corvane/certkv/internal/display"
+	"github.com/corvane/certkv/internal/cli/display"
 )
 
 func newCopyKeyCommand() *cobra.Command {

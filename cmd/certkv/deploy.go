@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/corvane/certkv/internal/cli/deployment"
+	"github.com/corvane/certkv/internal/cluster/credentials"
 	"github.com/corvane/certkv/internal/control"
-	"github.com/corvane/certkv/internal/credentials"
-	"github.com/corvane/certkv/internal/deployment"
 )
 
 const (

@@ -10,10 +10,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/credentials"
-	"github.com/corvane/certkv/internal/deployment"
-	"github.com/corvane/certkv/internal/display"
-	"github.com/corvane/certkv/internal/fileutil"
+	"github.com/corvane/certkv/internal/cli/deployment"
+	"github.com/corvane/certkv/internal/cli/display"
+	"github.com/corvane/certkv/internal/cluster/credentials"
+	"github.com/corvane/certkv/internal/platform/fileutil"
 )
 
 const defaultSecretsDirectory = "secrets"

@@ -7,10 +7,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/corvane/certkv/client"
-	"github.com/corvane/certkv/internal/display"
-	"github.com/corvane/certkv/internal/fileutil"
-	"github.com/corvane/certkv/internal/transfer"
-	"github.com/corvane/certkv/internal/tuning"
+	"github.com/corvane/certkv/internal/cli/display"
+	"github.com/corvane/certkv/internal/cli/transfer"
+	"github.com/corvane/certkv/internal/platform/fileutil"
+	"github.com/corvane/certkv/internal/platform/tuning"
 )
 
 const (

@@ -15,8 +15,8 @@ import (
 
 	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/discovery"
-	"github.com/corvane/certkv/internal/transfer"
+	"github.com/corvane/certkv/internal/cli/discovery"
+	"github.com/corvane/certkv/internal/cli/transfer"
 )
 
 func TestKeysOnRealCluster(t *testing.T) {

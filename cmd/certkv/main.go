@@ -13,9 +13,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/corvane/certkv/client"
-	"github.com/corvane/certkv/internal/display"
-	"github.com/corvane/certkv/internal/release"
-	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/cli/display"
+	"github.com/corvane/certkv/internal/cluster/release"
+	"github.com/corvane/certkv/internal/cluster/rpc"
 )
 
 func main() {

@@ -17,8 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/client"
-	"github.com/corvane/certkv/internal/fileutil"
-	"github.com/corvane/certkv/internal/localcluster"
+	"github.com/corvane/certkv/internal/cli/localcluster"
+	"github.com/corvane/certkv/internal/platform/fileutil"
 )
 
 const (

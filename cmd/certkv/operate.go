@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/display"
-	"github.com/corvane/certkv/internal/localcluster"
+	"github.com/corvane/certkv/internal/cli/display"
+	"github.com/corvane/certkv/internal/cli/localcluster"
 )
 
 func newStatusCommand() *cobra.Command {

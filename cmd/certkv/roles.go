@@ -10,15 +10,15 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/corvane/certkv/internal/cli/deployment"
+	"github.com/corvane/certkv/internal/cluster/credentials"
+	"github.com/corvane/certkv/internal/cluster/node"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/control"
-	"github.com/corvane/certkv/internal/credentials"
-	"github.com/corvane/certkv/internal/deployment"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/httpapi"
-	"github.com/corvane/certkv/internal/node"
-	"github.com/corvane/certkv/internal/release"
+	"github.com/corvane/certkv/internal/platform/tuning"
 	"github.com/corvane/certkv/internal/storage"
-	"github.com/corvane/certkv/internal/tuning"
 )
 
 func newControlCommand() *cobra.Command {

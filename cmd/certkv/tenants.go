@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/display"
+	"github.com/corvane/certkv/internal/cli/display"
 )
 
 func newTenantsCommand() *cobra.Command {

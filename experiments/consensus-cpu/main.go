@@ -20,11 +20,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/corvane/certkv/internal/consensus"
-	"github.com/corvane/certkv/internal/consensus/rpctransport"
-	"github.com/corvane/certkv/internal/credentials"
-	"github.com/corvane/certkv/internal/eventloop"
-	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/cluster/credentials"
+	"github.com/corvane/certkv/internal/cluster/rpc"
+	"github.com/corvane/certkv/internal/control/consensus"
+	"github.com/corvane/certkv/internal/control/consensus/rpctransport"
+	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
 const warmup = 3 * time.Second

@@ -11,13 +11,13 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/clustermap"
-	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/credentials"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/root"
-	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/storage/segment"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 const bodySize = 8

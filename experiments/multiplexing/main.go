@@ -23,7 +23,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/client"
-	"github.com/corvane/certkv/internal/batch"
+	"github.com/corvane/certkv/internal/encoding/batch"
 )
 
 const keyCount, duration = 2000, 3 * time.Second

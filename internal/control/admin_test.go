@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	api "github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/routing"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/routing"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 func TestInvalidRequestsNameTheirCauseAndChangeNothing(t *testing.T) {

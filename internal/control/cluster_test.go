@@ -18,11 +18,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	api "github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/clustermap"
-	"github.com/corvane/certkv/internal/credentials"
-	"github.com/corvane/certkv/internal/node"
-	"github.com/corvane/certkv/internal/routing"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/credentials"
+	"github.com/corvane/certkv/internal/cluster/node"
+	"github.com/corvane/certkv/internal/cluster/routing"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 const (

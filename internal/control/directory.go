@@ -15,11 +15,11 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"github.com/corvane/certkv/internal/clustermap"
-	"github.com/corvane/certkv/internal/consensus"
-	"github.com/corvane/certkv/internal/credentials"
-	"github.com/corvane/certkv/internal/fileutil"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/credentials"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/consensus"
+	"github.com/corvane/certkv/internal/platform/fileutil"
 )
 
 // The saved map tells a restarted node where its peers are before any group has a leader. The file has a

@@ -12,13 +12,13 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"github.com/corvane/certkv/internal/clustermap"
-	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/credentials"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/index"
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/control/scheduler"
-	"github.com/corvane/certkv/internal/credentials"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 const (

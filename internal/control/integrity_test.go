@@ -10,11 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	api "github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/clustermap"
-	"github.com/corvane/certkv/internal/consensus"
-	"github.com/corvane/certkv/internal/consensus/protocol"
-	"github.com/corvane/certkv/internal/credentials"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/credentials"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/consensus"
+	"github.com/corvane/certkv/internal/control/consensus/protocol"
 )
 
 // removeTenantRecords damages the root replica of a stopped member, and leaves its checksums valid.

@@ -7,12 +7,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/rangemove"
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/control/scheduler"
-	"github.com/corvane/certkv/internal/pace"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/platform/pace"
 )
 
 // TermConfig holds the dependencies of a LeaderTerm. All are required.

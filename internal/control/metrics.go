@@ -6,9 +6,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	adminapi "github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/cluster/credentials"
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/control/scheduler"
-	"github.com/corvane/certkv/internal/credentials"
 )
 
 // clusterCollector exports the state of the whole cluster while its node leads the root group.

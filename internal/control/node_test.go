@@ -14,12 +14,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	api "github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/clustermap"
-	"github.com/corvane/certkv/internal/credentials"
-	"github.com/corvane/certkv/internal/node"
-	"github.com/corvane/certkv/internal/pace"
-	"github.com/corvane/certkv/internal/routing"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/credentials"
+	"github.com/corvane/certkv/internal/cluster/node"
+	"github.com/corvane/certkv/internal/cluster/routing"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/platform/pace"
 )
 
 func TestGenesisRefusesInvalidOptions(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/corvane/certkv/internal/pace"
+	"github.com/corvane/certkv/internal/platform/pace"
 )
 
 const (

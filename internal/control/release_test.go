@@ -8,10 +8,10 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	api "github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/release"
-	"github.com/corvane/certkv/internal/routing"
-	"github.com/corvane/certkv/internal/rpc"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/release"
+	"github.com/corvane/certkv/internal/cluster/routing"
+	"github.com/corvane/certkv/internal/cluster/rpc"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 func TestClusterRefusesOlderNodeAndNewerRequest(t *testing.T) {

@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane/certkv/internal/affinity/layout"
-	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/cluster/affinity/layout"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/metering"
+	"github.com/corvane/certkv/internal/cluster/rpc"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
-	"github.com/corvane/certkv/internal/metering"
-	"github.com/corvane/certkv/internal/rpc"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 type receivedReport struct {

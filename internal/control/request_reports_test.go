@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	api "github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/clustermap"
-	"github.com/corvane/certkv/internal/metering"
-	"github.com/corvane/certkv/internal/routing"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/metering"
+	"github.com/corvane/certkv/internal/cluster/routing"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 func TestRepeatedRequestReportCountsOnce(t *testing.T) {

@@ -12,13 +12,13 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/corvane/certkv/internal/clustermap"
-	"github.com/corvane/certkv/internal/consensus"
-	"github.com/corvane/certkv/internal/consensus/salvage"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/credentials"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/consensus"
+	"github.com/corvane/certkv/internal/control/consensus/salvage"
 	"github.com/corvane/certkv/internal/control/index/state"
 	"github.com/corvane/certkv/internal/control/root"
-	"github.com/corvane/certkv/internal/credentials"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // The entries of the output directory of a salvage.

@@ -5,11 +5,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/corvane/certkv/internal/clustermap"
-	"github.com/corvane/certkv/internal/credentials"
-	"github.com/corvane/certkv/internal/routing"
-	"github.com/corvane/certkv/internal/rpc"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/credentials"
+	"github.com/corvane/certkv/internal/cluster/routing"
+	"github.com/corvane/certkv/internal/cluster/rpc"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 const (

@@ -1,7 +1,7 @@
 package gateway
 
 import (
-	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/gateway/tenants"
 )
 

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/corvane/certkv/internal/pace"
+	"github.com/corvane/certkv/internal/platform/pace"
 )
 
 const (

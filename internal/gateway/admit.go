@@ -1,9 +1,9 @@
 package gateway
 
 import (
-	"github.com/corvane/certkv/internal/clustermap"
-	"github.com/corvane/certkv/internal/fairshare"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/gateway/admission"
+	"github.com/corvane/certkv/internal/platform/fairshare"
 )
 
 // Admit makes the operation one of tenant, and waits until it may start. It refuses with 429 or 503.

@@ -1,9 +1,9 @@
 package gateway
 
 import (
-	"github.com/corvane/certkv/internal/affinity"
-	"github.com/corvane/certkv/internal/affinity/layout"
-	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/cluster/affinity"
+	"github.com/corvane/certkv/internal/cluster/affinity/layout"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
 )
 
 // FindAffinity reports false until the root leader has answered a request report. An admin token acts for many

@@ -6,11 +6,11 @@ import (
 	"io"
 	"net/http"
 
-	"github.com/corvane/certkv/internal/batch"
-	"github.com/corvane/certkv/internal/buffer"
-	"github.com/corvane/certkv/internal/clustermap"
-	"github.com/corvane/certkv/internal/fairshare"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/encoding/batch"
 	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/platform/buffer"
+	"github.com/corvane/certkv/internal/platform/fairshare"
 )
 
 // ReceiveBatch returns the frames of a batch only if all of it has arrived. size is negative if it is unknown.

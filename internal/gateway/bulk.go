@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/corvane/certkv/internal/eventloop"
 	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
 // A write waits for one commit whatever the load, so the duration of a bulk request depends on this bound.

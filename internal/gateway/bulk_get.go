@@ -4,11 +4,11 @@ import (
 	"errors"
 	"net/http"
 
-	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/bodycache"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // BulkItem is the result of GetMany for one key. Head is nil if the key is absent.

@@ -7,8 +7,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/apierror"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // A client sends one deadline with all attempts of a write, and the index keeps the result until then. So an attempt

@@ -5,10 +5,10 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/indexclient"
 	"github.com/corvane/certkv/internal/gateway/storageclient"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 var (

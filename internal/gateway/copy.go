@@ -8,11 +8,11 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/storageclient"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 var errHashUnknown = apierror.Errorf(http.StatusNotFound, "hash_unknown", "the tenant has no available value with from_hash; upload the value")

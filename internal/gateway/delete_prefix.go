@@ -3,8 +3,8 @@ package gateway
 import (
 	"sync/atomic"
 
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/apierror"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // KeyVersion names one version of a key.

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/indexclient"
-	"github.com/corvane/certkv/internal/pace"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/platform/pace"
 )
 
 // Below these sizes, storing a value again costs less than a lookup of its key, which shares its messages with the

@@ -17,6 +17,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"github.com/corvane/certkv/internal/cluster/metering"
+	"github.com/corvane/certkv/internal/cluster/node"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/bodycache"
@@ -24,10 +27,7 @@ import (
 	"github.com/corvane/certkv/internal/gateway/spool"
 	"github.com/corvane/certkv/internal/gateway/storageclient"
 	"github.com/corvane/certkv/internal/gateway/tenants"
-	"github.com/corvane/certkv/internal/metering"
-	"github.com/corvane/certkv/internal/node"
-	"github.com/corvane/certkv/internal/pace"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/platform/pace"
 )
 
 // Defaults of Options.

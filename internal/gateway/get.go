@@ -1,11 +1,11 @@
 package gateway
 
 import (
-	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/eventloop"
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/bodycache"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
 // A body that no node supplies this many times in a row, with the same head, is refused.

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
-	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 )
 

@@ -5,7 +5,7 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 const (

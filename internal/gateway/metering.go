@@ -5,10 +5,10 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/corvane/certkv/internal/clustermap"
-	"github.com/corvane/certkv/internal/metering"
-	"github.com/corvane/certkv/internal/routing"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/metering"
+	"github.com/corvane/certkv/internal/cluster/routing"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 const finalReportTimeout = 3 * time.Second

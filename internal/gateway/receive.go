@@ -5,10 +5,10 @@ import (
 	"io"
 	"net/http"
 
-	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/buffer"
+	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/spool"
+	"github.com/corvane/certkv/internal/platform/buffer"
 )
 
 // ErrBodyTooLarge reports a request body that exceeds Receiver.MaxSize.

@@ -3,8 +3,8 @@ package gateway
 import (
 	"cmp"
 
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/apierror"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // RenewExpiry gives a live key a new version with the expiry of attributes, in one log command.

@@ -1,9 +1,9 @@
 package gateway
 
 import (
-	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/bodycache"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // valueCopies has the copies of a key's small value that need no storage node. Either may be absent.

@@ -8,11 +8,11 @@ import (
 	"os"
 	"time"
 
-	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/buffer"
+	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/storageclient"
+	"github.com/corvane/certkv/internal/platform/buffer"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/corvane/certkv/internal/broadcast"
-	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/cluster/broadcast"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 )
 

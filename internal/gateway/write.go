@@ -10,11 +10,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/bodycache"
 	"github.com/corvane/certkv/internal/gateway/storageclient"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"io/fs"
 	"slices"
 
-	"github.com/corvane/certkv/internal/incarnation"
-	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/cluster/incarnation"
+	"github.com/corvane/certkv/internal/cluster/rpc"
 )
 
 // admission connects a control process's incarnation.Registry to the network, as package rpc does.

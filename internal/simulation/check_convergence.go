@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/clustermap"
-	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/root"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 const (

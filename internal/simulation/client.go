@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 const (

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // executeGet returns the key's head, which is nil for an absent key.

@@ -3,8 +3,8 @@ package simulation
 import (
 	"slices"
 
-	"github.com/corvane/certkv/internal/incarnation"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/incarnation"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 // startDuplicate starts a second machine with a control node's identity, on an empty disk or a copy. The first

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/corvane/certkv/internal/consensus/protocol"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/consensus/protocol"
 )
 
 func (w *world) requestScrubs() {

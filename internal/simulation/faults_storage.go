@@ -8,9 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/corvane/certkv/internal/consensus/wal"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/consensus/wal"
 	"github.com/corvane/certkv/internal/storage/segment"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 func (s *storageProcess) wrapFiles() vfs.FS {

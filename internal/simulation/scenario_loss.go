@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/keyspan"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
-	"github.com/corvane/certkv/internal/keyspan"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // runDeclareLost destroys a majority of a group's voters while the others lag. Acknowledged writes may be lost, so

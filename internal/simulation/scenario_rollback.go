@@ -3,8 +3,8 @@ package simulation
 import (
 	"time"
 
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // backUpAndAdvance returns copies of the disks of nodes, after a later fence has reached every node as evidence against them.

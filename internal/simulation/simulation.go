@@ -16,7 +16,7 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/corvane/certkv/internal/consensus/consensustest"
+	"github.com/corvane/certkv/internal/control/consensus/consensustest"
 )
 
 const startTimeout = 30 * time.Second

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"time"
 
-	"github.com/corvane/certkv/internal/pace"
-	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/cluster/routing"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/platform/pace"
 	"github.com/corvane/certkv/internal/storage/segment"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // minHeartbeatSpacing bounds the extra heartbeats that finished passes cause.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 // registerMetrics exposes counters that the node keeps anyway, so that requests do no work for Prometheus.

@@ -4,11 +4,11 @@ import (
 	"context"
 	"time"
 
-	"github.com/corvane/certkv/internal/clustermap"
-	"github.com/corvane/certkv/internal/routing"
-	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/routing"
+	"github.com/corvane/certkv/internal/cluster/rpc"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/storage/reconcile"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // peers implements reconcile.ReferenceLister and reconcile.BodySource over the network.

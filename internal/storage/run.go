@@ -15,16 +15,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/credentials"
-	"github.com/corvane/certkv/internal/node"
-	"github.com/corvane/certkv/internal/pace"
-	"github.com/corvane/certkv/internal/receipt"
-	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/credentials"
+	"github.com/corvane/certkv/internal/cluster/node"
+	"github.com/corvane/certkv/internal/cluster/receipt"
+	"github.com/corvane/certkv/internal/cluster/rpc"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/platform/pace"
 	"github.com/corvane/certkv/internal/storage/aio"
 	"github.com/corvane/certkv/internal/storage/historyfile"
 	"github.com/corvane/certkv/internal/storage/segment"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 const (

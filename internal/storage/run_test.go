@@ -14,15 +14,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/clustermap"
-	"github.com/corvane/certkv/internal/credentials"
-	"github.com/corvane/certkv/internal/eventloop/eventlooptest"
-	"github.com/corvane/certkv/internal/node"
-	"github.com/corvane/certkv/internal/receipt"
-	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/credentials"
+	"github.com/corvane/certkv/internal/cluster/node"
+	"github.com/corvane/certkv/internal/cluster/receipt"
+	"github.com/corvane/certkv/internal/cluster/rpc"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/platform/eventloop/eventlooptest"
 	"github.com/corvane/certkv/internal/storage/segment"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/storage/reconcile"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // sharingLister answers each request that allows it from a scan under fencedFloor, at which the groups had no heads.

@@ -3,10 +3,10 @@ package storage
 import (
 	"errors"
 
-	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/rpc"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/storage/segment"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // Upload is a valid item of a StoreBodies request. Unless it is a renewal, it has either a body that

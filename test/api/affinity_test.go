@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane/certkv/internal/affinity"
+	"github.com/corvane/certkv/internal/cluster/affinity"
 )
 
 func TestGatewayIssuesAffinityOnRequest(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 
 	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/batch"
+	"github.com/corvane/certkv/internal/encoding/batch"
 )
 
 // encodeFrames takes requests whose header and body are separated by "|".

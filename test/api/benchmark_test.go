@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/corvane/certkv/internal/buffer"
+	"github.com/corvane/certkv/internal/platform/buffer"
 )
 
 // measureClusterCPU returns the time that the threads of all nodes have run.

@@ -21,7 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/localcluster"
+	"github.com/corvane/certkv/internal/cli/localcluster"
 	"github.com/corvane/certkv/test/testcluster"
 )
 

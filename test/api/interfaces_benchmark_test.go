@@ -18,8 +18,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane/certkv/client"
-	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/transfer"
+	"github.com/corvane/certkv/internal/cli/transfer"
+	"github.com/corvane/certkv/internal/cluster/body"
 )
 
 // dataset describes the values of a comparison.

@@ -17,8 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/credentials"
-	"github.com/corvane/certkv/internal/localcluster"
+	"github.com/corvane/certkv/internal/cli/localcluster"
+	"github.com/corvane/certkv/internal/cluster/credentials"
 )
 
 func TestMonitoringTokenOpensOnlyMetricsAndStatus(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
 
-	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/cluster/credentials"
 )
 
 var (

@@ -19,8 +19,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane/certkv/internal/affinity"
-	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/cluster/affinity"
+	"github.com/corvane/certkv/internal/cluster/body"
 )
 
 // httpsEndpoint is a proxy or a gateway that a test has started.

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/cluster/body"
 )
 
 const formType = "multipart/form-data; boundary=boundary"

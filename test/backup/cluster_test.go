@@ -9,9 +9,9 @@ import (
 
 	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/backup"
-	"github.com/corvane/certkv/internal/backup/objectstore"
-	"github.com/corvane/certkv/internal/pipeline"
+	"github.com/corvane/certkv/internal/cli/backup"
+	"github.com/corvane/certkv/internal/cli/backup/objectstore"
+	"github.com/corvane/certkv/internal/cli/pipeline"
 	"github.com/corvane/certkv/test/testcluster"
 )
 

@@ -13,7 +13,7 @@ import (
 
 	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/backup"
+	"github.com/corvane/certkv/internal/cli/backup"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane/certkv/client"
-	"github.com/corvane/certkv/internal/backup"
+	"github.com/corvane/certkv/internal/cli/backup"
 )
 
 func TestRestoreIntoTheRunningCluster(t *testing.T) {

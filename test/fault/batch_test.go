@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/corvane/certkv/internal/pace"
+	"github.com/corvane/certkv/internal/platform/pace"
 	"github.com/corvane/certkv/test/history"
 	"github.com/corvane/certkv/test/testcluster"
 )

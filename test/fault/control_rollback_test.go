@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/deployment"
+	"github.com/corvane/certkv/internal/cli/deployment"
 	"github.com/corvane/certkv/internal/storage/historyfile"
 	"github.com/corvane/certkv/test/testcluster"
 )

@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane/certkv/internal/credentials"
-	"github.com/corvane/certkv/internal/deployment"
+	"github.com/corvane/certkv/internal/cli/deployment"
+	"github.com/corvane/certkv/internal/cluster/credentials"
 	"github.com/corvane/certkv/test/testcluster"
 )
 

@@ -109,7 +109,7 @@ func TestFullLoadCausesNoElection(t *testing.T) {
 	})
 }
 
-// The report's gaps show how long each failover took. TestFailoverTakesLessThanOneSecond in internal/consensus bounds it in virtual time.
+// The report's gaps show how long each failover took. TestFailoverTakesLessThanOneSecond in internal/control/consensus bounds it in virtual time.
 func TestFailoverWithSlowRoundTrips(t *testing.T) {
 	testcluster.RequireFullSuite(t)
 	runScenario(t, func(s *scenario) {

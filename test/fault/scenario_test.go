@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/corvane/certkv/internal/chunkcache"
-	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/cluster/credentials"
+	"github.com/corvane/certkv/internal/platform/chunkcache"
 	"github.com/corvane/certkv/test/history"
 	"github.com/corvane/certkv/test/testcluster"
 )

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/client"
-	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/test/history"
 	"github.com/corvane/certkv/test/testcluster"
 )

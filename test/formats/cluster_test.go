@@ -15,10 +15,10 @@ import (
 
 	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/cluster/credentials"
+	"github.com/corvane/certkv/internal/cluster/node"
 	"github.com/corvane/certkv/internal/control"
-	"github.com/corvane/certkv/internal/credentials"
 	"github.com/corvane/certkv/internal/gateway/httpapi"
-	"github.com/corvane/certkv/internal/node"
 	"github.com/corvane/certkv/internal/storage"
 )
 

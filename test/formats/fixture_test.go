@@ -19,7 +19,7 @@ import (
 
 	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/cluster/credentials"
 )
 
 const manifestName = "manifest.json"

@@ -11,10 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/client"
-	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/credentials"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/storage/segment"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // fixturePaths has the archives of every frozen format version. None may ever be changed or dropped.

@@ -22,9 +22,9 @@ import (
 
 	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/credentials"
 	"github.com/corvane/certkv/internal/control"
-	"github.com/corvane/certkv/internal/credentials"
 )
 
 const (

@@ -3,7 +3,7 @@ package history
 import (
 	"net/http"
 
-	"github.com/corvane/certkv/internal/batch"
+	"github.com/corvane/certkv/internal/encoding/batch"
 )
 
 // BatchDriver is NativeDriver with every operation that fits a frame sent through POST /v1/batch.

@@ -28,8 +28,8 @@ var defects = []defect{
 	{
 		name: "stale read from a deposed leader", scenario: "TestLeaderCutOffFromVoters", expected: []history.Promise{history.PromiseLinearizable},
 		substitutions: []substitution{
-			{"consensus/protocol/node.go", "CheckQuorum: true", "CheckQuorum: false"},
-			{"consensus/clock.go", "age <= sampleLifetimeTicks*h.options.TickInterval", "age >= 0"},
+			{"control/consensus/protocol/node.go", "CheckQuorum: true", "CheckQuorum: false"},
+			{"control/consensus/clock.go", "age <= sampleLifetimeTicks*h.options.TickInterval", "age >= 0"},
 			{"gateway/indexclient/read_round.go", "return confirmedCount > len(response.Voters)/2", "return confirmedCount > 0"},
 			{"control/index/lookup.go", "g.replica.ReadBarrier(func(err error) { l.readCache(classifyError(err)) })", "l.readCache(nil)"},
 		},
@@ -47,12 +47,12 @@ var defects = []defect{
 	},
 	{
 		name: "acknowledgement on one copy", scenario: "TestOneStorageDomainAcknowledgesNoPut", expected: []history.Promise{history.PromiseCopies},
-		substitutions: []substitution{{"clustermap/map.go", "MinDomainCount = 2", "MinDomainCount = 1"}},
+		substitutions: []substitution{{"cluster/clustermap/map.go", "MinDomainCount = 2", "MinDomainCount = 1"}},
 	},
 	{
 		name: "skipped rejoin", scenario: "TestForgetfulVoterJoinsStaleMinority/rollback", expected: []history.Promise{history.PromiseDurable},
 		substitutions: []substitution{{
-			"consensus/protocol/rejoin.go", "	if r.poll.NeedsConfirmation && !n.isConfirmedByAllVoters() {",
+			"control/consensus/protocol/rejoin.go", "	if r.poll.NeedsConfirmation && !n.isConfirmedByAllVoters() {",
 			"	if n.membership.Index != 0 {\nr.isActive, r.isCaughtUp = true, true\nreturn\n}\nif r.poll.NeedsConfirmation && !n.isConfirmedByAllVoters() {",
 		}},
 	},
@@ -74,7 +74,7 @@ var defects = []defect{
 	},
 	{
 		name: "missing fsync of the log", scenario: "TestPowerLoss", expected: []history.Promise{history.PromiseDurable},
-		substitutions: []substitution{{"consensus/wal/wal.go", "	return file.SyncData()\n", "	return nil\n"}},
+		substitutions: []substitution{{"control/consensus/wal/wal.go", "	return file.SyncData()\n", "	return nil\n"}},
 	},
 	{
 		name: "collection without pins", scenario: "TestCollectionWithLongPauses", expected: lostBody,

@@ -16,12 +16,12 @@ var removedSafeguards = []struct {
 	removal                     substitution
 }{
 	{
-		"comparison with the committed log", "consensus", "TestConflictHaltsTheGroupUntilOneHistoryIsDeclaredLost",
-		substitution{"consensus/protocol/node.go", "if n.contradictsCommittedLog(m) {", "if false {"},
+		"comparison with the committed log", "control/consensus", "TestConflictHaltsTheGroupUntilOneHistoryIsDeclaredLost",
+		substitution{"control/consensus/protocol/node.go", "if n.contradictsCommittedLog(m) {", "if false {"},
 	},
 	{
-		"comparison of a snapshot's terms", "consensus", "TestSnapshotOfAnotherHistoryIsNotInstalled",
-		substitution{"consensus/term_records.go", "term != committed.Term", "false"},
+		"comparison of a snapshot's terms", "control/consensus", "TestSnapshotOfAnotherHistoryIsNotInstalled",
+		substitution{"control/consensus/term_records.go", "term != committed.Term", "false"},
 	},
 	{
 		"expiry of a client's deadline", "gateway", "TestIndexGetsTheClientsDeadline",
@@ -33,11 +33,11 @@ var removedSafeguards = []struct {
 	},
 	{
 		"wait in a socket's buffer", "socket", "TestWaitInSocketBufferCountsUntilItsRequestEnds",
-		substitution{"socket/arrival.go", "min(c.age.lastSince, c.age.lastReadAt-c.age.maxWait)", "c.age.lastReadAt"},
+		substitution{"platform/socket/arrival.go", "min(c.age.lastSince, c.age.lastReadAt-c.age.maxWait)", "c.age.lastReadAt"},
 	},
 	{
 		"wait in the accept queue", "socket", "TestWaitInAcceptQueueCounts",
-		substitution{"socket/arrival.go", "queuedSince = a.pendingSince", "queuedSince = 0"},
+		substitution{"platform/socket/arrival.go", "queuedSince = a.pendingSince", "queuedSince = 0"},
 	},
 	{
 		"confirmation of a tenant's name", "gateway/tenants", "TestKnownNameIsConfirmedBeforeUse",
@@ -53,7 +53,7 @@ var removedSafeguards = []struct {
 	},
 	{
 		"branch id of a history point", "control/root", "TestHistoryIsContradictedOnlyByPointsThatItLacks",
-		substitution{"clustermap/history.go", " && branches[index].Id == point.BranchId", ""},
+		substitution{"cluster/clustermap/history.go", " && branches[index].Id == point.BranchId", ""},
 	},
 	{
 		"previous floor of a fence", "control/index", "TestGroupWithoutThePublishedFloorRefusesRequestsAndFences",
@@ -73,15 +73,15 @@ var removedSafeguards = []struct {
 	},
 	{
 		"check for unknown fields", "control/index", "TestApplyFailsOnEntryOfLaterRelease",
-		substitution{"wire/known.go", "layout.unknownIndex >= 0 &&", "false &&"},
+		substitution{"cluster/wire/known.go", "layout.unknownIndex >= 0 &&", "false &&"},
 	},
 	{
 		"check of requests for unknown fields", "control", "TestClusterRefusesOlderNodeAndNewerRequest",
 		substitution{"control/index/service.go", "wire.CheckRequest(request)", "error(nil)"},
 	},
 	{
-		"gaps that hide older values in a salvage", "consensus/salvage", "TestRandomDamageNeverExposesAnOlderValue",
-		substitution{"consensus/salvage/scan.go", "span.sequence >= r.sequence", "false"},
+		"gaps that hide older values in a salvage", "control/consensus/salvage", "TestRandomDamageNeverExposesAnOlderValue",
+		substitution{"control/consensus/salvage/scan.go", "span.sequence >= r.sequence", "false"},
 	},
 	{
 		"pins after a restart", "storage", "TestRestartedNodeKeepsUnlistedCopiesUntilTheNextFence",
@@ -108,12 +108,12 @@ var removedSafeguards = []struct {
 		substitution{"control/confirm_deletion.go", "&& !current.IsTrusted()", "&& false"},
 	},
 	{
-		"independent replicas before a rebuild", "consensus", "TestEqualCopiesOfAnInconsistentStoreConflict",
-		substitution{"consensus/rebuild.go", "t.listIndependent(filterVoters(scanned, isEqual))", "filterVoters(scanned, isEqual)"},
+		"independent replicas before a rebuild", "control/consensus", "TestEqualCopiesOfAnInconsistentStoreConflict",
+		substitution{"control/consensus/rebuild.go", "t.listIndependent(filterVoters(scanned, isEqual))", "filterVoters(scanned, isEqual)"},
 	},
 	{
-		"veto of a consistent store against a rebuild", "consensus", "TestInconsistentMajorityReplacesNoConsistentStore",
-		substitution{"consensus/rebuild.go", "!isEqual(id) && !t.latest[id].IsInconsistent", "false"},
+		"veto of a consistent store against a rebuild", "control/consensus", "TestInconsistentMajorityReplacesNoConsistentStore",
+		substitution{"control/consensus/rebuild.go", "!isEqual(id) && !t.latest[id].IsInconsistent", "false"},
 	},
 	{
 		"confirmation of drops", "storage", "TestMapOfDamagedRootReplicaDropsNoPlacementGroup",
@@ -176,52 +176,52 @@ var removedSafeguards = []struct {
 		substitution{"control/index/state/apply_time.go", "isStep && IsServingExports(move)", "isStep && isRewind && IsServingExports(move)"},
 	},
 	{
-		"round trip of clock samples", "consensus", "TestLastingDelayDoesNotSetMedianTimeBack",
-		substitution{"consensus/clock.go", " && roundTrip <= maxProbeRoundTrip", ""},
+		"round trip of clock samples", "control/consensus", "TestLastingDelayDoesNotSetMedianTimeBack",
+		substitution{"control/consensus/clock.go", " && roundTrip <= maxProbeRoundTrip", ""},
 	},
 	{
-		"verification of the MANIFEST", "consensus", "TestEveryDamageOfAManifestIsRefused",
-		substitution{"consensus/store.go", "err = verifyCurrentManifest(h.options.FS, path)", ""},
+		"verification of the MANIFEST", "control/consensus", "TestEveryDamageOfAManifestIsRefused",
+		substitution{"control/consensus/store.go", "err = verifyCurrentManifest(h.options.FS, path)", ""},
 	},
 	{
-		"report of failed table reads", "consensus", "TestFailedTableReadReplacesTheLeader",
-		substitution{"consensus/table_reads.go", "m.reportDamage(path, err)", ""},
+		"report of failed table reads", "control/consensus", "TestFailedTableReadReplacesTheLeader",
+		substitution{"control/consensus/table_reads.go", "m.reportDamage(path, err)", ""},
 	},
 	{
-		"scrub of table files", "consensus", "TestScrubReplacesOnlyTheDamagedReplica",
-		substitution{"consensus/scrub_scan.go", "reader.ValidateBlockChecksums(), ", ""},
+		"scrub of table files", "control/consensus", "TestScrubReplacesOnlyTheDamagedReplica",
+		substitution{"control/consensus/scrub_scan.go", "reader.ValidateBlockChecksums(), ", ""},
 	},
 	{
-		"majority of digests", "consensus", "TestNoReplicaIsReplacedWithoutAMajorityOfDigests",
-		substitution{"consensus/digests.go", "return t.hasMajority(other, voters) ||", "return hasHash(other) ||"},
+		"majority of digests", "control/consensus", "TestNoReplicaIsReplacedWithoutAMajorityOfDigests",
+		substitution{"control/consensus/digests.go", "return t.hasMajority(other, voters) ||", "return hasHash(other) ||"},
 	},
 	{
-		"scrub before a snapshot", "consensus", "TestSnapshotDoesNotSpreadAWrongRecord",
-		substitution{"consensus/snapshot_send.go", "!r.scrub.admitSnapshot(to, r.Status().Membership.ListVoters())", "false"},
+		"scrub before a snapshot", "control/consensus", "TestSnapshotDoesNotSpreadAWrongRecord",
+		substitution{"control/consensus/snapshot_send.go", "!r.scrub.admitSnapshot(to, r.Status().Membership.ListVoters())", "false"},
 	},
 	{
-		"mark of unconfirmed snapshots", "consensus", "TestUnconfirmedSnapshotDoesNotOutvoteAnIntactReplica",
-		substitution{"consensus/snapshot_gate.go", "s.digests.addUnconfirmedCopy(receiverID, s.scannedIndex)", ""},
+		"mark of unconfirmed snapshots", "control/consensus", "TestUnconfirmedSnapshotDoesNotOutvoteAnIntactReplica",
+		substitution{"control/consensus/snapshot_gate.go", "s.digests.addUnconfirmedCopy(receiverID, s.scannedIndex)", ""},
 	},
 	{
-		"check of the log file after a sync", "consensus", "TestHostWithoutItsDirectoryAcknowledgesNothing",
-		substitution{"consensus/log_writer.go", ", h.checkLogFile())", ")"},
+		"check of the log file after a sync", "control/consensus", "TestHostWithoutItsDirectoryAcknowledgesNothing",
+		substitution{"control/consensus/log_writer.go", ", h.checkLogFile())", ")"},
 	},
 	{
 		"incarnations before Raft messages", "incarnation", "TestPeerLearnsOfSuccessorBeforeTheNextMessage",
-		substitution{"rpc/client_connection.go", "version != c.greetedVersion {", "false {"},
+		substitution{"cluster/rpc/client_connection.go", "version != c.greetedVersion {", "false {"},
 	},
 	{
 		"incarnation check of open connections", "incarnation", "TestSupersededProcessIsRefusedOnOpenConnections",
-		substitution{"rpc/admission.go", "version != s.authorizedVersion.Load() {", "false {"},
+		substitution{"cluster/rpc/admission.go", "version != s.authorizedVersion.Load() {", "false {"},
 	},
 	{
 		"saved incarnations", "incarnation", "TestRestartedPeerStillRefusesSupersededProcess",
-		substitution{"incarnation/handshake.go", "[peer.NodeID].GetId() == incarnation {", "[peer.NodeID] != nil {"},
+		substitution{"cluster/incarnation/handshake.go", "[peer.NodeID].GetId() == incarnation {", "[peer.NodeID] != nil {"},
 	},
 	{
 		"probes of a copied cluster's original", "incarnation", "TestRunningCopiesOfClusterRefuseEachOther",
-		substitution{"incarnation/probe.go", "return <-conflicts", "return nil"},
+		substitution{"cluster/incarnation/probe.go", "return <-conflicts", "return nil"},
 	},
 }
 

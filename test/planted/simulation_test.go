@@ -25,11 +25,11 @@ var simulatedDefects = []struct {
 	},
 	{
 		"wrong replica is kept", "wrong-heads", simulation.ReplicaIntegrity,
-		substitution{"consensus/scrub.go", "digests.shouldReplaceStore(voters) &&", "false &&"},
+		substitution{"control/consensus/scrub.go", "digests.shouldReplaceStore(voters) &&", "false &&"},
 	},
 	{
 		"superseded process is admitted", "", simulation.OneProcess,
-		substitution{"incarnation/registry.go", "newest.GetId() != incarnation {", "false {"},
+		substitution{"cluster/incarnation/registry.go", "newest.GetId() != incarnation {", "false {"},
 	},
 	{
 		"index serves an unverified history", "control-rollback", simulation.NoResurrection,
@@ -37,7 +37,7 @@ var simulatedDefects = []struct {
 	},
 	{
 		"group with two histories continues", "overlapping-rollbacks", simulation.ControlHistory,
-		substitution{"consensus/protocol/node.go", "if n.contradictsCommittedLog(m) {", "if false {"},
+		substitution{"control/consensus/protocol/node.go", "if n.contradictsCommittedLog(m) {", "if false {"},
 	},
 	{
 		"route repair reuses versions", "declare-lost", simulation.ControlHistory,

@@ -13,7 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/corvane/certkv/internal/affinity"
+	"github.com/corvane/certkv/internal/cluster/affinity"
 )
 
 type attemptResult struct {

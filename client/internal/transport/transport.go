@@ -16,8 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/corvane/certkv/internal/affinity"
-	"github.com/corvane/certkv/internal/batch"
+	"github.com/corvane/certkv/internal/cluster/affinity"
+	"github.com/corvane/certkv/internal/encoding/batch"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"encoding/json"
 	"net/http"
 
+	"github.com/corvane/certkv/internal/cluster/credentials"
+	"github.com/corvane/certkv/internal/cluster/routing"
 	"github.com/corvane/certkv/internal/control/root"
-	"github.com/corvane/certkv/internal/credentials"
-	"github.com/corvane/certkv/internal/routing"
 )
 
 // call is one authenticated request.

@@ -1,7 +1,7 @@
 package admin
 
 import (
-	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/control/root"
 )
 

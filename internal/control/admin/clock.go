@@ -9,10 +9,10 @@ import (
 	"time"
 
 	api "github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/broadcast"
+	"github.com/corvane/certkv/internal/cluster/broadcast"
+	"github.com/corvane/certkv/internal/cluster/rpc"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
-	"github.com/corvane/certkv/internal/rpc"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 const confirmTimeTimeout = 3 * time.Second

@@ -6,10 +6,10 @@ import (
 	"net/http"
 
 	api "github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/cluster/keyspan"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/control/scheduler"
-	"github.com/corvane/certkv/internal/keyspan"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 func addGroup(c *call) (int, any, error) {

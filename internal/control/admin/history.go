@@ -6,9 +6,9 @@ import (
 	"net/http"
 
 	api "github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/cluster/routing"
 	"github.com/corvane/certkv/internal/control/root"
-	"github.com/corvane/certkv/internal/pace"
-	"github.com/corvane/certkv/internal/routing"
+	"github.com/corvane/certkv/internal/platform/pace"
 )
 
 const rollbackWarning = "The control layer continues from its current state. The puts, deletes, tenants and tokens that it lacks are lost: " +

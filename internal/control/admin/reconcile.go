@@ -10,10 +10,10 @@ import (
 	"time"
 
 	api "github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/broadcast"
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/broadcast"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/scheduler"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // RevocationTimeout bounds the wait for a revocation to spread. It lets a control node notice that the node

@@ -3,8 +3,8 @@ package admin
 import (
 	"fmt"
 
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/rangemove"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // listRouteProblems describes a route repair that has not finished.

@@ -3,7 +3,7 @@ package admin
 import (
 	"fmt"
 
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 // listSuspensions describes the groups that have a leader but serve no key. The root group may not know of them yet.

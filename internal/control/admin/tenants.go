@@ -16,9 +16,9 @@ import (
 	"unicode/utf8"
 
 	api "github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/broadcast"
+	"github.com/corvane/certkv/internal/cluster/broadcast"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 const usageTimeout = 2 * time.Second

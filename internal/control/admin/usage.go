@@ -8,7 +8,7 @@ import (
 	"strconv"
 
 	api "github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/broadcast"
+	"github.com/corvane/certkv/internal/cluster/broadcast"
 	"github.com/corvane/certkv/internal/control/root"
 )
 

@@ -16,11 +16,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index"
 	"github.com/corvane/certkv/internal/control/index/indextest"
-	"github.com/corvane/certkv/internal/tuning"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/platform/tuning"
 )
 
 var (

@@ -4,9 +4,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/corvane/certkv/internal/cluster/rpc"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/state"
-	"github.com/corvane/certkv/internal/rpc"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // leaderClock continues the group's elapsed time and accepted clock with this node's monotonic clock, for one term.

@@ -1,8 +1,8 @@
 package index
 
 import (
-	"github.com/corvane/certkv/internal/rpc"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/rpc"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 // RaiseEpochFloor serves wire.RaiseEpochFloor.

@@ -3,11 +3,11 @@ package index
 import (
 	"time"
 
-	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/cluster/rpc"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/index/state"
-	"github.com/corvane/certkv/internal/pace"
-	"github.com/corvane/certkv/internal/rpc"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/platform/pace"
 )
 
 const (

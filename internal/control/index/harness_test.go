@@ -10,12 +10,12 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/clustermap"
-	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/receipt"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/index/state"
-	"github.com/corvane/certkv/internal/receipt"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 const (

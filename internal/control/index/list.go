@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane/certkv/internal/buffer"
+	"github.com/corvane/certkv/internal/cluster/rpc"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/state"
 	"github.com/corvane/certkv/internal/control/index/store"
-	"github.com/corvane/certkv/internal/rpc"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/platform/buffer"
 )
 
 // ListKeys serves wire.ListKeys. The response is valid until reply returns. If the caller has confirmed the term and the

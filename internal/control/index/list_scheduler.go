@@ -3,8 +3,8 @@ package index
 import (
 	"time"
 
-	"github.com/corvane/certkv/internal/fairshare"
-	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/cluster/rpc"
+	"github.com/corvane/certkv/internal/platform/fairshare"
 )
 
 // maxQueuedListsPerWorker bounds one tenant's queue.

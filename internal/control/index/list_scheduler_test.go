@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane/certkv/internal/keyspan"
-	"github.com/corvane/certkv/internal/rpc"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/keyspan"
+	"github.com/corvane/certkv/internal/cluster/rpc"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 func TestListOvertakesAnotherTenantsBacklog(t *testing.T) {

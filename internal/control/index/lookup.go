@@ -3,10 +3,10 @@ package index
 import (
 	"slices"
 
-	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/index/state"
 	"github.com/corvane/certkv/internal/control/index/store"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // Lookup serves wire.Lookup. If the caller confirms the term and all keys are cached, it replies

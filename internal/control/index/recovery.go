@@ -1,7 +1,7 @@
 package index
 
 import (
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 // RepairGroup serves wire.RepairGroup.

@@ -4,9 +4,9 @@ import (
 	"hash/maphash"
 	"sync"
 
-	"github.com/corvane/certkv/internal/chunkcache"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/store"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/platform/chunkcache"
 )
 
 const (

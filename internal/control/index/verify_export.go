@@ -3,9 +3,9 @@ package index
 import (
 	"cmp"
 
+	"github.com/corvane/certkv/internal/cluster/rpc"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/state"
-	"github.com/corvane/certkv/internal/rpc"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // VerifyExport serves wire.VerifyExport, on any replica. It fails with rpc.CodeInvalid if the chunk differs from the

@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane/certkv/internal/consensus"
-	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/cluster/rpc"
+	"github.com/corvane/certkv/internal/control/consensus"
 )
 
 func TestThrottledPoolRefusesJobsAsBusyUntilItsQueueHasCapacity(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"math"
 	"slices"
 
-	"github.com/corvane/certkv/internal/clustermap"
-	"github.com/corvane/certkv/internal/keyspan"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/keyspan"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 // planCellMoves balances each cell before it moves anything between cells, first by load and then by size. So a

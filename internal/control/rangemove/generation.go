@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 // startGeneration first requires every group to report that it is not rolled back. A generation erases that

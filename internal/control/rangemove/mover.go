@@ -14,11 +14,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane/certkv/internal/clustermap"
-	"github.com/corvane/certkv/internal/consensus"
-	"github.com/corvane/certkv/internal/keyspan"
-	"github.com/corvane/certkv/internal/pace"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/keyspan"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/consensus"
+	"github.com/corvane/certkv/internal/platform/pace"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane/certkv/internal/keyspan"
-	"github.com/corvane/certkv/internal/pace"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/keyspan"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/platform/pace"
 )
 
 const (

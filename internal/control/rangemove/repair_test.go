@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane/certkv/internal/cluster/keyspan"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index"
-	"github.com/corvane/certkv/internal/keyspan"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 const firstRepairNumber = 1 << wire.GenerationNumberShift

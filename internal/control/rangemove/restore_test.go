@@ -8,10 +8,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane/certkv/internal/consensus"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/index/state"
 	"github.com/corvane/certkv/internal/control/index/store"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 var appliedBounds = store.Bounds{Lower: []byte(consensus.AppliedKey), Upper: []byte(consensus.AppliedKey + "\x00")}

@@ -3,7 +3,7 @@ package root
 import (
 	"math"
 
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 // raiseFeatureLevel enables what every node supports. A node that is down counts, because it may return unchanged.

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/corvane/certkv/internal/clustermap"
-	"github.com/corvane/certkv/internal/consensus"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/consensus"
 )
 
 // MaxIndexGroups bounds the groups that every fence and reference list must reach.

@@ -3,8 +3,8 @@ package root
 import (
 	"slices"
 
-	"github.com/corvane/certkv/internal/clustermap"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 // editHistory returns a writable copy of the history, which shares its branches.

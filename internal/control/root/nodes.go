@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/corvane/certkv/internal/fileutil"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/platform/fileutil"
 )
 
 // lossIncrement exceeds the epochs, tenant versions and tenant serial numbers that lost voters can have issued without the survivors.

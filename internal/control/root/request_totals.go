@@ -4,8 +4,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/corvane/certkv/internal/metering"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/metering"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 const (

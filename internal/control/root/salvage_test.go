@@ -6,9 +6,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane/certkv/internal/consensus"
-	"github.com/corvane/certkv/internal/consensus/salvage"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/consensus"
+	"github.com/corvane/certkv/internal/control/consensus/salvage"
 )
 
 func TestSalvageNeedsTheMapButNoProgressOrCurrentTenant(t *testing.T) {

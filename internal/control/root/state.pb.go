@@ -7,7 +7,7 @@
 package root
 
 import (
-	wire "github.com/corvane/certkv/internal/wire"
+	wire "github.com/corvane/certkv/internal/cluster/wire"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -2264,7 +2264,7 @@ var File_internal_control_root_state_proto protoreflect.FileDescriptor
 
 const file_internal_control_root_state_proto_rawDesc = "" +
 	"\n" +
-	"!internal/control/root/state.proto\x12\vcertkv.root\x1a\x17internal/wire/map.proto\x1a\x1cinternal/wire/metering.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1ainternal/wire/tenant.proto\"\xe2\x04\n" +
+	"!internal/control/root/state.proto\x12\vcertkv.root\x1a\x1finternal/cluster/wire/map.proto\x1a$internal/cluster/wire/metering.proto\x1a$internal/cluster/wire/recovery.proto\x1a\"internal/cluster/wire/tenant.proto\"\xe2\x04\n" +
 	"\x06Header\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +

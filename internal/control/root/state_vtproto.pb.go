@@ -7,7 +7,7 @@ package root
 import (
 	binary "encoding/binary"
 	fmt "fmt"
-	wirepb "github.com/corvane/certkv/internal/wire"
+	wirepb "github.com/corvane/certkv/internal/cluster/wire"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/corvane/certkv/internal/clustermap"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 const maxTokens = 64

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/control/root"
 )
 

@@ -5,9 +5,9 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // cellSize leaves a cell one node more than a group has voters, so that it can replace a voter by itself.

@@ -4,9 +4,9 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // CheckDrain refuses a drain that cannot finish, because the other nodes of that role span too few

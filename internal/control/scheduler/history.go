@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // historyReports holds what the heartbeats of this term have said about the history, by node id.

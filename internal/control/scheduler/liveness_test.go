@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 func (s *simulation) getStateName(node *simulatedNode) string {

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/clustermap"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 // maxMissingBytes bounds the hashes of all shortfalls. Beyond it, a shortfall keeps only its count.

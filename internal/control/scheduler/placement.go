@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/control/root"
 )
 

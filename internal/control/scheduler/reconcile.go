@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 const maxOrders = 4096

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 var smallShape = clusterShape{domainCount: 6, controlCount: 6, storageCount: 6, placementGroupCount: 256}

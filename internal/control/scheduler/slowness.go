@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 func (s *simulation) addGateway(nodeID uint32, counts ...*wire.StoreCounts) *simulatedNode {

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // BuildStatus returns the cluster's status, without the Raft groups, the settings and the tenant count.

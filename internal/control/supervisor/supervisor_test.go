@@ -9,12 +9,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane/certkv/internal/clustermap"
-	"github.com/corvane/certkv/internal/consensus"
-	"github.com/corvane/certkv/internal/consensus/consensustest"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/consensus"
+	"github.com/corvane/certkv/internal/control/consensus/consensustest"
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/control/supervisor"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 func startSupervisor(t *testing.T, simulator *consensustest.Simulator, maps *clustermap.Holder, nodeID uint32) *supervisor.Supervisor {

@@ -12,10 +12,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
-	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/eventloop"
-	"github.com/corvane/certkv/internal/fairshare"
+	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/platform/eventloop"
+	"github.com/corvane/certkv/internal/platform/fairshare"
 )
 
 const (

@@ -1,6 +1,6 @@
 package admission
 
-import "github.com/corvane/certkv/internal/fairshare"
+import "github.com/corvane/certkv/internal/platform/fairshare"
 
 // Refused operations keep their responses until those are sent, so this many frames count as one request in progress.
 const framesPerRequest = 8

@@ -1,6 +1,6 @@
 package admission
 
-import "github.com/corvane/certkv/internal/fairshare"
+import "github.com/corvane/certkv/internal/platform/fairshare"
 
 const (
 	// The two nodes handle a burst of this many keys in about 2 ms, during which lookups wait.

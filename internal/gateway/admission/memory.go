@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/corvane/certkv/internal/fairshare"
+	"github.com/corvane/certkv/internal/platform/fairshare"
 )
 
 // GetMaxReservation returns the most memory that one request can reserve.

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/corvane/certkv/internal/eventloop"
+	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
-	"github.com/corvane/certkv/internal/eventloop"
+	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
 func TestBacklogStartsInTurnsAndOnlyItsTenantIsRefused(t *testing.T) {

@@ -3,7 +3,7 @@ package bodycache
 import (
 	"math"
 
-	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/cluster/body"
 )
 
 // classCache caches the bodies of one range of sizes.

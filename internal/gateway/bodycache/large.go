@@ -3,8 +3,8 @@ package bodycache
 import (
 	"github.com/maypok86/otter/v2"
 
-	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/buffer"
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/platform/buffer"
 )
 
 // largeBodies evicts by frequency, and keeps each body in an allocation of its own.

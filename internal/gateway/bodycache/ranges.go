@@ -1,6 +1,6 @@
 package bodycache
 
-import "github.com/corvane/certkv/internal/body"
+import "github.com/corvane/certkv/internal/cluster/body"
 
 const (
 	// MaxWholeSize is the size up to which a body is one piece.

@@ -4,8 +4,8 @@ import (
 	"hash/maphash"
 	"sync"
 
-	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/chunkcache"
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/platform/chunkcache"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/corvane/certkv/internal/node"
-	"github.com/corvane/certkv/internal/pace"
+	"github.com/corvane/certkv/internal/cluster/node"
+	"github.com/corvane/certkv/internal/platform/pace"
 )
 
 const (

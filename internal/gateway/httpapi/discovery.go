@@ -5,10 +5,10 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/corvane/certkv/internal/credentials"
+	"github.com/corvane/certkv/internal/cluster/credentials"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 const scrapeTargetsPath = "/v1/admin/scrape-targets"

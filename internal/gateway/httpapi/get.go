@@ -11,14 +11,14 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/corvane/certkv/internal/batch"
-	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/eventloop"
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/encoding/batch"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
 // pendingGet is a get or a head request that waits for its lookup. It has what the response needs of the request's header.

@@ -5,8 +5,8 @@ import (
 	"io"
 	"net/http"
 
-	"github.com/corvane/certkv/internal/affinity"
-	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/cluster/affinity"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/apierror"

@@ -11,12 +11,12 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/corvane/certkv/internal/batch"
-	"github.com/corvane/certkv/internal/buffer"
-	"github.com/corvane/certkv/internal/eventloop"
-	"github.com/corvane/certkv/internal/fairshare"
+	"github.com/corvane/certkv/internal/encoding/batch"
 	"github.com/corvane/certkv/internal/gateway"
-	"github.com/corvane/certkv/internal/socket"
+	"github.com/corvane/certkv/internal/platform/buffer"
+	"github.com/corvane/certkv/internal/platform/eventloop"
+	"github.com/corvane/certkv/internal/platform/fairshare"
+	"github.com/corvane/certkv/internal/platform/socket"
 )
 
 // responseChunkBytes is the size of the buffers in which response frames wait to be sent.

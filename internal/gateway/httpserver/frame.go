@@ -7,7 +7,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/corvane/certkv/internal/batch"
+	"github.com/corvane/certkv/internal/encoding/batch"
 )
 
 var lineEnd = []byte("\r\n")

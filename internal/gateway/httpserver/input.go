@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/corvane/certkv/internal/socket"
+	"github.com/corvane/certkv/internal/platform/socket"
 )
 
 var (

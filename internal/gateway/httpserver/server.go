@@ -12,8 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/corvane/certkv/internal/eventloop"
-	"github.com/corvane/certkv/internal/socket"
+	"github.com/corvane/certkv/internal/platform/eventloop"
+	"github.com/corvane/certkv/internal/platform/socket"
 )
 
 const (

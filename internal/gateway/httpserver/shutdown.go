@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/corvane/certkv/internal/pace"
-	"github.com/corvane/certkv/internal/socket"
+	"github.com/corvane/certkv/internal/platform/pace"
+	"github.com/corvane/certkv/internal/platform/socket"
 )
 
 const (

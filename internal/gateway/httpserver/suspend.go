@@ -1,6 +1,6 @@
 package httpserver
 
-import "github.com/corvane/certkv/internal/eventloop"
+import "github.com/corvane/certkv/internal/platform/eventloop"
 
 // Continuation is the rest of a handler that waits without a task. A stack and the messages of each waiting request
 // would not fit the CPU's cache. See journal/suspended-gets.md.

@@ -5,10 +5,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/corvane/certkv/internal/eventloop"
+	"github.com/corvane/certkv/internal/cluster/node"
 	"github.com/corvane/certkv/internal/gateway/nodehealth"
-	"github.com/corvane/certkv/internal/node"
-	"github.com/corvane/certkv/internal/pace"
+	"github.com/corvane/certkv/internal/platform/eventloop"
+	"github.com/corvane/certkv/internal/platform/pace"
 )
 
 // Client batches the calls of many tasks. It is safe for concurrent use.

@@ -4,9 +4,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/corvane/certkv/internal/eventloop"
-	"github.com/corvane/certkv/internal/rpc"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/rpc"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
 // groupClock is a group's median time and elapsed time, as last reported.

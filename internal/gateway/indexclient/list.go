@@ -3,8 +3,8 @@ package indexclient
 import (
 	"time"
 
-	"github.com/corvane/certkv/internal/eventloop"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
 // ConfirmTerm returns a value for wire.ListKeysRequest.ConfirmedTerm. It shares the read round of the lookups, which

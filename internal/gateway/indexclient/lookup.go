@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane/certkv/internal/eventloop"
-	"github.com/corvane/certkv/internal/rpc"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/rpc"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
 const maxLookupsPerRequest = 1024

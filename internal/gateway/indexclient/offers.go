@@ -3,7 +3,7 @@ package indexclient
 import (
 	"sync"
 
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 // A group's further offers are dropped until its next request, which they would delay.

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/corvane/certkv/internal/clustermap"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 // After this long, the batches that still need a node's term fall back to the leader's read barrier.

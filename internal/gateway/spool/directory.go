@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/corvane/certkv/internal/fairshare"
+	"github.com/corvane/certkv/internal/platform/fairshare"
 )
 
 // maxDirectoryBytes has room for about 600 uploads of the largest value.

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/corvane/certkv/internal/buffer"
-	"github.com/corvane/certkv/internal/fairshare"
+	"github.com/corvane/certkv/internal/platform/buffer"
+	"github.com/corvane/certkv/internal/platform/fairshare"
 )
 
 // A body whose transfer takes SpillDelay moves to a file. If that fails, it gets RetryDelay more to finish.

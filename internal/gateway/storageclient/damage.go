@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 // damageSet holds the placement groups in which a write to a member failed, until the root group has

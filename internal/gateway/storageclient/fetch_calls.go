@@ -6,11 +6,11 @@ import (
 	"io"
 	"time"
 
-	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/buffer"
-	"github.com/corvane/certkv/internal/eventloop"
-	"github.com/corvane/certkv/internal/rpc"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/rpc"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/platform/buffer"
+	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 // A write is late after minLateDelay plus lateFactor times the latency of the fastest member. Overload of the gateway

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane/certkv/internal/eventloop"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
 func TestRoundWakesItsWaiterOnlyForADecision(t *testing.T) {

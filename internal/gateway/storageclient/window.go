@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/cluster/rpc"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/cluster/rpc"
 )
 
 func TestSendWindowFollowsThroughputAndRemainingTime(t *testing.T) {

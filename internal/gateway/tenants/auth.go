@@ -4,9 +4,9 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/corvane/certkv/internal/clustermap"
-	"github.com/corvane/certkv/internal/eventloop"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
 // Authenticate returns what token permits. It answers 401 only if the root group confirms that the token

@@ -5,10 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/corvane/certkv/internal/eventloop"
+	"github.com/corvane/certkv/internal/cluster/node"
 	"github.com/corvane/certkv/internal/gateway/apierror"
-	"github.com/corvane/certkv/internal/node"
-	"github.com/corvane/certkv/internal/pace"
+	"github.com/corvane/certkv/internal/platform/eventloop"
+	"github.com/corvane/certkv/internal/platform/pace"
 )
 
 // Reads are serial, and a pause follows one that callers shared. So a flood of invalid tokens or of names puts a

@@ -5,9 +5,9 @@ import (
 	"io"
 	"net/http"
 
-	"github.com/corvane/certkv/internal/buffer"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/platform/buffer"
 )
 
 // bodyReader remembers a failure to receive a request body, which a parser would report as invalid syntax.

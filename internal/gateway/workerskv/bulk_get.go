@@ -8,11 +8,11 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/segmentio/asm/ascii"
 
-	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/buffer"
+	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
+	"github.com/corvane/certkv/internal/platform/buffer"
 )
 
 const (

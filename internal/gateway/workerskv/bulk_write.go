@@ -10,10 +10,10 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/corvane/certkv/internal/encoding/kvjson"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/tenants"
-	"github.com/corvane/certkv/internal/kvjson"
 )
 
 const (

@@ -8,11 +8,11 @@ import (
 	"slices"
 
 	"github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/tenants"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/corvane/certkv/internal/eventloop"
+	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/corvane/certkv/internal/eventloop/eventlooptest"
+	"github.com/corvane/certkv/internal/platform/eventloop/eventlooptest"
 )
 
 const blockSize = 4096

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/cluster/body"
 )
 
 const (

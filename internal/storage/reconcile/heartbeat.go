@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 // maxHeartbeatReportBytes keeps a heartbeat small when many bodies are missing. Further reports go with the next one.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/clustermap"
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
 )
 
 const holdingsTimeout = 3 * time.Second

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 // maxReportedHashes bounds the missing bodies that one report names. Its count includes them all.

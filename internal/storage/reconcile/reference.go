@@ -3,7 +3,7 @@ package reconcile
 import (
 	"bytes"
 
-	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/cluster/body"
 )
 
 // reference names a body that a head needs.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/cluster/body"
 )
 
 // maxQueuedRestores bounds the queue. A reconciliation finds the bodies that did not fit.

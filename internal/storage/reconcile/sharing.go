@@ -1,9 +1,9 @@
 package reconcile
 
 import (
-	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/clustermap"
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 // listedFloors has, for each prefix, at least the highest floor of any snapshot that the node has listed it from.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/cluster/body"
 )
 
 var receivedSizes = []int{0, 100, testLargeBodyBytes, 300 << 10, receiveSliceBytes, 3*receiveSliceBytes + 1}

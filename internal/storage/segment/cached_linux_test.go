@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/fileutil"
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/platform/fileutil"
 )
 
 // openStoreWithCachedBody returns a store that holds value between two other bodies, and has read it twice.

@@ -5,8 +5,8 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/buffer"
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/platform/buffer"
 	"github.com/corvane/certkv/internal/storage/diskqueue"
 )
 

@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/cluster/body"
 )
 
 // makeNestedBody returns a body for the record at offset of segment 1. It contains two records whose

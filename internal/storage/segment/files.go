@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/corvane/certkv/internal/buffer"
+	"github.com/corvane/certkv/internal/platform/buffer"
 	"github.com/corvane/certkv/internal/storage/diskqueue"
 )
 

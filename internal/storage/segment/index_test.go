@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/cluster/body"
 )
 
 // makeNodeHash returns a random hash in one of prefixCount prefixes of 14 bits, as on a storage node.

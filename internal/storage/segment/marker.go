@@ -7,7 +7,7 @@ import (
 	"io/fs"
 	"syscall"
 
-	"github.com/corvane/certkv/internal/buffer"
+	"github.com/corvane/certkv/internal/platform/buffer"
 )
 
 // checkMarker refuses the directory of another node or a newer release. It rewrites a marker that is missing or

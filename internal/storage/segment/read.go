@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/buffer"
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/platform/buffer"
 	"github.com/corvane/certkv/internal/storage/diskqueue"
 )
 

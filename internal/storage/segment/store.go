@@ -9,7 +9,7 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/storage/diskqueue"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/corvane/certkv/internal/buffer"
+	"github.com/corvane/certkv/internal/platform/buffer"
 )
 
 // journal/segment-write-path.md has the measurements behind these values.

@@ -10,8 +10,8 @@ import (
 
 	"github.com/RaduBerinde/btreemap"
 
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/store"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 const (

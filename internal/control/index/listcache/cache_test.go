@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/store"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 func makeKey(number int) []byte { return wire.AppendIndexKey(nil, 1, fmt.Appendf(nil, "%06d", number)) }

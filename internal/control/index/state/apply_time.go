@@ -1,8 +1,8 @@
 package state
 
 import (
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/store"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // applyTime precedes the entry's command.

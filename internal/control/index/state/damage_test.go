@@ -6,11 +6,11 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane/certkv/internal/body"
-	"github.com/corvane/certkv/internal/consensus"
-	"github.com/corvane/certkv/internal/consensus/salvage"
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/consensus"
+	"github.com/corvane/certkv/internal/control/consensus/salvage"
 	"github.com/corvane/certkv/internal/control/index/store"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // replayFixture applies entries to a store in memory that owns all keys.

@@ -3,7 +3,7 @@ package state
 import (
 	"cmp"
 
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 // entryDecoder reuses the messages of writes, which would be the largest allocation of a follower.

@@ -1,7 +1,7 @@
 package state
 
 import (
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 // BuildLossEntry implements consensus.LossRecorder. The lost entries may have issued versions, raised the epoch

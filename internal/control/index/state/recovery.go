@@ -3,9 +3,9 @@ package state
 import (
 	"cmp"
 
+	"github.com/corvane/certkv/internal/cluster/keyspan"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/store"
-	"github.com/corvane/certkv/internal/keyspan"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // admitsMoveStep lets a sealed group only end its move in a way that changes no owner.

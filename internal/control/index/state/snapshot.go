@@ -8,9 +8,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/control/index/store"
-	"github.com/corvane/certkv/internal/pace"
-	"github.com/corvane/certkv/internal/rpc"
+	"github.com/corvane/certkv/internal/platform/pace"
 )
 
 // Snapshot reads the database and the state at one log index.

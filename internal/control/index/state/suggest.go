@@ -3,9 +3,9 @@ package state
 import (
 	"bytes"
 
+	"github.com/corvane/certkv/internal/cluster/keyspan"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/store"
-	"github.com/corvane/certkv/internal/keyspan"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // SelectLargestSpan cuts each candidate after maxKeyCount keys, and returns the one with the most keys.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/corvane/certkv/internal/release"
+	"github.com/corvane/certkv/internal/cluster/release"
 )
 
 // Sizes of the journal.

@@ -4,7 +4,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/corvane/certkv/internal/wire"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 // tombstoneSet has the serial numbers of purged tenants as merged half-open intervals, so its size

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/corvane/certkv/internal/cluster/keyspan"
+	"github.com/corvane/certkv/internal/cluster/rpc"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/store"
-	"github.com/corvane/certkv/internal/keyspan"
-	"github.com/corvane/certkv/internal/rpc"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // Usage counts heads, including expired ones. Its arithmetic wraps, so it can hold a negative difference.

@@ -6,9 +6,9 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/corvane/certkv/internal/cluster/rpc"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/store"
-	"github.com/corvane/certkv/internal/rpc"
-	"github.com/corvane/certkv/internal/wire"
 )
 
 // VerifyChunk skips the keys that have a change record from after the export, because a later chunk has them.

@@ -4,7 +4,7 @@ import (
 	"hash/maphash"
 	"unsafe"
 
-	"github.com/corvane/certkv/internal/chunkcache"
+	"github.com/corvane/certkv/internal/platform/chunkcache"
 )
 
 // The cache's map takes about a fifth of the memory with typical keys.

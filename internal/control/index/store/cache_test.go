@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane/certkv/internal/chunkcache"
+	"github.com/corvane/certkv/internal/platform/chunkcache"
 )
 
 func TestCacheEvictsTheOldestHeads(t *testing.T) {

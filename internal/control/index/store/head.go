@@ -3,7 +3,7 @@ package store
 import (
 	"encoding/binary"
 
-	"github.com/corvane/certkv/internal/body"
+	"github.com/corvane/certkv/internal/cluster/body"
 )
 
 // A stored head is an encoded wire.Head, so that a lookup returns it as it is. Its fields have a fixed

@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/corvane/certkv/internal/release"
+	"github.com/corvane/certkv/internal/cluster/release"
 )
 
 // CheckPrefixes fails on a record kind of a later release. It costs one seek per kind.

@@ -1,0 +1,163 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/cluster/wire"
+)
+
+const importConcurrency = 32
+
+// saveCatalog returns the tenants to copy, in the order of their ids. All parts use the catalog that was saved first.
+func (r *Repository) saveCatalog(ctx context.Context, cluster Cluster, backup *Backup) ([]*wire.Tenant, error) {
+	current, err := cluster.Admin.GetCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if current.ClusterID != backup.ClusterID {
+		return nil, fmt.Errorf("the gateways belong to cluster %s, but backup %s is of cluster %s", current.ClusterID, backup.ID, backup.ClusterID)
+	}
+	if err := r.createDocument(ctx, backup.getCatalogName(), current); err != nil {
+		return nil, err
+	}
+	_, directory, err := r.readCatalog(ctx, backup)
+	slices.SortFunc(directory.GetTenants(), func(a, b *wire.Tenant) int { return cmp.Compare(a.Id, b.Id) })
+	return directory.GetTenants(), err
+}
+
+func (r *Repository) readCatalog(ctx context.Context, backup *Backup) (*admin.Catalog, *wire.TenantDelta, error) {
+	return decodeCatalog(readDocument[*admin.Catalog](ctx, r, backup.getCatalogName()))
+}
+
+func decodeCatalog(catalog *admin.Catalog, err error) (*admin.Catalog, *wire.TenantDelta, error) {
+	if err != nil {
+		return nil, nil, err
+	}
+	directory := &wire.TenantDelta{}
+	return catalog, directory, wire.DecodeKnown(directory, catalog.Directory)
+}
+
+// getOrigin returns a number that a tenant shares only with its restored copies.
+func getOrigin(tenant *wire.Tenant) uint64 { return cmp.Or(tenant.Nonce, tenant.Id) }
+
+// selectTenants returns the saved tenants to restore, with the names that they get.
+func (o *RestoreOptions) selectTenants(backup *Backup, saved []*wire.Tenant) ([]*wire.Tenant, error) {
+	selected := slices.DeleteFunc(saved, func(tenant *wire.Tenant) bool {
+		return slices.Contains(backup.deletedTenantIDs, tenant.Id) || o.Tenant != "" && tenant.Name != o.Tenant
+	})
+	if o.Tenant != "" {
+		if len(selected) == 0 {
+			return nil, fmt.Errorf("backup %s has no tenant %q", backup.ID, o.Tenant)
+		}
+		selected[0].Name = cmp.Or(o.TargetTenant, o.Tenant)
+	}
+	return selected, nil
+}
+
+// matchTenants maps the id of each selected tenant to that of the cluster's tenant with its name, if there is one.
+func (o *RestoreOptions) matchTenants(ctx context.Context, cluster Cluster, selected []*wire.Tenant) (*admin.Catalog, map[uint64]uint64, error) {
+	catalog, directory, err := decodeCatalog(cluster.Admin.GetCatalog(ctx))
+	if err != nil {
+		return nil, nil, err
+	}
+	byName, targetIDs := map[string]*wire.Tenant{}, map[uint64]uint64{}
+	for _, tenant := range directory.Tenants {
+		byName[tenant.Name] = tenant
+	}
+	for _, saved := range selected {
+		target := byName[saved.Name]
+		if target == nil {
+			continue
+		}
+		if getOrigin(target) != getOrigin(saved) && !o.IsMerge {
+			return nil, nil, fmt.Errorf("the cluster's tenant %q is not the one that was backed up; "+
+				"delete it, or pass --merge to give it the backup's keys", saved.Name)
+		}
+		targetIDs[saved.Id] = target.Id
+	}
+	return catalog, targetIDs, nil
+}
+
+// restoreCatalog prepares the cluster for the keys, and maps the ids of the selected tenants to their ids in it.
+func (r *Repository) restoreCatalog(ctx context.Context, cluster Cluster, backup *Backup, options *RestoreOptions) (map[uint64]uint64, error) {
+	saved, directory, err := r.readCatalog(ctx, backup)
+	if err != nil {
+		return nil, err
+	}
+	if directory.Tenants, err = options.selectTenants(backup, directory.Tenants); err != nil {
+		return nil, err
+	}
+	current, targetIDs, err := options.matchTenants(ctx, cluster, directory.Tenants)
+	if err == nil && current.ClusterID != saved.ClusterID {
+		// A cluster never repeats its own versions, but another one's must be passed before a token or a key exists.
+		if err = cluster.Admin.RaiseGeneration(ctx, saved.Generation+1); err == nil && options.Tenant == "" {
+			err = restoreSettings(ctx, cluster, &saved.Settings)
+		}
+	}
+	if err == nil {
+		var created []*wire.TenantDelta
+		for _, saved := range directory.Tenants {
+			if targetIDs[saved.Id] == 0 {
+				tenant := saved.CloneVT()
+				tenant.Id, tenant.Nonce, tenant.Tokens = 0, getOrigin(saved), nil
+				created = append(created, &wire.TenantDelta{Tenants: []*wire.Tenant{tenant}})
+			}
+		}
+		err = importDirectories(ctx, cluster, created)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if _, targetIDs, err = options.matchTenants(ctx, cluster, directory.Tenants); err == nil && len(targetIDs) < len(directory.Tenants) {
+		err = fmt.Errorf("%d tenants were deleted during the restore", len(directory.Tenants)-len(targetIDs))
+	}
+	return targetIDs, err
+}
+
+// restoreSettings omits the pause of collection, which concerned the disks of the old cluster.
+func restoreSettings(ctx context.Context, cluster Cluster, saved *admin.Settings) error {
+	_, err := cluster.Admin.UpdateSettings(ctx, admin.UpdateSettingsRequest{
+		RepairDelay: &saved.RepairDelay, ReconcileInterval: &saved.ReconcileInterval,
+		TenantRetention: &saved.TenantRetention, RepairBytesPerSecond: &saved.RepairBytesPerSecond,
+	})
+	return err
+}
+
+// restoreTokens follows the keys, so that the clients of the old cluster find no key absent.
+func (r *restoreRun) restoreTokens(ctx context.Context, backup *Backup) error {
+	_, directory, err := r.index.repository.readCatalog(ctx, backup)
+	if err != nil {
+		return err
+	}
+	var tokens []*wire.TenantDelta
+	for _, saved := range directory.Tenants {
+		if targetID := r.targetIDs[saved.Id]; r.RestoresTokens && targetID != 0 && len(saved.Tokens) > 0 {
+			tokens = append(tokens, &wire.TenantDelta{Tenants: []*wire.Tenant{{Id: targetID, Tokens: saved.Tokens}}})
+		}
+	}
+	if r.RestoresAdminTokens {
+		tokens = append(tokens, &wire.TenantDelta{AdminTokens: directory.AdminTokens})
+	}
+	return importDirectories(ctx, r.cluster, tokens)
+}
+
+func importDirectories(ctx context.Context, cluster Cluster, directories []*wire.TenantDelta) error {
+	imports, ctx := errgroup.WithContext(ctx)
+	imports.SetLimit(importConcurrency)
+	for _, imported := range directories {
+		imports.Go(func() error {
+			encoded, err := imported.MarshalVT()
+			if err != nil {
+				return err
+			}
+			return cluster.Admin.ImportDirectory(ctx, encoded)
+		})
+	}
+	return imports.Wait()
+}

@@ -1,0 +1,220 @@
+package backup
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"github.com/corvane/certkv/internal/cli/pipeline"
+	"github.com/corvane/certkv/internal/cluster/body"
+)
+
+const (
+	// The index maps hashPrefix|hash to a position, and has markPrefix|position|hash for each body that is needed.
+	hashPrefix    = 'h'
+	markPrefix    = 'm'
+	positionBytes = 12
+)
+
+// bodyIndex locates the repository's bodies. It is on a local disk, so memory does not grow with their number.
+type bodyIndex struct {
+	repository  *Repository
+	directory   string
+	database    *pebble.DB
+	packs       []*pack
+	retirements []string
+}
+
+type quietLogger struct{ pebble.Logger }
+
+func (quietLogger) Infof(string, ...any) {}
+
+func (r *Repository) buildIndex(ctx context.Context) (_ *bodyIndex, err error) {
+	index := &bodyIndex{repository: r}
+	if index.packs, index.retirements, err = r.listPacks(ctx); err != nil {
+		return nil, err
+	}
+	if index.directory, err = os.MkdirTemp(r.options.ScratchDirectory, "certkv-backup-index-"); err != nil {
+		return nil, err
+	}
+	options := &pebble.Options{DisableWAL: true, MemTableSize: 64 << 20, CacheSize: 256 << 20, Logger: quietLogger{pebble.DefaultLogger}}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	if index.database, err = pebble.Open(index.directory, options); err != nil {
+		return nil, errors.Join(err, os.RemoveAll(index.directory))
+	}
+	if err := index.loadTables(ctx); err != nil {
+		index.close()
+		return nil, err
+	}
+	return index, nil
+}
+
+func (x *bodyIndex) close() {
+	_ = x.database.Close() // Its content is discarded.
+	_ = os.RemoveAll(x.directory)
+}
+
+func (x *bodyIndex) loadTables(ctx context.Context) error {
+	startedCount := 0
+	prepare := func(source *pack) pipeline.Job[[]location] {
+		packIndex := startedCount
+		startedCount++
+		return pipeline.Job[[]location]{
+			SizeBytes: min(source.Size, 2*maxPackBodyCount*tableEntryBytes),
+			Run:       func() ([]location, error) { return x.repository.readTable(ctx, source, packIndex) },
+		}
+	}
+	for locations, err := range pipeline.MapInOrder(ctx, iterateSlice(x.packs), 4*storeConcurrency, prepare) {
+		if err == nil {
+			err = x.addLocations(locations...)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return x.database.Flush() // A lookup in a table is several times as fast as one in a large memtable.
+}
+
+// addLocations lets a copy in a retired pack replace no other.
+func (x *bodyIndex) addLocations(locations ...location) error {
+	batch := x.database.NewBatch()
+	defer batch.Close()
+	for _, added := range locations {
+		if x.packs[added.packIndex].isRetired {
+			if _, isFound, err := x.findBody(added.hash); err != nil {
+				return err
+			} else if isFound {
+				continue
+			}
+		}
+		if err := batch.Set(append([]byte{hashPrefix}, added.hash[:]...), appendPosition(nil, added), nil); err != nil {
+			return err
+		}
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+func appendPosition(destination []byte, source location) []byte {
+	for _, field := range [...]int64{int64(source.packIndex), source.offset, source.size} {
+		destination = binary.BigEndian.AppendUint32(destination, uint32(field))
+	}
+	return destination
+}
+
+func parsePosition(hash body.Hash, position []byte) location {
+	getField := func(index int) int64 { return int64(binary.BigEndian.Uint32(position[4*index:])) }
+	return location{hash, int(getField(0)), getField(1), getField(2)}
+}
+
+func (x *bodyIndex) findBody(hash body.Hash) (found location, isFound bool, err error) {
+	position, closer, err := x.database.Get(append([]byte{hashPrefix}, hash[:]...))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return found, false, nil
+	} else if err != nil {
+		return found, false, err
+	}
+	defer closer.Close()
+	return parsePosition(hash, position), true, nil
+}
+
+// findBodies omits the hashes that are in no pack.
+func (x *bodyIndex) findBodies(hashes []body.Hash) (locations []location, err error) {
+	for _, hash := range hashes {
+		if found, isFound, err := x.findBody(hash); err != nil {
+			return nil, err
+		} else if isFound {
+			locations = append(locations, found)
+		}
+	}
+	return locations, nil
+}
+
+// isStored reports whether a new backup may depend on the repository's copy of a body.
+func (x *bodyIndex) isStored(hash body.Hash) (bool, error) {
+	found, isFound, err := x.findBody(hash)
+	return isFound && !x.packs[found.packIndex].isRetired, err
+}
+
+func buildMarkKey(marked location) []byte {
+	return append(appendPosition([]byte{markPrefix}, marked), marked.hash[:]...)
+}
+
+// markDocuments marks the bases and deltas of backup as needed.
+func (x *bodyIndex) markDocuments(backup *Backup) error {
+	var hashes []body.Hash
+	for _, source := range backup.chunks {
+		hashes = append(hashes, source.Base, source.Delta)
+	}
+	locations, err := x.findBodies(hashes)
+	for index := 0; err == nil && index < len(locations); index++ {
+		err = x.database.Set(buildMarkKey(locations[index]), nil, pebble.NoSync)
+	}
+	return err
+}
+
+// markBodies marks the bodies of backup as needed, and reports the keys whose body is in no pack to meter.
+func (x *bodyIndex) markBodies(ctx context.Context, backup *Backup, meter *meter) error {
+	prepare := func(source chunk) pipeline.Job[struct{}] {
+		return pipeline.Job[struct{}]{Run: func() (struct{}, error) { return struct{}{}, x.markChunk(ctx, source, meter) }}
+	}
+	for _, err := range pipeline.MapInOrder(ctx, iterateSlice(backup.chunks), storeConcurrency, prepare) {
+		if err != nil {
+			return err
+		}
+	}
+	_, _, err := x.repository.readCatalog(ctx, backup)
+	return err
+}
+
+func (x *bodyIndex) markChunk(ctx context.Context, source chunk, meter *meter) error {
+	heads, err := x.readHeads(ctx, source)
+	if errors.Is(err, errUndecodable) {
+		meter.reportFailure("%v", err)
+		return nil
+	} else if err != nil {
+		return err
+	}
+	batch := x.database.NewBatch()
+	defer batch.Close()
+	for _, saved := range heads {
+		found, isFound, err := x.findBody(saved.Hash)
+		if isFound {
+			err = batch.Set(buildMarkKey(found), nil, nil)
+		} else if err == nil {
+			meter.reportFailure("no pack has the value of key %q of tenant %016x", saved.Key, saved.TenantID)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	meter.keyCount.Add(int64(len(heads)))
+	return batch.Commit(pebble.NoSync)
+}
+
+// listMarked yields the marked bodies of each pack that has any.
+func (x *bodyIndex) listMarked(yield func([]location, error) bool) {
+	marks, err := x.database.NewIter(&pebble.IterOptions{LowerBound: []byte{markPrefix}})
+	if err != nil {
+		yield(nil, err)
+		return
+	}
+	defer marks.Close()
+	var locations []location
+	for marks.First(); marks.Valid(); marks.Next() {
+		next := parsePosition(body.Hash(marks.Key()[1+positionBytes:]), marks.Key()[1:])
+		if len(locations) > 0 && locations[0].packIndex != next.packIndex {
+			if !yield(locations, nil) {
+				return
+			}
+			locations = nil
+		}
+		locations = append(locations, next)
+	}
+	if len(locations) > 0 || marks.Error() != nil {
+		yield(locations, marks.Error())
+	}
+}

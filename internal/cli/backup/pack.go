@@ -1,0 +1,155 @@
+package backup
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/corvane/certkv/internal/cli/backup/objectstore"
+	"github.com/corvane/certkv/internal/cluster/body"
+)
+
+// A pack has a table with the hash and size of each body, the table's hash, and the bodies. Its name ends with
+// the number of bodies.
+const (
+	targetPackBytes  = 16 << 20
+	maxPackBodyCount = 1 << 16
+	hashBytes        = int64(len(body.Hash{}))
+	tableEntryBytes  = hashBytes + 4
+)
+
+type pack struct {
+	objectstore.Object
+	// isRetired means that the pack is damaged or about to be deleted, so no new backup may depend on it.
+	isRetired bool
+}
+
+// listPacks also returns the names of the retirements, which are lists of packs. It reads those first, because a
+// prune deletes them last.
+func (r *Repository) listPacks(ctx context.Context) (packs []*pack, retirements []string, err error) {
+	objects, err := r.store.List(ctx, retirementsDirectory)
+	if err != nil {
+		return nil, nil, err
+	}
+	isRetired := map[string]bool{}
+	for _, object := range objects {
+		names, err := readDocument[[]string](ctx, r, object.Name)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, nil, err
+		}
+		for _, name := range names {
+			isRetired[name] = true
+		}
+		retirements = append(retirements, object.Name)
+	}
+	objects, err = r.store.List(ctx, packsDirectory)
+	for _, object := range objects {
+		packs = append(packs, &pack{object, isRetired[object.Name]})
+	}
+	return packs, retirements, err
+}
+
+func (r *Repository) retirePacks(ctx context.Context, packNames []string) (retirement string, err error) {
+	retirement = path.Join(retirementsDirectory, generateName())
+	return retirement, r.createDocument(ctx, retirement, packNames)
+}
+
+// location is where a body is stored.
+type location struct {
+	hash         body.Hash
+	packIndex    int
+	offset, size int64
+}
+
+// readTable retires a damaged pack in memory. It still returns the entries that may be right, because every reader
+// verifies the bodies.
+func (r *Repository) readTable(ctx context.Context, source *pack, packIndex int) (locations []location, err error) {
+	_, countText, _ := strings.Cut(source.Name, "-")
+	count, err := strconv.ParseUint(countText, 10, 20)
+	tableBytes := int64(count) * tableEntryBytes
+	offset := tableBytes + hashBytes
+	if isMalformed := err != nil || offset > source.Size; isMalformed {
+		source.isRetired = true
+		return nil, nil
+	}
+	table := make([]byte, offset)
+	if err := r.store.ReadRange(ctx, source.Name, 0, table); errors.Is(err, fs.ErrNotExist) {
+		source.isRetired = true
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	for entries := table[:tableBytes]; len(entries) > 0; entries = entries[tableEntryBytes:] {
+		size := int64(binary.LittleEndian.Uint32(entries[hashBytes:]))
+		if offset+size <= source.Size {
+			locations = append(locations, location{body.Hash(entries), packIndex, offset, size})
+		}
+		offset += size
+	}
+	if offset != source.Size || body.Sum(table[:tableBytes]) != body.Hash(table[tableBytes:]) {
+		source.isRetired = true
+	}
+	return locations, nil
+}
+
+// uploader creates packs and other objects in the background. Nothing is durable before finish has succeeded.
+type uploader struct {
+	repository *Repository
+	ctx        context.Context
+	uploads    *errgroup.Group
+
+	table, bodies []byte
+	freeBuffers   chan []byte
+	packs         []objectstore.Object
+}
+
+func (r *Repository) newUploader(ctx context.Context) *uploader {
+	uploads, ctx := errgroup.WithContext(ctx)
+	uploads.SetLimit(storeConcurrency)
+	return &uploader{repository: r, ctx: ctx, uploads: uploads, freeBuffers: make(chan []byte, storeConcurrency+2)}
+}
+
+// addBody copies value. It fails once an upload has failed.
+func (u *uploader) addBody(hash body.Hash, value []byte) error {
+	if len(u.bodies)+len(value) > targetPackBytes || int64(len(u.table)) == maxPackBodyCount*tableEntryBytes {
+		u.flushPack()
+	}
+	if u.bodies == nil {
+		select {
+		case u.bodies = <-u.freeBuffers:
+		default:
+			u.bodies = make([]byte, 0, targetPackBytes)
+		}
+	}
+	u.table = binary.LittleEndian.AppendUint32(append(u.table, hash[:]...), uint32(len(value)))
+	u.bodies = append(u.bodies, value...)
+	return context.Cause(u.ctx)
+}
+
+func (u *uploader) flushPack() {
+	if len(u.table) == 0 {
+		return
+	}
+	table, bodies, id := u.table, u.bodies, generateName()
+	name := fmt.Sprintf("%s/%s/%s-%d", packsDirectory, id[:2], id[2:], int64(len(table))/tableEntryBytes)
+	u.table, u.bodies = nil, nil
+	u.packs = append(u.packs, objectstore.Object{Name: name, Size: int64(len(table)+len(bodies)) + hashBytes})
+	u.uploads.Go(func() error {
+		tableHash := body.Sum(table)
+		err := u.repository.createIfAbsent(u.ctx, name, table, tableHash[:], bodies)
+		u.freeBuffers <- bodies[:0]
+		return err
+	})
+}
+
+func (u *uploader) finish() error {
+	u.flushPack()
+	return u.uploads.Wait()
+}

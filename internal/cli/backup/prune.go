@@ -1,0 +1,223 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/corvane/certkv/internal/cli/backup/objectstore"
+)
+
+// minNeededPercent of a pack must be needed, or its bodies move to a new one.
+const minNeededPercent = 75
+
+// ErrBusy means that a prune has deleted nothing, because of a backup or another prune.
+var ErrBusy = errors.New("the repository is in use")
+
+// PruneSummary is the result of a prune.
+type PruneSummary struct {
+	DeletedBackupIDs []string `json:"deleted_backup_ids"`
+	FreedBytes       int64    `json:"freed_bytes"`
+}
+
+type pruneRun struct {
+	*Repository
+	kept, expired []*Backup
+	// isNeeded has the names of the objects that the kept backups need, and neededPackCount counts the packs in it.
+	isNeeded        map[string]bool
+	neededPackCount int
+	summary         PruneSummary
+}
+
+// Prune keeps the newest keepCount complete backups of each cluster, and deletes all that they do not need.
+// It deletes nothing if a kept backup lacks a value.
+func (r *Repository) Prune(ctx context.Context, keepCount int) (*PruneSummary, error) {
+	if keepCount < 1 {
+		return nil, fmt.Errorf("keep is %d; expected at least 1", keepCount)
+	}
+	// A backup's record precedes its data, so the later listing of the records has the owner of each of these objects.
+	data, dataErr := r.store.List(ctx, dataDirectory)
+	temporary, temporaryErr := r.store.List(ctx, objectstore.TemporaryDirectory)
+	run := &pruneRun{Repository: r, isNeeded: map[string]bool{}, summary: PruneSummary{DeletedBackupIDs: []string{}}}
+	if err := cmp.Or(dataErr, temporaryErr, run.selectBackups(ctx, keepCount)); err != nil {
+		return nil, err
+	}
+	meter := r.startMeter()
+	defer meter.stop()
+	index, err := r.buildIndex(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer index.close()
+	for _, backup := range run.kept {
+		run.markData(backup)
+		if err := cmp.Or(index.markBodies(ctx, backup, meter), index.markDocuments(backup)); err != nil {
+			return nil, err
+		}
+	}
+	if err := run.compactPacks(ctx, index, meter); err != nil {
+		return nil, err
+	}
+	if err := index.verifyBodies(ctx, run.listRemainingCopies(ctx, index), meter, discardBody); err != nil {
+		return nil, err
+	}
+	if count := meter.failureCount.Load(); count > 0 {
+		return nil, fmt.Errorf("nothing was deleted, because the backups to keep have %d missing or damaged values; "+
+			"run `certkv backup verify` on each, make a new backup, and delete those that stay damaged", count)
+	}
+	return &run.summary, run.deleteUnneeded(ctx, index, slices.Concat(data, temporary))
+}
+
+// selectBackups lets an unfinished backup expire once its cluster has a newer complete one.
+func (p *pruneRun) selectBackups(ctx context.Context, keepCount int) error {
+	backups, err := p.List(ctx)
+	if err != nil {
+		return err
+	}
+	keptCounts := map[string]int{}
+	for _, backup := range slices.Backward(backups) {
+		switch keptCount := keptCounts[backup.ClusterID]; {
+		case backup.isComplete() && keptCount < keepCount:
+			keptCounts[backup.ClusterID]++
+			p.kept = append(p.kept, backup)
+		case keptCount == 0:
+			return fmt.Errorf("%w: backup %s is unfinished; wait for it, resume it or delete it", ErrBusy, backup.ID)
+		default:
+			p.expired = append(p.expired, backup)
+		}
+	}
+	return nil
+}
+
+func (p *pruneRun) markData(backup *Backup) {
+	p.isNeeded[backup.getCatalogName()] = true
+	for part := 1; part <= backup.PartCount; part++ {
+		p.isNeeded[backup.getManifestName(part)] = true
+	}
+}
+
+func (p *pruneRun) markPack(name string) {
+	p.isNeeded[name] = true
+	p.neededPackCount++
+}
+
+// compactPacks copies the marked bodies out of sparse and retired packs, and marks the packs that remain.
+func (p *pruneRun) compactPacks(ctx context.Context, index *bodyIndex, meter *meter) error {
+	moved := func(yield func([]location, error) bool) {
+		for locations, err := range index.listMarked {
+			if err == nil {
+				source := index.packs[locations[0].packIndex]
+				neededBytes := sumSizes(locations) + int64(len(locations))*tableEntryBytes + hashBytes
+				if !source.isRetired && neededBytes*100 >= source.Size*minNeededPercent {
+					p.markPack(source.Name)
+					continue
+				}
+			}
+			if !yield(locations, err) {
+				return
+			}
+		}
+	}
+	uploader := p.newUploader(ctx)
+	err := index.verifyBodies(ctx, moved, meter, uploader.addBody)
+	err = cmp.Or(err, uploader.finish())
+	for _, created := range uploader.packs {
+		p.markPack(created.Name)
+		p.summary.FreedBytes -= created.Size
+	}
+	return err
+}
+
+// listRemainingCopies yields, for each pack to delete, the copies of its bodies in packs that remain.
+func (p *pruneRun) listRemainingCopies(ctx context.Context, index *bodyIndex) iter.Seq2[[]location, error] {
+	return func(yield func([]location, error) bool) {
+		for packIndex, source := range index.packs {
+			if !p.isNeeded[source.Name] && !yield(p.findRemainingCopies(ctx, index, packIndex)) {
+				return
+			}
+		}
+	}
+}
+
+func (p *pruneRun) findRemainingCopies(ctx context.Context, index *bodyIndex, packIndex int) (copies []location, err error) {
+	locations, err := p.readTable(ctx, index.packs[packIndex], packIndex)
+	for _, deleted := range locations {
+		found, isFound, err := index.findBody(deleted.hash)
+		if err != nil {
+			return nil, err
+		}
+		if isFound && p.isNeeded[index.packs[found.packIndex].Name] {
+			copies = append(copies, found)
+		}
+	}
+	return copies, err
+}
+
+func (p *pruneRun) appendIfUnneeded(names []string, object objectstore.Object) []string {
+	if p.isNeeded[object.Name] {
+		return names
+	}
+	p.summary.FreedBytes += object.Size
+	return append(names, object.Name)
+}
+
+func (p *pruneRun) deleteUnneeded(ctx context.Context, index *bodyIndex, data []objectstore.Object) error {
+	var recordNames, packNames, dataNames []string
+	for _, backup := range p.expired {
+		recordNames = append(recordNames, backup.getRecordName())
+		p.summary.DeletedBackupIDs = append(p.summary.DeletedBackupIDs, backup.ID)
+	}
+	for _, listed := range index.packs {
+		packNames = p.appendIfUnneeded(packNames, listed.Object)
+	}
+	for _, listed := range data {
+		dataNames = p.appendIfUnneeded(dataNames, listed)
+	}
+	retirement, err := p.retirePacks(ctx, packNames)
+	if err != nil {
+		return err
+	}
+	if err := p.checkExclusion(ctx); err != nil {
+		return errors.Join(err, p.store.Delete(ctx, retirement))
+	}
+	// In this order, an interruption leaves no record without its data, and no pack without its retirement.
+	for _, names := range [][]string{recordNames, dataNames, packNames, index.retirements, {retirement}} {
+		deletions, ctx := errgroup.WithContext(ctx)
+		deletions.SetLimit(storeConcurrency)
+		for _, name := range names {
+			deletions.Go(func() error { return p.store.Delete(ctx, name) })
+		}
+		if err := deletions.Wait(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkExclusion follows the retirement. A backup or a prune that it does not see will see the retirement.
+func (p *pruneRun) checkExclusion(ctx context.Context) error {
+	ids, err := p.listIDs(ctx)
+	if err != nil {
+		return err
+	}
+	known := slices.Concat(p.kept, p.expired)
+	for _, id := range ids {
+		if !slices.ContainsFunc(known, func(backup *Backup) bool { return backup.ID == id }) {
+			return fmt.Errorf("%w: backup %s started during the prune", ErrBusy, id)
+		}
+	}
+	packs, _, err := p.listPacks(ctx)
+	if err != nil {
+		return err
+	}
+	usable := slices.DeleteFunc(packs, func(listed *pack) bool { return listed.isRetired || !p.isNeeded[listed.Name] })
+	if len(usable) != p.neededPackCount {
+		return fmt.Errorf("%w: another process retired %d packs during the prune", ErrBusy, p.neededPackCount-len(usable))
+	}
+	return nil
+}

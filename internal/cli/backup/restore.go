@@ -1,0 +1,266 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/corvane/certkv/client"
+	"github.com/corvane/certkv/internal/cli/pipeline"
+	"github.com/corvane/certkv/internal/cluster/body"
+)
+
+const (
+	// A put waits for two group commits, so its throughput needs more concurrency than that of a get.
+	putConcurrency   = 4096
+	maxBatchBytes    = 8 << 20
+	maxBatchKeyCount = 1024
+)
+
+// RestoreOptions select what to restore, and how.
+type RestoreOptions struct {
+	// BackupID is empty for the newest complete backup.
+	BackupID string
+	// Tenant is empty for all tenants. Prefix and TargetTenant, its name in the cluster, require it.
+	Tenant, Prefix, TargetTenant string
+	// IsOverwrite replaces keys that exist with other content.
+	IsOverwrite bool
+	// IsMerge permits writing to a tenant that has only the name of the saved one.
+	IsMerge                             bool
+	RestoresTokens, RestoresAdminTokens bool
+	// Part, from 1 to PartCount, selects this process's share of the keys.
+	Part, PartCount int
+}
+
+func (o *RestoreOptions) validate() error {
+	if o.Tenant == "" && o.Prefix+o.TargetTenant != "" {
+		return errors.New("--prefix and --into require --tenant")
+	}
+	if o.Part < 1 || o.Part > o.PartCount {
+		return fmt.Errorf("part is %d; expected 1 to parts, which is %d", o.Part, o.PartCount)
+	}
+	if (o.PartCount > 1 || o.Prefix != "") && (o.RestoresTokens || o.RestoresAdminTokens) {
+		return errors.New("with --parts or --prefix, a restored token could find keys absent; " +
+			"restore tokens in a last run without --parts and --prefix")
+	}
+	return nil
+}
+
+// RestoreSummary also counts the keys that were not written.
+type RestoreSummary struct {
+	Summary
+	// UnchangedCount keys already had the saved content, and KeptCount keys have other content.
+	UnchangedCount int64 `json:"unchanged_count"`
+	KeptCount      int64 `json:"kept_count"`
+	ExpiredCount   int64 `json:"expired_count"`
+}
+
+type restoreRun struct {
+	RestoreOptions
+	cluster   Cluster
+	targetIDs map[uint64]uint64
+	index     *bodyIndex
+	meter     *meter
+	summary   RestoreSummary
+}
+
+type plannedPut struct {
+	head
+	tenant *client.Client
+	// replacedVersion is nil if the key is absent.
+	replacedVersion *uint64
+
+	value    []byte
+	hasValue bool
+	err      error
+}
+
+// Restore writes the keys of a backup to cluster with conditional puts. It deletes nothing, and a repeated call
+// writes only what is still missing.
+func (r *Repository) Restore(ctx context.Context, cluster Cluster, options RestoreOptions) (*RestoreSummary, error) {
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	backup, err := r.findComplete(ctx, options.BackupID)
+	if err != nil {
+		return nil, err
+	}
+	run := &restoreRun{RestoreOptions: options, cluster: cluster, meter: r.startMeter()}
+	defer run.meter.stop()
+	if run.targetIDs, err = r.restoreCatalog(ctx, cluster, backup, &options); err != nil {
+		return nil, err
+	}
+	if run.index, err = r.buildIndex(ctx); err != nil {
+		return nil, err
+	}
+	defer run.index.close()
+	if err := run.restoreKeys(ctx, backup); err != nil {
+		return nil, err
+	}
+	run.summary.Summary = run.meter.buildSummary(backup.ID)
+	if count := run.meter.failureCount.Load(); count > 0 {
+		return nil, fmt.Errorf("the restore is incomplete, with %d failures and %d restored keys, and restored no token; if a prune ran meanwhile, repeat it",
+			count, run.summary.ValueCount)
+	}
+	return &run.summary, run.restoreTokens(ctx, backup)
+}
+
+func (r *restoreRun) restoreKeys(ctx context.Context, backup *Backup) error {
+	prepareRead := func(batch []*plannedPut) pipeline.Job[[]*plannedPut] {
+		job := pipeline.Job[[]*plannedPut]{Run: func() ([]*plannedPut, error) { return batch, r.loadValues(ctx, batch) }}
+		for _, put := range batch {
+			job.SizeBytes += put.Size
+		}
+		return job
+	}
+	batches := groupElements(flattenGroups(r.planChunks(ctx, backup)), maxBatchBytes, func(put *plannedPut) int64 {
+		return max(put.Size, maxBatchBytes/maxBatchKeyCount)
+	})
+	loaded := flattenGroups(pipeline.MapInOrder(ctx, batches, storeConcurrency, prepareRead))
+	preparePut := func(put *plannedPut) pipeline.Job[*plannedPut] {
+		r.meter.waitForRate(ctx, 1, put.Size)
+		return pipeline.Job[*plannedPut]{SizeBytes: getRequestWeight(put.Size), Run: func() (*plannedPut, error) {
+			put.err = put.send(ctx)
+			put.value = nil // The plan of the chunk outlives the put.
+			return put, nil
+		}}
+	}
+	for put, err := range pipeline.MapInOrder(ctx, loaded, putConcurrency, preparePut) {
+		if err == nil {
+			err = r.recordOutcome(put)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// planChunks yields the puts of each chunk of this part.
+func (r *restoreRun) planChunks(ctx context.Context, backup *Backup) iter.Seq2[[]*plannedPut, error] {
+	return func(yield func([]*plannedPut, error) bool) {
+		for index, source := range backup.chunks {
+			if index%r.PartCount == r.Part-1 && r.hasSelectedTenant(source) && !yield(r.planChunk(ctx, source)) {
+				return
+			}
+		}
+	}
+}
+
+func (r *restoreRun) hasSelectedTenant(source chunk) bool {
+	for tenantID := range r.targetIDs {
+		if source.FirstTenantID <= tenantID && tenantID <= source.LastTenantID {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *restoreRun) planChunk(ctx context.Context, source chunk) ([]*plannedPut, error) {
+	heads, err := r.index.readHeads(ctx, source)
+	if errors.Is(err, errUndecodable) {
+		r.meter.reportFailure("up to %d keys were not restored: %v", maxChunkHeadCount, err)
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	heads = slices.DeleteFunc(heads, func(saved head) bool {
+		return r.targetIDs[saved.TenantID] == 0 || !strings.HasPrefix(saved.Key, r.Prefix)
+	})
+	r.meter.keyCount.Add(int64(len(heads)))
+	var puts []*plannedPut
+	for len(heads) > 0 {
+		tenantID, listing := heads[0].TenantID, client.ListOptions{Prefix: r.Prefix}
+		count := slices.IndexFunc(heads, func(saved head) bool { return saved.TenantID != tenantID })
+		if count < 0 {
+			count = len(heads)
+		}
+		if tenantID == source.FirstTenantID {
+			listing.StartAfter = source.StartAfter
+		}
+		planned, err := r.planTenant(ctx, heads[:count], listing)
+		if err != nil {
+			return nil, fmt.Errorf("list the keys of tenant %016x: %w", r.targetIDs[tenantID], err)
+		}
+		puts, heads = append(puts, planned...), heads[count:]
+	}
+	return puts, nil
+}
+
+// planTenant compares heads, which are of one tenant, with the cluster's.
+func (r *restoreRun) planTenant(ctx context.Context, heads []head, listing client.ListOptions) (puts []*plannedPut, err error) {
+	tenant := r.cluster.selectTenant(r.targetIDs[heads[0].TenantID])
+	getNext, stop := iter.Pull2(listEntries(ctx, tenant, listing, r.meter))
+	defer stop()
+	current, err, hasCurrent := getNext()
+	for _, saved := range heads {
+		for err == nil && hasCurrent && current.Key < saved.Key {
+			current, err, hasCurrent = getNext()
+		}
+		switch {
+		case err != nil:
+			return nil, err
+		case current.Key != saved.Key:
+			puts = append(puts, &plannedPut{head: saved, tenant: tenant})
+		case hasSameContent(saved, &current):
+			r.summary.UnchangedCount++
+		case r.IsOverwrite:
+			puts = append(puts, &plannedPut{head: saved, tenant: tenant, replacedVersion: new(current.Version)})
+		default:
+			r.summary.KeptCount++
+		}
+	}
+	return puts, nil
+}
+
+func hasSameContent(saved head, entry *client.Entry) bool {
+	current, err := convertEntry(saved.TenantID, entry)
+	if err == nil && current.Metadata != saved.Metadata {
+		saved.Metadata, err = client.EncodeMetadata([]byte(saved.Metadata)) // as an earlier restore has put it
+	}
+	return err == nil && current == saved
+}
+
+func (r *restoreRun) loadValues(ctx context.Context, batch []*plannedPut) error {
+	hashes := make([]body.Hash, len(batch))
+	for index, put := range batch {
+		hashes[index] = put.Hash
+	}
+	values, err := r.index.readHashes(ctx, hashes)
+	for _, put := range batch {
+		put.value, put.hasValue = values[put.Hash]
+	}
+	return err
+}
+
+var errValueDamaged = errors.New("its value is missing or damaged in the repository")
+
+func (p *plannedPut) send(ctx context.Context) error {
+	if !p.hasValue {
+		return errValueDamaged
+	}
+	_, err := p.tenant.Put(ctx, p.Key, p.value, &client.PutOptions{
+		ContentType: p.ContentType, Metadata: []byte(p.Metadata), ExpiresAt: p.ExpiresAt,
+		IfVersion: p.replacedVersion, IfAbsent: p.replacedVersion == nil,
+	})
+	return err
+}
+
+func (r *restoreRun) recordOutcome(put *plannedPut) error {
+	switch {
+	case put.err == nil:
+		r.meter.countValue(int(put.Size))
+	case errors.Is(put.err, client.ErrPreconditionFailed): // A client has written the key since the listing.
+		r.summary.KeptCount++
+	case hasErrorCode(put.err, "expires_at_invalid"): // The cluster's clock decides, not that of this machine.
+		r.summary.ExpiredCount++
+	case errors.Is(put.err, errValueDamaged) || errors.Is(put.err, client.ErrInvalid):
+		r.meter.reportFailure("key %q of tenant %016x was not restored: %v", put.Key, r.targetIDs[put.TenantID], put.err)
+	default:
+		return fmt.Errorf("put key %q of tenant %016x: %w", put.Key, r.targetIDs[put.TenantID], put.err)
+	}
+	return nil
+}

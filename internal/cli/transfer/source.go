@@ -1,0 +1,189 @@
+package transfer
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"iter"
+	"mime"
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sys/unix"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/corvane/certkv/client"
+	"github.com/corvane/certkv/internal/cli/display"
+	"github.com/corvane/certkv/internal/cli/pipeline"
+	"github.com/corvane/certkv/internal/platform/fileutil"
+)
+
+// source is an input that can be read more than once, each time in the same order.
+type source interface {
+	// readPairs writes what identifies the content to digest, and notices to messages.
+	readPairs(ctx context.Context, digest, messages io.Writer) iter.Seq2[*pair, error]
+	io.Closer
+}
+
+func openSource(ctx context.Context, options ImportOptions) (source, error) {
+	if options.Path == "-" {
+		return spoolInput(ctx, options.Input, "standard input", options.Prefix)
+	}
+	file, err := os.Open(options.Path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	information, err := file.Stat()
+	switch {
+	case err != nil:
+		return nil, err
+	case information.IsDir():
+		root, err := filepath.EvalSymlinks(options.Path)
+		return &directorySource{root, options.Prefix}, err
+	case information.Mode().IsRegular() && !isUTF16(file):
+		return newFileSource(file, options.Path, options.Prefix)
+	}
+	return spoolInput(ctx, file, options.Path, options.Prefix)
+}
+
+func isUTF16(file io.ReaderAt) bool {
+	var mark [2]byte
+	_, _ = file.ReadAt(mark[:], 0) // a shorter file has no byte order mark
+	return mark == [2]byte{0xff, 0xfe} || mark == [2]byte{0xfe, 0xff}
+}
+
+// spoolInput copies a stream, as UTF-8, to a temporary file that has no name.
+func spoolInput(ctx context.Context, input io.Reader, name, keyPrefix string) (source, error) {
+	const bufferBytes = 256 << 10
+	file, err := os.CreateTemp("", "certkv-import-")
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, err
+	}
+	output := bufio.NewWriterSize(file, bufferBytes)
+	text := transform.NewReader(bufio.NewReaderSize(fileutil.NewCancelableReader(ctx, input), bufferBytes), unicode.BOMOverride(transform.Nop))
+	// The wrapper hides ReadFrom, with which the writer would bypass its buffer.
+	_, err = io.Copy(struct{ io.Writer }{output}, text)
+	if err = cmp.Or(err, output.Flush()); err != nil {
+		return nil, fmt.Errorf("copy %s to a temporary file: %w", name, err)
+	}
+	return newFileSource(file, name, keyPrefix)
+}
+
+type fileSource struct {
+	file            *os.File
+	sizeBytes       int64
+	name, keyPrefix string
+}
+
+// newFileSource returns a source that outlives file.
+func newFileSource(file *os.File, name, keyPrefix string) (source, error) {
+	information, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	descriptor, err := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("duplicate the descriptor of %s: %w", name, err)
+	}
+	return &fileSource{os.NewFile(uintptr(descriptor), name), information.Size(), name, keyPrefix}, nil
+}
+
+func (s *fileSource) Close() error { return s.file.Close() }
+
+func (s *fileSource) readPairs(ctx context.Context, digest, _ io.Writer) iter.Seq2[*pair, error] {
+	return func(yield func(*pair, error) bool) {
+		isInsideExport := false
+		for parsed, err := range pipeline.MapInOrder(ctx, s.splitRecords, runtime.GOMAXPROCS(0), s.prepareParse) {
+			if err != nil {
+				yield(nil, fmt.Errorf("%s: %w", s.name, err))
+				return
+			}
+			_, _ = digest.Write(binary.LittleEndian.AppendUint64(nil, parsed.checksum)) // a hash never fails
+			switch {
+			case parsed.isMarker() && !parsed.marker.IsComplete && isInsideExport:
+				yield(nil, fmt.Errorf("%s contains a truncated export: another export starts before its last line", s.name))
+				return
+			case parsed.isMarker():
+				isInsideExport = !parsed.marker.IsComplete
+			case !yield(parsed, nil):
+				return
+			}
+		}
+		if isInsideExport {
+			yield(nil, fmt.Errorf("%s is a truncated export: its last line is missing; to import it anyway, remove its first line", s.name))
+		}
+	}
+}
+
+func (s *fileSource) prepareParse(record rawRecord) pipeline.Job[*pair] {
+	return pipeline.Job[*pair]{SizeBytes: int64(len(record.text)), Run: func() (*pair, error) {
+		parsed, err := parsePair(record.text, s.keyPrefix)
+		if err != nil {
+			return nil, s.newLineError(record.offset, err)
+		}
+		parsed.checksum = xxhash.Sum64(record.text)
+		return parsed, nil
+	}}
+}
+
+// directorySource has a key for each regular file. It follows no symbolic link, so it reads nothing outside the tree.
+type directorySource struct {
+	root, keyPrefix string
+}
+
+func (s *directorySource) Close() error { return nil }
+
+func (s *directorySource) readPairs(ctx context.Context, digest, messages io.Writer) iter.Seq2[*pair, error] {
+	return func(yield func(*pair, error) bool) {
+		err := filepath.WalkDir(s.root, func(path string, entry fs.DirEntry, err error) error {
+			if err := errors.Join(err, ctx.Err()); err != nil || entry.IsDir() {
+				return err
+			}
+			if !entry.Type().IsRegular() {
+				fmt.Fprintf(messages, "skipping %s: not a regular file\n", display.Quote(path))
+				return nil
+			}
+			next, err := s.describeFile(path, entry, digest)
+			if err == nil && !yield(next, nil) {
+				return filepath.SkipAll
+			}
+			return err
+		})
+		if err != nil {
+			yield(nil, err)
+		}
+	}
+}
+
+func (s *directorySource) describeFile(path string, entry fs.DirEntry, digest io.Writer) (*pair, error) {
+	information, err := entry.Info()
+	if err != nil {
+		return nil, err
+	}
+	relativePath, err := filepath.Rel(s.root, path)
+	if err != nil {
+		return nil, err
+	}
+	next := &pair{
+		key: s.keyPrefix + filepath.ToSlash(relativePath), path: path, sizeBytes: information.Size(),
+		options: client.PutOptions{ContentType: mime.TypeByExtension(filepath.Ext(path))},
+	}
+	if err := next.checkLimits(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	fmt.Fprintf(digest, "%q %d %d\n", next.key, next.sizeBytes, information.ModTime().UnixNano())
+	return next, nil
+}

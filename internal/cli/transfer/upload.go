@@ -1,0 +1,40 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/corvane/certkv/client"
+	"github.com/corvane/certkv/internal/cluster/body"
+)
+
+const (
+	// A smaller value is about as long as the request and response that would replace it.
+	minPutByHashSize = 1 << 10
+	// After this many new values in a row, only one in probeInterval is tried by hash, so that a first import does
+	// not double its requests.
+	maxConsecutiveMisses = 64
+	probeInterval        = 16
+	minAlwaysProbedSize  = 256 << 10
+)
+
+// uploader avoids sending values that the tenant already stores. It is safe for concurrent use.
+type uploader struct{ missCount atomic.Int64 }
+
+func (u *uploader) putValue(ctx context.Context, tenant *client.Client, key string, value []byte, options *client.PutOptions) error {
+	if len(value) >= minPutByHashSize && u.shouldProbe(len(value)) {
+		// Only a definite refusal permits the upload: after ErrOutcomeUnknown, both writes could take effect.
+		if _, err := tenant.PutByHash(ctx, key, body.Sum(value).String(), options); !errors.Is(err, client.ErrNotFound) {
+			u.missCount.Store(0)
+			return err
+		}
+		u.missCount.Add(1)
+	}
+	_, err := tenant.Put(ctx, key, value, options)
+	return err
+}
+
+func (u *uploader) shouldProbe(size int) bool {
+	return size >= minAlwaysProbedSize || u.missCount.Load() < maxConsecutiveMisses || u.missCount.Add(1)%probeInterval == 0
+}

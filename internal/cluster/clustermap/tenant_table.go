@@ -1,0 +1,130 @@
+package clustermap
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"sort"
+	"strings"
+
+	"github.com/corvane/certkv/internal/cluster/wire"
+)
+
+// tenantTable holds encoded tenant records. It has no pointer per tenant, because tracing 40,000 decoded
+// records took most of each garbage collection, and so set the p99 of gets. See journal/get-latency.md.
+type tenantTable struct {
+	text   strings.Builder // append-only, so substrings stay valid
+	byID   map[uint64]textSpan
+	byName map[[sha256.Size]byte]uint64 // the ids of active tenants
+	grants map[TokenHash]storedGrant
+	// history lists records by version, superseded ones and removals included, so that a delta needs no full scan.
+	history []tenantVersion
+	// history has every removal after minBaseVersion. lastRemovalVersion is at least the version of any removal.
+	minBaseVersion, lastRemovalVersion uint64
+	// recordBytes is the size of the current records.
+	recordBytes int
+}
+
+type textSpan struct{ start, end int }
+
+type tenantVersion struct {
+	tenantID, version uint64
+	record            textSpan // empty for a removal
+}
+
+type storedGrant struct {
+	tenantID, quotaBytes    uint64
+	name, tokenID           textSpan
+	requestsPerSecond       uint32
+	isOverQuota, isReadOnly bool
+}
+
+func newTenantTable(minBaseVersion uint64) *tenantTable {
+	return &tenantTable{
+		byID: map[uint64]textSpan{}, byName: map[[sha256.Size]byte]uint64{}, grants: map[TokenHash]storedGrant{},
+		minBaseVersion: minBaseVersion, lastRemovalVersion: minBaseVersion,
+	}
+}
+
+func hashName(name string) [sha256.Size]byte { return sha256.Sum256([]byte(name)) }
+
+func (t *tenantTable) appendText(text string) textSpan {
+	t.text.WriteString(text)
+	return textSpan{t.text.Len() - len(text), t.text.Len()}
+}
+
+func (t *tenantTable) getText(span textSpan) string { return t.text.String()[span.start:span.end] }
+
+func (t *tenantTable) findGrant(hash TokenHash) (Grant, bool) {
+	stored, ok := t.grants[hash]
+	account := Account{stored.tenantID, t.getText(stored.name), stored.quotaBytes, stored.requestsPerSecond, stored.isOverQuota}
+	return Grant{account, t.getText(stored.tokenID), stored.isReadOnly}, ok
+}
+
+func (t *tenantTable) findTenant(id uint64) *wire.Tenant {
+	record, ok := t.byID[id]
+	if !ok {
+		return nil
+	}
+	tenant := &wire.Tenant{}
+	if err := tenant.UnmarshalVT([]byte(t.getText(record))); err != nil {
+		panic(fmt.Sprintf("the record of tenant %016x cannot be decoded: %v", id, err))
+	}
+	return tenant
+}
+
+func (t *tenantTable) replaceTenant(tenant *wire.Tenant) {
+	previous := t.findTenant(tenant.Id)
+	if name := hashName(previous.GetName()); previous != nil && t.byName[name] == tenant.Id {
+		delete(t.byName, name)
+	}
+	var tokens []*wire.Token
+	if tenant.State == wire.TenantState_TENANT_STATE_ACTIVE {
+		t.byName[hashName(tenant.Name)], tokens = tenant.Id, tenant.Tokens
+	}
+	t.replaceGrants(previous.GetTokens(), tokens, GetAccount(tenant))
+	t.recordBytes -= len(t.getText(t.byID[tenant.Id]))
+	if tenant.State == wire.TenantState_TENANT_STATE_PURGED {
+		delete(t.byID, tenant.Id)
+		t.lastRemovalVersion = max(t.lastRemovalVersion, tenant.ModifiedVersion)
+	} else {
+		encoded, _ := tenant.MarshalVT() // cannot fail
+		t.byID[tenant.Id] = t.appendText(string(encoded))
+		t.recordBytes += len(encoded)
+	}
+	t.history = append(t.history, tenantVersion{tenant.Id, tenant.ModifiedVersion, t.byID[tenant.Id]})
+}
+
+func (t *tenantTable) replaceGrants(previous, current []*wire.Token, account Account) {
+	for _, token := range previous {
+		delete(t.grants, TokenHash(token.Hash))
+	}
+	name := t.appendText(account.Name)
+	for _, token := range current {
+		t.grants[TokenHash(token.Hash)] = storedGrant{
+			account.ID, account.QuotaBytes, name, t.appendText(token.Id), account.RequestsPerSecond, account.IsOverQuota, token.IsReadOnly,
+		}
+	}
+}
+
+// selectChanged includes removals unless baseVersion is 0.
+func (t *tenantTable) selectChanged(baseVersion uint64) (changed []*wire.Tenant) {
+	first := sort.Search(len(t.history), func(index int) bool { return t.history[index].version > baseVersion })
+	for _, entry := range t.history[first:] {
+		switch isRemoval := entry.record == (textSpan{}); {
+		case isRemoval && baseVersion > 0:
+			changed = append(changed, &wire.Tenant{Id: entry.tenantID, State: wire.TenantState_TENANT_STATE_PURGED, ModifiedVersion: entry.version})
+		case !isRemoval && t.byID[entry.tenantID] == entry.record:
+			changed = append(changed, t.findTenant(entry.tenantID))
+		}
+	}
+	return changed
+}
+
+// compact returns a table without superseded records, removals and admin tokens.
+func (t *tenantTable) compact() *tenantTable {
+	compacted := newTenantTable(t.lastRemovalVersion)
+	for _, tenant := range t.selectChanged(0) {
+		compacted.replaceTenant(tenant)
+	}
+	return compacted
+}

@@ -1,0 +1,138 @@
+package metering
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/platform/pace"
+)
+
+const (
+	// CommitInterval is how long the root leader merges reports before it commits them as one entry.
+	CommitInterval = 5 * time.Second
+	// TargetRowCount is the size at which a report or an entry stops growing.
+	TargetRowCount = 50_000
+
+	reportPause = time.Second
+	slotCount   = 1 << 16
+)
+
+// Meter holds the counts that a gateway has not yet delivered.
+type Meter struct {
+	// slots is indexed by the low bits of a tenant's serial number, so a request touches one cache line.
+	slots        *[slotCount]meterSlot
+	hasCounts    atomic.Bool
+	evictedMutex sync.Mutex
+	evicted      Table // the rows whose slot another tenant took
+
+	incarnation uint64
+	send        func(context.Context, *wire.RequestReport) error
+
+	reportMutex  sync.Mutex
+	pending      *wire.RequestReport // sent, and not acknowledged
+	lastSequence uint64
+	unreported   []Row // taken from the slots, and in no report yet
+}
+
+type meterSlot struct {
+	mutex sync.Mutex
+	row   Row
+	_     [8]byte // fills a cache line
+}
+
+// NewMeter returns an empty meter. send returns nil once a report is committed.
+func NewMeter(incarnation uint64, send func(context.Context, *wire.RequestReport) error) *Meter {
+	return &Meter{slots: new([slotCount]meterSlot), incarnation: incarnation, send: send}
+}
+
+// Add counts requests of a tenant. It is safe for concurrent use.
+func (m *Meter) Add(row Row) {
+	slot := &m.slots[row.TenantID%slotCount]
+	slot.mutex.Lock()
+	if slot.row.TenantID != row.TenantID {
+		m.evictRow(slot.row)
+		slot.row = Row{TenantID: row.TenantID}
+	}
+	slot.row.Add(row.Counts)
+	slot.mutex.Unlock()
+	if !m.hasCounts.Load() {
+		m.hasCounts.Store(true)
+	}
+}
+
+func (m *Meter) evictRow(row Row) {
+	if row.Counts != (Counts{}) {
+		m.evictedMutex.Lock()
+		defer m.evictedMutex.Unlock()
+		m.evicted.Add(row)
+	}
+}
+
+// ReportContinually delivers the counts until ctx ends. The leader's CommitInterval paces it.
+func (m *Meter) ReportContinually(ctx context.Context) {
+	for pace.Sleep(ctx, reportPause) {
+		_, _ = m.deliverReport(ctx, false) // A failed report stays pending.
+	}
+}
+
+// Flush delivers all counts without delay. It may run beside ReportContinually.
+func (m *Meter) Flush(ctx context.Context) error {
+	for {
+		if hasReport, err := m.deliverReport(ctx, true); err != nil || !hasReport {
+			return err
+		}
+	}
+}
+
+func (m *Meter) deliverReport(ctx context.Context, isUrgent bool) (hasReport bool, err error) {
+	report := m.prepareReport()
+	if report == nil {
+		return false, nil
+	}
+	err = m.send(ctx, &wire.RequestReport{Incarnation: m.incarnation, Sequence: report.Sequence, Counts: report.Counts, IsUrgent: isUrgent})
+	m.reportMutex.Lock()
+	defer m.reportMutex.Unlock()
+	if err == nil && m.pending == report {
+		m.pending = nil
+	}
+	return true, err
+}
+
+// prepareReport returns the pending report or else a new one, or nil if there are no counts.
+func (m *Meter) prepareReport() *wire.RequestReport {
+	m.reportMutex.Lock()
+	defer m.reportMutex.Unlock()
+	if m.pending != nil {
+		return m.pending
+	}
+	if len(m.unreported) == 0 && m.hasCounts.Swap(false) {
+		m.unreported = m.takeRows()
+	}
+	if rowCount := min(len(m.unreported), TargetRowCount); rowCount > 0 {
+		m.lastSequence++
+		m.pending = &wire.RequestReport{Sequence: m.lastSequence, Counts: EncodeRows(m.unreported[:rowCount]...)}
+		m.unreported = m.unreported[rowCount:]
+	}
+	return m.pending
+}
+
+// takeRows may return two rows for a tenant.
+func (m *Meter) takeRows() (rows []Row) {
+	for index := range m.slots {
+		slot := &m.slots[index]
+		slot.mutex.Lock()
+		row := slot.row
+		slot.row.Counts = Counts{}
+		slot.mutex.Unlock()
+		if row.Counts != (Counts{}) {
+			rows = append(rows, row)
+		}
+	}
+	m.evictedMutex.Lock()
+	defer m.evictedMutex.Unlock()
+	rows, m.evicted = append(rows, m.evicted.Rows...), Table{}
+	return rows
+}

@@ -1,0 +1,69 @@
+package metering
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/cluster/wire"
+)
+
+func TestEachRequestIsReportedUnderOneSequenceDespiteLostAnswers(t *testing.T) {
+	const tenantCount, writerCount = 2*TargetRowCount + 1, 4
+	reports := map[uint64]*wire.RequestCounts{}
+	meter := NewMeter(7, func(_ context.Context, report *wire.RequestReport) error {
+		if first := reports[report.Sequence]; first != nil {
+			require.True(t, first.EqualVT(report.Counts))
+			return nil
+		}
+		reports[report.Sequence] = report.Counts.CloneVT()
+		return errors.New("the answer was lost")
+	})
+	var writers sync.WaitGroup
+	for range writerCount {
+		writers.Go(func() {
+			for tenantID := range uint64(tenantCount) {
+				meter.Add(Row{tenantID, Counts{1, 2, 3, 4, 5}})
+			}
+		})
+	}
+	_ = meter.Flush(t.Context())
+	writers.Wait()
+	for attempt := 0; meter.Flush(t.Context()) != nil; attempt++ {
+		require.Less(t, attempt, 10)
+	}
+	var totals Table
+	for _, counts := range reports {
+		rows, err := DecodeRows(counts)
+		require.NoError(t, err)
+		require.LessOrEqual(t, len(rows), TargetRowCount)
+		totals.Add(rows...)
+	}
+	require.Len(t, totals.Rows, tenantCount)
+	for _, row := range totals.Rows {
+		require.Equal(t, Counts{4, 8, 12, 16, 20}, row.Counts)
+	}
+}
+
+func TestColumnsOfUnequalLengthAreRefused(t *testing.T) {
+	_, err := DecodeRows(&wire.RequestCounts{TenantIds: []uint64{1}})
+	require.ErrorContains(t, err, "has 0 rows, expected 1")
+}
+
+func BenchmarkAdd(b *testing.B) {
+	for _, tenantCount := range []uint64{1, 40_000} {
+		b.Run(fmt.Sprint(tenantCount), func(b *testing.B) {
+			meter := NewMeter(1, nil)
+			b.RunParallel(func(iterations *testing.PB) {
+				for iterations.Next() {
+					meter.Add(Row{rand.Uint64N(tenantCount), Counts{ReadCount: 1, SentBytes: 1000}})
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,117 @@
+package rpc
+
+import (
+	"errors"
+	"sync"
+
+	"github.com/corvane/certkv/internal/cluster/credentials"
+)
+
+// greetingKind marks a frame that holds a greeting. No method has this id.
+const greetingKind = 0
+
+// Admission decides which processes with a valid certificate may communicate. After the TLS handshake, the client
+// sends a greeting and the server answers with one. Their encoding is the Admission's own.
+type Admission interface {
+	// BuildGreeting returns a client's greeting. It does not block.
+	BuildGreeting() []byte
+	// AdmitClient returns the server's greeting, which is sent even with an error, and the client's incarnation.
+	AdmitClient(client *credentials.Identity, greeting []byte) (reply []byte, incarnation uint64, err error)
+	// AdmitServer returns the server's incarnation.
+	AdmitServer(server *credentials.Identity, reply []byte) (incarnation uint64, err error)
+	// Authorize reports whether an admitted peer may still communicate. It does not block.
+	Authorize(peer *credentials.Identity, incarnation uint64) error
+	// GetVersion changes when peers must be checked and greeted again. Before its next frame, each connection then calls
+	// Authorize, and before its next one-way message, a client repeats its greeting.
+	GetVersion() uint64
+	// MergeGreeting receives a repeated greeting.
+	MergeGreeting(client *credentials.Identity, greeting []byte) error
+	// GetVersionLock returns a shared lock under which the version is constant. The inline handler of a one-way
+	// message runs under it, so its sender is authorized until it returns.
+	GetVersionLock() sync.Locker
+}
+
+// AdmitAll is the Admission that accepts every valid certificate.
+type AdmitAll struct{ versionMutex sync.RWMutex }
+
+// BuildGreeting implements Admission.
+func (*AdmitAll) BuildGreeting() []byte { return nil }
+
+// AdmitClient implements Admission.
+func (*AdmitAll) AdmitClient(*credentials.Identity, []byte) ([]byte, uint64, error) {
+	return nil, 0, nil
+}
+
+// AdmitServer implements Admission.
+func (*AdmitAll) AdmitServer(*credentials.Identity, []byte) (uint64, error) { return 0, nil }
+
+// Authorize implements Admission.
+func (*AdmitAll) Authorize(*credentials.Identity, uint64) error { return nil }
+
+// GetVersion implements Admission.
+func (*AdmitAll) GetVersion() uint64 { return 0 }
+
+// MergeGreeting implements Admission.
+func (*AdmitAll) MergeGreeting(*credentials.Identity, []byte) error { return nil }
+
+// GetVersionLock implements Admission.
+func (a *AdmitAll) GetVersionLock() sync.Locker { return a.versionMutex.RLocker() }
+
+// rawMessage is a message that is already encoded.
+type rawMessage []byte
+
+func (m rawMessage) SizeVT() int { return len(m) }
+
+func (m rawMessage) MarshalToSizedBufferVT(destination []byte) (int, error) {
+	return copy(destination, m), nil
+}
+
+func (s *secureSocket) writeGreeting(greeting []byte) error {
+	_, err := s.Write(append(header{messageSize: len(greeting), kind: greetingKind}.appendTo(nil), greeting...))
+	return err
+}
+
+func (s *secureSocket) readGreeting() ([]byte, error) {
+	_, greeting, err := (&frameReader{source: s}).readFrame()
+	return greeting, err
+}
+
+func (s *secureSocket) greetServer(greeting []byte) (reply []byte, err error) {
+	if err := s.writeGreeting(greeting); err != nil {
+		return nil, err
+	}
+	return s.readGreeting()
+}
+
+func (s *secureSocket) admitClient(admission Admission) error {
+	greeting, err := s.readGreeting()
+	if err != nil {
+		return err
+	}
+	reply, incarnation, err := admission.AdmitClient(&s.peer, greeting)
+	s.incarnation = incarnation
+	return errors.Join(err, s.writeGreeting(reply))
+}
+
+// checkPeer authorizes the peer, unless it has passed at the admission's current version.
+func (s *secureSocket) checkPeer(admission Admission) error {
+	if version := admission.GetVersion(); version != s.authorizedVersion.Load() {
+		if err := admission.Authorize(&s.peer, s.incarnation); err != nil {
+			return err
+		}
+		s.authorizedVersion.Store(version)
+	}
+	return nil
+}
+
+// Probe returns the reply of target to an empty greeting, on a connection of its own.
+func (c *Client) Probe(target Target) (reply []byte, err error) {
+	secure, err := c.connect(target, probeTimeout, func(secure *secureSocket) (err error) {
+		reply, err = secure.greetServer(nil)
+		return err
+	})
+	if err == nil {
+		secure.abort()
+	}
+	return reply, err
+}

@@ -1,0 +1,158 @@
+package rpc
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/corvane/certkv/internal/cluster/credentials"
+	"github.com/corvane/certkv/internal/platform/eventloop"
+	"github.com/corvane/certkv/internal/platform/socket"
+)
+
+const (
+	dialTimeout = 1500 * time.Millisecond
+	// A server may probe during a handshake, so this is well below handshakeTimeout.
+	probeTimeout = time.Second
+)
+
+// Target names a peer.
+type Target struct {
+	Address string
+	// NodeID must match the peer's certificate. 0 accepts any control node.
+	NodeID uint32
+}
+
+type connectionKey struct {
+	Target
+	lane Lane
+}
+
+// Client keeps one connection per peer and lane, and dials on demand.
+type Client struct {
+	loop      *eventloop.Loop
+	sourceIP  net.IP
+	tlsConfig *tls.Config
+	admission Admission
+	transport Transport // nil outside a simulation
+
+	mutex       sync.RWMutex
+	connections map[connectionKey]*clientConnection
+	isClosed    bool
+
+	// controlAddresses maps a control node's id to the address at which it last completed a handshake.
+	controlAddresses sync.Map
+}
+
+// NewClient returns a client that dials from sourceIP, unless that is nil. A nil admission selects AdmitAll.
+func NewClient(loop *eventloop.Loop, node *credentials.Node, sourceIP net.IP, admission Admission) *Client {
+	if admission == nil {
+		admission = &AdmitAll{}
+	}
+	return &Client{loop: loop, sourceIP: sourceIP, tlsConfig: newTLSConfig(node), admission: admission, connections: map[connectionKey]*clientConnection{}}
+}
+
+// Close fails the calls in progress and all later ones.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	connections := c.connections
+	c.connections, c.isClosed = nil, true
+	c.mutex.Unlock()
+	for _, connection := range connections {
+		connection.fail(net.ErrClosed)
+	}
+}
+
+// HasUnreadInput reports whether responses from target have arrived on lane, and wait for this process to read them.
+func (c *Client) HasUnreadInput(target Target, lane Lane) bool {
+	if c.transport != nil {
+		return false
+	}
+	connection := c.getConnection(target, lane)
+	connection.mutex.Lock()
+	secure := connection.socket
+	connection.mutex.Unlock()
+	return secure != nil && secure.raw.hasUnreadInput()
+}
+
+func (c *Client) getConnection(target Target, lane Lane) *clientConnection {
+	key := connectionKey{target, lane}
+	c.mutex.RLock()
+	connection := c.connections[key]
+	c.mutex.RUnlock()
+	if connection != nil {
+		return connection
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	connection = c.connections[key]
+	if connection != nil {
+		return connection
+	}
+	connection = newClientConnection(c.loop, target, c.admission)
+	if c.isClosed {
+		connection.fail(net.ErrClosed)
+		return connection
+	}
+	c.connections[key] = connection
+	go func() {
+		connection.run(c.dial)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		delete(c.connections, key)
+	}()
+	return connection
+}
+
+// dial falls back to the address at which a control node was last seen, such as a seed. A new address enters
+// the map through the root group, so otherwise a cluster could not start after most control nodes had moved.
+func (c *Client) dial(target Target) (*secureSocket, error) {
+	secure, err := c.dialAddress(target)
+	if address, ok := c.controlAddresses.Load(target.NodeID); err != nil && ok && address != target.Address {
+		secure, fallbackErr := c.dialAddress(Target{Address: address.(string), NodeID: target.NodeID})
+		if fallbackErr != nil {
+			return nil, fmt.Errorf("%w; at %s: %w", err, address, fallbackErr)
+		}
+		return secure, nil
+	}
+	return secure, err
+}
+
+func (c *Client) dialAddress(target Target) (*secureSocket, error) {
+	return c.connect(target, handshakeTimeout, func(secure *secureSocket) error {
+		reply, err := secure.greetServer(c.admission.BuildGreeting())
+		if err == nil {
+			secure.incarnation, err = c.admission.AdmitServer(&secure.peer, reply)
+		}
+		if err == nil {
+			c.recordAddress(&secure.peer, target.Address)
+		}
+		return err
+	})
+}
+
+func (c *Client) recordAddress(peer *credentials.Identity, address string) {
+	if peer.Role == credentials.RoleControl {
+		c.controlAddresses.Store(peer.NodeID, address)
+	}
+}
+
+// connect calls greet once the peer's certificate has matched target.
+func (c *Client) connect(target Target, timeout time.Duration, greet func(*secureSocket) error) (*secureSocket, error) {
+	connection, err := socket.Dial(target.Address, c.sourceIP, min(timeout, dialTimeout), stallTimeout)
+	if err != nil {
+		return nil, err
+	}
+	return completeHandshake(connection, tls.Client, c.tlsConfig, timeout, func(secure *secureSocket) error {
+		switch peer := secure.peer; {
+		case target.NodeID == 0 && peer.Role != credentials.RoleControl:
+			return fmt.Errorf("peer %s has role %s, expected control", peer.Name, peer.Role)
+		case target.NodeID != 0 && peer.NodeID != target.NodeID:
+			c.recordAddress(&peer, target.Address)
+			return fmt.Errorf("peer %s has node id %d, expected %d", peer.Name, peer.NodeID, target.NodeID)
+		}
+		return greet(secure)
+	})
+}

@@ -1,0 +1,136 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/corvane/certkv/internal/control/consensus/protocol"
+)
+
+const (
+	sampleRefreshTicks  = 3
+	sampleLifetimeTicks = 20
+	// maxProbeRoundTrip bounds how far a sample lags behind its clock. Read barriers time out after as long.
+	maxProbeRoundTrip = time.Second
+	// probeFlag distinguishes the context of a probe from Raft's, which counts the reads of one term.
+	probeFlag = 1 << 63
+)
+
+// clockSamples holds the newest wall-clock sample of each peer node.
+//
+// Every frame has a sample, but a frame may have waited in a socket for any time. So a sample counts
+// only if its frame answers a recent probe: an additional Raft heartbeat whose context, which the
+// follower echoes, is the leader's monotonic time. See journal/clock-samples.md.
+type clockSamples struct {
+	startedAt time.Time
+	// probeBase is random, so that an answer to an earlier process matches no time of this one.
+	probeBase uint64
+
+	mutex   sync.Mutex
+	samples map[uint32]clockSample
+}
+
+// clockSample was taken at most maxProbeRoundTrip before receivedAt. Its extrapolation therefore never
+// runs ahead of the peer's clock, and lags by no more than that.
+type clockSample struct {
+	unixMillis int64
+	receivedAt time.Time
+}
+
+func newClockSamples(now time.Time) *clockSamples {
+	return &clockSamples{startedAt: now, probeBase: probeFlag | drawRandomID()>>2, samples: map[uint32]clockSample{}}
+}
+
+// addClockProbe sends a probe with a leader's message e if the receiver's sample is due. The caller holds h.mutex.
+func (h *Host) addClockProbe(e *protocol.Envelope) {
+	if messageType := e.Raft.GetType(); messageType != pb.MsgHeartbeat && messageType != pb.MsgApp {
+		return
+	}
+	c, now := h.clocks, h.options.Runtime.Now()
+	c.mutex.Lock()
+	sample, ok := c.samples[GetReplicaNodeID(e.To)]
+	c.mutex.Unlock()
+	if ok && now.Sub(sample.receivedAt) < sampleRefreshTicks*h.options.TickInterval {
+		return
+	}
+	context := binary.LittleEndian.AppendUint64(nil, c.probeBase+uint64(now.Sub(c.startedAt)))
+	probe := &pb.Message{Type: pb.MsgHeartbeat.Enum(), Term: e.Raft.Term, Context: context}
+	h.outbox.add(&protocol.Envelope{GroupID: e.GroupID, From: e.From, To: e.To, Raft: probe})
+}
+
+// consumeProbeAnswer reports whether e answers a probe, in which case Raft must not receive it.
+// unixMillis is the sample of its frame.
+func (c *clockSamples) consumeProbeAnswer(e *protocol.Envelope, unixMillis int64, now time.Time) bool {
+	if e.Raft.GetType() != pb.MsgHeartbeatResp || len(e.Raft.Context) == 0 {
+		return false
+	}
+	context := binary.LittleEndian.Uint64(e.Raft.Context)
+	if context&probeFlag == 0 {
+		return false
+	}
+	if roundTrip := now.Sub(c.startedAt) - time.Duration(context-c.probeBase); roundTrip >= 0 && roundTrip <= maxProbeRoundTrip {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.samples[GetReplicaNodeID(e.From)] = clockSample{unixMillis, now}
+	}
+	return true
+}
+
+// readNodeClock reports false without a fresh sample. The caller holds h.clocks.mutex.
+func (h *Host) readNodeClock(nodeID uint32, now time.Time) (unixMillis int64, ok bool) {
+	if nodeID == h.options.NodeID {
+		return h.options.WallClock().UnixMilli(), true
+	}
+	sample, ok := h.clocks.samples[nodeID]
+	age := now.Sub(sample.receivedAt)
+	return sample.unixMillis + age.Milliseconds(), ok && age <= sampleLifetimeTicks*h.options.TickInterval
+}
+
+// ReadVoterClocks returns the wall clocks of the voters with fresh samples, in Unix milliseconds by node id.
+func (r *Replica) ReadVoterClocks() map[uint32]int64 {
+	h, voters, clocks := r.host, r.Status().Membership.ListVoters(), map[uint32]int64{}
+	h.clocks.mutex.Lock()
+	defer h.clocks.mutex.Unlock()
+	for _, id := range voters {
+		if unixMillis, ok := h.readNodeClock(GetReplicaNodeID(id), h.options.Runtime.Now()); ok {
+			clocks[GetReplicaNodeID(id)] = unixMillis
+		}
+	}
+	return clocks
+}
+
+// getMedianTime returns the two medians of the fresh samples of voters, if they are a majority.
+func (h *Host) getMedianTime(voters []uint64) (lowerMillis, upperMillis int64, ok bool) {
+	var storage [7]int64
+	times := storage[:0]
+	h.clocks.mutex.Lock()
+	now := h.options.Runtime.Now()
+	for _, id := range voters {
+		if unixMillis, ok := h.readNodeClock(GetReplicaNodeID(id), now); ok {
+			times = append(times, unixMillis)
+		}
+	}
+	h.clocks.mutex.Unlock()
+	if len(times) <= len(voters)/2 {
+		return 0, 0, false
+	}
+	slices.Sort(times)
+	return times[(len(times)-1)/2], times[len(times)/2], true
+}
+
+// MedianTime returns the lower and upper median of the voters' wall clocks, in Unix milliseconds. They differ
+// only for an even number of samples, and enclose a correct clock unless most of the sampled ones are wrong.
+// ok is false without fresh samples from a quorum, which only a leader collects.
+func (r *Replica) MedianTime() (lowerMillis, upperMillis int64, ok bool) {
+	membership := &r.Status().Membership
+	lowerMillis, upperMillis, ok = r.host.getMedianTime(membership.Voters)
+	if ok && len(membership.Outgoing) > 0 {
+		outgoingLower, outgoingUpper, hasOutgoing := r.host.getMedianTime(membership.Outgoing)
+		return min(lowerMillis, outgoingLower), max(upperMillis, outgoingUpper), hasOutgoing
+	}
+	return lowerMillis, upperMillis, ok
+}

@@ -1,0 +1,102 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/corvane/certkv/internal/control/consensus/protocol"
+)
+
+const findingsKey = "\x00findings"
+
+// digestFindings is the part of a digestTable that outlasts a restart. It is a record of the store that it
+// describes, so a snapshot carries it to the receiver.
+type digestFindings struct{ conflicts, unconfirmedCopies []uint64 }
+
+func (f digestFindings) equals(other digestFindings) bool {
+	return slices.Equal(f.conflicts, other.conflicts) && slices.Equal(f.unconfirmedCopies, other.unconfirmedCopies)
+}
+
+func (s *Store) readFindings() error {
+	return s.readValue(findingsKey, func(decoder *protocol.Decoder) {
+		s.savedFindings = digestFindings{decoder.ReadIDs(), decoder.ReadIDs()}
+	})
+}
+
+func (s *Store) writeFindings(findings digestFindings) error {
+	value := protocol.AppendIDs(protocol.AppendIDs(nil, findings.conflicts), findings.unconfirmedCopies)
+	if err := s.DB.Set([]byte(findingsKey), value, pebble.NoSync); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), damagedFlushTimeout)
+	defer cancel()
+	return s.flushMemtables(ctx.Done())
+}
+
+// IsDisputed reports that the replica's state differs from a voter's, and that no independent voter confirms it.
+// Either state may be the wrong one. It takes no lock.
+func (r *Replica) IsDisputed() bool { return r.scrub.isDisputed.Load() }
+
+// CheckIndependence fails while the replica's state is a copy of another's that no scrub has confirmed. Such a replica
+// must not count toward the two that a deletion needs. It takes no lock, and follows the read that it checks.
+func (r *Replica) CheckIndependence() error {
+	if r.scrub.isUnconfirmed.Load() {
+		return fmt.Errorf("%w: no scrub has confirmed the snapshot that replica %#x of group %d installed", ErrUnavailable, r.ID(), r.GroupID())
+	}
+	return nil
+}
+
+// restoreFindings starts the digest table of r.machineStore. The caller holds Host.mutex.
+func (r *Replica) restoreFindings() {
+	s, saved := &r.scrub, r.machineStore.savedFindings
+	s.digests = newDigestTable(r.ID())
+	s.digests.unconfirmedCopies[r.ID()] = slices.Clone(saved.unconfirmedCopies)
+	if s.hasUnrecordedCopies {
+		s.digests.addUnconfirmedCopy(unrecordedCopies, 0)
+		s.hasUnrecordedCopies = false
+	}
+	for _, id := range saved.conflicts {
+		s.digests.isConflicting[id] = id != r.ID()
+	}
+	s.isDisputed.Store(len(saved.conflicts) > 0)
+	s.isUnconfirmed.Store(s.isReplacing || slices.Contains(saved.unconfirmedCopies, r.ID()))
+	if !saved.equals(digestFindings{}) {
+		s.dueTick = 0
+	}
+}
+
+// getFindings runs under Host.mutex.
+func (r *Replica) getFindings() digestFindings {
+	digests := &r.scrub.digests
+	return digestFindings{digests.listConflicts(r.Status().Membership.ListVoters()), slices.Clone(digests.unconfirmedCopies[r.ID()])}
+}
+
+// publishFindings follows a change of the digest table or of the voters. The caller holds Host.mutex.
+func (r *Replica) publishFindings() {
+	findings, voters := r.getFindings(), r.Status().Membership.ListVoters()
+	r.scrub.isDisputed.Store(len(findings.conflicts) > 0 && !r.scrub.digests.isConfirmedAfter(0, voters))
+	r.scrub.isUnconfirmed.Store(r.scrub.isReplacing || r.store != r.machineStore || slices.Contains(findings.unconfirmedCopies, r.ID()))
+	if !findings.equals(r.machineStore.savedFindings) {
+		r.snapshotTask.Schedule(0)
+	}
+}
+
+// saveFindings runs on the snapshot task, which orders it before the first read of an unconfirmed snapshot.
+func (r *Replica) saveFindings() {
+	r.host.mutex.Lock()
+	store, findings := r.machineStore, r.getFindings()
+	isSaved := findings.equals(store.savedFindings)
+	store.savedFindings = findings
+	store.Retain()
+	r.host.mutex.Unlock()
+	defer store.Release()
+	if isSaved {
+		return
+	}
+	if err := store.writeFindings(findings); err != nil { // Pebble continues a flush that has timed out.
+		r.logger.Error("saving the findings of the scrub failed", "error", err)
+	}
+}

@@ -1,0 +1,242 @@
+package consensus
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane/certkv/internal/control/consensus/protocol"
+)
+
+// The log entries that start a scrub. An urgent one precedes a snapshot, and only Options.Throttle slows it.
+const (
+	scrubEntry       = "\x00scrub"
+	urgentScrubEntry = "\x00urgent-scrub"
+)
+
+const (
+	scrubIntervalTicks = 6 * 60 * 60 * 10
+	// scrubRetryTicks replaces the interval after a scrub that found damage.
+	scrubRetryTicks     = 10 * 60 * 10
+	scrubBytesPerSecond = 32 << 20
+	// scrubRepeatTicks is the interval at which a replica repeats its digest, or a proposal that had no effect.
+	scrubRepeatTicks = 30
+)
+
+// scrubState is a replica's part in the scrubs of its group. The leader appends a scrub entry. Each replica scans
+// its store as of that entry, sends the digest to all members, and decides from theirs whether to replace its store.
+// See journal/replica-integrity.md.
+type scrubState struct {
+	// Guarded by Host.mutex.
+	tickCount      uint64
+	dueTick        uint64     // when this replica, if it leads, starts the next scrub
+	scannedIndex   uint64     // the entry of the scan in progress, or 0
+	pending        *scrubScan // waits for the scrub task
+	digests        digestTable
+	canConfirmCopy bool // at the last tick
+	snapshotGate   snapshotGate
+	rebuildTick    uint64 // when this replica, if it leads, proposes a rebuild
+	rebuiltIndex   uint64 // the last rebuild entry, or the scrub for which this replica proposed one
+	isReplacing    bool   // the store was set aside, and no snapshot is installed yet
+
+	hasUnrecordedCopies bool // the store that the replica starts with is from release 0.1.0
+
+	scan *scrubScan // owned by the scrub task
+
+	isDisputed    atomic.Bool
+	isUnconfirmed atomic.Bool
+}
+
+func isScrubEntry(data []byte) bool {
+	return string(data) == scrubEntry || string(data) == urgentScrubEntry || string(data) == rebuildEntry
+}
+
+// getFirstScrubTick spreads the scrubs of groups that start together.
+func getFirstScrubTick(groupID uint32) uint64 {
+	const slotCount = 6
+	return scrubRetryTicks * uint64(1+groupID%slotCount)
+}
+
+// RequestScrub makes a scrub of each of the host's groups due. It starts when the replica on this node leads.
+func (h *Host) RequestScrub() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, r := range h.listRunning() {
+		r.scrub.dueTick = 0
+	}
+}
+
+// tickScrub runs under Host.mutex.
+func (r *Replica) tickScrub() {
+	s := &r.scrub
+	s.tickCount++
+	r.publishFindings()
+	r.tickSnapshotGate()
+	r.scheduleConfirmation()
+	r.tickRebuild()
+	if s.tickCount >= s.dueTick && s.scannedIndex == 0 && !s.snapshotGate.isWaiting && r.outgoing == nil {
+		r.proposeScrub(scrubEntry)
+	}
+	if s.tickCount%scrubRepeatTicks == 0 {
+		r.sendDigest()
+	}
+}
+
+// scheduleConfirmation makes a scrub due as soon as it can confirm a copy, because deletions may wait for that.
+func (r *Replica) scheduleConfirmation() {
+	s, voters := &r.scrub, r.Status().Membership.ListVoters()
+	couldConfirm := s.canConfirmCopy
+	s.canConfirmCopy = r.node.IsLeader() && r.outgoing == nil && s.digests.canConfirmCopy(filterVoters(voters, r.node.IsResponsive), voters)
+	if s.canConfirmCopy && !couldConfirm {
+		s.dueTick = 0
+	} else if s.canConfirmCopy && s.scannedIndex == 0 {
+		s.scheduleRetry()
+	}
+}
+
+func (r *Replica) proposeScrub(entry string) (isAppended bool) {
+	if !r.Status().IsServingLeader || r.node.Propose([]byte(entry), func(any, error) {}) != nil {
+		return false
+	}
+	r.scrub.dueTick = r.scrub.tickCount + scrubRepeatTicks
+	return true
+}
+
+// startScrub follows the commit of a scrub entry on the apply task. It supersedes a scan in progress.
+func (r *Replica) startScrub(entry protocol.Committed) {
+	scan := newScrubScan(r.machineStore, r.host.options.FS, entry.Index, string(entry.Data) != scrubEntry)
+	scan.checkedKinds = r.options.Machine.ListCheckedKinds()
+	if r.options.Derived != nil {
+		scan.audit = r.options.Derived.StartAudit()
+	}
+	s := &r.scrub
+	r.host.mutex.Lock()
+	if string(entry.Data) == rebuildEntry {
+		s.rebuiltIndex = entry.Index
+	}
+	superseded := s.pending
+	s.pending, s.scannedIndex, s.dueTick = scan, entry.Index, s.tickCount+scrubIntervalTicks
+	r.host.mutex.Unlock()
+	superseded.close()
+	r.scrubTask.Schedule(0)
+}
+
+func (r *Replica) runScrubTask() {
+	h, s := r.host, &r.scrub
+	h.mutex.Lock()
+	pending, scannedIndex := s.pending, s.scannedIndex
+	s.pending = nil
+	h.mutex.Unlock()
+	if pending != nil {
+		s.replaceScan(pending)
+	}
+	if s.scan == nil || s.scan.index != scannedIndex {
+		s.replaceScan(nil)
+		return
+	}
+	byteCount, isDone, err := s.scan.runStep(h.options.ScrubThrottle)
+	switch {
+	case isDone || err != nil:
+		r.completeScan(s.scan, err)
+		s.replaceScan(nil)
+	case s.scan.isUrgent:
+		r.scrubTask.Schedule(0)
+	default:
+		r.scrubTask.Schedule(time.Duration(byteCount) * time.Second / scrubBytesPerSecond)
+	}
+}
+
+func (s *scrubState) replaceScan(scan *scrubScan) {
+	s.scan.close()
+	s.scan = scan
+}
+
+func (r *Replica) completeScan(scan *scrubScan, err error) {
+	digest := protocol.Digest{Index: scan.index, Hash: scan.hash.Sum64(), PrimaryHash: scan.primaryHash.Sum64()}
+	if err != nil {
+		r.logger.Error("the scrub cannot read the store", "index", scan.index, "error", err)
+		digest = protocol.Digest{Index: scan.index, IsUnreadable: true}
+	} else if scan.audit != nil && !scan.audit.IsConsistent() {
+		r.logger.Error("the records of the store contradict each other", "index", scan.index)
+		digest.IsInconsistent = true
+		digest.Hash ^= r.ID() // so that copies of the store conflict, and never confirm each other
+	}
+	r.lock()
+	defer r.host.unlock()
+	if r.scrub.scannedIndex != scan.index {
+		return
+	}
+	r.scrub.scannedIndex = 0
+	if isResourceShortage(err) {
+		r.scrub.scheduleRetry()
+		return
+	}
+	r.host.metrics.scrubs.Inc()
+	r.receiveDigest(r.ID(), digest)
+	r.sendDigest()
+}
+
+func (s *scrubState) scheduleRetry() { s.dueTick = min(s.dueTick, s.tickCount+scrubRetryTicks) }
+
+// resetScrub discards what the replica knows about its previous store. The caller holds Host.mutex.
+func (r *Replica) resetScrub() {
+	r.restoreFindings()
+	r.scrub.snapshotGate = snapshotGate{}
+	if r.scrub.scannedIndex != 0 {
+		r.scrub.scannedIndex = 0
+		r.scrubTask.Schedule(0)
+	}
+}
+
+func (r *Replica) sendDigest() {
+	digest, ok := r.scrub.digests.latest[r.ID()]
+	// A copy announces itself before its first scan, because its sender may have left the group.
+	if !ok && len(r.scrub.digests.unconfirmedCopies[r.ID()]) == 0 {
+		return
+	}
+	report := &protocol.DigestReport{Digest: digest, UnconfirmedCopies: r.scrub.digests.unconfirmedCopies[r.ID()]}
+	membership := r.Status().Membership
+	for _, id := range slices.Concat(membership.ListVoters(), membership.Learners) {
+		if id != r.ID() {
+			r.host.outbox.add(&protocol.Envelope{GroupID: r.GroupID(), From: r.ID(), To: id, Digest: report})
+		}
+	}
+}
+
+// receiveDigest runs under Host.mutex.
+func (r *Replica) receiveDigest(from uint64, digest protocol.Digest) {
+	digests, voters := &r.scrub.digests, r.Status().Membership.ListVoters()
+	digests.addDigest(from, digest, voters)
+	r.publishFindings()
+	if digest.IsUnreadable && digest.Index >= digests.getOwnDigest().Index || len(digests.listConflicts(voters)) > 0 {
+		r.scrub.scheduleRetry()
+	}
+	if digests.shouldReplaceStore(voters) && !r.machineStore.isDamaged.Swap(true) {
+		own := digests.getOwnDigest()
+		r.host.callbacks = append(r.host.callbacks, func() {
+			r.logger.Error("the scrub found the store damaged", "index", own.Index, "is_unreadable", own.IsUnreadable)
+		})
+		r.applyTask.Schedule(0)
+	}
+}
+
+// Damage is what a replica knows about unrepaired damage in its group. The zero value means none.
+type Damage struct {
+	// IsReplacing reports that the replica has set its store aside and waits for a snapshot.
+	IsReplacing bool
+	// IsUnreadable reports that the last scrub could not read the store, which the group cannot replace yet.
+	IsUnreadable bool
+	// ConflictingNodes have replicas with another state than this one, and no majority decides between them.
+	ConflictingNodes []uint32
+}
+
+// GetDamage returns the current damage.
+func (r *Replica) GetDamage() Damage {
+	r.host.mutex.Lock()
+	defer r.host.mutex.Unlock()
+	damage := Damage{IsReplacing: r.scrub.isReplacing, IsUnreadable: r.scrub.digests.getOwnDigest().IsUnreadable}
+	for _, id := range r.scrub.digests.listConflicts(r.Status().Membership.ListVoters()) {
+		damage.ConflictingNodes = append(damage.ConflictingNodes, GetReplicaNodeID(id))
+	}
+	return damage
+}

@@ -1,0 +1,68 @@
+package consensus
+
+import (
+	"context"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/corvane/certkv/internal/control/consensus/protocol"
+	"github.com/corvane/certkv/internal/platform/pace"
+)
+
+const snapshotTableBytes = 32 << 20
+
+// tableLoader fills an empty store with sorted records. It writes them as tables of the last level, so
+// they pass through no memtable and no compaction.
+type tableLoader struct {
+	writer *sstable.Writer // nil between tables
+	path   string
+}
+
+func (l *tableLoader) writeChunk(store *Store, chunk *protocol.Chunk, throttle *pace.Throttle) error {
+	work := throttle.StartWork()
+	decoder := protocol.NewDecoder(chunk.Data)
+	for decoder.HasMore() {
+		key, value := decoder.ReadBytes(), decoder.ReadBytes()
+		if err := decoder.Err(); err != nil {
+			return err
+		}
+		if err := l.writeRecord(store, key, value); err != nil {
+			return err
+		}
+		work.CountStep()
+	}
+	if l.writer == nil || !chunk.IsLast && l.writer.Raw().EstimatedSize() < snapshotTableBytes {
+		return nil
+	}
+	if err := l.closeTable(); err != nil {
+		return err
+	}
+	return store.DB.Ingest(context.Background(), []string{l.path})
+}
+
+func (l *tableLoader) writeRecord(store *Store, key, value []byte) error {
+	if l.writer == nil {
+		// The table is in the store's directory, so it is removed with an unfinished store.
+		filesystem := store.options.FS
+		l.path = filesystem.PathJoin(store.path, "incoming.sst")
+		file, err := filesystem.Create(l.path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: store.options.BytesPerSync})
+		options := store.options.MakeWriterOptions(len(store.options.Levels)-1, store.DB.TableFormat())
+		l.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
+	}
+	return l.writer.Set(key, value)
+}
+
+func (l *tableLoader) closeTable() error {
+	writer := l.writer
+	l.writer = nil
+	if writer == nil {
+		return nil
+	}
+	return writer.Close()
+}

@@ -1,0 +1,118 @@
+package eventloop
+
+import (
+	"sync"
+	"time"
+
+	"github.com/corvane/certkv/internal/platform/pace"
+)
+
+// Batcher collects items for all destinations together, so that each destination gets one write per batch.
+// An item joins only a batch that has not been sent. The caller bounds the number of items.
+type Batcher[T any] struct {
+	// FullCount, unless 0, is the size from which a batch gains too little from waiting for its interval.
+	FullCount int
+	// EarlySchedule has the times of AddEarly.
+	EarlySchedule pace.Schedule
+
+	schedule pace.Schedule // nil if the batcher never waits
+	send     func([]T)
+	timer    Timer
+
+	mutex          sync.Mutex
+	pending, spare []T
+	hasEarlyItem   bool
+}
+
+// NewBatcher returns a batcher that calls send as a job once the loop has no other. While the loop is paced, it
+// also waits for the next multiple of interval, unless that is 0. send must not keep the slice.
+func NewBatcher[T any](loop *Loop, interval time.Duration, send func([]T)) *Batcher[T] {
+	if interval == 0 {
+		return NewScheduledBatcher(loop, nil, send)
+	}
+	return NewScheduledBatcher(loop, func(now time.Time) time.Time { return pace.GetNextMultiple(now, interval) }, send)
+}
+
+// NewScheduledBatcher is NewBatcher with the times of schedule in place of an interval.
+func NewScheduledBatcher[T any](loop *Loop, schedule pace.Schedule, send func([]T)) *Batcher[T] {
+	b := &Batcher[T]{schedule: schedule, send: send}
+	b.timer = Timer{loop: loop, job: b.flush, isFlush: true}
+	return b
+}
+
+// Add queues item.
+func (b *Batcher[T]) Add(item T) { b.addItem(item, false) }
+
+// AddEarly queues item, and sends the whole batch by the next time of EarlySchedule.
+func (b *Batcher[T]) AddEarly(item T) { b.addItem(item, true) }
+
+func (b *Batcher[T]) addItem(item T, isEarly bool) {
+	b.mutex.Lock()
+	b.pending = append(b.pending, item)
+	count, isFirstEarly := len(b.pending), isEarly && !b.hasEarlyItem
+	b.hasEarlyItem = b.hasEarlyItem || isEarly
+	b.mutex.Unlock()
+	switch {
+	case count == b.FullCount:
+		b.timer.loop.PostFlush(b.timer.job)
+	case isFirstEarly:
+		b.scheduleFlush(b.EarlySchedule)
+	case count == 1:
+		b.scheduleFlush(b.schedule)
+	}
+}
+
+func (b *Batcher[T]) scheduleFlush(schedule pace.Schedule) {
+	l := b.timer.loop
+	if schedule == nil || !l.Pacing.IsPaced() {
+		l.PostFlush(b.timer.job)
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if dueAt := schedule(l.tickAt); b.timer.position == 0 || dueAt.Before(b.timer.dueAt) {
+		b.timer.setLocked(dueAt)
+	}
+}
+
+func (b *Batcher[T]) flush() {
+	b.mutex.Lock()
+	batch := b.pending
+	b.pending, b.spare, b.hasEarlyItem = b.spare, nil, false
+	b.mutex.Unlock()
+	if len(batch) > 0 {
+		b.send(batch)
+	}
+	clear(batch)
+	b.mutex.Lock()
+	b.spare = batch[:0]
+	b.mutex.Unlock()
+}
+
+// SplitBatch groups items by destination, into new slices of at most maxWeight unless one item is heavier.
+func SplitBatch[T any](items []T, maxWeight int, describe func(T) (destination uint32, weight int),
+	send func(destination uint32, items []T),
+) {
+	type part struct {
+		destination uint32
+		items       []T
+		weight      int
+	}
+	parts, indexes := make([]part, 0, 8), map[uint32]int{}
+	for _, item := range items {
+		destination, weight := describe(item)
+		index, exists := indexes[destination]
+		if !exists {
+			index, indexes[destination] = len(parts), len(parts)
+			parts = append(parts, part{destination, make([]T, 0, min(len(items), 32)), 0})
+		} else if parts[index].weight+weight > maxWeight {
+			send(destination, parts[index].items)
+			parts[index] = part{destination: destination}
+		}
+		parts[index].items = append(parts[index].items, item)
+		parts[index].weight += weight
+	}
+	for _, current := range parts {
+		send(current.destination, current.items)
+	}
+}

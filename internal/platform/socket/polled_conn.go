@@ -1,0 +1,226 @@
+package socket
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/corvane/certkv/internal/platform/eventloop"
+)
+
+// The bounds of Drain. Many clients read the response only after they have sent their whole request.
+const (
+	drainIdleTimeout = 5 * time.Second
+	drainTimeout     = 30 * time.Second
+	maxDrainedBytes  = 128 << 20 // above the largest request
+)
+
+// The states of a PolledConn. The Poller is edge-triggered, so it must be told to look again at a
+// connection that is released with input for which no further event will come.
+const (
+	stateIdle int32 = iota
+	stateOwned
+	stateMayHaveInput
+)
+
+// PolledConn is a connection of a Poller. Only its owner may call its methods.
+type PolledConn struct {
+	// Task is the owner. It is detached whenever it has to wait for the peer.
+	Task *eventloop.Task
+	// ReadyAt is when the loop found the input for which Task was started.
+	ReadyAt time.Time
+
+	serve        func(*eventloop.Task)
+	poller       *Poller
+	descriptor   int
+	state        atomic.Int32
+	idleDeadline time.Time
+	stream       stream
+	age          inputAge
+	// file is a duplicate that the Go runtime watches, from the owner's first wait until the release.
+	file   *os.File
+	secure *secureLayer // nil without TLS
+
+	tenantID       atomic.Uint64
+	isEvicted      bool // guarded by the Poller's mutex
+	hasHangupEvent atomic.Bool
+	hangupWaiter   atomic.Pointer[eventloop.Task]
+}
+
+// IsDisconnected reports whether the peer has reset the connection. If it has not, doing so wakes Task.
+// A FIN does not count: a peer that has only shut down its write side still reads the response.
+func (c *PolledConn) IsDisconnected() bool {
+	if c.hangupWaiter.Store(c.Task); !c.hasHangupEvent.Load() {
+		return false
+	}
+	// The event may have been meant for an earlier owner of the descriptor. Poll always reports POLLHUP and POLLERR.
+	readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(c.descriptor)}}, 0)
+	return readyCount > 0
+}
+
+func (c *PolledConn) watchEvents(events uint32) error {
+	return c.poller.loop.Watch(c.descriptor, events, c)
+}
+
+// TryRead reads without waiting, and returns 0 and nil if there is no input. destination is not empty.
+func (c *PolledConn) TryRead(destination []byte) (int, error) {
+	if c.secure != nil {
+		return c.secure.read(destination, useSocket, time.Time{})
+	}
+	return c.tryReadSocket(destination)
+}
+
+func (c *PolledConn) tryReadSocket(destination []byte) (int, error) {
+	since := c.age.beginRead(c.poller.loop.GetPolledAt())
+	count, err := c.stream.transferOnce(syscall.SYS_RECVFROM, c.descriptor, destination)
+	c.age.finishRead(since, count, len(destination))
+	if count == len(destination) {
+		c.state.Store(stateMayHaveInput)
+	}
+	return count, ignoreWouldBlock(err)
+}
+
+func (c *PolledConn) tryWriteSocket(data []byte) (int, error) {
+	count, err := c.stream.transferOnce(syscall.SYS_SENDTO, c.descriptor, data)
+	return count, ignoreWouldBlock(err)
+}
+
+func ignoreWouldBlock(err error) error {
+	if errors.Is(err, syscall.EAGAIN) {
+		return nil
+	}
+	return err
+}
+
+// Read waits for input until deadline.
+func (c *PolledConn) Read(destination []byte, deadline time.Time) (int, error) {
+	if c.secure != nil {
+		return c.secure.read(destination, waitForSocket, deadline)
+	}
+	return c.readSocket(destination, deadline)
+}
+
+func (c *PolledConn) readSocket(destination []byte, deadline time.Time) (int, error) {
+	if count, err := c.tryReadSocket(destination); count > 0 || err != nil {
+		return count, err
+	}
+	raw, err := c.prepareToWait(deadline)
+	if err != nil {
+		return 0, err
+	}
+	c.state.Store(stateMayHaveInput)
+	var count int
+	var readErr error
+	err = raw.Read(func(uintptr) bool {
+		count, readErr = c.tryReadSocket(destination)
+		return count > 0 || readErr != nil
+	})
+	return count, cmp.Or(err, readErr)
+}
+
+// Write writes all of data, which is not empty. Its only timeout is the listener's, for a peer that accepts no bytes.
+func (c *PolledConn) Write(data []byte) (int, error) {
+	if c.secure != nil {
+		return c.secure.write(data)
+	}
+	return c.writeSocket(data, time.Time{})
+}
+
+func (c *PolledConn) writeSocket(data []byte, deadline time.Time) (int, error) {
+	count, err := c.tryWriteSocket(data)
+	if count == len(data) || err != nil {
+		return count, err
+	}
+	raw, err := c.prepareToWait(deadline)
+	if err != nil {
+		return count, err
+	}
+	remainingCount, err := c.stream.writeAll(data[count:], raw.Write)
+	return count + remainingCount, err
+}
+
+func (c *PolledConn) prepareToWait(deadline time.Time) (syscall.RawConn, error) {
+	c.Task.Detach()
+	if c.file == nil {
+		duplicate, err := duplicateDescriptor(c.descriptor)
+		if err != nil {
+			return nil, err
+		}
+		c.file = os.NewFile(uintptr(duplicate), "socket")
+	}
+	if err := c.file.SetDeadline(deadline); err != nil {
+		return nil, err
+	}
+	return c.file.SyscallConn()
+}
+
+func (c *PolledConn) closeFile() {
+	if c.file != nil {
+		_ = c.file.Close()
+		c.file = nil
+	}
+}
+
+// Release returns the connection to its Poller, to be closed if it sends nothing before idleDeadline.
+func (c *PolledConn) Release(idleDeadline time.Time) {
+	c.closeFile()
+	c.idleDeadline, c.stream, c.age.maxWait = idleDeadline, stream{}, 0
+	events := uint32(inputEvents)
+	if c.secure != nil && c.secure.mayHaveInput {
+		events |= unix.EPOLLOUT // gives an event at once, and the next release stops watching for it
+	} else if c.state.CompareAndSwap(stateOwned, stateIdle) {
+		return
+	}
+	// Without the mutex, this change of the events could overwrite one by the next owner.
+	c.poller.mutex.Lock()
+	defer c.poller.mutex.Unlock()
+	if !hasUnreadInput(c.descriptor) {
+		c.age.forgetInput()
+	}
+	c.state.Store(stateIdle)
+	_ = c.watchEvents(events) // fails only after the loop has closed
+}
+
+// Drain ends the output and discards input while the peer keeps sending. Closing with unread input resets the
+// connection, and the peer could lose the last response.
+func (c *PolledConn) Drain() { c.drain(drainIdleTimeout) }
+
+func (c *PolledConn) drain(idleTimeout time.Duration) {
+	c.notifyClose()
+	deadline, discarded := time.Now().Add(drainTimeout), make([]byte, 32<<10)
+	if unix.Shutdown(c.descriptor, unix.SHUT_WR) != nil {
+		return
+	}
+	for total := 0; total < maxDrainedBytes && time.Now().Before(deadline); {
+		count, err := c.readSocket(discarded, time.Now().Add(idleTimeout))
+		if err != nil {
+			return
+		}
+		total += count
+	}
+}
+
+func (c *PolledConn) notifyClose() {
+	if c.secure != nil {
+		c.secure.notifyClose()
+	}
+}
+
+// Close closes the connection.
+func (c *PolledConn) Close() {
+	c.notifyClose()
+	c.closeFile()
+	c.poller.mutex.Lock()
+	delete(c.poller.connections, c)
+	if c.isEvicted {
+		c.poller.evictedCount--
+	}
+	c.poller.mutex.Unlock()
+	c.poller.loop.Unwatch(c.descriptor)
+	_ = unix.Close(c.descriptor)
+}

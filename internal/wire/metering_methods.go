@@ -1,6 +1,0 @@
-package wire
-
-import "github.com/corvane/certkv/internal/rpc"
-
-// ReportRequests is served by the root leader.
-var ReportRequests = rpc.NewMethod[RequestReport, AffinityLayout](84, "ReportRequests", rpc.LaneBulk, rpc.FromGateway)

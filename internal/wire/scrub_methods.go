@@ -1,6 +1,0 @@
-package wire
-
-import "github.com/corvane/certkv/internal/rpc"
-
-// RequestScrub has a control node start a scrub of each group that it leads.
-var RequestScrub = rpc.NewMethod[Empty, Empty](11, "RequestScrub", rpc.LaneControl, rpc.FromControl)
