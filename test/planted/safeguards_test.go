@@ -32,11 +32,11 @@ var removedSafeguards = []struct {
 		substitution{"gateway/client_deadline.go", "case digest != ", "case false && digest != "},
 	},
 	{
-		"wait in a socket's buffer", "socket", "TestWaitInSocketBufferCountsUntilItsRequestEnds",
+		"wait in a socket's buffer", "platform/socket", "TestWaitInSocketBufferCountsUntilItsRequestEnds",
 		substitution{"platform/socket/arrival.go", "min(c.age.lastSince, c.age.lastReadAt-c.age.maxWait)", "c.age.lastReadAt"},
 	},
 	{
-		"wait in the accept queue", "socket", "TestWaitInAcceptQueueCounts",
+		"wait in the accept queue", "platform/socket", "TestWaitInAcceptQueueCounts",
 		substitution{"platform/socket/arrival.go", "queuedSince = a.pendingSince", "queuedSince = 0"},
 	},
 	{
@@ -208,19 +208,19 @@ var removedSafeguards = []struct {
 		substitution{"control/consensus/log_writer.go", ", h.checkLogFile())", ")"},
 	},
 	{
-		"incarnations before Raft messages", "incarnation", "TestPeerLearnsOfSuccessorBeforeTheNextMessage",
+		"incarnations before Raft messages", "cluster/incarnation", "TestPeerLearnsOfSuccessorBeforeTheNextMessage",
 		substitution{"cluster/rpc/client_connection.go", "version != c.greetedVersion {", "false {"},
 	},
 	{
-		"incarnation check of open connections", "incarnation", "TestSupersededProcessIsRefusedOnOpenConnections",
+		"incarnation check of open connections", "cluster/incarnation", "TestSupersededProcessIsRefusedOnOpenConnections",
 		substitution{"cluster/rpc/admission.go", "version != s.authorizedVersion.Load() {", "false {"},
 	},
 	{
-		"saved incarnations", "incarnation", "TestRestartedPeerStillRefusesSupersededProcess",
+		"saved incarnations", "cluster/incarnation", "TestRestartedPeerStillRefusesSupersededProcess",
 		substitution{"cluster/incarnation/handshake.go", "[peer.NodeID].GetId() == incarnation {", "[peer.NodeID] != nil {"},
 	},
 	{
-		"probes of a copied cluster's original", "incarnation", "TestRunningCopiesOfClusterRefuseEachOther",
+		"probes of a copied cluster's original", "cluster/incarnation", "TestRunningCopiesOfClusterRefuseEachOther",
 		substitution{"cluster/incarnation/probe.go", "return <-conflicts", "return nil"},
 	},
 }
