@@ -156,3 +156,42 @@ were degraded before the fault, probably because one slow machine kept failing t
 
 The guess was that more groups are safer, because repair is faster. In the simulation, losses from independent failures are flat from 8,192 groups on, since the number of exposed groups
 grows as fast as the exposure shrinks, while correlated losses grow in proportion. So the right count is the smallest that meets the repair time: 16,384. docs/capacity.md has the table.
+
+## The second round
+
+[scale-0.1.0.md](scale-0.1.0.md) has the figures of the release. The runs below used 388 core-hours.
+
+**Before cells had affinity and the leader's value cache.** 27 machines (6 control, 12 with 10 storage nodes each, 6 gateways), `small` with 1 million keys, one run each:
+
+| rate | 0.1.0: µs per request, gateway + control + storage | with only the gateway's event loop | gateway packets |
+|--:|---|---|--:|
+| 6,000/s | 512 + 244 + 159 | 552 + 242 + 165 | 9.2 and 9.6 |
+| 36,000/s | 158 + 49 + 99 | 142 + 57 + 109 | 4.4 and 4.4 |
+
+The loop alone gained nothing on separate machines. That profile led to the node connections on the loop ([event-loop.md](event-loop.md)).
+
+**Full size.** [docs/scale.md](../docs/scale.md) has the results. Against 0.1.0's 141 + 74 + 141 µs, which were measured on other machines, the gateway halved.
+**Wrong guess:** that removing the storage hop of gets would remove most of the storage cost. Storage packets fell to 0.7 per request, but an unbatched store costs about 500 µs:
+19% the runtime's monitor thread, 16% fdatasync, 13% handoffs, 9% the check of the segment's path. [segment-write-path.md](segment-write-path.md) has what was changed afterwards; that was not run at full size.
+
+A first attempt at 1,000,000/s reached 755,000 with 4,096 connections per generator, and 866,000 with 1,792. A generator keeps a connection per worker and gateway, and both
+sides were limited to 20,000 open files. The same limit was reached in the rolling restart, which also overlapped storage machines of different domains. Its collapse was not diagnosed further.
+
+**Three faults appeared only here.**
+
+| fault | cause | entry |
+|---|---|---|
+| A preload of large values fell from 6,000 to 0 puts/s, while storage nodes kept receiving 90 MB/s | calls timed out and were repeated while their frames stayed queued | [put-overload.md](put-overload.md) |
+| The 30-minute run from disk never recovered from a slowdown in minute 12, when 164 other machines were started | every fetch hedged | [hedge-budget.md](hedge-budget.md) |
+| 11 of 12 storage nodes with 26 million bodies and 8 GiB ran out of memory | By reading: a pass whose lists had timed out weighed nothing, so the next batch took 64 placement groups of 400,000 references. | Batches no longer grow after an incomplete pass. The repeat, from a different state, finished its reconciliation on all 12. |
+
+Get p99 of the median second in the run from disk, by minute until the overload: 114, 139, 118, 249, 202, 132, 266, 262, 238, 148, 134 and 182 ms.
+
+| rate from disk, 8 s each | µs per request: gateway + control + storage | small get p50 and p99, ms |
+|--:|---|--:|
+| 2,000/s | 669 + 717 + 549 | 11 and 37 |
+| 5,000/s | 465 + 327 + 390 | 17 and 74 |
+| 9,000/s | 259 + 190 + 308 | 22 and 96 |
+| 14,000/s | 211 + 148 + 245 | 69 and 408 |
+
+**The large index.** 150 million keys filled the 24 GB disks of the three nodes that hold all three groups. A second fill was refused by the new checksum of the loaded records, which the filler had bypassed.
