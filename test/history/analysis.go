@@ -47,12 +47,14 @@ type analysis struct {
 	keys    map[tenantKey]*keyHistory
 	// sortedKeys is in order of tenant, then key.
 	sortedKeys []*keyHistory
+	// renewedKeys are left to checkRenewals, because a hash does not identify one version of them.
+	renewedKeys map[tenantKey][]*Operation
 }
 
 func analyzeHistory(history *History, options Options) *analysis {
-	a := &analysis{history: history, options: options, keys: map[tenantKey]*keyHistory{}}
+	a := &analysis{history: history, options: options, keys: map[tenantKey]*keyHistory{}, renewedKeys: groupRenewedKeys(history)}
 	for _, operation := range history.Operations {
-		if operation.Kind != KindList && operation.Kind != KindLocate {
+		if operation.Kind != KindList && operation.Kind != KindLocate && a.renewedKeys[tenantKey{operation.Tenant, operation.Key}] == nil {
 			a.getKey(operation.Tenant, operation.Key).addStep(operation)
 		}
 	}
@@ -101,6 +103,9 @@ func (a *analysis) iterateObservations(yield func(observation) bool) {
 			entries = []*Entry{{operation.Key, result.Version, cmp.Or(result.ValueHash, result.ReportedHash)}}
 		}
 		for _, entry := range entries {
+			if a.renewedKeys[tenantKey{operation.Tenant, entry.Key}] != nil {
+				continue
+			}
 			if !yield(observation{operation, a.getKey(operation.Tenant, entry.Key), result.Call, result.Return, entry.Hash, entry.Version}) {
 				return
 			}

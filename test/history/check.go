@@ -46,6 +46,9 @@ type Options struct {
 	// MaxReplyTime bounds each attempt, including its transfer. 0 disables the check, for runs in
 	// which gateways themselves are paused or cut off from the client.
 	MaxReplyTime time.Duration
+	// StableEndpoints are the gateways that are never paused, slowed or cut off from the client. Each of their
+	// replies must start within maxReplyDelay of the end of its request, without any tolerance.
+	StableEndpoints []string
 	// MaxOutage bounds the time for which a tenant has no successful read, or no successful write.
 	MaxOutage time.Duration
 	// DomainCount is the number of domains that each final locate must report.
@@ -59,7 +62,10 @@ func GetDefaultOptions() Options {
 	return Options{ClockTolerance: time.Second, MaxReplyTime: 12 * time.Second, MaxOutage: time.Minute, DomainCount: 2, SearchTimeout: time.Minute}
 }
 
-const maxExamples = 3
+const (
+	maxExamples   = 3
+	maxReplyDelay = 10 * time.Second
+)
 
 // Verdict is the result for one promise.
 type Verdict struct {

@@ -193,7 +193,7 @@ func applyStep(state registerState, current *step) (registerState, bool) {
 	case current.outcome == OutcomePreconditionFailed:
 		return state, !state.meetsCondition(request)
 	case request.Kind == KindGet:
-		return state, state.put != nil && state.put.valueHash == current.valueHash && state.put.version == current.version
+		return state, state.put != nil && state.put.valueHash == current.valueHash && (state.put.version == current.version || request.BackupID != "")
 	default:
 		return applyWrite(state, current), state.meetsCondition(request) && (current.version == 0 || current.version > state.lastVersion)
 	}

@@ -61,13 +61,28 @@ func findLongestGap(times []time.Duration, start, end time.Duration) time.Durati
 	return longest
 }
 
+// getVariantName names the kind of request in a summary, which shows what a run has covered.
+func (r *Request) getVariantName() string {
+	switch {
+	case r.BackupID != "":
+		return "restored"
+	case r.IsByHash:
+		return "put-by-hash"
+	case r.SourceKey != "":
+		return "copy"
+	case r.Form != "":
+		return fmt.Sprintf("%s-%s", r.Kind, r.Form)
+	}
+	return string(r.Kind)
+}
+
 // Summarize returns the counts of attempts by kind and outcome. For each event it adds the longest
 // time that any tenant waited between two answered gets, and puts, ending before the next event.
 func (h *History) Summarize() string {
 	counts := map[string]int{}
 	for _, operation := range h.Operations {
 		for _, attempt := range operation.Attempts {
-			counts[fmt.Sprintf("%s/%s", operation.Kind, attempt.Outcome)]++
+			counts[fmt.Sprintf("%s/%s", operation.getVariantName(), attempt.Outcome)]++
 		}
 	}
 	var text strings.Builder

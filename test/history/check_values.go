@@ -1,12 +1,17 @@
 package history
 
 import (
+	"net/http"
+	"slices"
 	"time"
 )
 
 func (a *analysis) checkHashes(verdict *Verdict) {
 	for _, operation := range a.history.Operations {
 		for _, attempt := range operation.Attempts {
+			if attempt.ExpectedRangeHash != (Hash{}) {
+				verdict.expect(attempt.RangeHash == attempt.ExpectedRangeHash, "stream has hash %s, expected %s: %s", attempt.RangeHash, attempt.ExpectedRangeHash, operation)
+			}
 			expected := attempt.ValueHash
 			if operation.Kind == KindPut {
 				expected = operation.Hash
@@ -31,6 +36,9 @@ func (a *analysis) checkHashes(verdict *Verdict) {
 
 func (a *analysis) checkDurability(verdict *Verdict) {
 	for _, operation := range a.history.Operations {
+		if operation.SourceKey != "" {
+			a.checkCopySource(verdict, operation)
+		}
 		if operation.Kind != KindGet && operation.Kind != KindLocate {
 			continue
 		}
@@ -40,6 +48,14 @@ func (a *analysis) checkDurability(verdict *Verdict) {
 		}
 		if put := a.findSurvivingPut(a.getKey(operation.Tenant, operation.Key), result.Call, result.Return); put != nil {
 			verdict.expect(result.Outcome == OutcomeOK, "%s\nafter %s", operation, put.operation)
+		}
+	}
+}
+
+func (a *analysis) checkCopySource(verdict *Verdict, operation *Operation) {
+	for _, attempt := range operation.Attempts {
+		if put := a.findSurvivingPut(a.getKey(operation.Tenant, operation.SourceKey), attempt.Call, attempt.Return); put != nil {
+			verdict.expect(attempt.Status != http.StatusNotFound, "%s\nfound no source after %s", operation, put.operation)
 		}
 	}
 }
@@ -77,8 +93,16 @@ func (k *keyHistory) mayBePresent(start, end time.Duration) bool {
 func (a *analysis) checkExpiry(verdict *Verdict) {
 	// The API states expiry in whole seconds, so a server may round a deadline up.
 	lateTolerance := a.options.ClockTolerance + time.Second
+	for _, operations := range a.renewedKeys {
+		checkRenewals(verdict, operations, a.options.ClockTolerance, lateTolerance)
+	}
 	for observed := range a.iterateObservations {
-		if put := observed.key.puts[observed.hash]; put != nil && put.getTTL() != 0 && put.isCommittedPut() {
+		put := observed.key.puts[observed.hash]
+		if put != nil && observed.operation.BackupID != "" {
+			hasExpiry := observed.operation.GetResult().HasExpiry
+			verdict.expect(hasExpiry == (put.getTTL() != 0), "%s\nis restored with HasExpiry=%t in\n%s", put.operation, hasExpiry, observed.operation)
+		}
+		if put != nil && put.getTTL() != 0 && put.isCommittedPut() {
 			verdict.expect(observed.call <= put.end+put.getTTL()+lateTolerance, "%s\nis returned after its expiry by\n%s", put.operation, observed.operation)
 		}
 	}
@@ -101,7 +125,7 @@ func (a *analysis) checkAtMostOnce(verdict *Verdict) {
 		}
 		first := operation.GetResult()
 		for _, attempt := range operation.Attempts {
-			if attempt.Outcome.isDefinite() && attempt.Return != first.Return {
+			if (attempt.Outcome.isDefinite() || attempt.Status == http.StatusNotFound) && attempt.Return > first.Return {
 				verdict.expect(attempt.Outcome == first.Outcome && attempt.Version == first.Version, "a repeat got a different result: %s", operation)
 			}
 		}
@@ -152,6 +176,9 @@ func (a *analysis) checkReplies(verdict *Verdict) {
 	for _, operation := range a.history.Operations {
 		for _, attempt := range operation.Attempts {
 			verdict.expect(!attempt.IsMalformed, "status %d, %s: %s", attempt.Status, attempt.Error, operation)
+			if delay := attempt.getReplyDelay(); operation.Kind != KindLocate && slices.Contains(a.options.StableEndpoints, attempt.Endpoint) {
+				verdict.expect(delay <= maxReplyDelay, "the attempt at %s had no reply %s after its request, expected at most %s: %s", attempt.Call, delay, maxReplyDelay, operation)
+			}
 			if duration := attempt.Return - attempt.Call; a.options.MaxReplyTime != 0 && operation.Kind != KindLocate {
 				verdict.expect(duration <= a.options.MaxReplyTime, "an attempt took %s (connected after %s, sent after %s), expected at most %s: %s",
 					duration, attempt.ConnectedAfter, attempt.SentAfter, a.options.MaxReplyTime, operation)

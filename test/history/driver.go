@@ -79,7 +79,7 @@ func sendHTTP(ctx context.Context, client *http.Client, endpoint, token string, 
 	}
 	request.Header.Set("Authorization", "Bearer "+token)
 	response, err := client.Do(request)
-	timing := Timing{time.Duration(connectedAfter.Load()), time.Duration(sentAfter.Load())}
+	timing := Timing{time.Duration(connectedAfter.Load()), time.Duration(sentAfter.Load()), time.Since(start)}
 	if err != nil {
 		return exchange{err: err, connectionCount: connectionCount.Load(), timing: timing}
 	}
@@ -103,8 +103,13 @@ func classifyExchange(request *Request, result exchange, decode func(*Reply) err
 		if err := decode(&reply); err != nil {
 			reply = Reply{Outcome: OutcomeUnknown, Status: status, IsMalformed: true, Error: err.Error()}
 		}
-	case status == http.StatusNotFound && (request.Kind == KindGet || request.Kind == KindLocate):
+	case status == http.StatusNotFound && (request.Kind == KindGet || request.Kind == KindLocate || request.Kind == KindRenew):
 		reply.Outcome = OutcomeNotFound
+	case status == http.StatusNotFound && request.SourceKey != "":
+		// A copy's 404 is not stored, so it says nothing about earlier attempts.
+		if result.connectionCount == 1 {
+			reply.Outcome = OutcomeRejected
+		}
 	case status == http.StatusPreconditionFailed && isConditional:
 		reply.Outcome = OutcomePreconditionFailed
 	case status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable:
@@ -117,7 +122,7 @@ func classifyExchange(request *Request, result exchange, decode func(*Reply) err
 		}
 	default:
 		reply.Error = summarizeErrorBody(result.body)
-		reply.IsMalformed = status != http.StatusGatewayTimeout || (request.Kind != KindPut && request.Kind != KindDelete)
+		reply.IsMalformed = status != http.StatusGatewayTimeout || !request.isWrite()
 	}
 	return reply
 }
@@ -138,6 +143,8 @@ func getHTTPMethod(kind Kind) string {
 		return http.MethodPut
 	case KindDelete:
 		return http.MethodDelete
+	case KindRenew:
+		return http.MethodPatch
 	default:
 		return http.MethodGet
 	}

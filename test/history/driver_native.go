@@ -21,7 +21,7 @@ func (NativeDriver) EncodeRequest(request *Request, value []byte) HTTPRequest {
 		return HTTPRequest{Method: http.MethodGet, Target: "/v1/keys?" + encodeListQuery(request)}
 	}
 	encoded := HTTPRequest{getHTTPMethod(request.Kind), "/v1/keys/" + url.PathEscape(request.Key), http.Header{}, value}
-	if request.Kind == KindPut && hasAttributes(request.Hash) {
+	if request.Kind == KindPut && hasAttributes(request.Hash) && (request.SourceKey == "" || request.IsByHash) {
 		encoded.Header.Set("Content-Type", formatContentType(request.Hash))
 		encoded.Header.Set("X-Metadata", formatMetadata(request.Hash))
 	}
@@ -30,9 +30,17 @@ func (NativeDriver) EncodeRequest(request *Request, value []byte) HTTPRequest {
 		encoded.Method = http.MethodHead
 	case FormSuffix:
 		encoded.Header.Set("Range", fmt.Sprintf("bytes=%d-", suffixOffset))
+	case FormStream:
+		encoded.Body = nil
+		if request.Range != "" {
+			encoded.Header.Set("Range", request.Range)
+		}
 	}
-	if request.TTLSeconds != 0 {
-		encoded.Target += "?ttl=" + strconv.Itoa(request.TTLSeconds)
+	if request.SourceKey != "" {
+		encoded.Method, encoded.Body = http.MethodPost, nil
+	}
+	if query := encodeWriteQuery(request); query != "" {
+		encoded.Target += "?" + query
 	}
 	if request.IfMatchVersion != 0 {
 		encoded.Header.Set("If-Match", fmt.Sprintf(`"%d"`, request.IfMatchVersion))
@@ -44,6 +52,19 @@ func (NativeDriver) EncodeRequest(request *Request, value []byte) HTTPRequest {
 		encoded.Header.Set("Idempotency-Key", request.IdempotencyKey)
 	}
 	return encoded
+}
+
+func encodeWriteQuery(request *Request) string {
+	query := url.Values{}
+	if request.TTLSeconds != 0 {
+		query.Set("ttl", strconv.Itoa(request.TTLSeconds))
+	}
+	if request.IsByHash {
+		query.Set("from_hash", request.Hash.String())
+	} else if request.SourceKey != "" {
+		query.Set("from_key", request.SourceKey)
+	}
+	return query.Encode()
 }
 
 // hasAttributes selects the half of the values that are put with metadata and a content type.
@@ -92,17 +113,17 @@ func (h nativeHead) checkMetadata() error {
 // DecodeReply implements Driver.
 func (NativeDriver) DecodeReply(request *Request, header http.Header, body []byte, reply *Reply) (err error) {
 	switch request.Kind {
-	case KindPut:
+	case KindPut, KindRenew:
 		var head nativeHead
 		if err := json.Unmarshal(body, &head); err != nil {
 			return fmt.Errorf("put reply %.200q: %w", body, err)
 		}
-		if head.Version == 0 || head.Hash == (Hash{}) {
+		if isUpload := request.Kind == KindPut && request.SourceKey == ""; head.Version == 0 || (isUpload && head.Hash == Hash{}) {
 			return fmt.Errorf("put reply %.200q lacks version or hash", body)
 		}
 		reply.Version, reply.ReportedHash = head.Version, head.Hash
 	case KindGet:
-		reply.ValueHash = SumValue(body)
+		reply.ValueHash, reply.HasExpiry = SumValue(body), header.Get("X-Expires-At") != ""
 		if reply.Version, err = strconv.ParseUint(strings.Trim(header.Get("ETag"), `"`), 10, 64); err != nil {
 			return fmt.Errorf("header ETag: %w", err)
 		}

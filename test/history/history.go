@@ -49,16 +49,21 @@ const (
 	KindDelete Kind = "delete"
 	KindList   Kind = "list"
 	KindLocate Kind = "locate"
+	KindRenew  Kind = "renew"
 )
 
-// Form selects what a get asks for. The zero value is the whole value.
+// Form is a variant of a get or delete. The zero value is the whole value of one key.
 type Form string
 
-// The partial forms, which only the native API has.
+// The forms, which only the native API has.
 const (
 	FormHead Form = "head"
 	// FormSuffix is the byte range from suffixOffset to the end.
 	FormSuffix Form = "suffix"
+	// FormStream reads a key that has only one possible value, so the bytes of a truncated response can be checked too.
+	FormStream Form = "stream"
+	// FormPrefix is the effect of a prefix delete on one key.
+	FormPrefix Form = "prefix"
 )
 
 // suffixOffset is below the size of the workload's smallest value.
@@ -98,6 +103,13 @@ type Request struct {
 	Form           Form   `json:",omitzero"`
 	// SuffixHash is the hash of a put's bytes from suffixOffset, if the workload reads ranges.
 	SuffixHash Hash `json:",omitzero"`
+	// Range is the Range header of a FormStream get, or empty for the whole value.
+	Range string `json:",omitzero"`
+	// SourceKey makes a put a copy of that key, which has the value of Hash. IsByHash sends Hash in place of SourceKey.
+	SourceKey string `json:",omitzero"`
+	IsByHash  bool   `json:",omitzero"`
+	// BackupID marks a get whose reply came from a restore of that backup. Its attempt has the times of the backup, and no version.
+	BackupID string `json:",omitzero"`
 	// ScanID joins the pages of one scan.
 	ScanID int64 `json:",omitzero"`
 	// IsFinal marks the reads made after the last fault has ended, which must be answered.
@@ -131,6 +143,9 @@ type Reply struct {
 	Cursor       string   `json:",omitzero"`
 	Copies       []Copy   `json:",omitzero"`
 	Error        string   `json:",omitzero"`
+	// ExpectedRangeHash is the hash of the bytes that a FormStream get should have received, up to a truncation.
+	ExpectedRangeHash Hash `json:",omitzero"`
+	HasExpiry         bool `json:",omitzero"`
 	// IsMalformed marks a reply that the API does not allow for a valid request.
 	IsMalformed bool `json:",omitzero"`
 }
@@ -138,7 +153,12 @@ type Reply struct {
 // Timing attributes a slow attempt to its connection's setup, its upload or its reply. Durations count from the attempt's call.
 type Timing struct {
 	ConnectedAfter, SentAfter time.Duration `json:",omitzero"`
+	// RepliedAfter is when the response's header arrived, or the attempt failed without one.
+	RepliedAfter time.Duration `json:",omitzero"`
 }
+
+// getReplyDelay counts from the call if the end of the request is unknown, as in a batch.
+func (t Timing) getReplyDelay() time.Duration { return t.RepliedAfter - t.SentAfter }
 
 // Attempt is one transmission of a request. Times count from the start of the history.
 type Attempt struct {
@@ -168,7 +188,9 @@ type History struct {
 	LoadDuration time.Duration
 }
 
-func (o *Operation) isWrite() bool { return o.Kind == KindPut || o.Kind == KindDelete }
+func (r *Request) isWrite() bool {
+	return r.Kind == KindPut || r.Kind == KindDelete || r.Kind == KindRenew
+}
 
 // GetResult merges the attempts. A write lasts from its first attempt to its first definite reply;
 // a read is its last attempt.
@@ -202,6 +224,10 @@ func (o *Operation) String() string {
 	}
 	appendIf(o.Kind == KindPut, " hash=%.8s", o.Hash)
 	appendIf(o.Form != "", " form=%s", o.Form)
+	appendIf(o.Range != "", " %s", o.Range)
+	appendIf(o.SourceKey != "", " source=%s", o.SourceKey)
+	appendIf(o.IsByHash, " by-hash=%t", true)
+	appendIf(o.BackupID != "", " backup=%s", o.BackupID)
 	appendIf(o.TTLSeconds != 0, " ttl=%d", o.TTLSeconds)
 	appendIf(o.IfMatchVersion != 0, " if-match=%d", o.IfMatchVersion)
 	appendIf(o.IfAbsent, " if-none-match=%s", "*")

@@ -78,7 +78,8 @@ func (r *Recorder) GetHistory() *History {
 	return &History{slices.Clone(r.history.Operations), slices.Clone(r.history.Events), r.history.LoadDuration}
 }
 
-// Send makes one attempt at endpoint, or at a random one if endpoint is empty. value is a put's value.
+// Send makes one attempt at endpoint, or at a random one if endpoint is empty.
+// value is a put's value, or the bytes that a FormStream get expects.
 func (r *Recorder) Send(endpoint string, request Request, value []byte) *Operation {
 	if endpoint == "" {
 		endpoint = r.chooseEndpoint()
@@ -110,19 +111,33 @@ func newOperation(request Request, value []byte) *Operation {
 }
 
 func (r *Recorder) sendAttempt(endpoint string, operation *Operation, value []byte) Reply {
-	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
-	defer cancel()
-	request := &operation.Request
-	encoded, token, decode := r.encodeRequest(request, value)
-	attempt := Attempt{Endpoint: endpoint, Call: r.GetTime()}
-	result := sendHTTP(ctx, r.admin.HTTPClient, endpoint, token, encoded)
-	attempt.Return, attempt.Timing = r.GetTime(), result.timing
-	attempt.Reply = classifyExchange(request, result, func(reply *Reply) error { return decode(result.header, result.body, reply) })
+	encoded, token, decode := r.encodeRequest(&operation.Request, value)
+	attempt, result := r.sendEncoded(endpoint, token, &operation.Request, encoded, decode)
+	if operation.Form == FormStream && result.status/100 == 2 {
+		if result.err != nil {
+			value = value[:min(len(value), len(result.body))]
+		}
+		attempt.RangeHash, attempt.ExpectedRangeHash = SumValue(result.body), SumValue(value)
+	}
 	operation.Attempts = append(operation.Attempts, attempt)
 	return attempt.Reply
 }
 
-func (r *Recorder) encodeRequest(request *Request, value []byte) (_ HTTPRequest, token string, decode func(http.Header, []byte, *Reply) error) {
+// replyDecoder fills a reply from the header and body of a 2xx response.
+type replyDecoder func(http.Header, []byte, *Reply) error
+
+// sendEncoded times and classifies one exchange, and does not record it.
+func (r *Recorder) sendEncoded(endpoint, token string, request *Request, encoded HTTPRequest, decode replyDecoder) (Attempt, exchange) {
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	defer cancel()
+	attempt := Attempt{Endpoint: endpoint, Call: r.GetTime()}
+	result := sendHTTP(ctx, r.admin.HTTPClient, endpoint, token, encoded)
+	attempt.Return, attempt.Timing = r.GetTime(), result.timing
+	attempt.Reply = classifyExchange(request, result, func(reply *Reply) error { return decode(result.header, result.body, reply) })
+	return attempt, result
+}
+
+func (r *Recorder) encodeRequest(request *Request, value []byte) (_ HTTPRequest, token string, decode replyDecoder) {
 	if request.Kind == KindLocate {
 		return encodeLocate(request), r.admin.Token, func(_ http.Header, body []byte, reply *Reply) error { return decodeLocate(body, reply) }
 	}

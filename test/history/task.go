@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"time"
 )
 
@@ -22,6 +23,10 @@ type task struct {
 }
 
 func (t *task) runTask(ctx context.Context) {
+	if t.workload.HasNativeTasks && t.random.IntN(8) == 0 {
+		t.runNativeTask(ctx)
+		return
+	}
 	switch percentile := t.random.IntN(100); {
 	case percentile < 55:
 		t.accessHotKey(ctx)
@@ -75,7 +80,7 @@ func (t *task) writeKey(ctx context.Context, request Request, value []byte) Atte
 		if reply.Outcome.isDefinite() {
 			remainingReplyCount--
 		}
-		return remainingReplyCount == 0
+		return remainingReplyCount == 0 || (request.SourceKey != "" && reply.Status == http.StatusNotFound)
 	}).GetResult()
 }
 

@@ -31,6 +31,8 @@ const (
 type Workload struct {
 	// HasPartialGets makes a quarter of the gets HEAD or Range requests. It needs NativeDriver.
 	HasPartialGets bool
+	// HasNativeTasks adds copies, puts by hash, renewals, prefix deletes and streams, which only the native API has.
+	HasNativeTasks bool
 	// WideSizePercent is the share of values whose size is log-uniform from 2 KiB to 8 MiB, 1 MiB on average.
 	WideSizePercent int
 
@@ -49,6 +51,7 @@ type tenantState struct {
 	keyCount      int
 	writeOnceKeys []string
 	hotKeys       [hotKeysPerTenant]*hotKey
+	streamKeys    [streamKeysPerTenant]atomic.Pointer[streamKey]
 }
 
 type hotKey struct {

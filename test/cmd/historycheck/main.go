@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/signal"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 type settings struct {
 	endpoints, adminToken, protocol string
 	inputPath, outputPath           string
+	backup                          backupCommand
 	duration, recoveryTimeout       time.Duration
 	tenantCount, tasksPerSecond     int
 	wideSizePercent                 int
@@ -44,6 +46,12 @@ func parseFlags() settings {
 	flag.DurationVar(&s.options.MaxReplyTime, "max-reply-time", s.options.MaxReplyTime, "bound on each request; 0 if gateways are paused or cut off from this machine")
 	flag.DurationVar(&s.options.MaxOutage, "max-outage", s.options.MaxOutage, "longest time that a tenant may go unserved")
 	flag.IntVar(&s.options.DomainCount, "domains", s.options.DomainCount, "domains that must hold each value at the end")
+	flag.Func("stable-endpoints", "comma-separated URLs of the gateways whose replies must start within 10 s", func(value string) error {
+		s.options.StableEndpoints = strings.Split(value, ",")
+		return nil
+	})
+	flag.StringVar(&s.backup.repository, "backup-repository", "", "directory for backups during the load, each of which is restored and checked")
+	flag.StringVar(&s.backup.binaryPath, "certkv", "certkv", "binary that backs up and restores")
 	flag.Parse()
 	if s.adminToken == "" {
 		s.adminToken = os.Getenv("CERTKV_ADMIN_TOKEN")
@@ -77,6 +85,8 @@ func obtainHistory(s settings) (*history.History, error) {
 		return nil, fmt.Errorf("-protocol is %q, expected native, batch or workers", s.protocol)
 	case s.endpoints == "" || s.adminToken == "":
 		return nil, errors.New("-endpoints and -admin-token are required")
+	case s.backup.repository != "" && !driver.HasVersions():
+		return nil, fmt.Errorf("-protocol is %q, expected native or batch with -backup-repository", s.protocol)
 	case s.tenantCount < 1 || s.tasksPerSecond < 1:
 		return nil, fmt.Errorf("-tenants is %d and -rate is %d, expected at least 1 each", s.tenantCount, s.tasksPerSecond)
 	}
@@ -100,11 +110,18 @@ func recordHistory(s settings, driver history.Driver) (*history.History, error) 
 	time.AfterFunc(s.duration, stopLoad)
 	go reportProgress(loadContext, recorder)
 	workload := history.NewWorkload(recorder, s.seed)
-	workload.HasPartialGets, workload.WideSizePercent = s.protocol == "native", s.wideSizePercent
+	workload.HasPartialGets, workload.WideSizePercent = driver.HasVersions(), s.wideSizePercent
+	workload.HasNativeTasks = driver.HasVersions()
+	var backups sync.WaitGroup
+	if s.backup.repository != "" {
+		s.backup.admin = admin
+		backups.Go(func() { recorder.RecordBackups(loadContext, s.backup, s.recoveryTimeout) })
+	}
 	workload.Run(loadContext, s.tasksPerSecond)
 	stopLoad()
 	fmt.Println("load ended; reading the final state")
 	recorder.ReadFinalState(context.Background(), s.options.DomainCount, s.recoveryTimeout)
+	backups.Wait()
 	return recorder.GetHistory(), nil
 }
 
