@@ -28,16 +28,17 @@ func (o *Operation) ListDelimited(query ListQuery, delimiter []byte, visit func(
 		}
 		return key, false
 	}
-	lastEntry := bytes.Clone(query.StartAfter)
-	if lastKey, _ := decodeCursor(query.Cursor); bytes.Compare(lastKey, lastEntry) > 0 {
-		lastEntry = lastKey
-	}
+	lastEntry, _ := decodeCursor(query.Cursor)
 	prefixes = []string{}
 	batch := ListQuery{Prefix: query.Prefix, Limit: minDelimitedBatchSize}
 	for startTime, entryCount := time.Now(), 0; ; {
 		batch.StartAfter = bytes.Clone(lastEntry)
-		if _, isGroup := findEntry(lastEntry); isGroup {
+		if entry, isGroup := findEntry(lastEntry); isGroup && len(entry) == len(lastEntry) {
 			batch.StartAfter = appendLargestSuffix(batch.StartAfter)
+		}
+		// A cursor names an entry, but query.StartAfter only filters keys: the rest of its group is still listed.
+		if bytes.Compare(query.StartAfter, batch.StartAfter) > 0 {
+			batch.StartAfter = query.StartAfter
 		}
 		previousCount := entryCount
 		next, err := o.List(batch, func(listed wire.ListEntry) {
