@@ -9,14 +9,14 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
-	"unicode"
 	"unicode/utf8"
+
+	"golang.org/x/net/http/httpguts"
 
 	"github.com/corvane/certkv/client/internal/transport"
 	"github.com/corvane/certkv/internal/cluster/body"
-	"github.com/corvane/certkv/internal/encoding/jsonescape"
+	"github.com/corvane/certkv/internal/encoding/attribute"
 )
 
 // PutOptions modify a put. A put replaces the content type, metadata and expiry along with the value.
@@ -107,8 +107,8 @@ func (o *PutOptions) buildExpiryQuery() (string, error) {
 }
 
 func (o *PutOptions) buildHeader() (http.Header, error) {
-	if strings.ContainsFunc(o.ContentType+o.IdempotencyKey, unicode.IsControl) {
-		return nil, fmt.Errorf("%w: content type %q or idempotency key %q has a control character", ErrInvalid, o.ContentType, o.IdempotencyKey)
+	if !attribute.IsHeaderText(o.ContentType) || !httpguts.ValidHeaderFieldValue(o.IdempotencyKey) {
+		return nil, fmt.Errorf("%w: content type %q or idempotency key %q has a control character or is not UTF-8", ErrInvalid, o.ContentType, o.IdempotencyKey)
 	}
 	header := http.Header{"Idempotency-Key": {cmp.Or(o.IdempotencyKey, rand.Text())}}
 	if o.ContentType != "" {
@@ -138,13 +138,9 @@ func EncodeMetadata(metadata json.RawMessage) (string, error) {
 	if err := json.Compact(&compact, metadata); err != nil || !utf8.Valid(metadata) {
 		return "", fmt.Errorf("%w: metadata %.80q is not UTF-8 JSON", ErrInvalid, metadata)
 	}
-	// DEL is the one character that a JSON string permits and an HTTP header does not.
-	encoded := strings.ReplaceAll(compact.String(), "\x7f", `\u007f`)
-	if len(encoded) > MaxMetadataBytes {
-		encoded = jsonescape.DecodeEscapes(encoded, utf8.RuneSelf)
-	}
-	if len(encoded) > MaxMetadataBytes {
-		return "", fmt.Errorf("%w: metadata is %d bytes; the limit is %d", ErrInvalid, len(encoded), MaxMetadataBytes)
+	encoded := attribute.EncodeMetadata(compact.String())
+	if storedBytes := len(attribute.DecodeMetadata([]byte(encoded))); storedBytes > MaxMetadataBytes {
+		return "", fmt.Errorf("%w: metadata is %d bytes; the limit is %d", ErrInvalid, storedBytes, MaxMetadataBytes)
 	}
 	return encoded, nil
 }

@@ -6,17 +6,16 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"golang.org/x/net/http/httpguts"
-
 	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/encoding/attribute"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 )
 
 // Limits of the tenant API.
 const (
 	MaxKeySize            = 1024
-	MaxMetadataSize       = 1024
-	MaxContentTypeSize    = 256
+	MaxMetadataSize       = attribute.MaxMetadataBytes
+	MaxContentTypeSize    = attribute.MaxContentTypeBytes
 	MaxIdempotencyKeySize = 256
 	MaxListLimit          = 1000
 	// MaxExpirySeconds bounds both forms of expiry: it is the end of the year 9999.
@@ -57,7 +56,7 @@ func (a *Attributes) Validate() error {
 	switch {
 	case len(a.ContentType) > MaxContentTypeSize:
 		return apierror.Invalidf("content_type_too_long", "Content-Type is %d bytes; the limit is %d", len(a.ContentType), MaxContentTypeSize)
-	case !utf8.ValidString(a.ContentType) || !httpguts.ValidHeaderFieldValue(a.ContentType):
+	case !attribute.IsHeaderText(a.ContentType):
 		return apierror.Invalidf("content_type_invalid", "Content-Type %q is not a valid header value", a.ContentType)
 	case len(a.Metadata) > MaxMetadataSize:
 		return apierror.Invalidf("metadata_too_long", "metadata (X-Metadata) is %d bytes; the limit is %d", len(a.Metadata), MaxMetadataSize)

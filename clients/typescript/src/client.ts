@@ -244,15 +244,17 @@ function copyValue(value: Value): Uint8Array<ArrayBuffer> {
 
 /** Sends ASCII if that fits, because runtimes disagree on the encoding of other characters in a header. */
 function encodeMetadata(metadata: unknown): string {
-  const text = JSON.stringify(metadata).replaceAll("\u007f", "\\u007f");
+  const json = JSON.stringify(metadata);
+  const storedBytes = new TextEncoder().encode(json).length;
+  if (storedBytes > MAX_METADATA_BYTES) {
+    throw new RangeError(`metadata is ${storedBytes} bytes; the limit is ${MAX_METADATA_BYTES}`);
+  }
+  const text = json.replaceAll("\u007f", "\\u007f");
   const escaped = text.replace(/[\u0080-\uffff]/g, (unit) => `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`);
   if (escaped.length <= MAX_METADATA_BYTES) {
     return escaped;
   }
   const bytes = new TextEncoder().encode(text);
-  if (bytes.length > MAX_METADATA_BYTES) {
-    throw new RangeError(`metadata is ${bytes.length} bytes; the limit is ${MAX_METADATA_BYTES}`);
-  }
   try {
     // A runtime that accepts this character sends headers as UTF-8. The standard takes one character per byte.
     new Headers({ probe: "\u20ac" });

@@ -180,6 +180,8 @@ test("metadata may use its whole limit with non-ASCII characters", async () => {
   await client.put("k", "", { metadata });
   assert.equal((await client.head("k"))?.metadata, metadata);
   await assert.rejects(client.put("k", "", { metadata: `${metadata}a` }), /metadata is 1025 bytes/);
+  await client.put("k", "", { metadata: "\u007f".repeat(1022) });
+  assert.equal((await client.head("k"))?.metadata, "\u007f".repeat(1022));
 });
 
 test("usage counts the stored keys", { timeout: 60_000 }, async (context) => {

@@ -4,18 +4,16 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
-	"strings"
 	"time"
-	"unicode"
 
 	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/encoding/attribute"
 	"github.com/corvane/certkv/internal/encoding/kvjson"
 )
 
 const (
-	formatVersion       = 1
-	maxContentTypeBytes = 256
+	formatVersion = 1
 	// maxTTLSeconds is the range of client.PutOptions.TTL.
 	maxTTLSeconds = int64(math.MaxInt64 / time.Second)
 )
@@ -59,8 +57,8 @@ type pair struct {
 func (p *pair) isMarker() bool { return p.marker != marker{} }
 
 func newPair(decoded kvjson.Pair, extended extensions, keyPrefix string) (*pair, error) {
-	if text := extended.contentType; len(text) > maxContentTypeBytes || strings.ContainsFunc(text, unicode.IsControl) {
-		return nil, fmt.Errorf("content_type is %.100q; expected up to %d bytes without control characters", text, maxContentTypeBytes)
+	if text := extended.contentType; len(text) > attribute.MaxContentTypeBytes || !attribute.IsHeaderText(text) {
+		return nil, fmt.Errorf("content_type is %.100q; expected up to %d bytes without control characters", text, attribute.MaxContentTypeBytes)
 	}
 	if decoded.TTLSeconds > maxTTLSeconds {
 		return nil, fmt.Errorf("expiration_ttl is %d; expected 1 to %d seconds", decoded.TTLSeconds, maxTTLSeconds)

@@ -7,14 +7,13 @@ import (
 	"encoding/base64"
 	"net/http"
 	"net/url"
-	"unicode"
 
 	"github.com/valyala/fasthttp"
 
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/wire"
-	"github.com/corvane/certkv/internal/encoding/jsonescape"
+	"github.com/corvane/certkv/internal/encoding/attribute"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
@@ -71,10 +70,8 @@ func serveDelete(ctx *httpserver.Exchange, operation *gateway.Operation, grant c
 func parseAttributes(headers *fasthttp.RequestHeader, query url.Values) (gateway.Attributes, error) {
 	ttl, ttlErr := httpio.ParsePositive(query, "ttl", 0)
 	expiresAt, expiresErr := httpio.ParsePositive(query, "expires_at", 0)
-	attributes := gateway.Attributes{ContentType: string(headers.ContentType()), Metadata: headers.Peek("X-Metadata"), TTLSeconds: ttl, ExpiresAt: expiresAt}
-	if len(attributes.Metadata) > gateway.MaxMetadataSize { // A get returns X-Metadata with escapes.
-		attributes.Metadata = []byte(jsonescape.DecodeEscapes(string(attributes.Metadata), unicode.MaxASCII))
-	}
+	metadata := attribute.DecodeMetadata(headers.Peek("X-Metadata"))
+	attributes := gateway.Attributes{ContentType: string(headers.ContentType()), Metadata: metadata, TTLSeconds: ttl, ExpiresAt: expiresAt}
 	return attributes, cmp.Or(ttlErr, expiresErr, attributes.Validate())
 }
 
