@@ -11,6 +11,9 @@ The manual warned that cloudflare-go sends the key `a?b` as `a` with a query. Tr
 | A list with `?prefx=b` | listed every key | 400 |
 | `POST /tokens?read_only=true` | created a read-write token | 400 |
 | A put with `Content-Range`, as `curl -C` sends | replaced the value with the fragment | 400, as RFC 9110 requires |
+| A condition, `Idempotency-Key` or `X-Write-Deadline` on a delete by prefix, a bulk write or a whole batch | wrote unconditionally, and a repeat deleted a later put | 400 |
+| A body on a delete by prefix; an expiry on a delete | deleted every key with the prefix; deleted at once | 400 |
+| `X-Content-Hash` on a copy; that, `X-Metadata` or `X-Write-Deadline` on a Workers KV put | wrote without the check or the metadata | 400 |
 | `If-Match` or `If-None-Match` on a Workers KV put or delete | wrote unconditionally | evaluated |
 | `Idempotency-Key` on the same | applied a retry again | honored |
 

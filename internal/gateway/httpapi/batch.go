@@ -37,6 +37,9 @@ func receiveBatch(ctx *httpserver.Exchange, operation *gateway.Operation) ([]bat
 	if !ctx.IsPost() {
 		return nil, httpio.RefuseMethod(ctx, http.MethodPost)
 	}
+	if err := httpio.RefuseWriteOptions(ctx); err != nil {
+		return nil, err
+	}
 	ctx.SetTenantID(grant.Tenant.ID)
 	source, size := ctx.GetBody()
 	return operation.ReceiveBatch(grant.Tenant, source, size)

@@ -29,8 +29,8 @@ func serveWriteWithoutValue(ctx *httpserver.Exchange, operation *gateway.Operati
 			return err
 		}
 	}
-	if _, err := httpio.ReadBody(ctx, 0); err != nil {
-		return apierror.Invalidf("body_invalid", "the %s request has a body; expected none, or PUT to store a value", ctx.Method())
+	if err := cmp.Or(httpio.RefuseBody(ctx, "PUT to store a value"), httpio.RefuseHeaders(ctx, "X-Content-Hash")); err != nil {
+		return err
 	}
 	var result *wire.WriteResult
 	if ctx.IsPost() {

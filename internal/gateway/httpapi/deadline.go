@@ -10,12 +10,10 @@ import (
 	"github.com/corvane/certkv/internal/gateway/httpserver"
 )
 
-const deadlineHeader = "X-Write-Deadline"
-
 // parseWriteOptions adds the deadline, which only the native API issues.
 func parseWriteOptions(headers *fasthttp.RequestHeader) (gateway.WriteOptions, error) {
 	options, err := httpio.ParseWriteOptions(headers)
-	options.Deadline = headers.Peek(deadlineHeader)
+	options.Deadline = headers.Peek(httpio.DeadlineHeader)
 	return options, err
 }
 
@@ -27,6 +25,6 @@ func isRenewalRequested(headers *fasthttp.RequestHeader) bool {
 func (r *tenantRequest) renewDeadline(ctx *httpserver.Exchange, err error) {
 	isRefused := errors.Is(err, gateway.ErrDeadlineRequired) || errors.Is(err, gateway.ErrDeadlineExpired)
 	if isRefused || r.isRenewalRequested {
-		ctx.Response.Header.SetBytesV(deadlineHeader, r.gateway.IssueDeadline(r.tenantID))
+		ctx.Response.Header.SetBytesV(httpio.DeadlineHeader, r.gateway.IssueDeadline(r.tenantID))
 	}
 }

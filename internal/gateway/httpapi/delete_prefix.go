@@ -22,6 +22,9 @@ func serveDeletePrefix(ctx *httpserver.Exchange, operation *gateway.Operation, g
 	if err := cmp.Or(tenants.CheckWritable(grant), httpio.CheckParameters(query, "prefix", "all", "limit", "cursor"), err); err != nil {
 		return err
 	}
+	if err := cmp.Or(httpio.RefuseWriteOptions(ctx), httpio.RefuseBody(ctx, "POST to delete listed versions")); err != nil {
+		return err
+	}
 	if len(listQuery.Prefix) == 0 && query.Get("all") != "true" {
 		return apierror.Invalidf("prefix_empty", "prefix is empty; pass all=true to delete every key")
 	}
@@ -37,7 +40,8 @@ func serveDeletePrefix(ctx *httpserver.Exchange, operation *gateway.Operation, g
 }
 
 func serveDeleteVersions(ctx *httpserver.Exchange, operation *gateway.Operation, grant clustermap.Grant, query url.Values) error {
-	if err := cmp.Or(tenants.CheckWritable(grant), httpio.CheckParameters(query)); err != nil {
+	// The versions give the effect of an idempotency key and a deadline.
+	if err := cmp.Or(tenants.CheckWritable(grant), httpio.CheckParameters(query), httpio.RefuseHeaders(ctx, "If-Match", "If-None-Match")); err != nil {
 		return err
 	}
 	source, _ := ctx.GetBody()

@@ -134,7 +134,9 @@ func serveKeys(ctx *httpserver.Exchange, operation *gateway.Operation, grant clu
 // parseKey takes keyQueryPath or a path with keyPathPrefix.
 func parseKey(header *fasthttp.RequestHeader, path []byte, query url.Values) ([]byte, error) {
 	names := []string{"key", "ttl", "expires_at", "from_key", "from_hash"}
-	if !header.IsPost() {
+	if header.IsDelete() {
+		names = names[:1]
+	} else if !header.IsPost() {
 		names = names[:3]
 	}
 	if string(path) == keyQueryPath {

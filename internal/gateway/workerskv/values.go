@@ -17,7 +17,11 @@ import (
 func (r *request) decodeKey() ([]byte, error) {
 	key, keyErr := httpio.DecodeKey(r.route.encodedKey)
 	query, queryErr := httpio.ParseQuery(r.Exchange)
-	if err := cmp.Or(keyErr, queryErr, httpio.CheckParameters(query, "expiration", "expiration_ttl")); err != nil {
+	names := []string{"expiration", "expiration_ttl"}
+	if r.IsDelete() {
+		names = nil
+	}
+	if err := cmp.Or(keyErr, queryErr, httpio.CheckParameters(query, names...)); err != nil {
 		return nil, err
 	}
 	return key, gateway.ValidateKey(key)
@@ -72,8 +76,9 @@ func (r *request) putValue() error {
 	key, keyErr := r.decodeKey()
 	attributes, expiryErr := r.parseExpiry()
 	options, optionsErr := httpio.ParseWriteOptions(&r.Request.Header)
+	headerErr := httpio.RefuseHeaders(r.Exchange, httpio.DeadlineHeader, "X-Content-Hash", "X-Metadata")
 	// Whatever can be refused without the value is refused before it takes memory.
-	err := cmp.Or(tenants.CheckWritable(r.grant), keyErr, expiryErr, optionsErr, gateway.CheckQuota(r.tenant, options))
+	err := cmp.Or(tenants.CheckWritable(r.grant), keyErr, expiryErr, optionsErr, headerErr, gateway.CheckQuota(r.tenant, options))
 	if err != nil {
 		return err
 	}
@@ -112,7 +117,7 @@ func newAttributes(ttlSeconds, expiresAt int64) gateway.Attributes {
 func (r *request) deleteValue() error {
 	key, keyErr := r.decodeKey()
 	options, optionsErr := httpio.ParseWriteOptions(&r.Request.Header)
-	if err := cmp.Or(tenants.CheckWritable(r.grant), keyErr, optionsErr); err != nil {
+	if err := cmp.Or(tenants.CheckWritable(r.grant), keyErr, optionsErr, httpio.RefuseHeaders(r.Exchange, httpio.DeadlineHeader)); err != nil {
 		return err
 	}
 	if err := r.operation.Delete(key, options); err != nil {
