@@ -17,6 +17,7 @@ import (
 const (
 	revocationDelay   = 5 * time.Second
 	maxControlSilence = 60 * time.Second
+	tenantPollWait    = time.Second
 )
 
 // revocation is a token that the first gateway revokes while the last one is cut off.
@@ -112,6 +113,8 @@ func TestRestartedControlNodeConfirmsNoOlderDirectory(t *testing.T) {
 		voters := s.FindBusiestGroup(admin.GroupIndex).Voters
 		minority, restarted := []string{r.cutOffGateway, voters[0], voters[1]}, voters[2]
 		s.CutOff(testcluster.Symmetric, minority...)
+		// An open poll of the minority would get the revocation, which the kernel delivers after the kill of its sender.
+		time.Sleep(2 * tenantPollWait)
 		r.waitForResponse(http.StatusOK, http.MethodGet, s.Admin.Endpoints[0]+"/v1/admin/tokens", s.Admin.Token)
 		r.waitForResponse(http.StatusNoContent, http.MethodDelete, r.tokenURL, s.Admin.Token)
 		s.KillNodes(restarted)
