@@ -87,3 +87,10 @@ Memory holds fixed buffers, the tenants and one entry per 16 MiB pack: `verify` 
 Larger repositories were not run.
 
 The S3 repository was tested with SeaweedFS.
+
+## A repository that answers wrongly
+
+An audit lost data in two ways. During a 1 s unmount, packs went to the directory below the mount point, and the backup was complete without 64 of 200 values.
+And one 404 of a proxy made a complete backup look unfinished, so a prune deleted it. Now a directory stays open for the whole command, a bucket's 404 needs a listing that agrees,
+and a backup and a prune each find what they wrote before they rely on it. `test/backup/proxy_test.go` answers each request in turn with a proxy's page.
+It found a third way: the library parses an HTML page as an empty listing, so a new backup got the number 1 and counted as the oldest.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -19,21 +20,28 @@ const (
 	defaultBackupRequestsPerSecond = 1000
 )
 
-type (
-	repositoryCall   = invocation[*backup.Repository]
-	repositoryOpener = func(context.Context, objectstore.Store, backup.Options) (*backup.Repository, error)
+type repositoryCall = invocation[*backup.Repository]
+
+type repositoryOpener struct {
+	openStore func(location string) (objectstore.Store, error)
+	open      func(context.Context, objectstore.Store, backup.Options) (*backup.Repository, error)
+}
+
+var (
+	existingOpener = repositoryOpener{objectstore.Open, backup.Open}
+	creatingOpener = repositoryOpener{objectstore.OpenOrCreate, backup.OpenOrInitialize}
 )
 
-func openRepository(command *cobra.Command, location string, open repositoryOpener, options *backup.Options) (*backup.Repository, error) {
+func openRepository(command *cobra.Command, location string, opener repositoryOpener, options *backup.Options) (*backup.Repository, error) {
 	if options.RequestsPerSecond < 0 {
 		return nil, fmt.Errorf("requests-per-second is %d; expected 0 or more", options.RequestsPerSecond)
 	}
-	store, err := objectstore.Open(location)
+	store, err := opener.openStore(location)
 	if err != nil {
 		return nil, err
 	}
 	options.Messages = command.ErrOrStderr()
-	return open(command.Context(), store, *options)
+	return opener.open(command.Context(), store, *options)
 }
 
 func addRepositoryFlags(command *cobra.Command, options *backup.Options) *cobra.Command {
@@ -47,7 +55,7 @@ func newRepositoryCommand(use, summary string, arguments cobra.PositionalArgs, o
 	command := &cobra.Command{Use: use, Short: summary, Args: arguments}
 	isJSON := command.Flags().Bool("json", false, "write the result as JSON")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		repository, err := openRepository(command, arguments[0], backup.Open, options)
+		repository, err := openRepository(command, arguments[0], existingOpener, options)
 		if err != nil {
 			return err
 		}
@@ -57,11 +65,11 @@ func newRepositoryCommand(use, summary string, arguments cobra.PositionalArgs, o
 }
 
 // newCopyCommand returns a command that copies between the cluster and the repository in its first argument.
-func newCopyCommand(use, summary string, arguments cobra.PositionalArgs, open repositoryOpener, options *backup.Options,
+func newCopyCommand(use, summary string, arguments cobra.PositionalArgs, opener repositoryOpener, options *backup.Options,
 	run func(*adminCall, *backup.Repository, backup.Cluster) error,
 ) *cobra.Command {
 	command := newAdminCommand(use, summary, arguments, func(call *adminCall) error {
-		repository, err := openRepository(call.command, call.arguments[0], open, options)
+		repository, err := openRepository(call.command, call.arguments[0], opener, options)
 		if err != nil {
 			return err
 		}
@@ -74,6 +82,14 @@ func newCopyCommand(use, summary string, arguments cobra.PositionalArgs, open re
 	})
 	command.Flags().Int64Var(&options.RequestsPerSecond, "requests-per-second", options.RequestsPerSecond, "limit on the requests to the cluster; 0 means none")
 	return addRepositoryFlags(command, options)
+}
+
+// expectOptionalBackupID keeps an unset shell variable from selecting the newest backup.
+func expectOptionalBackupID(command *cobra.Command, arguments []string) error {
+	if len(arguments) == 2 && arguments[1] == "" {
+		return errors.New("ID is empty; expected an id from `certkv backup list`, or no such argument")
+	}
+	return expectArguments(1, 2)(command, arguments)
 }
 
 func getOptionalBackupID(arguments []string) string {
@@ -89,7 +105,7 @@ func newBackupCommand() *cobra.Command {
 		backups, err := call.client.List(call.ctx)
 		return show(call, addBackups)(&backups, err)
 	})
-	verify := newRepositoryCommand("verify REPOSITORY [ID]", "Check every value of a backup, by default the newest", expectArguments(1, 2), verifyOptions,
+	verify := newRepositoryCommand("verify REPOSITORY [ID]", "Check every value of a backup, by default the newest", expectOptionalBackupID, verifyOptions,
 		func(call *repositoryCall) error {
 			return show(call, addBackupSummary("verified"))(call.client.Verify(call.ctx, getOptionalBackupID(call.arguments)))
 		})
@@ -118,7 +134,7 @@ func newThrottledOptions() *backup.Options {
 func newBackupCreateCommand() *cobra.Command {
 	var partCount int
 	command := newCopyCommand("create REPOSITORY", "Back up all tenants, copying only the values that the repository lacks", expectArguments(1, 1),
-		backup.OpenOrInitialize, newThrottledOptions(), func(call *adminCall, repository *backup.Repository, cluster backup.Cluster) error {
+		creatingOpener, newThrottledOptions(), func(call *adminCall, repository *backup.Repository, cluster backup.Cluster) error {
 			started, err := repository.Start(call.ctx, cluster, partCount)
 			if err != nil || call.command.Flags().Changed("parts") {
 				return show(call, func(table *display.Table, started *backup.Backup) { table.AddRow(started.ID) })(started, err)
@@ -136,7 +152,7 @@ func newBackupCreateCommand() *cobra.Command {
 func newBackupResumeCommand() *cobra.Command {
 	var part int
 	command := newCopyCommand("resume REPOSITORY ID", "Finish an interrupted backup, or one part of a split one", expectArguments(2, 2),
-		backup.Open, newThrottledOptions(), func(call *adminCall, repository *backup.Repository, cluster backup.Cluster) error {
+		existingOpener, newThrottledOptions(), func(call *adminCall, repository *backup.Repository, cluster backup.Cluster) error {
 			return show(call, addBackupSummary("copied"))(repository.Run(call.ctx, cluster, call.arguments[1], part))
 		})
 	command.Flags().IntVar(&part, "part", 1, "number of the part to copy")
@@ -145,8 +161,8 @@ func newBackupResumeCommand() *cobra.Command {
 
 func newRestoreCommand() *cobra.Command {
 	var options backup.RestoreOptions
-	command := newCopyCommand("restore REPOSITORY [ID]", "Restore all tenants, one tenant or a prefix, by default from the newest backup", expectArguments(1, 2),
-		backup.Open, &backup.Options{}, func(call *adminCall, repository *backup.Repository, cluster backup.Cluster) error {
+	command := newCopyCommand("restore REPOSITORY [ID]", "Restore all tenants, one tenant or a prefix, by default from the newest backup", expectOptionalBackupID,
+		existingOpener, &backup.Options{}, func(call *adminCall, repository *backup.Repository, cluster backup.Cluster) error {
 			for _, name := range []string{"tenant", "prefix", "into"} { // An unset shell variable must not widen the restore.
 				if flag := call.command.Flag(name); flag.Changed && flag.Value.String() == "" {
 					return fmt.Errorf("--%s is empty; expected a value, or no such flag", name)

@@ -120,13 +120,13 @@ func checkRebuild(t *testing.T, location string) {
 	pruned, err := repository.Prune(ctx, 1)
 	require.NoError(t, err)
 	require.Len(t, pruned.DeletedBackupIDs, 1)
-	_, err = repository.Verify(ctx, "")
+	verified, err := repository.Verify(ctx, "")
 	require.NoError(t, err)
 	source.destroyDisks()
 
 	target := startCluster(t)
 	runConcurrently(t, 2, func(index int) error {
-		_, err := target.tryRestore(repository, backup.RestoreOptions{IsMerge: true, Part: index + 1, PartCount: 2})
+		_, err := target.tryRestore(repository, backup.RestoreOptions{BackupID: verified.BackupID, IsMerge: true, Part: index + 1, PartCount: 2})
 		return err
 	})
 	require.Zero(t, target.restoreBackup(repository, backup.RestoreOptions{IsMerge: true, RestoresTokens: true}).ValueCount)

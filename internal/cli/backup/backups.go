@@ -54,7 +54,7 @@ func (b *Backup) getManifestName(part int) string {
 
 // listIDs returns the ids of all backups, oldest first.
 func (r *Repository) listIDs(ctx context.Context) (ids []string, err error) {
-	objects, err := r.store.List(ctx, backupsDirectory)
+	objects, err := r.listDocuments(ctx, backupsDirectory)
 	for _, object := range objects {
 		ids = append(ids, path.Base(object.Name))
 	}

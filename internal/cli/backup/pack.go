@@ -34,7 +34,7 @@ type pack struct {
 // listPacks also returns the names of the retirements, which are lists of packs. It reads those first, because a
 // prune deletes them last.
 func (r *Repository) listPacks(ctx context.Context) (packs []*pack, retirements []string, err error) {
-	objects, err := r.store.List(ctx, retirementsDirectory)
+	objects, err := r.listDocuments(ctx, retirementsDirectory)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -182,7 +182,7 @@ func (p *pruneRun) deleteUnneeded(ctx context.Context, index *bodyIndex, data []
 	if err != nil {
 		return err
 	}
-	if err := p.checkExclusion(ctx); err != nil {
+	if err := p.checkExclusion(ctx, retirement); err != nil {
 		return errors.Join(err, p.store.Delete(ctx, retirement))
 	}
 	// In this order, an interruption leaves no record without its data, and no pack without its retirement.
@@ -200,7 +200,7 @@ func (p *pruneRun) deleteUnneeded(ctx context.Context, index *bodyIndex, data []
 }
 
 // checkExclusion follows the retirement. A backup or a prune that it does not see will see the retirement.
-func (p *pruneRun) checkExclusion(ctx context.Context) error {
+func (p *pruneRun) checkExclusion(ctx context.Context, retirement string) error {
 	ids, err := p.listIDs(ctx)
 	if err != nil {
 		return err
@@ -211,9 +211,12 @@ func (p *pruneRun) checkExclusion(ctx context.Context) error {
 			return fmt.Errorf("%w: backup %s started during the prune", ErrBusy, id)
 		}
 	}
-	packs, _, err := p.listPacks(ctx)
+	packs, retirements, err := p.listPacks(ctx)
 	if err != nil {
 		return err
+	}
+	if !slices.Contains(retirements, retirement) {
+		return fmt.Errorf("%w: object %s was written, but the repository lacks it", ErrBusy, retirement)
 	}
 	usable := slices.DeleteFunc(packs, func(listed *pack) bool { return listed.isRetired || !p.isNeeded[listed.Name] })
 	if len(usable) != p.neededPackCount {

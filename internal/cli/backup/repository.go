@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"regexp"
+	"slices"
 	"sync"
 
 	"github.com/go-json-experiment/json"
@@ -130,6 +132,14 @@ func (r *Repository) createIfAbsent(ctx context.Context, name string, pieces ...
 		return err
 	}
 	return nil
+}
+
+var documentNamePattern = regexp.MustCompile(`^[a-z]+/(\d+-[a-z2-7]{10}|[a-z2-7]{26,})$`)
+
+// listDocuments lists the records or the retirements, without other programs' files such as .DS_Store.
+func (r *Repository) listDocuments(ctx context.Context, directory string) ([]objectstore.Object, error) {
+	objects, err := r.store.List(ctx, directory)
+	return slices.DeleteFunc(objects, func(object objectstore.Object) bool { return !documentNamePattern.MatchString(object.Name) }), err
 }
 
 func (r *Repository) createDocument(ctx context.Context, name string, document any) error {

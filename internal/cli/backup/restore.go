@@ -46,6 +46,9 @@ func (o *RestoreOptions) validate() error {
 		return errors.New("with --parts or --prefix, a restored token could find keys absent; " +
 			"restore tokens in a last run without --parts and --prefix")
 	}
+	if o.PartCount > 1 && o.BackupID == "" {
+		return errors.New("--parts requires the backup's id, so that all parts restore the same backup")
+	}
 	return nil
 }
 

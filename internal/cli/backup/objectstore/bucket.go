@@ -2,11 +2,13 @@ package objectstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"net/url"
 	"os"
 	"strings"
@@ -32,12 +34,30 @@ func openBucket(location string) (Store, error) {
 	if keyID == "" || secret == "" {
 		return nil, fmt.Errorf("repository %s needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment", location)
 	}
+	transport, err := minio.DefaultTransport(address.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
 	client, err := minio.NewCore(address.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(keyID, secret, os.Getenv("AWS_SESSION_TOKEN")),
-		Secure: address.Scheme == "https", Region: os.Getenv("AWS_REGION"),
+		Secure: address.Scheme == "https", Region: os.Getenv("AWS_REGION"), Transport: listingChecker{transport},
 	})
 	bucket, prefix, _ := strings.Cut(strings.Trim(address.Path, "/")+"/", "/")
 	return &bucketStore{client, bucket, prefix}, err
+}
+
+// listingChecker refuses a proxy's page in place of a listing, which the library would take for an empty one.
+type listingChecker struct{ http.RoundTripper }
+
+func (c listingChecker) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := c.RoundTripper.RoundTrip(request)
+	if err != nil || response.StatusCode != http.StatusOK || !request.URL.Query().Has("list-type") {
+		return response, err
+	}
+	if contentType := response.Header.Get("Content-Type"); !strings.Contains(contentType, "/xml") {
+		return nil, errors.Join(fmt.Errorf("a listing has Content-Type %q; expected XML", contentType), response.Body.Close())
+	}
+	return response, nil
 }
 
 func (b *bucketStore) convertError(name string, err error) error {
@@ -61,7 +81,23 @@ func (b *bucketStore) Create(ctx context.Context, name string, pieces ...[]byte)
 	return b.convertError(name, err)
 }
 
+// readObject confirms an absence with a listing, because the library takes any 404, also a proxy's, for NoSuchKey.
 func (b *bucketStore) readObject(ctx context.Context, name string, options minio.GetObjectOptions, read func(io.Reader) error) error {
+	err := b.getObject(ctx, name, options, read)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	listed, listErr := b.listPrefix(ctx, name)
+	if listErr != nil || len(listed) == 0 || listed[0].Name != name {
+		return cmp.Or(listErr, err)
+	}
+	if err = b.getObject(ctx, name, options, read); errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("bucket %s lists object %s%s, but reading it gets status 404", b.bucket, b.prefix, name)
+	}
+	return err
+}
+
+func (b *bucketStore) getObject(ctx context.Context, name string, options minio.GetObjectOptions, read func(io.Reader) error) error {
 	content, _, _, err := b.client.GetObject(ctx, b.bucket, b.prefix+name, options)
 	if err == nil {
 		defer content.Close()
@@ -89,11 +125,15 @@ func (b *bucketStore) ReadRange(ctx context.Context, name string, offset int64, 
 	})
 }
 
-func (b *bucketStore) List(ctx context.Context, directory string) (objects []Object, err error) {
-	options := minio.ListObjectsOptions{Prefix: b.prefix + directory + "/", Recursive: true}
+func (b *bucketStore) List(ctx context.Context, directory string) ([]Object, error) {
+	return b.listPrefix(ctx, directory+"/")
+}
+
+func (b *bucketStore) listPrefix(ctx context.Context, prefix string) (objects []Object, err error) {
+	options := minio.ListObjectsOptions{Prefix: b.prefix + prefix, Recursive: true}
 	for object := range b.client.ListObjectsIter(ctx, b.bucket, options) {
 		if object.Err != nil {
-			return nil, b.convertError(directory, object.Err)
+			return nil, fmt.Errorf("list %s%s in bucket %s: %w", b.prefix, prefix, b.bucket, object.Err)
 		}
 		if !strings.HasSuffix(object.Key, "/") { // Some servers list directories.
 			objects = append(objects, Object{strings.TrimPrefix(object.Key, b.prefix), object.Size})

@@ -2,41 +2,39 @@ package objectstore
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"os"
-	"path/filepath"
-
-	"github.com/corvane/certkv/internal/platform/fileutil"
+	"path"
 )
 
-type directoryStore struct{ root string }
+// directoryStore keeps its directory open, so that an unmount or a rename cannot redirect later operations.
+type directoryStore struct{ root *os.Root }
 
 func (d directoryStore) Create(ctx context.Context, name string, pieces ...[]byte) error {
-	path, temporaryDirectory := filepath.Join(d.root, name), filepath.Join(d.root, TemporaryDirectory)
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	for _, directory := range []string{temporaryDirectory, filepath.Dir(path)} {
-		if err := os.MkdirAll(directory, 0o700); err != nil {
+	for _, directory := range []string{TemporaryDirectory, path.Dir(name)} {
+		if err := d.root.MkdirAll(directory, 0o700); err != nil {
 			return err
 		}
 	}
-	file, err := os.CreateTemp(temporaryDirectory, "")
+	temporaryName := path.Join(TemporaryDirectory, rand.Text())
+	file, err := d.root.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	defer os.Remove(file.Name())
+	defer func() { _ = d.root.Remove(temporaryName) }() // A prune deletes what remains.
 	if err := errors.Join(writeAndSync(file, pieces), file.Close()); err != nil {
 		return err
 	}
 	// Unlike a rename, a link fails if the name exists.
-	if err := os.Link(file.Name(), path); err != nil {
-		return err
-	}
-	for err == nil && path != d.root {
-		path = filepath.Dir(path)
-		err = fileutil.SyncDirectory(path)
+	err = d.root.Link(temporaryName, name)
+	for err == nil && name != "." {
+		name = path.Dir(name)
+		err = d.syncDirectory(name)
 	}
 	return err
 }
@@ -50,12 +48,20 @@ func writeAndSync(file *os.File, pieces [][]byte) error {
 	return file.Sync()
 }
 
+func (d directoryStore) syncDirectory(name string) error {
+	directory, err := d.root.Open(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
 func (d directoryStore) Read(_ context.Context, name string) ([]byte, error) {
-	return os.ReadFile(filepath.Join(d.root, name))
+	return d.root.ReadFile(name)
 }
 
 func (d directoryStore) ReadRange(_ context.Context, name string, offset int64, destination []byte) error {
-	file, err := os.Open(filepath.Join(d.root, name))
+	file, err := d.root.Open(name)
 	if err != nil {
 		return err
 	}
@@ -65,10 +71,10 @@ func (d directoryStore) ReadRange(_ context.Context, name string, offset int64, 
 }
 
 func (d directoryStore) List(_ context.Context, directory string) (objects []Object, err error) {
-	err = fs.WalkDir(os.DirFS(d.root), directory, func(name string, entry fs.DirEntry, err error) error {
+	err = fs.WalkDir(d.root.FS(), directory, func(name string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
 			var info fs.FileInfo
-			if info, err = entry.Info(); err == nil {
+			if info, err = d.root.Lstat(name); err == nil {
 				objects = append(objects, Object{name, info.Size()})
 			}
 		}
@@ -78,11 +84,10 @@ func (d directoryStore) List(_ context.Context, directory string) (objects []Obj
 }
 
 func (d directoryStore) Delete(_ context.Context, name string) error {
-	path := filepath.Join(d.root, name)
-	if err := os.Remove(path); err != nil {
+	if err := d.root.Remove(name); err != nil {
 		return ignoreAbsence(err)
 	}
-	return fileutil.SyncDirectory(filepath.Dir(path))
+	return d.syncDirectory(path.Dir(name))
 }
 
 func ignoreAbsence(err error) error {

@@ -4,8 +4,11 @@ package objectstore
 import (
 	"context"
 	"errors"
-	"path/filepath"
+	"fmt"
+	"os"
 	"strings"
+
+	"github.com/corvane/certkv/internal/platform/fileutil"
 )
 
 // Object is an entry of a listing.
@@ -31,7 +34,7 @@ type Store interface {
 // TemporaryDirectory holds what an interrupted Create left. Deleting an object in it at most fails a Create.
 const TemporaryDirectory = "temporary"
 
-// Open takes a directory, or a URL of the form https://HOST/BUCKET/PREFIX.
+// Open takes an existing directory, or a URL of the form https://HOST/BUCKET/PREFIX.
 func Open(location string) (Store, error) {
 	if location == "" {
 		return nil, errors.New("repository is empty; expected a directory or https://HOST/BUCKET/PREFIX")
@@ -39,6 +42,21 @@ func Open(location string) (Store, error) {
 	if strings.Contains(location, "://") {
 		return openBucket(location)
 	}
-	root, err := filepath.Abs(location)
-	return directoryStore{root}, err
+	root, err := os.OpenRoot(location)
+	if err != nil {
+		return nil, fmt.Errorf("the location has no backup repository: %w", err)
+	}
+	return directoryStore{root}, nil
+}
+
+// OpenOrCreate is Open, but creates a missing directory.
+func OpenOrCreate(location string) (Store, error) {
+	store, err := Open(location)
+	if !errors.Is(err, os.ErrNotExist) {
+		return store, err
+	}
+	if err := fileutil.MakeDirectory(location); err != nil {
+		return nil, err
+	}
+	return Open(location)
 }
