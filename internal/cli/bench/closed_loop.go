@@ -34,7 +34,10 @@ func (s *session) runClosedLoop(ctx context.Context, label string, count int, ta
 	for _, w := range s.workers[:min(len(s.workers), closedLoopConcurrency)] {
 		group.Go(func() error {
 			for index := int(nextIndex.Add(1)) - 1; index < count; index = int(nextIndex.Add(1)) - 1 {
-				if err := retryRequest(ctx, func() error { return task(w, index) }); err != nil {
+				if err := retryRequest(ctx, func() error {
+					defer w.releaseConnection()
+					return task(w, index)
+				}); err != nil {
 					return fmt.Errorf("%s: %w", label, err)
 				}
 				doneCount.Add(1)

@@ -55,8 +55,8 @@ func parseEndpoint(text string) (endpoint, error) {
 // connection is a keep-alive HTTP/1.1 client connection with one request in flight at most.
 // It allocates nothing per request, and resets its deadline at most once a second.
 type connection struct {
-	endpoints      []endpoint
-	preferredIndex int
+	endpoint endpoint
+	pool     *connectionPool
 	// multiplexer, unless nil, replaces the socket.
 	multiplexer     http.RoundTripper
 	multiplexedBody bytes.Buffer
@@ -64,7 +64,6 @@ type connection struct {
 	renewed *affinity.Preference
 
 	socket     net.Conn
-	host       string
 	reader     *bufio.Reader
 	deadlineAt int64
 	usedAt     int64
@@ -111,27 +110,22 @@ func hasInput(socket net.Conn) bool {
 	return !errors.Is(err, syscall.EAGAIN)
 }
 
-// dial tries the preferred endpoint first, and then the others.
-func (c *connection) dial() (err error) {
+func (c *connection) dial() error {
 	dialer := &net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
-	for i := range c.endpoints {
-		target := c.endpoints[(c.preferredIndex+i)%len(c.endpoints)]
-		var socket net.Conn
-		if target.usesTLS {
-			socket, err = (&tls.Dialer{NetDialer: dialer}).Dial("tcp", target.address)
-		} else {
-			socket, err = dialer.Dial("tcp", target.address)
-		}
-		if err == nil {
-			if c.reader == nil {
-				c.reader = bufio.NewReaderSize(nil, readBufferBytes)
-			}
-			c.reader.Reset(socket)
-			c.socket, c.host, c.deadlineAt = socket, target.address, 0
-			return nil
-		}
+	dial := dialer.Dial
+	if c.endpoint.usesTLS {
+		dial = (&tls.Dialer{NetDialer: dialer}).Dial
 	}
-	return fmt.Errorf("%w: %w", errNotConnected, err)
+	socket, err := dial("tcp", c.endpoint.address)
+	if err != nil {
+		return err
+	}
+	if c.reader == nil {
+		c.reader = bufio.NewReaderSize(nil, readBufferBytes)
+	}
+	c.reader.Reset(socket)
+	c.socket, c.deadlineAt = socket, 0
+	return nil
 }
 
 func (c *connection) close() {
@@ -148,7 +142,7 @@ func (c *connection) beginRequest(method, targetPrefix string) {
 
 // endHeader completes the header. A negative contentLength omits that field.
 func (c *connection) endHeader(token string, contentLength int) {
-	request := append(append(c.request, " HTTP/1.1\r\nHost: "...), c.host...)
+	request := append(append(c.request, " HTTP/1.1\r\nHost: "...), c.endpoint.address...)
 	request = append(append(request, "\r\nAuthorization: Bearer "...), token...)
 	if c.renewed != nil {
 		request = append(request, "\r\n"+affinity.RequestHeader+": 1"...)

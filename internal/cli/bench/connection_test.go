@@ -12,7 +12,7 @@ func TestPrepareReplacesOnlyClosedIdleConnection(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	c := connection{endpoints: []endpoint{{address: listener.Addr().String()}}}
+	c := connection{endpoint: endpoint{address: listener.Addr().String()}}
 	defer c.close()
 	require.NoError(t, c.prepare(0))
 	first := c.socket

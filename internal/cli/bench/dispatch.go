@@ -30,19 +30,15 @@ type dispatcher struct {
 	*session
 	mutex      sync.Mutex
 	becameIdle sync.Cond
-	// idle has one stack per endpoint. Reusing the most recent connection keeps both sides' working sets small.
-	idle      [][]*worker
-	nextStack int
+	idle       []*worker // a stack
 }
 
 // dispatchSchedule returns when every request of phases is answered or has failed.
 func (s *session) dispatchSchedule(ctx context.Context, phases []phase, results *collector) {
-	d := &dispatcher{session: s, idle: make([][]*worker, len(s.endpoints))}
+	d := &dispatcher{session: s}
 	d.becameIdle.L = &d.mutex
 	var group sync.WaitGroup
-	for i := range s.workers {
-		// The first workers, which the preload has connected, go on top.
-		w := s.workers[len(s.workers)-1-i]
+	for _, w := range s.workers {
 		w.requests = make(chan scheduledRequest, 1)
 		d.releaseWorker(w)
 		group.Go(func() { d.serveRequests(w) })
@@ -86,6 +82,7 @@ func (d *dispatcher) serveRequests(w *worker) {
 		w.busySince.Store(next.scheduledAt)
 		w.seedRandom(next.seed)
 		result := w.executeOperation(next.kind)
+		w.releaseConnection()
 		w.busySince.Store(0)
 		w.samplesMutex.Lock()
 		w.samples = append(w.samples, sample{scheduledAt: next.scheduledAt, outcome: result})
@@ -97,22 +94,17 @@ func (d *dispatcher) serveRequests(w *worker) {
 func (d *dispatcher) acquireWorker() *worker {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for {
-		for range d.idle {
-			d.nextStack = (d.nextStack + 1) % len(d.idle)
-			if stack := d.idle[d.nextStack]; len(stack) > 0 {
-				d.idle[d.nextStack] = stack[:len(stack)-1]
-				return stack[len(stack)-1]
-			}
-		}
+	for len(d.idle) == 0 {
 		d.becameIdle.Wait()
 	}
+	w := d.idle[len(d.idle)-1]
+	d.idle = d.idle[:len(d.idle)-1]
+	return w
 }
 
 func (d *dispatcher) releaseWorker(w *worker) {
-	index := w.connection.preferredIndex
 	d.mutex.Lock()
-	d.idle[index] = append(d.idle[index], w)
+	d.idle = append(d.idle, w)
 	d.mutex.Unlock()
 	d.becameIdle.Signal()
 }

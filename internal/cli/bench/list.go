@@ -48,8 +48,7 @@ func (w *worker) listNextPage() outcome {
 }
 
 func (w *worker) listPage(current *scan) (result outcome, isComplete bool) {
-	w.selectGateway(current.position.tenant)
-	result = w.beginRequest(classList, http.MethodGet, "/v1/keys?limit=")
+	result = w.beginRequest(current.position.tenant, classList, http.MethodGet, "/v1/keys?limit=")
 	if result.err != nil {
 		return result, false
 	}

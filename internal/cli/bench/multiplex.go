@@ -58,7 +58,7 @@ func (c *connection) convertRequest(ctx context.Context, tail []byte) (*http.Req
 	_, rest, _ = strings.Cut(rest, "Authorization: ")
 	authorization, _, _ := strings.Cut(rest, "\r\n")
 	body := bytes.NewReader(bytes.Join([][]byte{stamp, tail}, nil))
-	request, err := http.NewRequestWithContext(ctx, method, c.endpoints[c.preferredIndex].url+target, body)
+	request, err := http.NewRequestWithContext(ctx, method, c.endpoint.url+target, body)
 	if err != nil {
 		return nil, err
 	}

@@ -32,7 +32,7 @@ func (s *session) preloadDataset(ctx context.Context) error {
 
 // createTenant uses a new name in each attempt: the token of an attempt with an unknown outcome cannot be recovered.
 func (w *worker) createTenant(created *tenant) error {
-	result := w.beginRequest(classPutSmall, http.MethodPost, "/v1/admin/tenants")
+	result := w.beginRequest(nil, classPutSmall, http.MethodPost, "/v1/admin/tenants")
 	if result.err != nil {
 		return result.err
 	}

@@ -33,7 +33,8 @@ type session struct {
 
 	multiplexer      http.RoundTripper // nil unless options.IsMultiplexed
 	closeMultiplexer func()
-	spareConnections []connectionPool // by endpoint
+	pools            []connectionPool // by endpoint
+	rotation         atomic.Uint32
 }
 
 func newSession(options *Options) (*session, error) {
@@ -45,13 +46,18 @@ func newSession(options *Options) (*session, error) {
 		}
 		s.endpoints = append(s.endpoints, parsed)
 	}
-	s.spareConnections = make([]connectionPool, len(s.endpoints))
 	s.data, s.values = newDataset(s.workload, options.Shard), newValueSource(s.workload)
 	if options.IsMultiplexed {
 		s.multiplexer, s.closeMultiplexer = newMultiplexer(options.ConnectionCount)
 	}
-	for index := range options.ConnectionCount {
-		s.workers = append(s.workers, newWorker(s, index))
+	s.pools = make([]connectionPool, len(s.endpoints))
+	for index := range s.pools {
+		pool := &s.pools[index]
+		pool.template = connection{endpoint: s.endpoints[index], pool: pool, multiplexer: s.multiplexer}
+		pool.limit = max(maxShareFactor*options.ConnectionCount/len(s.pools), minPoolLimit)
+	}
+	for range options.ConnectionCount {
+		s.workers = append(s.workers, newWorker(s))
 	}
 	return s, nil
 }
@@ -60,11 +66,10 @@ func (s *session) closeConnections() {
 	if s.multiplexer != nil {
 		s.closeMultiplexer()
 	}
-	for _, w := range s.workers {
-		w.connection.close()
-	}
-	for index := range s.spareConnections {
-		s.spareConnections[index].closeConnections()
+	for index := range s.pools {
+		for _, idle := range s.pools[index].idle {
+			idle.close()
+		}
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 
 	"lukechampine.com/blake3"
+
+	"github.com/corvane/certkv/internal/cluster/affinity"
 )
 
 const (
@@ -42,10 +44,10 @@ type outcome struct {
 	err       error
 }
 
-// worker sends one request at a time on its own connection, and checks the answer.
+// worker sends one request at a time, and checks the answer.
 type worker struct {
 	*session
-	connection connection
+	connection *connection // nil between requests
 	generator  *rand.PCG
 	random     *rand.Rand
 	hasher     *blake3.Hasher
@@ -59,13 +61,12 @@ type worker struct {
 	samples      []sample
 }
 
-func newWorker(owner *session, index int) *worker {
+func newWorker(owner *session) *worker {
 	generator := rand.NewPCG(0, 0)
 	return &worker{
-		session:    owner,
-		connection: connection{endpoints: owner.endpoints, preferredIndex: index % len(owner.endpoints), multiplexer: owner.multiplexer},
-		generator:  generator,
-		random:     rand.New(generator),
+		session:   owner,
+		generator: generator,
+		random:    rand.New(generator),
 	}
 }
 
@@ -89,17 +90,25 @@ func (w *worker) executeOperation(kind operation) outcome {
 	}
 }
 
-// beginRequest connects if necessary and starts the request line. It fails in the outcome's err.
-func (w *worker) beginRequest(requestClass class, method, targetPrefix string) outcome {
+// beginRequest acquires a connection for owner, which may be nil, and starts the request line. It fails in the outcome's err.
+func (w *worker) beginRequest(owner *tenant, requestClass class, method, targetPrefix string) outcome {
+	var preference *affinity.Preference
+	if owner != nil && w.options.UsesAffinity {
+		preference = &owner.preference
+	}
 	now := w.clock.getTime()
-	w.connection.beginRequest(method, targetPrefix)
-	return outcome{class: requestClass, during: interval{now, now}, err: w.connection.prepare(now)}
+	result := outcome{class: requestClass, during: interval{now, now}, err: w.acquireConnection(preference, now)}
+	if result.err == nil {
+		w.connection.beginRequest(method, targetPrefix)
+	}
+	return result
 }
 
 func (w *worker) beginKeyRequest(requestClass class, method string, key keyReference) outcome {
-	w.selectGateway(key.tenant)
-	result := w.beginRequest(requestClass, method, keyPathPrefix)
-	w.connection.request = w.data.appendName(w.connection.request, key)
+	result := w.beginRequest(key.tenant, requestClass, method, keyPathPrefix)
+	if result.err == nil {
+		w.connection.request = w.data.appendName(w.connection.request, key)
+	}
 	return result
 }
 
