@@ -26,6 +26,7 @@ const (
 	headerTimeout     = 10 * time.Second
 	idleTimeout       = 2 * time.Minute
 	idleCheckInterval = 2 * time.Second
+	evictionInterval  = 10 * time.Millisecond
 	acceptRetryDelay  = 100 * time.Millisecond
 )
 
@@ -65,11 +66,10 @@ func (s *Server) acceptConnections() {
 	acceptor := socket.NewAcceptor(s.listener)
 	for {
 		connection, err := acceptor.Accept()
-		switch {
-		case errors.Is(err, net.ErrClosed):
+		if errors.Is(err, net.ErrClosed) {
 			return
-		case err == nil:
-			s.poller.EvictExcess(maxConnections)
+		}
+		if s.waitForDescriptors(); err == nil {
 			err = s.poller.Add(connection, time.Now().Add(headerTimeout))
 		}
 		if err != nil {
@@ -79,11 +79,19 @@ func (s *Server) acceptConnections() {
 	}
 }
 
+// waitForDescriptors evicts until one more connection leaves the descriptors with which the gateway dials nodes.
+func (s *Server) waitForDescriptors() {
+	for !s.poller.EvictExcess(maxConnections) && !s.isDraining.Load() {
+		time.Sleep(evictionInterval)
+	}
+}
+
 func (s *Server) closeIdleConnections() {
 	for ticks := time.Tick(idleCheckInterval); ; {
 		select {
 		case now := <-ticks:
 			s.poller.CloseIdle(now)
+			s.waitForDescriptors() // Open connections take more of them when their peers become slow.
 		case <-s.stopped:
 			return
 		}

@@ -7,8 +7,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// One eviction frees 1/evictionDivisor of the limit, so that few accepts pay for a pass over all connections.
-const evictionDivisor = 64
+const (
+	// One eviction ends 1/evictionDivisor of the connections, so that few accepts pay for a pass over all of them.
+	evictionDivisor = 64
+	// A connection that waits for its peer has a duplicate descriptor, and perhaps a temporary file.
+	waitDescriptorCount = 2
+	// reservedDescriptorCount suffices for the connections to 1,000 nodes.
+	reservedDescriptorCount = 3500
+)
 
 // SetTenantID attributes the connection to the tenant of its latest request.
 func (c *PolledConn) SetTenantID(tenantID uint64) { c.tenantID.Store(tenantID) }
@@ -23,18 +29,35 @@ type evictionCandidate struct {
 
 // EvictExcess makes room for a connection if limit are open. It evicts from the tenants that have the most, and counts
 // the connections without a tenant as one. It ends only their input, so a response in progress is still sent.
-func (p *Poller) EvictExcess(limit int) {
+//
+// While the connections have all unreserved descriptors of RLIMIT_NOFILE, each call evicts more, ends the output of
+// those that still wait for their peer after an earlier eviction, and returns false.
+func (p *Poller) EvictExcess(limit int) (hasDescriptors bool) {
+	descriptorLimit := getDescriptorLimit()
+	descriptorLimit -= min(reservedDescriptorCount, descriptorLimit/2)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.connections)-p.evictedCount < limit {
-		return
+	hasDescriptors = len(p.connections)+waitDescriptorCount*int(p.waitingCount.Load()) < descriptorLimit
+	if !hasDescriptors {
+		p.abortEvicted()
+	} else if len(p.connections)-p.evictedCount < limit {
+		return true
 	}
 	candidates := p.rankConnections()
 	slices.SortFunc(candidates, func(a, b evictionCandidate) int { return cmp.Compare(b.rank, a.rank) })
-	for _, candidate := range candidates[:max(limit/evictionDivisor, 1)] {
+	for _, candidate := range candidates[:(len(candidates)+evictionDivisor-1)/evictionDivisor] {
 		candidate.connection.isEvicted = true
 		p.evictedCount++
 		_ = unix.Shutdown(candidate.connection.descriptor, unix.SHUT_RD) // fails only if the peer has reset it
+	}
+	return hasDescriptors
+}
+
+func (p *Poller) abortEvicted() {
+	for connection := range p.connections {
+		if connection.isEvicted && connection.isWaiting.Load() {
+			_ = unix.Shutdown(connection.descriptor, unix.SHUT_RDWR)
+		}
 	}
 }
 

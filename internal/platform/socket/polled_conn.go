@@ -47,7 +47,8 @@ type PolledConn struct {
 	secure *secureLayer // nil without TLS
 
 	tenantID       atomic.Uint64
-	isEvicted      bool // guarded by the Poller's mutex
+	isEvicted      bool        // guarded by the Poller's mutex
+	isWaiting      atomic.Bool // file is not nil
 	hasHangupEvent atomic.Bool
 	hangupWaiter   atomic.Pointer[eventloop.Task]
 }
@@ -152,6 +153,8 @@ func (c *PolledConn) prepareToWait(deadline time.Time) (syscall.RawConn, error) 
 			return nil, err
 		}
 		c.file = os.NewFile(uintptr(duplicate), "socket")
+		c.isWaiting.Store(true)
+		c.poller.waitingCount.Add(1)
 	}
 	if err := c.file.SetDeadline(deadline); err != nil {
 		return nil, err
@@ -163,6 +166,8 @@ func (c *PolledConn) closeFile() {
 	if c.file != nil {
 		_ = c.file.Close()
 		c.file = nil
+		c.isWaiting.Store(false)
+		c.poller.waitingCount.Add(-1)
 	}
 }
 

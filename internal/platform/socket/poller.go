@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -21,6 +22,8 @@ type Poller struct {
 	loop      *eventloop.Loop
 	tlsConfig *tls.Config
 	serve     func(*PolledConn)
+	// waitingCount is the number of connections with isWaiting.
+	waitingCount atomic.Int64
 
 	mutex        sync.Mutex
 	connections  map[*PolledConn]struct{}
