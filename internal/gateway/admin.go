@@ -3,10 +3,13 @@ package gateway
 import (
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
+	"math"
 	"net/http"
 	"time"
 
+	"github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/routing"
 	"github.com/corvane/certkv/internal/cluster/rpc"
@@ -17,10 +20,26 @@ import (
 const (
 	adminSeedSize   = 32
 	reconcileTarget = "/v1/admin/reconcile"
+	moveTarget      = "/v1/admin/ranges/move"
+	// A move that fails by itself, as on a damaged replica, must end.
+	maxMoveRenewalCount = 3
 )
 
 // workTimeouts has the admin requests whose duration grows with the data.
-var workTimeouts = map[string]time.Duration{reconcileTarget: 24 * time.Hour, "/v1/admin/ranges/move": 24 * time.Hour}
+var workTimeouts = map[string]time.Duration{reconcileTarget: 24 * time.Hour, moveTarget: 24 * time.Hour}
+
+// getMaxRenewalCount returns how often a request gets a new deadline because its work was interrupted, as by a change of
+// the root leader. That is only for work which the cluster also starts by itself, and which is thus harmless at any time.
+func getMaxRenewalCount(request *wire.AdminRequest) int {
+	var move admin.MoveRangeRequest
+	switch {
+	case request.Target == reconcileTarget:
+		return math.MaxInt
+	case request.Target == moveTarget && json.Unmarshal(request.Body, &move) == nil && !move.AcceptLoss:
+		return maxMoveRenewalCount
+	}
+	return 0
+}
 
 // CallAdmin forwards a request of the admin API to the root leader. No attempt of a change starts after the deadline.
 func (o *Operation) CallAdmin(request *wire.AdminRequest) (*wire.AdminResponse, error) {
@@ -33,15 +52,16 @@ func (o *Operation) CallAdmin(request *wire.AdminRequest) (*wire.AdminResponse, 
 	}
 	call, deadline, mayHaveApplied := o.gateway.Router.NewAdminCall(), o.deadline, false
 	call.WorkTimeout = workTimeouts[request.Target]
-	for {
+	for renewalCount := 0; ; {
 		response, err := call.Attempt(request, deadline)
 		if err == nil {
 			return response, nil
 		}
 		if rpc.Classify(err).Code == rpc.CodeUnknown {
 			mayHaveApplied = request.Method != http.MethodGet
-			if request.Target == reconcileTarget {
-				deadline = time.Now().Add(answerTimeout) // the next leader continues the pass
+			if renewalCount < getMaxRenewalCount(request) {
+				renewalCount++
+				deadline = time.Now().Add(answerTimeout)
 			}
 		}
 		time.Sleep(routing.RetryDelay)
