@@ -48,7 +48,11 @@ func (c *clientProcess) sendRequest(indexKey []byte, timeout time.Duration,
 		return errConnectionRefused
 	}
 	selected := c.getPreferredGateway(indexKey)
-	if !slices.Contains(ready, selected) || !c.drawChance(preferredGatewayRate) {
+	isReady := slices.Contains(ready, selected)
+	if !isReady {
+		c.recordEvent("preferred gateway was down")
+	}
+	if !isReady || !c.drawChance(preferredGatewayRate) {
 		selected = pickElement(c.world, ready)
 	}
 	g := selected.process.gateway

@@ -2,6 +2,7 @@
 """Writes a CSV row of this host's cumulative resource usage to standard output every second, until it is terminated."""
 
 import argparse
+import contextlib
 import os
 import pathlib
 import time
@@ -30,17 +31,28 @@ def read_host_cpu_seconds():
     return (user + nice + system + irq + softirq) / TICKS_PER_SECOND, steal / TICKS_PER_SECOND
 
 
+def read_kernel_worker_cpu_seconds():
+    """Returns the CPU seconds of the kernel workers, which run the storage nodes' asynchronous syncs."""
+    ticks = 0
+    for path in pathlib.Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(OSError):
+            name, _, fields = path.read_text().rpartition(")")
+            if "(kworker/" in name:
+                ticks += sum(map(int, fields.split()[11:13]))
+    return ticks / TICKS_PER_SECOND
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("log_directory", type=pathlib.Path)
     parser.add_argument("interface", help="network interface whose traffic is counted")
     arguments = parser.parse_args()
     statistics = pathlib.Path("/sys/class/net", arguments.interface, "statistics")
-    print("time,node_cpu_seconds,node_resident_bytes,host_cpu_seconds,stolen_cpu_seconds,received_bytes,sent_bytes,received_packets,sent_packets")
+    print("time,node_cpu_seconds,node_resident_bytes,host_cpu_seconds,stolen_cpu_seconds,received_bytes,sent_bytes,received_packets,sent_packets,kernel_worker_cpu_seconds")
     while True:
         time.sleep(1 - time.time() % 1)
         traffic = [int((statistics / name).read_text()) for name in ("rx_bytes", "tx_bytes", "rx_packets", "tx_packets")]
-        print(int(time.time()), *read_node_usage(arguments.log_directory), *read_host_cpu_seconds(), *traffic, sep=",", flush=True)
+        print(int(time.time()), *read_node_usage(arguments.log_directory), *read_host_cpu_seconds(), *traffic, read_kernel_worker_cpu_seconds(), sep=",", flush=True)
 
 
 if __name__ == "__main__":
