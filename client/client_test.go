@@ -37,6 +37,7 @@ func startGateway(t *testing.T, handlers ...http.HandlerFunc) *scriptedGateway {
 		gateway.idempotencyKeys = append(gateway.idempotencyKeys, request.Header.Get("Idempotency-Key"))
 		gateway.mutex.Unlock()
 		_, _ = io.Copy(io.Discard, request.Body)
+		writer.Header().Set("X-Certkv", "1")
 		handler(writer, request)
 	}))
 	t.Cleanup(gateway.Close)
@@ -71,6 +72,7 @@ func respondWithError(statusCode int) http.HandlerFunc {
 // respondAsProxy has a request id and a JSON error, as some proxies do.
 func respondAsProxy(statusCode int) http.HandlerFunc {
 	return func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Del("X-Certkv")
 		writer.Header().Set("X-Request-Id", "1")
 		http.Error(writer, `{"error": {"code": "no_route", "message": "from a proxy"}}`, statusCode)
 	}
@@ -272,4 +274,37 @@ func TestListKeepsUnusualMetadata(t *testing.T) {
 	page, err := newClient(t, client.Config{RetryTimeout: -1}, gateway).ListPage(t.Context(), client.ListOptions{})
 	require.NoError(t, err)
 	require.Equal(t, &client.Page{Entries: []client.Entry{{Key: "a", Version: 7, Metadata: []byte(metadata)}, {Key: "b"}}}, page)
+}
+
+func TestResultOfAProxyIsNotDefinite(t *testing.T) {
+	ctx, getError := t.Context(), func(_ any, err error) error { return err }
+	for _, status := range []int{200, 201, 204, 304, 412} {
+		proxy := startGateway(t, respondAsProxy(status))
+		tenant := newClient(t, client.Config{RetryTimeout: -1}, proxy)
+		operator, err := admin.New(client.Config{Endpoints: []string{proxy.URL}, Token: "token", RetryTimeout: -1})
+		require.NoError(t, err)
+		t.Cleanup(operator.Close)
+		for name, err := range map[string]error{
+			"put":         getError(tenant.Put(ctx, "key", nil, nil)),
+			"delete":      tenant.Delete(ctx, "key", nil),
+			"copy":        getError(tenant.Copy(ctx, "source", "key", nil)),
+			"renew":       getError(tenant.RenewExpiry(ctx, "key", client.RenewOptions{TTL: time.Hour})),
+			"drain":       operator.SetDraining(ctx, "node", true),
+			"remove node": operator.RemoveNode(ctx, "node", false),
+		} {
+			require.ErrorIs(t, err, client.ErrOutcomeUnknown, "%s, status=%d", name, status)
+		}
+		for name, err := range map[string]error{
+			"get":           getError(tenant.Get(ctx, "key", &client.GetOptions{IfNotVersion: 1})),
+			"list":          getError(tenant.ListPage(ctx, client.ListOptions{})),
+			"delete prefix": getError(tenant.DeletePrefix(ctx, "key")),
+			"usage":         getError(tenant.GetUsage(ctx)),
+			"missing":       getError(operator.ListMissing(ctx)),
+		} {
+			require.ErrorIs(t, err, client.ErrUnavailable, "%s, status=%d", name, status)
+		}
+		gateway := startGateway(t, respondAsProxy(status), acknowledge)
+		require.NoError(t, newClient(t, client.Config{}, gateway).Delete(ctx, "key", nil))
+		require.Len(t, gateway.getIdempotencyKeys(), 2)
+	}
 }

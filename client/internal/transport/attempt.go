@@ -30,13 +30,16 @@ func (t *Transport) attempt(ctx context.Context, baseURL string, request *Reques
 	var connectionCount atomic.Int32
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connectionCount.Add(1) }})
 	response, err := t.exchange(ctx, baseURL, request)
+	if err == nil {
+		err = checkSender(response)
+	}
 	if err == nil && response.StatusCode >= http.StatusBadRequest {
 		result := classifyResponse(parseError(response))
 		result.mayHaveApplied = result.mayHaveApplied || connectionCount.Load() > 1
 		return result
 	}
-	if err == nil {
-		err = decodeResponse(request, response)
+	if err == nil && request.Decode != nil {
+		err = request.Decode(response)
 	}
 	if err == nil {
 		return attemptResult{}
@@ -48,14 +51,16 @@ func (t *Transport) attempt(ctx context.Context, baseURL string, request *Reques
 	}
 }
 
-func decodeResponse(request *Request, response *Response) error {
-	if response.StatusCode >= http.StatusMultipleChoices && response.StatusCode != http.StatusNotModified {
-		return fmt.Errorf("status %d redirects to %q, and redirects are not followed", response.StatusCode, response.Header.Get("Location"))
+// checkSender refuses a redirect, and a definite result that is not from a gateway, such as a proxy's maintenance page.
+func checkSender(response *Response) error {
+	switch status := response.StatusCode; {
+	case status >= http.StatusBadRequest && status != http.StatusPreconditionFailed:
+	case status/100 == 3 && status != http.StatusNotModified:
+		return fmt.Errorf("status %d redirects to %q, and redirects are not followed", status, response.Header.Get("Location"))
+	case response.Header.Get("X-Certkv") == "":
+		return fmt.Errorf("a response with status %d lacks the header X-Certkv, so it is not from a gateway", status)
 	}
-	if request.Decode == nil {
-		return nil
-	}
-	return request.Decode(response)
+	return nil
 }
 
 func classifyResponse(err *Error) attemptResult {

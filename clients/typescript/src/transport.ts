@@ -162,6 +162,7 @@ export class Transport {
       this.#gateways.requestRenewal(attemptHeaders);
       const init: Attempt = { method: call.method, headers: attemptHeaders, body: call.body ?? null, redirect: "manual", signal: controller.signal };
       const response = await this.#batchers[this.#gateways.getEndpointIndex(rank)]!.sendAttempt(call.target, init);
+      checkSender(response);
       this.#deadlines.recordResponse(response.headers);
       this.#gateways.recordResponse(response.headers);
       if (!isTransientStatus(response.status)) {
@@ -180,6 +181,14 @@ export class Transport {
       clearTimeout(timer);
       call.signal?.removeEventListener("abort", abortAttempt);
     }
+  }
+}
+
+/** Refuses a definite result that is not from a gateway, such as a proxy's maintenance page. */
+function checkSender(response: Response): void {
+  if ((response.ok || response.status === 304 || response.status === 412) && !response.headers.has("X-Certkv")) {
+    response.body?.cancel().catch(() => {});
+    throw new Error(`a response with status ${response.status} lacks the header X-Certkv, so it is not from a gateway`);
   }
 }
 

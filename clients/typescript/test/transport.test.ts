@@ -18,7 +18,11 @@ function createMockClient(replies: Reply[], options: Partial<ClientOptions> = {}
   const fetchMock = async (input: RequestInfo | URL, init?: RequestInit) => {
     const request = new Request(input, init);
     requests.push(request);
-    return replies[Math.min(requests.length, replies.length) - 1]!(request);
+    const response = await replies[Math.min(requests.length, replies.length) - 1]!(request);
+    if (response.headers.get("Server") !== "proxy") {
+      response.headers.set("X-Certkv", "1");
+    }
+    return response;
   };
   const client = new Client({ endpoints: ["http://a.invalid", "http://b.invalid/"], token: "secret", fetch: fetchMock, ...options });
   return { client, requests };
@@ -45,7 +49,7 @@ function replyInChunks(value: Uint8Array, chunkLength: number, init: ResponseIni
 const replyWithPutResult: Reply = () => Response.json({ version: "7", hash: EMPTY_HASH, size: 0, expires_at: null });
 /** Some proxies add a request id and a JSON error to their own responses. */
 function replyAsProxy(status: number): Reply {
-  return () => Response.json({ error: { code: "no_route", message: "from a proxy" } }, { status, headers: { "X-Request-Id": "1" } });
+  return () => Response.json({ error: { code: "no_route", message: "from a proxy" } }, { status, headers: { Server: "proxy", "X-Request-Id": "1" } });
 }
 
 const failConnection: Reply = () => Promise.reject(new TypeError("fetch failed"));
@@ -287,4 +291,18 @@ test("a client follows the affinity, and one call probes a failed gateway", asyn
   isPreferredDown = false;
   nowMs += 10_000;
   assert.equal(await listHosts(3), "ccc");
+});
+
+test("a result of a proxy is not definite", async () => {
+  for (const status of [200, 204, 304, 412]) {
+    const replyWithPage: Reply = () => new Response(status === 200 ? '{"keys":[]}' : null, { status, headers: { Server: "proxy" } });
+    const { client } = createMockClient([replyWithPage], { retryTimeoutMs: 0 });
+    for (const write of [() => client.put("k", ""), () => client.delete("k"), () => client.copy("k", "j"), () => client.renewExpiry("k", { ttlSeconds: 60 })]) {
+      await assert.rejects(write, OutcomeUnknownError);
+    }
+    for (const read of [() => client.get("k", { ifNotVersion: "1" }), () => client.listPage(), () => client.deletePrefix("k"), () => client.getUsage()]) {
+      await assert.rejects(read, UnavailableError);
+    }
+    assert.equal((await createMockClient([replyWithPage, replyWithPutResult]).client.put("k", "")).version, "7");
+  }
 });

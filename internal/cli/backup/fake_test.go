@@ -34,6 +34,7 @@ type fakeGateway struct {
 }
 
 func (g *fakeGateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	writer.Header().Set("X-Certkv", "1")
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	switch request.URL.Path {

@@ -46,6 +46,7 @@ func startGateway(t *testing.T) (*fakeGateway, *client.Client) {
 }
 
 func (g *fakeGateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	writer.Header().Set("X-Certkv", "1")
 	value, _ := io.ReadAll(request.Body)
 	time.Sleep(rand.N(time.Millisecond)) // reorders concurrent requests
 	g.mutex.Lock()

@@ -16,6 +16,7 @@ func TestValueIsNotUploadedWhileAPutByHashMayTakeEffect(t *testing.T) {
 	for _, retryStatus := range []int{http.StatusNotFound, http.StatusUnprocessableEntity, http.StatusServiceUnavailable} {
 		var requestCount, uploadCount atomic.Int64
 		gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			writer.Header().Set("X-Certkv", "1")
 			switch {
 			case requestCount.Add(1) == 1:
 				writer.WriteHeader(http.StatusGatewayTimeout)

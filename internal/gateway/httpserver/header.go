@@ -23,12 +23,13 @@ func (e *Exchange) assignRequestID() {
 
 // encodeResponseHeader includes the fields of every response, which keep stored content from running in a browser.
 // No cache may store a response, because tenants share URLs and ETags. A cache cannot see a frame.
+// X-Certkv distinguishes the response from one that a proxy has generated.
 func (m *messages) encodeResponseHeader(isFrame bool) []byte {
 	m.Response.Header.SetNoDefaultContentType(true)
 	header := m.Response.Header.AppendBytes(m.headerBuffer[:0])
 	header = append(header[:len(header)-len(lineEnd)], m.fields...)
 	header = appendField(header, "X-Request-Id", m.RequestID[:])
-	header = append(header, "X-Content-Type-Options: nosniff\r\n"...)
+	header = append(header, "X-Certkv: 1\r\nX-Content-Type-Options: nosniff\r\n"...)
 	header = appendField(header, "Content-Security-Policy", cmp.Or(m.SecurityPolicy, "sandbox"))
 	if !isFrame {
 		header = append(header, "Cache-Control: no-store\r\n"...)
