@@ -59,7 +59,7 @@ func (w *world) stopRefusedProcess(refused *node, cause error) {
 	refused.isRetired, first.duplicate = true, nil
 }
 
-// stopSupposedCopies acts as the operator for processes that were replaced together, and look like a copy of the
+// stopSupposedCopies acts as the operator for replaced processes of half or more of the control nodes, which are a copy of the
 // cluster. They are refused, but a copy does not exit. See journal/incarnations.md.
 func (w *world) stopSupposedCopies() {
 	for _, first := range w.listNodes(wire.Role_ROLE_CONTROL) {

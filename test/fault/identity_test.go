@@ -87,6 +87,24 @@ func TestReplacedProcessesExitWhenResumed(t *testing.T) {
 	})
 }
 
+func TestControlProcessesReplacedTogetherExitWhenResumed(t *testing.T) {
+	testcluster.RequireFullSuite(t)
+	runScenario(t, func(s *scenario) {
+		s.startLoad()
+		names := []string{"control-0", "control-1"}
+		s.PauseNodes(names...)
+		successors := []string{s.DuplicateNode(names[0]), s.DuplicateNode(names[1])}
+		s.StartNodes(successors...)
+		s.waitUntilRegistered(successors...)
+		s.ResumeNodes(names...)
+		for _, name := range names {
+			s.WaitUntilExited(name, identityConflictText)
+		}
+		s.waitUntilRegistered(successors...)
+		s.requireFullRepair()
+	})
+}
+
 // The replaced process and its successor each get two of the other four voters. One of the former's has been cut off
 // with it throughout, so only the other can tell it of the successor.
 func TestReplacedVoterCompletesNoQuorumBehindPartition(t *testing.T) {

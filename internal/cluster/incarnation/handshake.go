@@ -1,6 +1,7 @@
 package incarnation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -60,21 +61,34 @@ func (r *Registry) checkClient(client *credentials.Identity, greeting, reply *wi
 	if r.isControlNode() {
 		// This precedes the comparison of incarnations, which must not stop a node of another copy of the cluster.
 		if err := r.checkSameCluster(client, greeting.ControlNodes); err != nil {
+			if r.isControlPair(client) && r.sharesMostAddresses(greeting.ControlNodes) {
+				// Processes that were replaced together are too few for a copy, so they must exit.
+				return cmp.Or(r.checkIncumbent(client, greeting, reply), err)
+			}
 			return err
 		}
 	}
 	if !r.isControlPair(client) || greeting.Sender == nil {
 		return r.Authorize(client, greeting.Sender.GetId())
 	}
-	switch known := r.getVector()[client.NodeID]; {
-	case hasMoved(known, greeting.Sender) && r.isRunning(known):
-		reply.Incumbent = known
-		return NewInUseError(client.Name, known.Address)
-	case isNewer(known, greeting.Sender):
+	if err := r.checkIncumbent(client, greeting, reply); err != nil {
+		return err
+	}
+	if known := r.getVector()[client.NodeID]; isNewer(known, greeting.Sender) {
 		reply.Incumbent = known
 		return r.Authorize(client, greeting.Sender.Id)
 	}
 	return r.admitControlPeer(client, greeting)
+}
+
+// checkIncumbent refuses a control node whose known process is running at another address.
+func (r *Registry) checkIncumbent(client *credentials.Identity, greeting, reply *wire.Greeting) error {
+	known := r.getVector()[client.NodeID]
+	if greeting.Sender == nil || !hasMoved(known, greeting.Sender) || !r.isRunning(known) {
+		return nil
+	}
+	reply.Incumbent = known
+	return NewInUseError(client.Name, known.Address)
 }
 
 // AdmitServer implements rpc.Admission.

@@ -44,6 +44,17 @@ func hasForked(a, b *wire.Incarnation) bool {
 	return firstShared > 1 && firstShared <= min(a.Generation, b.Generation)
 }
 
+// sharesMostAddresses reports whether a majority of claimedNodes is at the known addresses.
+func (r *Registry) sharesMostAddresses(claimedNodes []*wire.Incarnation) bool {
+	knownNodes, movedCount := r.getVector(), 0
+	for _, claimed := range claimedNodes {
+		if hasMoved(knownNodes[claimed.NodeId], claimed) {
+			movedCount++
+		}
+	}
+	return 2*movedCount < len(claimedNodes)
+}
+
 // checkSameCluster refuses a client whose vector contradicts control processes that are running, or past starts of
 // several nodes. A copy of a cluster has the credentials and logs of its original, so only this distinguishes it from
 // a cluster that has moved.

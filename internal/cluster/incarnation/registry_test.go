@@ -224,6 +224,22 @@ func TestRunningCopiesOfClusterRefuseEachOther(t *testing.T) {
 	require.NoError(t, errors.Join(a.callPeer(c), copyOfB.callPeer(copyOfA)))
 }
 
+func TestProcessesReplacedTogetherEnd(t *testing.T) {
+	f := newFixture(t)
+	a, b, c := f.startControlNodes()
+	d, e := f.startNode("d", credentials.RoleControl), f.startNode("e", credentials.RoleControl)
+	require.NoError(t, errors.Join(d.callPeer(a), e.callPeer(d), e.callPeer(b), e.callPeer(c)))
+	require.NoError(t, errors.Join(d.startCopy().callPeer(c), e.startCopy().callPeer(c)))
+	f.unreachable.Clear()
+
+	for _, replaced := range []*process{d, e} {
+		reply, _, _ := c.AdmitClient(&replaced.options.Identity, replaced.BuildGreeting())
+		_, err := replaced.AdmitServer(&c.options.Identity, reply)
+		require.Error(t, err)
+		requireConflict(t, replaced.Err(), "another process is running")
+	}
+}
+
 func TestFirstNodeOfRestartingOriginalDoesNotJoinCopy(t *testing.T) {
 	f := newFixture(t)
 	a, b, c := f.startControlNodes()
