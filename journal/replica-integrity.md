@@ -9,7 +9,7 @@ Three targeted faults broke 33f4980 while its status stayed healthy.
 - Nothing read cold index blocks, so one flipped bit on each voter in turn destroyed a group.
 - A truncated table gives `io.EOF`, which Pebble does not report as corruption. The leader kept answering 503.
 
-The options below were compared by reasoning and by fault tests. The CPU cost of a scrub has not been measured.
+The options below were compared by reasoning and by fault tests. [safety-cost.md](safety-cost.md) has their CPU cost.
 
 ## The set of tables
 
@@ -111,6 +111,20 @@ because any difference between a running and a restored machine would set every 
 The next audit found two gaps. The applied position itself was not covered, so one wrong bit repeated entries; its record now ends with its own hash. And a wrong record that is overwritten leaves
 a wrong sum, so every receiver refused that store's snapshots; a scrub now verifies the sum too. A leader that finds its store damaged in the scrub before a snapshot
 hands over to a readable voter, and gets no leadership back until it is replaced.
+
+## What can produce a wrong record
+
+A leader serves a wrong head until the next scrub, and only a second replica on every lookup could prevent that. So the question was which damage can give a wrong record a valid checksum.
+The guess was none on disk. `TestDamagedTableYieldsNoWrongRecord` tried each kind at 100 positions of a running store's table.
+
+| damage | result |
+|---|---|
+| A flipped bit, a lost write, a misdirected write of 16 KiB, a truncation | The read fails, or is right. |
+| The whole file replaced by an older table before its first read | **Old values, without an error.** Pebble's checksums do not name their file, and it compares sizes only at a start. |
+
+Each open of a table now compares its size with the MANIFEST's. Naming the file in its checksums would also catch a table of exactly the same size, but changes the format.
+What remains is that coincidence, a fault of memory or a processor before the checksum is computed, and a bug. A checksum in each head would miss a damaged key and every cache of a gateway,
+so the fault model requires memory with ECC instead.
 
 ## The mechanism
 

@@ -98,11 +98,13 @@ func (h *Host) openStore(groupID uint32, storeID uint64, isNew bool) (*Store, er
 			logger.Error("store is corrupt", "file", path, "error", err.Error())
 		}
 	}
-	options := makePebbleOptions(&tableReadMonitor{h.options.FS, reportDamage}, logger, h.options.MemTableBytes)
+	monitor := &tableReadMonitor{FS: h.options.FS, reportDamage: reportDamage}
+	options := makePebbleOptions(monitor, logger, h.options.MemTableBytes)
 	options.Cache, options.ErrorIfExists, options.ErrorIfNotExists = h.blockCache.Cache, isNew, !isNew
 	options.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) { reportDamage(info.Path, info.Details) }
 	store.compactions.install(options, h.options.Throttle)
 	options.EnsureDefaults()
+	monitor.sizes.install(options)
 	store.options = options
 	var err error
 	if !isNew {
@@ -120,6 +122,7 @@ func (h *Host) openStore(groupID uint32, storeID uint64, isNew bool) (*Store, er
 		}
 		return nil, fmt.Errorf("open store=%s: %w", path, err)
 	}
+	monitor.sizes.addExistingTables(store.DB)
 	return store, nil
 }
 

@@ -13,6 +13,7 @@ import (
 type tableReadMonitor struct {
 	vfs.FS
 	reportDamage func(path string, err error)
+	sizes        tableSizes
 }
 
 func (m *tableReadMonitor) Unwrap() vfs.FS { return m.FS }
@@ -21,6 +22,11 @@ func (m *tableReadMonitor) Open(path string, options ...vfs.OpenOption) (vfs.Fil
 	file, err := m.FS.Open(path, options...)
 	if !strings.HasSuffix(path, tableSuffix) {
 		return file, err
+	}
+	if err == nil {
+		if err = m.sizes.checkFile(m.PathBase(path), file); err != nil {
+			err = errors.Join(err, file.Close())
+		}
 	}
 	if err != nil {
 		m.reportError(path, err)
