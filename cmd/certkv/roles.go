@@ -39,12 +39,13 @@ func newControlCommand() *cobra.Command {
 func newStorageCommand() *cobra.Command {
 	var options storage.Options
 	command := newRoleCommand(credentials.RoleStorage, "Run a storage node", "127.0.0.1:7600", func(ctx context.Context, config node.Config) error {
-		tuning.SetHeadroom(100, 8<<20)
+		tuning.SetBoundedHeadroom(100, 8<<20, 512<<20)
 		tuning.RelaxTimers()
 		return storage.Run(ctx, config, options)
 	})
 	command.Flags().StringVar(&options.DataDirectory, "data-dir", "", "directory of the stored bodies")
 	command.Flags().Var((*byteSize)(&options.CapacityBytes), "capacity", "limit of the node's files (default: the size of the filesystem)")
+	command.Flags().Var((*byteSize)(&options.CacheBytes), "cache", "memory for caching small values (default 1GiB)")
 	markRequired(command, "data-dir")
 	return command
 }

@@ -80,7 +80,7 @@ func (o *Operation) joinFetch(key bodycache.Key, head *wire.Head, tree body.Tree
 	if !isFirst {
 		return loaded
 	}
-	request := storageclient.FetchRequest{Head: head, Range: key.Range, Tree: tree, Deadline: o.deadline}
+	request := storageclient.FetchRequest{TenantID: o.tenant.ID, Head: head, Range: key.Range, Tree: tree, Deadline: o.deadline}
 	g.storage.StartFetch(request, func(result storageclient.FetchResult) {
 		if g.loads.finish(loaded, result); result.Err == nil && !isSmallValue(key.Size) {
 			g.cache.Offer(key, result.Data)

@@ -58,7 +58,7 @@ func (o *Operation) Put(key []byte, upload *Upload, attributes Attributes, optio
 		upload.OnUnused = new(o.reservation.Split(int64(upload.Size))).Release
 	}
 	defer upload.Release()
-	w := &pendingWrite{certification: storageclient.Certification{Upload: upload}}
+	w := &pendingWrite{certification: storageclient.Certification{TenantID: o.tenant.ID, Upload: upload}}
 	attributes.fillWrite(&w.Write, upload.Hash[:], upload.Size)
 	if err := cmp.Or(o.checkDeadline(), attributes.Validate(), o.identifyWrite(w, key, options)); err != nil {
 		return nil, err

@@ -12,7 +12,7 @@ import (
 const (
 	// These bound the time for which StartFetch occupies the event loop, to under a millisecond.
 	maxAsyncBodyCount     = 128
-	maxAsyncResponseBytes = 128 << 10
+	maxAsyncResponseBytes = wire.MaxFetchBatchBytes
 	// minAsyncReservedBytes bounds the number of requests that wait for a stalled disk.
 	minAsyncReservedBytes = 16 << 10
 )
@@ -20,13 +20,12 @@ const (
 // AsyncStore reads without blocking. *segment.Store implements it.
 type AsyncStore interface {
 	StartRead(hash body.Hash, done func(data, pooled []byte))
-	SuspendCached()
 }
 
 // asyncFetch is a request of StartFetch.
 type asyncFetch struct {
 	service      *Service
-	hashes       []byte
+	request      *wire.FetchBodiesRequest
 	sizes        []int32
 	attachments  Attachments // has a nil body for each read that needs a goroutine
 	pendingCount atomic.Int32
@@ -46,11 +45,19 @@ func (s *Service) StartFetch(request *wire.FetchBodiesRequest, reply func(*wire.
 	if bodyCount < len(sizes) || byteCount > maxAsyncResponseBytes || !s.smallResponseMemory.TryAcquire(int64(reservedBytes)) {
 		return false
 	}
-	f := &asyncFetch{service: s, hashes: hashes, sizes: sizes, startTime: s.config.Runtime.Now(), reply: reply}
+	f := &asyncFetch{service: s, request: request, sizes: sizes, startTime: s.config.Runtime.Now(), reply: reply}
 	f.attachments = Attachments{Bodies: make([][]byte, bodyCount), pooled: make([][]byte, bodyCount), memory: s.smallResponseMemory, reservedBytes: reservedBytes}
 	f.pendingCount.Store(int32(bodyCount))
 	for index := range bodyCount {
-		s.config.AsyncStore.StartRead(body.Hash(hashes[index*body.HashSize:]), func(data, pooled []byte) { f.recordRead(index, data, pooled) })
+		key := getCacheKey(request, index)
+		if data := s.cache.getBody(key); data != nil {
+			f.recordRead(index, data, nil)
+			continue
+		}
+		s.config.AsyncStore.StartRead(key.hash, func(data, pooled []byte) {
+			s.cache.addBody(key, data)
+			f.recordRead(index, data, pooled)
+		})
 	}
 	return true
 }
@@ -74,7 +81,7 @@ func (f *asyncFetch) finish() {
 		if data != nil {
 			f.attachments.addBody(data, started.pooled[index])
 		} else {
-			f.sizes[index] = s.attachBody(&f.attachments, body.Hash(f.hashes[index*body.HashSize:]), false)
+			f.sizes[index] = s.attachBody(&f.attachments, getCacheKey(f.request, index), false)
 		}
 	}
 	s.recordFetch(&f.attachments, false, f.startTime)

@@ -73,7 +73,7 @@ func (s *Service) FetchBodies(ctx context.Context, request *wire.FetchBodiesRequ
 	attachments := Attachments{Bodies: make([][]byte, 0, bodyCount), memory: memory, reservedBytes: byteCount}
 	for index, size := range sizes {
 		if size >= 0 {
-			sizes[index] = s.attachBody(&attachments, body.Hash(request.Hashes[index*body.HashSize:]), request.IsRepair)
+			sizes[index] = s.attachBody(&attachments, getCacheKey(request, index), request.IsRepair)
 		}
 	}
 	s.recordFetch(&attachments, request.IsRepair, startTime)
@@ -90,15 +90,20 @@ func (s *Service) recordFetch(attachments *Attachments, isRepair bool, startTime
 }
 
 // attachBody returns the size of the body that it added, or wire.SizeAbsent.
-func (s *Service) attachBody(attachments *Attachments, hash body.Hash, isRepair bool) int32 {
+func (s *Service) attachBody(attachments *Attachments, key cacheKey, isRepair bool) int32 {
+	if data := s.cache.getBody(key); data != nil {
+		attachments.addBody(data, nil)
+		return int32(len(data))
+	}
 	read := s.config.Store.Read
 	if isRepair {
 		read = s.config.Store.ReadForRepair
 	}
-	data, err := read(hash)
+	data, err := read(key.hash)
 	if !s.checkRead(err) {
 		return wire.SizeAbsent
 	}
+	s.cache.addBody(key, data)
 	attachments.addBody(data, data)
 	return int32(len(data))
 }

@@ -9,9 +9,10 @@ import (
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/storage/segment"
 )
 
-func TestBatchKeepsItsOrderWhenSomeBodiesAreInThePageCache(t *testing.T) {
+func TestBatchKeepsItsOrderWithAbsentAndLargeBodies(t *testing.T) {
 	t.Parallel()
 	f := startFakeControl(t)
 	started := f.startServingNodes(2)[0]
@@ -23,9 +24,6 @@ func TestBatchKeepsItsOrderWhenSomeBodiesAreInThePageCache(t *testing.T) {
 		started.storeBody(value)
 		request.Hashes = append(append(request.Hashes, value.Hash[:]...), absent.Hash[:]...)
 		expectedSizes, expected = append(expectedSizes, int32(size), wire.SizeAbsent), append(expected, value.Data...)
-		if index%2 == 1 {
-			started.fetchBody(value.Hash) // It enters the page cache one round before the others.
-		}
 	}
 	for round := range 3 {
 		response, attachment, err := wire.FetchBodies.Exchange(t.Context(), f.gateway, started.getTarget(), request, nil)
@@ -35,14 +33,14 @@ func TestBatchKeepsItsOrderWhenSomeBodiesAreInThePageCache(t *testing.T) {
 	}
 }
 
-func TestChecksumOfACachedCopyIsVerified(t *testing.T) {
+func TestChecksumOfAFetchedCopyIsVerified(t *testing.T) {
 	t.Parallel()
 	f, value := startFakeControl(t), newBody(1, 64<<10)
 	nodes := f.startServingNodes(2)
 	for _, started := range nodes {
 		started.storeBody(value)
 	}
-	nodes[0].corruptCopy(value) // which reads the file into the page cache
+	nodes[0].corruptCopy(value)
 	response, err := wire.FetchBodies.Call(t.Context(), f.gateway, nodes[0].getTarget(), &wire.FetchBodiesRequest{Hashes: value.Hash[:]})
 	require.NoError(t, err)
 	require.Equal(t, []int32{wire.SizeAbsent}, response.Sizes)
@@ -74,7 +72,7 @@ func TestFetchChunksReturnsARangeWithItsTree(t *testing.T) {
 	}
 }
 
-// The first round opens the segment, and the second can be answered from the page cache.
+// The first round opens the segment, and the second reads asynchronously.
 func TestBatchOfSmallBodiesKeepsItsOrder(t *testing.T) {
 	t.Parallel()
 	f := startFakeControl(t)
@@ -94,7 +92,6 @@ func TestBatchOfSmallBodiesKeepsItsOrder(t *testing.T) {
 	}
 }
 
-// More misses than the page cache admits make the node mix asynchronous reads with those of goroutines.
 func TestUncachedBatchesKeepTheirOrder(t *testing.T) {
 	t.Parallel()
 	const bodyCount, batchLength = 1000, 8
@@ -117,7 +114,7 @@ func TestUncachedBatchesKeepTheirOrder(t *testing.T) {
 	}
 }
 
-// The first pass bypasses the page cache, the second enters it, and the third is served from it.
+// The first range opens the file, and the others are read asynchronously.
 func TestRangesWithoutATreeAreCorrectOnEveryReadPath(t *testing.T) {
 	t.Parallel()
 	f := startFakeControl(t)
@@ -137,4 +134,39 @@ func TestRangesWithoutATreeAreCorrectOnEveryReadPath(t *testing.T) {
 		require.NoError(t, err)
 		require.False(t, response.IsFound, "a range beyond the body")
 	}
+}
+
+// The copy on the disk is corrupted, so only the cache can supply the body.
+func TestCacheServesOnlyTheTenantThatFilledIt(t *testing.T) {
+	t.Parallel()
+	const tenantID, otherTenantID = 1, 2
+	f := startFakeControl(t)
+	started := f.startServingNodes(2)[0]
+	fetchBody := func(value segment.Body, tenantID uint64) []byte {
+		request := &wire.FetchBodiesRequest{Hashes: value.Hash[:], CacheTenantIds: []uint64{tenantID}}
+		_, data, err := wire.FetchBodies.Exchange(t.Context(), f.gateway, started.getTarget(), request, nil)
+		require.NoError(t, err)
+		return data
+	}
+	written, read, reported := newBody(1, 1000), newBody(2, wire.MaxCachedValueSize), newBody(3, 1000)
+	item := newItem(written, f.maps.Get().Epoch)
+	item.CacheTenantId = tenantID
+	_, _, err := wire.StoreBodies.Exchange(t.Context(), f.gateway, started.getTarget(), &wire.StoreBodiesRequest{Items: []*wire.StoreItem{item}}, [][]byte{written.Data})
+	require.NoError(t, err)
+	for _, value := range []segment.Body{read, reported} {
+		started.storeBody(value)
+		require.Equal(t, value.Data, fetchBody(value, tenantID))
+	}
+	for _, value := range []segment.Body{written, read} {
+		started.corruptCopy(value)
+		require.Equal(t, value.Data, fetchBody(value, tenantID))
+		require.Empty(t, fetchBody(value, otherTenantID))
+		require.Empty(t, fetchBody(value, tenantID), "the copy was dropped")
+	}
+
+	started.corruptCopy(reported)
+	require.Equal(t, reported.Data, fetchBody(reported, tenantID))
+	_, err = wire.VerifyBody.Call(t.Context(), f.gateway, started.getTarget(), &wire.VerifyBodyRequest{Hash: written.Hash[:], WasCorrupt: true})
+	require.NoError(t, err)
+	require.Empty(t, fetchBody(reported, tenantID), "a report of corrupt bytes clears the cache")
 }

@@ -39,6 +39,8 @@ type Options struct {
 	DataDirectory string
 	// CapacityBytes bounds the node's files. Zero means the size of the filesystem.
 	CapacityBytes int64
+	// CacheBytes bounds the small bodies in memory. Zero means DefaultCacheBytes.
+	CacheBytes int64
 }
 
 // process connects a Service to its disk, its peers and its background goroutines.
@@ -114,7 +116,8 @@ func openProcess(base *node.Base, options Options, queue *aio.Queue) (*process, 
 	p.service = NewService(ServiceConfig{
 		NodeID: base.Identity.NodeID, Incarnation: base.Incarnation, ReceiptKey: base.Credentials.ReceiptKey, Maps: base.Maps,
 		Store: p.store, AsyncStore: p.store, Lister: remote, Source: remote, Runtime: pace.SystemRuntime{}, Logger: base.Logger,
-		CPUThrottle: cpuThrottle, History: historyfile.Load(vfs.Default, options.DataDirectory, base.Logger),
+		CacheBytes: cmp.Or(options.CacheBytes, DefaultCacheBytes), CPUThrottle: cpuThrottle,
+		History: historyfile.Load(vfs.Default, options.DataDirectory, base.Logger),
 	})
 	p.finishRequest = p.requestGate.RUnlock
 	p.refreshStats()

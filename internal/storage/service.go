@@ -14,6 +14,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/receipt"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/platform/chunkcache"
 	"github.com/corvane/certkv/internal/platform/pace"
 	"github.com/corvane/certkv/internal/storage/pin"
 	"github.com/corvane/certkv/internal/storage/reconcile"
@@ -44,7 +45,7 @@ type BodyStore interface {
 	Verify(hash body.Hash) (size int, err error)
 }
 
-// ServiceConfig holds the dependencies of a Service. All but AsyncStore and CPUThrottle are required.
+// ServiceConfig holds the dependencies of a Service. All but AsyncStore, CacheBytes and CPUThrottle are required.
 type ServiceConfig struct {
 	NodeID      uint32
 	Incarnation uint64
@@ -53,6 +54,7 @@ type ServiceConfig struct {
 	Store       BodyStore
 	History     reconcile.HistoryRecord
 	AsyncStore  AsyncStore
+	CacheBytes  int64
 	Lister      reconcile.ReferenceLister
 	Source      reconcile.BodySource
 	Runtime     reconcile.Runtime
@@ -66,6 +68,7 @@ type Service struct {
 
 	config        ServiceConfig
 	signer        *receipt.Signer
+	cache         bodyCache
 	pins          pin.Table
 	governor      throttle.Governor
 	sourceLimiter *throttle.Limiter
@@ -80,7 +83,7 @@ type Service struct {
 // NewService returns a Service. The caller calls PinAll before any other method.
 func NewService(config ServiceConfig) *Service {
 	service := &Service{
-		config: config, signer: receipt.NewSigner(config.ReceiptKey),
+		config: config, signer: receipt.NewSigner(config.ReceiptKey), cache: bodyCache{chunkcache.NewShared(config.CacheBytes)},
 		smallResponseMemory: semaphore.NewWeighted(smallResponseMemory), largeResponseMemory: semaphore.NewWeighted(largeResponseMemory),
 	}
 	service.sourceLimiter = service.newRepairLimiter()
@@ -118,8 +121,8 @@ func (s *Service) VerifyBody(ctx context.Context, request *wire.VerifyBodyReques
 	if err != nil {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "%v", err)
 	}
-	if s.config.AsyncStore != nil {
-		s.config.AsyncStore.SuspendCached() // The damage may be in a cached page, which Verify bypasses.
+	if request.WasCorrupt {
+		s.cache.entries.Clear() // The damage may be in memory.
 	}
 	size, _ := s.config.Store.Size(hash)
 	memory, err := s.acquireMemory(ctx, size)

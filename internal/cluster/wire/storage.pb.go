@@ -139,7 +139,9 @@ type StoreItem struct {
 	Size  uint32                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	Epoch uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The bytes are not attached: pin the stored copy again, or answer STORE_STATUS_ABSENT.
-	IsRenewal     bool `protobuf:"varint,4,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	IsRenewal bool `protobuf:"varint,4,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	// Unless 0, the tenant for which the node caches a small body.
+	CacheTenantId uint64 `protobuf:"fixed64,5,opt,name=cache_tenant_id,json=cacheTenantId,proto3" json:"cache_tenant_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +202,13 @@ func (x *StoreItem) GetIsRenewal() bool {
 		return x.IsRenewal
 	}
 	return false
+}
+
+func (x *StoreItem) GetCacheTenantId() uint64 {
+	if x != nil {
+		return x.CacheTenantId
+	}
+	return 0
 }
 
 // The attachment is the concatenation of the bodies of the items that are not renewals.
@@ -356,9 +365,11 @@ type FetchBodiesRequest struct {
 	// Concatenated hashes.
 	Hashes []byte `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
 	// Counts against the source's repair limit.
-	IsRepair      bool `protobuf:"varint,2,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRepair bool `protobuf:"varint,2,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
+	// Empty, or one per hash, as in StoreItem.
+	CacheTenantIds []uint64 `protobuf:"fixed64,3,rep,packed,name=cache_tenant_ids,json=cacheTenantIds,proto3" json:"cache_tenant_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FetchBodiesRequest) Reset() {
@@ -403,6 +414,13 @@ func (x *FetchBodiesRequest) GetIsRepair() bool {
 		return x.IsRepair
 	}
 	return false
+}
+
+func (x *FetchBodiesRequest) GetCacheTenantIds() []uint64 {
+	if x != nil {
+		return x.CacheTenantIds
+	}
+	return nil
 }
 
 // The attachment is the concatenation of the bodies that were found. The caller verifies them.
@@ -454,8 +472,10 @@ func (x *FetchBodiesResponse) GetSizes() []int32 {
 
 // Re-hashes the stored copy. A corrupt copy is dropped and repaired.
 type VerifyBodyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Hash  []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	// The node has sent bytes that do not match the hash.
+	WasCorrupt    bool `protobuf:"varint,2,opt,name=was_corrupt,json=wasCorrupt,proto3" json:"was_corrupt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -495,6 +515,13 @@ func (x *VerifyBodyRequest) GetHash() []byte {
 		return x.Hash
 	}
 	return nil
+}
+
+func (x *VerifyBodyRequest) GetWasCorrupt() bool {
+	if x != nil {
+		return x.WasCorrupt
+	}
+	return false
 }
 
 type VerifyBodyResponse struct {
@@ -671,13 +698,14 @@ const file_internal_cluster_wire_storage_proto_rawDesc = "" +
 	"#internal/cluster/wire/storage.proto\x12\x06certkv\"@\n" +
 	"\aReceipt\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"h\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x90\x01\n" +
 	"\tStoreItem\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
-	"is_renewal\x18\x04 \x01(\bR\tisRenewal\"=\n" +
+	"is_renewal\x18\x04 \x01(\bR\tisRenewal\x12&\n" +
+	"\x0fcache_tenant_id\x18\x05 \x01(\x06R\rcacheTenantId\"=\n" +
 	"\x12StoreBodiesRequest\x12'\n" +
 	"\x05items\x18\x01 \x03(\v2\x11.certkv.StoreItemR\x05items\"X\n" +
 	"\vStoreResult\x12+\n" +
@@ -685,14 +713,17 @@ const file_internal_cluster_wire_storage_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"a\n" +
 	"\x13StoreBodiesResponse\x12-\n" +
 	"\aresults\x18\x01 \x03(\v2\x13.certkv.StoreResultR\aresults\x12\x1b\n" +
-	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\"I\n" +
+	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\"s\n" +
 	"\x12FetchBodiesRequest\x12\x16\n" +
 	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x1b\n" +
-	"\tis_repair\x18\x02 \x01(\bR\bisRepair\"+\n" +
+	"\tis_repair\x18\x02 \x01(\bR\bisRepair\x12(\n" +
+	"\x10cache_tenant_ids\x18\x03 \x03(\x06R\x0ecacheTenantIds\"+\n" +
 	"\x13FetchBodiesResponse\x12\x14\n" +
-	"\x05sizes\x18\x01 \x03(\x11R\x05sizes\"'\n" +
+	"\x05sizes\x18\x01 \x03(\x11R\x05sizes\"H\n" +
 	"\x11VerifyBodyRequest\x12\x12\n" +
-	"\x04hash\x18\x01 \x01(\fR\x04hash\"1\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x1f\n" +
+	"\vwas_corrupt\x18\x02 \x01(\bR\n" +
+	"wasCorrupt\"1\n" +
 	"\x12VerifyBodyResponse\x12\x1b\n" +
 	"\tis_intact\x18\x01 \x01(\bR\bisIntact\"o\n" +
 	"\x12FetchChunksRequest\x12\x12\n" +

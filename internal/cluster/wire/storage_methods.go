@@ -20,3 +20,6 @@ const (
 
 // MinKeptStaleUploadSize is the size from which a member stores an upload although it answers STORE_STATUS_STALE_EPOCH.
 const MinKeptStaleUploadSize = 256 << 10
+
+// MaxFetchBatchBytes is the size up to which a storage node reads the bodies of a FetchBodies request concurrently.
+const MaxFetchBatchBytes = 128 << 10

@@ -5,6 +5,7 @@
 package wire
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -49,6 +50,7 @@ func (m *StoreItem) CloneVT() *StoreItem {
 	r.Size = m.Size
 	r.Epoch = m.Epoch
 	r.IsRenewal = m.IsRenewal
+	r.CacheTenantId = m.CacheTenantId
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -145,6 +147,11 @@ func (m *FetchBodiesRequest) CloneVT() *FetchBodiesRequest {
 		copy(tmpBytes, rhs)
 		r.Hashes = tmpBytes
 	}
+	if rhs := m.CacheTenantIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.CacheTenantIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -182,6 +189,7 @@ func (m *VerifyBodyRequest) CloneVT() *VerifyBodyRequest {
 		return (*VerifyBodyRequest)(nil)
 	}
 	r := new(VerifyBodyRequest)
+	r.WasCorrupt = m.WasCorrupt
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -301,6 +309,9 @@ func (this *StoreItem) EqualVT(that *StoreItem) bool {
 	if this.IsRenewal != that.IsRenewal {
 		return false
 	}
+	if this.CacheTenantId != that.CacheTenantId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -414,6 +425,15 @@ func (this *FetchBodiesRequest) EqualVT(that *FetchBodiesRequest) bool {
 	if this.IsRepair != that.IsRepair {
 		return false
 	}
+	if len(this.CacheTenantIds) != len(that.CacheTenantIds) {
+		return false
+	}
+	for i, vx := range this.CacheTenantIds {
+		vy := that.CacheTenantIds[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -456,6 +476,9 @@ func (this *VerifyBodyRequest) EqualVT(that *VerifyBodyRequest) bool {
 		return false
 	}
 	if string(this.Hash) != string(that.Hash) {
+		return false
+	}
+	if this.WasCorrupt != that.WasCorrupt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -611,6 +634,12 @@ func (m *StoreItem) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CacheTenantId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CacheTenantId))
+		i--
+		dAtA[i] = 0x29
 	}
 	if m.IsRenewal {
 		i--
@@ -812,6 +841,15 @@ func (m *FetchBodiesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.CacheTenantIds) > 0 {
+		for iNdEx := len(m.CacheTenantIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CacheTenantIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CacheTenantIds)*8))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.IsRepair {
 		i--
 		if m.IsRepair {
@@ -915,6 +953,16 @@ func (m *VerifyBodyRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WasCorrupt {
+		i--
+		if m.WasCorrupt {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Hash) > 0 {
 		i -= len(m.Hash)
@@ -1115,6 +1163,9 @@ func (m *StoreItem) SizeVT() (n int) {
 	if m.IsRenewal {
 		n += 2
 	}
+	if m.CacheTenantId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1184,6 +1235,9 @@ func (m *FetchBodiesRequest) SizeVT() (n int) {
 	if m.IsRepair {
 		n += 2
 	}
+	if len(m.CacheTenantIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.CacheTenantIds)*8)) + len(m.CacheTenantIds)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1214,6 +1268,9 @@ func (m *VerifyBodyRequest) SizeVT() (n int) {
 	l = len(m.Hash)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WasCorrupt {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1513,6 +1570,16 @@ func (m *StoreItem) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsRenewal = bool(v != 0)
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CacheTenantId", wireType)
+			}
+			m.CacheTenantId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CacheTenantId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1943,6 +2010,58 @@ func (m *FetchBodiesRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsRepair = bool(v != 0)
+		case 3:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.CacheTenantIds = append(m.CacheTenantIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.CacheTenantIds) == 0 {
+					m.CacheTenantIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.CacheTenantIds = append(m.CacheTenantIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field CacheTenantIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2173,6 +2292,26 @@ func (m *VerifyBodyRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Hash = []byte{}
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasCorrupt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasCorrupt = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2773,6 +2912,16 @@ func (m *StoreItem) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsRenewal = bool(v != 0)
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CacheTenantId", wireType)
+			}
+			m.CacheTenantId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CacheTenantId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3197,6 +3346,58 @@ func (m *FetchBodiesRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) erro
 				}
 			}
 			m.IsRepair = bool(v != 0)
+		case 3:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.CacheTenantIds = append(m.CacheTenantIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.CacheTenantIds) == 0 {
+					m.CacheTenantIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.CacheTenantIds = append(m.CacheTenantIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field CacheTenantIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3424,6 +3625,26 @@ func (m *VerifyBodyRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error
 			}
 			m.Hash = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasCorrupt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasCorrupt = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -75,7 +75,8 @@ func (u *Upload) JoinParts() []byte {
 
 // Certification is what one put remembers from round to round.
 type Certification struct {
-	Upload *Upload
+	TenantID uint64
+	Upload   *Upload
 	// IsDuplicate makes the next round ask all members for renewals. It must follow from the tenant's own keys.
 	IsDuplicate bool
 	// IsRenewalOnly is set if Upload has no bytes.
@@ -94,6 +95,9 @@ type storeRound struct {
 	upload *Upload
 	waiter *eventloop.Task
 	timing roundTiming
+	// The node cacheNodeID caches the body for tenantID.
+	tenantID    uint64
+	cacheNodeID uint32
 
 	mutex       sync.Mutex
 	results     []storeResult // those that the waiter has not taken
@@ -159,6 +163,7 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 	}
 	certification.Epoch = max(cmp.Or(certification.Epoch, c.settledEpoch.Load()), current.EpochFloor, group.ChangedEpoch)
 	round := &storeRound{epoch: certification.Epoch, upload: upload, waiter: task}
+	round.tenantID, round.cacheNodeID = certification.TenantID, selectCacheNode(group.Members, upload.Hash, upload.Size)
 	round.results = round.resultArray[:0]
 	if certification.IsDuplicate || certification.IsRenewalOnly {
 		certification.holders, certification.IsDuplicate = slices.Clone(group.Members), false
@@ -300,7 +305,9 @@ func (c *Client) sendStoreRequest(lane rpc.Lane, nodeID uint32, tasks []storeTas
 	for index, task := range tasks {
 		item := &items[index]
 		item.Hash, item.Size, item.Epoch, item.IsRenewal = task.upload.Hash[:], uint32(task.upload.Size), task.epoch, task.isRenewal
-		request.Items[index] = item
+		if request.Items[index] = item; nodeID == task.cacheNodeID {
+			item.CacheTenantId = task.tenantID
+		}
 		if !task.isRenewal {
 			attachments = append(attachments, task.upload.Parts...)
 			byteCount += task.upload.Size

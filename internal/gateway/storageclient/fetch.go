@@ -19,7 +19,8 @@ var errNoCopy = errors.New("the node has no intact copy")
 
 // FetchRequest selects at most 1 MiB of a body.
 type FetchRequest struct {
-	Head *wire.Head
+	TenantID uint64
+	Head     *wire.Head
 	// Range is the whole body, or whole chunks of it.
 	Range body.Range
 	// Tree, unless nil, is that of an earlier FetchResult for the body.
@@ -37,6 +38,7 @@ type FetchResult struct {
 // bodyFetch is the state of the requests for one range. Responses and its timer drive it, so it waits for no client.
 type bodyFetch struct {
 	client     *Client
+	tenantID   uint64
 	hash       body.Hash
 	size       int
 	selected   body.Range
@@ -59,7 +61,7 @@ type bodyFetch struct {
 // by the deadline and possibly before it returns. done must not block.
 func (c *Client) StartFetch(request FetchRequest, done func(FetchResult)) {
 	f := &bodyFetch{
-		client: c, hash: body.Hash(request.Head.Hash), size: int(request.Head.Size), selected: request.Range,
+		client: c, tenantID: request.TenantID, hash: body.Hash(request.Head.Hash), size: int(request.Head.Size), selected: request.Range,
 		tree: request.Tree, sources: c.listSources(c.Maps.Get(), request.Head), deadline: request.Deadline, done: done,
 	}
 	f.lane, f.timer = selectFetchLane(request), c.Loop.NewTimer(f.handleTimeout)

@@ -16,7 +16,7 @@ import (
 const (
 	// Larger bodies are stored alone, on a lane of selectUnbatchedLane.
 	maxBatchedBodySize = 256 << 10
-	// A batch of fetches is read in order, so a small body must not wait behind long disk reads.
+	// A batch of fetches has one response, so a small body must not wait behind long disk reads.
 	maxBatchedFetchSize = 64 << 10
 	// A longer transfer occupies a core for milliseconds.
 	shortTransferBytes = 1 << 20
@@ -64,13 +64,15 @@ func (c *Client) sendFetch(task fetchTask) {
 
 func (c *Client) sendFetches(tasks []fetchTask) {
 	describe := func(task fetchTask) (uint32, int) { return task.nodeID, task.size + batchItemOverhead }
-	eventloop.SplitBatch(tasks, maxBatchBytes, describe, c.sendFetchBatch)
+	eventloop.SplitBatch(tasks, wire.MaxFetchBatchBytes, describe, c.sendFetchBatch)
 }
 
 func (c *Client) sendFetchBatch(nodeID uint32, tasks []fetchTask) {
-	request := &wire.FetchBodiesRequest{Hashes: make([]byte, 0, len(tasks)*body.HashSize)}
-	for _, task := range tasks {
-		request.Hashes = append(request.Hashes, task.hash[:]...)
+	request := &wire.FetchBodiesRequest{Hashes: make([]byte, 0, len(tasks)*body.HashSize), CacheTenantIds: make([]uint64, len(tasks))}
+	for index, task := range tasks {
+		if request.Hashes = append(request.Hashes, task.hash[:]...); task.size <= wire.MaxCachedValueSize {
+			request.CacheTenantIds[index] = task.tenantID
+		}
 	}
 	start := time.Now()
 	wire.FetchBodies.StartDownload(c.Router.Client, c.Maps.Get().GetTarget(nodeID), request, nil, transferTimeout,
@@ -104,7 +106,7 @@ func (t fetchTask) receiveData(source io.Reader, size int, receivedTree body.Tre
 	if buffer.Put(data); errors.Is(err, body.ErrCorrupt) {
 		c.Logger.Warn("storage node returned a corrupt body", "node_id", t.nodeID, "hash", t.hash.String(), "error", err)
 		// The node re-hashes its copy, which drops it and starts its repair.
-		wire.VerifyBody.Start(c.Router.Client, c.Maps.Get().GetTarget(t.nodeID), &wire.VerifyBodyRequest{Hash: t.hash[:]}, nil,
+		wire.VerifyBody.Start(c.Router.Client, c.Maps.Get().GetTarget(t.nodeID), &wire.VerifyBodyRequest{Hash: t.hash[:], WasCorrupt: true}, nil,
 			transferTimeout, func(*wire.VerifyBodyResponse, error) {})
 	}
 	t.recordResult(FetchResult{Err: err})

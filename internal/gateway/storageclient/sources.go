@@ -11,13 +11,24 @@ import (
 // The penalties of a source, from the least to the most important. They exceed its position among the candidates.
 const (
 	otherDomainPenalty = 1 << (20 + iota)
+	uncachedPenalty
 	nonMemberPenalty
 	slowPenalty
 )
 
+// selectCacheNode returns the member that keeps a small body in memory, or 0. With one such member, the nodes' caches
+// hold three times as many bodies.
+func selectCacheNode(members []uint32, hash body.Hash, size int) uint32 {
+	if len(members) == 0 || size > wire.MaxCachedValueSize {
+		return 0
+	}
+	return members[int(hash[body.HashSize-1])%len(members)]
+}
+
 // listSources returns every node that may hold the body, the most promising first.
 func (c *Client) listSources(current *clustermap.Map, head *wire.Head) []uint32 {
 	group := current.FindPlacementGroup(body.Hash(head.Hash))
+	cacheNodeID := selectCacheNode(group.GetMembers(), body.Hash(head.Hash), int(head.Size))
 	var ranked []uint64 // each has a rank in its upper half and a node id in its lower half
 	for position, nodeID := range slices.Concat(head.Witnesses, group.GetMembers(), group.GetPreviousMembers()) {
 		node := current.Nodes[nodeID]
@@ -27,6 +38,9 @@ func (c *Client) listSources(current *clustermap.Map, head *wire.Head) []uint32 
 		rank := uint64(position)
 		if node.Domain != c.Identity.Domain {
 			rank |= otherDomainPenalty
+		}
+		if nodeID != cacheNodeID {
+			rank |= uncachedPenalty
 		}
 		if !slices.Contains(group.GetMembers(), nodeID) {
 			rank |= nonMemberPenalty

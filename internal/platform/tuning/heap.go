@@ -3,6 +3,7 @@
 package tuning
 
 import (
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -31,6 +32,12 @@ func UseHugePages(byteCount int64) {
 // SetHeadroom makes the heap grow between collections by percent of its live size, and by at least
 // minBytes. The default of 100% collects a small heap too often and doubles a large cache. GOGC overrides it.
 func SetHeadroom(percent int, minBytes uint64) {
+	SetBoundedHeadroom(percent, minBytes, math.MaxUint64/100)
+}
+
+// SetBoundedHeadroom is SetHeadroom with a growth of at most maxBytes, or minPercent if that is more.
+func SetBoundedHeadroom(percent int, minBytes, maxBytes uint64) {
+	const minPercent = 25
 	if os.Getenv("GOGC") != "" {
 		return
 	}
@@ -38,6 +45,6 @@ func SetHeadroom(percent int, minBytes uint64) {
 	metrics.Read(sample)
 	// The runtime's smallest heap is 4 MiB times the percentage.
 	liveBytes := max(sample[0].Value.Uint64(), 4<<20)
-	debug.SetGCPercent(max(percent, int(100*minBytes/liveBytes)))
-	runtime.AddCleanup(new([64]byte), func(struct{}) { SetHeadroom(percent, minBytes) }, struct{}{}) // runs after the next collection
+	debug.SetGCPercent(max(min(percent, max(int(100*maxBytes/liveBytes), minPercent)), int(100*minBytes/liveBytes)))
+	runtime.AddCleanup(new([64]byte), func(struct{}) { SetBoundedHeadroom(percent, minBytes, maxBytes) }, struct{}{}) // runs after the next collection
 }

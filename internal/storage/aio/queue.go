@@ -5,6 +5,7 @@ package aio
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -17,6 +18,8 @@ const (
 	// maxOperationCount keeps 1,000 processes within the default of fs.aio-max-nr.
 	maxOperationCount = 64
 	flagEventFD       = 1 // IOCB_FLAG_RESFD
+	// Reads leave a slot to the fsync of the group commit.
+	reservedSlotCount = 1
 	opcodeSyncData    = 3 // IOCB_CMD_FDSYNC
 )
 
@@ -38,20 +41,22 @@ type completion struct {
 }
 
 type pendingOperation struct {
+	block       controlBlock
 	destination []byte // kept alive for the kernel
 	done        func(count int)
 }
 
 // Queue is safe for concurrent use.
 type Queue struct {
-	loop            *eventloop.Loop
-	eventDescriptor int
-	finishJob       func()
+	loop                 *eventloop.Loop
+	eventDescriptor      int
+	finishJob, submitJob func()
 
-	mutex      sync.Mutex
-	context    uintptr // 0 after Close
-	operations [maxOperationCount]pendingOperation
-	freeSlots  []uint64
+	mutex       sync.Mutex
+	context     uintptr // 0 after Close
+	operations  [maxOperationCount]pendingOperation
+	freeSlots   []uint64
+	queuedReads []pendingOperation // The callers bound their number.
 }
 
 // NewQueue returns a queue whose operations finish as jobs of loop.
@@ -59,7 +64,7 @@ type Queue struct {
 //nolint:gosec // The kernel takes the address.
 func NewQueue(loop *eventloop.Loop) (_ *Queue, err error) {
 	q := &Queue{loop: loop}
-	q.finishJob = q.finishOperations
+	q.finishJob, q.submitJob = q.finishOperations, q.submitReads
 	for slot := range uint64(maxOperationCount) {
 		q.freeSlots = append(q.freeSlots, slot)
 	}
@@ -79,42 +84,90 @@ func NewQueue(loop *eventloop.Loop) (_ *Queue, err error) {
 
 // StartRead reports whether done will get the number of bytes that were read. That is negative after an error, and
 // if the kernel would have had to wait for a lock. destination and offset must be aligned for direct I/O.
+// The reads of one turn of the loop are submitted together. The file's extent map must be in memory.
 //
 //nolint:gosec // The kernel takes the addresses.
 func (q *Queue) StartRead(descriptor uintptr, destination []byte, offset int64, done func(count int)) bool {
-	return q.submitOperation(&controlBlock{
+	block := controlBlock{
 		readFlags: unix.RWF_NOWAIT, descriptor: uint32(descriptor),
 		address: uint64(uintptr(unsafe.Pointer(unsafe.SliceData(destination)))), length: uint64(len(destination)), offset: uint64(offset),
-	}, pendingOperation{destination, done})
+	}
+	q.mutex.Lock()
+	isOpen, isFirst := q.context != 0, len(q.queuedReads) == 0
+	if isOpen {
+		q.queuedReads = append(q.queuedReads, pendingOperation{block, destination, done})
+	}
+	q.mutex.Unlock()
+	if isOpen && isFirst {
+		q.loop.RunFlush(q.submitJob)
+	}
+	return isOpen
 }
 
-// StartSyncData reports whether done will get the result of fdatasync on descriptor, which a kernel worker runs.
+// StartSyncData reports whether done will get the result of fdatasync on descriptor. A kernel worker runs it, so its
+// submission never waits.
 func (q *Queue) StartSyncData(descriptor uintptr, done func(error)) bool {
-	return q.submitOperation(&controlBlock{opcode: opcodeSyncData, descriptor: uint32(descriptor)}, pendingOperation{done: func(result int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.context == 0 || len(q.freeSlots) == 0 {
+		return false
+	}
+	block := q.assignSlotLocked(pendingOperation{block: controlBlock{opcode: opcodeSyncData, descriptor: uint32(descriptor)}, done: func(result int) {
 		if result != 0 {
 			done(unix.Errno(-result))
 		} else {
 			done(nil)
 		}
 	}})
+	_, errno := q.submitBlocksLocked(block)
+	if errno != 0 {
+		q.releaseSlotLocked(block.slot)
+	}
+	return errno == 0
 }
 
-//nolint:gosec // The kernel takes the address.
-func (q *Queue) submitOperation(block *controlBlock, operation pendingOperation) bool {
+func (q *Queue) assignSlotLocked(operation pendingOperation) *controlBlock {
+	slot := q.freeSlots[len(q.freeSlots)-1]
+	q.freeSlots = q.freeSlots[:len(q.freeSlots)-1]
+	operation.block.slot, operation.block.flags, operation.block.eventDescriptor = slot, flagEventFD, uint32(q.eventDescriptor)
+	q.operations[slot] = operation
+	return &q.operations[slot].block
+}
+
+func (q *Queue) releaseSlotLocked(slot uint64) (done func(count int)) {
+	done, q.operations[slot] = q.operations[slot].done, pendingOperation{}
+	q.freeSlots = append(q.freeSlots, slot)
+	return done
+}
+
+// submitReads submits the queued reads that get a slot, and fails those that the kernel refuses.
+func (q *Queue) submitReads() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.context == 0 || len(q.freeSlots) == 0 {
-		return false
+	for q.context != 0 && len(q.queuedReads) > 0 && len(q.freeSlots) > reservedSlotCount {
+		blocks := make([]*controlBlock, 0, maxOperationCount)
+		for _, read := range q.queuedReads[:min(len(q.queuedReads), len(q.freeSlots)-reservedSlotCount)] {
+			blocks = append(blocks, q.assignSlotLocked(read))
+		}
+		q.queuedReads = slices.Delete(q.queuedReads, 0, len(blocks))
+		for len(blocks) > 0 {
+			count, errno := q.submitBlocksLocked(blocks...)
+			if errno != 0 {
+				done := q.releaseSlotLocked(blocks[0].slot)
+				q.loop.Post(func() { done(-int(errno)) })
+				count = 1
+			}
+			blocks = blocks[count:]
+		}
 	}
-	slot := q.freeSlots[len(q.freeSlots)-1]
-	q.operations[slot] = operation
-	block.slot, block.flags, block.eventDescriptor = slot, flagEventFD, uint32(q.eventDescriptor)
-	if _, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, q.context, 1, uintptr(unsafe.Pointer(&block))); errno != 0 {
-		q.operations[slot] = pendingOperation{}
-		return false
-	}
-	q.freeSlots = q.freeSlots[:len(q.freeSlots)-1]
-	return true
+}
+
+// submitBlocksLocked returns the number of blocks that the kernel has accepted, or the error of the first.
+//
+//nolint:gosec // The kernel takes the address.
+func (q *Queue) submitBlocksLocked(blocks ...*controlBlock) (int, unix.Errno) {
+	count, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, q.context, uintptr(len(blocks)), uintptr(unsafe.Pointer(&blocks[0])))
+	return int(count), errno
 }
 
 // HandleEvents implements eventloop.Watcher.
@@ -131,10 +184,13 @@ func (q *Queue) finishOperations() {
 		count = 0
 	}
 	for index, finished := range completions[:count] {
-		callbacks[index], q.operations[finished.slot] = q.operations[finished.slot].done, pendingOperation{}
-		q.freeSlots = append(q.freeSlots, finished.slot)
+		callbacks[index] = q.releaseSlotLocked(finished.slot)
 	}
+	hasQueuedReads := len(q.queuedReads) > 0
 	q.mutex.Unlock()
+	if hasQueuedReads {
+		q.loop.RunFlush(q.submitJob)
+	}
 	for index, done := range callbacks[:count] {
 		done(int(completions[index].result))
 	}

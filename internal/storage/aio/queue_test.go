@@ -38,9 +38,6 @@ func TestEachReadGetsItsOwnBytesAndCount(t *testing.T) {
 
 	var reads sync.WaitGroup
 	for offset := 0; offset < len(content); offset += blockSize {
-		if offset%(maxOperationCount*blockSize) == 0 {
-			reads.Wait()
-		}
 		reads.Add(1)
 		require.True(t, queue.StartRead(file.Fd(), memory[offset:][:blockSize], int64(offset), func(count int) {
 			defer reads.Done()
@@ -52,7 +49,9 @@ func TestEachReadGetsItsOwnBytesAndCount(t *testing.T) {
 	}
 	reads.Wait()
 	require.False(t, bytes.Equal(make([]byte, len(memory)), memory), "no read succeeded")
-	require.False(t, queue.StartRead(^uintptr(0), memory, 0, nil), "invalid descriptor")
+	result := make(chan int, 1)
+	require.True(t, queue.StartRead(^uintptr(0), memory, 0, func(count int) { result <- count }))
+	require.Equal(t, -int(unix.EBADF), <-result)
 	queue.Close()
 	require.False(t, queue.StartRead(file.Fd(), memory, 0, nil), "closed queue")
 }

@@ -14,7 +14,7 @@ type AsyncReader interface {
 
 // StartRead is Read without blocking. It calls done once, possibly before it returns, with a body whose checksum matched
 // and the slice from buffer.Get that contains it. Both are nil if the caller must use Read: for a copy that is large,
-// absent, damaged, in a closed file, or admitted to the page cache.
+// absent, damaged, or in a closed file.
 func (s *Store) StartRead(hash body.Hash, done func(data, pooled []byte)) {
 	stored, err := s.findCopy(hash)
 	finish := func(extent, pooled []byte) {
@@ -32,21 +32,12 @@ func (s *Store) StartRead(hash body.Hash, done func(data, pooled []byte)) {
 		return
 	}
 	start, end := stored.getExtent()
-	buffered := s.files.tryAcquireFile(fileKey{fileID: stored.fileID})
-	defer buffered.releaseInBackground()
-	if buffered != nil {
-		if extent := buffered.readCachedExtent(start, end); extent != nil {
-			s.admission.recordHit(end - start)
-			finish(extent, extent)
-			return
-		}
-	}
 	if !s.startDirectRead(stored, start, end, finish) {
 		done(nil, nil)
 	}
 }
 
-// StartReadChunks is ReadChunks without the tree, for a range that bypasses the page cache. It never blocks. If it
+// StartReadChunks is ReadChunks without the tree. It never blocks. If it
 // reports true, it calls done once, with nil Data if the caller must use ReadChunks.
 func (s *Store) StartReadChunks(hash body.Hash, selected body.Range, done func(Chunks)) bool {
 	stored, err := s.findCopy(hash)
@@ -56,15 +47,14 @@ func (s *Store) StartReadChunks(hash body.Hash, selected body.Range, done func(C
 	})
 }
 
-// startDirectRead reports false if the read needs to wait or to use the page cache. done gets nil slices after a failure.
+// startDirectRead reports false if the read needs to wait. done gets nil slices after a failure.
 func (s *Store) startDirectRead(stored entry, start, end int64, done func(extent, pooled []byte)) bool {
 	files := &s.files
 	if stored.isLarge() {
 		files = &s.largeFiles
 	}
-	file := files.tryAcquireFile(fileKey{stored.fileID, true})
-	// An update of the access time may wait for the filesystem's journal.
-	if file == nil || !file.hasNoAccessTime || s.options.AsyncReader == nil || isInPageCache(file.File, start, end) {
+	file := files.tryAcquireFile(stored.fileID)
+	if file == nil || !file.isAsync || s.options.AsyncReader == nil || !s.directIO {
 		file.releaseInBackground()
 		return false
 	}
@@ -84,7 +74,7 @@ func (s *Store) startDirectRead(stored entry, start, end int64, done func(extent
 		buffer.Put(pooled)
 		done(nil, nil)
 	}
-	if s.admission.recordMiss(stored, start, end) || !s.options.AsyncReader.StartRead(file.Fd(), target, offset, finish) {
+	if !s.options.AsyncReader.StartRead(file.Fd(), target, offset, finish) {
 		finish(0)
 	}
 	return true

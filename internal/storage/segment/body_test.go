@@ -48,7 +48,7 @@ func TestReceivedBodyIsStoredWithItsChecksumAndTree(t *testing.T) {
 		requireBodies(t, store, bodies)
 		stored, err := store.findCopy(bodies[len(bodies)-1].Hash)
 		require.NoError(t, err)
-		require.NotNil(t, store.readTree(stored, bypassCache))
+		require.NotNil(t, store.readTree(stored, forVerification))
 	})
 }
 

@@ -40,7 +40,7 @@ func (s *Store) ReadChunks(hash body.Hash, selected body.Range, needsTree bool) 
 	}
 	start := stored.getDataOffset() + int64(selected.Start)
 	end := start + int64(selected.Len())
-	chunks.Data, chunks.Pooled, err = s.readFileExtent(stored, start, end, useCacheIfAdmitted, diskqueue.Bulk)
+	chunks.Data, chunks.Pooled, err = s.readFileExtent(stored, start, end, forGet, diskqueue.Bulk)
 	if err != nil {
 		// The copy was moved, or a read of all of it decides whether it is damaged.
 		if _, chunks.Data, chunks.Pooled, err = s.readBody(hash, forVerification, diskqueue.Bulk); err != nil {
@@ -53,7 +53,7 @@ func (s *Store) ReadChunks(hash body.Hash, selected body.Range, needsTree bool) 
 
 // loadTree computes the tree of a body in a segment, and one that is missing or damaged.
 func (s *Store) loadTree(stored entry) (body.Tree, error) {
-	if tree := s.readTree(stored, useCache); tree != nil {
+	if tree := s.readTree(stored, forGet); tree != nil {
 		return tree, nil
 	}
 	computed, err, _ := s.treeBuilds.Do(string(stored.hash[:]), func() (any, error) {
@@ -66,12 +66,12 @@ func (s *Store) loadTree(stored entry) (body.Tree, error) {
 }
 
 // readTree returns nil unless the copy has an intact tree.
-func (s *Store) readTree(stored entry, mode cacheMode) body.Tree {
+func (s *Store) readTree(stored entry, purpose readPurpose) body.Tree {
 	start, end := stored.getTreeExtent()
 	if start == end {
 		return nil
 	}
-	extent, pooled, err := s.readFileExtent(stored, start, end, mode, diskqueue.Bulk)
+	extent, pooled, err := s.readFileExtent(stored, start, end, purpose, diskqueue.Bulk)
 	defer buffer.Put(pooled)
 	if err != nil || body.Tree(extent).Verify(stored.hash, int(stored.size)) != nil {
 		return nil
@@ -82,7 +82,7 @@ func (s *Store) readTree(stored entry, mode cacheMode) body.Tree {
 // repairTree writes tree unless the copy has it. It shares no block with the data, so a torn write costs no copy.
 func (s *Store) repairTree(stored entry, tree body.Tree) {
 	start, end := stored.getTreeExtent()
-	if start == end || s.readTree(stored, bypassCache) != nil {
+	if start == end || s.readTree(stored, forVerification) != nil {
 		return
 	}
 	err := s.runWrite(func() error {

@@ -11,16 +11,16 @@ func TestFileThatIsRemovedWhileItOpensIsNotCached(t *testing.T) {
 	t.Parallel()
 	var cache fileCache
 	cache.initialize(1)
-	key := fileKey{fileID: 1}
+	const fileID = 1
 	for _, isRemoved := range []bool{true, false} {
-		shared, err := cache.acquireFile(key, func() (*sharedFile, error) {
+		shared, err := cache.acquireFile(fileID, func() (*sharedFile, error) {
 			if isRemoved {
-				cache.evictFile(key.fileID)
+				cache.evictFile(fileID)
 			}
 			return newSharedFile(vfs.NewMemFile(nil)), nil
 		})
 		require.NoError(t, err)
 		shared.release()
-		require.Equal(t, isRemoved, cache.tryAcquireFile(key) == nil)
+		require.Equal(t, isRemoved, cache.tryAcquireFile(fileID) == nil)
 	}
 }

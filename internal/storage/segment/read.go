@@ -83,10 +83,10 @@ func (s *Store) readBody(hash body.Hash, purpose readPurpose, class diskqueue.Cl
 		if purpose == forVerification {
 			s.checkSegment(stored.fileID)
 		}
-		data, pooled, err = s.readCopy(stored, selectCacheMode(stored, purpose), class)
+		data, pooled, err = s.readCopy(stored, purpose, class)
 		if err != nil {
-			// Only the disk's content condemns a copy, not a cached page or one failed read.
-			data, pooled, err = s.readCopy(stored, bypassCache, class)
+			// Only the disk's content condemns a copy, not one failed read.
+			data, pooled, err = s.readCopy(stored, forVerification, class)
 		}
 		switch {
 		case err == nil:
@@ -101,20 +101,9 @@ func (s *Store) readBody(hash body.Hash, purpose readPurpose, class diskqueue.Cl
 	}
 }
 
-// selectCacheMode admits, except for a get, only a body that a put would cache: the comparison of a duplicate must not
-// make the next get faster.
-func selectCacheMode(stored entry, purpose readPurpose) cacheMode {
-	if purpose == forGet {
-		return useCacheIfAdmitted
-	} else if stored.isLarge() || recordHeaderSize+stored.size >= directRecordBytes {
-		return bypassCache
-	}
-	return useCache
-}
-
-func (s *Store) readCopy(stored entry, mode cacheMode, class diskqueue.Class) (data, pooled []byte, err error) {
+func (s *Store) readCopy(stored entry, purpose readPurpose, class diskqueue.Class) (data, pooled []byte, err error) {
 	start, end := stored.getExtent()
-	extent, pooled, err := s.readFileExtent(stored, start, end, mode, class)
+	extent, pooled, err := s.readFileExtent(stored, start, end, purpose, class)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -127,37 +116,28 @@ func (s *Store) readCopy(stored entry, mode cacheMode, class diskqueue.Class) (d
 }
 
 // readFileExtent calls readExtent on the file that holds stored. A short read of class Bulk is urgent.
-func (s *Store) readFileExtent(stored entry, start, end int64, mode cacheMode, class diskqueue.Class) (extent, pooled []byte, err error) {
-	direct := s.isDirect(mode)
-	shared, err := s.acquireCopyFile(stored, mode)
+// No read uses the page cache: tenants share a copy, so a hit would show another tenant's requests. See journal/page-cache.md.
+func (s *Store) readFileExtent(stored entry, start, end int64, purpose readPurpose, class diskqueue.Class) (extent, pooled []byte, err error) {
+	shared, err := s.acquireCopyFile(stored, purpose)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer shared.release()
-	if direct && mode == useCacheIfAdmitted && s.admission.admitExtent(stored, start, end, isInPageCache(shared.File, start, end)) {
-		return s.readFileExtent(stored, start, end, useCache, class)
-	}
-	if !direct {
-		if pooled = shared.readCachedExtent(start, end); pooled != nil {
-			return pooled, pooled, nil
-		}
-	}
 	if class == diskqueue.Bulk {
 		class = diskqueue.ClassifyRead(int(end - start))
 	}
-	return readExtent(scheduledFile{shared.File, &s.disk, class}, start, end, direct)
+	return readExtent(scheduledFile{shared.File, &s.disk, class}, start, end, s.directIO)
 }
 
-// acquireCopyFile returns the file that holds stored, which the caller releases. With bypassCache a large file is opened
+// acquireCopyFile returns the file that holds stored, which the caller releases. Except for a get, a large file is opened
 // again, so that the read finds its removal.
-func (s *Store) acquireCopyFile(stored entry, mode cacheMode) (*sharedFile, error) {
-	key := fileKey{stored.fileID, s.isDirect(mode)}
+func (s *Store) acquireCopyFile(stored entry, purpose readPurpose) (*sharedFile, error) {
 	openFile := func() (*sharedFile, error) {
 		name := formatSegmentName(stored.fileID)
 		if stored.isLarge() {
 			name = formatLargeName(stored)
 		}
-		file, err := s.openForRead(name, key.direct)
+		file, err := s.openForRead(name, s.directIO)
 		if err != nil {
 			return nil, err
 		}
@@ -165,14 +145,12 @@ func (s *Store) acquireCopyFile(stored entry, mode cacheMode) (*sharedFile, erro
 	}
 	switch {
 	case !stored.isLarge():
-		return s.files.acquireFile(key, openFile)
-	case mode != bypassCache:
-		return s.largeFiles.acquireFile(key, openFile)
+		return s.files.acquireFile(stored.fileID, openFile)
+	case purpose == forGet:
+		return s.largeFiles.acquireFile(stored.fileID, openFile)
 	}
 	return openFile()
 }
-
-func (s *Store) isDirect(mode cacheMode) bool { return mode != useCache && s.directIO }
 
 // dropCorruptCopy removes stored from the index, and reports whether it was still the current copy.
 func (s *Store) dropCorruptCopy(stored entry, cause error) bool {

@@ -59,7 +59,7 @@ func selectRun(entries []entry) (run []entry, byteCount int) {
 func (s *Store) readRun(run []entry, visit func([]loadedCopy) error) error {
 	runStart, _ := run[0].getExtent()
 	_, runEnd := run[len(run)-1].getExtent()
-	content, pooled, runErr := s.readFileExtent(run[0], runStart, runEnd, bypassCache, diskqueue.Background)
+	content, pooled, runErr := s.readFileExtent(run[0], runStart, runEnd, forVerification, diskqueue.Background)
 	defer buffer.Put(pooled)
 	copies := make([]loadedCopy, 0, len(run))
 	for _, stored := range run {

@@ -44,7 +44,6 @@ type Store struct {
 	files         fileCache        // of segments
 	largeFiles    fileCache
 	disk          diskqueue.Scheduler
-	admission     cacheAdmission
 	treeBuilds    treeBuilds
 
 	compactionMutex sync.Mutex

@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"os"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,28 +21,28 @@ func addFileFlag(file vfs.File, flag int) bool {
 	return err == nil
 }
 
-// isInPageCache reports whether bytes start to end of file are all cached. It is false before Linux 6.5.
-// It never waits for the disk, so the Go scheduler is not told about it.
-//
-//nolint:gosec // The kernel takes the addresses.
-func isInPageCache(file vfs.File, start, end int64) bool {
-	var status unix.Cachestat_t
-	extent := unix.CachestatRange{Off: uint64(alignDown(start)), Len: uint64(alignUp(end) - alignDown(start))}
-	_, _, errno := unix.RawSyscall6(unix.SYS_CACHESTAT, file.Fd(), uintptr(unsafe.Pointer(&extent)), uintptr(unsafe.Pointer(&status)), 0, 0, 0)
-	return errno == 0 && status.Cache*uint64(os.Getpagesize()) >= extent.Len
+// prepareAsyncReads reports whether io_submit will never wait for the disk with a direct read of file, which would stop
+// the event loop. In spite of RWF_NOWAIT, it may wait for the journal to update the access time, and for the file's metadata.
+func prepareAsyncReads(file vfs.File) bool {
+	if !addFileFlag(file, unix.O_NOATIME) {
+		return false
+	}
+	var status unix.Statfs_t
+	// XFS refuses a read whose extent map is not in memory.
+	return cacheExtentMap(file) || unix.Fstatfs(int(file.Fd()), &status) == nil && status.Type == unix.XFS_SUPER_MAGIC
 }
 
-// disableAccessTime sets O_NOATIME on file and reports whether that was permitted.
-func disableAccessTime(file vfs.File) bool { return addFileFlag(file, unix.O_NOATIME) }
-
-// readWithoutWaiting reports whether it filled destination. For a missing page the kernel may still start a read.
+// cacheExtentMap reports whether the filesystem has loaded the extent map of file, and keeps it in memory. ext4 does.
 //
-//nolint:gosec // The kernel takes the addresses.
-func readWithoutWaiting(file vfs.File, destination []byte, offset int64) bool {
-	vector := unix.Iovec{Base: unsafe.SliceData(destination)}
-	vector.SetLen(len(destination))
-	count, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, file.Fd(), uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
-	return errno == 0 && int(count) == len(destination)
+//nolint:gosec // The kernel takes the address.
+func cacheExtentMap(file vfs.File) bool {
+	const requestFiemap, flagCache = 0xc020660b, 4 // FS_IOC_FIEMAP, FIEMAP_FLAG_CACHE
+	fiemap := struct {
+		_, length      uint64
+		flags, _, _, _ uint32
+	}{length: 1, flags: flagCache}
+	_, _, errno := unix.Syscall(unix.SYS_IOCTL, file.Fd(), requestFiemap, uintptr(unsafe.Pointer(&fiemap)))
+	return errno == 0
 }
 
 func adviseHugePages(memory []byte, enabled bool) {
