@@ -44,6 +44,7 @@ type fakeCluster struct {
 	onLookup    func(nodeID uint32, request *wire.LookupRequest) (*wire.Head, error)
 	onWrite     func(write *wire.Write) (wire.WriteStatus, error)
 	onUsage     func() (valueBytes uint64, err error)
+	onList      func(request *wire.ListKeysRequest) *wire.ListKeysResponse
 	// Every lookup returns leaderValue.
 	leaderValue   []byte
 	offeredValues []string
@@ -61,6 +62,7 @@ func startFakeCluster(t *testing.T, configure func(*fakeCluster)) *fakeCluster {
 	c := &fakeCluster{
 		terms:  map[uint32]uint64{1: 1, 2: 1, 3: 1},
 		bodies: map[uint32]map[body.Hash][]byte{4: {}, 5: {}, 6: {}},
+		onList: func(*wire.ListKeysRequest) *wire.ListKeysResponse { return &wire.ListKeysResponse{} },
 	}
 	authority, err := credentials.NewAuthority(nil)
 	require.NoError(t, err)
@@ -100,6 +102,11 @@ func (c *fakeCluster) registerIndex(server *rpc.Server, nodeID uint32) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		reply(&wire.GetTermsResponse{Replicas: []*wire.ReplicaTerm{{GroupId: testGroupID, ReplicaId: uint64(nodeID), Term: c.terms[nodeID]}}}, nil)
+	})
+	wire.ListKeys.HandleInline(server, func(_ *credentials.Identity, request *wire.ListKeysRequest, reply func(*wire.ListKeysResponse, error)) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		reply(c.onList(request), nil)
 	})
 	wire.Lookup.HandleInline(server, func(_ *credentials.Identity, request *wire.LookupRequest, reply func(*wire.LookupResponse, error)) {
 		c.mutex.Lock()

@@ -1041,7 +1041,9 @@ type ListKeysResponse struct {
 	// and end if the scan is complete.
 	NextStart []byte `protobuf:"bytes,3,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
 	// The encoded Head of a live, owned key in [start, end) with the hash, if a bounded search finds one.
-	MatchingHead  []byte `protobuf:"bytes,14,opt,name=matching_head,json=matchingHead,proto3" json:"matching_head,omitempty"`
+	MatchingHead []byte `protobuf:"bytes,14,opt,name=matching_head,json=matchingHead,proto3" json:"matching_head,omitempty"`
+	// The parts of [start, end) that the search for the hash has covered.
+	SearchedSpans []*Span `protobuf:"bytes,15,rep,name=searched_spans,json=searchedSpans,proto3" json:"searched_spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1093,6 +1095,13 @@ func (x *ListKeysResponse) GetNextStart() []byte {
 func (x *ListKeysResponse) GetMatchingHead() []byte {
 	if x != nil {
 		return x.MatchingHead
+	}
+	return nil
+}
+
+func (x *ListKeysResponse) GetSearchedSpans() []*Span {
+	if x != nil {
+		return x.SearchedSpans
 	}
 	return nil
 }
@@ -2044,12 +2053,13 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\x0econfirmed_term\x18\x05 \x01(\x04R\rconfirmedTerm\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x06 \x01(\rR\ttimeoutMs\x12\x12\n" +
-	"\x04hash\x18\x0e \x01(\fR\x04hash\"p\n" +
+	"\x04hash\x18\x0e \x01(\fR\x04hash\"\xa5\x01\n" +
 	"\x10ListKeysResponse\x12\x18\n" +
 	"\aentries\x18\x04 \x01(\fR\aentries\x12\x1d\n" +
 	"\n" +
 	"next_start\x18\x03 \x01(\fR\tnextStart\x12#\n" +
-	"\rmatching_head\x18\x0e \x01(\fR\fmatchingHead\".\n" +
+	"\rmatching_head\x18\x0e \x01(\fR\fmatchingHead\x123\n" +
+	"\x0esearched_spans\x18\x0f \x03(\v2\f.certkv.SpanR\rsearchedSpans\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"\x9b\x01\n" +
@@ -2178,15 +2188,16 @@ var file_internal_cluster_wire_index_proto_depIdxs = []int32{
 	7,  // 3: certkv.CommitRequest.writes:type_name -> certkv.Write
 	0,  // 4: certkv.WriteResult.status:type_name -> certkv.WriteStatus
 	9,  // 5: certkv.CommitResponse.results:type_name -> certkv.WriteResult
-	13, // 6: certkv.ListReferencesResponse.owned_spans:type_name -> certkv.Span
-	13, // 7: certkv.GetUsageResponse.owned_spans:type_name -> certkv.Span
-	24, // 8: certkv.GetGroupStatsResponse.clock:type_name -> certkv.ClockReport
-	25, // 9: certkv.ClockReport.wrong_clocks:type_name -> certkv.ClockOffset
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	13, // 6: certkv.ListKeysResponse.searched_spans:type_name -> certkv.Span
+	13, // 7: certkv.ListReferencesResponse.owned_spans:type_name -> certkv.Span
+	13, // 8: certkv.GetUsageResponse.owned_spans:type_name -> certkv.Span
+	24, // 9: certkv.GetGroupStatsResponse.clock:type_name -> certkv.ClockReport
+	25, // 10: certkv.ClockReport.wrong_clocks:type_name -> certkv.ClockOffset
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_index_proto_init() }

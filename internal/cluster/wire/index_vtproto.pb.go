@@ -405,6 +405,13 @@ func (m *ListKeysResponse) CloneVT() *ListKeysResponse {
 		copy(tmpBytes, rhs)
 		r.MatchingHead = tmpBytes
 	}
+	if rhs := m.SearchedSpans; rhs != nil {
+		tmpContainer := make([]*Span, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.SearchedSpans = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1265,6 +1272,23 @@ func (this *ListKeysResponse) EqualVT(that *ListKeysResponse) bool {
 	}
 	if string(this.MatchingHead) != string(that.MatchingHead) {
 		return false
+	}
+	if len(this.SearchedSpans) != len(that.SearchedSpans) {
+		return false
+	}
+	for i, vx := range this.SearchedSpans {
+		vy := that.SearchedSpans[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Span{}
+			}
+			if q == nil {
+				q = &Span{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2615,6 +2639,18 @@ func (m *ListKeysResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SearchedSpans) > 0 {
+		for iNdEx := len(m.SearchedSpans) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.SearchedSpans[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x7a
+		}
+	}
 	if len(m.MatchingHead) > 0 {
 		i -= len(m.MatchingHead)
 		copy(dAtA[i:], m.MatchingHead)
@@ -3826,6 +3862,12 @@ func (m *ListKeysResponse) SizeVT() (n int) {
 	l = len(m.MatchingHead)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.SearchedSpans) > 0 {
+		for _, e := range m.SearchedSpans {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6740,6 +6782,40 @@ func (m *ListKeysResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			m.MatchingHead = append(m.MatchingHead[:0], dAtA[iNdEx:postIndex]...)
 			if m.MatchingHead == nil {
 				m.MatchingHead = []byte{}
+			}
+			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SearchedSpans", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SearchedSpans = append(m.SearchedSpans, &Span{})
+			if err := m.SearchedSpans[len(m.SearchedSpans)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -11394,6 +11470,40 @@ func (m *ListKeysResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error 
 				return io.ErrUnexpectedEOF
 			}
 			m.MatchingHead = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SearchedSpans", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SearchedSpans = append(m.SearchedSpans, &Span{})
+			if err := m.SearchedSpans[len(m.SearchedSpans)-1].unmarshalVTUnsafeDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
