@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -136,14 +135,6 @@ func (r *importRun) preparePut(ctx context.Context, next *pair) pipeline.Job[*pu
 }
 
 func (r *importRun) putPair(ctx context.Context, next *pair) (isExpired bool, err error) {
-	// clockAllowance covers a key that has expired by the cluster's clock but not yet by this machine's.
-	const clockAllowance = 5 * time.Second
-	expiresWithin := func(duration time.Duration) bool {
-		return next.options.ExpiresAt != 0 && time.Until(time.Unix(next.options.ExpiresAt, 0)) <= duration
-	}
-	if expiresWithin(0) {
-		return true, nil
-	}
 	value := next.value
 	if next.path != "" {
 		value, err = ReadValueFile(next.path)
@@ -151,8 +142,8 @@ func (r *importRun) putPair(ctx context.Context, next *pair) (isExpired bool, er
 	if err == nil {
 		err = r.uploader.putValue(ctx, r.tenant, next.key, value, &next.options)
 	}
-	switch {
-	case errors.Is(err, client.ErrInvalid) && expiresWithin(clockAllowance):
+	switch refusal, isRefused := errors.AsType[*client.Error](err); {
+	case isRefused && refusal.Code == "expires_at_invalid": // The cluster's clock decides, not that of this machine.
 		return true, nil
 	case err != nil:
 		return false, fmt.Errorf("put %.100q: %w", next.key, err)

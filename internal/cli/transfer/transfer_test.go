@@ -60,6 +60,9 @@ func (g *fakeGateway) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 			}
 		}
 		_ = json.NewEncoder(writer).Encode(page)
+	case request.URL.Query().Get("expires_at") == "1000": // This cluster's clock is far behind the test's.
+		writer.Header().Set("X-Certkv-Error", "expires_at_invalid")
+		http.Error(writer, `{"error": {"code": "expires_at_invalid"}}`, http.StatusBadRequest)
 	case key == g.refusedKey:
 		writer.WriteHeader(http.StatusForbidden)
 	case request.Method == http.MethodPost:
@@ -278,7 +281,7 @@ func TestFileThatIsTruncatedWhileOpenGivesAnError(t *testing.T) {
 }
 
 func TestImportKeepsLastValueAndSkipsExpired(t *testing.T) {
-	text := `{"key": "old", "value": "", "expiration": 1000}` + "\n"
+	text := `{"key": "old", "value": "", "expiration": 1000}` + "\n" + `{"key": "live", "value": "", "expiration": 2000}` + "\n"
 	for index := range 100 {
 		text += fmt.Sprintf(`{"key": "k%d", "value": "%d"}`+"\n", index%2, index)
 	}
@@ -286,7 +289,7 @@ func TestImportKeepsLastValueAndSkipsExpired(t *testing.T) {
 	summary, err := importText(t, tenant, t.TempDir(), text)
 	require.NoError(t, err)
 	require.Equal(t, int64(1), summary.ExpiredCount)
-	require.Equal(t, map[string]string{"k0": "98", "k1": "99"}, gateway.getValues())
+	require.Equal(t, map[string]string{"k0": "98", "k1": "99", "live": ""}, gateway.getValues())
 }
 
 func TestImportContinuesOnlySameContent(t *testing.T) {
