@@ -37,7 +37,8 @@ func (c *Client) ImportDirectory(ctx context.Context, directory []byte) error {
 	return c.send(ctx, target, ImportDirectoryRequest{directory}, nil)
 }
 
-// RaiseGeneration returns once every new version belongs to generation or a later one.
+// RaiseGeneration returns once every new version exceeds all earlier ones of the cluster, and belongs to generation
+// or a later one.
 func (c *Client) RaiseGeneration(ctx context.Context, generation uint64) error {
 	target := route{method: http.MethodPost, path: "/catalog/generation", isIdempotent: true}
 	return c.send(ctx, target, RaiseGenerationRequest{generation}, nil)

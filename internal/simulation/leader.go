@@ -12,7 +12,6 @@ import (
 	"github.com/corvane/certkv/internal/control"
 	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/index"
-	"github.com/corvane/certkv/internal/control/rangemove"
 	"github.com/corvane/certkv/internal/control/root"
 )
 
@@ -115,7 +114,7 @@ func decodeMoveRecord(state *root.State) *wire.MoveRecord {
 func (l *rootLeader) moveRanges(ctx context.Context) {
 	for needsResume := true; l.Sleep(ctx, leaderPollInterval); {
 		switch {
-		case needsResume || rangemove.IsRepairPending(decodeMoveRecord(l.GetState())):
+		case needsResume || decodeMoveRecord(l.GetState()).IsRepairPending():
 			needsResume = l.Mover.ResumeMove(ctx) != nil
 		case l.history.isClosed && l.drawChance(0.1):
 			needsResume = l.Mover.RepairSuspendedGroups(ctx) != nil

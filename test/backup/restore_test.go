@@ -14,7 +14,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane/certkv/client"
+	"github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/cli/backup"
+	"github.com/corvane/certkv/test/testcluster"
 )
 
 func TestRestoreIntoTheRunningCluster(t *testing.T) {
@@ -76,6 +78,28 @@ func TestTokensReturnOnlyOnRequestAndVersionsNever(t *testing.T) {
 	tenant, err := target.Admin.GetTenant(ctx, "shop")
 	require.NoError(t, err)
 	require.Equal(t, map[string]string{"key": "saved"}, readValues(t, target.connect(source.nodes.Admin.Token).ForTenant(tenant.ID)))
+}
+
+func TestRecreatedTenantRepeatsNoVersionOfAnotherGroup(t *testing.T) {
+	ctx, c, repository := t.Context(), startCluster(t), openRepository(t, t.TempDir(), 0)
+	shop := c.connect(c.createTenant("shop"))
+	ranges, err := c.Admin.ListRanges(ctx)
+	require.NoError(t, err)
+	idleGroupID, busyGroupID := ranges.Ranges[0].GroupID, ranges.Ranges[1].GroupID
+	require.NoError(t, c.Admin.MoveRange(ctx, admin.MoveRangeRequest{GroupID: idleGroupID}))
+	require.NoError(t, c.Admin.MoveRange(ctx, admin.MoveRangeRequest{Tenant: "shop", GroupID: busyGroupID}))
+	putValue(t, shop, "key", "saved", nil)
+	c.createBackup(repository, 1)
+	lastVersion := putValue(t, shop, "key", "after the backup", nil)
+	_, err = c.Admin.DeleteTenant(ctx, "shop")
+	require.NoError(t, err)
+	c.nodes.KillNodes(c.nodes.ListNodes(testcluster.Control)[2])
+
+	c.restoreBackup(repository, backup.RestoreOptions{Tenant: "shop"})
+	require.Greater(t, readItems(t, c.connectWithNewToken("shop"))["key"].Version, lastVersion)
+	catalog, err := c.Admin.GetCatalog(ctx)
+	require.NoError(t, err)
+	require.Zero(t, catalog.Generation)
 }
 
 func TestRestoredTokenFindsNoKeyAbsent(t *testing.T) {

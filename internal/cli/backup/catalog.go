@@ -94,11 +94,15 @@ func (r *Repository) restoreCatalog(ctx context.Context, cluster Cluster, backup
 		return nil, err
 	}
 	current, targetIDs, err := options.matchTenants(ctx, cluster, directory.Tenants)
-	if err == nil && current.ClusterID != saved.ClusterID {
-		// A cluster never repeats its own versions, but another one's must be passed before a token or a key exists.
+	switch { // The old versions must be passed before a token or a key exists.
+	case err != nil:
+	case current.ClusterID != saved.ClusterID:
 		if err = cluster.Admin.RaiseGeneration(ctx, saved.Generation+1); err == nil && options.Tenant == "" {
 			err = restoreSettings(ctx, cluster, &saved.Settings)
 		}
+	case slices.ContainsFunc(directory.Tenants, func(tenant *wire.Tenant) bool { return targetIDs[tenant.Id] != tenant.Id }):
+		// Another id may route to an index group with lower versions.
+		err = cluster.Admin.RaiseGeneration(ctx, current.Generation)
 	}
 	if err == nil {
 		var created []*wire.TenantDelta

@@ -11,3 +11,6 @@ const (
 
 // GetGeneration returns the generation of epoch.
 func GetGeneration(epoch uint64) uint64 { return epoch >> GenerationEpochShift }
+
+// IsRepairPending reports whether the record calls for a route repair: it is unfinished, and names no span.
+func (x *MoveRecord) IsRepairPending() bool { return x.Number != 0 && x.Span == nil && !x.IsFinished }

@@ -781,7 +781,9 @@ type MoveRecord struct {
 	IsRouted      bool                   `protobuf:"varint,5,opt,name=is_routed,json=isRouted,proto3" json:"is_routed,omitempty"`
 	IsFinished    bool                   `protobuf:"varint,6,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
 	// The keys for which a route repair found no owner.
-	UnownedSpans  []*Span `protobuf:"bytes,7,rep,name=unowned_spans,json=unownedSpans,proto3" json:"unowned_spans,omitempty"`
+	UnownedSpans []*Span `protobuf:"bytes,7,rep,name=unowned_spans,json=unownedSpans,proto3" json:"unowned_spans,omitempty"`
+	// The repair only raises versions, so it needs no survey of every control node for forgotten groups.
+	IsWithoutLoss bool `protobuf:"varint,8,opt,name=is_without_loss,json=isWithoutLoss,proto3" json:"is_without_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -865,6 +867,13 @@ func (x *MoveRecord) GetUnownedSpans() []*Span {
 	return nil
 }
 
+func (x *MoveRecord) GetIsWithoutLoss() bool {
+	if x != nil {
+		return x.IsWithoutLoss
+	}
+	return false
+}
+
 var File_internal_cluster_wire_move_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_move_proto_rawDesc = "" +
@@ -924,7 +933,7 @@ const file_internal_cluster_wire_move_proto_rawDesc = "" +
 	"\x04span\x18\x01 \x01(\v2\f.certkv.SpanR\x04span\x12\x1b\n" +
 	"\tkey_count\x18\x02 \x01(\x04R\bkeyCount\x12\x1d\n" +
 	"\n" +
-	"load_share\x18\x03 \x01(\x01R\tloadShare\"\x87\x02\n" +
+	"load_share\x18\x03 \x01(\x01R\tloadShare\"\xaf\x02\n" +
 	"\n" +
 	"MoveRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12 \n" +
@@ -934,7 +943,8 @@ const file_internal_cluster_wire_move_proto_rawDesc = "" +
 	"\tis_routed\x18\x05 \x01(\bR\bisRouted\x12\x1f\n" +
 	"\vis_finished\x18\x06 \x01(\bR\n" +
 	"isFinished\x121\n" +
-	"\runowned_spans\x18\a \x03(\v2\f.certkv.SpanR\funownedSpans*\x99\x02\n" +
+	"\runowned_spans\x18\a \x03(\v2\f.certkv.SpanR\funownedSpans\x12&\n" +
+	"\x0fis_without_loss\x18\b \x01(\bR\risWithoutLoss*\x99\x02\n" +
 	"\tMovePhase\x12\x13\n" +
 	"\x0fMOVE_PHASE_NONE\x10\x00\x12\x18\n" +
 	"\x14MOVE_PHASE_EXPORTING\x10\x01\x12\x15\n" +

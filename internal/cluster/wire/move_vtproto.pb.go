@@ -256,6 +256,7 @@ func (m *MoveRecord) CloneVT() *MoveRecord {
 	r.TargetGroupId = m.TargetGroupId
 	r.IsRouted = m.IsRouted
 	r.IsFinished = m.IsFinished
+	r.IsWithoutLoss = m.IsWithoutLoss
 	if rhs := m.UnownedSpans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -596,6 +597,9 @@ func (this *MoveRecord) EqualVT(that *MoveRecord) bool {
 				return false
 			}
 		}
+	}
+	if this.IsWithoutLoss != that.IsWithoutLoss {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1221,6 +1225,16 @@ func (m *MoveRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsWithoutLoss {
+		i--
+		if m.IsWithoutLoss {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.UnownedSpans) > 0 {
 		for iNdEx := len(m.UnownedSpans) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.UnownedSpans[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1544,6 +1558,9 @@ func (m *MoveRecord) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsWithoutLoss {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3324,6 +3341,26 @@ func (m *MoveRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsWithoutLoss", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsWithoutLoss = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5104,6 +5141,26 @@ func (m *MoveRecord) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsWithoutLoss", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsWithoutLoss = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

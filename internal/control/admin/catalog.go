@@ -44,7 +44,7 @@ func raiseGeneration(c *call) (int, any, error) {
 			return http.StatusNoContent, nil, nil
 		}
 		if time.Now().After(deadline) {
-			return 0, nil, &httpError{http.StatusServiceUnavailable, "unavailable", "not every index group has the generation yet: " + problems[0]}
+			return 0, nil, &httpError{http.StatusServiceUnavailable, "unavailable", "not every index group has the new versions yet: " + problems[0]}
 		}
 		time.Sleep(generationPollInterval)
 	}

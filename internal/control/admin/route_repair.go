@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/corvane/certkv/internal/cluster/wire"
-	"github.com/corvane/certkv/internal/control/rangemove"
 )
 
 // listRouteProblems describes a route repair that has not finished.
@@ -17,7 +16,11 @@ func (c *call) listRouteProblems() (problems []string) {
 		problems = append(problems, fmt.Sprintf("no index group owns a range, because its keys were in lost log entries; to continue with an "+
 			"empty range, run `certkv range move --accept-loss --start='%x' --end='%x' --group ID`", span.Start, span.End))
 	}
-	if len(problems) == 0 && rangemove.IsRepairPending(record) {
+	switch {
+	case len(problems) > 0 || !record.IsRepairPending():
+	case record.IsWithoutLoss:
+		problems = append(problems, "the versions are being raised for a restore; this needs a leader in every group")
+	default:
 		problems = append(problems, "the routes are being rebuilt after a loss of log entries; this needs a leader in every group, "+
 			"and every control node running, removed or declared lost")
 	}

@@ -86,12 +86,8 @@ func New(options Options) *Mover {
 func (m *Mover) Run(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for isResuming, generation := true, uint64(0); ; {
-		current, replaced := m.options.Maps.Watch()
-		if newest := wire.GetGeneration(current.Epoch); newest != generation { // It has recorded a route repair.
-			isResuming, generation = true, newest
-			timer.Reset(0)
-		}
+	_, replaced := m.options.Maps.Watch()
+	for isResuming := true; ; {
 		var request moveRequest
 		var err error
 		delay := m.options.Policy.Interval
@@ -105,7 +101,12 @@ func (m *Mover) Run(ctx context.Context) {
 				err = m.MoveSpan(ctx, request.span, request.groupID)
 			}
 			request.result <- err
-		case <-replaced:
+		case <-replaced: // The root group changes the map when it requests a route repair.
+			_, replaced = m.options.Maps.Watch()
+			if recorded, err := m.loadDriver(ctx); err != nil || recorded.record.IsRepairPending() {
+				isResuming = true
+				timer.Reset(0)
+			}
 			continue
 		case <-timer.C:
 			if isResuming {
@@ -229,7 +230,7 @@ func (m *Mover) resumeMove(ctx context.Context) (*driver, error) {
 	if err != nil || recorded.record.Number == 0 || recorded.record.IsFinished {
 		return recorded, err
 	}
-	if IsRepairPending(recorded.record) {
+	if recorded.record.IsRepairPending() {
 		return recorded, recorded.repairRoutes(ctx, nil)
 	}
 	if err = recorded.finishMove(ctx); errors.Is(err, errRepairRequired) {

@@ -30,11 +30,6 @@ var (
 	errRepairIncomplete = errors.New("the route repair is incomplete")
 )
 
-// IsRepairPending reports whether record calls for a route repair: it is unfinished, and names no span.
-func IsRepairPending(record *wire.MoveRecord) bool {
-	return record.Number != 0 && record.Span == nil && !record.IsFinished
-}
-
 // claim is the state of a sealed group, and what the repair assigns to it.
 type claim struct {
 	*wire.RepairGroupResponse
@@ -59,11 +54,14 @@ func (d *driver) repairRoutes(ctx context.Context, adoption *moveRequest) error 
 func (d *driver) sealGroups(ctx context.Context) ([]*claim, error) {
 	generationStart := d.record.Number >> wire.GenerationNumberShift << wire.GenerationNumberShift
 	number := max(d.record.Number+numberIncrement, generationStart|uint64(uint32(d.options.Clock.Now().Unix()))<<numberTimeShift)
-	d.record = &wire.MoveRecord{Number: number, UnownedSpans: d.record.UnownedSpans}
+	d.record = &wire.MoveRecord{Number: number, UnownedSpans: d.record.UnownedSpans, IsWithoutLoss: d.record.IsWithoutLoss}
 	if err := d.saveRecord(ctx, nil); err != nil {
 		return nil, err
 	}
-	adoptionErr := d.options.AdoptGroups(ctx) // The groups that answer get their versions in any case.
+	var adoptionErr error
+	if !d.record.IsWithoutLoss {
+		adoptionErr = d.options.AdoptGroups(ctx) // The groups that answer get their versions in any case.
+	}
 	var claims []*claim
 	for _, groupID := range d.options.ListGroups() {
 		claims = append(claims, &claim{groupID: groupID})
@@ -115,15 +113,20 @@ func resolveClaims(claims []*claim) (unowned keyspan.Set) {
 }
 
 // buildAssignments gives a group that gains keys the handover of the newest other claim, which is that of the
-// source unless the source has lost it.
+// source unless the source has lost it. Every group gets the highest version that any has issued.
 func buildAssignments(claims []*claim) map[uint32]*wire.SpanAssignment {
+	var lastVersion uint64
+	for _, group := range claims {
+		lastVersion = max(lastVersion, group.Handover.GetLastVersion())
+	}
 	assignments := map[uint32]*wire.SpanAssignment{}
 	for _, group := range claims {
-		assignment := &wire.SpanAssignment{Spans: group.assigned}
+		assignment := &wire.SpanAssignment{Spans: group.assigned, Handover: &wire.Handover{}}
 		source := slices.IndexFunc(claims, func(other *claim) bool { return other != group })
 		if source >= 0 && len(group.assigned.Subtract(group.Spans)) > 0 {
-			assignment.Handover = claims[source].Handover
+			assignment.Handover = claims[source].Handover.CloneVT()
 		}
+		assignment.Handover.LastVersion = lastVersion
 		assignments[group.groupID] = assignment
 	}
 	return assignments

@@ -42,30 +42,34 @@ func (t *transaction) startGeneration() {
 	t.Header.MinGroupId = uint32(generation * groupIDsPerGeneration)
 	t.Header.LastTenantSerial = max(t.Header.LastTenantSerial, generation<<generationTenantShift)
 	t.Header.TenantVersion = max(t.Header.TenantVersion, generation<<generationTenantShift)
-	t.requestRouteRepair(generation)
+	t.requestRouteRepair(generation << wire.GenerationNumberShift, false)
 	for groupID := range t.Map.Groups {
 		t.editGroup(groupID).IsUnconfirmed = groupID != clustermap.RootGroupID
 	}
 }
 
-// requestRouteRepair makes the leader give the versions of generation to every index group.
-func (t *transaction) requestRouteRepair(generation uint64) {
-	pendingRepair := &wire.MoveRecord{Number: generation << wire.GenerationNumberShift}
+// requestRouteRepair makes the leader raise the versions of every index group above number, and above those of all others.
+func (t *transaction) requestRouteRepair(number uint64, isWithoutLoss bool) {
+	pendingRepair := &wire.MoveRecord{Number: number, IsWithoutLoss: isWithoutLoss}
 	t.Moves = &MoveState{Revision: t.Moves.Revision + 1, State: mustMarshal(pendingRepair)}
 }
 
-// raiseGeneration precedes the restore of another cluster's keys, so that their new versions exceed the old ones.
+// raiseGeneration precedes a restore, so that the new versions of its keys exceed the old ones. Within one cluster,
+// a route repair is enough, which does not use up a generation.
 func (t *transaction) raiseGeneration(generation uint64) error {
-	switch limit := wire.GetGeneration(MaxLossEpoch); {
+	var lastMove wire.MoveRecord
+	switch limit, err := wire.GetGeneration(MaxLossEpoch), lastMove.UnmarshalVT(t.Moves.State); {
+	case err != nil:
+		return Refuse(ReasonConflict, "the record of the last range move is unreadable: %v", err)
 	case generation > limit:
 		return Refuse(ReasonInvalid, "generation is %d; the limit is %d", generation, limit)
 	case t.Map.History.GetMismatch() != nil:
 		return Refuse(ReasonConflict, "the control nodes have lost a part of their history; see `certkv status`")
 	case generation > wire.GetGeneration(t.Map.Epoch):
 		t.editMap().Epoch = generation << wire.GenerationEpochShift
-		t.requestFence()
-		t.requestRouteRepair(generation)
 	}
+	t.requestFence()
+	t.requestRouteRepair(max(lastMove.Number+1, generation<<wire.GenerationNumberShift), !lastMove.IsRepairPending() || lastMove.IsWithoutLoss)
 	return nil
 }
 
