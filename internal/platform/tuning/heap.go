@@ -8,6 +8,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,14 +21,19 @@ func UseHugePages(byteCount int64) {
 	const regionBytes = 256 << 20 // small enough for the kernel's overcommit check
 	previousPercent := debug.SetGCPercent(-1)
 	var regions [][]byte
+	var pageAddresses []uintptr
 	for ; byteCount > 0; byteCount -= regionBytes {
 		region := make([]byte, min(byteCount, regionBytes))
 		_ = unix.Madvise(region, unix.MADV_HUGEPAGE) // fails only on a kernel without huge pages
 		regions = append(regions, region)
+		for page := range slices.Chunk(region, hugePageBytes) {
+			pageAddresses = append(pageAddresses, uintptr(unsafe.Pointer(&page[0]))) //nolint:gosec // The runtime never unmaps its heap.
+		}
 	}
 	runtime.KeepAlive(regions)
 	debug.SetGCPercent(previousPercent)
 	debug.FreeOSMemory()
+	go (&prefaulter{pageAddresses: pageAddresses}).followHeap()
 }
 
 // SetHeadroom makes the heap grow between collections by percent of its live size, and by at least
