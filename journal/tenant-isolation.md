@@ -256,6 +256,21 @@ A latency threshold then identified duplicate puts of 1 KiB, 256 KiB and 2 MiB i
 The set of recent reads, which selects the page cache, was keyed by hash; it is now keyed by file too. One further run on busy cores gave 47.0% for that get, and an unexplained 56.7% for its put.
 Two channels remain: a small body's pages that another tenant's get has cached, and the cheaper fsync of the write that follows padding.
 
+### Padding was not enough
+
+Busy cores had hidden the rest. On an idle virtual machine with 8 cores, `duplicate_timing` failed with 63.9% for puts of 256 KiB and 65.7% for 2 MiB; its limit is 60%.
+The comparison's read slowed the padding's write, and the removal of the old file slowed the put although it ran in another goroutine.
+
+| put | design | median of new and duplicate, ms | accuracy | probes |
+|---|---|---|--:|--:|
+| 256 KiB | padding and comparison | 5.10, 5.45 | 62.2% | 500 |
+| 256 KiB | **appended again** | 5.25, 5.30 | 50.6% | 1,000 |
+| 2 MiB | old file removed at once | 12.31, 14.43 | 77.5% | 200 |
+| 2 MiB | **removed later** (70 ms in this trial; now by the next compaction) | 11.72, 11.79 | 48.2% | 400 |
+
+A put no longer asks whether its body exists, which also closes the channel of file growth. The cost is garbage: a duplicate occupies its size until a compaction,
+within the usual bound of 1.25 times the live bytes. The objections to appending in the next section ended when reads stopped using the page cache.
+
 ### The page cache
 
 `duplicate_timing` passes, but its gets of up to 1 MiB are answered from the gateway's cache. With the get sent through a second gateway, a threshold identified duplicates

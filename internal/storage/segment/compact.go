@@ -66,7 +66,7 @@ func planCompaction(candidates []candidate, stats Stats, spareBytes, segmentByte
 	return plan
 }
 
-// Compact rewrites sparse segments, the active one included, and deletes them. It calls throttle,
+// Compact rewrites sparse segments, the active one included, and deletes them and replaced large files. It calls throttle,
 // if not nil, before it copies each chunk of byteCount bytes. throttle may sleep; its error stops
 // the compaction and is returned.
 //
@@ -77,7 +77,7 @@ func (s *Store) Compact(throttle func(byteCount int) error) error {
 	s.compactionMutex.Lock()
 	defer s.compactionMutex.Unlock()
 	_, plan := s.getStatsAndPlan()
-	if err := s.runWrite(func() error { return s.sealIfPlanned(plan) }); err != nil {
+	if err := s.runWrite(func() error { return errors.Join(s.removeReplacedFiles(), s.sealIfPlanned(plan)) }); err != nil {
 		return err
 	}
 	for len(plan) > 0 {

@@ -102,7 +102,7 @@ func TestCorruptCopyIsDroppedAndReplaced(t *testing.T) {
 					return nil
 				}))
 			},
-			func(Body) {}, // Put detects it in a small body, and replaces a large one unread.
+			func(Body) {}, // Put replaces it unread.
 		}
 		bodies := append(makeBodies(0, 3, 500), makeBodies(3, 3, testLargeBodyBytes)...)
 		requireNoError(t, store.Put(bodies))
@@ -116,8 +116,8 @@ func TestCorruptCopyIsDroppedAndReplaced(t *testing.T) {
 			}
 			requireNoError(t, store.Put([]Body{value}))
 		}
-		if !slices.Equal(reported, getHashes(bodies[:5])) {
-			t.Fatalf("OnCorrupt reported %v, expected each body but the last once", reported)
+		if !slices.Equal(reported, getHashes(slices.Concat(bodies[:2], bodies[3:5]))) {
+			t.Fatalf("OnCorrupt reported %v, expected each body that was read once", reported)
 		}
 		closeStore(t, store)
 		store = openStore(t, options)

@@ -1,17 +1,13 @@
 package segment
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/corvane/certkv/internal/cluster/body"
-	"github.com/corvane/certkv/internal/platform/buffer"
 	"github.com/corvane/certkv/internal/storage/diskqueue"
 )
 
@@ -19,7 +15,6 @@ import (
 type record struct {
 	Body
 	relocated bool // copied by compaction, and so indexed only if the body has not been deleted since
-	isPadding bool // the body has a copy, so as many zeros are written beyond the last record
 }
 
 // commitGroup holds the records of the calls that share one commit. Its size is bounded by those
@@ -38,7 +33,7 @@ type commitQueue struct {
 }
 
 // Put returns nil only when every body is durable. After an error, some may have been stored.
-// A corrupt copy is replaced. A duplicate causes the same writes and fsyncs as a new body, because the latency
+// A duplicate replaces the stored copy, which Compact frees. It takes the path of a new body, because the latency
 // would otherwise show what other tenants store. Concurrent calls share a group commit. Put does not retain
 // bodies or their data.
 func (s *Store) Put(bodies []Body) error { return s.putBodies(bodies, diskqueue.Bulk) }
@@ -58,12 +53,9 @@ func (s *Store) putBodies(bodies []Body, class diskqueue.Class) error {
 		return err
 	}
 	records := make([]record, 0, len(bodies))
-	for bodyIndex, value := range bodies {
-		if bodyIndex%prefetchCount == 0 {
-			s.prefetchCopies(bodies[bodyIndex:])
-		}
+	for _, value := range bodies {
 		if value.file == nil && len(value.Data) < s.options.LargeBodyBytes {
-			records = append(records, record{Body: value, isPadding: s.Has(value.Hash)})
+			records = append(records, record{Body: value})
 		} else if err := s.putLargeBody(value, class); err != nil {
 			return err
 		}
@@ -74,64 +66,19 @@ func (s *Store) putBodies(bodies []Body, class diskqueue.Class) error {
 	return s.putRecords(records, s.commitUrgentRecords)
 }
 
-// putRecords compares the existing copies while their padding is committed, and then replaces those that are not intact.
 func (s *Store) putRecords(records []record, commit func([]record) error) error {
 	if len(records) == 0 {
 		return nil
 	}
-	var duplicates []record
 	var recordBytes int64
 	for _, next := range records {
-		if recordBytes += int64(len(next.Data)) + recordOverhead; next.isPadding {
-			duplicates = append(duplicates, record{Body: next.Body})
-		}
+		recordBytes += int64(len(next.Data)) + recordOverhead
 	}
 	if err := s.reserveSpace(recordBytes); err != nil {
 		return err
 	}
 	defer s.releaseSpace(recordBytes)
-	if len(duplicates) == 0 {
-		return commit(records)
-	}
-	var comparison sync.WaitGroup
-	var replacements []record
-	s.runInBackground(&comparison, func() {
-		replacements = slices.DeleteFunc(duplicates, func(next record) bool { return s.hasIntactCopy(next.Body) })
-	})
-	err := commit(records)
-	if comparison.Wait(); err != nil || len(replacements) == 0 {
-		return err
-	}
-	return commit(replacements)
-}
-
-// runInBackground keeps job out of the caller's latency. An injected file system gets its calls in a reproducible order.
-func (s *Store) runInBackground(group *sync.WaitGroup, job func()) {
-	if s.options.FS == vfs.Default {
-		group.Go(job)
-	} else {
-		job()
-	}
-}
-
-func (s *Store) prefetchCopies(bodies []Body) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	s.index.prefetchChains(len(bodies), func(hashIndex int) *body.Hash { return &bodies[hashIndex].Hash })
-}
-
-func (s *Store) hasIntactCopy(value Body) bool {
-	// A wait for the scheduler would make a duplicate slower than a new body.
-	stored, data, pooled, err := s.readBody(value.Hash, forVerification, diskqueue.Urgent)
-	if err != nil {
-		return false
-	}
-	defer buffer.Put(pooled)
-	if !bytes.Equal(data, value.Data) {
-		s.dropCorruptCopy(stored, errors.New("stored bytes differ from the new bytes"))
-		return false
-	}
-	return true
+	return commit(records)
 }
 
 func (s *Store) commitUrgentRecords(records []record) error {

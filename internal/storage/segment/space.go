@@ -81,6 +81,10 @@ func (s *Store) getStatsAndPlan() (Stats, []candidate) {
 	s.mutex.RLock()
 	stats := s.counters
 	candidates, spareBytes := s.listCandidatesLocked()
+	for _, replaced := range s.replacedCopies {
+		stats.ReclaimableBytes += getLargeFileSize(int(replaced.size))
+	}
+	stats.DiskBytes += stats.ReclaimableBytes
 	s.mutex.RUnlock()
 	stats.FreeBytes, stats.CapacityBytes, stats.CommitCount = freeBytes, capacityBytes, s.commits.syncCount.Load()
 	plan := planCompaction(candidates, stats, spareBytes, s.options.SegmentBytes)

@@ -50,7 +50,6 @@ type Store struct {
 	writeBarrier    sync.RWMutex // shared by whatever changes the directory, exclusive in Close
 	commits         commitQueue
 	space           spaceBudget
-	removals        sync.WaitGroup // of replaced large copies
 
 	writerMutex sync.Mutex
 	active      *segmentWriter // nil until the next append
@@ -59,10 +58,12 @@ type Store struct {
 	index       *index
 	segments    map[uint32]*segmentUsage
 	largeCopies map[uint32]entry // by file id
-	unreadable  map[body.Hash]bool
-	lastFileID  uint32
-	counters    Stats
-	closed      bool
+	// replacedCopies still have their files. A removal during the put would delay its receipt.
+	replacedCopies []entry
+	unreadable     map[body.Hash]bool
+	lastFileID     uint32
+	counters       Stats
+	closed         bool
 }
 
 // Size returns the size of a durable copy, without reading the disk.
@@ -137,7 +138,6 @@ func (s *Store) Delete(hashes []body.Hash) (deletedCount int, err error) {
 // publishCopies adds durable copies to the index. If isCurrent is not nil, it is called under the
 // mutex and can exclude a copy.
 func (s *Store) publishCopies(entries []entry, isCurrent func(entryIndex int) bool) (err error) {
-	var obsolete []entry
 	s.mutex.Lock()
 	for entryIndex, stored := range entries {
 		if rest := entries[entryIndex:]; entryIndex%prefetchCount == 0 {
@@ -155,17 +155,10 @@ func (s *Store) publishCopies(entries []entry, isCurrent func(entryIndex int) bo
 			s.largeCopies[stored.fileID] = stored
 		}
 		if previous.fileID != 0 {
-			obsolete = s.releaseCopyLocked(obsolete, entry{stored.hash, previous})
+			s.replacedCopies = s.releaseCopyLocked(s.replacedCopies, entry{stored.hash, previous})
 		}
 	}
 	s.mutex.Unlock()
-	if len(obsolete) > 0 {
-		s.runInBackground(&s.removals, func() {
-			if err := s.removeLargeFiles(obsolete); err != nil {
-				s.options.Logger.Warn("cannot remove a replaced copy", "error", err)
-			}
-		})
-	}
 	return err
 }
 
@@ -200,6 +193,14 @@ func (s *Store) removeLargeFiles(obsolete []entry) (err error) {
 		s.largeFiles.evictFile(stored.fileID)
 	}
 	return err
+}
+
+func (s *Store) removeReplacedFiles() error {
+	s.mutex.Lock()
+	replaced := s.replacedCopies
+	s.replacedCopies = nil
+	s.mutex.Unlock()
+	return s.removeLargeFiles(replaced)
 }
 
 func (s *Store) removeFile(name string) error {
@@ -256,9 +257,8 @@ func (s *Store) Close() error {
 	if s.closed {
 		return ErrClosed
 	}
-	s.removals.Wait()
 	s.writerMutex.Lock()
-	err := s.sealActiveSegment()
+	err := errors.Join(s.removeReplacedFiles(), s.sealActiveSegment())
 	s.writerMutex.Unlock()
 
 	s.mutex.Lock()

@@ -126,7 +126,7 @@ func TestCloseInterruptsCompaction(t *testing.T) {
 	}
 }
 
-func TestDuplicateIsNotStoredAgain(t *testing.T) {
+func TestDuplicatesLeaveOneCopyAfterCompaction(t *testing.T) {
 	t.Parallel()
 	store := openStore(t, makeOptions(vfs.NewMem()))
 	defer closeStore(t, store)
@@ -136,20 +136,18 @@ func TestDuplicateIsNotStoredAgain(t *testing.T) {
 	for range 100 {
 		requireNoError(t, store.Put(bodies))
 	}
-	// The padding of one call remains as spare bytes, which later records overwrite.
+	requireNoError(t, store.Compact(nil))
 	if after := store.Stats(); after.DiskBytes > 2*before.DiskBytes || after.ReclaimableBytes != 0 || after.BodyBytes != before.BodyBytes {
 		t.Fatalf("stats changed from %+v to %+v, expected no further copy", before, after)
 	}
 	requireBodies(t, store, bodies)
 }
 
-func TestDuplicateCausesTheSameWritesAsANewBody(t *testing.T) {
+func TestDuplicateCausesTheSameOperationsAsANewBody(t *testing.T) {
 	t.Parallel()
 	var kinds []errorfs.OpKind
 	store := openStore(t, makeOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpRemove {
-			kinds = append(kinds, operation.Kind)
-		}
+		kinds = append(kinds, operation.Kind)
 		return nil
 	}))))
 	defer closeStore(t, store)

@@ -2,7 +2,6 @@ package segment
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -122,7 +121,6 @@ func (s *Store) writeRecords(records []record, byteCount int64) error {
 	if byteCount/int64(len(records)) >= directRecordBytes || records[0].relocated {
 		file = active.direct
 	}
-	records = slices.DeleteFunc(records, func(next record) bool { return next.isPadding })
 	active.entries = active.entries[:0]
 	for _, next := range records {
 		offset := uint32(start) + uint32(len(filled))
