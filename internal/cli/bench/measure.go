@@ -152,6 +152,8 @@ func classifyError(err error) string {
 		return "wrong_answer"
 	case errors.Is(err, errNotSent):
 		return "not_sent"
+	case errors.Is(err, errDownloadTimeout):
+		return "download_timeout"
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return "timeout"
 	default:

@@ -4,13 +4,18 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httputil"
+	"os"
 
 	"github.com/corvane/certkv/internal/cluster/affinity"
 )
+
+// errDownloadTimeout breaks no promise of the gateway, whose response has begun.
+var errDownloadTimeout = errors.New("the download timed out")
 
 // responseHeader holds the fields of a response that the checks need.
 type responseHeader struct {
@@ -131,7 +136,9 @@ func (c *connection) readValue(header responseHeader, source *valueSource) (rece
 			chunk, err = c.readBuffered(min(c.reader.Buffered(), length-offset))
 		}
 		isIntact = isIntact && bytes.Equal(chunk, expected[offset:offset+len(chunk)])
-		offset += len(chunk)
+		if offset += len(chunk); errors.Is(err, os.ErrDeadlineExceeded) {
+			err = fmt.Errorf("%w after %d of %d bytes", errDownloadTimeout, stampBytes+offset, received.Size)
+		}
 	}
 	return received, isIntact, err
 }
