@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"sync/atomic"
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/wire"
@@ -17,7 +18,18 @@ const (
 	// Up to this size, the latency limit of a put has no room for a missed round of stores.
 	maxSmallPutSize  = 64 << 10
 	duplicateTimeout = 500 * time.Millisecond
+	// Below minDuplicateSearchSize, a match allows searchesPerMatch further searches. Otherwise one in putsPerSearch puts searches.
+	searchesPerMatch = 4
+	putsPerSearch    = 32
 )
+
+// searchCredit lets a tenant search for smaller values while it copies them to new keys.
+type searchCredit struct{ count atomic.Int64 }
+
+func (c *searchCredit) tryTakeSearch(size int) bool {
+	count := c.count.Add(-1)
+	return count >= 0 || count%putsPerSearch == 0 && size > maxSmallPutSize
+}
 
 // isDuplicate reports whether the tenant is known to store upload already. After a failure the value is sent, which is
 // always correct.
@@ -26,12 +38,23 @@ func (o *Operation) isDuplicate(indexKey []byte, upload *Upload) bool {
 		return false
 	}
 	defer o.timing.endStage(stageIndex)
-	var encodedHead []byte
-	if deadline := time.Now().Add(duplicateTimeout); upload.Size < minDuplicateSearchSize {
-		encodedHead, _ = o.gateway.index.LookUp(o.task, &indexclient.Lookup{IndexKey: indexKey}, deadline)
-	} else {
-		encodedHead, _ = o.gateway.index.FindHash(o.task, o.tenant.ID, upload.Hash, deadline)
+	index, deadline := o.gateway.index, time.Now().Add(duplicateTimeout)
+	credit := &o.gateway.limits.getTenant(o.tenant.ID).searchCredit
+	if upload.Size < minDuplicateSearchSize {
+		encodedHead, _ := index.LookUp(o.task, &indexclient.Lookup{IndexKey: indexKey}, deadline)
+		if isFound := isHeadOf(encodedHead, upload); isFound || !credit.tryTakeSearch(upload.Size) {
+			return isFound
+		}
 	}
+	encodedHead, _ := index.FindHash(o.task, o.tenant.ID, upload.Hash, deadline)
+	isFound := isHeadOf(encodedHead, upload)
+	if isFound {
+		credit.count.Store(searchesPerMatch)
+	}
+	return isFound
+}
+
+func isHeadOf(encodedHead []byte, upload *Upload) bool {
 	var head wire.Head
 	return head.UnmarshalVTUnsafe(encodedHead) == nil && bytes.Equal(head.Hash, upload.Hash[:])
 }

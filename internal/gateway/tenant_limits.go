@@ -15,7 +15,7 @@ import (
 
 const tenantSweepInterval = 10 * time.Minute
 
-// tenantLimits has the state of the tenants for which an operator has set a rate limit or a quota.
+// tenantLimits has the state of the tenants for which an operator has set a rate limit or a quota, or that put large values.
 type tenantLimits struct {
 	tenants sync.Map // tenant id to *tenantLimit
 }
@@ -25,6 +25,7 @@ type tenantLimit struct {
 	quota   quotaMeter
 	// prepaidCount counts the batched operations that were charged, and have yet to be repeated outside of a batch.
 	prepaidCount atomic.Int64
+	searchCredit searchCredit
 }
 
 func (l *tenantLimits) getTenant(tenantID uint64) *tenantLimit {

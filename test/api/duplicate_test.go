@@ -41,3 +41,19 @@ func TestDuplicatePutSendsNoBodyWithinTenant(t *testing.T) {
 	require.Equal(t, expected, sumUploadedBytes(t))
 	putAndWaitForUploads(other)
 }
+
+func TestSmallerValuesThatAreCopiedToNewKeysAreSoonNotSent(t *testing.T) {
+	const valueCount, maxResentCount = 100, 32
+	owner, values := createNamespace(t), make([]string, valueCount)
+	expected := sumUploadedBytes(t)
+	for index := range values {
+		values[index] = strings.Repeat(rand.Text(), 3000)
+		expected += 3 * len(values[index])
+		owner.callNative(t, 200, "PUT", "/old/"+strconv.Itoa(index), values[index])
+	}
+	require.Eventually(t, func() bool { return sumUploadedBytes(t) >= expected }, waitTimeout, pollInterval)
+	for index, value := range values {
+		owner.callNative(t, 200, "PUT", "/new/"+strconv.Itoa(index), value)
+	}
+	require.LessOrEqual(t, sumUploadedBytes(t), expected+3*maxResentCount*len(values[0]))
+}
