@@ -9,11 +9,12 @@ import (
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
-// A write is late after minLateDelay plus lateFactor times the latency of the fastest member. Overload of the gateway
-// or of the whole cluster also delays that member, and so makes no write late.
+// A write is late after minLateDelay plus lateFactor times the latency of the fastest member, or the mean of those latencies
+// if that is more. Overload of the gateway or of the whole cluster raises them, and so makes no write late.
 const (
-	minLateDelay = 300 * time.Millisecond
-	lateFactor   = 8
+	minLateDelay   = 300 * time.Millisecond
+	lateFactor     = 8
+	meanRoundCount = 32
 )
 
 // roundTiming is the part of a storeRound that latenessTracker.mutex guards.
@@ -21,8 +22,8 @@ type roundTiming struct {
 	startedAt time.Time
 	// transferTime allows for a member that receives the body while the fastest one only renews a receipt.
 	transferTime time.Duration
-	// lateAt is zero until the first receipt.
-	lateAt         time.Time
+	// firstReceiptAt is zero until then.
+	firstReceiptAt time.Time
 	pendingNodeIDs []uint32
 }
 
@@ -32,6 +33,8 @@ type latenessTracker struct {
 	// rounds have a receipt and a pending write.
 	rounds map[*roundTiming]struct{}
 	counts map[uint32]*wire.StoreCounts
+	// meanDelay is a moving average of the time to a first receipt, without the transfer.
+	meanDelay time.Duration
 }
 
 func newLatenessTracker() *latenessTracker {
@@ -46,16 +49,21 @@ func (t *latenessTracker) recordAnswer(round *roundTiming, nodeID uint32, isStor
 		return // takeCounts has counted it.
 	}
 	round.pendingNodeIDs = slices.Delete(round.pendingNodeIDs, index, index+1)
-	if isStored && round.lateAt.IsZero() {
-		round.lateAt = round.startedAt.Add(minLateDelay + round.transferTime + lateFactor*now.Sub(round.startedAt))
+	if isStored && round.firstReceiptAt.IsZero() {
+		round.firstReceiptAt = now
+		t.meanDelay += (max(now.Sub(round.startedAt)-round.transferTime, 0) - t.meanDelay) / meanRoundCount
 		t.rounds[round] = struct{}{}
 	}
 	if isStored {
-		t.countWrite(nodeID, now.After(round.lateAt))
+		t.countWrite(nodeID, t.isLate(round, now))
 	}
 	if len(round.pendingNodeIDs) == 0 {
 		delete(t.rounds, round)
 	}
+}
+
+func (t *latenessTracker) isLate(round *roundTiming, now time.Time) bool {
+	return now.Sub(round.startedAt) > minLateDelay+round.transferTime+lateFactor*max(round.firstReceiptAt.Sub(round.startedAt), t.meanDelay)
 }
 
 func (t *latenessTracker) countWrite(nodeID uint32, isLate bool) {
@@ -74,7 +82,7 @@ func (t *latenessTracker) takeCounts(now time.Time) []*wire.StoreCounts {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for round := range t.rounds {
-		if now.After(round.lateAt) {
+		if t.isLate(round, now) {
 			for _, nodeID := range round.pendingNodeIDs {
 				t.countWrite(nodeID, true)
 			}

@@ -32,3 +32,17 @@ func TestWriteIsLateOnlyRelativeToTheFastestMember(t *testing.T) {
 		require.Empty(t, tracker.takeCounts(start.Add(2*time.Second)), name)
 	}
 }
+
+func TestOneIdleMemberMakesNoWriteLateInAnOverloadedCluster(t *testing.T) {
+	start := time.Unix(1_800_000_000, 0)
+	for usualLatency, expectedLateCount := range map[time.Duration]uint32{5 * time.Millisecond: 1, 200 * time.Millisecond: 0} {
+		tracker := newLatenessTracker()
+		for range 2 * meanRoundCount {
+			tracker.recordAnswer(&roundTiming{startedAt: start, pendingNodeIDs: []uint32{3}}, 3, true, start.Add(usualLatency))
+		}
+		round := &roundTiming{startedAt: start, pendingNodeIDs: []uint32{1, 2}}
+		tracker.recordAnswer(round, 1, true, start.Add(5*time.Millisecond))
+		tracker.recordAnswer(round, 2, true, start.Add(time.Second))
+		require.Equal(t, expectedLateCount, tracker.counts[2].LateCount, "usual latency %s", usualLatency)
+	}
+}
