@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -97,6 +98,8 @@ func classifyExchange(request *Request, result exchange, decode func(*Reply) err
 		reply.Error = result.err.Error()
 		if result.connectionCount == 0 {
 			reply.Outcome = OutcomeRejected
+		} else if text := result.header.Get("X-Content-Hash"); text != "" && errors.Is(result.err, io.ErrUnexpectedEOF) {
+			reply.IsMalformed = reply.TruncatedHash.UnmarshalText([]byte(text)) != nil
 		}
 	case status/100 == 2:
 		reply.Outcome = OutcomeOK

@@ -146,6 +146,8 @@ type Reply struct {
 	// ExpectedRangeHash is the hash of the bytes that a FormStream get should have received, up to a truncation.
 	ExpectedRangeHash Hash `json:",omitzero"`
 	HasExpiry         bool `json:",omitzero"`
+	// TruncatedHash is the stated hash of a value whose response the server ended early.
+	TruncatedHash Hash `json:",omitzero"`
 	// IsMalformed marks a reply that the API does not allow for a valid request.
 	IsMalformed bool `json:",omitzero"`
 }
