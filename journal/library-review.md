@@ -98,3 +98,25 @@ The commits that fetch small bodies before their handlers run, and that write re
 
 A cluster built with the race detector served 44,648 mixed requests through a cache of 1 MiB, while storage and control nodes were paused in turn for 1.5 s.
 There were 172 hedges, and no race, error or wrong answer.
+
+## Third reading
+
+The event loop, asynchronous I/O, send windows, caches, log archive and backups of `33f4980..897f00c` were read for their use of libraries and system calls.
+Linux's `fs/aio.c`, minio-go 7.4.1, Raft's `log.go` and Pebble's `vfs` were compared in source. The reading found one kind of fault, which [the eleventh audit](safety-audits.md#the-eleventh-round) reproduced:
+minio-go reports any 404 without an XML body as `NoSuchKey`, and accepts an HTML page with status 200 as a stored object.
+A backup now confirms an absence, and its own packs, with a listing.
+
+| area | why it holds |
+|---|---|
+| `IOCB_CMD_FDSYNC` | A kernel worker calls `vfs_fsync` on the same open file, so the completion has the result of `fdatasync`, and any but 0 takes the disk out of service. The kernel requires zero flags, address, offset and length, which the block has. A refused submission falls back to the blocking call. |
+| Completions through an eventfd | Each completion gives an edge after it is in the ring, and one `io_getevents` has room for all 64 slots. |
+| Closing the queue | It abandons callbacks, but every handler and background task has ended before the loop closes. `Store.Close` uses the blocking sync. |
+| Direct zero fill after a buffered write | Its error is ignored, but a failed writeback of the records is still reported to their own sync. |
+| `F_DUPFD_CLOEXEC` for the descriptor table | It takes the lowest free descriptor from its argument on, so unlike `dup2` it closes no connection. |
+| Expired frames | A frame is skipped whole, before crypto/tls has any of its bytes, so its `CodeUnavailable` is true. The upload's buffers are not recycled after a failed call. |
+| A timeout below `tls.Conn.Write` | crypto/tls would fail every later write, so the transport keeps the rest of the record and reports success. `Flush` precedes the next write. |
+| Edge-triggered epoll | A full read, a hangup or input buffered in crypto/tls rearms the descriptor at its release. |
+| No entries while an archived segment loads | Raft treats a short result as its size limit, appends no unstable entries to it, and sends at most an empty `MsgApp`. A damaged file fails its checksum, and the follower gets a snapshot. |
+| List cache fills | A fill is registered before its Pebble iterator is opened, and replays the later changes in order. A restore or a rewind of group time voids it. |
+
+A gateway built with the race detector served 3,042 fragmented, pipelined requests over HTTPS, with values of up to 9 MB, to clients that stalled or disconnected. There was no race or wrong answer.

@@ -5,6 +5,7 @@ answer 404 or acknowledge a write, and aimed faults and operator mistakes at the
 Some findings were reproduced on real processes, and others come from reading.
 
 Most findings lay between two mechanisms, such as a recovery command that erased the evidence of a rollback. The tenth round, of `2a2389e..e547031`, was the first to find no loss, wrong answer or leak between tenants.
+It only read. The [eleventh](#the-eleventh-round) also injected faults, and found seven, all in the backup tool, the clients and the HTTP layer.
 
 | round | kind | finding | state |
 |---|---|---|---|
@@ -65,7 +66,49 @@ Most findings lay between two mechanisms, such as a recovery command that erased
 | 9 | outage | a store whose wrong record had been overwritten kept a wrong checksum, which no scrub found, and its snapshots were refused. | fixed |
 | 10 | tests | index leaders answered from their value caches the gets that five fault scenarios meant for storage nodes, and the simulation accepted a missing file from a scrub or compaction. | fixed |
 | 10 | outage | `io_submit` runs on a storage node's event loop, so on a stalled disk an uncached extent block or an access time update may pause the process (from reading; the fault model covers pauses). | open |
+| 11 | loss | `backup create` reported a complete backup that lacked 64 of 200 values after its repository was unmounted for 1 s. A proxy's 200 for a pack had the same effect. | fixed |
+| 11 | loss | after one 404 from a proxy for a manifest, `backup prune --keep 14` deleted one of three complete backups. | fixed |
+| 11 | loss | `restore` and `import` refused content types and metadata that gateways accept (a tab, U+0085, many DEL characters), although `backup verify` passed. | fixed |
+| 11 | loss | the Go client took a proxy's 200 for an acknowledged delete and, with a JSON body, for a put or an empty list, which gave a complete backup without keys. | fixed |
+| 11 | loss | a prefix delete ignored If-Match, X-Write-Deadline, Idempotency-Key and its body, so a repeat deleted a later put. `DELETE ?ttl=60` deleted at once. | fixed |
+| 11 | wrong | a tenant that was moved, deleted and restored in one cluster got lower versions: an old ETag gave 304 for other content, and a stale If-Match committed. | fixed |
+| 11 | wrong | with a delimiter, a start_after inside a group omitted that group, or repeated it and its cursor forever. | fixed |
+| 11 | wrong | a put by hash got 404 for a live key's value during a range move (1 of 1,522). | fixed |
+| 11 | wrong | it also got 404 while storage nodes were paused or restarting (24 of 10,643 on `0e809a8`). The caller then uploads the value. | open |
+| 11 | operator | `restore` took an empty id for the newest backup, its parts could choose different backups, and `import` skipped keys by the local clock (the last two from reading). | fixed |
+| 11 | operator | a prune that overlapped another reported intact backups as damaged (4 of 231), and deleted nothing. | open |
 | simulation | loss | a replica that installed an unconfirmed snapshot of a leader without references supplies the second list, so collection deletes live bodies (simulation seed 216); the same copy confirms exports, drops and purges. | fixed |
 | simulation | loss | damage that a leader suffers between the snapshot gate's scrub and a snapshot (the scan plus 10 s) is copied to a replica that counts as independent (simulation seed 183). | fixed |
 | simulation | outage | with 3 voters, one wrong replica and another that needs a snapshot leave no majority of digests, so the group refuses until an operator acts (docs/guarantees.md). | limit |
 | simulation | loss | a leader without references sends snapshots to both other voters in turn; their unanimous digests then apparently confirm the copies (hasAgreement), and collection deletes live bodies (90cea48, simulation seed 187, -fault-duration 1m). | fixed |
+
+## The eleventh round
+
+It read the request paths of `33f4980..897f00c`, and then the fixes up to `0e809a8`. No fresh audit has followed it.
+
+On local clusters, 24 clients each kept an exact model of one prefix. They mixed puts, copies and puts by hash that then deleted their source, renewals at the instant of expiry,
+prefix deletes, lists and pipelined gets. Collection and range moves ran continuously, and gateways and control nodes had caches of 1 MiB.
+Apart from the 404 of a put by hash, no answer was wrong, and every key ended with 3 verified copies.
+
+| target | faults | operations |
+|---|---|--:|
+| asynchronous sync | 14 power losses of all storage nodes; 6 times write errors on 4 of 6 devices, then a power loss. 31 syncs of segments failed. | 36,656 |
+| the same on `0e809a8` | 9 and 5 | 54,046 |
+| shutdown during a commit | 7 times SIGTERM on a frozen file system; each process exited after the thaw | 22,735 |
+| event loop, caches and shared scans, with the race detector | 4 kills and 13 pauses of up to 3 nodes; 7 wiped storage nodes | 25,165 |
+| send windows, with the race detector | 7 pauses of up to 4 storage nodes for 5 to 10 s, under puts of 3 MB. Whether a frame expired was not recorded. | 14,213 |
+| log archive, built with 16 KiB of retained log | 17 pauses of control nodes; 15 of 123 files removed, truncated or changed, and one read of them failed | 38,408 |
+| range moves alone | 43 moves | 15,085 |
+| the route repair that a restore now starts, on `0e809a8` | 68 restores among 92 moves and 22 kills, pauses and wipes | 101,996 |
+
+As a control, a build without the sync lost 11 bodies in 3 power losses. With the fixes, a proxy's 404, 200 or 412 in place of each request of a backup and of a prune (276 cases) damaged no backup.
+Neither did 111 backups and 231 prunes that overlapped and were paused and killed.
+
+Wrong guesses: that a storage node closes its event loop while a commit waits for its sync (the server waits for its handlers first),
+and that two clusters restored from one backup issue equal versions (the repair's number includes the time).
+
+Two changes of tests were reviewed:
+
+- `requireNoFailedAttempt` was weaker than the promise. Any overlapping write excused any failure after the response's header, also of a small value, by a timeout, or during the put that created the value.
+  Now the server must have ended a value above 128 KiB, and that value must have been replaced, deleted or expired during the attempt. Its five scenarios pass.
+- `8a10e7e` is strict enough. The simulation accepts a missing file only from a put on a process whose files were removed, and that put gets no receipt.
