@@ -285,7 +285,7 @@ with these accuracies (400 probes each on busy cores; chance is 45 to 55%):
 
 From 8 KiB on a put bypasses the page cache, but the comparison of a duplicate filled it up to 32 KiB. The comparison now uses the put's threshold.
 
-**What remains.** A get that reaches a storage node is 0.1 to 0.4 ms faster if another tenant's get has cached the pages. That applies from 8 KiB to 1 MiB at once, and to any size
+**What remained**, until [nodes stopped using the page cache](page-cache.md). A get that reaches a storage node is 0.1 to 0.4 ms faster if another tenant's get has cached the pages. That applies from 8 KiB to 1 MiB at once, and to any size
 once the prober has waited for its own pages to be evicted. The write chooses by the mean size of its group commit, so a prober that controls a whole commit can still make the
 comparison differ from the write. The prober must know all of the bytes. No cheap mechanism is sound:
 
