@@ -2,6 +2,7 @@
 """Checks that each request gets its whole reply in time, on persistent connections and without retries, for values of up to 25 MiB.
 
 The gateways may be restarted gracefully, but not killed, paused or cut off from this machine.
+A download may end early while no copy of its value is reachable, so compare the time of each IncompleteRead with those of the faults.
 """
 
 import http.client

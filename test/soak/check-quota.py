@@ -4,8 +4,8 @@
 import time
 
 from gateway_client import (
-    ENDPOINTS, PUT_FORMS, RETRYABLE_STATUSES, UNKNOWN_OUTCOME_STATUSES, call_admin, create_limited_tenant, put_text, report_violation, run_workers,
-    send_until_answered,
+    CONTENT_TYPE, ENDPOINTS, PUT_FORMS, RETRYABLE_STATUSES, UNKNOWN_OUTCOME_STATUSES, call_admin, create_limited_tenant, put_text, report_violation,
+    run_workers, send_until_answered,
 )
 
 WORKER_COUNT = 4
@@ -22,13 +22,18 @@ class QuotaCheck:
         self.generator, self.counts = generator, counts
         self.name, self.token = create_limited_tenant("quota", {"quota_bytes": QUOTA_BYTES})
         self.stored_sizes, self.unknown_sizes, self.refused_keys = {}, {}, []
+        self.key_and_type_bytes = 0
 
     def expect(self, condition, message):
         if not condition:
             report_violation(self.counts, f"{self.name}: {message}")
 
     def put_key(self, key, size):
-        status = put_text(self.generator.choice(ENDPOINTS), self.name, self.token, self.generator.choice(PUT_FORMS), key, "q" * (size - len('""')))
+        endpoint, form = self.generator.choice(ENDPOINTS), self.generator.choice(PUT_FORMS)
+        status = put_text(endpoint, self.name, self.token, form, key, "q" * (size - len('""')))
+        if status in (200, *UNKNOWN_OUTCOME_STATUSES):
+            # Only the native API stores a content type.
+            self.key_and_type_bytes += len(key) + (len(CONTENT_TYPE) if form == "native" else 0)
         self.counts[f"put {status}"] += 1
         self.expect(status in (200, 403, *RETRYABLE_STATUSES), f"put of {key} got {status}")
         return status
@@ -40,7 +45,7 @@ class QuotaCheck:
             key, size = f"{self.generator.getrandbits(64):016x}", int(MAX_VALUE_BYTES * 2 ** self.generator.uniform(-5, 0))
             sent_at = time.monotonic()
             status = self.put_key(key, size)
-            is_near_quota = self.get_possible_bytes() + sum(map(len, self.stored_sizes | self.unknown_sizes)) >= QUOTA_BYTES
+            is_near_quota = self.get_possible_bytes() + self.key_and_type_bytes >= QUOTA_BYTES
             if is_near_quota and (time.monotonic() - sent_at >= MEASUREMENT_TIMEOUT_SECONDS or status in RETRYABLE_STATUSES):
                 limit_bytes += QUOTA_BYTES // 100 + size
                 self.counts["puts that may be unmeasured"] += 1

@@ -16,11 +16,12 @@ ENDPOINTS = os.environ["CERTKV_ENDPOINTS"].split(",")
 ADMIN_TOKEN = os.environ["CERTKV_ADMIN_TOKEN"]
 TLS_CONTEXT = ssl.create_default_context()
 TIMEOUT_SECONDS = 20
-# The limit of 10 s, and 2 s for transfer and scheduling.
-MAX_REPLY_SECONDS = 12
+# From the end of a request to the start of its reply.
+MAX_REPLY_SECONDS = 10
 NO_REPLY = 0
 RETRYABLE_STATUSES = (NO_REPLY, 503, 504)
 UNKNOWN_OUTCOME_STATUSES = (NO_REPLY, 504)
+CONTENT_TYPE = "application/json"
 PUT_FORMS = ("native", "workers", "bulk")
 
 
@@ -34,7 +35,7 @@ def create_connection(endpoint):
 def send_request(endpoint, token, method, path, body=None):
     """Returns the status, or NO_REPLY, and the decoded JSON of the reply, or None if it has no body."""
     connection = create_connection(endpoint)
-    headers = {"Authorization": "Bearer " + token, "Content-Type": "application/json"}
+    headers = {"Authorization": "Bearer " + token, "Content-Type": CONTENT_TYPE}
     try:
         connection.request(method, path, None if body is None else json.dumps(body), headers)
         response = connection.getresponse()
