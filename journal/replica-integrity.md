@@ -105,7 +105,7 @@ An audit changed one record on a follower, restarted it and made it lead. A lost
 an old ownership record ended a move early, and a lost tenant record changed the ids of all later tenants. Each harmed the intact replicas before any scrub.
 
 Confirming each of these by a second replica would need five mechanisms. But all such records are read only when a store is opened, so the host keeps a sum of their hashes in the record of the applied position,
-and verifies it before the state machine loads them. It derives the change of the sum from each batch, at one point read per such record: about one per entry of an index group. A checksum of the machines' memory was rejected,
+and verifies it before the state machine loads them. It derives the change of the sum from each batch, with a point read of each such record that does not sort last among its kind. A checksum of the machines' memory was rejected,
 because any difference between a running and a restored machine would set every replica aside. The record belongs to the host, so digests and logs are unchanged. A store of format 1 is unchecked at its first start.
 
 The next audit found two gaps. The applied position itself was not covered, so one wrong bit repeated entries; its record now ends with its own hash. And a wrong record that is overwritten leaves

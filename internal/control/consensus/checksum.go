@@ -38,9 +38,10 @@ func visitHashes(view pebble.Reader, start, end []byte, visit func(key []byte, h
 	return iterator.Close()
 }
 
-// verifyChecksum returns the sum of the checked records in view.
-func verifyChecksum(view pebble.Reader, checkedKinds []byte) (sum uint64, err error) {
-	addHash := func(_ []byte, hash uint64) { sum += hash }
+// verifyChecksum returns the sum of the checked records in view, and the last key of each kind.
+func verifyChecksum(view pebble.Reader, checkedKinds []byte) (sum uint64, lastKeys map[byte]string, err error) {
+	lastKeys = map[byte]string{}
+	addHash := func(key []byte, hash uint64) { sum, lastKeys[key[0]] = sum+hash, string(key) }
 	err = visitHash(view, []byte(membershipKey), addHash)
 	for _, kind := range checkedKinds {
 		err = errors.Join(err, visitHashes(view, []byte{kind}, []byte{kind + 1}, addHash))
@@ -49,12 +50,12 @@ func verifyChecksum(view pebble.Reader, checkedKinds []byte) (sum uint64, err er
 	if err = errors.Join(err, readErr); err == nil && applied.hasChecksum && applied.checksum != sum {
 		err = fmt.Errorf("the records that are loaded into memory have checksum=%x, expected %x: %w", sum, applied.checksum, errStoreDamaged)
 	}
-	return sum, err
+	return sum, lastKeys, err
 }
 
 // restoreMachine verifies the checked records of store before the state machine loads them.
 func (r *Replica) restoreMachine(store *Store) (err error) {
-	if store.checksum, err = verifyChecksum(store.DB, r.options.Machine.ListCheckedKinds()); err != nil {
+	if store.checksum, store.lastCheckedKeys, err = verifyChecksum(store.DB, r.options.Machine.ListCheckedKinds()); err != nil {
 		return err
 	}
 	return r.options.Machine.Restore(store)
@@ -78,7 +79,12 @@ func (s *Store) updateChecksum(batch *pebble.Batch, checkedKinds []byte) error {
 			maps.DeleteFunc(added, func(other string, _ uint64) bool { return string(key) <= other && other < string(value) })
 			err = visitHashes(s.DB, key, value, addReplaced)
 		case pebble.InternalKeyKindSet:
-			added[string(key)], err = hashRecord(key, value), visitHash(s.DB, key, addReplaced)
+			added[string(key)] = hashRecord(key, value)
+			if lastKey, isKnown := s.lastCheckedKeys[key[0]]; isKnown && string(key) > lastKey {
+				s.lastCheckedKeys[key[0]] = string(key) // It replaces nothing, which saves a read per entry of an index group.
+			} else {
+				err = visitHash(s.DB, key, addReplaced)
+			}
 		default:
 			added[string(key)], err = 0, visitHash(s.DB, key, addReplaced)
 		}

@@ -77,7 +77,7 @@ func (s *scrubScan) runStep(throttle *pace.Throttle) (byteCount int64, isDone bo
 	default:
 		if byteCount, isDone, err = s.hashRecords(&work); isDone && err == nil {
 			// A wrong record that has been overwritten leaves a wrong sum, which the receiver of a snapshot would refuse.
-			_, err = verifyChecksum(s.view, s.checkedKinds)
+			_, _, err = verifyChecksum(s.view, s.checkedKinds)
 		}
 		return byteCount, isDone, err
 	}

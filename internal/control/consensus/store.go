@@ -28,17 +28,18 @@ type Store struct {
 	// DB has no write-ahead log. Write to it only through the batch of StateMachine.Apply.
 	DB *pebble.DB
 
-	id             uint64
-	path           string
-	options        *pebble.Options
-	compactions    compactionThrottle
-	manifest       atomic.Pointer[syncedManifest]
-	referenceCount atomic.Int64
-	isDamaged      atomic.Bool // a read has failed, or a scrub has selected the store for replacement
-	isObsolete     atomic.Bool // the log no longer names this store
-	onClose        func(closeErr error)
-	checksum       uint64         // of the checked records; owned by the apply task
-	savedFindings  digestFindings // guarded by Host.mutex once a replica uses the store
+	id              uint64
+	path            string
+	options         *pebble.Options
+	compactions     compactionThrottle
+	manifest        atomic.Pointer[syncedManifest]
+	referenceCount  atomic.Int64
+	isDamaged       atomic.Bool // a read has failed, or a scrub has selected the store for replacement
+	isObsolete      atomic.Bool // the log no longer names this store
+	onClose         func(closeErr error)
+	checksum        uint64          // of the checked records; owned by the apply task
+	lastCheckedKeys map[byte]string // by kind, an upper bound of the keys; owned by the apply task
+	savedFindings   digestFindings  // guarded by Host.mutex once a replica uses the store
 }
 
 // Retain keeps DB open until the matching Release.
