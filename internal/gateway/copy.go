@@ -15,7 +15,7 @@ import (
 	"github.com/corvane/certkv/internal/gateway/storageclient"
 )
 
-var errHashUnknown = apierror.Errorf(http.StatusNotFound, "hash_unknown", "the tenant has no available value with from_hash; upload the value")
+var errHashUnknown = apierror.Errorf(http.StatusNotFound, "hash_unknown", "the tenant has no live key with from_hash; upload the value")
 
 // CopySource names a value of the tenant: by Key, or by Hash if Key is nil.
 type CopySource struct {
@@ -41,8 +41,8 @@ func (o *Operation) Copy(key []byte, source CopySource, attributes Attributes, o
 	switch {
 	case err == nil:
 		o.gateway.cache.RecordCurrentBody(w.Write.Key, o.getCacheKey(upload.Hash), upload.Size)
-	case errors.Is(err, storageclient.ErrTooFewCopies) && source.Key == nil:
-		return o.findStoredResult(w, errHashUnknown)
+	case errors.Is(err, storageclient.ErrTooFewCopies):
+		return o.findStoredResult(w, apierror.Errorf(http.StatusServiceUnavailable, "body_unavailable", "the request did not take effect: %v", err))
 	}
 	return result, err
 }

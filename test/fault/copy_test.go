@@ -77,3 +77,24 @@ func raceDeleteWithCopy(ctx context.Context, tenant *client.Client, index int, v
 	}
 	return errors.Join(deletion.Wait(), err)
 }
+
+func TestWriteWithoutUploadOfALiveValueWithoutCopiesGets503(t *testing.T) {
+	testcluster.RunIsolated(t, func() {
+		cluster := testcluster.Start(t)
+		tenant, err := client.New(client.Config{Endpoints: cluster.Admin.Endpoints, Token: cluster.Token})
+		require.NoError(t, err)
+		defer tenant.Close()
+		value, names := []byte("value"), cluster.ListNodes(testcluster.Storage)
+		_, err = tenant.Put(t.Context(), "source", value, nil)
+		require.NoError(t, err)
+		cluster.KillNodes(names...)
+		for _, name := range names {
+			cluster.WipeDirectory(name)
+		}
+		cluster.StartNodes(names...)
+
+		_, err = tenant.PutByHash(t.Context(), "copy", body.Sum(value).String(), nil)
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		require.ErrorContains(t, err, "upload it")
+	})
+}

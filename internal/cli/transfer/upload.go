@@ -25,7 +25,9 @@ type uploader struct{ missCount atomic.Int64 }
 func (u *uploader) putValue(ctx context.Context, tenant *client.Client, key string, value []byte, options *client.PutOptions) error {
 	if len(value) >= minPutByHashSize && u.shouldProbe(len(value)) {
 		// Only a definite refusal permits the upload: after ErrOutcomeUnknown, both writes could take effect.
-		if _, err := tenant.PutByHash(ctx, key, body.Sum(value).String(), options); !errors.Is(err, client.ErrNotFound) {
+		// ErrUnavailable includes a value whose copies are lost, which the upload restores.
+		_, err := tenant.PutByHash(ctx, key, body.Sum(value).String(), options)
+		if !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrUnavailable) {
 			u.missCount.Store(0)
 			return err
 		}

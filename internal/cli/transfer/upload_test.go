@@ -38,3 +38,20 @@ func TestValueIsNotUploadedWhileAPutByHashMayTakeEffect(t *testing.T) {
 		require.Zero(t, uploadCount.Load(), "status %d", retryStatus)
 	}
 }
+
+func TestValueWithoutCopiesIsUploaded(t *testing.T) {
+	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("X-Certkv", "1")
+		if request.Method == http.MethodPost {
+			writer.Header().Set("X-Certkv-Error", "body_unavailable")
+			http.Error(writer, `{"error": {"code": "body_unavailable"}}`, http.StatusServiceUnavailable)
+		} else {
+			_, _ = writer.Write([]byte(`{"version": "1"}`))
+		}
+	}))
+	defer gateway.Close()
+	tenant, err := client.New(client.Config{Endpoints: []string{gateway.URL}, Token: "token", RetryTimeout: time.Second})
+	require.NoError(t, err)
+	defer tenant.Close()
+	require.NoError(t, new(uploader).putValue(t.Context(), tenant, "key", make([]byte, minPutByHashSize), &client.PutOptions{}))
+}
