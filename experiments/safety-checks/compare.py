@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Alternates between a build with the checks of I10 to I16 and one with remove-checks.patch, then profiles the first."""
+"""Alternates between a build with the checks of I10 to I16 and one with remove-checks.patch, then profiles both."""
 
 import argparse
 import concurrent.futures
@@ -12,7 +12,7 @@ import sys
 import time
 
 sys.path.append(str(pathlib.Path(__file__).resolve().parents[2] / "scripts" / "measure"))
-from harness import Cluster, preload_workloads, send_request, wait_for_output
+from harness import Cluster, format_measurement, preload_workloads, send_request, wait_for_measurements, wait_for_output
 from measure import read_cpu_seconds
 
 CHECK_FUNCTIONS = {
@@ -63,6 +63,7 @@ def main():
     parser.add_argument("--work-directory", type=pathlib.Path, required=True)
     parser.add_argument("--port", type=int, default=13000)
     parser.add_argument("--pair-count", type=int, default=6)
+    parser.add_argument("--concurrent-count", type=int, default=4, help="runs of both at once, which share the noise")
     options = parser.parse_args()
     with Cluster(options, "checked") as checked, \
             Cluster(options, "unchecked", 400, server_binary=options.unchecked_binary) as unchecked:
@@ -73,8 +74,12 @@ def main():
         for index in range(options.pair_count):
             for cluster, workload in runs[::-1] if index % 2 else runs:
                 cluster.print_measurements(cluster.directory.name, workload, [options.rate])
-        print_profile_shares(*runs[0], options.rate, seconds=15)
-        for cluster, _ in runs:
+        for _ in range(options.concurrent_count):
+            benches = [cluster.start_bench(workload, [options.rate], seconds=15) for cluster, workload in runs]
+            for (cluster, _), bench in zip(runs, benches):
+                print("concurrent", cluster.directory.name, format_measurement(*wait_for_measurements(bench)), flush=True)
+        for cluster, workload in runs:
+            print_profile_shares(cluster, workload, options.rate, seconds=15)
             print_background_cost(cluster.directory.name, cluster)
 
 

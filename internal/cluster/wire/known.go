@@ -112,15 +112,13 @@ func checkValue(value reflect.Value) (err error) {
 			err = checkValue(value.Elem())
 		}
 	case reflect.Slice:
-		for index := 0; index < value.Len() && err == nil; index++ {
-			err = checkValue(value.Index(index))
-		}
+		err = checkSlice(value)
 	case reflect.Map:
 		for iterator := value.MapRange(); err == nil && iterator.Next(); {
 			err = checkValue(iterator.Value())
 		}
 	case reflect.Struct:
-		err = checkStruct(value)
+		err = checkStruct(value, getStructLayout(value.Type()))
 	default:
 		enum := reflect.Zero(value.Type()).Interface().(protoreflect.Enum).Descriptor()
 		if enum.Values().ByNumber(protoreflect.EnumNumber(value.Int())) == nil {
@@ -130,8 +128,24 @@ func checkValue(value reflect.Value) (err error) {
 	return err
 }
 
-func checkStruct(value reflect.Value) error {
-	layout := getStructLayout(value.Type())
+// checkSlice finds the layout of repeated messages once, because that costs more than the check of one.
+func checkSlice(value reflect.Value) (err error) {
+	var layout *structLayout
+	for index := 0; index < value.Len() && err == nil; index++ {
+		element := value.Index(index)
+		if element.Kind() != reflect.Pointer || element.IsNil() {
+			err = checkValue(element)
+			continue
+		}
+		if layout == nil {
+			layout = getStructLayout(element.Type().Elem())
+		}
+		err = checkStruct(element.Elem(), layout)
+	}
+	return err
+}
+
+func checkStruct(value reflect.Value, layout *structLayout) error {
 	if layout.unknownIndex >= 0 && value.Field(layout.unknownIndex).Len() > 0 {
 		number, _, _ := protowire.ConsumeTag(value.Field(layout.unknownIndex).Bytes())
 		return release.NewUnknownError("message %s has field %d", value.Type().Name(), number)
