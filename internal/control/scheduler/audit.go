@@ -22,6 +22,7 @@ const (
 type audit struct {
 	// A failed write may be explained by a member that is not up; a lost copy is not.
 	hasFailedWrite, hasLostCopy bool
+	writeFailedAt               time.Time // of the report that set hasFailedWrite
 	damagedAt                   time.Time
 	damageInterval              time.Duration
 	shortfalls                  []shortfall // newest first
@@ -78,6 +79,9 @@ func (s *Scheduler) observeDamage(reporter *observedNode, prefixes []uint32) {
 	for _, prefix := range prefixes {
 		for index, end := s.state.ResolvePrefix(prefix); index < end; index++ {
 			audit := &s.audits[index]
+			if !audit.hasFailedWrite {
+				audit.writeFailedAt = reporter.heartbeatAt
+			}
 			audit.hasLostCopy, audit.hasFailedWrite, s.needsScan = audit.hasLostCopy || isLostCopy, audit.hasFailedWrite || !isLostCopy, true
 			if isLostCopy {
 				s.recordLoss(index, reporter.Id)
@@ -99,6 +103,11 @@ func (s *Scheduler) planDamage(now time.Time) []*root.Command {
 			continue
 		}
 		s.needsScan = s.needsScan || audit.damageInterval < idleScanInterval
+		// A write fails before its member is suspected, and a pass would then scan every reference of that node for nothing.
+		isSilent := func(nodeID uint32) bool { return s.nodesByID[nodeID].lastHeardAt.Before(audit.writeFailedAt) }
+		if !audit.hasLostCopy && slices.ContainsFunc(group.Members, isSilent) {
+			continue
+		}
 		if now.Sub(audit.damagedAt) >= audit.damageInterval {
 			audit.damageInterval = min(2*audit.damageInterval, maxDamageInterval)
 			if now.Sub(audit.damagedAt) > 2*maxDamageInterval {

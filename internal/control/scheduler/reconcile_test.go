@@ -101,6 +101,21 @@ func TestDamageIsReconciledAfterALaterFenceAndSurvivesAnElection(t *testing.T) {
 	require.Equal(t, map[uint32]int{prefix: 3}, s.passCounts)
 }
 
+func TestFailedWriteIsReconciledUnlessAMemberHasStopped(t *testing.T) {
+	for isStopped, expectedPassCount := range map[bool]int{false: 3, true: 0} {
+		s := newSimulation(t, smallShape)
+		group := s.state.Map.PlacementGroups[7]
+		s.getNode(group.Members[0]).isSilent = isStopped
+		require.NotEqual(t, wire.Role_ROLE_STORAGE, s.nodes[0].record.Role, "a storage node's report means a lost copy")
+		s.nodes[0].damagedPrefix = []uint32{group.Prefix}
+		s.runFor(3 * suspectTimeout)
+		require.Equal(t, expectedPassCount, s.passCounts[group.Prefix])
+		s.getNode(group.Members[0]).isSilent = false
+		s.settle()
+		require.Equal(t, max(expectedPassCount, 1), s.passCounts[group.Prefix])
+	}
+}
+
 func TestRequestedPassWaitsForEveryMemberAcrossADoubling(t *testing.T) {
 	s := newSimulation(t, smallShape)
 	slow := s.listStorage()[0]
