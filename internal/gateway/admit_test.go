@@ -32,6 +32,35 @@ func (r congestingReader) Read([]byte) (int, error) {
 	return 0, cmp.Or(r.scheduler.WaitForShare(admission.Request{TenantID: 1}, admission.SizedWork, burstCost), io.EOF)
 }
 
+// callbackReader is an empty reader that calls itself.
+type callbackReader func()
+
+func (r callbackReader) Read([]byte) (int, error) {
+	r()
+	return 0, io.EOF
+}
+
+func TestUploadUnderCongestionIsChargedEarlyOnlyIfItsClientIsFast(t *testing.T) {
+	value := makeRandomValue(body.MaxSize)
+	for _, delay := range []time.Duration{0, probeTimeout} {
+		c := startFakeCluster(t, func(*fakeCluster) {})
+		_, err := congestingReader{c.gateway.scheduler}.Read(nil)
+		require.Equal(t, io.EOF, err)
+		isCharged := func() bool { return setTimeout(c.beginOperation(t), 0).waitForShare(admission.SizedWork, 0) != nil }
+		start := time.Now()
+		source := io.MultiReader(bytes.NewReader(value[:probeBytes/2]), callbackReader(func() { time.Sleep(delay) }),
+			bytes.NewReader(value[probeBytes/2:probeBytes]), callbackReader(func() {
+				if isFast := time.Since(start) < probeTimeout; isFast || delay > 0 {
+					require.Equal(t, isFast, isCharged())
+				}
+			}), bytes.NewReader(value[probeBytes:]))
+		upload, err := c.beginOperation(t).ReadValue(source, len(value))
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(value, upload.JoinParts()))
+		require.True(t, isCharged(), "delay=%s", delay)
+	}
+}
+
 func TestUploadThatStartsBeforeCongestionIsChargedOnArrival(t *testing.T) {
 	c := startFakeCluster(t, func(*fakeCluster) {})
 	source := io.MultiReader(congestingReader{c.gateway.scheduler}, bytes.NewReader(make([]byte, body.MaxSize)))

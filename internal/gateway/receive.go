@@ -1,14 +1,22 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net/http"
+	"time"
 
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/spool"
 	"github.com/corvane/certkv/internal/platform/buffer"
+)
+
+// A client is fast if it sends probeBytes within probeTimeout.
+const (
+	probeBytes   = 1 << 20
+	probeTimeout = 200 * time.Millisecond
 )
 
 // ErrBodyTooLarge reports a request body that exceeds Receiver.MaxSize.
@@ -22,7 +30,9 @@ type Receiver struct {
 	GetMemorySize func(size int) int
 
 	observe func(chunk []byte) // may be nil
-	size    int
+	// admitRest, unless nil, is called after the probeBytes of a fast client. It may wait.
+	admitRest func() error
+	size      int
 }
 
 // ReceiveBody returns the whole body in slices from buffer.Get, with its memory reserved. While it waits for a slow
@@ -38,8 +48,7 @@ func (o *Operation) ReceiveBody(r *Receiver) (chunks [][]byte, err error) {
 		return [][]byte{chunk}, o.ReserveMemory(r.GetMemorySize(r.size))
 	}
 	o.task.Detach()
-	memory, _ := o.gateway.scheduler.TryReserveMemory(o.tenant.ID, min(r.GetMemorySize(r.MaxSize), o.GetMaxReservation()))
-	received := o.gateway.spools.NewSpool(o.tenant.ID, r.MaxSize, memory)
+	received, probeDeadline := o.createSpool(r), time.Now().Add(probeTimeout)
 	defer func() {
 		o.task.Detach() // Closing a file may block.
 		received.Close()
@@ -48,11 +57,36 @@ func (o *Operation) ReceiveBody(r *Receiver) (chunks [][]byte, err error) {
 		if chunk, isLast, err = r.readChunk(); err == nil {
 			err = o.convertSpoolError(received.AddChunk(chunk))
 		}
+		if err == nil && r.size == probeBytes && r.admitRest != nil && time.Now().Before(probeDeadline) {
+			received, err = o.waitToReceiveRest(r, received)
+		}
 	}
 	if o.finishReceiving(); err != nil {
 		return nil, err
 	}
 	return o.loadChunks(received, r.GetMemorySize(r.size))
+}
+
+func (o *Operation) createSpool(r *Receiver) *spool.Spool {
+	memory, _ := o.gateway.scheduler.TryReserveMemory(o.tenant.ID, min(r.GetMemorySize(r.MaxSize), o.GetMaxReservation()))
+	return o.gateway.spools.NewSpool(o.tenant.ID, r.MaxSize, memory)
+}
+
+// waitToReceiveRest returns the spool that replaces received. The wait holds no memory for the rest, and causes no spill.
+func (o *Operation) waitToReceiveRest(r *Receiver, received *spool.Spool) (*spool.Spool, error) {
+	chunks, memory := received.TakeChunks()
+	memory.Shrink(probeBytes)
+	err := r.admitRest()
+	memory.Release()
+	if o.task.Detach(); err != nil || chunks == nil {
+		return received, err
+	}
+	received.Close()
+	received = o.createSpool(r)
+	for _, chunk := range chunks {
+		err = cmp.Or(err, received.AddChunk(chunk))
+	}
+	return received, o.convertSpoolError(err)
 }
 
 func (o *Operation) loadChunks(received *spool.Spool, memorySize int) ([][]byte, error) {

@@ -56,12 +56,11 @@ func (o *Operation) ReadValue(source io.Reader, size int) (*Upload, error) {
 	if err := ValidateValueSize(size); err != nil {
 		return nil, err
 	}
-	isCharged := size > body.ChunkSize && o.gateway.scheduler.IsCharging()
+	if size > body.ChunkSize {
+		return o.receiveUpload(source, size, o.gateway.scheduler.IsCharging())
+	}
 	if err := o.waitForBandwidth(size, admission.GetUploadCost); err != nil {
 		return nil, err
-	}
-	if size > body.ChunkSize {
-		return o.receiveUpload(source, size, isCharged)
 	}
 	// The cache keeps this allocation.
 	if err := o.ReserveMemory(size); err != nil {
@@ -80,22 +79,36 @@ func (o *Operation) ReadBoundedValue(source io.Reader, bound int) (*Upload, erro
 	return o.receiveUpload(source, min(bound, body.MaxSize), false)
 }
 
-// receiveUpload charges the value once it has arrived, unless isCharged. A flood's first uploads all start before the
-// congestion that they cause, and most of their work is storing them.
-func (o *Operation) receiveUpload(source io.Reader, maxSize int, isCharged bool) (*Upload, error) {
+// receiveUpload charges the value once it has arrived: a flood's first uploads all start before the congestion that they
+// cause, and most of their work is storing them. With isChargedEarly, only a slow client's value above probeBytes is
+// left until then. It may arrive minutes later, and must not use up the tenant's present share.
+func (o *Operation) receiveUpload(source io.Reader, maxSize int, isChargedEarly bool) (*Upload, error) {
 	var hasher body.Hasher
 	receiver := &Receiver{Source: source, MaxSize: maxSize, GetMemorySize: func(size int) int { return size }, observe: hasher.AddChunk}
+	isCharged := false
+	chargeOnce := func(size int) error {
+		if isCharged {
+			return nil
+		}
+		isCharged = true
+		return o.waitForBandwidth(size, admission.GetUploadCost)
+	}
+	if isChargedEarly && maxSize > probeBytes {
+		receiver.admitRest = func() error { return chargeOnce(maxSize) }
+	} else if isChargedEarly {
+		if err := chargeOnce(maxSize); err != nil {
+			return nil, err
+		}
+	}
 	chunks, err := o.ReceiveBody(receiver)
 	if errors.Is(err, ErrBodyTooLarge) {
 		return nil, newValueTooLargeError(maxSize)
 	} else if err != nil {
 		return nil, err
 	}
-	if !isCharged {
-		if err := o.waitForBandwidth(receiver.size, admission.GetUploadCost); err != nil {
-			buffer.PutAll(chunks)
-			return nil, err
-		}
+	if err := chargeOnce(receiver.size); err != nil {
+		buffer.PutAll(chunks)
+		return nil, err
 	}
 	hash, _ := hasher.Finish()
 	return &Upload{Parts: chunks, IsPooled: true, Size: receiver.size, Hash: hash}, nil
