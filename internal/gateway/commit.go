@@ -28,8 +28,12 @@ type pendingWrite struct {
 // commitWrite certifies and commits w, and retries until it has a final result or the time is used up.
 func (o *Operation) commitWrite(w *pendingWrite) (*wire.WriteResult, error) {
 	for attempt := 0; ; attempt++ {
+		startOffset := o.timing.assigned
 		err := o.attemptWrite(w)
 		if err == nil {
+			if o.input != nil && w.Write.Size <= maxSmallPutSize { // The timing of a bulk request's part includes the upload.
+				o.gateway.Loop.Pacing.RecordWriteLatency(o.timing.assigned - startOffset)
+			}
 			return w.Result, w.convertStatus()
 		}
 		if errors.Is(err, storageclient.ErrFull) && !w.MayHaveApplied {

@@ -31,7 +31,12 @@ const (
 	maxUnpacedRate = 2000
 	// From this many writes per second, rounds are short, because a larger round would delay gets.
 	minShortRoundRate = 12_000
-	windowLength      = 50 * time.Millisecond
+	// A write is late if it takes this much longer than its round's interval: in a long round, 4 ms short of the limit.
+	// Rounds are also short while over maxLateFraction of the writes of the last lateWindowCount windows are late.
+	maxWriteServiceTime = 22 * Tick
+	maxLateFraction     = 0.01
+	lateWindowCount     = 20
+	windowLength        = 50 * time.Millisecond
 	// Pacing that has slowed its callers is tried again after a delay that doubles between these bounds.
 	minRetrialDelay = 100 * time.Millisecond
 	maxRetrialDelay = 10 * time.Second
@@ -43,9 +48,11 @@ type Controller struct {
 	requestCount   atomic.Int64
 	isPaced        atomic.Bool
 	writeCount     atomic.Int64
+	lateWriteCount atomic.Int64
 	hasShortRounds atomic.Bool
 
 	windowStart  time.Time
+	lateFraction float64 // a moving average
 	unpacedRate  float64 // before the current window, if that is the first paced one
 	retrialAt    time.Time
 	retrialDelay time.Duration
@@ -57,15 +64,26 @@ func (c *Controller) CountRequests(count int) { c.requestCount.Add(int64(count))
 // CountWrites adds to the rate that selects the interval of write rounds. Any goroutine may call it.
 func (c *Controller) CountWrites(count int) { c.writeCount.Add(int64(count)) }
 
+// RecordWriteLatency takes the time in which a small write was stored and committed. Any goroutine may call it.
+func (c *Controller) RecordWriteLatency(latency time.Duration) {
+	if latency > c.getWriteInterval()+maxWriteServiceTime {
+		c.lateWriteCount.Add(1)
+	}
+}
+
+func (c *Controller) getWriteInterval() time.Duration {
+	if c.hasShortRounds.Load() {
+		return shortWriteInterval
+	}
+	return writeInterval
+}
+
 // Schedule returns the time after now at which a paced node sends a kind of batch.
 type Schedule func(now time.Time) time.Time
 
 // GetStoreTime is the Schedule of stores.
 func (c *Controller) GetStoreTime(now time.Time) time.Time {
-	if c.hasShortRounds.Load() {
-		return GetNextMultiple(now, shortWriteInterval)
-	}
-	return GetNextMultiple(now, writeInterval)
+	return GetNextMultiple(now, c.getWriteInterval())
 }
 
 // GetCommitTime is the Schedule of commits that have not waited for a store.
@@ -88,10 +106,16 @@ func (c *Controller) IsPaced() bool { return c.isPaced.Load() }
 func (c *Controller) Update(now time.Time) (isPaced bool) {
 	if elapsed := now.Sub(c.windowStart); elapsed >= windowLength {
 		c.windowStart = now
-		c.hasShortRounds.Store(float64(c.writeCount.Swap(0))/elapsed.Seconds() >= minShortRoundRate)
+		c.hasShortRounds.Store(c.shouldShortenRounds(elapsed))
 		c.isPaced.Store(c.shouldPace(float64(c.requestCount.Swap(0))/elapsed.Seconds(), now))
 	}
 	return c.isPaced.Load()
+}
+
+func (c *Controller) shouldShortenRounds(elapsed time.Duration) bool {
+	writeCount, lateCount := float64(c.writeCount.Swap(0)), float64(c.lateWriteCount.Swap(0))
+	c.lateFraction += (lateCount/max(writeCount, lateCount, 1) - c.lateFraction) / lateWindowCount
+	return writeCount/elapsed.Seconds() >= minShortRoundRate || c.lateFraction > maxLateFraction
 }
 
 func (c *Controller) shouldPace(rate float64, now time.Time) bool {

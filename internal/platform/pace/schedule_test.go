@@ -26,3 +26,21 @@ func TestPutsAndDeletesOfARoundCommitTogether(t *testing.T) {
 		}
 	}
 }
+
+func TestRoundsAreShortWhileWritesAreLate(t *testing.T) {
+	var controller Controller
+	now := time.Unix(1_000_000, 0)
+	measureInterval := func(serviceTime time.Duration) time.Duration {
+		for range 5 * lateWindowCount {
+			controller.CountWrites(20)
+			controller.RecordWriteLatency(controller.getWriteInterval() + serviceTime)
+			now = now.Add(windowLength)
+			controller.Update(now)
+		}
+		storeTime := controller.GetStoreTime(now)
+		return controller.GetStoreTime(storeTime).Sub(storeTime)
+	}
+	require.Equal(t, writeInterval, measureInterval(maxWriteServiceTime))
+	require.Equal(t, shortWriteInterval, measureInterval(maxWriteServiceTime+Tick))
+	require.Equal(t, writeInterval, measureInterval(maxWriteServiceTime))
+}
