@@ -86,6 +86,25 @@ func TestFloodOfLargeUploadsIsLimitedWithinAFewWindows(t *testing.T) {
 	require.InDelta(t, queue.minRate, queue.rate, 1)
 }
 
+func TestOnlySustainedCongestionLimitsABusyTenant(t *testing.T) {
+	for stallPeriod, expected := range map[int]bool{meanWindowCount: false, 2: true} {
+		scheduler, request := startScheduler(t)
+		queue, now := &scheduler.work, time.Now()
+		wasLimited := false
+		for index := range 10 * meanWindowCount {
+			queue.submitWork(busyFlow, WriteCost, request.Task, now)
+			queue.submitWork(quietFlow, ReadCost, request.Task, now)
+			var slowFraction float64
+			if now = now.Add(windowLength); index%stallPeriod < 2 {
+				slowFraction = 0.1
+			}
+			queue.adjustRate(slowFraction, windowLength, now)
+			wasLimited = wasLimited || scheduler.IsCharging()
+		}
+		require.Equal(t, expected, wasLimited, "stall_period=%d", stallPeriod)
+	}
+}
+
 // limitRate congests the scheduler, and keeps its window from ending.
 func limitRate(scheduler *Scheduler) {
 	scheduler.congestion.windowStart.Store(eventloop.GetInstant() + int64(time.Hour))

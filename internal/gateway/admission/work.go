@@ -27,6 +27,8 @@ const (
 	peakDecayFactor = 0.9
 	// One large upload is not a rate: beyond this cost, work counts for the peak as if it were spread over a second.
 	maxInstantCost = 2000
+	// Until a flow is limited, congestion must also show in the mean of this many windows. So a short stall limits nobody.
+	meanWindowCount = 20
 	// The queue is bypassed after this time without congestion or a flow near the rate.
 	deactivationDelay = time.Second
 )
@@ -61,6 +63,8 @@ type workQueue struct {
 	contendedAt time.Time
 	flows       map[flowKey]flow
 	waiters     []*workWaiter // by startTag
+
+	meanSlowFraction float64
 }
 
 type flowKey struct {
@@ -213,8 +217,9 @@ func (q *workQueue) adjustRate(slowFraction float64, elapsed time.Duration, now 
 	q.advanceVirtualTime(now)
 	maxCost, isShared := q.sweepFlows()
 	q.peakRate = max(float64(maxCost)/elapsed.Seconds(), peakDecayFactor*q.peakRate)
-	isCongested := slowFraction > maxSlowFraction
+	q.meanSlowFraction += (slowFraction - q.meanSlowFraction) / meanWindowCount
 	isLimiting := len(q.waiters) > 0 || q.rate > 0 && q.rate < 2*q.peakRate
+	isCongested := slowFraction > maxSlowFraction && (isLimiting || q.meanSlowFraction > maxSlowFraction)
 	if isCongested || isLimiting {
 		q.contendedAt = now
 	}
