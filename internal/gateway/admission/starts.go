@@ -10,7 +10,7 @@ import (
 
 const (
 	// A cycle of the event loop, from one poll to the next, starts requests until it has exceeded both of these.
-	maxCycleTime       = 4 * time.Millisecond
+	maxCycleTime       = time.Millisecond
 	maxCycleStartCount = 2048
 	// Queued requests start in chunks of this size.
 	startsPerChunkOfCore = 64
