@@ -5,6 +5,8 @@ import "github.com/corvane/certkv/internal/platform/fairshare"
 const (
 	// The two nodes handle a burst of this many keys in about 2 ms, during which lookups wait.
 	maxListedKeysPerGroup = 16 << 10
+	// A share limits the rate of lists, but its burst has room for thousands. So under congestion fewer run at once.
+	congestedListWeight = 4
 	// minListCallKeyCount stands for the fixed cost of a call, and for the expired keys that it may skip.
 	minListCallKeyCount = 256
 )
@@ -19,6 +21,9 @@ func (s *Scheduler) AdmitListCall(request Request, groupID uint32, keyCount int)
 		stored, _ = s.listPools.LoadOrStore(groupID, fairshare.NewPool(maxListedKeysPerGroup))
 	}
 	pool, size := stored.(*fairshare.Pool), max(keyCount, minListCallKeyCount)
+	if s.IsCharging() {
+		size *= congestedListWeight
+	}
 	if lease, ok := pool.TryAcquire(request.TenantID, int64(size)); ok {
 		return lease, nil
 	}
