@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -103,7 +104,9 @@ func (b *reportBatch) commit(ctx context.Context, current *leader, planner *layo
 	if len(b.ids) == 0 {
 		return
 	}
-	add := &root.AddRequestCounts{ReportIds: b.ids, Counts: metering.EncodeRows(b.sums.Rows...)}
+	// Every replica then reads and writes the totals in key order, which is several times faster.
+	rows := slices.SortedFunc(slices.Values(b.sums.Rows), func(left, right metering.Row) int { return cmp.Compare(left.TenantID, right.TenantID) })
+	add := &root.AddRequestCounts{ReportIds: b.ids, Counts: metering.EncodeRows(rows...)}
 	var answer reportResult
 	if err := current.Propose(ctx, &root.Command{Kind: &root.Command_AddRequestCounts{AddRequestCounts: add}}); err != nil {
 		answer.err = rpc.Errorf(rpc.CodeUnknown, "add request counts: %v", err) // Each gateway repeats its report.

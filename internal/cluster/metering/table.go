@@ -59,8 +59,10 @@ func SelectBusiest(rows []Row, limit int) []Row {
 
 // EncodeRows returns rows as columns.
 func EncodeRows(rows ...Row) *wire.RequestCounts {
-	buildColumn := func(getField func(*Row) uint64) []uint64 {
-		column := make([]uint64, len(rows))
+	const columnCount = 6
+	unused := make([]uint64, columnCount*len(rows))
+	buildColumn := func(getField func(*Row) uint64) (column []uint64) {
+		column, unused = unused[:len(rows):len(rows)], unused[len(rows):]
 		for index := range rows {
 			column[index] = getField(&rows[index])
 		}

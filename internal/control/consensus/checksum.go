@@ -42,7 +42,7 @@ func visitHashes(view pebble.Reader, start, end []byte, visit func(key []byte, h
 func verifyChecksum(view pebble.Reader, checkedKinds []byte) (sum uint64, lastKeys map[byte]string, err error) {
 	lastKeys = map[byte]string{}
 	addHash := func(key []byte, hash uint64) { sum, lastKeys[key[0]] = sum+hash, string(key) }
-	err = visitHash(view, []byte(membershipKey), addHash)
+	err = visitHashes(view, []byte(membershipKey), []byte(membershipKey+"\x00"), addHash)
 	for _, kind := range checkedKinds {
 		err = errors.Join(err, visitHashes(view, []byte{kind}, []byte{kind + 1}, addHash))
 	}
@@ -62,7 +62,9 @@ func (r *Replica) restoreMachine(store *Store) (err error) {
 }
 
 // updateChecksum adds the changes of batch, which is not yet committed.
-func (s *Store) updateChecksum(batch *pebble.Batch, checkedKinds []byte) error {
+func (s *Store) updateChecksum(batch *pebble.Batch, checkedKinds []byte) (err error) {
+	stored := hashReader{view: s.DB}
+	defer func() { err = errors.Join(err, stored.close()) }()
 	replaced, added := recordHashes{}, recordHashes{}
 	addReplaced := func(key []byte, hash uint64) { replaced[string(key)] = hash }
 	for reader := batch.Reader(); ; {
@@ -83,10 +85,10 @@ func (s *Store) updateChecksum(batch *pebble.Batch, checkedKinds []byte) error {
 			if lastKey, isKnown := s.lastCheckedKeys[key[0]]; isKnown && string(key) > lastKey {
 				s.lastCheckedKeys[key[0]] = string(key) // It replaces nothing, which saves a read per entry of an index group.
 			} else {
-				err = visitHash(s.DB, key, addReplaced)
+				err = stored.visitHash(key, addReplaced)
 			}
 		default:
-			added[string(key)], err = 0, visitHash(s.DB, key, addReplaced)
+			added[string(key)], err = 0, stored.visitHash(key, addReplaced)
 		}
 		if err != nil {
 			return err
@@ -94,14 +96,29 @@ func (s *Store) updateChecksum(batch *pebble.Batch, checkedKinds []byte) error {
 	}
 }
 
+// hashReader reads single records through one iterator, so that ascending keys continue its search.
+type hashReader struct {
+	view     pebble.Reader
+	iterator *pebble.Iterator // nil before the first read
+}
+
 // visitHash is visitHashes for one key, which uses the tables' filters.
-func visitHash(view pebble.Reader, key []byte, visit func(key []byte, hash uint64)) error {
-	value, closer, err := view.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil
-	} else if err != nil {
-		return err
+func (r *hashReader) visitHash(key []byte, visit func(key []byte, hash uint64)) (err error) {
+	if r.iterator == nil {
+		if r.iterator, err = r.view.NewIter(nil); err != nil {
+			return err
+		}
 	}
-	visit(key, hashRecord(key, value))
-	return closer.Close()
+	// The default comparer's prefix is the whole key.
+	if r.iterator.SeekPrefixGE(key) {
+		visit(key, hashRecord(key, r.iterator.Value()))
+	}
+	return r.iterator.Error()
+}
+
+func (r *hashReader) close() error {
+	if r.iterator == nil {
+		return nil
+	}
+	return r.iterator.Close()
 }
