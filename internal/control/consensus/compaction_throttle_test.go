@@ -4,6 +4,8 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,6 +28,31 @@ func TestCompactionsAreThrottledOnlyWhileTheyKeepUp(t *testing.T) {
 	require.True(t, throttle.isActive())
 }
 
+func TestFlushIsThrottledOnlyWhileNothingWaitsForIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var throttle compactionThrottle
+		listener := &pebble.EventListener{}
+		throttle.install(&pebble.Options{EventListener: listener}, nil)
+		for index, test := range []struct {
+			interval    time.Duration
+			endThrottle func()
+		}{
+			{time.Second, func() { time.Sleep(time.Second / flushIntervalDivisor) }},
+			{time.Hour, func() { time.Sleep(maxFlushThrottleTime) }},
+			{time.Hour, func() { listener.WriteStallBegin(pebble.WriteStallBeginInfo{}) }},
+			{time.Hour, func() { throttle.waiterCount.Add(1) }},
+			{time.Hour, func() { throttle.isClosing.Store(true) }},
+		} {
+			time.Sleep(test.interval)
+			throttle.waiterCount.Store(0)
+			listener.FlushBegin(pebble.FlushInfo{})
+			require.True(t, throttle.isFlushThrottled(), "index=%d", index)
+			test.endThrottle()
+			require.False(t, throttle.isFlushThrottled(), "index=%d", index)
+		}
+	})
+}
+
 type countingFS struct {
 	vfs.FS
 	throttledCount atomic.Int64
@@ -39,8 +66,8 @@ func (fs *countingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 	return file, err
 }
 
-// Pebble does not export the name of the category.
-func TestTablesOfCompactionsAreThrottledAndThoseOfFlushesAreNot(t *testing.T) {
+// Pebble does not export the names of the categories.
+func TestTablesOfFlushesAndCompactionsAreThrottled(t *testing.T) {
 	options := &pebble.Options{FS: vfs.NewMem(), EventListener: &pebble.EventListener{}, Logger: pebbleLogger{slog.Default()}}
 	new(compactionThrottle).install(options, nil)
 	filesystem := &countingFS{FS: options.FS}
@@ -52,7 +79,7 @@ func TestTablesOfCompactionsAreThrottledAndThoseOfFlushesAreNot(t *testing.T) {
 		require.NoError(t, db.Set([]byte("key"), nil, pebble.NoSync))
 		require.NoError(t, db.Flush())
 	}
-	require.Zero(t, filesystem.throttledCount.Load())
+	require.EqualValues(t, 2, filesystem.throttledCount.Swap(0))
 	require.NoError(t, db.Compact(t.Context(), []byte("a"), []byte("z"), false))
 	require.Positive(t, filesystem.throttledCount.Load())
 }

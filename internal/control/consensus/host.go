@@ -255,6 +255,7 @@ func (h *Host) Close(ctx context.Context) error {
 	h.logTask.Stop()
 	for _, r := range replicas {
 		if ctx.Err() == nil && h.Err() == nil {
+			r.store.compactions.isClosing.Store(true)
 			_, _ = r.store.flush(ctx.Done()) // It only shortens the next replay.
 		}
 		r.store.Release()

@@ -192,11 +192,18 @@ func (s *Store) flush(cancel <-chan struct{}) (protocol.Position, error) {
 	if err != nil {
 		return applied, err
 	}
-	return applied, s.flushMemtables(cancel)
+	return applied, s.waitForFlush(cancel)
 }
 
-// flushMemtables waits for a flush. Pebble retries a failed one forever, so closing cancel ends the wait.
+// flushMemtables is waitForFlush without the throttle.
 func (s *Store) flushMemtables(cancel <-chan struct{}) error {
+	s.compactions.waiterCount.Add(1)
+	defer s.compactions.waiterCount.Add(-1)
+	return s.waitForFlush(cancel)
+}
+
+// waitForFlush starts a flush. Pebble retries a failed one forever, so closing cancel ends the wait.
+func (s *Store) waitForFlush(cancel <-chan struct{}) error {
 	flushed, err := s.DB.AsyncFlush()
 	if err != nil {
 		return err

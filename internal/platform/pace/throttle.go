@@ -34,6 +34,14 @@ func NewThrottle(coreCount int) *Throttle {
 	return &Throttle{coreCount: backgroundShare * float64(coreCount), now: time.Now, sleep: time.Sleep}
 }
 
+// DivideShare returns a separate Throttle whose share is that of t divided by divisor.
+func (t *Throttle) DivideShare(divisor float64) *Throttle {
+	if t == nil {
+		return nil
+	}
+	return &Throttle{coreCount: t.coreCount / divisor, now: t.now, sleep: t.sleep}
+}
+
 // Work is one goroutine's use of a Throttle. The zero Work never pauses.
 type Work struct {
 	throttle   *Throttle
