@@ -28,8 +28,7 @@ func Start(base *node.Base, metrics promauto.Factory) *Client {
 	c := &Client{Base: base, health: nodehealth.NewTracker(), leaders: startLeaderTracker(base)}
 	c.offers.byGroup = map[uint32]groupOffers{}
 	c.clocks.byGroup = map[uint32]groupClock{}
-	c.lookups = eventloop.NewBatcher(base.Loop, pace.LookupInterval, c.startReadRound)
-	c.lookups.FullCount = pace.FullLookupCount
+	c.lookups = eventloop.NewBatcher(base.Loop, c.startReadRound)
 	c.commits = eventloop.NewScheduledBatcher(base.Loop, base.Loop.Pacing.GetCommitTime, c.sendCommits)
 	c.commits.EarlySchedule = pace.GetCertifiedCommitTime
 	c.readBarriers = metrics.NewCounter(prometheus.CounterOpts{

@@ -43,7 +43,7 @@ type Client struct {
 func Start(base *node.Base, metrics promauto.Factory) *Client {
 	c := &Client{Base: base, health: nodehealth.NewTracker(), lateness: newLatenessTracker(), hasUnreadInput: base.Router.Client.HasUnreadInput}
 	c.stores = eventloop.NewScheduledBatcher(base.Loop, base.Loop.Pacing.GetStoreTime, c.sendStores)
-	c.fetches = eventloop.NewBatcher(base.Loop, 0, c.sendFetches) // they follow the paced lookups
+	c.fetches = eventloop.NewBatcher(base.Loop, c.sendFetches) // they follow the paced lookups
 	c.hedges = metrics.NewCounter(prometheus.CounterOpts{Name: "hedges_total", Help: "Body fetches that outlasted the hedge delay."})
 	base.Go(c.trackSettledEpoch)
 	return c

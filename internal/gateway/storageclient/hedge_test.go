@@ -50,7 +50,7 @@ func TestHedgeIsPostponedWhileTheGatewayIsBehind(t *testing.T) {
 			base.Maps.Publish(&clustermap.Map{Epoch: 1, Nodes: map[uint32]*wire.Node{1: {Id: 1}, 2: {Id: 2}}})
 			c := &Client{Base: base, health: nodehealth.NewTracker(), hedges: prometheus.NewCounter(prometheus.CounterOpts{})}
 			sent, results, checkCount, hedgeCount := make(chan fetchTask, 2), make(chan FetchResult, 1), 0, 0
-			c.fetches = eventloop.NewBatcher(base.Loop, 0, func(tasks []fetchTask) {
+			c.fetches = eventloop.NewBatcher(base.Loop, func(tasks []fetchTask) {
 				for _, task := range tasks {
 					if sent <- task; task.nodeID == 2 { // Only the second node answers by itself.
 						hedgeCount++

@@ -2,7 +2,6 @@ package eventloop
 
 import (
 	"sync"
-	"time"
 
 	"github.com/corvane/certkv/internal/platform/pace"
 )
@@ -10,8 +9,6 @@ import (
 // Batcher collects items for all destinations together, so that each destination gets one write per batch.
 // An item joins only a batch that has not been sent. The caller bounds the number of items.
 type Batcher[T any] struct {
-	// FullCount, unless 0, is the size from which a batch gains too little from waiting for its interval.
-	FullCount int
 	// EarlySchedule has the times of AddEarly.
 	EarlySchedule pace.Schedule
 
@@ -24,16 +21,12 @@ type Batcher[T any] struct {
 	hasEarlyItem   bool
 }
 
-// NewBatcher returns a batcher that calls send as a job once the loop has no other. While the loop is paced, it
-// also waits for the next multiple of interval, unless that is 0. send must not keep the slice.
-func NewBatcher[T any](loop *Loop, interval time.Duration, send func([]T)) *Batcher[T] {
-	if interval == 0 {
-		return NewScheduledBatcher(loop, nil, send)
-	}
-	return NewScheduledBatcher(loop, func(now time.Time) time.Time { return pace.GetNextMultiple(now, interval) }, send)
+// NewBatcher returns a batcher that calls send after the loop's current jobs. send must not keep the slice.
+func NewBatcher[T any](loop *Loop, send func([]T)) *Batcher[T] {
+	return NewScheduledBatcher(loop, nil, send)
 }
 
-// NewScheduledBatcher is NewBatcher with the times of schedule in place of an interval.
+// NewScheduledBatcher is NewBatcher, except that a batch waits for the next time of schedule while the loop is paced.
 func NewScheduledBatcher[T any](loop *Loop, schedule pace.Schedule, send func([]T)) *Batcher[T] {
 	b := &Batcher[T]{schedule: schedule, send: send}
 	b.timer = Timer{loop: loop, job: b.flush, isFlush: true}
@@ -53,8 +46,6 @@ func (b *Batcher[T]) addItem(item T, isEarly bool) {
 	b.hasEarlyItem = b.hasEarlyItem || isEarly
 	b.mutex.Unlock()
 	switch {
-	case count == b.FullCount:
-		b.timer.loop.PostFlush(b.timer.job)
 	case isFirstEarly:
 		b.scheduleFlush(b.EarlySchedule)
 	case count == 1:

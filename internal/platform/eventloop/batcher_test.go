@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/platform/pace"
 )
 
 func TestEarlyItemAdvancesItsWholeBatch(t *testing.T) {
@@ -16,7 +18,8 @@ func TestEarlyItemAdvancesItsWholeBatch(t *testing.T) {
 		loop.Pacing.CountRequests(1_000_000)
 		require.True(t, loop.Pacing.Update(time.Now()))
 		var batches [][]string
-		batcher := NewBatcher(loop, time.Minute, func(items []string) { batches = append(batches, slices.Clone(items)) })
+		schedule := func(now time.Time) time.Time { return pace.GetNextMultiple(now, time.Minute) }
+		batcher := NewScheduledBatcher(loop, schedule, func(items []string) { batches = append(batches, slices.Clone(items)) })
 		batcher.EarlySchedule = func(now time.Time) time.Time { return now.Add(time.Second) }
 		advanceClock := func(duration time.Duration) {
 			time.Sleep(duration)

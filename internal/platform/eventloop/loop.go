@@ -1,18 +1,17 @@
 // Package eventloop runs many short jobs on few threads.
 //
 // The Go scheduler wakes a thread for almost every goroutine that becomes runnable, which costs more than a small
-// request. A Loop queues jobs instead, and adds a thread only for a backlog. Under load it polls its sockets on a
-// tick, so that an arriving packet wakes nobody. See journal/event-loop.md.
+// request. A Loop queues jobs instead, and adds a thread only for a backlog. Under load it polls its clients on a
+// tick, so that an arriving request wakes nobody. See journal/event-loop.md.
 package eventloop
 
 import (
-	"os"
+	"fmt"
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/corvane/certkv/internal/platform/pace"
 )
@@ -38,16 +37,20 @@ type Loop struct {
 	maxRunnerCount int
 	isStepped      bool
 	idleTasks      taskPool
-	stopped        chan struct{}
+	runners        sync.WaitGroup
+	isPolling      atomic.Bool
 
-	mutex       sync.Mutex
-	jobs        []job
-	nextJob     int
-	flushes     []job // run once jobs is empty
-	timers      timerHeap
-	runnerCount int
-	meanJobTime time.Duration
-	tickAt      time.Time // the latest poll, rounded down to a tick
+	mutex   sync.Mutex
+	jobs    []job
+	nextJob int
+	flushes []job
+	// flushes are due once jobsBeforeFlush more jobs have finished.
+	jobsBeforeFlush                    int
+	runningJobCount, runningFlushCount int
+	timers                             timerHeap
+	runnerCount                        int
+	meanJobTime                        time.Duration
+	tickAt                             time.Time // the latest poll, rounded down to a tick
 	// blockedUntil is the timeout of the poll in progress, or zero unless that needs an interruption to end.
 	blockedUntil time.Time
 	isClosed     bool
@@ -59,13 +62,20 @@ type job struct {
 	runAsTask func(*Task)
 }
 
+// chunk is what a runner has taken from the loop's jobs, or from its flushes.
+type chunk struct {
+	jobs    [chunkLength]job
+	count   int
+	isFlush bool
+}
+
 // New starts a loop.
 func New() (*Loop, error) {
-	l := &Loop{maxRunnerCount: runtime.GOMAXPROCS(0), stopped: make(chan struct{})}
+	l := &Loop{maxRunnerCount: runtime.GOMAXPROCS(0)}
 	if err := l.poller.open(); err != nil {
 		return nil, err
 	}
-	go l.pollContinually()
+	l.startRunner()
 	return l, nil
 }
 
@@ -75,7 +85,9 @@ func (l *Loop) Close() {
 	l.isClosed = true
 	l.interruptPoll()
 	l.mutex.Unlock()
-	<-l.stopped
+	if l.runners.Wait(); !l.isStepped {
+		l.poller.close()
+	}
 	l.idleTasks.close()
 }
 
@@ -101,7 +113,7 @@ func (l *Loop) Go(functions ...func(*Task)) {
 func (l *Loop) PostFlush(flush func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.flushes = append(l.flushes, job{run: flush})
+	l.queueFlush(flush)
 	l.requireRunner()
 }
 
@@ -110,13 +122,24 @@ func (l *Loop) RunFlush(flush func()) {
 	l.mutex.Lock()
 	hasRunner := l.runnerCount > 0
 	if hasRunner {
-		l.flushes = append(l.flushes, job{run: flush})
+		l.queueFlush(flush)
 	}
 	l.mutex.Unlock()
 	if !hasRunner {
 		flush()
 	}
 }
+
+// queueFlush makes flush wait for as many jobs as are unfinished now. Later jobs do not delay it, and they count
+// in place of those of a stalled runner. A flush that follows from another one does not wait again.
+func (l *Loop) queueFlush(flush func()) {
+	if len(l.flushes)+l.runningFlushCount == 0 {
+		l.jobsBeforeFlush = l.runningJobCount + len(l.jobs) - l.nextJob
+	}
+	l.flushes = append(l.flushes, job{run: flush})
+}
+
+func (l *Loop) isFlushDue() bool { return len(l.flushes) > 0 && l.jobsBeforeFlush <= 0 }
 
 func (l *Loop) requireRunner() {
 	if l.runnerCount == 0 {
@@ -131,92 +154,76 @@ func (l *Loop) interruptPoll() {
 	}
 }
 
-// pollContinually waits in the runtime's poller: for the tick while the loop is paced, otherwise for any event.
-// A thread that blocked in a system call of its own would keep the runtime's monitor thread polling.
-func (l *Loop) pollContinually() {
-	defer close(l.stopped)
-	defer l.poller.close()
-	for isClosed := false; !isClosed; {
-		isPaced, descriptor := l.Pacing.IsPaced(), l.poller.epoll
-		if isPaced {
-			descriptor = l.poller.timer
+func (l *Loop) startRunner() {
+	l.runnerCount++
+	l.runners.Go(l.runTurns)
+}
+
+// runTurns is a runner. The first one to find the queue empty polls, and the others end. So a runner that is
+// descheduled, or waits for a page, delays only the jobs that it has taken.
+func (l *Loop) runTurns() {
+	pollForJobs := l.pollForJobs
+	for l.runJobs(); l.isPolling.CompareAndSwap(false, true); l.runJobs() {
+		// A thread that blocked in a system call of its own would keep the runtime's monitor thread polling.
+		if err := l.poller.runtimePoller.Read(pollForJobs); err != nil {
+			panic(fmt.Errorf("wait for epoll descriptor %d: %w", l.poller.epoll, err))
 		}
-		runTurns := func(uintptr) (isDone bool) {
-			for mustWait := false; !mustWait && !isClosed; {
-				l.startRunner()
-				l.poller.poll()
-				l.runJobs()
-				if l.Pacing.Update(time.Now()) != isPaced {
-					return true
-				}
-				mustWait, isClosed = l.prepareWait(isPaced)
-			}
-			return isClosed
-		}
-		if repeatWhenReadable(descriptor, runTurns) != nil && !runTurns(0) {
-			time.Sleep(pace.Tick) // The process has no free descriptor.
-		}
+		l.finishPolling()
 	}
 }
 
-// repeatWhenReadable calls attempt at once, and after each event of descriptor, until it reports true.
-func repeatWhenReadable(descriptor int, attempt func(uintptr) bool) error {
-	duplicate, err := unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
-	if err != nil {
-		return err
-	}
-	file := os.NewFile(uintptr(duplicate), "event loop")
-	defer file.Close()
-	raw, err := file.SyscallConn()
-	if err != nil {
-		return err
-	}
-	return raw.Read(attempt)
-}
-
-// prepareWait sets the poller's timer, unless the next turn is due.
-func (l *Loop) prepareWait(isPaced bool) (mustWait, isClosed bool) {
+// finishPolling makes the caller a runner again. No runner of a closed loop polls after it.
+func (l *Loop) finishPolling() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	now, dueAt := time.Now(), l.tickAt.Add(pace.Tick)
-	if !isPaced {
-		dueAt = l.timers.getNextTime(now.Add(time.Hour))
+	l.runnerCount++
+	l.isPolling.Store(l.isClosed)
+}
+
+// pollForJobs reports true if a job can run or the loop is closed. Otherwise it has set the poller's timer.
+func (l *Loop) pollForJobs(uintptr) (isDone bool) {
+	now := time.Now()
+	l.poller.setNested(!l.Pacing.Update(now))
+	isTick := l.advanceTick(now)
+	l.poller.poll(isTick || l.poller.isNested)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.queueDueTimers(now); l.isClosed || len(l.jobs) > 0 || l.isFlushDue() {
+		return true
 	}
-	if l.isClosed || !dueAt.After(now) || !isPaced && len(l.jobs)+len(l.flushes) > 0 {
-		return false, l.isClosed
-	}
-	if !isPaced {
-		l.blockedUntil = dueAt
+	l.blockedUntil = l.timers.getNextTime(now.Add(time.Hour))
+	if nextTickAt := l.tickAt.Add(pace.LookupInterval); !l.poller.isNested && nextTickAt.Before(l.blockedUntil) {
+		l.blockedUntil = nextTickAt
 	}
 	// Most timers are stopped, so an earlier expiry is kept: it costs one empty turn.
-	if setAt := l.poller.timerDueAt; dueAt.Before(setAt) || !setAt.After(now) {
-		l.poller.setTimer(dueAt)
+	if setAt := l.poller.timerDueAt; l.blockedUntil.Before(setAt) || !setAt.After(time.Now()) {
+		l.poller.setTimer(l.blockedUntil)
 	}
-	return true, false
+	return false
 }
 
-// startRunner precedes a poll.
-func (l *Loop) startRunner() {
-	now := time.Now()
+// advanceTick precedes a poll, and reports whether that is the first one of its pace.LookupInterval.
+func (l *Loop) advanceTick(now time.Time) (isTick bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.blockedUntil, l.tickAt = time.Time{}, pace.RoundDown(now, pace.Tick)
-	l.runnerCount++
-	l.queueDueTimers(now)
+	l.blockedUntil = time.Time{}
+	if isTick = now.Sub(l.tickAt) >= pace.LookupInterval; isTick {
+		l.tickAt = pace.RoundDown(now, pace.LookupInterval)
+	}
+	return isTick
 }
 
-// runJobs ends a runner once nothing is queued.
+// runJobs returns once nothing is left for this runner.
 func (l *Loop) runJobs() {
-	var chunk [chunkLength]job
+	var taken chunk
 	var spare *Task // Tasks that end without waiting share it, so that its stack stays in the CPU's cache.
-	count, startedAt := 0, time.Now()
-	for {
+	for startedAt := time.Now(); ; {
 		elapsed := time.Since(startedAt)
 		startedAt = startedAt.Add(elapsed)
-		if count = l.takeJobs(chunk[:], count, elapsed); count == 0 {
+		if l.replaceChunk(&taken, elapsed); taken.count == 0 {
 			break
 		}
-		for _, next := range chunk[:count] {
+		for _, next := range taken.jobs[:taken.count] {
 			if next.run != nil {
 				next.run()
 			} else {
@@ -229,21 +236,30 @@ func (l *Loop) runJobs() {
 	}
 }
 
-// takeJobs fills chunk, after the runner has taken elapsed for finishedCount jobs.
-func (l *Loop) takeJobs(chunk []job, finishedCount int, elapsed time.Duration) (count int) {
+// replaceChunk takes the next jobs, after the runner has spent elapsed on those of taken. Without any, it ends the runner.
+func (l *Loop) replaceChunk(taken *chunk, elapsed time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	// A runner that was descheduled must not make all jobs look long.
-	l.meanJobTime += (min(elapsed, 2*maxRunnerBacklog) - time.Duration(finishedCount)*l.meanJobTime) / (32 * chunkLength)
-	if len(l.jobs) == 0 {
-		count = copy(chunk, l.flushes)
-		if l.flushes = slices.Delete(l.flushes, 0, count); count == 0 {
-			l.runnerCount--
-		}
-		return count
+	l.meanJobTime += (min(elapsed, 2*maxRunnerBacklog) - time.Duration(taken.count)*l.meanJobTime) / (32 * chunkLength)
+	if taken.isFlush {
+		l.runningFlushCount -= taken.count
+	} else {
+		l.runningJobCount -= taken.count
+		l.jobsBeforeFlush -= taken.count
 	}
-	count = copy(chunk, l.jobs[l.nextJob:])
-	if l.nextJob += count; 2*l.nextJob >= len(l.jobs) {
+	if taken.isFlush = l.isFlushDue(); taken.isFlush {
+		taken.count = copy(taken.jobs[:], l.flushes)
+		l.flushes = slices.Delete(l.flushes, 0, taken.count)
+		l.runningFlushCount += taken.count
+		return
+	}
+	if taken.count = copy(taken.jobs[:], l.jobs[l.nextJob:]); taken.count == 0 {
+		l.runnerCount--
+		return
+	}
+	l.runningJobCount += taken.count
+	if l.nextJob += taken.count; 2*l.nextJob >= len(l.jobs) {
 		l.jobs, l.nextJob = slices.Delete(l.jobs, 0, l.nextJob), 0
 	}
 	backlog := time.Duration(len(l.jobs)-l.nextJob) * l.meanJobTime
@@ -252,8 +268,6 @@ func (l *Loop) takeJobs(chunk []job, finishedCount int, elapsed time.Duration) (
 		maxBacklog = maxShortJobBacklog
 	}
 	if l.runnerCount < l.maxRunnerCount && backlog > time.Duration(l.runnerCount)*maxBacklog {
-		l.runnerCount++
-		go l.runJobs()
+		l.startRunner()
 	}
-	return count
 }

@@ -1,12 +1,15 @@
 package eventloop
 
 import (
+	"encoding/binary"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/corvane/certkv/internal/platform/pace"
 )
@@ -24,7 +27,7 @@ func TestTasksLoseNoWakeup(t *testing.T) {
 	const taskCount, roundCount = 300, 200
 	loop := startLoop(t)
 	var sentCount atomic.Int64
-	batcher := NewBatcher(loop, pace.Tick, func(events []*Event) {
+	batcher := NewScheduledBatcher(loop, func(now time.Time) time.Time { return pace.GetNextMultiple(now, pace.LookupInterval) }, func(events []*Event) {
 		sentCount.Add(int64(len(events)))
 		for _, event := range events {
 			event.Set()
@@ -112,5 +115,64 @@ func TestRunDetachedBlocksNoOtherJobAfterAWait(t *testing.T) {
 	case <-finished:
 	case <-time.After(time.Minute):
 		require.Fail(t, "the blocked task kept the loop from running a job")
+	}
+}
+
+func TestFlushFollowsEarlierJobsAndPrecedesLaterOnes(t *testing.T) {
+	loop := NewStepped()
+	var order []byte
+	newJob := func(name byte) func() { return func() { order = append(order, name) } }
+	loop.Post(func() {
+		loop.PostFlush(func() { loop.RunFlush(newJob('f')) })
+	})
+	for range 3*chunkLength - 1 {
+		loop.Post(func() {
+			order = append(order, 'e')
+			loop.Post(newJob('l'))
+		})
+	}
+	loop.Step()
+	require.Equal(t, "efl", string(slices.Compact(order)))
+}
+
+func TestStalledRunnerStopsNeitherTimersNorFlushes(t *testing.T) {
+	loop, flushed, finished := startLoop(t), make(chan struct{}), make(chan struct{})
+	loop.Post(func() {
+		loop.mutex.Lock()
+		loop.startRunner()
+		loop.mutex.Unlock()
+		loop.PostFlush(func() { close(flushed) })
+		loop.NewTimer(func() {}).Set(time.Now().Add(10 * time.Millisecond))
+		<-flushed
+		close(finished)
+	})
+	<-finished
+}
+
+type channelWatcher chan struct{}
+
+func (w channelWatcher) HandleEvents(uint32) { w <- struct{}{} }
+
+func TestBothKindsOfWatcherGetEventsWhilePacingChanges(t *testing.T) {
+	loop, watcher := startLoop(t), make(channelWatcher, 1)
+	var descriptors []int
+	for _, watch := range []func(int, uint32, Watcher) error{loop.Watch, loop.WatchPaced} {
+		descriptor, err := unix.Eventfd(0, unix.EFD_NONBLOCK)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = unix.Close(descriptor) })
+		require.NoError(t, watch(descriptor, edgeEvents, watcher))
+		descriptors = append(descriptors, descriptor)
+	}
+	for _, requestCount := range []int{10_000, 0, 10_000, 0} {
+		for remainingCount := 20; remainingCount > 0; {
+			if loop.Pacing.CountRequests(requestCount); loop.Pacing.IsPaced() == (requestCount > 0) {
+				remainingCount--
+			}
+			for _, descriptor := range descriptors {
+				_, err := unix.Write(descriptor, binary.NativeEndian.AppendUint64(nil, 1))
+				require.NoError(t, err)
+				<-watcher
+			}
+		}
 	}
 }

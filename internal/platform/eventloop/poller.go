@@ -1,18 +1,23 @@
 package eventloop
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-const maxEventsPerPoll = 1024
+const (
+	maxEventsPerPoll = 1024
+	edgeEvents       = unix.EPOLLIN | unix.EPOLLET
+)
 
 // Instant is a monotonic time that fits an atomic integer. 0 means none.
 type Instant = int64
@@ -29,46 +34,61 @@ func ConvertInstant(instant Instant) time.Time { return processStart.Add(time.Du
 // a job. It may get a spurious event, meant for an earlier owner of the descriptor.
 type Watcher interface{ HandleEvents(events uint32) }
 
-// poller is an epoll instance with a timer. None of its system calls blocks, so they bypass the Go scheduler,
+// poller is two epoll instances and a timer. None of its system calls blocks, so they bypass the Go scheduler,
 // which would wake its monitor thread after every idle period.
 type poller struct {
-	epoll, interrupter, timer int
-	events                    []unix.EpollEvent
-	timerDueAt                time.Time
-	polledAt                  atomic.Int64
+	// An event of epoll ends a wait. One of pacedEpoll does so only while isNested is set.
+	epoll, pacedEpoll  int
+	interrupter, timer int
+	file               *os.File // owns epoll
+	runtimePoller      syscall.RawConn
+	hasPacedWatcher    atomic.Bool
+	polledAt           atomic.Int64
+
+	// These belong to the polling runner.
+	events     []unix.EpollEvent
+	ready      []Watcher // parallel to events
+	timerDueAt time.Time
+	isNested   bool
 
 	mutex    sync.Mutex
-	watchers map[int32]Watcher // nil after close
-	ready    []Watcher         // parallel to events
+	watchers map[int32]registration // nil after close
 }
 
-func (p *poller) open() (err error) {
-	if p.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
-		return fmt.Errorf("create epoll instance: %w", err)
-	}
-	if p.interrupter, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
-		return errors.Join(fmt.Errorf("create eventfd: %w", err), unix.Close(p.epoll))
-	}
-	if p.timer, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK); err != nil {
-		return errors.Join(fmt.Errorf("create timerfd: %w", err), unix.Close(p.epoll), unix.Close(p.interrupter))
-	}
-	p.events, p.watchers = make([]unix.EpollEvent, maxEventsPerPoll), map[int32]Watcher{}
+type registration struct {
+	watcher Watcher
+	epoll   int
+}
+
+func (p *poller) open() error {
+	var failures [4]error
+	p.epoll, failures[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	p.pacedEpoll, failures[1] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	p.interrupter, failures[2] = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	p.timer, failures[3] = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	p.events, p.watchers = make([]unix.EpollEvent, maxEventsPerPoll), map[int32]registration{}
 	p.polledAt.Store(GetInstant())
 	// Every write or expiry gives an edge, so the counters are never read.
-	const events = unix.EPOLLIN | unix.EPOLLET
-	err = errors.Join(p.setEvents(unix.EPOLL_CTL_ADD, p.interrupter, events),
-		p.setEvents(unix.EPOLL_CTL_ADD, p.timer, events), unix.SetNonblock(p.epoll, true))
+	err := cmp.Or(cmp.Or(failures[:]...), setEvents(p.epoll, unix.EPOLL_CTL_ADD, p.interrupter, edgeEvents),
+		setEvents(p.epoll, unix.EPOLL_CTL_ADD, p.timer, edgeEvents), unix.SetNonblock(p.epoll, true))
+	if p.file = os.NewFile(uintptr(p.epoll), "event loop"); err == nil {
+		p.runtimePoller, err = p.file.SyscallConn()
+	}
 	if err != nil {
 		p.close()
+		return fmt.Errorf("create the event loop's descriptors: %w", err)
 	}
-	return err
+	return nil
 }
 
 func (p *poller) close() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.watchers == nil {
+		return
+	}
 	p.watchers = nil
-	_, _, _ = unix.Close(p.epoll), unix.Close(p.interrupter), unix.Close(p.timer)
+	_, _, _, _ = p.file.Close(), unix.Close(p.pacedEpoll), unix.Close(p.interrupter), unix.Close(p.timer)
 }
 
 //nolint:gosec // The kernel takes the address of increment.
@@ -84,28 +104,44 @@ func (p *poller) setTimer(dueAt time.Time) {
 	p.timerDueAt = dueAt
 }
 
-func (p *poller) setEvents(operation, descriptor int, events uint32) error {
-	if p.watchers == nil {
-		return net.ErrClosed
-	}
-	return unix.EpollCtl(p.epoll, operation, descriptor, &unix.EpollEvent{Events: events, Fd: int32(descriptor)})
+func setEvents(epoll, operation, descriptor int, events uint32) error {
+	return unix.EpollCtl(epoll, operation, descriptor, &unix.EpollEvent{Events: events, Fd: int32(descriptor)})
 }
 
-// poll reports all events, without waiting.
-//
+// setNested leaves p.isNested unchanged if the kernel has no memory.
+func (p *poller) setNested(isNested bool) {
+	operation := unix.EPOLL_CTL_DEL
+	if isNested {
+		operation = unix.EPOLL_CTL_ADD
+	}
+	if isNested != p.isNested && setEvents(p.epoll, operation, p.pacedEpoll, edgeEvents) == nil {
+		p.isNested = isNested
+	}
+}
+
+// poll reports events without waiting: those of WatchPaced only if includesPaced is set.
+func (p *poller) poll(includesPaced bool) {
+	startedAt := GetInstant()
+	if p.pollInstance(p.epoll); !includesPaced {
+		return
+	}
+	if p.hasPacedWatcher.Load() {
+		p.pollInstance(p.pacedEpoll)
+	}
+	p.polledAt.Store(startedAt)
+}
+
 //nolint:gosec // The kernel takes the address of events.
-func (p *poller) poll() {
-	for startedAt := GetInstant(); ; {
-		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll),
+func (p *poller) pollInstance(epoll int) {
+	for {
+		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll),
 			uintptr(unsafe.Pointer(&p.events[0])), maxEventsPerPoll, 0, 0, 0)
 		if errno == unix.EINTR {
 			continue
 		} else if errno != 0 {
-			panic(fmt.Errorf("poll epoll descriptor %d: %w", p.epoll, errno))
+			panic(fmt.Errorf("poll epoll descriptor %d: %w", epoll, errno))
 		}
-		p.reportEvents(p.events[:count])
-		if count < maxEventsPerPoll {
-			p.polledAt.Store(startedAt)
+		if p.reportEvents(p.events[:count]); count < maxEventsPerPoll {
 			return
 		}
 	}
@@ -114,7 +150,7 @@ func (p *poller) poll() {
 func (p *poller) reportEvents(events []unix.EpollEvent) {
 	p.mutex.Lock()
 	for _, event := range events {
-		p.ready = append(p.ready, p.watchers[event.Fd])
+		p.ready = append(p.ready, p.watchers[event.Fd].watcher)
 	}
 	p.mutex.Unlock()
 	for index, watcher := range p.ready {
@@ -128,16 +164,28 @@ func (p *poller) reportEvents(events []unix.EpollEvent) {
 
 // Watch reports the given epoll events of descriptor to watcher, in place of any earlier ones.
 func (l *Loop) Watch(descriptor int, events uint32, watcher Watcher) error {
-	p := &l.poller
+	return l.poller.addWatcher(descriptor, events, registration{watcher, l.poller.epoll})
+}
+
+// WatchPaced is Watch for a source of new requests. While the loop is paced, its events wait for the next tick.
+func (l *Loop) WatchPaced(descriptor int, events uint32, watcher Watcher) error {
+	l.poller.hasPacedWatcher.Store(true)
+	return l.poller.addWatcher(descriptor, events, registration{watcher, l.poller.pacedEpoll})
+}
+
+func (p *poller) addWatcher(descriptor int, events uint32, added registration) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.watchers == nil {
+		return net.ErrClosed
+	}
 	operation := unix.EPOLL_CTL_ADD
-	if p.watchers[int32(descriptor)] != nil {
+	if _, exists := p.watchers[int32(descriptor)]; exists {
 		operation = unix.EPOLL_CTL_MOD
 	}
-	err := p.setEvents(operation, descriptor, events)
+	err := setEvents(added.epoll, operation, descriptor, events)
 	if err == nil {
-		p.watchers[int32(descriptor)] = watcher
+		p.watchers[int32(descriptor)] = added
 	}
 	return err
 }
@@ -147,8 +195,10 @@ func (l *Loop) Unwatch(descriptor int) {
 	p := &l.poller
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	_ = p.setEvents(unix.EPOLL_CTL_DEL, descriptor, 0) // fails only if it is not watched
-	delete(p.watchers, int32(descriptor))
+	if removed, exists := p.watchers[int32(descriptor)]; exists {
+		_ = setEvents(removed.epoll, unix.EPOLL_CTL_DEL, descriptor, 0) // fails only if it is not watched
+		delete(p.watchers, int32(descriptor))
+	}
 }
 
 // GetPolledAt returns an instant before which all events have been reported.

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Timer posts a job at a time, up to a millisecond late. Unlike a runtime timer, setting it wakes no thread.
+// Timer posts a job at a time. Unlike with a runtime timer, a job that sets it wakes no thread.
 type Timer struct {
 	loop    *Loop
 	job     func()
@@ -49,7 +49,7 @@ func (t *Timer) Stop() {
 func (l *Loop) queueDueTimers(now time.Time) {
 	for len(l.timers) > 0 && !l.timers[0].dueAt.After(now) {
 		if timer := heap.Pop(&l.timers).(*Timer); timer.isFlush {
-			l.flushes = append(l.flushes, job{run: timer.job})
+			l.queueFlush(timer.job)
 		} else {
 			l.jobs = append(l.jobs, job{run: timer.job})
 		}

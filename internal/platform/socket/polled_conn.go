@@ -65,7 +65,7 @@ func (c *PolledConn) IsDisconnected() bool {
 }
 
 func (c *PolledConn) watchEvents(events uint32) error {
-	return c.poller.loop.Watch(c.descriptor, events, c)
+	return c.poller.loop.WatchPaced(c.descriptor, events, c)
 }
 
 // TryRead reads without waiting, and returns 0 and nil if there is no input. destination is not empty.
