@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
+	"github.com/corvane/certkv/internal/cli/backup/objectstore"
 	"github.com/corvane/certkv/internal/cli/pipeline"
 	"github.com/corvane/certkv/internal/cluster/body"
 )
@@ -56,6 +57,15 @@ func (r *Repository) buildIndex(ctx context.Context) (_ *bodyIndex, err error) {
 func (x *bodyIndex) close() {
 	_ = x.database.Close() // Its content is discarded.
 	_ = os.RemoveAll(x.directory)
+}
+
+func (x *bodyIndex) listObjects(includesRetired bool) (objects []objectstore.Object) {
+	for _, indexed := range x.packs {
+		if includesRetired || !indexed.isRetired {
+			objects = append(objects, indexed.Object)
+		}
+	}
+	return objects
 }
 
 func (x *bodyIndex) loadTables(ctx context.Context) error {

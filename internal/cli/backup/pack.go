@@ -56,6 +56,24 @@ func (r *Repository) listPacks(ctx context.Context) (packs []*pack, retirements 
 	return packs, retirements, err
 }
 
+// checkPacks fails if the repository has lost one of the needed packs.
+func (r *Repository) checkPacks(ctx context.Context, needed []objectstore.Object) error {
+	objects, err := r.store.List(ctx, packsDirectory)
+	if err != nil {
+		return err
+	}
+	sizes := make(map[string]int64, len(objects))
+	for _, object := range objects {
+		sizes[object.Name] = object.Size
+	}
+	for _, expected := range needed {
+		if sizes[expected.Name] != expected.Size {
+			return fmt.Errorf("object %s was deleted or truncated during the run", expected.Name)
+		}
+	}
+	return nil
+}
+
 func (r *Repository) retirePacks(ctx context.Context, packNames []string) (retirement string, err error) {
 	retirement = path.Join(retirementsDirectory, generateName())
 	return retirement, r.createDocument(ctx, retirement, packNames)

@@ -67,6 +67,9 @@ func (r *Repository) Prune(ctx context.Context, keepCount int) (*PruneSummary, e
 		return nil, err
 	}
 	if count := meter.failureCount.Load(); count > 0 {
+		if err := r.checkPacks(ctx, index.listObjects(true)); err != nil {
+			return nil, fmt.Errorf("%w, probably by another prune: %w", ErrBusy, err)
+		}
 		return nil, fmt.Errorf("nothing was deleted, because the backups to keep have %d missing or damaged values; "+
 			"run `certkv backup verify` on each, make a new backup, and delete those that stay damaged", count)
 	}

@@ -51,7 +51,7 @@ func TestPackLostDuringTheRunLeavesTheBackupResumable(t *testing.T) {
 			_, err = f.tryBackup(&Repository{lossyStore{f.repository.store, func(createdName string) error {
 				return losePack(filepath.Join(f.directory, createdName), filepath.Join(f.directory, earlier[0].Name))
 			}}, f.repository.options}, values)
-			require.ErrorContains(t, err, "deleted or truncated during the backup")
+			require.ErrorContains(t, err, "deleted or truncated during the run")
 
 			ids, err := f.repository.listIDs(t.Context())
 			require.NoError(t, err)
@@ -92,4 +92,21 @@ func TestRestoreInPartsRequiresAnID(t *testing.T) {
 	f.createBackup(map[string]string{"a": "1"})
 	_, err := f.repository.Restore(t.Context(), f.cluster, RestoreOptions{Part: 1, PartCount: 2})
 	require.ErrorContains(t, err, "requires the backup's id")
+}
+
+func TestOverlappingPruneIsNotReportedAsDamage(t *testing.T) {
+	for operationCount, isInterrupted := 0, true; isInterrupted; operationCount++ {
+		f := newFixture(t)
+		f.createBackup(map[string]string{"kept": "1", "deleted": strings.Repeat("x", 1000)})
+		f.createBackup(map[string]string{"kept": "1"})
+		isInterrupted = false
+		store := &interruptedStore{Store: f.repository.store, remainingCount: operationCount, interrupt: func() error {
+			isInterrupted = true
+			_, err := f.repository.Prune(t.Context(), 1)
+			return err
+		}}
+		if _, err := (&Repository{store, f.repository.options}).Prune(t.Context(), 1); err != nil {
+			require.NotContains(t, err.Error(), "damaged", "operation %d", operationCount)
+		}
+	}
 }

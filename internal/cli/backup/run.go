@@ -80,7 +80,7 @@ func (r *Repository) Run(ctx context.Context, cluster Cluster, id string, part i
 	if err := cmp.Or(run.copyKeys(ctx, tenants), run.uploader.finish(), run.chunks.uploader.finish()); err != nil {
 		return nil, err
 	}
-	if err := run.checkPacks(ctx); err != nil {
+	if err := r.checkPacks(ctx, slices.Concat(run.index.listObjects(false), run.uploader.packs, run.chunks.uploader.packs)); err != nil {
 		return nil, err
 	}
 	run.manifest.Chunks = run.chunks.chunks
@@ -95,30 +95,6 @@ func (r *Repository) Run(ctx context.Context, cluster Cluster, id string, part i
 		return nil, fmt.Errorf("object %s was written, but the repository lacks it", backup.getManifestName(part))
 	}
 	return new(run.meter.buildSummary(id)), nil
-}
-
-// checkPacks fails if the repository has lost a pack that the manifest may depend on.
-func (p *partRun) checkPacks(ctx context.Context) error {
-	objects, err := p.index.repository.store.List(ctx, packsDirectory)
-	if err != nil {
-		return err
-	}
-	sizes := make(map[string]int64, len(objects))
-	for _, object := range objects {
-		sizes[object.Name] = object.Size
-	}
-	needed := slices.Concat(p.uploader.packs, p.chunks.uploader.packs)
-	for _, earlier := range p.index.packs {
-		if !earlier.isRetired {
-			needed = append(needed, earlier.Object)
-		}
-	}
-	for _, expected := range needed {
-		if sizes[expected.Name] != expected.Size {
-			return fmt.Errorf("object %s was deleted or truncated during the backup", expected.Name)
-		}
-	}
-	return nil
 }
 
 func (p *partRun) copyKeys(ctx context.Context, tenants []*wire.Tenant) error {
