@@ -47,7 +47,8 @@ func newAPICommand[Client interface{ Close() }](
 	flags.StringVar(&target.ClusterDirectory, "cluster-dir", "", "directory of a local cluster (environment: "+discovery.ClusterDirectoryVariable+"; default: that of make up)")
 	flags.StringVar(&target.TokenFile, "token-file", "", "file with the token (default: the value of "+target.GetTokenVariable()+", or the local cluster's)")
 	flags.StringVar(&target.AuthorityFile, "ca-file", "", "PEM certificates to trust for HTTPS (environment: "+discovery.AuthorityFileVariable+")")
-	flags.DurationVar(&target.RetryTimeout, "retry-timeout", 15*time.Second, "how long to retry a request, up to 50s; 0 makes one attempt")
+	// The default exceeds the stall timeout, so that a silent gateway is followed by another.
+	flags.DurationVar(&target.RetryTimeout, "retry-timeout", 30*time.Second, "how long to retry a request, up to 50s; 0 makes one attempt")
 	isJSON := flags.Bool("json", false, "write the result as JSON")
 	command.MarkFlagsMutuallyExclusive("endpoints", "cluster-dir")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
