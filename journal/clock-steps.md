@@ -31,3 +31,9 @@ reads get 503 from 1 s after it until then.
 - The simulation failed 2 of 60 seeds, because it took `expires_at` for the earliest end of a key. Those puts used to be refused. It now takes the earlier of that and the call's time plus the TTL.
 - Expiry was not the only user of the wall clock. TLS would refuse every peer on a node that is over 30 days behind its certificate, so a node now verifies as of that certificate's issue at the earliest.
   A clock beyond the certificates' end still disconnects its node, because the alternative is to accept expired certificates.
+
+## Whether a group's time caused two void benchmarks
+
+Two runs of 0.1.0 each reported about 700 wrong answers, and an offset of the generator's clock reproduces such counts as wrong expiry times. The other suspect was a group's time
+that falls behind during a stall. On 33f4980, a preload of 150,000 keys with TTLs ran through pauses of all nodes for 3, 4, 7 and 3 s, and had no wrong answer (one run).
+`TestPausesAndStallsOfAllNodesKeepGroupTime` finds none on the current code, with disk stalls too. Its first version also held gateways to the reply limit while they were paused for 12 s.
