@@ -163,11 +163,6 @@ func newRestoreCommand() *cobra.Command {
 	var options backup.RestoreOptions
 	command := newCopyCommand("restore REPOSITORY [ID]", "Restore all tenants, one tenant or a prefix, by default from the newest backup", expectOptionalBackupID,
 		existingOpener, &backup.Options{}, func(call *adminCall, repository *backup.Repository, cluster backup.Cluster) error {
-			for _, name := range []string{"tenant", "prefix", "into"} { // An unset shell variable must not widen the restore.
-				if flag := call.command.Flag(name); flag.Changed && flag.Value.String() == "" {
-					return fmt.Errorf("--%s is empty; expected a value, or no such flag", name)
-				}
-			}
 			options.BackupID = getOptionalBackupID(call.arguments)
 			return show(call, func(table *display.Table, summary *backup.RestoreSummary) {
 				addBackupSummary("restored")(table, &summary.Summary)

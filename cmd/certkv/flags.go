@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 // byteSize is a flag value such as 1048576, 64MiB or 2TB.
@@ -88,7 +90,7 @@ func (t *unixTime) String() string { return "" }
 func (t *unixTime) Set(text string) error {
 	seconds, err := strconv.ParseInt(text, 10, 64)
 	if instant, timeErr := time.Parse(time.RFC3339, text); timeErr == nil {
-		seconds, err = instant.Unix(), nil
+		seconds, err = instant.Add(time.Second-1).Unix(), nil
 	}
 	if err != nil || seconds <= 0 {
 		return errors.New("expected Unix seconds or a time such as 2030-01-31T12:00:00Z")
@@ -109,4 +111,22 @@ func (v keyVersion) Set(text string) error {
 	}
 	*v.target = &parsed
 	return nil
+}
+
+// refuseEmptyFlags keeps an unset shell variable from selecting a default, such as another tenant or cluster.
+func refuseEmptyFlags(command *cobra.Command, _ []string) (err error) {
+	// For these flags, the empty string is a value, or cannot change what a command acts on.
+	permitted := []string{
+		"advertise", "ca-file", "content-type", "control", "delimiter", "end", "metadata", "start", "start-after", "title",
+	}
+	if command.Name() != "restore" {
+		permitted = append(permitted, "prefix")
+	}
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		list, isList := flag.Value.(pflag.SliceValue)
+		if (flag.Value.String() == "" && flag.Value.Type() == "string" || isList && len(list.GetSlice()) == 0) && !slices.Contains(permitted, flag.Name) {
+			err = fmt.Errorf("--%s is empty; expected a value, or no such flag", flag.Name)
+		}
+	})
+	return err
 }

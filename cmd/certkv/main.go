@@ -47,7 +47,7 @@ func getExitStatus(err error) int {
 func newRootCommand(arguments []string) *cobra.Command {
 	root := &cobra.Command{
 		Use: "certkv", Short: "A replicated key-value store with certified writes", Version: release.GetVersion(),
-		SilenceUsage: true, SilenceErrors: true,
+		SilenceUsage: true, SilenceErrors: true, PersistentPreRunE: refuseEmptyFlags,
 	}
 	addGroup(root, "Keys", newPutCommand(), newGetCommand(), newHeadCommand(), newCopyKeyCommand(), newRenewExpiryCommand(), newDeleteCommand(), newDeletePrefixCommand(),
 		newListCommand(),

@@ -17,8 +17,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/internal/cli/display"
@@ -73,7 +71,7 @@ func spoolInput(ctx context.Context, input io.Reader, name, keyPrefix string) (s
 		return nil, err
 	}
 	output := bufio.NewWriterSize(file, bufferBytes)
-	text := transform.NewReader(bufio.NewReaderSize(fileutil.NewCancelableReader(ctx, input), bufferBytes), unicode.BOMOverride(transform.Nop))
+	text := decodeText(bufio.NewReaderSize(fileutil.NewCancelableReader(ctx, input), bufferBytes))
 	// The wrapper hides ReadFrom, with which the writer would bypass its buffer.
 	_, err = io.Copy(struct{ io.Writer }{output}, text)
 	if err = cmp.Or(err, output.Flush()); err != nil {
