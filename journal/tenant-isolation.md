@@ -350,3 +350,20 @@ One run each, as the flood's rate and the others' get / put p99 in ms:
 | 0.95 and 1.06 | 87,800/s; 10.3 / 45 | 14,000/s; 12.7 / 40 | 276/s; 14.9 / 50 |
 
 The second row is promising for small requests, but misses the others' limit in all three columns. It needs a quiet machine to decide.
+
+## Stalls are not congestion
+
+Floods stayed at their minimum rate because the store stalled without them: see [heap-prefaulting.md](heap-prefaulting.md). With that fixed, on 6 server cores of a busy machine, the others at 4,000/s and runs alternating:
+
+| change | with | without | kept |
+|---|---|---|---|
+| Cycles of 1 ms in place of 4 during a backlog: refusal p50 / p99 in ms at twice saturation, and useful throughput (one pair) | 6.9 / 15.8; 67% | 12.0 / 32.8; 71% | yes |
+| Under congestion a list call weighs 4 times as much: others' get p99 in ms, and pages per second | 9.0, 7.9; 1,060, 1,202 | 9.1, 9.5; 1,536, 1,271 | yes |
+| The same with a weight of 7 (one pair) | 8.2; 910 | 10.5; 1,498 | no |
+| A gentler decrease, and growth that accelerates (`experiments/gateway/accelerating-rate-growth.patch`): rates of floods of 1 KiB puts; of `small` | 6,289, 4,816, 7,877; 31,874, 29,209, 26,680 | 5,163, 7,657, 4,482; 29,238, 29,312, 30,995 | no |
+| An integral controller that aims at 1% of slow lookups (`integral-rate-control.patch`), before the stalls were fixed, on 5 cores | 3,336, 3,820; 24,162, 24,147 | 3,518, 3,921; 23,764, 23,670 | no |
+
+Both patches apply to 6027dd0. The runs with a list weight also had the accelerating growth. **Wrong guess:** that the controller's shape held floods back. A log of its windows showed real queueing at those rates.
+
+**The share throttled `dominant`.** One slow window limited the top tenant below its offered rate, and its backlog kept the gateway congested: p99 went from about 15 ms to 200 ms.
+Limiting now starts only if the mean of the last second is congested too.

@@ -98,3 +98,16 @@ That may explain some isolated runs with a get p99 near 100 ms, but not all: one
 So this design's bound is about 75 µs, where 2x needs about 58. Going below it needs fewer replicas that apply, or no reverse index. Neither was built:
 their bounds were measured at 1.1x each on `writes`. Followers could also commit batches of half a memtable, which Pebble sorts and does not insert. That was not tried,
 because much smaller batches already lengthened the tail ([index-cpu.md](index-cpu.md)).
+
+## A margin for slow disks
+
+With rounds of 24 ms, put p99 is 35 to 40 ms, so 10 ms more in the disks fails the limit. Rounds are now also short while over 1% of the small writes of the last second took 22 ms longer than their interval.
+The runs are on separate machines. "Paired" means both variants at once, on 3 server cores each, with the sides swapped each time.
+
+| option | result |
+|---|---|
+| Always 16 ms | `writes` at 10,000/s: put p99 of 30.6, 29.7 and 33.0 ms against 43.8, 37.9 and 37.6. But in four paired runs it cost 8 to 13% on `writes` at 7,000/s, and 11 to 15% on `mixed` at 8,000/s. So a round takes about 6 ms of CPU time. |
+| Short while 0.5% take 18 ms longer | `large` at 9,000/s: nearly always short, 3,517, 3,910 and 3,484 operations per CPU-second against 3,979, 4,151 and 3,824, and no better put p99. |
+| Short while 1% take 22 ms longer (chosen) | `large` at 6,000/s with 8 ms added to each log sync: put p99 of 46.3, 46.1 and 117 ms (23% steal time) against 57.9, 54.8 and 63.5, at medians of 3,197 and 3,098 operations per CPU-second. Without the delay: 48.1, 42.2 and 48.6 ms against 61.2, 88.6 and 44.3, at 3,244 and 3,340, with up to 21% steal time. |
+
+The margin is 8 ms of sustained delay. A single stall still delays the puts of its own round.
