@@ -156,3 +156,9 @@ Alternating on a quiet 32-core VM, the import took 391, 381 and 404 ms before, a
 
 The median ratio is 1.45, but the two undisturbed runs with the fastest native import give 1.6, so **the target is not met reliably**. What remains is four passes over a text
 3 times the size of the values (line feeds, quotes, decoding and the checkpoint's checksum), all before the first put. Overlapping or dropping the checksum would save about 6 ms, by estimate.
+
+## A checkpoint is only a hint
+
+A continued import skipped keys that it had not written: the checkpoint matched another directory with equal names, sizes and times, and a cluster that was restored with the same tokens.
+Hashing the files and recording the cluster would close these two cases, but not a rollback or a deletion. So the import now sends a HEAD for each finished key, and puts it again unless its hash, attributes and expiry match.
+An export that is continued on a restored cluster still keeps the records that it read from the first one.

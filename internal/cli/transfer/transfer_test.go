@@ -81,6 +81,7 @@ func (g *fakeGateway) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 		fmt.Fprint(writer, "{}")
 	default:
 		writer.Header().Set("ETag", `"1"`)
+		writer.Header().Set("Content-Type", "application/octet-stream")
 		writer.Header().Set("X-Content-Hash", body.Sum([]byte(g.values[key])).String())
 		writer.Header().Set("X-Content-Size", fmt.Sprint(len(g.values[key])))
 		fmt.Fprint(writer, g.values[key])
@@ -91,12 +92,6 @@ func (g *fakeGateway) refuseKey(key string) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.refusedKey = key
-}
-
-func (g *fakeGateway) clearValues() {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	clear(g.values)
 }
 
 func (g *fakeGateway) getValues() map[string]string {
@@ -305,18 +300,41 @@ func TestImportContinuesOnlySameContent(t *testing.T) {
 	for _, step := range []struct {
 		recordCount          int
 		expectedResumedCount int64
-	}{{70, 0}, {100, 60}, {100, 0}} {
-		gateway.clearValues()
+	}{{70, 0}, {100, 58}, {100, 0}} {
+		gateway.mutex.Lock()
+		delete(gateway.values, "k010") // as in a cluster that was restored
+		gateway.values["k020"] = "older"
+		gateway.mutex.Unlock()
+		gateway.putCount.Store(0)
 		summary, err := importText(t, tenant, checkpointDirectory, buildNumberedRecords(step.recordCount))
 		require.NoError(t, err)
 		require.Equal(t, step.expectedResumedCount, summary.ResumedCount)
 		require.Equal(t, int64(step.recordCount), summary.ResumedCount+summary.KeyCount)
+		require.Equal(t, summary.KeyCount, gateway.putCount.Load())
 		expected := map[string]string{}
-		for index := int(step.expectedResumedCount); index < step.recordCount; index++ {
+		for index := range step.recordCount {
 			expected[fmt.Sprintf("k%03d", index)] = fmt.Sprint("v", index)
 		}
 		require.Equal(t, expected, gateway.getValues())
 	}
+}
+
+func TestContinuedImportPutsAFileThatChangedWithoutItsSizeAndTime(t *testing.T) {
+	gateway, tenant := startGateway(t)
+	options := ImportOptions{Options: newOptions(t.TempDir()), CheckpointDirectory: t.TempDir()}
+	importRelease := func(content, refusedKey string) error {
+		for _, name := range []string{"a", "b"} {
+			path := filepath.Join(options.Path, name)
+			require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+			require.NoError(t, os.Chtimes(path, time.Unix(1, 0), time.Unix(1, 0)))
+		}
+		gateway.refuseKey(refusedKey)
+		_, err := Import(t.Context(), tenant, options)
+		return err
+	}
+	require.ErrorContains(t, importRelease("1", "b"), "1 of 2 keys are imported")
+	require.NoError(t, importRelease("2", ""))
+	require.Equal(t, map[string]string{"a": "2", "b": "2"}, gateway.getValues())
 }
 
 func TestImportDirectoryStaysInsideTree(t *testing.T) {
