@@ -69,7 +69,7 @@ func TestBatchedOperationsHaveTheirOwnResults(t *testing.T) {
 		{412, "PUT /v1/keys/a\r\nif-none-match: *|v"},
 		{409, "DELETE /v1/keys/a\r\nX-Write-Deadline: none"},
 		{204, "DELETE /v1/keys/absent"},
-		{404, "GET /v1/keys/other\r\nAuthorization: Bearer " + otherToken},
+		{400, "GET /v1/keys/other\r\nAuthorization: Bearer " + otherToken},
 		{400, "DELETE /v1/keys/a\r\nIf-Match : 1"},
 		{400, "DELETE /v1/keys/a HTTP/1.1"},
 		{400, "GET /v1/keys"},

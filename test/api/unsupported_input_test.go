@@ -25,8 +25,19 @@ func TestWritesRefuseInputThatTheyCannotApply(t *testing.T) {
 	n.callNative(t, 400, "POST", "/key?from_key=key", "", "X-Content-Hash", strings.Repeat("0", 64))
 	n.call(t, 400, "DELETE", "/values/key?expiration_ttl=60", "")
 	n.call(t, 400, "DELETE", "/values/key", "", "X-Write-Deadline", "none")
-	for _, name := range []string{"X-Write-Deadline", "X-Content-Hash", "X-Metadata"} {
+	for _, name := range []string{"X-Write-Deadline", "X-Content-Hash", "X-Metadata", "Content-Digest", "Content-Range"} {
+		n.call(t, 400, "PUT", "/bulk", `[{"key": "key", "value": ""}]`, name, "0")
 		n.call(t, 400, "PUT", "/values/key", "", name, "0")
+	}
+	n.callNative(t, 400, "DELETE", "/key", "", "X-Content-Hash", strings.Repeat("0", 64))
+	n.call(t, 400, "PUT", "/bulk?expiration_ttl=1", `[{"key": "key", "value": ""}]`)
+	n.call(t, 400, "GET", "/keys?prefx=a", "")
+	form := "--b\r\nContent-Disposition: form-data; name=value\r\nContent-Transfer-Encoding: base64\r\n\r\naGk=\r\n--b--\r\n"
+	n.call(t, 400, "PUT", "/values/key", form, "Content-Type", "multipart/form-data; boundary=b")
+	for _, target := range []string{"/v1/admin/tenants/" + n.Name, "/client/v4/accounts/a/storage/kv/namespaces/" + n.Name} {
+		requireStatus(t, 400, newRequest(t, description.AdminToken, "DELETE", target, "", "Idempotency-Key", "a"))
+		requireStatus(t, 400, newRequest(t, description.AdminToken, "DELETE", target+"?prefix=a", ""))
+		requireStatus(t, 400, newRequest(t, description.AdminToken, "DELETE", target, `["key"]`))
 	}
 	require.Equal(t, version, n.callNative(t, 200, "GET", "/key", "").header.Get("ETag"))
 }

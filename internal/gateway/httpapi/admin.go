@@ -41,7 +41,10 @@ func (s *server) serveAdmin(ctx *httpserver.Exchange, operation *gateway.Operati
 	if err := authenticateAdmin(ctx, operation); err != nil {
 		return err
 	}
-	parameters := []string{"force"}
+	parameters, cacheHeaders := []string{"force"}, []string{"If-None-Match"}
+	if !ctx.IsGet() {
+		cacheHeaders = nil
+	}
 	switch string(path) {
 	case "/v1/admin/usage":
 		parameters = []string{"cursor", "limit"}
@@ -51,8 +54,13 @@ func (s *server) serveAdmin(ctx *httpserver.Exchange, operation *gateway.Operati
 		return s.serveScrapeTargets(ctx)
 	}
 	query, err := httpio.ParseQuery(ctx)
-	if err := cmp.Or(err, httpio.CheckParameters(query, parameters...)); err != nil {
+	if err := cmp.Or(err, httpio.CheckParameters(query, parameters...), httpio.CheckWriteHeaders(ctx, cacheHeaders...)); err != nil {
 		return err
+	}
+	if ctx.IsDelete() {
+		if err := httpio.RefuseBody(ctx, "POST /v1/keys to delete listed keys"); err != nil {
+			return err
+		}
 	}
 	content, err := httpio.ReadBody(ctx, maxAdminBodyBytes)
 	if err != nil {

@@ -37,7 +37,7 @@ func receiveBatch(ctx *httpserver.Exchange, operation *gateway.Operation) ([]bat
 	if !ctx.IsPost() {
 		return nil, httpio.RefuseMethod(ctx, http.MethodPost)
 	}
-	if err := httpio.RefuseWriteOptions(ctx); err != nil {
+	if err := httpio.RefuseOptions(ctx); err != nil {
 		return nil, err
 	}
 	ctx.SetTenantID(grant.Tenant.ID)

@@ -29,7 +29,7 @@ func serveWriteWithoutValue(ctx *httpserver.Exchange, operation *gateway.Operati
 			return err
 		}
 	}
-	if err := cmp.Or(httpio.RefuseBody(ctx, "PUT to store a value"), httpio.RefuseHeaders(ctx, "X-Content-Hash")); err != nil {
+	if err := cmp.Or(httpio.RefuseBody(ctx, "PUT to store a value"), httpio.CheckWriteHeaders(ctx, optionHeaders...)); err != nil {
 		return err
 	}
 	var result *wire.WriteResult

@@ -22,7 +22,7 @@ func serveDeletePrefix(ctx *httpserver.Exchange, operation *gateway.Operation, g
 	if err := cmp.Or(tenants.CheckWritable(grant), httpio.CheckParameters(query, "prefix", "all", "limit", "cursor"), err); err != nil {
 		return err
 	}
-	if err := cmp.Or(httpio.RefuseWriteOptions(ctx), httpio.RefuseBody(ctx, "POST to delete listed versions")); err != nil {
+	if err := cmp.Or(httpio.CheckWriteHeaders(ctx), httpio.RefuseBody(ctx, "POST to delete listed versions")); err != nil {
 		return err
 	}
 	if len(listQuery.Prefix) == 0 && query.Get("all") != "true" {
@@ -41,7 +41,7 @@ func serveDeletePrefix(ctx *httpserver.Exchange, operation *gateway.Operation, g
 
 func serveDeleteVersions(ctx *httpserver.Exchange, operation *gateway.Operation, grant clustermap.Grant, query url.Values) error {
 	// The versions give the effect of an idempotency key and a deadline.
-	if err := cmp.Or(tenants.CheckWritable(grant), httpio.CheckParameters(query), httpio.RefuseHeaders(ctx, "If-Match", "If-None-Match")); err != nil {
+	if err := cmp.Or(tenants.CheckWritable(grant), httpio.CheckParameters(query), httpio.CheckWriteHeaders(ctx, "Idempotency-Key", httpio.DeadlineHeader)); err != nil {
 		return err
 	}
 	source, _ := ctx.GetBody()

@@ -28,6 +28,9 @@ const (
 // the tenant's rate limit and quota do not apply.
 func authenticateTenant(ctx *httpserver.Exchange, operation *gateway.Operation) (clustermap.Grant, error) {
 	if ctx.IsBatched() {
+		if err := cmp.Or(httpio.RefuseHeader(ctx, "Authorization"), httpio.RefuseHeader(ctx, "X-Tenant-Id")); err != nil {
+			return clustermap.Grant{}, err
+		}
 		return operation.AcceptGrant(ctx.GetBatchGrant())
 	}
 	grant, err := operation.Authenticate(httpio.GetBearerToken(ctx))

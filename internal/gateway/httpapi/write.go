@@ -60,7 +60,7 @@ func writePutResult(ctx *httpserver.Exchange, upload *gateway.Upload, result *wi
 
 func serveDelete(ctx *httpserver.Exchange, operation *gateway.Operation, grant clustermap.Grant, key []byte) error {
 	options, err := parseWriteOptions(&ctx.Request.Header)
-	if err := cmp.Or(tenants.CheckWritable(grant), err); err != nil {
+	if err := cmp.Or(tenants.CheckWritable(grant), err, httpio.CheckWriteHeaders(ctx, optionHeaders...)); err != nil {
 		return err
 	}
 	ctx.SetStatusCode(http.StatusNoContent)

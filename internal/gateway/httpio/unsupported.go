@@ -1,7 +1,8 @@
 package httpio
 
 import (
-	"github.com/valyala/fasthttp"
+	"cmp"
+	"slices"
 
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
@@ -10,19 +11,33 @@ import (
 // DeadlineHeader carries the deadline of a native write.
 const DeadlineHeader = "X-Write-Deadline"
 
-// RefuseHeaders fails if the request has one of names. Ignoring it would apply a write that the sender meant to restrict.
-func RefuseHeaders(ctx *httpserver.Exchange, names ...string) error {
-	for _, name := range names {
-		if values := ctx.Request.Header.PeekAll(name); len(values) > 0 {
-			return apierror.Invalidf("header_unsupported", "%s is %.100q, but this route cannot apply it", name, values[0])
+// writeHeaders restrict a write or add to what it stores. Ignoring one would apply another write than the sender meant.
+var writeHeaders = []string{
+	"If-Match", "If-None-Match", "Idempotency-Key", DeadlineHeader, "X-Content-Hash", "Content-Digest", "Content-Range", "X-Metadata",
+}
+
+// CheckWriteHeaders refuses the writeHeaders that are not in supported.
+func CheckWriteHeaders(ctx *httpserver.Exchange, supported ...string) (err error) {
+	for _, name := range writeHeaders {
+		if err == nil && !slices.Contains(supported, name) {
+			err = RefuseHeader(ctx, name)
 		}
+	}
+	return err
+}
+
+// RefuseHeader fails if the request has the header.
+func RefuseHeader(ctx *httpserver.Exchange, name string) error {
+	if values := ctx.Request.Header.PeekAll(name); len(values) > 0 {
+		return apierror.Invalidf("header_unsupported", "the request has the header %s, which this route cannot apply", name)
 	}
 	return nil
 }
 
-// RefuseWriteOptions fails if a write of several keys has a header that applies to one.
-func RefuseWriteOptions(ctx *httpserver.Exchange) error {
-	return RefuseHeaders(ctx, fasthttp.HeaderIfMatch, fasthttp.HeaderIfNoneMatch, "Idempotency-Key", DeadlineHeader)
+// RefuseOptions fails if the request has a parameter, a fragment or one of writeHeaders.
+func RefuseOptions(ctx *httpserver.Exchange) error {
+	query, err := ParseQuery(ctx)
+	return cmp.Or(err, CheckParameters(query), CheckWriteHeaders(ctx))
 }
 
 // RefuseBody fails unless the body is empty. alternative names the request that takes one.

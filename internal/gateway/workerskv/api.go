@@ -4,6 +4,7 @@ package workerskv
 
 import (
 	"bytes"
+	"cmp"
 	"net/http"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
@@ -49,6 +50,9 @@ func (r *request) serve(path []byte) (err error) {
 	if r.grant, err = r.operation.Authenticate(r.token); err != nil {
 		return err
 	}
+	if err := r.checkWriteInput(); err != nil {
+		return err
+	}
 	switch r.route.resource {
 	case resourceNamespaces:
 		return r.serveNamespaces()
@@ -62,6 +66,19 @@ func (r *request) serve(path []byte) (err error) {
 		return err
 	}
 	return r.serveKeyRoute()
+}
+
+// checkWriteInput refuses what a write would otherwise ignore. decodeKey checks the parameters of a value's routes.
+func (r *request) checkWriteInput() error {
+	switch {
+	case r.getKind() != gateway.KindWrite:
+		return nil
+	case r.route.resource == resourceValue:
+		return httpio.CheckWriteHeaders(r.Exchange, "If-Match", "If-None-Match", "Idempotency-Key")
+	case r.route.resource == resourceNamespace && r.IsDelete():
+		return cmp.Or(httpio.RefuseOptions(r.Exchange), httpio.RefuseBody(r.Exchange, "POST bulk/delete to delete listed keys"))
+	}
+	return httpio.RefuseOptions(r.Exchange)
 }
 
 func (r *request) serveKeyRoute() error {

@@ -13,7 +13,6 @@ import (
 	"github.com/corvane/certkv/internal/encoding/kvjson"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
-	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/tenants"
 )
 
@@ -68,9 +67,6 @@ type writeDecoder func(*jsontext.Decoder) (gateway.BulkWrite, error)
 
 // writeMany answers a partial failure with an error status, because wrangler ignores unsuccessful_keys.
 func (r *request) writeMany(decode writeDecoder) error {
-	if err := httpio.RefuseWriteOptions(r.Exchange); err != nil {
-		return err
-	}
 	var writes []gateway.BulkWrite
 	err := r.decodeBody(maxBulkBodyBytes, func(text []byte) (err error) {
 		writes, err = decodeWrites(text, decode)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"mime"
 	"mime/multipart"
+	"slices"
 	"strings"
 
 	"github.com/corvane/certkv/internal/cluster/body"
@@ -50,7 +51,9 @@ func (r *request) readForm(contentType string) (upload *gateway.Upload, metadata
 		} else if err != nil {
 			return nil, nil, apierror.Invalidf("form_invalid", "the multipart body cannot be read: %.200v", err.Error())
 		}
-		switch name := part.FormName(); {
+		switch name, encoding := part.FormName(), strings.ToLower(part.Header.Get("Content-Transfer-Encoding")); {
+		case !slices.Contains([]string{"", "7bit", "8bit", "binary"}, encoding):
+			err = apierror.Invalidf("form_invalid", "form field %.100q has Content-Transfer-Encoding %.100q; expected unencoded bytes", name, encoding)
 		case name == "value" && upload == nil:
 			source.N = maxFormBytes
 			upload, err = r.readValuePart(part, length)

@@ -76,9 +76,8 @@ func (r *request) putValue() error {
 	key, keyErr := r.decodeKey()
 	attributes, expiryErr := r.parseExpiry()
 	options, optionsErr := httpio.ParseWriteOptions(&r.Request.Header)
-	headerErr := httpio.RefuseHeaders(r.Exchange, httpio.DeadlineHeader, "X-Content-Hash", "X-Metadata")
 	// Whatever can be refused without the value is refused before it takes memory.
-	err := cmp.Or(tenants.CheckWritable(r.grant), keyErr, expiryErr, optionsErr, headerErr, gateway.CheckQuota(r.tenant, options))
+	err := cmp.Or(tenants.CheckWritable(r.grant), keyErr, expiryErr, optionsErr, gateway.CheckQuota(r.tenant, options))
 	if err != nil {
 		return err
 	}
@@ -117,7 +116,7 @@ func newAttributes(ttlSeconds, expiresAt int64) gateway.Attributes {
 func (r *request) deleteValue() error {
 	key, keyErr := r.decodeKey()
 	options, optionsErr := httpio.ParseWriteOptions(&r.Request.Header)
-	if err := cmp.Or(tenants.CheckWritable(r.grant), keyErr, optionsErr, httpio.RefuseHeaders(r.Exchange, httpio.DeadlineHeader)); err != nil {
+	if err := cmp.Or(tenants.CheckWritable(r.grant), keyErr, optionsErr); err != nil {
 		return err
 	}
 	if err := r.operation.Delete(key, options); err != nil {
@@ -130,7 +129,7 @@ func (r *request) deleteValue() error {
 // listKeys relies on Operation.List never returning an empty page with a cursor, at which the SDKs would stop.
 func (r *request) listKeys() error {
 	query, err := httpio.ParseQuery(r.Exchange)
-	if err != nil {
+	if err := cmp.Or(err, httpio.CheckParameters(query, "prefix", "limit", "cursor", "start_after")); err != nil {
 		return err
 	}
 	listQuery, err := httpio.ParseListQuery(query)
