@@ -82,7 +82,7 @@ func (s *Store) updateChecksum(batch *pebble.Batch, checkedKinds []byte) (err er
 			err = visitHashes(s.DB, key, value, addReplaced)
 		case pebble.InternalKeyKindSet:
 			added[string(key)] = hashRecord(key, value)
-			if lastKey, isKnown := s.lastCheckedKeys[key[0]]; isKnown && string(key) > lastKey {
+			if string(key) > s.lastCheckedKeys[key[0]] {
 				s.lastCheckedKeys[key[0]] = string(key) // It replaces nothing, which saves a read per entry of an index group.
 			} else {
 				err = stored.visitHash(key, addReplaced)
