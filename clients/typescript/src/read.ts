@@ -104,6 +104,15 @@ export function parseExpiry(unixSeconds: number | string | null): Date | null {
   return unixSeconds ? new Date(1000 * Number(unixSeconds)) : null;
 }
 
+/** Standard fetch returns a header's UTF-8 as one character per byte. Some edge runtimes have decoded it already. */
+function decodeHeaderText(value: string | null): string | null {
+  try {
+    return value && decodeURIComponent(value.replace(/[%\x80-\xff]/g, (byte) => `%${byte.charCodeAt(0).toString(16)}`));
+  } catch {
+    return value;
+  }
+}
+
 export function parseHead<Metadata>(key: string, headers: Headers): Head<Metadata> {
   const version = headers.get("ETag")?.match(/"(\d+)"/)?.[1];
   const hash = headers.get("X-Content-Hash");
@@ -117,7 +126,7 @@ export function parseHead<Metadata>(key: string, headers: Headers): Head<Metadat
     hash,
     size: Number(size),
     expiresAt: parseExpiry(headers.get("X-Expires-At")),
-    contentType: headers.get("Content-Type"),
+    contentType: decodeHeaderText(headers.get("Content-Type")),
     metadata: JSON.parse(headers.get("X-Metadata") ?? "null") as Metadata | null,
   };
 }

@@ -96,6 +96,13 @@ test("keys are copied, renewed, grouped and deleted by prefix", async () => {
   assert.deepEqual(await collectKeys(client, {}), ["source"]);
 });
 
+test("a content type in UTF-8 is returned as text", async () => {
+  const client = await createTenantClient();
+  const contentType = "text/plain; name=é%41";
+  await client.put("k", "", { contentType: Buffer.from(contentType).toString("latin1") });
+  assert.equal((await client.head("k"))?.contentType, contentType);
+});
+
 test("values and their attributes round-trip", async () => {
   const client = await createTenantClient();
   const metadata = { title: "café 🙂", tags: [1, 2] };
