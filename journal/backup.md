@@ -82,6 +82,9 @@ The plain copy is `dd bs=4M conv=fsync` of one file with as many bytes; for a re
 | restore | 1.4 to 2.4 s | 7.0 to 9.1 s |
 | three plain copies | 1.4 to 1.9 s | 0.3 to 0.4 s |
 
+With the deployment's sizes (`large`, 8,000 values, 732 MiB; 6 cores for the nodes and 10 in all), a backup took 1.55, 0.90 and 0.84 s against plain copies of 0.88, 0.83 and 0.80 s,
+and a restore into a new cluster 2.61, 2.23 and 2.90 s against 1.40, 1.35 and 2.34 s for three. Both are within the goal of 2.
+
 Small values are bound by one request each. Every backup lists all keys. It writes about 35 bytes for each that has changed since its base.
 At the default limits, beside 3,000 requests/s, the p99 of small gets rose by 9 to 46% in five pairs of runs, with a median of 24%.
 

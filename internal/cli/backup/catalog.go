@@ -55,7 +55,9 @@ func (o *RestoreOptions) selectTenants(backup *Backup, saved []*wire.Tenant) ([]
 		if len(selected) == 0 {
 			return nil, fmt.Errorf("backup %s has no tenant %q", backup.ID, o.Tenant)
 		}
-		selected[0].Name = cmp.Or(o.TargetTenant, o.Tenant)
+		if name := cmp.Or(o.TargetTenant, o.Tenant); name != o.Tenant {
+			selected[0].Name, selected[0].Title = name, "" // Titles are unique too.
+		}
 	}
 	return selected, nil
 }
@@ -85,8 +87,9 @@ func (o *RestoreOptions) matchTenants(ctx context.Context, cluster Cluster, sele
 }
 
 // restoreCatalog prepares the cluster for the keys, and maps the ids of the selected tenants to their ids in it.
-func (r *Repository) restoreCatalog(ctx context.Context, cluster Cluster, backup *Backup, options *RestoreOptions) (map[uint64]uint64, error) {
-	saved, directory, err := r.readCatalog(ctx, backup)
+func (r *restoreRun) restoreCatalog(ctx context.Context, backup *Backup) (map[uint64]uint64, error) {
+	cluster, options := r.cluster, &r.RestoreOptions
+	saved, directory, err := r.repository.readCatalog(ctx, backup)
 	if err != nil {
 		return nil, err
 	}
@@ -97,12 +100,12 @@ func (r *Repository) restoreCatalog(ctx context.Context, cluster Cluster, backup
 	switch { // The old versions must be passed before a token or a key exists.
 	case err != nil:
 	case current.ClusterID != saved.ClusterID:
-		if err = cluster.Admin.RaiseGeneration(ctx, saved.Generation+1); err == nil && options.Tenant == "" {
+		if err = r.raiseVersions(ctx, saved.Generation+1); err == nil && options.Tenant == "" {
 			err = restoreSettings(ctx, cluster, &saved.Settings)
 		}
 	case slices.ContainsFunc(directory.Tenants, func(tenant *wire.Tenant) bool { return targetIDs[tenant.Id] != tenant.Id }):
 		// Another id may route to an index group with lower versions.
-		err = cluster.Admin.RaiseGeneration(ctx, current.Generation)
+		err = r.raiseVersions(ctx, current.Generation)
 	}
 	if err == nil {
 		var created []*wire.TenantDelta
@@ -124,6 +127,18 @@ func (r *Repository) restoreCatalog(ctx context.Context, cluster Cluster, backup
 	return targetIDs, err
 }
 
+// raiseVersions outlasts the client's retries, because the cluster first discards the copy of a range move in progress.
+func (r *restoreRun) raiseVersions(ctx context.Context, generation uint64) error {
+	const maxAttemptCount = 10
+	for attempt := 1; ; attempt++ {
+		err := r.cluster.Admin.RaiseGeneration(ctx, generation)
+		if attempt == maxAttemptCount || !hasErrorCode(err, "unavailable") {
+			return err
+		}
+		r.meter.printMessage("waiting: %v", err)
+	}
+}
+
 // restoreSettings omits the pause of collection, which concerned the disks of the old cluster.
 func restoreSettings(ctx context.Context, cluster Cluster, saved *admin.Settings) error {
 	_, err := cluster.Admin.UpdateSettings(ctx, admin.UpdateSettingsRequest{
@@ -135,7 +150,7 @@ func restoreSettings(ctx context.Context, cluster Cluster, saved *admin.Settings
 
 // restoreTokens follows the keys, so that the clients of the old cluster find no key absent.
 func (r *restoreRun) restoreTokens(ctx context.Context, backup *Backup) error {
-	_, directory, err := r.index.repository.readCatalog(ctx, backup)
+	_, directory, err := r.repository.readCatalog(ctx, backup)
 	if err != nil {
 		return err
 	}

@@ -63,11 +63,12 @@ type RestoreSummary struct {
 
 type restoreRun struct {
 	RestoreOptions
-	cluster   Cluster
-	targetIDs map[uint64]uint64
-	index     *bodyIndex
-	meter     *meter
-	summary   RestoreSummary
+	repository *Repository
+	cluster    Cluster
+	targetIDs  map[uint64]uint64
+	index      *bodyIndex
+	meter      *meter
+	summary    RestoreSummary
 }
 
 type plannedPut struct {
@@ -91,9 +92,9 @@ func (r *Repository) Restore(ctx context.Context, cluster Cluster, options Resto
 	if err != nil {
 		return nil, err
 	}
-	run := &restoreRun{RestoreOptions: options, cluster: cluster, meter: r.startMeter()}
+	run := &restoreRun{RestoreOptions: options, repository: r, cluster: cluster, meter: r.startMeter()}
 	defer run.meter.stop()
-	if run.targetIDs, err = r.restoreCatalog(ctx, cluster, backup, &options); err != nil {
+	if run.targetIDs, err = run.restoreCatalog(ctx, backup); err != nil {
 		return nil, err
 	}
 	if run.index, err = r.buildIndex(ctx); err != nil {

@@ -32,7 +32,8 @@ type driver struct {
 	revision uint64
 	record   *wire.MoveRecord
 	// frozenAt is when this driver asked the source to freeze, if it did.
-	frozenAt time.Time
+	checkedEpoch uint64
+	frozenAt     time.Time
 }
 
 // finishMove returns nil or ErrCanceled once the record says that the move has finished.
@@ -116,11 +117,27 @@ func (d *driver) copyChunks(ctx context.Context, target *wire.MoveProgress, isLa
 		if err != nil || isLast(chunk) {
 			return target, err
 		}
-		if index.HasMoreHeads(chunk) && !d.options.Clock.Sleep(ctx, headChunkPause) {
-			return nil, ctx.Err()
+		if index.HasMoreHeads(chunk) {
+			if err := d.pauseCopy(ctx); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return target, nil
+}
+
+// pauseCopy fails if a route repair has replaced the move, so that a restore does not wait for a useless copy.
+func (d *driver) pauseCopy(ctx context.Context) error {
+	if !d.options.Clock.Sleep(ctx, headChunkPause) {
+		return ctx.Err()
+	}
+	if epoch := d.options.Maps.Get().Epoch; epoch != d.checkedEpoch {
+		if revision, _, err := d.options.Store.LoadMoveState(ctx); err == nil && revision != d.revision {
+			return fmt.Errorf("the move record has revision %d, expected %d", revision, d.revision)
+		}
+		d.checkedEpoch = epoch
+	}
+	return nil
 }
 
 // exportChunk returns a chunk on which two replicas of the source agree.
