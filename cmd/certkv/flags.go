@@ -119,7 +119,7 @@ func refuseEmptyFlags(command *cobra.Command, _ []string) (err error) {
 	permitted := []string{
 		"advertise", "ca-file", "content-type", "control", "delimiter", "end", "metadata", "start", "start-after", "title",
 	}
-	if command.Name() != "restore" {
+	if command.Name() == "list" || command.Name() == "export" {
 		permitted = append(permitted, "prefix")
 	}
 	command.Flags().Visit(func(flag *pflag.Flag) {

@@ -10,7 +10,7 @@ func TestEmptyFlagSelectsNoDefault(t *testing.T) {
 	for _, arguments := range [][]string{
 		{"delete-prefix", "--all", "--token-file"}, {"delete-prefix", "--all", "--endpoints"}, {"delete", "key", "--cluster-dir"},
 		{"restore", "repository", "--tenant"}, {"restore", "repository", "--prefix"}, {"restore", "repository", "--into"},
-		{"range", "move", "--group", "2", "--tenant"}, {"cluster", "down", "--dir"}, {"put", "key", "--file"},
+		{"range", "move", "--group", "2", "--tenant"}, {"cluster", "down", "--dir"}, {"put", "key", "--file"}, {"import", "site", "--prefix"},
 	} {
 		root := newRootCommand(nil)
 		root.SetArgs(append(arguments, ""))
