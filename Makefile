@@ -14,8 +14,9 @@ DIST_DIRECTORY = dist
 DIST_PATH = $(DIST_DIRECTORY)/$(DIST_NAME)
 LINTER_VERSION = 2.15.0
 LINTER = .tools/golangci-lint-$(LINTER_VERSION)
+PEERS_MODULE = scripts/measure/peers
 
-.PHONY: build install up down test test-typescript test-clients fault-test simulate lint generate dist clean
+.PHONY: build install up down test test-peers test-typescript test-clients fault-test simulate lint generate dist clean
 
 build:
 	$(GO_BUILD) -o bin/certkv ./cmd/certkv
@@ -37,6 +38,9 @@ test:
 	@scripts/require-command.sh "$$(go env CC)" gcc libc6-dev
 	CGO_ENABLED=1 go test -race $(TEST_FLAGS) ./...
 
+test-peers:
+	go test -C $(PEERS_MODULE) ./...
+
 test-typescript: build
 	@scripts/require-command.sh npm nodejs npm
 	cd clients/typescript && npm ci --no-audit --no-fund && npm test
@@ -57,6 +61,7 @@ lint: $(LINTER)
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}' ./...)); test -z "$$unformatted" || { echo "not formatted by gofmt: $$unformatted"; exit 1; }
 	go vet ./...
 	$(LINTER) run ./...
+	cd $(PEERS_MODULE) && '$(CURDIR)/$(LINTER)' run ./...
 
 $(LINTER):
 	@mkdir -p .tools
