@@ -1,4 +1,4 @@
-"""Scenarios in which the store, or one tenant's share of it, is offered more than it can serve."""
+"""Scenarios in which the store is offered more than it can serve."""
 
 import statistics
 import time
@@ -70,13 +70,6 @@ def measure_floods(options):
 
 def measure_other_floods(options):
     compare_floods(options, ["25m-uncached-get", "1k-get", "1k-put", "1m-get", "256k-put", "list"])
-
-
-def measure_busy_tenant(options):
-    """Measures `small` with 61% of the requests from one tenant, which stays within its share."""
-    with Cluster(options, "busy") as cluster:
-        workload = cluster.write_workload("small", key_count=200_000 // options.key_divisor, tenant_count=1000, tenant_zipf=2)
-        cluster.print_with_share_delays("busy-tenant", workload, [20_000, 30_000, 45_000])
 
 
 def measure_overload(options):

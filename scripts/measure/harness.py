@@ -13,8 +13,18 @@ SERVER_CORES = os.environ.get("SERVER_CORES", "0-7")
 GENERATOR_CORES = os.environ.get("GENERATOR_CORES", "8-19")
 SPARE_CORES = os.environ.get("SPARE_CORES", "20-31")
 ALL_CORES = ",".join((SERVER_CORES, GENERATOR_CORES, SPARE_CORES))
-SHARE_DELAYS_METRIC = "certkv_gateway_share_delays_total"
 ROLES = ("gateway", "control", "storage")
+
+
+def add_common_arguments(parser):
+    parser.add_argument("--binary", type=os.path.abspath, required=True, help="certkv; also the load generator")
+    parser.add_argument("--work-directory", type=pathlib.Path, required=True)
+    parser.add_argument("--port", type=int, default=13000, help="first port; up to 2000 ports are used")
+    parser.add_argument("--key-divisor", type=int, default=1, help="divides the key counts, for a trial")
+
+
+def read_workload(name):
+    return json.loads((WORKLOAD_DIRECTORY / f"{name}.json").read_text())
 
 
 def start_pinned(cores, *arguments):
@@ -43,7 +53,6 @@ def get_latency(measurement, class_name, statistic="p99_ms"):
 
 
 def preload_workloads(cluster, *workloads):
-    """Preloads one workload after another, because a tenant beside others gets only its share."""
     for workload in workloads:
         wait_for_output(cluster.start_preload(workload))
 
@@ -97,12 +106,6 @@ class Cluster:
             return json.loads(send_request(connection, self.read_description()["admin_token"], method, f"/v1/admin/{path}",
                                            content and json.dumps(content)) or "null")
 
-    def count_share_delays(self):
-        """Returns how often the gateway has delayed a tenant that was over its share."""
-        with contextlib.closing(self.connect()) as connection:
-            metrics = send_request(connection, self.read_description()["admin_token"], "GET", "/metrics").decode()
-        return sum(int(float(line.split()[1])) for line in metrics.splitlines() if line.startswith(SHARE_DELAYS_METRIC))
-
     def restart_gateway(self, *arguments, scheme="http"):
         self.run_command("stop-node", "gateway-0")
         description = self.read_description()
@@ -122,7 +125,7 @@ class Cluster:
 
     def write_workload(self, base_name, name=None, **overrides):
         """Writes workloads/base_name.json with overrides, and returns the new file's path."""
-        workload = json.loads((WORKLOAD_DIRECTORY / f"{base_name}.json").read_text()) | overrides
+        workload = read_workload(base_name) | overrides
         workload["tenant_count"] = min(workload["tenant_count"], workload["key_count"])
         path = self.directory / f"{name or base_name}.json"
         path.write_text(json.dumps(workload))
@@ -143,13 +146,6 @@ class Cluster:
     def print_measurements(self, label, workload, rates, *flags, **settings):
         for measurement in wait_for_measurements(self.start_bench(workload, rates, *flags, **settings)):
             print(label, format_measurement(measurement), flush=True)
-
-    def print_with_share_delays(self, label, workload, rates):
-        """Also shows whether the fair share limited a tenant during the measurements."""
-        preload_workloads(self, workload)
-        preload_count = self.count_share_delays()
-        self.print_measurements(label, workload, rates)
-        print(f"{label} share_delays={self.count_share_delays() - preload_count}", flush=True)
 
 
 def format_measurement(measurement):
