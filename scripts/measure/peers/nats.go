@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
+	"time"
 
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
@@ -14,6 +16,7 @@ import (
 const (
 	natsConnectionCount = 4
 	natsBucket          = "entries"
+	natsRetryDelay      = 200 * time.Millisecond
 	// A server's name is its client port, so that the name of the leader gives its address.
 	natsConfig = `server_name: "%[1]d"
 listen: "127.0.0.1:%[1]d"
@@ -99,7 +102,12 @@ func (s natsStore) getValue(ctx context.Context, key string, _ *bytes.Buffer) ([
 	return entry.Value(), nil
 }
 
+// putValue repeats a put that the leader refuses because its queue is full.
 func (s natsStore) putValue(ctx context.Context, key string, value []byte) error {
-	_, err := s.bucket.Put(ctx, key, value)
-	return err
+	for ; ; time.Sleep(natsRetryDelay) {
+		_, err := s.bucket.Put(ctx, key, value)
+		if refusal, ok := errors.AsType[*jetstream.APIError](err); !ok || refusal.Code != http.StatusTooManyRequests {
+			return err
+		}
+	}
 }
