@@ -10,7 +10,6 @@ import (
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/platform/buffer"
-	"github.com/corvane/certkv/internal/storage/reconcile"
 )
 
 const (
@@ -22,6 +21,9 @@ const (
 	maxMemoryWait       = 2 * time.Second
 	// A repair fetch that waits this long for the limit is deferred, so that it tries another source and does not time out.
 	maxRepairWait = 500 * time.Millisecond
+	// repairReadCostBytes is charged for each body that a repair reads. Small bodies would otherwise take all of a disk's
+	// operations, even at the minimum rate. See journal/repair-rate.md.
+	repairReadCostBytes = 16 << 10
 )
 
 // Attachments holds the bodies of a response until Release.
@@ -58,7 +60,7 @@ func (s *Service) FetchBodies(ctx context.Context, request *wire.FetchBodiesRequ
 		}
 	}
 	response := &wire.FetchBodiesResponse{Sizes: sizes}
-	if request.IsRepair && bodyCount > 0 && !s.sourceLimiter.TryWait(ctx, byteCount+bodyCount*reconcile.BodyOverheadBytes, maxRepairWait) {
+	if request.IsRepair && bodyCount > 0 && !s.sourceLimiter.TryWait(ctx, byteCount+bodyCount*repairReadCostBytes, maxRepairWait) {
 		for index, size := range sizes {
 			if size >= 0 {
 				sizes[index] = wire.SizeDeferred

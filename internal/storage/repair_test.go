@@ -237,6 +237,16 @@ func TestRepairRateIsLimitedAtBothEnds(t *testing.T) {
 	}
 }
 
+func TestRepairRateLimitsTheReadsOfSmallBodies(t *testing.T) {
+	const readsPerSecond = 1000
+	c := newTestCluster(t, 3)
+	c.putBodies(5*readsPerSecond, 16, 2)
+	c.setSettings(&wire.Settings{RepairBytesPerSecond: readsPerSecond * 16 << 10})
+	startTime := c.now
+	require.True(t, isDone(c.nodes[1].reconcileOne()))
+	require.InDelta(t, 5, c.now.Sub(startTime).Seconds(), 1.5)
+}
+
 func TestOrderWaitsForMembership(t *testing.T) {
 	c := newTestCluster(t, 4)
 	c.nodes[4].exchangeHeartbeat(c.buildOrders(1)...)
