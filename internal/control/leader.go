@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -10,6 +11,7 @@ import (
 	adminapi "github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/cluster/routing"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/admin"
 	"github.com/corvane/certkv/internal/control/rangemove"
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/control/scheduler"
@@ -17,8 +19,10 @@ import (
 )
 
 const (
-	fencePollInterval = 100 * time.Millisecond
-	broadcastTimeout  = 3 * time.Second
+	maxMoveAttemptCount = 4
+	moveRetryDelay      = time.Second
+	fencePollInterval   = 100 * time.Millisecond
+	broadcastTimeout    = 3 * time.Second
 )
 
 // leader connects a LeaderTerm to the node. It implements admin.Leader.
@@ -166,6 +170,13 @@ func (l *leader) MoveRange(ctx context.Context, span *wire.Span, groupID uint32,
 		move = l.Mover.AdoptSpan
 	}
 	err := move(ctx, span, groupID)
+	// A failover in either group cancels a move. One that keeps failing, as on a damaged replica, must end its request.
+	for attemptCount := 1; err != nil && !isLossAccepted && !errors.Is(err, rangemove.ErrInvalidMove) && pace.Sleep(ctx, moveRetryDelay); attemptCount++ {
+		if attemptCount == maxMoveAttemptCount {
+			return fmt.Errorf("%w %d times: %s", admin.ErrMoveFailed, attemptCount, err.Error())
+		}
+		err = move(ctx, span, groupID)
+	}
 	if errors.Is(err, rangemove.ErrInvalidMove) {
 		return root.Refuse(root.ReasonInvalid, "%v", err)
 	}

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
-	"math"
 	"net/http"
 	"time"
 
@@ -21,24 +20,16 @@ const (
 	adminSeedSize   = 32
 	reconcileTarget = "/v1/admin/reconcile"
 	moveTarget      = "/v1/admin/ranges/move"
-	// A move that fails by itself, as on a damaged replica, must end.
-	maxMoveRenewalCount = 3
 )
 
 // workTimeouts has the admin requests whose duration grows with the data.
 var workTimeouts = map[string]time.Duration{reconcileTarget: 24 * time.Hour, moveTarget: 24 * time.Hour}
 
-// getMaxRenewalCount returns how often a request gets a new deadline because its work was interrupted, as by a change of
-// the root leader. That is only for work which the cluster also starts by itself, and which is thus harmless at any time.
-func getMaxRenewalCount(request *wire.AdminRequest) int {
+// isResumable reports whether a request gets a new deadline whenever its work is interrupted, as by a change of the
+// root leader. That is only for work which the cluster also starts by itself, and which is thus harmless at any time.
+func isResumable(request *wire.AdminRequest) bool {
 	var move admin.MoveRangeRequest
-	switch {
-	case request.Target == reconcileTarget:
-		return math.MaxInt
-	case request.Target == moveTarget && json.Unmarshal(request.Body, &move) == nil && !move.AcceptLoss:
-		return maxMoveRenewalCount
-	}
-	return 0
+	return request.Target == reconcileTarget || request.Target == moveTarget && json.Unmarshal(request.Body, &move) == nil && !move.AcceptLoss
 }
 
 // CallAdmin forwards a request of the admin API to the root leader. No attempt of a change starts after the deadline.
@@ -52,15 +43,14 @@ func (o *Operation) CallAdmin(request *wire.AdminRequest) (*wire.AdminResponse, 
 	}
 	call, deadline, mayHaveApplied := o.gateway.Router.NewAdminCall(), o.deadline, false
 	call.WorkTimeout = workTimeouts[request.Target]
-	for renewalCount := 0; ; {
+	for {
 		response, err := call.Attempt(request, deadline)
 		if err == nil {
 			return response, nil
 		}
 		if rpc.Classify(err).Code == rpc.CodeUnknown {
 			mayHaveApplied = request.Method != http.MethodGet
-			if renewalCount < getMaxRenewalCount(request) {
-				renewalCount++
+			if isResumable(request) {
 				deadline = time.Now().Add(answerTimeout)
 			}
 		}

@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"testing"
@@ -12,7 +13,7 @@ import (
 	"github.com/corvane/certkv/test/testcluster"
 )
 
-func TestLongRangeMoveOutlastsItsRootLeader(t *testing.T) {
+func TestLongRangeMoveOutlastsInterruptionsOfTheRootLeader(t *testing.T) {
 	testcluster.RequireFullSuite(t)
 	runScenario(t, func(s *scenario) {
 		s.startLoad()
@@ -28,9 +29,17 @@ func TestLongRangeMoveOutlastsItsRootLeader(t *testing.T) {
 		result := make(chan error, 1)
 		go func() { result <- moveTenant(groups[0]) }()
 		time.Sleep(12 * time.Second)
-		for _, group := range s.GetStatus().Groups {
-			if group.Kind == admin.GroupRoot {
-				killNodes(s, group.Leader)()
+		for range 5 {
+			s.WaitUntil("the root group has a leader", func(ctx context.Context) error {
+				return s.Admin.Call(ctx, http.MethodGet, "/v1/admin/settings", nil, nil)
+			})
+			time.Sleep(time.Second) // The gateway repeats the move.
+			for _, group := range s.GetStatus().Groups {
+				if group.Kind == admin.GroupRoot && group.Leader != "" {
+					resume := pauseNodes(s, group.Leader) // A restarted one could not rejoin the remaining voters.
+					time.Sleep(3 * time.Second)
+					resume()
+				}
 			}
 		}
 		restartTarget()

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"encoding/hex"
+	"errors"
 	"net/http"
 
 	api "github.com/corvane/certkv/client/admin"
@@ -32,6 +33,9 @@ func listRanges(c *call) (int, any, error) {
 	return http.StatusOK, list, nil
 }
 
+// ErrMoveFailed is the error of Leader.MoveRange that a gateway must not retry. A part of the span may have moved.
+var ErrMoveFailed = errors.New("the range move failed")
+
 func moveRange(c *call) (int, any, error) {
 	var request api.MoveRangeRequest
 	if err := c.decodeBody(&request); err != nil {
@@ -41,7 +45,11 @@ func moveRange(c *call) (int, any, error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	return http.StatusNoContent, nil, c.leader.MoveRange(c.Context(), span, request.GroupID, request.AcceptLoss)
+	err = c.leader.MoveRange(c.Context(), span, request.GroupID, request.AcceptLoss)
+	if errors.Is(err, ErrMoveFailed) {
+		return 0, nil, &httpError{http.StatusGatewayTimeout, "outcome_unknown", err.Error()}
+	}
+	return http.StatusNoContent, nil, err
 }
 
 func (c *call) parseSpan(request api.MoveRangeRequest) (*wire.Span, error) {
