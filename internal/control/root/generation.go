@@ -42,7 +42,7 @@ func (t *transaction) startGeneration() {
 	t.Header.MinGroupId = uint32(generation * groupIDsPerGeneration)
 	t.Header.LastTenantSerial = max(t.Header.LastTenantSerial, generation<<generationTenantShift)
 	t.Header.TenantVersion = max(t.Header.TenantVersion, generation<<generationTenantShift)
-	t.requestRouteRepair(generation << wire.GenerationNumberShift, false)
+	t.requestRouteRepair(generation<<wire.GenerationNumberShift, false)
 	for groupID := range t.Map.Groups {
 		t.editGroup(groupID).IsUnconfirmed = groupID != clustermap.RootGroupID
 	}
