@@ -554,7 +554,7 @@ The factors for small gets rose partly because the p99 without a flood fell, fro
 Operations per CPU-second in alternating runs at fixed rates, on 8 cores of an otherwise idle machine.
 
 The first pair has the checks of I10 to I16 and the old request path, in runs of 10 s. The medians fell by 2% and 10%, but both lie within the range of 33f4980,
-and the gateway's and the storage nodes' times moved as much as the control nodes'. So the budget of 5% is neither shown nor refuted on `writes`.
+and the gateway's and the storage nodes' times moved as much as the control nodes'. So the budget of 5% is neither shown nor refuted on `writes`. [safety-cost.md](safety-cost.md) has a later comparison.
 
 | workload, keys, rate | 33f4980 | c528874 |
 |---|---|---|
