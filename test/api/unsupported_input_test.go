@@ -41,3 +41,12 @@ func TestWritesRefuseInputThatTheyCannotApply(t *testing.T) {
 	}
 	require.Equal(t, version, n.callNative(t, 200, "GET", "/key", "").header.Get("ETag"))
 }
+
+func TestCopiesApplyTheirOwnMetadata(t *testing.T) {
+	n := createNamespace(t)
+	n.callNative(t, 200, "PUT", "/source", "value")
+	for _, query := range []string{"from_key=source", "from_hash=" + n.callNative(t, 200, "GET", "/source", "").header.Get("X-Content-Hash")} {
+		n.callNative(t, 200, "POST", "/copy?"+query, "", "X-Metadata", `"`+query+`"`)
+		require.Equal(t, `"`+query+`"`, n.callNative(t, 200, "GET", "/copy", "").header.Get("X-Metadata"))
+	}
+}

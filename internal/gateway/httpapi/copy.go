@@ -16,6 +16,8 @@ import (
 	"github.com/corvane/certkv/internal/gateway/tenants"
 )
 
+var copyHeaders = append([]string{"X-Metadata"}, optionHeaders...)
+
 // serveWriteWithoutValue serves a copy (POST) or the renewal of an expiry (PATCH).
 func serveWriteWithoutValue(ctx *httpserver.Exchange, operation *gateway.Operation, grant clustermap.Grant, key []byte, query url.Values) error {
 	attributes, attributesErr := parseAttributes(&ctx.Request.Header, query)
@@ -29,7 +31,7 @@ func serveWriteWithoutValue(ctx *httpserver.Exchange, operation *gateway.Operati
 			return err
 		}
 	}
-	if err := cmp.Or(httpio.RefuseBody(ctx, "PUT to store a value"), httpio.CheckWriteHeaders(ctx, optionHeaders...)); err != nil {
+	if err := cmp.Or(httpio.RefuseBody(ctx, "PUT to store a value"), httpio.CheckWriteHeaders(ctx, copyHeaders...)); err != nil {
 		return err
 	}
 	var result *wire.WriteResult
