@@ -6,6 +6,7 @@ Some findings were reproduced on real processes, and others come from reading.
 
 Most findings lay between two mechanisms, such as a recovery command that erased the evidence of a rollback. The tenth round, of `2a2389e..e547031`, was the first to find no loss, wrong answer or leak between tenants.
 It only read. The [eleventh](#the-eleventh-round) also injected faults, and found seven, all in the backup tool, the clients and the HTTP layer.
+The [twelfth](#the-twelfth-round) found four, of which three lay in or beside those fixes.
 
 | round | kind | finding | state |
 |---|---|---|---|
@@ -74,9 +75,17 @@ It only read. The [eleventh](#the-eleventh-round) also injected faults, and foun
 | 11 | wrong | a tenant that was moved, deleted and restored in one cluster got lower versions: an old ETag gave 304 for other content, and a stale If-Match committed. | fixed |
 | 11 | wrong | with a delimiter, a start_after inside a group omitted that group, or repeated it and its cursor forever. | fixed |
 | 11 | wrong | a put by hash got 404 for a live key's value during a range move (1 of 1,522). | fixed |
-| 11 | wrong | it also got 404 while storage nodes were paused or restarting (24 of 10,643 on `0e809a8`). The caller then uploads the value. | open |
+| 11 | wrong | it also got 404 while storage nodes were paused or restarting (24 of 10,643 on `0e809a8`). The caller then uploads the value. | fixed |
 | 11 | operator | `restore` took an empty id for the newest backup, its parts could choose different backups, and `import` skipped keys by the local clock (the last two from reading). | fixed |
-| 11 | operator | a prune that overlapped another reported intact backups as damaged (4 of 231), and deleted nothing. | open |
+| 11 | operator | a prune that overlapped another reported intact backups as damaged (4 of 231), and deleted nothing. | fixed |
+| 12 | loss | the deletion of a tenant or namespace ignored Idempotency-Key, so a repeat deleted the recreated one. That of a namespace also ignored `?prefix=` and a body, a bulk put `?expiration_ttl=`, and a batch a frame's own token. | fixed |
+| 12 | loss | an empty --token-file, --endpoints or --cluster-dir selected the environment's, so `delete-prefix --all` emptied another tenant. `import` merged two UTF-16 keys with unpaired surrogates. | fixed |
+| 12 | loss | a continued import succeeded without writing keys: 215 of 2,000 for another directory with equal sizes and times, and 246 on a cluster rebuilt with `restore --tokens`. | fixed |
+| 12 | loss | the route repair that a failed restore left pending ended the suspension of a salvaged group, with no new generation and no pause of collection, which protects the bodies of lost keys. | open |
+| 12 | outage | the fix for ignored headers refused X-Metadata on a copy or put by hash, which failed imports. | open |
+| 12 | outage | a restore that creates a tenant waited for the running range move, and failed if that outlasted its retries (4 of 5 restores around one move of about 250,000 keys). | fixed |
+| 12 | operator | `restore --into` copied the namespace's title, `import` accepted an empty --prefix, and the TypeScript client read a UTF-8 Content-Type as Latin-1. | fixed |
+| 12 | API | concurrent renames give two namespaces one title, `X-Metadata: null` is stored and returned, and a Range whose end exceeds 64 bits gets 416. | open |
 | simulation | loss | a replica that installed an unconfirmed snapshot of a leader without references supplies the second list, so collection deletes live bodies (simulation seed 216); the same copy confirms exports, drops and purges. | fixed |
 | simulation | loss | damage that a leader suffers between the snapshot gate's scrub and a snapshot (the scan plus 10 s) is copied to a replica that counts as independent (simulation seed 183). | fixed |
 | simulation | outage | with 3 voters, one wrong replica and another that needs a snapshot leave no majority of digests, so the group refuses until an operator acts (docs/guarantees.md). | limit |
@@ -84,7 +93,7 @@ It only read. The [eleventh](#the-eleventh-round) also injected faults, and foun
 
 ## The eleventh round
 
-It read the request paths of `33f4980..897f00c`, and then the fixes up to `0e809a8`. No fresh audit has followed it.
+It read the request paths of `33f4980..897f00c`, and then the fixes up to `0e809a8`.
 
 On local clusters, 24 clients each kept an exact model of one prefix. They mixed puts, copies and puts by hash that then deleted their source, renewals at the instant of expiry,
 prefix deletes, lists and pipelined gets. Collection and range moves ran continuously, and gateways and control nodes had caches of 1 MiB.
@@ -112,3 +121,30 @@ Two changes of tests were reviewed:
 - `requireNoFailedAttempt` was weaker than the promise. Any overlapping write excused any failure after the response's header, also of a small value, by a timeout, or during the put that created the value.
   Now the server must have ended a value above 128 KiB, and that value must have been replaced, deleted or expired during the attempt. Its five scenarios pass.
 - `8a10e7e` is strict enough. The simulation accepts a missing file only from a put on a process whose files were removed, and that put gets no receipt.
+
+## The twelfth round
+
+It read the eleventh round's fixes, both clients, the batch and Workers KV routes, import, export, restore and the command line at `b011ae0`, and repeated its reproductions on the fixes of the first three findings.
+Of storage and consensus it read only a few recent changes. No fresh audit has followed it.
+
+These runs had exact models, and gave no wrong answer:
+
+| target | faults | checked operations |
+|---|---|--:|
+| the eleventh round's workload, with duplicates that replace stored copies | 48 restores among 76 moves; 18 kills, pauses and wipes | 79,428 |
+| usage, lists, versions and repeats under an Idempotency-Key, on 8,000 keys | 46 restores among 60 moves; 26 kills of control nodes | 72,613 |
+| the same on 300,000 keys | 5 restores around one move | 26,786 |
+| the TypeScript client's batches, ranges, resumed gets, copies and prefix deletes | 856 connections truncated at a random byte | 5,616 |
+
+636 keys with unusual names, content types and metadata came back equal from an export and from a backup.
+
+Random faults did not find the fault in the restore's route repair. It needs an operator's sequence: a damaged group, a restore that fails, and then the salvage.
+The repair had assumed that whoever requests it has recorded the loss. Two other findings were fixes that listed the known cases (refused headers, empty flags); their replacements list what is permitted.
+
+Wrong guesses: that an abandoned move counts keys twice or loses stored results, that `import` takes an expiry in milliseconds for an expired key, and that it accepts the empty output of a failed export.
+
+No change of an existing test in `897f00c..b011ae0` hides a fault:
+
+- `037572b` only narrows the accepted truncations. It takes the first write with the value's hash as its source, and ignores renewals, so it is exact only while a workload puts each streamed value once per key and does not renew it.
+- The tests of the page cache were deleted with it. The test of duplicates now compacts before it compares sizes, so it no longer bounds their disk use between compactions.
+- The history checker's exemptions apply only to new operations. A renewed key is judged by its gets and renewals alone, so its restored value is not compared.
