@@ -82,10 +82,10 @@ The [twelfth](#the-twelfth-round) found four, of which three lay in or beside th
 | 12 | loss | an empty --token-file, --endpoints or --cluster-dir selected the environment's, so `delete-prefix --all` emptied another tenant. `import` merged two UTF-16 keys with unpaired surrogates. | fixed |
 | 12 | loss | a continued import succeeded without writing keys: 215 of 2,000 for another directory with equal sizes and times, and 246 on a cluster rebuilt with `restore --tokens`. | fixed |
 | 12 | loss | the route repair that a failed restore left pending ended the suspension of a salvaged group, with no new generation and no pause of collection, which protects the bodies of lost keys. | open |
-| 12 | outage | the fix for ignored headers refused X-Metadata on a copy or put by hash, which failed imports. | open |
+| 12 | outage | the fix for ignored headers refused X-Metadata on a copy or put by hash, which failed imports. | fixed |
 | 12 | outage | a restore that creates a tenant waited for the running range move, and failed if that outlasted its retries (4 of 5 restores around one move of about 250,000 keys). | fixed |
 | 12 | operator | `restore --into` copied the namespace's title, `import` accepted an empty --prefix, and the TypeScript client read a UTF-8 Content-Type as Latin-1. | fixed |
-| 12 | API | concurrent renames give two namespaces one title, `X-Metadata: null` is stored and returned, and a Range whose end exceeds 64 bits gets 416. | open |
+| 12 | API | concurrent renames give two namespaces one title, the TypeScript client cannot put a non-ASCII Content-Type, `X-Metadata: null` is stored and returned, and a Range whose end exceeds 64 bits gets 416. | open |
 | simulation | loss | a replica that installed an unconfirmed snapshot of a leader without references supplies the second list, so collection deletes live bodies (simulation seed 216); the same copy confirms exports, drops and purges. | fixed |
 | simulation | loss | damage that a leader suffers between the snapshot gate's scrub and a snapshot (the scan plus 10 s) is copied to a replica that counts as independent (simulation seed 183). | fixed |
 | simulation | outage | with 3 voters, one wrong replica and another that needs a snapshot leave no majority of digests, so the group refuses until an operator acts (docs/guarantees.md). | limit |
