@@ -70,6 +70,9 @@ func (d *driver) sealGroups(ctx context.Context) ([]*claim, error) {
 		return nil, err
 	}
 	for _, group := range claims {
+		if d.record.IsWithoutLoss && group.Recovery.IsSuspended { // The assignment would end the suspension, with the loss unrecorded.
+			return nil, errors.Join(fmt.Errorf("group %d has lost log entries", group.groupID), d.startGeneration(ctx))
+		}
 		if highest := max(group.Progress.GetNumber(), group.Recovery.SealNumber); group.Recovery.SealNumber != number {
 			d.record.Number = max(highest, number)
 			return nil, errors.Join(fmt.Errorf("group %d has move number %d, expected less than %d", group.groupID, highest, number), d.saveRecord(ctx, nil))

@@ -90,6 +90,23 @@ func TestGroupServesNoKeyBetweenALossAndTheRepair(t *testing.T) {
 	require.Greater(t, result.Version, uint64(firstRepairNumber))
 }
 
+func TestRepairForARestoreRecordsTheLossOfASuspendedGroup(t *testing.T) {
+	e := startEnvironment(t)
+	e.preloadKeys(t, 1)
+	state, err := (&wire.MoveRecord{Number: 1, IsWithoutLoss: true}).MarshalVT()
+	require.NoError(t, errors.Join(err, e.SaveMoveState(e.ctx, e.revision, state, nil), e.Hosts[2].RemoveReplica(firstGroup)))
+	for _, host := range e.Hosts[:2] {
+		require.NoError(t, host.Replica(firstGroup).DeclareLost([]uint32{3}))
+	}
+	require.False(t, e.isOwner(t, firstGroup, makeKey(0)))
+
+	mover := e.newMover(Policy{})
+	require.ErrorIs(t, mover.ResumeMove(e.ctx), errRepairIncomplete)
+	require.EqualValues(t, 1, wire.GetGeneration(e.Maps.Get().Epoch))
+	require.NoError(t, mover.ResumeMove(e.ctx))
+	require.True(t, e.isOwner(t, firstGroup, makeKey(0)))
+}
+
 func TestUnownedSpanWaitsForAnOperator(t *testing.T) {
 	e := startEnvironment(t)
 	e.preloadKeys(t, 20)
