@@ -62,5 +62,5 @@ func isHeadOf(encodedHead []byte, upload *Upload) bool {
 // isStoreRoundNear reports whether a lookup could outlast the wait for the next round of stores.
 func (o *Operation) isStoreRoundNear() bool {
 	pacing, now := &o.gateway.Loop.Pacing, time.Now()
-	return pacing.IsPaced() && pacing.GetStoreTime(now).Sub(now) < 2*pace.LookupInterval
+	return pacing.IsPaced() && pacing.GetStoreTime(now).Sub(now) < 2*pace.PollInterval
 }

@@ -192,7 +192,7 @@ func (l *Loop) pollForJobs(uintptr) (isDone bool) {
 		return true
 	}
 	l.blockedUntil = l.timers.getNextTime(now.Add(time.Hour))
-	if nextTickAt := l.tickAt.Add(pace.LookupInterval); !l.poller.isNested && nextTickAt.Before(l.blockedUntil) {
+	if nextTickAt := l.tickAt.Add(pace.PollInterval); !l.poller.isNested && nextTickAt.Before(l.blockedUntil) {
 		l.blockedUntil = nextTickAt
 	}
 	// Most timers are stopped, so an earlier expiry is kept: it costs one empty turn.
@@ -202,13 +202,13 @@ func (l *Loop) pollForJobs(uintptr) (isDone bool) {
 	return false
 }
 
-// advanceTick precedes a poll, and reports whether that is the first one of its pace.LookupInterval.
+// advanceTick precedes a poll, and reports whether that is the first one of its pace.PollInterval.
 func (l *Loop) advanceTick(now time.Time) (isTick bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.blockedUntil = time.Time{}
-	if isTick = now.Sub(l.tickAt) >= pace.LookupInterval; isTick {
-		l.tickAt = pace.RoundDown(now, pace.LookupInterval)
+	if isTick = now.Sub(l.tickAt) >= pace.PollInterval; isTick {
+		l.tickAt = pace.RoundDown(now, pace.PollInterval)
 	}
 	return isTick
 }

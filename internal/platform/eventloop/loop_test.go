@@ -27,7 +27,7 @@ func TestTasksLoseNoWakeup(t *testing.T) {
 	const taskCount, roundCount = 300, 200
 	loop := startLoop(t)
 	var sentCount atomic.Int64
-	batcher := NewScheduledBatcher(loop, func(now time.Time) time.Time { return pace.GetNextMultiple(now, pace.LookupInterval) }, func(events []*Event) {
+	batcher := NewScheduledBatcher(loop, func(now time.Time) time.Time { return pace.GetNextMultiple(now, pace.PollInterval) }, func(events []*Event) {
 		sentCount.Add(int64(len(events)))
 		for _, event := range events {
 			event.Set()

@@ -10,19 +10,17 @@ import (
 // The intervals of a paced node. A batch costs its destinations a wakeup and, for writes, an fsync, whatever its size.
 // They come from the latency limits: 10 ms for a get and 50 ms for a put.
 const (
-	Tick           = time.Millisecond
-	LookupInterval = 2 * Tick
+	Tick = time.Millisecond
+	// A gateway reads new requests, and sends their lookups, every PollInterval.
+	PollInterval = 2 * Tick
 
 	// A write round sends its stores at a multiple of its interval, and its commits CommitInterval later.
 	// Puts whose receipts arrive after that follow every CommitInterval. See journal/write-rounds.md.
 	writeInterval      = 24 * Tick
 	shortWriteInterval = 16 * Tick
-	// CommitInterval divides both, and is a multiple of LookupInterval, so commits share the messages of lookups.
+	// CommitInterval divides both, and is a multiple of PollInterval, so commits share the messages of lookups.
 	CommitInterval = 8 * Tick
 )
-
-// FullLookupCount is the size from which a round of lookups does not wait for LookupInterval.
-const FullLookupCount = 24
 
 const (
 	// Below this many requests per second, the cores are idle and batches would stay small.
