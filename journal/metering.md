@@ -46,3 +46,19 @@ Six control nodes and 4 gateways on one machine, with the sharded map, three run
 The sums were exact after 40,000 puts and 1,000,000 gets during which the root leader was killed, and after 50,000 more gets and a restart of every node.
 
 The busiest tenants come from the top 200 rows of each entry of the last minute, so their counts are lower bounds.
+
+## The stall every 6 s
+
+With the workloads' 40,000 tenants, `small` and `mixed` had a get p99 of 100 to 300 ms. A timeline of each process's CPU time, in slots of 230 ms, showed five control nodes that took
+300 to 450 ms each, every 6.2 s. The first guess was memtable flushes, but the period was that of the reports. It had gone unnoticed because most measurements used at most 4,000 tenants and lasted under 6 s.
+`BenchmarkRequestReports` also omits the store's checksum, which reads each record that an entry replaces.
+
+| change | CPU time of a root replica per entry |
+|---|---|
+| before | 300 to 450 ms, on a virtual machine with 5 server cores |
+| The leader sorts the rows, and the checksum reads them through one iterator. The two were not timed apart. | About 80 ms in a profile on that machine, and 55 ms on another. It was still 300 ms in the first minute after a restart, for an unknown reason. |
+| Gateways report one of 11 partitions of the tenants every 500 ms of the wall clock, and the leader merges for 250 ms. | 12 to 25 ms on a busy host, from the timeline. So the sum rises, but no backlog builds up. |
+
+Reporting quiet tenants less often would divide the work by about 8 (calculated). It was rejected, because a killed gateway would lose more than the documented 6 s of counts.
+One record per entry in place of one per tenant would remove most of the rest, but changes the stored format.
+Gateways whose clocks differ by over 250 ms share no entries, which costs log space and no counts.

@@ -111,7 +111,7 @@ func (b *reportBatch) commit(ctx context.Context, current *leader, planner *layo
 	if err := current.Propose(ctx, &root.Command{Kind: &root.Command_AddRequestCounts{AddRequestCounts: add}}); err != nil {
 		answer.err = rpc.Errorf(rpc.CodeUnknown, "add request counts: %v", err) // Each gateway repeats its report.
 	} else {
-		answer.layout = planner.UpdateLayout(time.Now(), b.sums.Rows, current.GetState().Map, tenants)
+		answer.layout = planner.AddRows(time.Now(), b.sums.Rows, current.GetState().Map, tenants)
 	}
 	for _, result := range b.results {
 		result <- answer

@@ -29,7 +29,7 @@ func TestRepeatedRequestReportCountsOnce(t *testing.T) {
 		return err
 	}
 	incarnation := c.gateway.Incarnation
-	require.Error(t, sendReport(time.Second, incarnation, 1, false)) // The leader keeps it in its batch.
+	require.Error(t, sendReport(metering.CommitInterval/5, incarnation, 1, false)) // The leader keeps it in its batch.
 	require.NoError(t, sendReport(testTimeout, incarnation, 1, true))
 	require.NoError(t, sendReport(testTimeout, incarnation, 2, true))
 	require.Error(t, sendReport(time.Second, incarnation+1, 1, true))

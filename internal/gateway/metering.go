@@ -11,11 +11,14 @@ import (
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
-const finalReportTimeout = 3 * time.Second
+const (
+	reportTimeout      = 10 * time.Second
+	finalReportTimeout = 3 * time.Second
+)
 
 func (g *Gateway) startMeter() {
 	g.meter = metering.NewMeter(g.Incarnation, func(ctx context.Context, report *wire.RequestReport) error {
-		layout, err := routing.CallLeader(ctx, g.Router, clustermap.RootGroupID, wire.ReportRequests, report, 2*metering.CommitInterval)
+		layout, err := routing.CallLeader(ctx, g.Router, clustermap.RootGroupID, wire.ReportRequests, report, reportTimeout)
 		if len(layout.GetCells()) > 0 {
 			g.affinityLayout.Store(layout)
 		}

@@ -12,19 +12,24 @@ import (
 
 const (
 	// CommitInterval is how long the root leader merges reports before it commits them as one entry.
-	CommitInterval = 5 * time.Second
+	CommitInterval = reportInterval / 2
+	// CycleLength is how often a gateway reports each tenant.
+	CycleLength = partitionCount * reportInterval
 	// TargetRowCount is the size at which a report or an entry stops growing.
 	TargetRowCount = 50_000
 
-	reportPause = time.Second
-	slotCount   = 1 << 16
+	// All gateways report the same partition of the tenants in each reportInterval of the wall clock. An entry with
+	// all tenants would occupy a core on each root replica for longer than a get may take.
+	reportInterval = 500 * time.Millisecond
+	partitionCount = 11
+	slotCount      = 1 << 16
 )
 
 // Meter holds the counts that a gateway has not yet delivered.
 type Meter struct {
 	// slots is indexed by the low bits of a tenant's serial number, so a request touches one cache line.
 	slots        *[slotCount]meterSlot
-	hasCounts    atomic.Bool
+	hasCounts    [partitionCount]atomic.Bool
 	evictedMutex sync.Mutex
 	evicted      Table // the rows whose slot another tenant took
 
@@ -34,6 +39,7 @@ type Meter struct {
 	reportMutex  sync.Mutex
 	pending      *wire.RequestReport // sent, and not acknowledged
 	lastSequence uint64
+	takenTurn    int64 // the last multiple of reportInterval whose partition has been taken
 	unreported   []Row // taken from the slots, and in no report yet
 }
 
@@ -58,8 +64,8 @@ func (m *Meter) Add(row Row) {
 	}
 	slot.row.Add(row.Counts)
 	slot.mutex.Unlock()
-	if !m.hasCounts.Load() {
-		m.hasCounts.Store(true)
+	if hasCounts := &m.hasCounts[row.TenantID%slotCount%partitionCount]; !hasCounts.Load() {
+		hasCounts.Store(true)
 	}
 }
 
@@ -71,9 +77,9 @@ func (m *Meter) evictRow(row Row) {
 	}
 }
 
-// ReportContinually delivers the counts until ctx ends. The leader's CommitInterval paces it.
+// ReportContinually delivers the counts until ctx ends.
 func (m *Meter) ReportContinually(ctx context.Context) {
-	for pace.Sleep(ctx, reportPause) {
+	for pace.Sleep(ctx, time.Until(pace.GetNextMultiple(time.Now(), reportInterval))) {
 		_, _ = m.deliverReport(ctx, false) // A failed report stays pending.
 	}
 }
@@ -88,7 +94,7 @@ func (m *Meter) Flush(ctx context.Context) error {
 }
 
 func (m *Meter) deliverReport(ctx context.Context, isUrgent bool) (hasReport bool, err error) {
-	report := m.prepareReport()
+	report := m.prepareReport(isUrgent)
 	if report == nil {
 		return false, nil
 	}
@@ -102,14 +108,14 @@ func (m *Meter) deliverReport(ctx context.Context, isUrgent bool) (hasReport boo
 }
 
 // prepareReport returns the pending report or else a new one, or nil if there are no counts.
-func (m *Meter) prepareReport() *wire.RequestReport {
+func (m *Meter) prepareReport(isComplete bool) *wire.RequestReport {
 	m.reportMutex.Lock()
 	defer m.reportMutex.Unlock()
 	if m.pending != nil {
 		return m.pending
 	}
-	if len(m.unreported) == 0 && m.hasCounts.Swap(false) {
-		m.unreported = m.takeRows()
+	if len(m.unreported) == 0 {
+		m.unreported = m.takeRows(isComplete)
 	}
 	if rowCount := min(len(m.unreported), TargetRowCount); rowCount > 0 {
 		m.lastSequence++
@@ -119,9 +125,27 @@ func (m *Meter) prepareReport() *wire.RequestReport {
 	return m.pending
 }
 
-// takeRows may return two rows for a tenant.
-func (m *Meter) takeRows() (rows []Row) {
-	for index := range m.slots {
+// takeRows takes the partitions that are due, or all if isComplete is set. It may return two rows for a tenant.
+func (m *Meter) takeRows(isComplete bool) (rows []Row) {
+	turn := time.Now().Round(reportInterval).UnixNano() / int64(reportInterval)
+	dueCount := turn - m.takenTurn
+	if m.takenTurn = turn; isComplete || dueCount < 0 || dueCount > partitionCount {
+		dueCount = partitionCount
+	}
+	for offset := range dueCount {
+		rows = m.takePartition(rows, uint64(turn-offset)%partitionCount)
+	}
+	m.evictedMutex.Lock()
+	defer m.evictedMutex.Unlock()
+	rows, m.evicted = append(rows, m.evicted.Rows...), Table{}
+	return rows
+}
+
+func (m *Meter) takePartition(rows []Row, partition uint64) []Row {
+	if !m.hasCounts[partition].Swap(false) {
+		return rows
+	}
+	for index := partition; index < slotCount; index += partitionCount {
 		slot := &m.slots[index]
 		slot.mutex.Lock()
 		row := slot.row
@@ -131,8 +155,5 @@ func (m *Meter) takeRows() (rows []Row) {
 			rows = append(rows, row)
 		}
 	}
-	m.evictedMutex.Lock()
-	defer m.evictedMutex.Unlock()
-	rows, m.evicted = append(rows, m.evicted.Rows...), Table{}
 	return rows
 }

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -66,4 +68,36 @@ func BenchmarkAdd(b *testing.B) {
 			})
 		})
 	}
+}
+
+func TestGatewaysReportTheSamePartitionsAndAllWithinOneCycle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const partitionSize = 100
+		ctx, cancel := context.WithCancel(t.Context())
+		var reportedIDs [2][][]uint64
+		var meters []*Meter
+		var reporters sync.WaitGroup
+		for index := range reportedIDs {
+			meter := NewMeter(1, func(_ context.Context, report *wire.RequestReport) error {
+				reportedIDs[index] = append(reportedIDs[index], report.Counts.TenantIds)
+				return nil
+			})
+			reporters.Go(func() { meter.ReportContinually(ctx) })
+			meters = append(meters, meter)
+			time.Sleep(reportInterval * 13 / 10)
+		}
+		for _, meter := range meters {
+			for tenantID := range uint64(partitionSize * partitionCount) {
+				meter.Add(Row{tenantID, Counts{ReadCount: 1}})
+			}
+		}
+		time.Sleep(CycleLength)
+		cancel()
+		reporters.Wait()
+		require.Equal(t, reportedIDs[0], reportedIDs[1])
+		require.Len(t, reportedIDs[0], partitionCount)
+		for _, tenantIDs := range reportedIDs[0] {
+			require.Len(t, tenantIDs, partitionSize)
+		}
+	})
 }

@@ -49,13 +49,17 @@ func newFixture(exponent float64) *fixture {
 	return f
 }
 
+func (f *fixture) buildRow(index int) metering.Row {
+	return metering.Row{TenantID: f.ids[index], Counts: metering.Counts{ReadCount: uint64(f.rates[index] * metering.CycleLength.Seconds())}}
+}
+
 func (f *fixture) reportTraffic() {
 	var rows []metering.Row
-	for index, id := range f.ids {
-		rows = append(rows, metering.Row{TenantID: id, Counts: metering.Counts{ReadCount: uint64(f.rates[index] * metering.CommitInterval.Seconds())}})
+	for index := range f.ids {
+		rows = append(rows, f.buildRow(index))
 	}
-	f.now = f.now.Add(metering.CommitInterval)
-	f.layout = f.planner.UpdateLayout(f.now, rows, f.current, clustermap.NewTenants())
+	f.now = f.now.Add(metering.CycleLength)
+	f.layout = f.planner.updateLayout(f.now, rows, f.current, clustermap.NewTenants())
 }
 
 func (f *fixture) findRange(index int) affinity.Range {
@@ -122,4 +126,21 @@ func TestRangeFollowsTheTenantsCells(t *testing.T) {
 	require.GreaterOrEqual(t, f.findRange(tenant).Start, f.layout.Cells[6].Start)
 	f.current.Nodes[6].CellId = 7 // The layout lacks it.
 	require.Equal(t, affinity.AllGateways, f.findRange(tenant))
+}
+
+func TestPartitionsOfACycleGiveTheLayoutOfTheirSum(t *testing.T) {
+	const interval = 2 * metering.CommitInterval
+	const partitionCount = int(metering.CycleLength / interval)
+	f := newFixture(1)
+	var planner Planner
+	var actual *wire.AffinityLayout
+	for partition := range partitionCount {
+		require.Empty(t, actual.GetCells())
+		var rows []metering.Row
+		for index := partition; index < tenantCount; index += partitionCount {
+			rows = append(rows, f.buildRow(index))
+		}
+		actual = planner.AddRows(f.now.Add(time.Duration(partition)*interval), rows, f.current, clustermap.NewTenants())
+	}
+	require.True(t, f.layout.EqualVT(actual))
 }

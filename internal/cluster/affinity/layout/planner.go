@@ -28,6 +28,10 @@ type Planner struct {
 	updatedAt   time.Time
 	tenantRates map[uint64]float64 // of the busy tenants
 	cellRates   map[uint32]float64
+
+	cycleStart time.Time
+	cycleSums  metering.Table
+	latest     *wire.AffinityLayout
 }
 
 func computeRate(counts metering.Counts, interval time.Duration) float64 {
@@ -35,9 +39,21 @@ func computeRate(counts metering.Counts, interval time.Duration) float64 {
 	return (float64(requestCount) + float64(counts.ReceivedBytes+counts.SentBytes)/bytesPerRequest) / interval.Seconds()
 }
 
-// UpdateLayout takes one row per tenant, with the requests since its previous call.
-func (p *Planner) UpdateLayout(now time.Time, rows []metering.Row, current *clustermap.Map, tenants *clustermap.Tenants) *wire.AffinityLayout {
-	interval, retained := metering.CommitInterval, 0.0
+// AddRows takes the rows of any tenants, and returns the layout of the last complete metering.CycleLength, or an empty one.
+func (p *Planner) AddRows(now time.Time, rows []metering.Row, current *clustermap.Map, tenants *clustermap.Tenants) *wire.AffinityLayout {
+	switch p.cycleSums.Add(rows...); {
+	case p.latest == nil:
+		p.cycleStart, p.latest = now.Add(-2*metering.CommitInterval), &wire.AffinityLayout{}
+	case now.Sub(p.cycleStart) >= metering.CycleLength-metering.CommitInterval:
+		p.latest = p.updateLayout(now, p.cycleSums.Rows, current, tenants)
+		p.cycleStart, p.cycleSums = now, metering.Table{}
+	}
+	return p.latest
+}
+
+// updateLayout takes one row per tenant, with the requests since its previous call.
+func (p *Planner) updateLayout(now time.Time, rows []metering.Row, current *clustermap.Map, tenants *clustermap.Tenants) *wire.AffinityLayout {
+	interval, retained := metering.CycleLength, 0.0
 	if !p.updatedAt.IsZero() {
 		interval = max(interval, now.Sub(p.updatedAt))
 		retained = math.Exp(-now.Sub(p.updatedAt).Seconds() / smoothingTime.Seconds())
