@@ -15,8 +15,9 @@ const (
 	flushCategory      vfs.DiskWriteCategory = "pebble-memtable-flush"
 	// Compactions are behind once this many consecutive flushes have ended while one of them was running.
 	maxOverlappedFlushes = 6
-	// All replicas of a group fill their memtables at the same time, so a flush gets only a part of the throttle's share.
-	flushShareDivisor = 4
+	// All replicas of a group flush and compact at the same time. So a flush, and a compaction that no flush has
+	// overlapped, get only a part of the throttle's share.
+	reducedShareDivisor = 4
 	// A flush is throttled for at most maxFlushThrottleTime, and for a part of the time since the previous one began.
 	// So it ends long before the next memtable is full. See journal/get-latency.md.
 	maxFlushThrottleTime = 3 * time.Second
@@ -27,7 +28,7 @@ const (
 type compactionThrottle struct {
 	vfs.FS
 	throttle                           *pace.Throttle
-	flushThrottle                      *pace.Throttle
+	reducedThrottle                    *pace.Throttle
 	flushedAt                          time.Time                 // the start of the last flush, or of the store
 	flushDeadline                      atomic.Pointer[time.Time] // until which the current flush is throttled, or nil
 	waiterCount                        atomic.Int64              // of callers that need a flush soon
@@ -38,7 +39,7 @@ type compactionThrottle struct {
 
 func (c *compactionThrottle) install(options *pebble.Options, throttle *pace.Throttle) {
 	c.FS, c.throttle, options.FS = options.FS, throttle, c
-	c.flushThrottle, c.flushedAt = throttle.DivideShare(flushShareDivisor), time.Now()
+	c.reducedThrottle, c.flushedAt = throttle.DivideShare(reducedShareDivisor), time.Now()
 	options.EventListener.FlushBegin = func(pebble.FlushInfo) {
 		now := time.Now()
 		c.flushDeadline.Store(new(now.Add(min(now.Sub(c.flushedAt)/flushIntervalDivisor, maxFlushThrottleTime))))
@@ -69,10 +70,12 @@ func (c *compactionThrottle) Unwrap() vfs.FS { return c.FS }
 func (c *compactionThrottle) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := c.FS.Create(name, category)
 	switch {
+	case err == nil && category == compactionCategory && c.overlappedFlushCount.Load() == 0:
+		file = &throttledFile{file, c.isActive, c.reducedThrottle.StartWork()}
 	case err == nil && category == compactionCategory:
 		file = &throttledFile{file, c.isActive, c.throttle.StartWork()}
 	case err == nil && category == flushCategory:
-		file = &throttledFile{file, c.isFlushThrottled, c.flushThrottle.StartWork()}
+		file = &throttledFile{file, c.isFlushThrottled, c.reducedThrottle.StartWork()}
 	}
 	return file, err
 }

@@ -61,6 +61,7 @@ type Service struct {
 	metrics *metrics
 	// Separate pools keep slow requests from delaying fast ones.
 	lookupWorkers, commitWorkers, listWorkers, standbyWorkers, scanWorkers *workerPool
+	standbyThrottle                                                        *pace.Throttle
 	listShares                                                             *fairshare.Pool // of listWorkers
 	sharedLists                                                            *sharedLists
 
@@ -80,13 +81,14 @@ func NewService(options Options) *Service {
 	service := &Service{
 		values:  newValueCache(options.CacheBytes),
 		options: options, metrics: newMetrics(options.Registerer),
-		lookupWorkers:  newWorkerPool(options.Runtime, "index lookup", lookupWorkerFactor*readWorkerCount, false),
-		commitWorkers:  newWorkerPool(options.Runtime, "index entry", readWorkerCount, false),
-		standbyWorkers: newWorkerPool(options.Runtime, "index standby", 1, true),
-		listWorkers:    newWorkerPool(options.Runtime, "index list", readWorkerCount, false),
-		listShares:     fairshare.NewPool(int64(readWorkerCount)),
-		scanWorkers:    newWorkerPool(options.Runtime, "index scan", max(1, options.CoreCount/coresPerScanWorker), true),
-		sharedLists:    newSharedLists(options.Runtime),
+		lookupWorkers:   newWorkerPool(options.Runtime, "index lookup", lookupWorkerFactor*readWorkerCount, false),
+		commitWorkers:   newWorkerPool(options.Runtime, "index entry", readWorkerCount, false),
+		standbyThrottle: options.Throttle.DivideShare(standbyShareDivisor),
+		standbyWorkers:  newWorkerPool(options.Runtime, "index standby", 1, true),
+		listWorkers:     newWorkerPool(options.Runtime, "index list", readWorkerCount, false),
+		listShares:      fairshare.NewPool(int64(readWorkerCount)),
+		scanWorkers:     newWorkerPool(options.Runtime, "index scan", max(1, options.CoreCount/coresPerScanWorker), true),
+		sharedLists:     newSharedLists(options.Runtime),
 	}
 	service.groups.Store(&map[uint32]*group{})
 	return service

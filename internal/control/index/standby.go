@@ -18,6 +18,8 @@ const (
 	maxStandbyKeyCount   = 4096
 	standbyJobKeyCount   = maxStandbyKeyCount / maxQueuedJobsPerThrottledWorker
 	standbySliceKeyCount = 32
+	// A part of the throttle's share spreads the keys over the interval.
+	standbyShareDivisor = 4
 	// A replica that neither leads nor receives keys keeps its head cache for this long. So an election
 	// that the same node wins, as after each rejoin, does not empty the cache.
 	cacheRetention = time.Minute
@@ -87,7 +89,7 @@ func (s *Service) WarmHeads(request *wire.LookupRequest, reply func(*wire.Empty,
 
 func (g *group) warmHeads(keys [][]byte) {
 	slices.SortFunc(keys, bytes.Compare) // Neighboring keys share their tables.
-	work := g.service.options.Throttle.StartWork()
+	work := g.service.standbyThrottle.StartWork()
 	for slice := range slices.Chunk(keys, standbySliceKeyCount) {
 		if _, _, err := g.machine.ReadHeads(slice, true); err != nil {
 			return
