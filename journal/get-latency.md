@@ -69,6 +69,24 @@ In the third run on 20 cores, the host withheld 510 CPU-seconds and no variant r
 and the host's other guests change p99 by 5 times. Separate cores for the gateways did not help either, in runs that the generator's lag dominated.
 `experiments/gateway/tail-latency-switches.patch` applies to a8f5be9.
 
+## Work that all replicas do at once
+
+A later search for the tail logged every turn and lookup above 4 ms, and each process's CPU time in slots of 230 ms. It found these causes, besides those of [loop-turns.md](loop-turns.md).
+
+| cause | evidence | change |
+|---|---|---|
+| The first touch of a huge page | Turns of 6 to 8 ms, about 5 times a second on a leader. Every round needs the terms of all three leaders. | [heap-prefaulting.md](heap-prefaulting.md) |
+| Request counts | 300 ms on five nodes, every 6 s | [metering.md](metering.md) |
+| A standby reads its 4,096 keys | 35 to 45 ms on each of two leaders, once a second. In the quiet part of one run, those slots had a p99 of 7 to 11 ms and the others of 5 to 7. | It gets a quarter of the throttle's share. |
+| Compactions | 70 to 80 ms per slot on each compacting replica, for seconds, with a p99 above 40 ms on 5 cores | The same, until a flush overlaps them. |
+| Memtable flushes | From reading: they had no throttle, and all replicas fill their memtables at the same entry. | The same, for at most 3 s and a quarter of the time since the previous flush. |
+
+The gains of the last three were not isolated. With the flush throttle and the new loop together, 22 s of `writes` at 14,000/s had a get p99 of 25 and 45 ms against 153 ms,
+but the generator lagged by 107 ms in the old build's one run.
+
+**Wrong guesses.** No garbage collection ran in the logged seconds. A leader served a lookup within 1 to 2 ms at p99, so its locks were no cause either.
+Reading uncached heads on the loop in place of a worker, and a third thread per control node, changed nothing beyond the noise in three runs each.
+
 ## What is left
 
 A get's cost in the gateway is half kernel time, most of it the loopback send, which includes the receiver's TCP processing and wakeup. No function of ours has over 2%.

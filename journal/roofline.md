@@ -42,3 +42,41 @@ One profile of each row of the peers' load generator, on the final code.
 - **4 MiB puts.** AES-GCM for three copies is 27%, BLAKE3 12%, the segment checksum 5%, and copies in and around `crypto/tls` 9%. The fastest peer makes two copies,
   without TLS and without verifying a hash on each. Reaching twice its rate would take a third less CPU, which those shares do not leave without dropping a guarantee.
   [large-values.md](large-values.md) has the later work and the current shares.
+
+## The request path after the event loop
+
+Profiles of all server cores, kernel included, with the loop of [loop-turns.md](loop-turns.md): 6 cores of a shared Intel host, 4,000 tenants, 300,000 keys (`small`) or 30,000 (`mixed`),
+and no profile-guided optimization. Cells are µs per operation: shares of one profile of 3 to 5 s, times that run's CPU time. The profiler and the host's other load inflate them:
+a quiet host took 53 µs for `small` at 98,000/s. The first column is an early variant that polled every millisecond.
+
+| work | `small`, 50,000/s | `small`, 40,000/s, 74% hits | `mixed`, 28,000/s | `mixed`, 5,000/s | set by |
+|---|--:|--:|--:|--:|---|
+| gateway: sending to the client | 12.3 | 11.4 | 18.3 | 29.0 | the kernel, with loopback delivery and the client's wakeup |
+| receiving and polling | 5.3 | 4.3 | 4.8 | 6.9 | the kernel |
+| HTTP, authentication and the get | 10.1 | 10.3 | 10.8 | 14.7 | cache misses; no function has 1% |
+| body cache, fetches and admission | 4.7 | 5.8 | 4.2 | 5.4 | dependent cache misses |
+| puts and lists | 2.2 | 1.8 | 3.9 | 4.7 | |
+| messages to nodes | 6.0 | 12.8 | 11.6 | 36.0 | rounds per second, and bytes |
+| scheduler, collector and new pages | 4.7 | 6.5 | 7.1 | 15.0 | wakeups |
+| control: lookups, lists and standbys | 5.4 | 9.5 | 4.8 | 13.2 | cache misses |
+| log, apply and flushes | 13.1 | 8.9 | 13.3 | 52.8 | five replicas, and syncs per second |
+| request counts | 1.1 | 0.1 | 1.2 | 7.0 | active tenants |
+| messages | 5.1 | 5.4 | 6.4 | 36.7 | rounds per second |
+| scheduler, collector and new pages | 5.6 | 11.6 | 10.0 | 35.2 | wakeups |
+| storage nodes | 7.2 | 17.9 | 19.7 | 46.1 | syncs, disk reads and bytes |
+| total | 83 | 106 | 116 | 303 | |
+| **bound:** the client's socket, log and apply, and storage nodes | 38 | 43 | 56 | 135 | |
+
+So a request path with no work of its own, and free messages, would gain 2.1x to 2.5x (arithmetic). A score of 2x needs nine tenths of that, and so cannot come from this path alone
+while each request has its own packet. Against the peers, the client's socket is over half of a 1 KiB get; only multiplexing removes it ([multiplexing.md](multiplexing.md)).
+320,000/s on 16 cores allows 42 µs at 85% utilization. Before the changes of loop-turns.md that run took 45 µs, saturated near 280,000/s, and had a get p99 of 12 ms at 160,000/s.
+
+| redesign | result |
+|---|---|
+| Tasks on an event loop, node connections on it, and gets without a task | [event-loop.md](event-loop.md), [suspended-gets.md](suspended-gets.md) |
+| One lookup round per 2 ms at every rate, with immediate replies | 4% at 50,000/s and 7% at 5,000/s |
+| One thread per control node; and per storage node too | 10% and 15% on `mixed` at 5,000/s, with a get p99 of 4.7 and 4.5 ms against 4.2. Not kept: it caps an idle node, whose lookups would then wait behind a sync or a flush. |
+| One thread for the gateway | 7% of the gateway at that rate. Not kept, for the same reason. |
+| Uncached heads read on the loop | nothing |
+| Cache probes of a round in one pass, so that their misses overlap | Not built: the probes are 5% of the first column. |
+| Counters per runner | Not built: shared counters and locks are about 3%. |
