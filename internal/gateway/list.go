@@ -79,23 +79,24 @@ func (o *Operation) List(query ListQuery, visit func(wire.ListEntry)) (cursor st
 		return "", err
 	}
 	var lastKey []byte
-	remaining := query.Limit
+	remaining, byteCount := query.Limit, 0
 	for bytes.Compare(start, end) < 0 {
 		// One key beyond the page shows whether another page exists.
 		response, err := o.listSpan(start, end, remaining+1)
 		if err != nil {
 			return "", err
 		}
-		o.PrepareToProcess(len(response.Entries))
-		entry, rest := wire.CutListEntry(response.Entries)
-		for ; entry != nil; entry, rest = wire.CutListEntry(rest) {
-			indexKey := entry.GetIndexKey()
+		entry, rest := wire.UnpackListEntry(nil, response.Entries)
+		for ; entry != nil; entry, rest = wire.UnpackListEntry(entry, rest) {
 			if remaining == 0 {
 				return encodeCursor(lastKey), nil
 			}
+			byteCount += len(entry)
+			o.PrepareToProcess(byteCount)
 			visit(entry)
-			_, lastKey = wire.SplitIndexKey(indexKey)
-			remaining--
+			if remaining--; remaining == 0 {
+				lastKey = bytes.Clone(entry.GetKey())
+			}
 		}
 		if len(rest) > 0 {
 			return "", apierror.Unavailablef("the index returned a page that ends with %d malformed bytes", len(rest))

@@ -1035,7 +1035,7 @@ func (x *ListKeysRequest) GetHash() []byte {
 
 type ListKeysResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Consecutive values of the Go type ListEntry.
+	// The output of the Go type ListPacker.
 	Entries []byte `protobuf:"bytes,4,opt,name=entries,proto3" json:"entries,omitempty"`
 	// Every live key in [start, next_start) is in entries. It equals start if the group does not own start,
 	// and end if the scan is complete.

@@ -379,7 +379,7 @@ func decodeHead(t require.TestingT, encoded []byte) *wire.Head {
 func (h *harness) listPage(start []byte, limit uint32) (names []string, nextStart []byte) {
 	for _, groupID := range []uint32{firstGroup, secondGroup} {
 		response := call(h, h.service.ListKeys, &wire.ListKeysRequest{GroupId: groupID, Start: start, End: getTenantEnd(), Limit: limit})
-		for entry, rest := wire.CutListEntry(response.Entries); entry != nil; entry, rest = wire.CutListEntry(rest) {
+		for entry, rest := wire.UnpackListEntry(nil, response.Entries); entry != nil; entry, rest = wire.UnpackListEntry(entry, rest) {
 			names = append(names, string(entry.GetKey()))
 		}
 		if nextStart = response.NextStart; !slices.Equal(nextStart, start) {

@@ -32,7 +32,7 @@ func TestListEntryHasTheFieldsOfTheHead(t *testing.T) {
 		write := h.newExpiringPut("key", time.Hour)
 		write.ContentType, write.Metadata = source, []byte(`{"a":1}`)
 		h.commitAll([]*wire.Write{write})
-		entry, rest := wire.CutListEntry(call(h, h.service.ListKeys, makeListRequest("", 10)).Entries)
+		entry, rest := wire.UnpackListEntry(nil, call(h, h.service.ListKeys, makeListRequest("", 10)).Entries)
 		require.Empty(t, rest)
 		head := h.getHead(firstGroup, "key")
 		require.Equal(t,

@@ -41,7 +41,7 @@ func (l *loadSampler) recordReads(keys [][]byte) { l.record(&l.readCount, sample
 
 // recordList counts a page as one read per listedKeysPerRead keys, all at its first key.
 func (l *loadSampler) recordList(entries []byte, keyCount int) {
-	if first, _ := wire.CutListEntry(entries); first != nil {
+	if first, _ := wire.UnpackListEntry(nil, entries); first != nil {
 		l.recordReads(slices.Repeat([][]byte{first.GetIndexKey()}, 1+keyCount/listedKeysPerRead))
 	}
 }

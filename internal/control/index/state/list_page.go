@@ -34,6 +34,7 @@ type ListPage struct {
 	IsComplete bool
 
 	request   *wire.ListKeysRequest
+	packer    wire.ListPacker
 	scanCount int
 	gapEnd    []byte // of the uncached span that starts at the position
 	err       error
@@ -73,7 +74,7 @@ func (p *ListPage) addEntry(entry wire.ListEntry, timeMs int64) bool {
 		if p.KeyCount++; p.KeyCount == 1 {
 			p.Response.Entries = buffer.Get(min(int(p.request.Limit)*typicalEntryBytes, maxListBytes))[:0]
 		}
-		p.Response.Entries = append(p.Response.Entries, entry...)
+		p.Response.Entries = p.packer.AppendEntry(p.Response.Entries, entry)
 		return true
 	}
 	p.Response.NextStart = bytes.Clone(entry.GetIndexKey())
