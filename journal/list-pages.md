@@ -50,3 +50,27 @@ Beside 256 connections of lists, the others' get p99 in ms at 4,000/s of `mixed`
 | one that discards the bodies | 7.5 at 1,506 pages/s | 13.1 and 10.1 at 2,100 pages/s | 4 to 17 |
 
 **Wrong guess.** The 80 ms of `tenant-isolation.md` were taken for the cost of the lists. The second row shows that a steady flood did little harm; the bursts, and generators that shared their cores, did.
+
+## Packed entries
+
+Both variants ran at once, on 3 server cores each, with the sides swapped each time. CPU in µs per page:
+
+| change | before | after |
+|---|---|---|
+| The gateway recycles response frames (`experiments/list-pages/recycled-frames.patch`, against 6027dd0) | 808, 721, 669 | 793, 731, 660 |
+| Entries omit the prefix that they share with the previous key, and absent expiry times (kept) | 667, 640, 521, 530 | 521, 547, 429, 484 |
+
+**Wrong guess.** The frames' allocation and page faults were 16% of a profile. But recycling needs one more copy, and 9% of faults remained without them, probably because a young heap grows to its headroom anyway.
+The keys here differ only in their last bytes, so random keys gain less from packing.
+
+**The target of 400 µs is missed.** The roofline, from the shares of a profile at 693 µs, with recycled frames and before packing:
+
+| work | µs | after packing, extrapolated | bound by |
+|---|--:|--:|---|
+| Sending 189 KB to the client | 102 | 102 | the API's JSON, and loopback TCP |
+| Encoding that JSON | 84 | 84 | 84 ns per entry |
+| The nodes' sockets and AES-GCM | 112 | 60 | 32 bytes of each entry are a hash |
+| Copies in user space | 107 | 65 | TLS and the frame queue |
+| Wakeups | 130 | less | five calls per page, and the goroutines of large writes |
+
+The first four rows make about 310 µs. Going below them needs a cache of encoded pages in the gateway, which only repeated lists of unchanged keys would hit.

@@ -51,3 +51,36 @@ A wrong start: the first profiles were of a build with cgo, which has no timer s
 Shares of each role in loaded profiles. Gateway: socket calls 30%, the scheduler 10% to 15%, first touch of heap pages 8%. Control: memtable insertion 13% to 17%, wakeups and syncs 20% to 25%,
 first touch 9% to 20%, the leader's read 6%. Storage: syncs, writes and their wakeups 35% to 45%, hashing 11%, pins 6%.
 The profiles of these short runs show no compaction, so a long run costs more: see [index-cpu.md](index-cpu.md).
+
+## The control nodes again
+
+A profile of `writes` at 20,000/s on 897f00c, with the kernel, totals 142 µs per operation: 58 + 59 + 25. Twice the score of 0.1.0 needs about 82.
+
+| work | µs | bound by |
+|---|--:|---|
+| The clients' sockets | 16 | one request per connection |
+| The nodes' sockets and TLS | 14 | rounds, and three copies of each body |
+| Memtable insertions and searches | 18 | two dependent cache misses per skip list node, on five replicas |
+| The rest of apply | 11 | five replicas |
+| Log and segment writes with their syncs | 11 | rounds per second |
+| BLAKE3 | 3 | |
+| Scheduling, and the runtime's monitor thread | 13 | not physical |
+| First touch of the heap | 4 | ends when it stops growing |
+| HTTP, tasks, messages, caches and allocation | 52 | not physical, but no function has over 1% apart from copies |
+
+The first six rows make 73 µs, so the target needs nearly all of the rest to vanish. These trials ran both variants at once, on 3 server cores each, at 8,000 to 9,000/s. Cells are the control nodes' µs per operation:
+
+| option | without | with | outcome |
+|---|---|---|---|
+| Memtables of 8 MiB | 77, 90 | 95, 90 | Lost. |
+| Followers apply every 400 ms, in runs of 5 s | 89, 87 | 81, 73 | |
+| The same in runs of 25 s, without the burst and with half the keys | 88, 72 | 86, 72 | No gain, and get p99 at 16,000/s was 6.8, 10.4 and 7.9 ms against 5.6, 7.3 and 5.8. |
+| Followers collect 1.6 MiB of entries, which should exceed half a memtable of 8 MiB, so that Pebble sorts the batch and bypasses the skip list | 84, 90 | 87, 91 | Lost, probably to the smaller tables. |
+| Log appends as one direct, synchronous write (`experiments/small-puts/direct-log-writes.patch`, against 8ee1173) | 95, 118, 81, 84 | 94, 114, 79, 85 | Under 1% of all CPU time, for a second write path. |
+| Heap headroom of 30% in place of 150% | 108, 117, 114, 119 | 105, 111, 112, 114 | 1 to 2% of all CPU time. Not kept, because it was not tried with a large block cache. |
+| Puts offer no value to the leader's cache | 79, 82 | 77, 77 | 3% of all CPU time, but other gateways' first gets would miss. |
+
+Four threads per control node in place of two gave a get p99 of 8.7, 5.9 and 5.8 ms at 16,000/s, against 5.6, 7.3 and 5.8.
+So none was kept. The score ended at get p99, not at the cost: see [heap-prefaulting.md](heap-prefaulting.md).
+
+A 64 KiB put took 1,102 µs in one profile: copies in user space 15%, first touch 13%, the sockets 18%, context switches 11%, AES-GCM 7%, segment writes 9% and BLAKE3 4%.
