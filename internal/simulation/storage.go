@@ -66,7 +66,8 @@ func startStorage(p *process) {
 	requireNoError(err)
 	p.observeRecovery(p.node, s.store.List(body.Prefix{}))
 	s.service = storage.NewService(storage.ServiceConfig{
-		NodeID: p.node.id, Incarnation: p.incarnation, ReceiptKey: receipt.DeriveNodeKey([]byte(receiptKey), p.node.id), Maps: p.maps,
+		CacheBytes: 256 << 10,
+		NodeID:     p.node.id, Incarnation: p.incarnation, ReceiptKey: receipt.DeriveNodeKey([]byte(receiptKey), p.node.id), Maps: p.maps,
 		Store: observedStore{s.store, p}, Lister: s, Source: s, Runtime: p, Logger: p.logger,
 		History: historyfile.Load(p.node.disk.files, dataDirectory, p.logger),
 	})

@@ -191,12 +191,15 @@ func (s *scenario) requireFullRepair() {
 	s.options.DomainCount = 3
 }
 
-// disableValueCaches makes the control nodes' caches too small for values. Otherwise the index leaders serve most gets.
+// disableValueCaches makes the caches of control and storage nodes too small for values. Otherwise few gets read a disk.
 func disableValueCaches(options *testcluster.Options) {
-	options.Arguments = map[credentials.Role][]string{credentials.RoleControl: {"--cache", fmt.Sprint(3 * chunkcache.ChunkSize)}}
+	options.Arguments = map[credentials.Role][]string{
+		credentials.RoleControl: {"--cache", fmt.Sprint(3 * chunkcache.ChunkSize)},
+		credentials.RoleStorage: {"--cache", "1"},
+	}
 }
 
-// clearGatewayCaches restarts the running gateways. With disableValueCaches, all later gets reach storage nodes.
+// clearGatewayCaches restarts the running gateways. With disableValueCaches, all later gets reach storage nodes' disks.
 func (s *scenario) clearGatewayCaches(gateways ...string) {
 	for _, name := range gateways {
 		s.KillNodes(name)
