@@ -192,7 +192,7 @@ func (l *Loop) pollForJobs(uintptr) (isDone bool) {
 		return true
 	}
 	l.blockedUntil = l.timers.getNextTime(now.Add(time.Hour))
-	if nextTickAt := l.tickAt.Add(pace.PollInterval); !l.poller.isNested && nextTickAt.Before(l.blockedUntil) {
+	if nextTickAt := l.tickAt.Add(l.Pacing.GetPollInterval()); !l.poller.isNested && nextTickAt.Before(l.blockedUntil) {
 		l.blockedUntil = nextTickAt
 	}
 	// Most timers are stopped, so an earlier expiry is kept: it costs one empty turn.
@@ -202,13 +202,14 @@ func (l *Loop) pollForJobs(uintptr) (isDone bool) {
 	return false
 }
 
-// advanceTick precedes a poll, and reports whether that is the first one of its pace.PollInterval.
+// advanceTick precedes a poll, and reports whether that is the first one of its poll interval.
 func (l *Loop) advanceTick(now time.Time) (isTick bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.blockedUntil = time.Time{}
-	if isTick = now.Sub(l.tickAt) >= pace.PollInterval; isTick {
-		l.tickAt = pace.RoundDown(now, pace.PollInterval)
+	interval := l.Pacing.GetPollInterval()
+	if isTick = now.Sub(l.tickAt) >= interval; isTick {
+		l.tickAt = pace.RoundDown(now, interval)
 	}
 	return isTick
 }

@@ -11,7 +11,7 @@ import (
 // They come from the latency limits: 10 ms for a get and 50 ms for a put.
 const (
 	Tick = time.Millisecond
-	// A gateway reads new requests, and sends their lookups, every PollInterval.
+	// A gateway reads new requests, and sends their lookups, every PollInterval, or under high load every Tick.
 	PollInterval = 2 * Tick
 
 	// A write round sends its stores at a multiple of its interval, and its commits CommitInterval later.
@@ -27,6 +27,8 @@ const (
 	minPacedRate = 3000
 	// Pacing ends only well below minPacedRate, so that a steady rate does not alternate.
 	maxUnpacedRate = 2000
+	// From this many requests per second, one Tick collects enough lookups. See journal/loop-turns.md.
+	minShortPollRate = 24_000
 	// From this many writes per second, rounds are short, because a larger round would delay gets.
 	minShortRoundRate = 12_000
 	// A write is late if it takes this much longer than its round's interval: in a long round, 4 ms short of the limit.
@@ -50,6 +52,7 @@ type Controller struct {
 	hasShortRounds atomic.Bool
 
 	windowStart  time.Time
+	rate         float64 // in the last window
 	lateFraction float64 // a moving average
 	unpacedRate  float64 // before the current window, if that is the first paced one
 	retrialAt    time.Time
@@ -105,9 +108,18 @@ func (c *Controller) Update(now time.Time) (isPaced bool) {
 	if elapsed := now.Sub(c.windowStart); elapsed >= windowLength {
 		c.windowStart = now
 		c.hasShortRounds.Store(c.shouldShortenRounds(elapsed))
-		c.isPaced.Store(c.shouldPace(float64(c.requestCount.Swap(0))/elapsed.Seconds(), now))
+		c.rate = float64(c.requestCount.Swap(0)) / elapsed.Seconds()
+		c.isPaced.Store(c.shouldPace(c.rate, now))
 	}
 	return c.isPaced.Load()
+}
+
+// GetPollInterval is for the caller of Update.
+func (c *Controller) GetPollInterval() time.Duration {
+	if c.rate >= minShortPollRate {
+		return Tick
+	}
+	return PollInterval
 }
 
 func (c *Controller) shouldShortenRounds(elapsed time.Duration) bool {

@@ -32,3 +32,17 @@ func TestOnlyHighRatesThatPacingDoesNotSlowArePaced(t *testing.T) {
 		require.InDelta(t, testCase.expectedFraction, pacedCount/stepCount, 0.02, name)
 	}
 }
+
+func TestPollIntervalFollowsTheRate(t *testing.T) {
+	var controller Controller
+	now := time.Now()
+	controller.Update(now)
+	var intervals []time.Duration
+	for _, rate := range []float64{minShortPollRate / 2, 2 * minShortPollRate, minShortPollRate / 2} {
+		controller.CountRequests(int(rate * windowLength.Seconds()))
+		now = now.Add(windowLength)
+		controller.Update(now)
+		intervals = append(intervals, controller.GetPollInterval())
+	}
+	require.Equal(t, []time.Duration{PollInterval, Tick, PollInterval}, intervals)
+}
