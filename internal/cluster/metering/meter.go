@@ -2,6 +2,7 @@ package metering
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -64,10 +65,13 @@ func (m *Meter) Add(row Row) {
 	}
 	slot.row.Add(row.Counts)
 	slot.mutex.Unlock()
-	if hasCounts := &m.hasCounts[row.TenantID%slotCount%partitionCount]; !hasCounts.Load() {
+	if hasCounts := &m.hasCounts[findPartition(row.TenantID)]; !hasCounts.Load() {
 		hasCounts.Store(true)
 	}
 }
+
+// findPartition divides the ids into ranges, so that the stored totals of a partition are adjacent.
+func findPartition(tenantID uint64) uint64 { return tenantID >> 32 * partitionCount >> 32 }
 
 func (m *Meter) evictRow(row Row) {
 	if row.Counts != (Counts{}) {
@@ -132,8 +136,13 @@ func (m *Meter) takeRows(isComplete bool) (rows []Row) {
 	if m.takenTurn = turn; isComplete || dueCount < 0 || dueCount > partitionCount {
 		dueCount = partitionCount
 	}
+	var selected [partitionCount]bool
 	for offset := range dueCount {
-		rows = m.takePartition(rows, uint64(turn-offset)%partitionCount)
+		partition := uint64(turn-offset) % partitionCount
+		selected[partition] = m.hasCounts[partition].Swap(false)
+	}
+	if slices.Contains(selected[:], true) {
+		rows = m.takePartitions(selected)
 	}
 	m.evictedMutex.Lock()
 	defer m.evictedMutex.Unlock()
@@ -141,15 +150,14 @@ func (m *Meter) takeRows(isComplete bool) (rows []Row) {
 	return rows
 }
 
-func (m *Meter) takePartition(rows []Row, partition uint64) []Row {
-	if !m.hasCounts[partition].Swap(false) {
-		return rows
-	}
-	for index := partition; index < slotCount; index += partitionCount {
+func (m *Meter) takePartitions(selected [partitionCount]bool) (rows []Row) {
+	for index := range m.slots {
 		slot := &m.slots[index]
 		slot.mutex.Lock()
-		row := slot.row
-		slot.row.Counts = Counts{}
+		var row Row
+		if selected[findPartition(slot.row.TenantID)] {
+			row, slot.row.Counts = slot.row, Counts{}
+		}
 		slot.mutex.Unlock()
 		if row.Counts != (Counts{}) {
 			rows = append(rows, row)

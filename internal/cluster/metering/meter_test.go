@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -87,8 +88,9 @@ func TestGatewaysReportTheSamePartitionsAndAllWithinOneCycle(t *testing.T) {
 			time.Sleep(reportInterval * 13 / 10)
 		}
 		for _, meter := range meters {
-			for tenantID := range uint64(partitionSize * partitionCount) {
-				meter.Add(Row{tenantID, Counts{ReadCount: 1}})
+			for serial := range uint64(partitionSize * partitionCount) {
+				const halfRange = math.MaxUint64 / partitionCount / 2
+				meter.Add(Row{wire.MakeTenantID((serial%partitionCount*2+1)*halfRange, serial), Counts{ReadCount: 1}})
 			}
 		}
 		time.Sleep(CycleLength)
