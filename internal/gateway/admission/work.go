@@ -150,11 +150,11 @@ func (q *workQueue) submitWork(key flowKey, cost Cost, task *eventloop.Task, now
 	if q.rate > 0 {
 		current.finishTag = startTag + float64(cost)
 	}
-	q.flows[key] = current
 	if startTag -= float64(burstCosts[key.class]); startTag <= q.virtualTime {
-		q.countStartedWork(key, cost)
+		q.flows[key] = current.addStartedWork(cost)
 		return nil
 	}
+	q.flows[key] = current
 	waiter := &workWaiter{key: key, cost: cost, startTag: startTag, index: q.findIndex(startTag), task: task}
 	if q.waiters = slices.Insert(q.waiters, waiter.index, waiter); len(q.waiters) == 1 {
 		q.timer.Set(now)
@@ -162,10 +162,9 @@ func (q *workQueue) submitWork(key flowKey, cost Cost, task *eventloop.Task, now
 	return waiter
 }
 
-func (q *workQueue) countStartedWork(key flowKey, cost Cost) {
-	current := q.flows[key]
-	current.windowCost += max(min(cost, maxInstantCost), cost/Cost(time.Second/windowLength))
-	q.flows[key] = current
+func (f flow) addStartedWork(cost Cost) flow {
+	f.windowCost += max(min(cost, maxInstantCost), cost/Cost(time.Second/windowLength))
+	return f
 }
 
 // removeWaiter reports false if the waiter has been granted.
@@ -200,7 +199,7 @@ func (q *workQueue) dispatchWaiters(now time.Time) {
 	defer q.mutex.Unlock()
 	q.advanceVirtualTime(now)
 	for len(q.waiters) > 0 && q.waiters[0].startTag <= q.virtualTime {
-		q.countStartedWork(q.waiters[0].key, q.waiters[0].cost)
+		q.flows[q.waiters[0].key] = q.flows[q.waiters[0].key].addStartedWork(q.waiters[0].cost)
 		q.waiters[0].isGranted.Store(true)
 		q.waiters[0].task.Wake()
 		q.waiters[0], q.waiters = nil, q.waiters[1:]
@@ -242,11 +241,15 @@ func (q *workQueue) adjustRate(slowFraction float64, elapsed time.Duration, now 
 // sweepFlows returns the window's highest cost of a flow, and whether several tenants had work. It drops idle flows.
 func (q *workQueue) sweepFlows() (maxCost Cost, isShared bool) {
 	var previousTenantID uint64
+	retained := map[flowKey]flow{}
 	for key, current := range q.flows {
 		isShared = isShared || previousTenantID != 0 && previousTenantID != key.tenantID
 		maxCost, previousTenantID = max(maxCost, current.windowCost), key.tenantID
-		q.flows[key] = flow{finishTag: current.finishTag}
+		if current.finishTag > q.virtualTime {
+			retained[key] = flow{finishTag: current.finishTag}
+		}
 	}
-	maps.DeleteFunc(q.flows, func(_ flowKey, current flow) bool { return current.finishTag <= q.virtualTime })
+	clear(q.flows) // Most flows are idle, and all requests wait for this sweep.
+	maps.Copy(q.flows, retained)
 	return maxCost, isShared
 }
