@@ -74,3 +74,5 @@ The keys here differ only in their last bytes, so random keys gain less from pac
 | Wakeups | 130 | less | five calls per page, and the goroutines of large writes |
 
 The first four rows make about 310 µs. Going below them needs a cache of encoded pages in the gateway, which only repeated lists of unchanged keys would hit.
+
+Behind 200,000 deleted keys, one later run took 727 µs, with no reference run beside it. Three earlier ones took 1,300 µs, but a profile showed a range move that the deletions' load had started.

@@ -84,3 +84,23 @@ Four threads per control node in place of two gave a get p99 of 8.7, 5.9 and 5.8
 So none was kept. The score ended at get p99, not at the cost: see [heap-prefaulting.md](heap-prefaulting.md).
 
 A 64 KiB put took 1,102 µs in one profile: copies in user space 15%, first touch 13%, the sockets 18%, context switches 11%, AES-GCM 7%, segment writes 9% and BLAKE3 4%.
+
+### Against 0.1.0
+
+Three alternating runs on 6 server cores of a busy machine with a shared disk, near 7050c23. These are fixed rates on 10,000 to 30,000 keys, not scores.
+
+| | 33f4980: per CPU-second | now | ratio of the medians | 33f4980: get / put p99, ms | now |
+|---|---|---|--:|---|---|
+| `writes`, 14,000/s | 4,404, 5,042, 5,174 | 5,477, 5,928, 6,139 | 1.18 | 12 / 40, 131 / 164, 80 / 181 | 23 / 86, 41 / 68, 8.7 / 45 |
+| `dominant`, 7,000/s | 2,020, 2,069, 2,087 | 3,129, 4,172, 4,851 | 2.02 | 7.9 / 36, 8.8 / 54, 4.0 / 30 | 11 / 209, 5.4 / 48, 5.2 / 47 |
+| 1 KiB puts, 1,024 closed-loop clients | 8,595, 7,398, 7,537 | 6,027, 7,494, 5,940 | 0.80 | | |
+
+**Closed-loop puts have regressed**, as they had at 897f00c (6,351 in one run). The gateway takes 63 to 79 µs against 43 to 49. Its profile has cache misses wherever a put's coroutine resumes, where 0.1.0 ran callbacks,
+and a separate TCP acknowledgement for many requests, probably because they wait for 40 ms. Suspending a put without a stack, like a get, was not built. The put p99 of `dominant` is unexplained.
+
+| option, against 7050c23 | closed-loop gateway µs: without; with | outcome |
+|---|---|---|
+| A batch of frames reserves a pooled buffer for its copied bodies (`reserved-attachments.patch`) | 62, 66, 63; 68, 62, 57 | No difference. |
+| Short rounds of 8 ms in place of 16 | 68, 62, 57; 55, 62, 52 | 6 to 11% more puts per second. But `writes` at 18,000/s had 6,489, 6,154 and 6,008 operations per CPU-second against 6,015, 7,326 and 7,083. |
+
+`shortest-rounds.patch` uses 8 ms only from 20,000 writes/s on, which may keep the gain without the loss. It was not timed.

@@ -367,3 +367,24 @@ Both patches apply to 6027dd0. The runs with a list weight also had the accelera
 
 **The share throttled `dominant`.** One slow window limited the top tenant below its offered rate, and its backlog kept the gateway congested: p99 went from about 15 ms to 200 ms.
 Limiting now starts only if the mean of the last second is congested too.
+Its gain is weakly shown: at 16,000/s, which no variant sustained within the limits, the tenant was throttled in 2 of 3 runs either way. But in nine logged runs the mean passed 2% only where get p99 exceeded 10 ms,
+and the one run that met the limits had two slow windows, which the old rule took for congestion.
+
+### Where the floods stand
+
+Three runs with all of these changes, or one. The rate alone is from one run, at saturation and without any latency limit.
+
+| flood | others' get p99, ms | others' put p99, ms | its rate | alone |
+|---|---|---|---|--:|
+| none | 3.7, 3.8, 3.6 | 34, 33, 33 | | |
+| lists of 1,000 keys, limited by their generator | 7.8, 9.9, 7.7 | 66, 42, 38 | 1,436, 1,243, 1,539 | 1,508 |
+| 1 KiB puts | 7.8, 7.4, 10.0 | 42, 47, 64 | 7,029, 7,823, 10,147 | 28,849 |
+| `small` | 11.6, 19.5, 10.4 | 44, 48, 42 | 30,215, 36,912, 31,391 | 93,148 |
+| 256 KiB puts | 7.2 | 50 | 321 | 1,620 |
+| 25 MiB gets | 5.6 | 38 | 58 | 302 |
+| 25 MiB puts | 15.7, 6.9, 7.2 | 51, 43, 58 | 1, 1, 2 | 14 |
+
+Refusal p99 at twice saturation was 16.9, 26.9 and 16.9 ms, with 38,000 to 43,000 answers per second. Cycles of 4 ms gave 37.4 and 40.4 ms, with 55,000 and 43,000.
+
+**The aim of 90% is missed, and a limit on rates cannot reach it.** Once admitted, all requests share the loop's queue, the nodes' connections and the kernel's run queues. So the others' p99 is that of the whole load,
+and it reaches 10 ms with about half of the cores busy. That is the bound for this design. Going beyond it needs priorities in each of those queues, and so separate batches for the busy tenant; that was not built.
