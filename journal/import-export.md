@@ -161,4 +161,4 @@ The median ratio is 1.45, but the two undisturbed runs with the fastest native i
 
 A continued import skipped keys that it had not written: the checkpoint matched another directory with equal names, sizes and times, and a cluster that was restored with the same tokens.
 Hashing the files and recording the cluster would close these two cases, but not a rollback or a deletion. So the import now sends a HEAD for each finished key, and puts it again unless its hash, attributes and expiry match.
-An export that is continued on a restored cluster still keeps the records that it read from the first one.
+A continued export had the same fault. It now compares its records with a list, and continues from the first difference, so a tenant that changes loses that progress.

@@ -101,6 +101,6 @@ and a separate TCP acknowledgement for many requests, probably because they wait
 | option, against 7050c23 | closed-loop gateway µs: without; with | outcome |
 |---|---|---|
 | A batch of frames reserves a pooled buffer for its copied bodies (`reserved-attachments.patch`) | 62, 66, 63; 68, 62, 57 | No difference. |
-| Short rounds of 8 ms in place of 16 | 68, 62, 57; 55, 62, 52 | 6 to 11% more puts per second. But `writes` at 18,000/s had 6,489, 6,154 and 6,008 operations per CPU-second against 6,015, 7,326 and 7,083. |
+| Short rounds of 8 ms in place of 16 | 68, 62, 57; 55, 62, 52 | 6 to 11% more puts per second. But `writes` at 18,000/s had 6,489, 6,154, 6,008 and 6,828 operations per CPU-second against 6,015, 7,326, 7,083 and 6,484. |
 
 `shortest-rounds.patch` uses 8 ms only from 20,000 writes/s on, which may keep the gain without the loss. It was not timed.

@@ -46,7 +46,7 @@ func Export(ctx context.Context, tenant *client.Client, options Options) (*Summa
 		return nil, err
 	}
 	defer file.Close()
-	position, err := seekToResume(file, options)
+	position, err := seekToResume(ctx, tenant, file, options)
 	if err != nil {
 		return nil, err
 	}
@@ -77,10 +77,10 @@ func ExportToStream(ctx context.Context, tenant *client.Client, output io.Writer
 	return writeExport(ctx, tenant, output, options, exportPosition{})
 }
 
-// seekToResume truncates a partial export after its last intact record.
-func seekToResume(file *os.File, options Options) (position exportPosition, err error) {
+// seekToResume truncates a partial export after its last intact record that is still current.
+func seekToResume(ctx context.Context, tenant *client.Client, file *os.File, options Options) (position exportPosition, err error) {
 	if !options.IsRestart {
-		if position, err = findResumePosition(file, options); err != nil {
+		if position, err = findResumePosition(ctx, tenant, file, options); err != nil {
 			return position, fmt.Errorf("%s: %w", file.Name(), err)
 		}
 	}
@@ -94,7 +94,10 @@ func seekToResume(file *os.File, options Options) (position exportPosition, err 
 	return position, err
 }
 
-func findResumePosition(partial *os.File, options Options) (position exportPosition, _ error) {
+// findResumePosition compares the records with a list, because the same token may belong to a restored cluster.
+func findResumePosition(ctx context.Context, tenant *client.Client, partial *os.File, options Options) (position exportPosition, _ error) {
+	takeEntry, stopList := iter.Pull2(tenant.List(ctx, client.ListOptions{Prefix: options.Prefix}))
+	defer stopList()
 	for input := bufio.NewReaderSize(partial, bufferBytes); ; {
 		line, err := input.ReadBytes('\n')
 		if errors.Is(err, io.EOF) {
@@ -111,6 +114,9 @@ func findResumePosition(partial *os.File, options Options) (position exportPosit
 		case err != nil || parsed.isMarker():
 			return position, nil
 		default:
+			if entry, err, ok := takeEntry(); !ok || err != nil || entry.Key != parsed.key || !parsed.matchesEntry(&entry, parsed.value) {
+				return position, err
+			}
 			position.keyCount, position.lastKey = position.keyCount+1, parsed.key
 		}
 		position.sizeBytes += int64(len(line))

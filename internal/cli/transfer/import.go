@@ -162,12 +162,17 @@ func (r *importRun) isPairStored(ctx context.Context, next *pair, value []byte) 
 	} else if err != nil {
 		return false, err
 	}
+	return next.matchesEntry(stored, value), nil
+}
+
+// matchesEntry reports whether stored has value and the pair's attributes.
+func (p *pair) matchesEntry(stored *client.Entry, value []byte) bool {
 	const defaultContentType = "application/octet-stream"
-	expected := next.options
+	expected := p.options
 	hasExpiry := stored.ExpiresAt == expected.ExpiresAt
 	if expected.TTL > 0 {
 		hasExpiry = stored.ExpiresAt != 0
 	}
 	return hasExpiry && stored.Hash == body.Sum(value).String() && bytes.Equal(stored.Metadata, expected.Metadata) &&
-		cmp.Or(stored.ContentType, defaultContentType) == cmp.Or(expected.ContentType, defaultContentType), nil
+		cmp.Or(stored.ContentType, defaultContentType) == cmp.Or(expected.ContentType, defaultContentType)
 }

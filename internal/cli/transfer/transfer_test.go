@@ -56,7 +56,7 @@ func (g *fakeGateway) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 		var page client.Page
 		for _, key := range slices.Sorted(maps.Keys(g.values)) {
 			if key > request.URL.Query().Get("start_after") {
-				page.Entries = append(page.Entries, client.Entry{Key: key})
+				page.Entries = append(page.Entries, client.Entry{Key: key, Hash: body.Sum([]byte(g.values[key])).String()})
 			}
 		}
 		_ = json.NewEncoder(writer).Encode(page)
@@ -302,7 +302,8 @@ func TestImportContinuesOnlySameContent(t *testing.T) {
 		expectedResumedCount int64
 	}{{70, 0}, {100, 58}, {100, 0}} {
 		gateway.mutex.Lock()
-		delete(gateway.values, "k010") // as in a cluster that was restored
+		// As in a restored cluster. Puts beyond the checkpoint may have been in flight.
+		maps.DeleteFunc(gateway.values, func(key, _ string) bool { return key == "k010" || key >= "k060" })
 		gateway.values["k020"] = "older"
 		gateway.mutex.Unlock()
 		gateway.putCount.Store(0)
@@ -353,6 +354,27 @@ func TestImportDirectoryStaysInsideTree(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, map[string]string{"www/css/a.css": "a", "www/.empty": ""}, gateway.getValues())
 	require.Contains(t, messages.String(), "link: not a regular file")
+}
+
+func TestContinuedExportKeepsNoRecordOfAnotherCluster(t *testing.T) {
+	gateway, tenant := startGateway(t)
+	gateway.values, gateway.refusedKey = map[string]string{"a": "1", "b": "1", "c": "1"}, "c"
+	for _, values := range []map[string]string{{"a": "1", "b": "2", "c": "1"}, {"a": "1"}, {"a": "1", "aa": "1", "b": "1"}} {
+		options := newOptions(filepath.Join(t.TempDir(), "export.jsonl"))
+		_, err := Export(t.Context(), tenant, options)
+		require.ErrorContains(t, err, "the same command continues")
+		restoredGateway, restored := startGateway(t)
+		restoredGateway.values = values
+		summary, err := Export(t.Context(), restored, options)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, summary.ResumedCount)
+		var expected bytes.Buffer
+		_, err = ExportToStream(t.Context(), restored, &expected, newOptions("-"))
+		require.NoError(t, err)
+		actual, err := os.ReadFile(options.Path)
+		require.NoError(t, err)
+		require.Equal(t, expected.String(), string(actual))
+	}
 }
 
 func TestExportContinuesFromAnyTruncation(t *testing.T) {
