@@ -12,6 +12,8 @@ const (
 	// minGarbageFraction never: that would copy over 19 bytes for each byte freed.
 	eagerGarbageFraction = 0.5
 	minGarbageFraction   = 0.05
+	// Garbage is freed to keep a tenth of the disk free. The root group moves data off a disk that has a fiftieth.
+	freeSpaceDivisor = 10
 	// segmentOverhead is what a segment without garbage occupies beyond its records.
 	segmentOverhead = identitySize + footerTrailerSize + blockSize
 )
@@ -46,14 +48,14 @@ func (s *Store) listCandidatesLocked() (candidates []candidate, spareBytes int64
 	return candidates, spareBytes
 }
 
-// planCompaction selects the sparsest segments until the disk would hold 1.25 times the live bytes,
-// once it exceeds that by a sixteenth of a segment. The margin absorbs the padding that compaction
+// planCompaction selects the sparsest segments until the disk would hold 1.25 times the live bytes and have its
+// free space, once it misses that by a sixteenth of a segment. The margin absorbs the padding that compaction
 // itself adds. A nearly full disk gives up all the garbage that is worth copying.
 func planCompaction(candidates []candidate, stats Stats, spareBytes, segmentBytes int64) (plan []candidate) {
 	slices.SortFunc(candidates, func(a, b candidate) int {
 		return cmp.Or(cmp.Compare(b.garbageFraction, a.garbageFraction), cmp.Compare(a.fileID, b.fileID))
 	})
-	excessBytes := stats.DiskBytes - spareBytes - stats.BodyBytes*5/4
+	excessBytes := max(stats.DiskBytes-spareBytes-stats.BodyBytes*5/4, stats.DiskBytes/freeSpaceDivisor+stats.FreeBytes/freeSpaceDivisor-stats.FreeBytes)
 	if excessBytes <= segmentBytes/16 {
 		excessBytes = 0
 	}

@@ -233,6 +233,18 @@ func TestCompactionMeetsSpaceTarget(t *testing.T) {
 	}
 }
 
+func TestGarbageDoesNotFillADisk(t *testing.T) {
+	t.Parallel()
+	const gibibyte = 1 << 30
+	candidates := slices.Repeat([]candidate{{garbageBytes: gibibyte, garbageFraction: 0.15}}, 10)
+	for freeCount, expectedCount := range map[int64]int{20: 0, 10: 0, 7: 3, 3: 7} {
+		stats := Stats{BodyBytes: 80 * gibibyte, DiskBytes: (100 - freeCount) * gibibyte, FreeBytes: freeCount * gibibyte}
+		if plan := planCompaction(candidates, stats, 0, defaultSegmentBytes); len(plan) != expectedCount {
+			t.Errorf("stats=%+v: the plan has %d segments, expected %d", stats, len(plan), expectedCount)
+		}
+	}
+}
+
 func TestCompactionRespectsChangesDuringCopy(t *testing.T) {
 	t.Parallel()
 	var store *Store
