@@ -221,7 +221,7 @@ func (c *Client) waitForWindows(task *eventloop.Task, certification *Certificati
 		current, now, openCount := c.Maps.Get(), time.Now(), 0
 		targets := selectTargets(make([]uint32, 0, clustermap.CopyCount), current, current.FindPlacementGroup(certification.Upload.Hash).GetMembers())
 		for _, nodeID := range targets {
-			if slices.Contains(certification.holders, nodeID) || c.windows.isOpen(windowKey{nodeID, lane}, now, deadline) {
+			if slices.Contains(certification.holders, nodeID) || c.windows.isOpen(connectionKey{nodeID, lane}, now, deadline) {
 				openCount++
 			}
 		}
@@ -301,7 +301,7 @@ func (c *Client) sendStores(tasks []storeTask) {
 func (c *Client) sendStoreRequest(lane rpc.Lane, nodeID uint32, tasks []storeTask) {
 	items, attachments := make([]wire.StoreItem, len(tasks)), make([][]byte, 0, len(tasks))
 	request := &wire.StoreBodiesRequest{Items: make([]*wire.StoreItem, len(tasks))}
-	window, byteCount := windowKey{nodeID, lane}, 0
+	window, byteCount := connectionKey{nodeID, lane}, 0
 	for index, task := range tasks {
 		item := &items[index]
 		item.Hash, item.Size, item.Epoch, item.IsRenewal = task.upload.Hash[:], uint32(task.upload.Size), task.epoch, task.isRenewal

@@ -30,6 +30,7 @@ type Client struct {
 	fullNodes fullNodes
 	damage    damageSet
 	windows   sendWindows
+	backlogs  fetchBacklogs
 	lateness  *latenessTracker
 	hedges    prometheus.Counter
 	// hasUnreadInput is rpc.Client.HasUnreadInput.
@@ -68,7 +69,7 @@ func (c *Client) ListHolders(head *wire.Head) []*wire.Node {
 	ctx, cancel := context.WithTimeout(context.Background(), verifyTimeout)
 	defer cancel()
 	current := c.Maps.Get()
-	sources := c.listSources(current, head)
+	sources := c.listSources(current, head, rpc.LaneData, verifyTimeout)
 	slices.Sort(sources)
 	holders := make([]*wire.Node, len(sources))
 	var calls sync.WaitGroup

@@ -62,10 +62,11 @@ type bodyFetch struct {
 func (c *Client) StartFetch(request FetchRequest, done func(FetchResult)) {
 	f := &bodyFetch{
 		client: c, tenantID: request.TenantID, hash: body.Hash(request.Head.Hash), size: int(request.Head.Size), selected: request.Range,
-		tree: request.Tree, sources: c.listSources(c.Maps.Get(), request.Head), deadline: request.Deadline, done: done,
+		tree: request.Tree, deadline: request.Deadline, done: done,
 	}
 	f.lane, f.timer = selectFetchLane(request), c.Loop.NewTimer(f.handleTimeout)
 	f.hedgeDelay = c.fetchLatencies.getHedgeDelay(f.lane, f.selected.Len())
+	f.sources = c.listSources(c.Maps.Get(), request.Head, f.lane, c.fetchLatencies.getHedgeDelay(f.lane, 0))
 	c.fetchLatencies[f.lane].recordFetch()
 	if len(f.sources) == 0 {
 		f.fail(errNoCopy)

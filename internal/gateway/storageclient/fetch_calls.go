@@ -51,6 +51,7 @@ func (c *Client) sendFetch(task fetchTask) {
 		NeedsTree: task.tree == nil && task.selected.Len() < task.size,
 	}
 	start := time.Now()
+	c.backlogs.recordRequest(connectionKey{task.nodeID, task.lane}, start)
 	wire.FetchChunks.On(task.lane).StartDownload(c.Router.Client, c.Maps.Get().GetTarget(task.nodeID), request, nil, transferTimeout,
 		func(response *wire.FetchChunksResponse, attachment *rpc.AttachmentReader, err error) {
 			defer c.recordFetchCall(task.lane, task.nodeID, start, err)
@@ -75,6 +76,7 @@ func (c *Client) sendFetchBatch(nodeID uint32, tasks []fetchTask) {
 		}
 	}
 	start := time.Now()
+	c.backlogs.recordRequest(connectionKey{nodeID, rpc.LaneData}, start)
 	wire.FetchBodies.StartDownload(c.Router.Client, c.Maps.Get().GetTarget(nodeID), request, nil, transferTimeout,
 		func(response *wire.FetchBodiesResponse, attachment *rpc.AttachmentReader, err error) {
 			defer c.recordFetchCall(rpc.LaneData, nodeID, start, err)
@@ -90,6 +92,7 @@ func (c *Client) sendFetchBatch(nodeID uint32, tasks []fetchTask) {
 }
 
 func (c *Client) recordFetchCall(lane rpc.Lane, nodeID uint32, start time.Time, err error) {
+	c.backlogs.recordResult(connectionKey{nodeID, lane}, start)
 	if c.health.Record(nodeID, err == nil); err == nil {
 		c.fetchLatencies[lane].observe(time.Since(start))
 	}

@@ -2,9 +2,11 @@ package storageclient
 
 import (
 	"slices"
+	"time"
 
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
@@ -25,8 +27,9 @@ func selectCacheNode(members []uint32, hash body.Hash, size int) uint32 {
 	return members[int(hash[body.HashSize-1])%len(members)]
 }
 
-// listSources returns every node that may hold the body, the most promising first.
-func (c *Client) listSources(current *clustermap.Map, head *wire.Head) []uint32 {
+// listSources returns every node that may hold the body, the most promising first. A node is slow if a fetch
+// on lane has waited for maxDelay.
+func (c *Client) listSources(current *clustermap.Map, head *wire.Head, lane rpc.Lane, maxDelay time.Duration) []uint32 {
 	group := current.FindPlacementGroup(body.Hash(head.Hash))
 	cacheNodeID := selectCacheNode(group.GetMembers(), body.Hash(head.Hash), int(head.Size))
 	var ranked []uint64 // each has a rank in its upper half and a node id in its lower half
@@ -45,7 +48,7 @@ func (c *Client) listSources(current *clustermap.Map, head *wire.Head) []uint32 
 		if !slices.Contains(group.GetMembers(), nodeID) {
 			rank |= nonMemberPenalty
 		}
-		if !current.IsUp(nodeID) || c.isSlowSource(nodeID) {
+		if !current.IsUp(nodeID) || c.isSlowSource(nodeID) || c.backlogs.exceedsDelay(connectionKey{nodeID, lane}, maxDelay) {
 			rank |= slowPenalty
 		}
 		ranked = append(ranked, rank<<32|uint64(nodeID))

@@ -18,7 +18,7 @@ const (
 	slowRateRatio = 4
 )
 
-type windowKey struct {
+type connectionKey struct {
 	nodeID uint32
 	lane   rpc.Lane
 }
@@ -38,21 +38,21 @@ func (w *sendWindow) getRate(now time.Time) float64 {
 // Otherwise its copies would time out independently, and the links would carry copies that complete no put.
 type sendWindows struct {
 	mutex   sync.Mutex
-	windows map[windowKey]sendWindow
+	windows map[connectionKey]sendWindow
 }
 
-func (s *sendWindows) recordRequest(key windowKey, byteCount int) {
+func (s *sendWindows) recordRequest(key connectionKey, byteCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.windows == nil {
-		s.windows = map[windowKey]sendWindow{}
+		s.windows = map[connectionKey]sendWindow{}
 	}
 	window := s.windows[key]
 	window.inFlightBytes += byteCount
 	s.windows[key] = window
 }
 
-func (s *sendWindows) recordResult(key windowKey, byteCount int, isAnswered bool, now time.Time) {
+func (s *sendWindows) recordResult(key connectionKey, byteCount int, isAnswered bool, now time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	window := s.windows[key]
@@ -64,7 +64,7 @@ func (s *sendWindows) recordResult(key windowKey, byteCount int, isAnswered bool
 }
 
 // isOpen reports whether a put that ends at deadline may add a body of any size.
-func (s *sendWindows) isOpen(key windowKey, now, deadline time.Time) bool {
+func (s *sendWindows) isOpen(key connectionKey, now, deadline time.Time) bool {
 	s.mutex.Lock()
 	window := s.windows[key]
 	s.mutex.Unlock()

@@ -10,12 +10,12 @@ import (
 )
 
 func TestSendWindowFollowsThroughputAndRemainingTime(t *testing.T) {
-	windows, key, now := &sendWindows{}, windowKey{4, rpc.LaneBulk}, time.Now()
+	windows, key, now := &sendWindows{}, connectionKey{4, rpc.LaneBulk}, time.Now()
 	deadline := now.Add(storeTimeout)
 	require.True(t, windows.isOpen(key, now, deadline))
 	windows.recordRequest(key, 7*minWindowBytes)
 	require.False(t, windows.isOpen(key, now, deadline))
-	require.True(t, windows.isOpen(windowKey{4, rpc.LaneData}, now, deadline), "another lane")
+	require.True(t, windows.isOpen(connectionKey{4, rpc.LaneData}, now, deadline), "another lane")
 	windows.recordResult(key, 2*minWindowBytes, false, now)
 	require.False(t, windows.isOpen(key, now, deadline), "a failure adds no throughput")
 	windows.recordResult(key, 3*minWindowBytes, true, now)
@@ -30,7 +30,7 @@ func TestSaturatedNodesAreNotReportedAsSlow(t *testing.T) {
 	for nodeID, node := range map[uint32]struct{ answeredBytes, inFlightBytes int }{
 		idleID: {100 << 20, 0}, saturatedID: {80 << 20, 80 << 20}, slowID: {5 << 20, 80 << 20},
 	} {
-		key := windowKey{nodeID, rpc.LaneBulk}
+		key := connectionKey{nodeID, rpc.LaneBulk}
 		client.windows.recordRequest(key, node.answeredBytes+node.inFlightBytes)
 		client.windows.recordResult(key, node.answeredBytes, true, now)
 		client.lateness.countWrite(nodeID, true)
