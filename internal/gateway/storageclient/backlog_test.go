@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/cluster/body"
@@ -12,6 +13,8 @@ import (
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/nodehealth"
+	"github.com/corvane/certkv/internal/platform/eventloop"
+	"github.com/corvane/certkv/internal/platform/eventloop/eventlooptest"
 )
 
 func TestSourceIsAskedLastWhileItsLaneHasAnOverdueFetch(t *testing.T) {
@@ -27,9 +30,27 @@ func TestSourceIsAskedLastWhileItsLaneHasAnOverdueFetch(t *testing.T) {
 	}
 	require.Equal(t, []uint32{2, 1}, listSources(key.lane))
 	require.Equal(t, []uint32{1, 2}, listSources(rpc.LaneData))
-	c.backlogs.recordResult(key, starts[0])
+	c.backlogs.recordResult(key, starts[0], now)
 	require.Equal(t, []uint32{2, 1}, listSources(key.lane), "after a late answer")
-	c.backlogs.recordResult(key, starts[1])
-	c.backlogs.recordResult(key, starts[2])
+	c.backlogs.recordResult(key, starts[1], now)
+	c.backlogs.recordResult(key, starts[2], now)
 	require.Equal(t, []uint32{1, 2}, listSources(key.lane), "after a timely answer")
+}
+
+func TestFetchWithoutHedgeBudgetLeavesOnlyASilentConnection(t *testing.T) {
+	for silence, expectedCount := range map[time.Duration]int{-time.Hour: 1, time.Hour: 2} {
+		base := &node.Base{Maps: clustermap.NewHolder(), Loop: eventlooptest.StartLoop(t)}
+		base.Maps.Publish(&clustermap.Map{Epoch: 1, Nodes: map[uint32]*wire.Node{1: {Id: 1}, 2: {Id: 2}}})
+		c := &Client{
+			Base: base, health: nodehealth.NewTracker(), hedges: prometheus.NewCounter(prometheus.CounterOpts{}),
+			fetches: eventloop.NewBatcher(base.Loop, func([]fetchTask) {}), hasUnreadInput: func(rpc.Target, rpc.Lane) bool { return false },
+		}
+		c.fetchLatencies[rpc.LaneData].debt.Store(maxHedgeBurst * fetchesPerHedge)
+		c.backlogs.recordRequest(connectionKey{1, rpc.LaneData}, time.Now().Add(-silence))
+		fetch := &bodyFetch{
+			client: c, lane: rpc.LaneData, sources: []uint32{1, 2}, startedCount: 1, deadline: time.Now().Add(time.Hour), timer: base.Loop.NewTimer(func() {}),
+		}
+		fetch.handleTimeout()
+		require.Equal(t, expectedCount, fetch.startedCount, "silence=%s", silence)
+	}
 }

@@ -119,7 +119,7 @@ func (f *bodyFetch) handleTimeout() {
 	isPostponed := f.postponeHedge(c.hasUnreadInput(c.Maps.Get().GetTarget(lastSource), f.lane))
 	f.setTimerLocked()
 	f.mutex.Unlock()
-	if !isPostponed && c.fetchLatencies[f.lane].tryTakeHedge() {
+	if !isPostponed && (c.backlogs.getBacklog(connectionKey{lastSource, f.lane}).isSilent() || c.fetchLatencies[f.lane].tryTakeHedge()) {
 		c.hedges.Inc()
 		c.health.Record(lastSource, false)
 		f.askNextSource()

@@ -21,7 +21,8 @@ const (
 	// A longer transfer occupies a core for milliseconds.
 	shortTransferBytes = 1 << 20
 	maxBatchBytes      = 1 << 20
-	transferTimeout    = 5 * time.Second
+	// A call outlasts its request. A timeout would discard bytes that still arrive, and fetch them again.
+	transferTimeout = 10 * time.Second
 )
 
 // estimateTransferTime assumes a slow 32 MB/s, because giving up on a transfer repeats it.
@@ -92,7 +93,7 @@ func (c *Client) sendFetchBatch(nodeID uint32, tasks []fetchTask) {
 }
 
 func (c *Client) recordFetchCall(lane rpc.Lane, nodeID uint32, start time.Time, err error) {
-	c.backlogs.recordResult(connectionKey{nodeID, lane}, start)
+	c.backlogs.recordResult(connectionKey{nodeID, lane}, start, time.Now())
 	if c.health.Record(nodeID, err == nil); err == nil {
 		c.fetchLatencies[lane].observe(time.Since(start))
 	}

@@ -48,7 +48,7 @@ func (c *Client) listSources(current *clustermap.Map, head *wire.Head, lane rpc.
 		if !slices.Contains(group.GetMembers(), nodeID) {
 			rank |= nonMemberPenalty
 		}
-		if !current.IsUp(nodeID) || c.isSlowSource(nodeID) || c.backlogs.exceedsDelay(connectionKey{nodeID, lane}, maxDelay) {
+		if !current.IsUp(nodeID) || c.isSlowSource(nodeID) || c.backlogs.getBacklog(connectionKey{nodeID, lane}).exceedsDelay(maxDelay) {
 			rank |= slowPenalty
 		}
 		ranked = append(ranked, rank<<32|uint64(nodeID))
