@@ -19,6 +19,8 @@ import (
 
 func TestSourceIsAskedLastWhileItsLaneHasAnOverdueFetch(t *testing.T) {
 	c, key := &Client{Base: &node.Base{}, health: nodehealth.NewTracker()}, connectionKey{1, rpc.LaneBulk}
+	hasUnreadInput := false
+	c.hasUnreadInput = func(rpc.Target, rpc.Lane) bool { return hasUnreadInput }
 	listSources := func(lane rpc.Lane) []uint32 {
 		current := &clustermap.Map{Nodes: map[uint32]*wire.Node{1: {Id: 1}, 2: {Id: 2}}}
 		return c.listSources(current, &wire.Head{Hash: make([]byte, body.HashSize), Witnesses: []uint32{1, 2}}, lane, time.Minute)
@@ -30,6 +32,9 @@ func TestSourceIsAskedLastWhileItsLaneHasAnOverdueFetch(t *testing.T) {
 	}
 	require.Equal(t, []uint32{2, 1}, listSources(key.lane))
 	require.Equal(t, []uint32{1, 2}, listSources(rpc.LaneData))
+	hasUnreadInput = true
+	require.Equal(t, []uint32{1, 2}, listSources(key.lane), "the gateway is behind")
+	hasUnreadInput = false
 	c.backlogs.recordResult(key, starts[0], now)
 	require.Equal(t, []uint32{2, 1}, listSources(key.lane), "after a late answer")
 	c.backlogs.recordResult(key, starts[1], now)

@@ -28,7 +28,7 @@ func selectCacheNode(members []uint32, hash body.Hash, size int) uint32 {
 }
 
 // listSources returns every node that may hold the body, the most promising first. A node is slow if a fetch
-// on lane has waited for maxDelay.
+// on lane has waited for maxDelay, and the gateway has read all of its responses.
 func (c *Client) listSources(current *clustermap.Map, head *wire.Head, lane rpc.Lane, maxDelay time.Duration) []uint32 {
 	group := current.FindPlacementGroup(body.Hash(head.Hash))
 	cacheNodeID := selectCacheNode(group.GetMembers(), body.Hash(head.Hash), int(head.Size))
@@ -48,7 +48,8 @@ func (c *Client) listSources(current *clustermap.Map, head *wire.Head, lane rpc.
 		if !slices.Contains(group.GetMembers(), nodeID) {
 			rank |= nonMemberPenalty
 		}
-		if !current.IsUp(nodeID) || c.isSlowSource(nodeID) || c.backlogs.getBacklog(connectionKey{nodeID, lane}).exceedsDelay(maxDelay) {
+		isOverdue := c.backlogs.getBacklog(connectionKey{nodeID, lane}).exceedsDelay(maxDelay) && !c.hasUnreadInput(current.GetTarget(nodeID), lane)
+		if !current.IsUp(nodeID) || c.isSlowSource(nodeID) || isOverdue {
 			rank |= slowPenalty
 		}
 		ranked = append(ranked, rank<<32|uint64(nodeID))
