@@ -56,7 +56,7 @@ A new cluster counts from 1 again. A floor from the backup's highest version is 
 repair hands it to the groups. Its number includes the time, which separates two restores of one backup.
 
 Wrong guess: that a cluster never repeats its own versions. Each index group counts by itself, and a restored tenant's new id can route to a group that is behind: version 22 came back as 2.
-Such a restore now asks for a route repair, which gives every group the highest version. A new generation would also do, but there are only about 1,000, and `declare-lost` needs them.
+After a rollback of all disks, an unchanged id repeats versions too. So every restore asks for a route repair, which gives every group the highest version. A new generation would also do, but there are only about 1,000, and `declare-lost` needs them.
 
 Wrong guess: that token ids are unique across clusters. Every first admin token has the id `initial`, so the restored one was dropped as a repetition. It is now renamed.
 

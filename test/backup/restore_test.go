@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -100,6 +102,38 @@ func TestRecreatedTenantRepeatsNoVersionOfAnotherGroup(t *testing.T) {
 	catalog, err := c.Admin.GetCatalog(ctx)
 	require.NoError(t, err)
 	require.Zero(t, catalog.Generation)
+}
+
+func TestRestoreAfterARollbackOfAllDisksRepeatsNoVersion(t *testing.T) {
+	c, repository := startCluster(t), openRepository(t, t.TempDir(), 0)
+	shop, names := c.connect(c.createTenant("shop")), c.nodes.ListNodes()
+	c.nodes.StopNodes(names...)
+	snapshots := map[string]string{}
+	for _, name := range c.nodes.ListNodes(testcluster.Control, testcluster.Storage) {
+		snapshots[name] = c.nodes.CopyDirectory(name)
+	}
+	c.nodes.StartNodes(names...)
+	c.nodes.WaitUntilHealthy()
+	savedVersion := putValue(t, shop, "key", "saved", nil)
+	c.createBackup(repository, 1)
+	c.nodes.KillNodes(names...)
+	for name, snapshot := range snapshots {
+		c.nodes.RestoreDirectory(name, snapshot)
+	}
+
+	c.nodes.StartNodes(c.nodes.ListNodes(testcluster.Control, testcluster.Gateway)...)
+	c.nodes.WaitUntil("an unconfirmed history refuses a generation", func(ctx context.Context) error {
+		err := c.nodes.Admin.Call(ctx, http.MethodPost, "/v1/admin/catalog/generation", admin.RaiseGenerationRequest{Generation: 1}, nil)
+		require.Error(t, err)
+		if strings.Contains(err.Error(), "have not confirmed") {
+			return nil
+		}
+		return err
+	})
+	c.nodes.StartNodes(c.nodes.ListNodes(testcluster.Storage)...)
+	c.nodes.WaitUntilHealthy()
+	c.restoreBackup(repository, backup.RestoreOptions{})
+	require.Greater(t, readItems(t, shop)["key"].Version, savedVersion)
 }
 
 func TestRestoredTokenFindsNoKeyAbsent(t *testing.T) {

@@ -103,9 +103,8 @@ func (r *restoreRun) restoreCatalog(ctx context.Context, backup *Backup) (map[ui
 		if err = r.raiseVersions(ctx, saved.Generation+1); err == nil && options.Tenant == "" {
 			err = restoreSettings(ctx, cluster, &saved.Settings)
 		}
-	case slices.ContainsFunc(directory.Tenants, func(tenant *wire.Tenant) bool { return targetIDs[tenant.Id] != tenant.Id }):
-		// Another id may route to an index group with lower versions.
-		err = r.raiseVersions(ctx, current.Generation)
+	default: // A new tenant id may route to a group with lower versions, and all disks may have gone back in time.
+		err = r.raiseVersions(ctx, max(current.Generation, saved.Generation))
 	}
 	if err == nil {
 		var created []*wire.TenantDelta

@@ -35,6 +35,10 @@ func raiseGeneration(c *call) (int, any, error) {
 	if err := c.decodeBody(&request); err != nil {
 		return 0, nil, err
 	}
+	// A restored root group must not overtake the newest disks.
+	if current := c.state.Map; current.History.GetMismatch() == nil && current.AwaitsConfirmation() {
+		return 0, nil, &httpError{http.StatusServiceUnavailable, "unavailable", "the storage nodes have not confirmed the control nodes' history; start them"}
+	}
 	if err := c.propose(&root.Command{Kind: &root.Command_RaiseGeneration{RaiseGeneration: request.Generation}}); err != nil {
 		return 0, nil, err
 	}
