@@ -84,8 +84,10 @@ func (l *list) scan() error {
 	}
 	l.page.IsComplete = true
 	return l.group.machine.ReadSnapshot(func(s *state.Snapshot) (err error) {
-		l.page.Response.SearchedSpans = s.GetOwnedSpans().Clip(&wire.Span{Start: l.request.Start, End: l.request.End})
-		l.page.Response.MatchingHead, err = s.FindLiveHead(l.request, l.page.Clock)
+		var isExhaustive bool
+		if l.page.Response.MatchingHead, isExhaustive, err = s.FindLiveHead(l.request, l.page.Clock); isExhaustive {
+			l.page.Response.SearchedSpans = s.GetOwnedSpans().Clip(&wire.Span{Start: l.request.Start, End: l.request.End})
+		}
 		return err
 	})
 }

@@ -14,10 +14,10 @@ import (
 const maxCandidateCount = 16
 
 // FindLiveHead serves a ListKeysRequest with a hash. It reads no reference outside the request's span, so its work
-// does not depend on other tenants' keys.
-func (s *Snapshot) FindLiveHead(request *wire.ListKeysRequest, clock ClockReading) (matchingHead []byte, err error) {
+// does not depend on other tenants' keys. Without a match, only isExhaustive proves that no owned key is live.
+func (s *Snapshot) FindLiveHead(request *wire.ListKeysRequest, clock ClockReading) (matchingHead []byte, isExhaustive bool, err error) {
 	if _, err := body.HashFromBytes(request.Hash); err != nil {
-		return nil, rpc.Errorf(rpc.CodeInvalid, "%v", err)
+		return nil, false, rpc.Errorf(rpc.CodeInvalid, "%v", err)
 	}
 	references := store.Bounds{
 		Lower: store.AppendReferenceKey(nil, request.Hash, request.Start),
@@ -25,19 +25,25 @@ func (s *Snapshot) FindLiveHead(request *wire.ListKeysRequest, clock ClockReadin
 	}
 	var candidates [][]byte
 	scanCount := 0
+	isExhaustive = true
 	err = s.scan(references, func(databaseKey, _ []byte) bool {
 		if key := databaseKey[store.ReferenceKeyOffset:]; s.Owns(key) {
 			candidates = append(candidates, bytes.Clone(key))
 		}
 		scanCount++
-		return len(candidates) < maxCandidateCount && scanCount < MaxListScanCount
+		isExhaustive = len(candidates) < maxCandidateCount && scanCount < MaxListScanCount
+		return isExhaustive
 	})
 	for _, key := range candidates {
 		bounds := store.GetHeadBounds(&wire.Span{Start: key, End: append(bytes.Clone(key), 0)})
 		err = cmp.Or(err, s.scan(bounds, func(_, head []byte) bool {
 			summary := store.ParseHeadSummary(head)
-			isLive := !clock.IsUndecided(summary.Expiry) && !store.IsExpired(summary.ExpiresAtMs, max(s.TimeMs, clock.NowMs))
-			if isLive && bytes.Equal(summary.Hash, request.Hash) { // A damaged store may have a stale reference.
+			switch {
+			case !bytes.Equal(summary.Hash, request.Hash): // A damaged store may have a stale reference.
+			case store.IsExpired(summary.ExpiresAtMs, s.TimeMs):
+			case store.IsExpired(summary.ExpiresAtMs, clock.NowMs) || clock.IsUndecided(summary.Expiry):
+				isExhaustive = false // No commit has settled the expiry yet.
+			default:
 				matchingHead = bytes.Clone(head)
 			}
 			return false
@@ -46,5 +52,5 @@ func (s *Snapshot) FindLiveHead(request *wire.ListKeysRequest, clock ClockReadin
 			break
 		}
 	}
-	return matchingHead, err
+	return matchingHead, isExhaustive, err
 }
