@@ -14,7 +14,7 @@ The baseline was not run against the peers.
 
 ```sh
 git worktree add ../baseline baseline && make -C ../baseline build && make build
-scripts/measure/measure.py mixed small --binary bin/certkv --baseline-binary ../baseline/bin/certkv --work-directory "$(mktemp -d)"
+scripts/measure/compare-scores.py mixed:10000:38416 small:18221:70000 --binary bin/certkv --reference ../baseline/bin/certkv --work-directory "$(mktemp -d)"
 ```
 
 The current binary generates the load for both. The command takes about 10 minutes and needs 32 cores.

@@ -1,6 +1,6 @@
 # Raw measurements
 
-Every run behind [docs/performance.md](../docs/performance.md), on 2027-01-08. Each series had a fresh virtual machine that ran nothing else.
+Every run behind [docs/performance.md](../docs/performance.md); its current figures are from series 16 on. Earlier series used scripts of their own commits. Each series had a fresh virtual machine that ran nothing else.
 
 ## Wrong guesses and weaknesses
 
@@ -568,3 +568,131 @@ and the gateway's and the storage nodes' times moved as much as the control node
 | `writes`, 100,000, 20,000/s | 6,032, 7,293, 6,739 | 6,438, 6,221, 6,816 |
 | `small`, 300,000, 75,000/s | 16,933, 19,537, 17,781 | 14,771, 16,576, 14,986 |
 | `dominant`, 40,000, 6,000/s | 1,931, 2,171, 1,985 | 3,033, 2,721, 2,903 |
+
+## Method from series 16 on
+
+A search is written as `rate: operations per CPU-second (small get p99/small put p99 in ms)`, and `!` marks a rate that missed a limit. A p99 of 15008 ms means that over 1% of the requests were never sent.
+33f4980 generates the load for both sides unless stated. Peer lines have three runs in operations per CPU-second, then the mean rate and the selected worker count.
+
+- **One cluster per binary.** A preload of `small` takes 170 s, and a search 40 s. So `compare-scores.py` keeps both clusters and alternates them. Later rounds see warmer caches, more deleted keys and more garbage.
+- **Touched memory.** A virtual machine's first use of a page is slow. From series 17 on, other processes wrote 112 GiB and exited before the first run.
+- **The peer harness** is now `scripts/measure/peers`. It selects each system's concurrency by operations per CPU-second, where the earlier one used throughput.
+  It counts 0.5 s of CPU time after the last write, but not a later checkpoint or compaction. Put runs end after 640 MiB to bound disk use, which favors stores that defer work:
+  PostgreSQL's and NATS's 4 MiB puts are over twice as cheap as they were with the earlier harness.
+- **Wrong guess:** that NATS or etcd would be the multiplexed peer to beat. A pipelined PostgreSQL client, which the earlier harness lacked, beats both on all three workloads.
+- NATS is left out of the mix, because it has no range scan. etcd and NATS are left out of uncached gets, because their caches cannot be limited.
+  NATS refused part of a preload of 4 MiB values with status 429, so its client now repeats those puts.
+
+## Series 16: 33f4980 and `897f00c`, on a busy host
+
+A new cluster for each search, and 8 s per rate. The vCPUs waited for the host for 3 to 34% of their CPU time, so the passing rates say little.
+The stalls of `small` at 70,000/s, in both binaries, led to the root replicas' application of request counts.
+
+```
+mixed    33f4980 20000: 4428! (22/71), 28000: 5424! (25/70)
+mixed    897f00c 20000: 6069! (12/57), 28000: 5946! (34/86)
+small    33f4980 50000: 10537 (9.5/33), 70000: 13369! (342/367), 98000: 15179! (157/180)
+small    897f00c 50000: 12145! (59/96), 70000: 14416! (240/274)
+writes   33f4980 14000: 4318 (5.7/32), 19600: 6109 (8.8/35), 27440: 6852! (9.0/69), 38416: 7324! (59/93)
+writes   897f00c 14000: 6715! (12/41), 19600: 7659! (10.1/42)
+dominant 33f4980 4900: 1642 (6.2/31), 6860: 1919! (12/44), 9604: 2436! (16/45)
+dominant 897f00c 4900: 3452 (8.9/41), 6860: 4934 (7.1/38), 9604: 6779 (6.7/38), 13446: 7247 (7.9/39), 18824: 7216 (8.7/41), 26354: 6667! (313/344), 36896: 6531! (15008/15008)
+cold     33f4980 2200: 784 (7.4/19), 3080: 846! (14/30), 4312: 983 (9.8/28), 6037: 1143! (25/43), 8452: 1409! (39/47)
+cold     897f00c 4312: 1912 (8.2/38), 6037: 2025 (9.0/39), 8452: 2268! (16/49), 11833: 2399! (14/46)
+large    33f4980 9800: 1960 (7.8/45), 13720: 2441 (9.2/40), 19208: 3209! (24/60), 26891: 4031! (197/259)
+large    897f00c 9800: 2324! (14/131), 13720: 3101 (8.2/45), 19208: 3415! (22/68), 26891: 3955! (48/117)
+```
+
+## Series 17: 33f4980, peers and `78874c4`
+
+From here on, each rate has 1 s of warm-up and 5 s of measurement, and a peer run has 3 s.
+
+```
+mixed  33f4980 19600: 5577 (3.5/29), 27440: 6709 (3.6/29), 38416: 7370 (4.0/30), 53782: 8287 (9.3/35), 75295: 10564! (202/229), 105414: 10805! (15008/15008)
+mixed  78874c4 19600: 6889 (6.2/37), 27440: 7780 (6.0/38), 38416: 8669 (6.4/38), 53782: 9604! (31/69), 75295: 10931! (65/182)
+small  33f4980 50000: 11222 (5.4/30), 70000: 13533 (6.2/30), 98000: 17063 (7.6/31), 137200: 19968! (142/162), 192080: 22162! (15008/15008)
+small  78874c4 50000: 12922 (7.3/38), 70000: 17448 (7.4/39), 98000: 18813! (19/44), 137200: 21137! (481/512)
+spread 33f4980 20000: 1181 (4.4/18)
+spread 78874c4 20000: 3169 (7.5/38)
+peak   78874c4 160000: 20123! (12/44), 240000: 20924! (27/64), 280000: 22494! (63/94), 320000: 20172! (15008/15008)
+hot-key 78874c4 201000: 28919! (40/60), 29939 (5.9/38), 30243 (6.1/38)
+
+mix certkv 15334,17722,14917 71612 1024
+mix certkv-multiplexed 20506,22492,19181 113157 1024
+mix etcd-multiplexed 7326,8992,7739 48894 1024
+mix postgresql 7812,7929,7553 56296 256
+mix postgresql-multiplexed 15059,10807,12276 67447 1024
+get-1k certkv 35099,37771,37108 83035 1024
+get-1k certkv-multiplexed 108586,121518,114363 76309 256
+get-1k etcd-multiplexed 13429,13215,13297 75116 1024
+get-1k postgresql 19764,20749,22215 165684 256
+get-1k postgresql-multiplexed 91788,93587,90137 265517 256
+get-1k nats-multiplexed 5537,6466,5726 32186 1024
+put-1k certkv 9744,9114,7228 31457 1024
+put-1k certkv-multiplexed 10961,7560,11076 30979 1024
+put-1k etcd-multiplexed 7112,6589,7009 42234 1024
+put-1k postgresql 4251,4351,3946 23116 256
+put-1k postgresql-multiplexed 17023,17188,16399 18176 64
+put-1k nats-multiplexed 12302,12305,11309 38722 1024
+get-64k certkv 16094,16373,15763 74022 1024
+get-64k etcd-multiplexed 4422,4675,4520 26195 1024
+get-64k postgresql 8147,8978,7856 65462 64
+get-64k nats-multiplexed 2282,2275,2240 12844 1024
+get-64k seaweedfs 2234,2313,2130 16742 256
+put-64k certkv 1316,1441,1300 5375 256
+put-64k etcd-multiplexed 777,862,766 2744 64
+put-64k postgresql 566,542,552 2911 256
+put-64k nats-multiplexed 899,724,800 1655 256
+put-64k seaweedfs 530,482,525 3693 256
+uncached-64k certkv 4393,4533,3972 24013 256 read_from_disk=104%
+uncached-64k postgresql 1928,2019,1740 7979 64 read_from_disk=252%
+uncached-64k seaweedfs 1689,1716,1810 12457 64 read_from_disk=107%
+uncached-4m certkv 83.5,85.1,92.5 310 4 read_from_disk=99%
+uncached-4m postgresql 49.7,48.7,48.6 120 16 read_from_disk=306%
+uncached-4m seaweedfs 91.4,108,101 634 16 read_from_disk=103%
+```
+
+## Series 18: 33f4980, peers and `51474de`
+
+```
+writes   33f4980 27440: 7791 (4.9/32), 38416: 7843! (17/52), 53782: 8960! (137/163)
+writes   51474de 27440: 7936 (8.9/39), 38416: 9046! (41/77), 53782: 9167! (291/330)
+dominant 33f4980 6860: 2182 (3.2/27), 9604: 2614! (3.9/32; lists 199), 13446: 2894! (352/365)
+dominant 51474de 18824: 7016 (7.1/40), 26354: 6761 (8.0/41), 36895: 6540! (1057/1090), 51653: 6038! (15008/15008)
+cold     33f4980 4312: 1096 (5.1/21), 6037: 1213! (12/29), 8452: 1461! (20/35)
+cold     51474de 8452: 2363 (7.1/38), 11833: 2027! (15/44), 16566: 2382! (49/98)
+large    33f4980 13720: 2384 (9.6/48), 19208: 3150! (16/64), 26891: 3851! (42/93)
+large    51474de 13720: 3173 (6.6/42), 19208: 3257! (13/58), 26891: 3657! (69/141)
+
+get-4m certkv 386,400,403 2459 64
+get-4m postgresql 257,264,221 636 4
+get-4m nats-multiplexed 78.6,80.6,74.2 207 16
+get-4m seaweedfs 122,117,109 825 16
+put-4m certkv 24.6,25.9,24.7 62 1
+put-4m postgresql 16.2,15.6,15.1 28 1
+put-4m nats-multiplexed 23.9,24.6,26.4 71 4
+put-4m seaweedfs 17.1,16.1,16.5 20 1
+```
+
+`measure.py operations`, in µs: put 105, get 30, head 26, range 32, list-100 100, list-1000 555, put-if-match 166, put-if-absent 145, put-duplicate 122, put-ttl 277, delete 79.
+
+`measure.py floods`, as the others' get/put p99 and the flood's rate: none 53/66 (one stall; the median second had 3.6), `small` 9.7/39 at 56,623/s, 25 MiB gets 4.4/36 at 97/s, 25 MiB puts 7.0/38 at 5/s.
+
+## Series 19: `e017f0f` and `7050c23`
+
+`7050c23` generated the load. The baseline's cache hit 46 to 61% on `mixed`, against 91 to 94%.
+
+```
+mixed e017f0f 14000: 2174! (22/24), 19600: 3010! (31/34), 10000: 1701 (8.1/11)
+mixed 7050c23 38416: 8198 (6.4/37), 53782: 9412 (9.9/43), 75295: 9208! (1012/1040), 105414: 9152! (15008/15008)
+mixed e017f0f 14000: 2240! (15/20), 19600: 3023! (23/28), 10000: 1710 (6.5/8.8)
+mixed 7050c23 38416: 7791! (10.2/40), 53782: 8202! (17/47), 27440: 7250 (8.0/38)
+mixed e017f0f 14000: 2203! (13/17), 19600: 2975! (44/55), 10000: 1699 (6.9/10)
+mixed 7050c23 38416: 8516 (6.3/38), 53782: 8341! (19/52), 75295: 10733! (195/231)
+small e017f0f 25510: 3907! (186/215), 35714: 5413! (16/24), 18221: 2919 (7.7/11)
+small 7050c23 70000: 14571 (9.4/39), 98000: 14878! (62/80), 137200: 17981! (811/836)
+small e017f0f 25510: 3956! (11/15), 35714: 5430! (16/24), 18221: 2944 (8.0/11)
+small 7050c23 70000: 14737 (9.0/40), 98000: 14745! (27/52), 137200: 19229! (477/502)
+small e017f0f 25510: 3970 (8.8/13), 35714: 5320! (14/21), 50000: 7161! (21/31)
+small 7050c23 70000: 15796 (8.8/40), 98000: 15197! (23/48), 137200: 17576! (1028/1057)
+```
