@@ -18,7 +18,7 @@ The deadline is now one expression: 9 s after the arrival of the last byte that 
 ## Pacing
 
 `pace.Controller` paces from 3,000 requests/s on: the loop polls every millisecond, and lookups leave every 2 ms. The old pacer followed the batch size, which stays
-near 1 at 5,000/s. A few callers that each wait for a reply are slowed by any interval, so pacing ends if it halves the rate.
+near 1 at 5,000/s. A few callers that each wait for a reply are slowed by any interval, so pacing ends if it halves the rate. [loop-turns.md](loop-turns.md) has the later design.
 
 ## Measurements
 

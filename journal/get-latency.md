@@ -85,7 +85,7 @@ The gains of the last three were not isolated. With the flush throttle and the n
 but the generator lagged by 107 ms in the old build's one run.
 
 **Wrong guesses.** No garbage collection ran in the logged seconds. A leader served a lookup within 1 to 2 ms at p99, so its locks were no cause either.
-Reading uncached heads on the loop in place of a worker, and a third thread per control node, changed nothing beyond the noise in three runs each.
+Reading uncached heads on the loop in place of a worker, and a third thread per control node, changed nothing beyond the noise in at least three runs each.
 
 ## What is left
 

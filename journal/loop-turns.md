@@ -30,7 +30,7 @@ A stall that spans slots still falls on an arbitrary variant, so the table has t
 | | A, B and C | 67 + 115 + 29 | 1.7 | 3.3 |
 | | A, B, C and D | 61 + 113 + 28 | 1.7 | 3.2 |
 
-Two virtual machines with 5 server cores and up to 4% steal time show the stalls that B is for. Cells are p50 and p99 in ms.
+Two virtual machines with 5 server cores and up to 5% steal time show the stalls that B is for. Cells are p50 and p99 in ms.
 
 | variant | `small`, 1.5 million keys, 70% hits, 35,000/s | `mixed`, 70,000 keys, 12,000/s |
 |---|---|---|
@@ -42,3 +42,42 @@ Two virtual machines with 5 server cores and up to 4% steal time show the stalls
 | A, B, C and D | 4.9, 16.9 | 8.2, 30.2 |
 | before, in a later run at 45,000/s and 14,000/s | 8.2, 21.4 | 7.4, 22.6 |
 | A, B, C and D in that run | 5.8, 15.4 | 6.7, 20.8 |
+
+All four were kept: A and B for the stalls, C for 0.4 to 0.6 ms, and D for 4 to 7% of the CPU time. Only C and D show on the quieter host.
+As built, a flush waits until as many jobs have finished as were unfinished when it was queued. Otherwise another runner's last requests made a round of their own.
+
+## Tuning the result
+
+`small` at 65,000/s, by the same method (`experiments/gateway/loop-tuning.patch`, against 3e47612).
+
+| variant | µs per operation | p50, ms | p99, ms | kept |
+|---|--:|--:|--:|---|
+| unchanged | 56.1 | 3.7 | 9.1 | |
+| clients are polled every millisecond | 57.5 | 2.8 | 8.1 | from 24,000/s on |
+| a flush waits for at most 64 jobs | 58.9 | 3.6 | 8.3 | no |
+| another runner per 100 µs of backlog | 56.0 | 3.7 | 8.2 | no |
+| chunks of 6 jobs | 55.9 | 3.7 | 7.7 | no |
+| the last two, with polls every millisecond | 60.1 | 3.1 | 10.5 | no |
+| no fair queue, as a bound | 52.8 | 3.5 | 8.3 | no; it now has half the map operations, and 1.2% of a profile in place of 1.7% |
+
+In another run, 3 or 6 gateway threads in place of 4 had a p99 of 14.9 and 12.1 ms against 10.4.
+
+## Against 0.1.0
+
+dcae9e0, with every other change up to it, and 33f4980 in alternating runs of 7 or 8 s on the shared host. Both have profile-guided optimization, and nearly every get hit the cache.
+`small` and `mixed` have 40,000 tenants. Fewer than three figures mean fewer runs. The first run of 33f4980 on `small` is from an earlier series.
+
+| workload, keys | rate | operations per CPU-second: 33f4980 | dcae9e0 | get p99, ms: 33f4980 | dcae9e0 |
+|---|--:|---|---|---|---|
+| `mixed`, 45,000 | 5,000/s | 2,290, 1,742, 1,815 | 3,925, 3,974, 4,094 | 7.3, 6.2, 5.9 | 4.1, 3.7, 4.8 |
+| | 30,000/s | 11,716, 8,830, 8,435 | 8,812, 9,035, 9,251 | 249, 8.4, 7.6 | 7.8, 8.4, 6.9 |
+| `small`, 300,000 | 36,000/s | 11,952, 13,299 | 16,326, 11,567 | 9.2, 81 | 4.8, 9.2 |
+| | 50,000/s | 14,122, 14,459 | 12,990, 14,024 | 11.1, 9.7 | 34, 20 |
+| | 70,000/s | 17,800, 18,146 | 19,133, 17,707 | 23, 22 | 15, 41 |
+| `writes`, 100,000 | 14,000/s | 4,634, 5,218 | 6,514, 6,769 | 6.9, 7.5 | 7.9, 6.5 |
+| | 19,600/s | 6,069, 6,797 | 6,005, 7,299 | 9.6, 10.8 | 79, 16 |
+
+In the runs above 70 ms, the generator itself lagged by 38 ms or more. **The targets of 2x and 3x are missed;** [roofline.md](roofline.md) has the profile. Two faults remain, with unknown causes.
+
+- From about 60% utilization on, get p99 is mostly still above that of 0.1.0. At saturation a quarter of the cores' time is idle, while the leaders' threads wait for a core as long as they run.
+- On `mixed`, put p99 exceeded 50 ms in five of six runs (39 to 113 ms), against three of six for 0.1.0 (23 to 342 ms). Other work shared the disk.

@@ -57,7 +57,8 @@ With the workloads' 40,000 tenants, `small` and `mixed` had a get p99 of 100 to 
 |---|---|
 | before | 300 to 450 ms, on a virtual machine with 5 server cores |
 | The leader sorts the rows, and the checksum reads them through one iterator. The two were not timed apart. | About 80 ms in a profile on that machine, and 55 ms on another. It was still 300 ms in the first minute after a restart, for an unknown reason. |
-| Gateways report one of 11 partitions of the tenants every 500 ms of the wall clock, and the leader merges for 250 ms. | 12 to 25 ms on a busy host, from the timeline. So the sum rises, but no backlog builds up. |
+| Gateways report one of 11 partitions of the tenants every 500 ms of the wall clock, and the leader merges for 250 ms. | 12 to 25 ms on a busy host, from the timeline. No backlog builds up, but the sum rises: the partitions were by serial number, so their records lay apart. |
+| Partitions are ranges of ids. | 9 ms in one profile, which is 2% of all CPU time on `small` at 50,000/s. |
 
 Reporting quiet tenants less often would divide the work by about 8 (calculated). It was rejected, because a killed gateway would lose more than the documented 6 s of counts.
 One record per entry in place of one per tenant would remove most of the rest, but changes the stored format.

@@ -67,14 +67,16 @@ a quiet host took 53 µs for `small` at 98,000/s. The first column is an early v
 | total | 83 | 106 | 116 | 303 | |
 | **bound:** the client's socket, log and apply, and storage nodes | 38 | 43 | 56 | 135 | |
 
-So a request path with no work of its own, and free messages, would gain 2.1x to 2.5x (arithmetic). A score of 2x needs nine tenths of that, and so cannot come from this path alone
+dcae9e0 with 40,000 tenants took 76 µs on `small` at 50,000/s: 15.5 for the client's socket, 27 for the rest of the gateway, 11 for log, apply and flushes, 18 for the rest of the control nodes, and 5 for storage.
+
+So a request path with no work of its own, and free messages, would gain 2.1x to 2.5x (arithmetic). A score of 2x needs over four fifths of that saving, and so cannot come from this path alone
 while each request has its own packet. Against the peers, the client's socket is over half of a 1 KiB get; only multiplexing removes it ([multiplexing.md](multiplexing.md)).
 320,000/s on 16 cores allows 42 µs at 85% utilization. Before the changes of loop-turns.md that run took 45 µs, saturated near 280,000/s, and had a get p99 of 12 ms at 160,000/s.
 
 | redesign | result |
 |---|---|
 | Tasks on an event loop, node connections on it, and gets without a task | [event-loop.md](event-loop.md), [suspended-gets.md](suspended-gets.md) |
-| One lookup round per 2 ms at every rate, with immediate replies | 4% at 50,000/s and 7% at 5,000/s |
+| One lookup round per 2 ms, with immediate replies | 7% at 5,000/s. Its 2 to 4% at high rates were given up for 0.9 ms. |
 | One thread per control node; and per storage node too | 10% and 15% on `mixed` at 5,000/s, with a get p99 of 4.7 and 4.5 ms against 4.2. Not kept: it caps an idle node, whose lookups would then wait behind a sync or a flush. |
 | One thread for the gateway | 7% of the gateway at that rate. Not kept, for the same reason. |
 | Uncached heads read on the loop | nothing |
