@@ -6,7 +6,7 @@ Some findings were reproduced on real processes, and others come from reading.
 
 Most findings lay between two mechanisms, such as a recovery command that erased the evidence of a rollback. The tenth round, of `2a2389e..e547031`, was the first to find no loss, wrong answer or leak between tenants.
 It only read. The [eleventh](#the-eleventh-round) also injected faults, and found seven, all in the backup tool, the clients and the HTTP layer.
-The [twelfth](#the-twelfth-round) found four, of which three lay in or beside those fixes.
+The [twelfth](#the-twelfth-round) found four, of which three lay in or beside those fixes. The [thirteenth](#the-thirteenth-round) found no loss and three wrong answers, each a remaining case of an earlier finding.
 
 | round | kind | finding | state |
 |---|---|---|---|
@@ -81,11 +81,18 @@ The [twelfth](#the-twelfth-round) found four, of which three lay in or beside th
 | 12 | loss | the deletion of a tenant or namespace ignored Idempotency-Key, so a repeat deleted the recreated one. That of a namespace also ignored `?prefix=` and a body, a bulk put `?expiration_ttl=`, and a batch a frame's own token. | fixed |
 | 12 | loss | an empty --token-file, --endpoints or --cluster-dir selected the environment's, so `delete-prefix --all` emptied another tenant. `import` merged two UTF-16 keys with unpaired surrogates. | fixed |
 | 12 | loss | a continued import succeeded without writing keys: 215 of 2,000 for another directory with equal sizes and times, and 246 on a cluster rebuilt with `restore --tokens`. | fixed |
-| 12 | loss | the route repair that a failed restore left pending ended the suspension of a salvaged group, with no new generation and no pause of collection, which protects the bodies of lost keys. | open |
+| 12 | loss | the route repair that a failed restore left pending ended the suspension of a salvaged group, with no new generation and no pause of collection, which protects the bodies of lost keys. | fixed |
 | 12 | outage | the fix for ignored headers refused X-Metadata on a copy or put by hash, which failed imports. | fixed |
 | 12 | outage | a restore that creates a tenant waited for the running range move, and failed if that outlasted its retries (4 of 5 restores around one move of about 250,000 keys). | fixed |
 | 12 | operator | `restore --into` copied the namespace's title, `import` accepted an empty --prefix, and the TypeScript client read a UTF-8 Content-Type as Latin-1. | fixed |
 | 12 | API | concurrent renames give two namespaces one title, the TypeScript client cannot put a non-ASCII Content-Type, `X-Metadata: null` is stored and returned, and a Range whose end exceeds 64 bits gets 416. | open |
+| 13 | wrong | a put by hash got 404 for a live key that sorted after 16 expired, unswept keys with the same value (2 of 144 requests). | fixed |
+| 13 | wrong | an export that continued on a cluster rebuilt with `restore --tokens` was complete, but 293 of its 2,000 values were those of the old cluster. | fixed |
+| 13 | wrong | after a rollback of all disks, which is outside the fault model, `restore` reused versions against docs/backup.md: an old ETag gave 304 for other content, and a stale If-Match committed. | fixed |
+| 13 | outage | restored control disks accepted a restore's generation before any storage node had started. After the newest disks returned, puts got 503 until storage nodes and gateways restarted. | fixed |
+| 13 | outage | a table that is truncated under a compaction can make Pebble panic, which ends the control process until its next start (1 of 13 damaged tables). | open |
+| 13 | operator | a route repair that an earlier loss left pending ends the suspension of a salvaged group, and does not pause collection again if the operator has resumed it (from reading). | open |
+| 13 | API | a put drops Content-Encoding and stores the encoded bytes, `import` keeps the earlier of two records if the later has expired, and an interrupted range move can start after the 9 s that docs/guarantees.md gives admin changes (from reading). | open |
 | simulation | loss | a replica that installed an unconfirmed snapshot of a leader without references supplies the second list, so collection deletes live bodies (simulation seed 216); the same copy confirms exports, drops and purges. | fixed |
 | simulation | loss | damage that a leader suffers between the snapshot gate's scrub and a snapshot (the scan plus 10 s) is copied to a replica that counts as independent (simulation seed 183). | fixed |
 | simulation | outage | with 3 voters, one wrong replica and another that needs a snapshot leave no majority of digests, so the group refuses until an operator acts (docs/guarantees.md). | limit |
@@ -125,7 +132,7 @@ Two changes of tests were reviewed:
 ## The twelfth round
 
 It read the eleventh round's fixes, both clients, the batch and Workers KV routes, import, export, restore and the command line at `b011ae0`, and repeated its reproductions on the fixes of the first three findings.
-Of storage and consensus it read only a few recent changes. No fresh audit has followed it.
+Of storage and consensus it read only a few recent changes.
 
 These runs had exact models, and gave no wrong answer:
 
@@ -148,3 +155,32 @@ No change of an existing test in `897f00c..b011ae0` hides a fault:
 - `037572b` only narrows the accepted truncations. It takes the first write with the value's hash as its source, and ignores renewals, so it is exact only while a workload puts each streamed value once per key and does not renew it.
 - The tests of the page cache were deleted with it. The test of duplicates now compacts before it compares sizes, so it no longer bounds their disk use between compactions.
 - The history checker's exemptions apply only to new operations. A renewed key is judged by its gets and renewals alone, so its restored value is not compared.
+
+## The thirteenth round
+
+It read the changes of `897f00c..dcae9e0` to storage, index, consensus, route repair, the event loop and the gateway's request paths, and then import, export and restore.
+It did not read those to admission, sockets, the clients or the backup repository. On `68bf530`, it read the fixes and repeated the reproductions of the four fixed findings. No fresh audit has followed it.
+
+These runs on `dcae9e0` gave no wrong answer. The first four had the eleventh round's exact models, with continuous range moves and collection, and every key ended with 3 copies.
+
+| target | faults | checked operations |
+|---|---|--:|
+| storage caches of 1 MiB, direct reads and route repair | 44 restores among 50 moves; 16 kills, pauses and wipes | 29,630 |
+| rewritten duplicates, with default storage caches | 13 power losses of all storage nodes; 7 times write errors on 4 of 6 devices. 31 syncs of segments failed. | 25,247 |
+| table sizes and checked records | 13 tables removed, truncated or swapped under one running control node | 13,614 |
+| pacing, beside a benchmark that offered 9,000 requests/s, got 7,318 correct answers/s and no wrong one | 12 kills and pauses of up to 3 nodes | 3,286 |
+| packed list pages of 1,323 keys of up to 1,024 bytes, with long shared prefixes, metadata and expiry | none | 3,293 |
+| puts of 150 repeated values of up to 1.5 MB, read back after a restart | 8 kills of 2 or all storage nodes, then corruption of one node's files | 6,176 |
+
+The twelfth round's reproductions for headers, empty flags, imports and the salvage no longer fail. But three earlier fixes had not closed their kinds:
+the search for a hash reported a span that its bound had kept it from covering, only `import` verified what it skipped, and a restore raised versions only for a new tenant id.
+
+Wrong guesses: that a caller retains a list entry whose buffer the next one now overwrites, that a renewal ignores X-Metadata, that a cached body can earn a receipt (a renewal reads the disk),
+and that a restore's repair erases the evidence of an index group's rollback.
+
+No change of an existing test in `a79973c..68bf530` hides a fault:
+
+- `TestRepeatedRequestReportCountsOnce` keeps its timeout at a fifth of the commit interval. That is now 50 ms, so on a busy machine the first report may not arrive, and the test then covers less.
+- `TestImportContinuesOnlySameContent` also deletes the keys that were in flight, and keeps its expected counts. `disableValueCaches` makes gets reach the disks again.
+- The new `TestPausesAndStallsOfAllNodesKeepGroupTime` passed once. It fails on any refused put, and its tolerance of 2 s is half of the shortest pause.
+  Its first pause precedes the recorded workload, so there it checks only the expiry times of new keys. No mutation was run against it.
