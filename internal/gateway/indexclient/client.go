@@ -14,13 +14,15 @@ import (
 // Client batches the calls of many tasks. It is safe for concurrent use.
 type Client struct {
 	*node.Base
-	offers       valueOffers
-	health       *nodehealth.Tracker
-	leaders      *leaderTracker
-	clocks       groupClocks
-	lookups      *eventloop.Batcher[*Lookup]
-	commits      *eventloop.Batcher[*Commit]
-	readBarriers prometheus.Counter
+	offers           valueOffers
+	health           *nodehealth.Tracker
+	leaders          *leaderTracker
+	clocks           groupClocks
+	lookups          *eventloop.Batcher[*Lookup]
+	congested        congestedGroups
+	congestedLookups *eventloop.Batcher[*Lookup]
+	commits          *eventloop.Batcher[*Commit]
+	readBarriers     prometheus.Counter
 }
 
 // Start returns a client whose background work runs until base is closed.
@@ -29,6 +31,7 @@ func Start(base *node.Base, metrics promauto.Factory) *Client {
 	c.offers.byGroup = map[uint32]groupOffers{}
 	c.clocks.byGroup = map[uint32]groupClock{}
 	c.lookups = eventloop.NewBatcher(base.Loop, c.startReadRound)
+	c.congestedLookups = eventloop.NewScheduledBatcher(base.Loop, getCongestedRoundTime, c.startReadRound)
 	c.commits = eventloop.NewScheduledBatcher(base.Loop, base.Loop.Pacing.GetCommitTime, c.sendCommits)
 	c.commits.EarlySchedule = pace.GetCertifiedCommitTime
 	c.readBarriers = metrics.NewCounter(prometheus.CounterOpts{

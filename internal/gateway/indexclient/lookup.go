@@ -46,7 +46,11 @@ func (c *Client) LookUp(task *eventloop.Task, lookup *Lookup, deadline time.Time
 // StartLookup is LookUp without a waiting task. It starts resume once TakeResult may be called.
 func (c *Client) StartLookup(lookup *Lookup, deadline time.Time, resume func(*eventloop.Task)) {
 	lookup.groupID, lookup.deadline, lookup.resume = c.Maps.Get().FindIndexGroup(lookup.IndexKey), deadline, resume
-	c.lookups.Add(lookup)
+	if c.congested.hasGroup(lookup.groupID) {
+		c.congestedLookups.Add(lookup)
+	} else {
+		c.lookups.Add(lookup)
+	}
 }
 
 // TakeResult returns the result of LookUp.
@@ -60,19 +64,20 @@ func (l *Lookup) TakeResult() (encodedHead []byte, err error) {
 
 // lookupBatch is the lookups of one request to one group.
 type lookupBatch struct {
-	client   *Client
-	groupID  uint32
-	leader   rpc.Target
-	lookups  []*Lookup
-	deadline time.Time // the earliest of the lookups'; the others then retry
-	request  wire.LookupRequest
+	client    *Client
+	groupID   uint32
+	leader    rpc.Target
+	lookups   []*Lookup
+	deadline  time.Time // the earliest of the lookups'; the others then retry
+	startedAt time.Time
+	request   wire.LookupRequest
 }
 
 func (c *Client) startReadRound(lookups []*Lookup) {
-	round := &readRound{client: c}
+	round, now := &readRound{client: c}, time.Now()
 	describe := func(item *Lookup) (uint32, int) { return item.groupID, 1 }
 	eventloop.SplitBatch(lookups, maxLookupsPerRequest, describe, func(groupID uint32, items []*Lookup) {
-		batch := &lookupBatch{client: c, groupID: groupID, leader: c.Router.GetLeader(groupID), lookups: items, deadline: items[0].deadline}
+		batch := &lookupBatch{client: c, groupID: groupID, leader: c.Router.GetLeader(groupID), lookups: items, deadline: items[0].deadline, startedAt: now}
 		batch.request.GroupId, batch.request.Keys = groupID, make([][]byte, 0, len(items))
 		batch.request.CachedHashPrefixes, batch.request.OfferedValues = make([]uint32, 0, len(items)), c.offers.takeOffers(groupID)
 		for _, item := range items {
@@ -105,6 +110,7 @@ func (b *lookupBatch) finish(response *wire.LookupResponse, err error) {
 	if err == nil && len(response.Heads) != len(b.request.Keys) {
 		err = rpc.Errorf(rpc.CodeUnknown, "group %d returned %d heads for %d keys", b.groupID, len(response.Heads), len(b.request.Keys))
 	}
+	b.client.congested.recordLatency(b.groupID, time.Since(b.startedAt))
 	// A recent sample is kept, because this one has aged while its term was confirmed.
 	b.client.clocks.record(b.groupID, response, time.Second)
 	keyIndex, continuations := 0, make([]func(*eventloop.Task), 0, len(b.lookups))
