@@ -38,3 +38,19 @@ The receiver now acknowledges a chunk before it writes it, and half of the group
 
 Extrapolated to 15 groups of 133 million keys: 123 s until a silent domain counts as dead, 60 s for the second half of the groups, 250 s for three scrubs on a node's two background cores, and 150 s for the transfer.
 That is 9.7 minutes, without margin. Running the scrub during the transfer would save 150 s, and was not built.
+
+## On separate machines
+
+One group of 80 million keys (13 GB) on machines of 4 cores took 20,000 writes/s and 5,000 gets/s, and a follower was killed. One snapshot sufficed.
+In the 450 s that were recorded, no request failed and no answer was wrong; the median second's get p99 was 26 ms, and the worst 1.7 s. The same load continued to the end in runs of 20 s.
+
+| step | seconds | bound by |
+|---|--:|---|
+| until the node counts as dead | 32 | the repair delay |
+| scrub | about 220 | one core per group, and a quarter of the cores for all |
+| transfer | about 360 | 50 MB/s; the sender shares its quarter of the cores with compactions, and the receiver used 0.55 cores |
+| the log since the snapshot | 43 | |
+
+**Wrong guess:** that 8 million keys on an idle machine extrapolate. Per key, the scrub took 2.3 times and the transfer 4 times as long, in a freshly filled store that was still being compacted.
+For three groups of 133 million keys on 8 cores, that gives 123 + 60 + 550 + 300 to 600 + 43 s, or 18 to 23 minutes (extrapolated): **the target of 10 is missed**.
+Overlapping the scrub with the transfer would still leave 13 minutes, and would weaken the rule that no unconfirmed state is sent. Meeting the target needs scans that use several cores per group, or smaller cells. Neither was built.

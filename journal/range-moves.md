@@ -50,5 +50,17 @@ Under load and faults, 91 of 689 requested moves got 504, some with no fault act
 gave that message after 9.0 s. The client waited without a limit, but the gateway gave the move the deadline of an ordinary request, although its duration grows with
 the keys and it queues behind automatic moves. The gateway now waits as it does for a reconciliation; the request must still reach the root leader within 9 s.
 
-The original load was not run again, so this cause's share of the 91 is unknown. From reading, a move also gets 504 if the root leader changes, or if it is canceled
-because its writes were frozen for over 1 s.
+The original load was not run again, so this cause's share of the 91 is unknown.
+
+A second cause had the same message. After the first 9 s, the gateway did not repeat a move that was interrupted, although the next root leader finishes it. A root leader's term ends
+whenever any root voter starts, so this also happened when a fault had just ended. A move that was canceled by a failover in its source or target got 504 likewise.
+
+6 control machines at 32,000 requests/s; 16 callers move the six largest tenants for 90 s, while the root leader and the index leaders are killed or cut off in turn, every 13 s. One run each:
+
+| design | 204 | 504 | still queued at the caller's timeout of 150 s |
+|---|--:|--:|--:|
+| The gateway renews the deadline 3 times | 14 | 14 | 0 |
+| **Chosen:** it always does, and the leader ends a move that fails 4 times in one term | 21 | 0 | 4 |
+
+The wrong guess was that three interruptions are rare: a request waits behind all earlier ones, of 3 to 11 s each. No get or put failed in either run, and in the second, writes were frozen for 36 to 79 ms (8 moves).
+`--accept-loss` gets no new deadline, because it must not apply to a later loss.

@@ -15,7 +15,7 @@ With 16,384 placement groups on 600 nodes, a node is in 82, so up to 82 destinat
 | 27 GB in 30 s on 6 nodes | 180 MB/s |
 
 The default is 256 MiB/s per node and direction, and the minimum under load is an eighth of it, 32 MiB/s. So the large cluster meets its targets at the minimum.
-Each body also counts 1 KiB, because a small one costs a disk read. An emptied node that pulls everything itself needs 100 s for 27 GB.
+Each body also counts 1 KiB at its destination, and [16 KiB](#small-bodies-took-all-of-a-disks-operations) at its source. An emptied node that pulls everything itself needs 100 s for 27 GB.
 
 ## Backing off
 
@@ -54,3 +54,17 @@ It now doubles with the failures of the order.
 
 An idle node wakes three times a second: to send a heartbeat, for its response, and for the map poll. With 120 nodes on a loaded machine that took 0.93 to 0.94 ms of CPU per second and node
 with `GOMAXPROCS=2`, and 0.63 to 0.67 ms with 1 (two alternating runs each). The system calls of an idle node are almost all the Go runtime's thread wakeups.
+
+## Small bodies took all of a disk's operations
+
+Once reads bypassed the page cache, each repaired body cost a disk read. At 1 KiB per body, even the minimum rate allowed 32,000 reads/s, and the virtual disks serve 21,500.
+With 4 nodes on each disk, put p99 rose from 65 to 700 ms, and healthy nodes became suspect. A source now counts 16 KiB per body, which allows 2,000 to 16,000 reads/s.
+
+One of 6 storage machines with 10 million bodies of 8 bytes is killed at 32,000 requests/s. One run each; before the kill, a typical second had a get p99 of 25 to 35 ms and a put p99 of 50 to 65 ms.
+
+| a source counts per body | its reads/s | get p99 of a typical second | put p99 |
+|--:|--:|--:|--:|
+| 1 KiB | 21,500 | 70 ms | 290 ms |
+| 16 KiB | 12,000 to 16,600 | 24 ms | 52 ms |
+
+A body of 90 KB now counts 16% more at its source. Not built: reading neighboring records together, which needs pulls in the order of the source's segments, not of hashes.
