@@ -12,8 +12,9 @@ import (
 	"github.com/corvane/certkv/internal/storage/diskqueue"
 )
 
-// receiveSliceBytes of a large body are written while the next ones arrive, so that they need little memory.
-const receiveSliceBytes = 512 << 10
+// A slice of a large body is written while the next arrives, so that it needs little memory. Each write costs several
+// thread wakeups, so a slice is as large as the disk scheduler allows, up to maxReceiveSliceBytes.
+const maxReceiveSliceBytes = 4 << 20
 
 // Body is one value to store. Hash must equal body.Sum(Data): recovery recomputes it.
 type Body struct {
@@ -44,8 +45,9 @@ func (s *Store) ReceiveBody(source io.Reader, size int, expected body.Hash) (val
 		s.writeBarrier.RLock()
 		value.file = s.createLargeFile(expected, size, diskqueue.Bulk)
 		s.writeBarrier.RUnlock()
-		err = s.receiveSlices(value.file, size/receiveSliceBytes, receive)
-		size %= receiveSliceBytes
+		sliceBytes := min(s.disk.GetSliceBytes(), maxReceiveSliceBytes)
+		err = s.receiveSlices(value.file, size/sliceBytes, sliceBytes, receive)
+		size %= sliceBytes
 	}
 	if value.Data = buffer.Get(size); err == nil {
 		err = receive(value.Data)
@@ -61,7 +63,7 @@ func (s *Store) ReceiveBody(source io.Reader, size int, expected body.Hash) (val
 }
 
 // receiveSlices does not wait for the disk, because other requests share the source's connection.
-func (s *Store) receiveSlices(large *largeFile, sliceCount int, receive func([]byte) error) (err error) {
+func (s *Store) receiveSlices(large *largeFile, sliceCount, sliceBytes int, receive func([]byte) error) (err error) {
 	type slice struct{ blocks, pooled []byte }
 	received := make(chan slice, sliceCount)
 	writeSlices := func() {
@@ -77,7 +79,7 @@ func (s *Store) receiveSlices(large *largeFile, sliceCount int, receive func([]b
 	}
 	defer close(received)
 	for ; sliceCount > 0; sliceCount-- {
-		blocks, pooled := getAlignedBuffer(receiveSliceBytes)
+		blocks, pooled := getAlignedBuffer(int64(sliceBytes))
 		if err := receive(blocks); err != nil {
 			return err
 		}

@@ -12,7 +12,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/body"
 )
 
-var receivedSizes = []int{0, 100, testLargeBodyBytes, 300 << 10, receiveSliceBytes, 3*receiveSliceBytes + 1}
+var receivedSizes = []int{0, 100, testLargeBodyBytes, 300 << 10, maxReceiveSliceBytes, 3*maxReceiveSliceBytes + 1}
 
 func receiveBody(t *testing.T, store *Store, value Body) Body {
 	t.Helper()
@@ -73,9 +73,9 @@ func TestBodyThatIsNotPutLeavesNothing(t *testing.T) {
 func TestReceivedBodyIsConsumedAndRefusedByAFullOrClosedStore(t *testing.T) {
 	t.Parallel()
 	runOnFilesystems(t, func(t *testing.T, options Options) {
-		options.CapacityBytes = 3 * receiveSliceBytes
+		options.CapacityBytes = 3 * maxReceiveSliceBytes
 		store := openStore(t, options)
-		accepted, refused := receiveBody(t, store, makeBody(1, 2*receiveSliceBytes)), receiveBody(t, store, makeBody(2, 2*receiveSliceBytes))
+		accepted, refused := receiveBody(t, store, makeBody(1, 2*maxReceiveSliceBytes)), receiveBody(t, store, makeBody(2, 2*maxReceiveSliceBytes))
 		require.ErrorIs(t, store.Put([]Body{refused}), ErrFull)
 		refused.Release()
 		closeStore(t, store)
