@@ -195,3 +195,54 @@ Get p99 of the median second in the run from disk, by minute until the overload:
 | 14,000/s | 211 + 148 + 245 | 69 and 408 |
 
 **The large index.** 150 million keys filled the 24 GB disks of the three nodes that hold all three groups. A second fill was refused by the new checksum of the loaded records, which the filler had bypassed.
+
+## The third round
+
+These runs used about 257 core-hours. [docs/scale.md](../docs/scale.md) has the results of `81b8cae`. The second round's, on other machines with 4 cores each, were
+70 + 56 + 101 µs and 3.7 packets per request with affinity, a get p99 of 56 ms, and 196,000, 390,000 and 866,000 requests/s on the three sizes.
+
+**A tenth of the size** (6 control nodes, 60 storage nodes, 5 gateways; `3c7f941`) has the same load per storage node and gateway:
+
+| rate | µs per request: gateway + control + storage | gateway packets | get p99 | the probe's p99 |
+|--:|---|--:|--:|--:|
+| 1,000/s | 384 + 659 + 154 | 11.2 | 12.2 ms | 8.4 ms |
+| 4,000/s | 260 + 369 + 103 | 9.5 | 10.9 ms | 7.7 ms |
+| 10,000/s | 167 + 243 + 84 | 7.6 | 17.4 ms | 9.4 ms |
+| 32,000/s | 54 + 51 + 41 | 3.1 | 17.9 ms | 11.1 ms |
+
+At 32,000/s, get p99 was back at 18 to 27 ms two seconds after the loss of a storage node, a leader, a gateway and a domain. A cold gateway cost one second at 80 ms. A restart of all nodes failed no request, and its worst second had 171 ms.
+No call of the Go clients failed. **Wrong guess:** that this predicts the full size. A leader's packets grow with the number of gateways that reach it, and faults end affinity.
+
+**Storage gained nothing at full size.** Its processes fell from 101 to 61 µs, but their machines' kernel workers took 44, of which about 7 belong to the tunnel (estimated from the gateways' 10 µs per packet). The workers were not recorded before.
+[segment-write-path.md](segment-write-path.md#on-separate-machines) has two further attempts.
+
+**Wrong guess:** that clock offsets, which reached 77 ms, kept the gateways' rounds from sharing fsyncs. Setting the clocks to within a round trip changed nothing at full size:
+
+| clocks, in this order | µs per request | storage kernel workers | gateway packets | get p99 |
+|---|---|--:|--:|--:|
+| as found | 69 + 47 + 62 | 47 | 3.7 | 377 ms |
+| set | 72 + 47 + 61 | 44 | 4.0 | 502 ms |
+| as found | 74 + 46 + 62 | 47 | 4.2 | 250 ms |
+
+**Latency.** The hosts stole 39 cores in all, and the generators' own schedule lag had a p99 of 75 ms. Two storage nodes counted as dead at the start of that run, without an injected fault.
+The run cannot separate this noise from any regression since the second round, or from the control machines' 3 cores in place of 4.
+
+**The highest rate.** Each cluster ran cold, and then warm. Nearly all failures were requests that a generator never sent.
+
+| server machines | offered per second | correct per second | gateway hits | get p50 |
+|--:|--:|--:|--:|--:|
+| 28 | 200,000; 260,000 | 200,000; 241,000 | 96%; 92% | 27 ms; 49 ms |
+| 56 | 400,000; 520,000 | 398,000; 464,000 | 92%; 89% | 53 ms; 1.6 s |
+| 140, after the faults | 1,000,000; 1,300,000 | 527,000; 1,052,000 | 80%; 88% | over 15 s; 3.2 s |
+| 140, a new cluster | 1,000,000; 1,000,000 | 588,000; 974,000 | 79%; 89% | over 15 s; 131 ms |
+
+**Faults.** `scale/third-*.csv` have each second. With the [descriptors](descriptor-limit.md) fixed, no gateway had over 8,023 open at the end of the rolling restart, which took a domain every 12 s.
+One restarted leader lost its quorum in three groups, which failed 18,000 requests in 8 s. The generator with the largest tenant never made up that backlog, and left 113,000 unsent.
+
+In the repair of a domain (repair delay 3 s; 25 MiB/s per node, since ten share a disk), 500 storage nodes listed references while 13 groups replaced a voter. Control CPU rose from 16.6 to about 23 cores.
+The busiest control machines received up to 36,000 packets/s, leaders stepped down 37 times, and after 41 s no placement group had finished, although the number of bodies was back. Four calls of the Go clients failed after 36 s.
+[congested-leaders.md](congested-leaders.md) has the change that followed. Not tried: a limit on concurrent repairs, or priority for Raft's packets.
+
+**Simulation.** 40 seeds moved 165 ranges between cells, destroyed 20 nodes, and sent 4,525 requests while their preferred gateway was down, without a violation.
+
+**Not repeated:** the index larger than memory, since the machines' disks still cannot hold 150 million keys.

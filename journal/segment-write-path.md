@@ -84,3 +84,13 @@ Unexplained: there the cores' non-idle time in `/proc/stat` rose from 42–57 to
 
 Not built: one asynchronous write with `RWF_DSYNC` needs `O_DIRECT`, which makes first reads cost 45 µs, and its submission can block on block allocation.
 An `fstat` of the open segment would miss a renamed or unmounted directory, so the check still uses the path.
+
+### On separate machines
+
+60 storage nodes on 6 machines, `small` at 32,000/s from 5 gateways with synchronized clocks; three alternating runs of 7 s (`experiments/small-puts/lone-stores.patch`, against d813c1e). The kernel workers also run the network's tunnel.
+
+| Change | Processes, µs per request | Kernel workers | Put p99, ms | Verdict |
+|---|---|---|---|---|
+| None | 42.5, 40.6, 43.1 | 25.4, 25.6, 26.2 | 52, 48, 49 | |
+| A small store waits until 4 ms into its write round, for those of other gateways | 44.5, 41.7, 44.2 | 23.8, 22.9, 23.8 | 55, 54, 60 | The timer costs what the syncs save. |
+| Raw `stat` and `pwrite`, which do not wake the monitor thread | 36.5, 35.9, 37.9 | 25.1, 25.1, 26.8 | 51, 49, 50 | 8% is not worth a process that stalls with its disk. |

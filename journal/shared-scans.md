@@ -41,3 +41,20 @@ The sort alone took the lists' cost on storage nodes from 4.7 s to 1.0 s, in one
 At that rate, with all 19 processes on 6 cores, get p99 was 5 to 12 ms in most seconds, and 42 to 88 ms in the 3 s of copying (two runs; 200 and 370 ms at worst in two earlier ones on a busier machine).
 The target of 25% is missed there: the storage nodes' 10 CPU seconds fall into those 3 s, on the cores of the gateway and the leaders. It was not run on separate machines.
 Both runs also had 3 s with up to 79 ms shortly before the kill, whose cause was not found.
+
+## On separate machines
+
+24 storage nodes on 6 machines, one index group of 80 million keys, and 32,000 requests/s. A node with 10 million bodies is killed. Bodies were still read from the page cache.
+The control nodes were compacting the freshly filled index, which flatters the percentage. The lists of this run count as wrong, because they return the filler's keys.
+
+| seconds after the kill | control cores | get p99 of the median second |
+|---|--:|--:|
+| before | 6.9 | 38 ms |
+| 0 to 10, before the node counts as dead | 8.8 | 39 ms |
+| 10 to 35, the repair | 8.3 | 51 ms |
+
+So 19 of 54 CPU seconds preceded the repair. Puts had failed on the node before it was suspect, and their reports started a reconciliation of all its placement groups.
+Such a report now waits until each member has sent a heartbeat. In a repeat, control CPU stayed at 2.1 cores in those 10 s. A root leader that fails in that second loses the report, and the hourly audit then supplies the copy.
+
+That repeat listed 107 million references and scanned 103 million, partly for [nodes that became suspect](repair-rate.md#small-bodies-took-all-of-a-disks-operations). **Sharing failed there.** By calculation, the lists of one node
+take 360 MB, and a control node keeps 128 MiB of them until their third reader comes. With 5 cells each node would need 72 MB. A larger cache was not tried.
