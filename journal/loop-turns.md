@@ -81,3 +81,13 @@ In the runs above 70 ms, the generator itself lagged by 38 ms or more. **The tar
 
 - From about 60% utilization on, get p99 is mostly still above that of 0.1.0. At saturation a quarter of the cores' time is idle, while the leaders' threads wait for a core as long as they run.
 - On `mixed`, put p99 exceeded 50 ms in five of six runs (39 to 113 ms), against three of six for 0.1.0 (23 to 342 ms). Other work shared the disk.
+
+A last series on `mixed` at 5,000/s, with 4,000 tenants and 30,000 keys, **does not confirm the CPU gain of D** for the code as built. The clusters alternated, with two runs of 6 s each.
+Relative to the storage nodes, the control nodes took about 12% more CPU time. The empty poll before each wait, and the more frequent root entries, are untested candidates.
+Put p99 was 35 to 38 ms in every run.
+
+| build | operations per CPU-second | get p50, ms | get p99, ms |
+|---|---|--:|--:|
+| 897f00c | 5,431, 6,089, 4,480, 4,909 | 2.5-2.6 | 7.3-8.6 |
+| the parent of c81ae06, which has heap prefaulting and the old loop | 5,362, 5,567, 4,388, 4,709, 4,591, 4,302 | 2.5-2.6 | 4.2-6.5 |
+| dcae9e0 | 4,175, 4,777, 4,893, 5,006, 3,709, 3,971 | 1.9-2.1 | 3.7-5.0 |

@@ -76,7 +76,7 @@ while each request has its own packet. Against the peers, the client's socket is
 | redesign | result |
 |---|---|
 | Tasks on an event loop, node connections on it, and gets without a task | [event-loop.md](event-loop.md), [suspended-gets.md](suspended-gets.md) |
-| One lookup round per 2 ms, with immediate replies | 7% at 5,000/s. Its 2 to 4% at high rates were given up for 0.9 ms. |
+| One lookup round per 2 ms, with immediate replies | 7% at 5,000/s in the prototype, which a later series did not confirm. Its 2 to 4% at high rates were given up for 0.9 ms. |
 | One thread per control node; and per storage node too | 10% and 15% on `mixed` at 5,000/s, with a get p99 of 4.7 and 4.5 ms against 4.2. Not kept: it caps an idle node, whose lookups would then wait behind a sync or a flush. |
 | One thread for the gateway | 7% of the gateway at that rate. Not kept, for the same reason. |
 | Uncached heads read on the loop | nothing |
