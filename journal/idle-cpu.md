@@ -29,3 +29,5 @@ Not built, since the target is met: fences once a minute while nothing is writte
 
 With cells and node connections on the event loop, 600 storage nodes, 30 control nodes and 4 gateways without keys idled at 0.36 + 0.36 + 0.03 = 0.75 cores (30 s on busy cores, one run), and at 0.44 with 150 storage nodes on quiet ones.
 The profile is spread over the wakeups of heartbeats and ticks, so no timer was changed.
+
+At a load average of about 60, alternating runs of 40 s gave 0.89 and 0.94 cores for 897f00c, and 1.01, 1.05 and 1.02 for 971738d. The control nodes' memory rose from 2.2 to 3.8 GiB. Neither increase was traced to a change.

@@ -201,7 +201,7 @@ Get p99 of the median second in the run from disk, by minute until the overload:
 These runs used about 257 core-hours. [docs/scale.md](../docs/scale.md) has the results of `81b8cae`. The second round's, on other machines with 4 cores each, were
 70 + 56 + 101 µs and 3.7 packets per request with affinity, a get p99 of 56 ms, and 196,000, 390,000 and 866,000 requests/s on the three sizes.
 
-**A tenth of the size** (6 control nodes, 60 storage nodes, 5 gateways; `3c7f941`) has the same load per storage node and gateway:
+**A tenth of the size** (6 control nodes, 60 storage nodes, 5 gateways; `897f00c` with the descriptor fixes) has the same load per storage node and gateway:
 
 | rate | µs per request: gateway + control + storage | gateway packets | get p99 | the probe's p99 |
 |--:|---|--:|--:|--:|
@@ -240,7 +240,7 @@ The run cannot separate this noise from any regression since the second round, o
 One restarted leader lost its quorum in three groups, which failed 18,000 requests in 8 s. The generator with the largest tenant never made up that backlog, and left 113,000 unsent.
 
 In the repair of a domain (repair delay 3 s; 25 MiB/s per node, since ten share a disk), 500 storage nodes listed references while 13 groups replaced a voter. Control CPU rose from 16.6 to about 23 cores.
-The busiest control machines received up to 36,000 packets/s, leaders stepped down 37 times, and after 41 s no placement group had finished, although the number of bodies was back. Four calls of the Go clients failed after 36 s.
+The busiest control machines received up to 36,000 packets/s, leaders stepped down about 37 times, and after 41 s only 43 of 8,229 placement groups had finished. Four calls of the Go clients failed after 36 s.
 [congested-leaders.md](congested-leaders.md) has the change that followed. Not tried: a limit on concurrent repairs, or priority for Raft's packets.
 
 **Simulation.** 40 seeds moved 165 ranges between cells, destroyed 20 nodes, and sent 4,525 requests while their preferred gateway was down, without a violation.
