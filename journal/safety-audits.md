@@ -159,7 +159,7 @@ No change of an existing test in `897f00c..b011ae0` hides a fault:
 ## The thirteenth round
 
 It read the changes of `897f00c..dcae9e0` to storage, index, consensus, route repair, the event loop and the gateway's request paths, and then import, export and restore.
-It did not read those to admission, sockets, the clients or the backup repository. On `68bf530`, it read the fixes and repeated the reproductions of the four fixed findings. No fresh audit has followed it.
+It did not read those to admission, sockets, the clients or the backup repository. On `68bf530`, it read the fixes and repeated the reproductions of the four fixed findings.
 
 These runs on `dcae9e0` gave no wrong answer. The first four had the eleventh round's exact models, with continuous range moves and collection, and every key ended with 3 copies.
 
@@ -184,3 +184,37 @@ No change of an existing test in `a79973c..68bf530` hides a fault:
 - `TestImportContinuesOnlySameContent` also deletes the keys that were in flight, and keeps its expected counts. `disableValueCaches` makes gets reach the disks again.
 - The new `TestPausesAndStallsOfAllNodesKeepGroupTime` passed once. It fails on any refused put, and its tolerance of 2 s is half of the shortest pause.
   Its first pause precedes the recorded workload, so there it checks only the expiry times of new keys. No mutation was run against it.
+
+## The fourteenth round
+
+It read every product change of `dcae9e0..35308bf`, those of `897f00c..35308bf` to admission, sockets and the clients, and the backup repository's create, verify, prune and restore.
+It did not read the unchanged code of consensus, collection and repair. It found no loss, and no wrong value, version or absence.
+
+| target | faults | result |
+|---|---|---|
+| compaction of 44 MiB of overwritten values on 3 disks with 67 MiB usable, on `ec53a48` and `35308bf` | another process filled all disks 15 times; 9 power losses of all storage nodes; 6 pauses. 38 compactions failed. | 35,476 puts and 41,845 checked gets |
+| upload slices, with values around multiples of 512 KiB and 4 MiB | the same: 6, 8 and 3 | 4,133 puts and 5,665 checked gets; 14 more ended with a connection error |
+| congested lookups and hedges: the eleventh round's workload beside 9,000 requests/s | 58 moves; 8 kills and pauses | 19,979 checked operations |
+| the same workload with restores | 27 restores among 46 moves; 7 kills, pauses and wipes | 29,386 checked operations |
+| eviction on a gateway with 300 descriptors | 110 clients sent headers and bodies slowly; each value ended with the text of a delete request | 7,468 requests; the 54 that were cut off had no effect |
+| a repository of three backups | 147 times a file flipped, truncated, removed, swapped, added or replaced by a symbolic link | 120 exact restores; 27 failed, as `verify` had before |
+
+In the first four, every key ended with 3 copies. Two of the four runs on small disks ended with nodes that still counted as full, with 14 and 19 MiB free against a threshold of 20 MiB.
+Another was degraded when it was stopped. Whether a lookup took the schedule of a congested group was not recorded.
+
+Two lesser faults were open at `35308bf`:
+
+- The TypeScript client decodes a content type as UTF-8, but does not encode it. A put of `é` or `€` fails, and one of `Ã©` is read as `é`.
+- One damaged record or manifest fails `backup list`, and so does a restore without an id. The other backups can be restored by id.
+
+Wrong guesses: that an eviction's end of input completes a header or starts a request inside a body, that a prune deletes a needed symbolic link after `verify` has passed,
+and that a put by hash gets 503 when its keys have just expired (it waits under 1 s, and gets 404).
+
+No change of an existing test in `dcae9e0..35308bf` hides a fault, and neither do these:
+
+- `2400ab1`: the test was at fault. Without its wait, 2 of 12 runs got the 503 of an unknown token, so the gateway had the revocation. No run admitted the token.
+  Three of them, with one such 503, had a build that ignores `areTenantsConfirmed`. The test passes with that build, with or without the wait, because the restarted replica has not caught up either.
+  It fails once both conditions are removed.
+- `97eca2b` is stricter, because gets reach the disks again.
+- `1595c92` expects no report of a corrupt copy that a put replaces unread, but still reads every body back. It now compares all file operations of a duplicate, not only writes.
+- `TestImportContinuesOnlySameContent` keeps its exact counts and values. It no longer covers a stored key beyond the checkpoint.
