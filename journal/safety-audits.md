@@ -7,6 +7,7 @@ Some findings were reproduced on real processes, and others come from reading.
 Most findings lay between two mechanisms, such as a recovery command that erased the evidence of a rollback. The tenth round, of `2a2389e..e547031`, was the first to find no loss, wrong answer or leak between tenants.
 It only read. The [eleventh](#the-eleventh-round) also injected faults, and found seven, all in the backup tool, the clients and the HTTP layer.
 The [twelfth](#the-twelfth-round) found four, of which three lay in or beside those fixes. The [thirteenth](#the-thirteenth-round) found no loss and three wrong answers, each a remaining case of an earlier finding.
+The [fourteenth](#the-fourteenth-round) found no loss and two lesser faults.
 
 | round | kind | finding | state |
 |---|---|---|---|
