@@ -85,3 +85,57 @@ A small body is checksummed on the node and hashed on the gateway. The checksum 
 
 **Wrong guesses.** In one build BLAKE3 was 1.7 times slower, with stalls at the boundaries of instruction cache lines. Neither six random code layouts nor eight stack offsets reproduced that, and later builds did not have it.
 The 16.7 ms to the first byte of a body that 33f4980 stored ([streaming.md](streaming.md)) was not reproduced either: six such bodies took 5 to 12 ms on a busy machine, and six new ones 4 to 9.
+
+## The tail ends the score
+
+Nodes [no longer use the page cache](page-cache.md), which replaces the admission rules above. `score.py` with full key counts on 8 quiet cores, one round at 51474de:
+
+| | 33f4980 | new | score | rate | target |
+|---|---|---|--:|--:|---|
+| `cold` | 1,096 at 4,312/s | 2,363 at 8,452/s | 2.2x | 2.0x | 3x: **missed** |
+| `large` | 2,384 at 13,720/s | 3,173 at 13,720/s | 1.3x | 1.0x | 2x: **missed** |
+
+Profiles in µs per operation, on 6 cores of busy hosts. `large` had 15,000 keys, a cache of 256 MiB and a processor without AVX-512.
+
+| | gateway | storage | control | of the first two: cipher | BLAKE3 | copies in user space | socket sends |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `cold` at 8,000/s | 261 | 187 | 103 | 40 | 21 | 54 | 93 |
+| `large` at 13,720/s | 170 | 106 | 52 | 44 | 28 | 23 | 73 |
+
+`large` hits the cache with 91% of its gets but few of its bytes, and 33f4980 encrypts, hashes and sends those equally often. These four columns alone are 168 µs, and twice the old score allows 210.
+For `cold`, the control nodes' cost hardly depends on the rate, so a higher passing rate would give the rest. The p99 of small gets fails first, with 40% of the cores idle.
+
+`experiments/large-values/cold-tail-switches.patch` applies to 9cd9de3. One cluster ran `cold` with 8,000 keys at 8,452/s on a separate machine, and changed its variant every 5 s:
+
+| variant | operations per CPU-second | small get p99, ms |
+|---|---|---|
+| unchanged | 2,144, 2,430, 2,269, 2,317 | 27, 14, 13, 15 |
+| a long transfer runs the event loop if that is late | 2,086, 2,254, 2,326, 2,146 | 36, 14, 37, 24 |
+| twice the disk window and slice | 2,392, 2,401, 2,407, 2,415 | 16, 14, 14, 16 |
+| no preference for the gateway's domain | 2,414, 2,423, 2,479, 2,456 | 17, 13, 12, 17 |
+| the gateway caches nothing above 64 KiB | 2,453, 2,495, 2,404, 2,415 | 16, 16, 19, 17 |
+| puts above 64 KiB skip the rounds | 2,372, 2,528, 2,387, 2,494 | 15, 14, 11, 21 |
+
+The first two variants followed the preload in half of their runs, which probably explains their lower figures. None meets the limit, and none was kept.
+**Wrong guess:** that transfers occupy every processor, so that the runtime notices the loop's tick too late.
+
+**Small requests beside 25 MiB transfers** do not keep their limits to 85% of saturation: in the quiet round `large` failed at 19,208/s, and on 6 cores of a busy machine with a shared disk already at 7,000/s of about 21,000.
+
+### Single sizes
+
+Gateway and storage CPU in µs, alternating, on busy hosts. AES-GCM took 323 ns per KiB on the first row's machine, 1.65 times its price in the roofline.
+
+| | 33f4980 | new | over the roofline (target 1.25) |
+|---|---|---|--:|
+| uncached 64 KiB get at 12,000/s | 354, 379, 378 | 271, 296, 310 | 1.9 |
+| uncached 4 MiB get at 200/s | 12,300, 11,900, 12,600 | 14,600, 11,700, 11,400 | 2.0 |
+
+The slices of 512 KiB had made a 4 MiB put more expensive than on 33f4980, which the first table missed. The cipher and the hash were equal, and system calls and context switches were not.
+A slice now has up to 4 MiB while no small request uses the disk. Operations per CPU-second of all roles, with 8 clients:
+
+| 33f4980 | slices of 512 KiB | 2 MiB | 4 MiB (kept) |
+|---|---|---|---|
+| 31.9, 32.7 | 23.6, 24.0, 26.7, 24.4, 27.6 | 33.8, 29.9 | 34.7, 34.5 |
+
+That is still 1.9 times the roofline. A series on an overloaded separate machine gave 4 to 22 for all three, and decided nothing.
+A cached 4 MiB get had not regressed: 458 and 406 on 33f4980, and 676 and 467 now. Without `TCP_NOTSENT_LOWAT` it did 365 and 443.

@@ -56,3 +56,16 @@ A delimited list took 2 ms for 100 keys, and 197 ms for 200 groups of 100 keys: 
 
 Deleting 100 keys by prefix took 10 ms, and 19,900 took 0.66 s. The first design sent only the prefix. A delayed attempt would then list again, and delete
 puts made after the acknowledgement, so the clients send the listed versions.
+
+## Smaller values under new keys
+
+That search is now built. One in 32 of a tenant's puts above 64 KiB searches after its lookup has missed, and each match allows 4 more searches from 16 KiB on.
+Share of the bytes that reached storage nodes when 100 values (10 from 1 MiB) were put again, one run:
+
+| | 1 and 8 KiB | 16 and 64 KiB | 256 KiB | 1 and 4 MiB |
+|---|--:|--:|--:|--:|
+| same keys | 100% | 0 | 0 | 0 |
+| new keys, before | 100% | 100% | 100% | 0 |
+| new keys, after | 100% | 100% | 27% | 0 |
+
+A put of up to 64 KiB starts no sample, because a search can cost it a round of stores. Below 16 KiB a body is always sent: a renewal needs a lookup and three disk reads.

@@ -18,4 +18,20 @@ The gateways kept receiving 160 MB/s each and delivered about 100, and fetches t
 | without | 8.4 s | 9.6 s | 12.9 s | over 15 s | 107,641 |
 | with | 7.0 s | 4.9 s | 2.6 s | 0.45 s | 225 |
 
-**Not explained.** 170 of those 225 requests passed the generator's timeout of 15 s. Whether their replies had started was not recorded.
+170 of those 225 requests passed the generator's timeout of 15 s. In a [later overload](disk-run.md) all 98 timeouts were large gets whose response had begun: the generator limits a whole download,
+and the gateway promises only its start. 25 MiB are 25 rounds of two pieces, so they take 15 s once a fetch takes 0.6 s. The 170 themselves were not classified. The report now calls such errors `download_timeout`.
+
+## Two more ways to fetch too much
+
+**A timeout was a hedge without budget.** A call ended after 5 s, its bytes arrived nevertheless, and the next member was asked at once. A call now outlasts its request.
+Only a connection that has answered nothing for 3 s is left without budget. With all storage nodes limited to 400 Mbit/s together, `cold` at 1,500/s for 25 s had 1,720 and 2,256 errors before, and 631 and 953 after.
+
+**A node that answered late kept its share**, because any answer cleared its slow mark. It is now asked last while a fetch on that lane is older than the hedge delay, unless the gateway has yet to read its responses.
+
+| `cold` at 2,000/s, one node limited to 200 Mbit/s, alternating | without | with |
+|---|---|---|
+| large get p99, ms | 122, 122 | 73, 68, 73 |
+| large gets over their limit | 9.7, 6.9% | 0.4, 0, 0.1% |
+| small get p99, ms | 29, 28 | 15, 25, 22 |
+
+On separate machines, intervals of 10 s showed no difference beyond their noise, with or without a limited node. Nor did half the delay, or ignoring the gateway's domain.

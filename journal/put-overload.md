@@ -25,3 +25,12 @@ Waiting puts poll, so they are not served in order of arrival. The separate mach
 
 **The generator's 15 s.** Put-only runs of `writes` at 200,000/s, about 8 times saturation, with and without batches, had no request that timed out.
 Their errors were 503s within 2.5 s, and requests that the generator never sent. It records each error with a latency of at least 15 s.
+
+## On separate machines again
+
+3,072 clients preloaded 12 storage machines through 6 gateways. There was no collapse, but rule 3 rarely applied, because each gateway sees a sixth of a node's backlog.
+Within 4 s, 6 healthy nodes were excluded as slow, and soon 251 of 256 placement groups were moving.
+A write is now also compared with the mean time to a first receipt, which general overload raises. In one repeat on 11 machines, at most 3 were suspect in any sample, and 162 groups moved.
+
+**Still open.** In both runs some puts got 503 for a minute, which ended most generators' preloads. With 288 or 384 clients every preload finished, but one machine that stored less than the others was
+excluded until it was declared dead, and later received its data again. Delaying puts for a third member would prevent that, and was not built: one slow node would then delay a quarter of all puts.

@@ -88,3 +88,22 @@ One run on a busy machine, with the cluster in a memory file system, so no time 
 | 1.9 MB, stored by 33f4980 | 70 KiB | 8.2 | 3.8, 10.7 | 5.4 |
 
 The first range of an old body computes its subtree hashes, unless the scrub has. A body in a segment stores none, so each range does. The cause of the 16.7 ms is unknown.
+
+On a disk at 93f097c, with 40 ranges over 4 bodies per row and a busy machine:
+
+| 25 MiB body | sent per range | slowest first range, ms | median and maximum of the others, ms | first byte, ms |
+|---|--:|--:|--:|---|
+| new | 64 KiB | 9.8 | 2.2, 7.9 | 3.8, 12.9, 4.6, 5.9 |
+| stored by 33f4980 | 75 KiB | 164 | 2.4, 7.3 | 5.0, 4.4, 3.9, 7.2 |
+| the same after a scrub | 64 KiB | 3.9 | 2.0, 14.7 | 3.7, 4.1, 4.8, 4.6 |
+
+## Slow uploads and the fair share
+
+Two later runs of `check-slow-clients.py` failed: 1,092 transfers on overloaded cores, whose log was not kept, and 40 uploads on 10 exclusive ones.
+The start of 2,000 downloads congests the gateway, and each upload was then charged its 25 MiB at once. 100 of them exceeded a tenant's share, and got 503 after 4.5 s.
+
+| option | verdict |
+|---|---|
+| Always charge on arrival | A flood's refused uploads would each be received first. |
+| Charge the first MiB before it is read | A slow client fills its socket during that wait, and then looks fast. |
+| **Chosen:** read 1 MiB; charge at once if that took under 200 ms, and otherwise on arrival | All 2,500 finished, in one run. The gateway's resident memory was at most 1.3 GB, with its cache. |
