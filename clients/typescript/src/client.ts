@@ -207,7 +207,7 @@ function buildExpiryParameters({ ttlSeconds, expiresAt }: PutOptions): QueryPara
 function buildPutHeaders(options: PutOptions): Record<string, string> {
   const headers = buildWriteHeaders(options);
   if (options.contentType !== undefined) {
-    headers["Content-Type"] = options.contentType;
+    headers["Content-Type"] = encodeHeaderText(options.contentType);
   }
   if (options.metadata !== undefined && options.metadata !== null) {
     headers["X-Metadata"] = encodeMetadata(options.metadata);
@@ -251,10 +251,14 @@ function encodeMetadata(metadata: unknown): string {
   }
   const text = json.replaceAll("\u007f", "\\u007f");
   const escaped = text.replace(/[\u0080-\uffff]/g, (unit) => `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`);
-  if (escaped.length <= MAX_METADATA_BYTES) {
-    return escaped;
-  }
+  return escaped.length <= MAX_METADATA_BYTES ? escaped : encodeHeaderText(text);
+}
+
+function encodeHeaderText(text: string): string {
   const bytes = new TextEncoder().encode(text);
+  if (bytes.length === text.length) {
+    return text;
+  }
   try {
     // A runtime that accepts this character sends headers as UTF-8. The standard takes one character per byte.
     new Headers({ probe: "\u20ac" });

@@ -96,11 +96,12 @@ test("keys are copied, renewed, grouped and deleted by prefix", async () => {
   assert.deepEqual(await collectKeys(client, {}), ["source"]);
 });
 
-test("a content type in UTF-8 is returned as text", async () => {
+test("a content type that is not ASCII round-trips", async () => {
   const client = await createTenantClient();
-  const contentType = "text/plain; name=é%41";
-  await client.put("k", "", { contentType: Buffer.from(contentType).toString("latin1") });
-  assert.equal((await client.head("k"))?.contentType, contentType);
+  for (const contentType of ["text/plain; name=é%41€", "text/plain; name=Ã©"]) {
+    await client.put("k", "", { contentType });
+    assert.equal((await client.head("k"))?.contentType, contentType);
+  }
 });
 
 test("values and their attributes round-trip", async () => {
