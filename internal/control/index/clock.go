@@ -22,6 +22,19 @@ type leaderClock struct {
 	isSynchronized bool
 }
 
+// clockOrigin is a reading of this node's monotonic and wall clocks at its start.
+type clockOrigin struct {
+	startedAt time.Time
+	unixMs    int64
+}
+
+func newClockOrigin(now time.Time) clockOrigin { return clockOrigin{now, now.UnixMilli()} }
+
+// getStepMs returns the sum of the wall clock's steps since the origin.
+func (o clockOrigin) getStepMs(now time.Time) int64 {
+	return now.UnixMilli() - o.unixMs - now.Sub(o.startedAt).Milliseconds()
+}
+
 // readClock sets ElapsedMs even if it fails.
 func (g *group) readClock() (state.ClockReading, error) {
 	g.clock.mutex.Lock()
@@ -54,14 +67,14 @@ func (g *group) updateClock() (state.ClockReading, error) {
 			c.accepted.OffsetMs = min(current.TimeMs, upperMs) - elapsedMs
 		}
 	}
-	c.followMedian(lowerMs, upperMs, elapsedMs)
+	c.followMedian(lowerMs, upperMs, elapsedMs, g.service.clockOrigin.getStepMs(now))
 	acceptedMs := elapsedMs + c.accepted.OffsetMs
 	nowMs := min(acceptedMs, upperMs, max(lowerMs, acceptedMs-state.MaxClockSkewMs))
 	return state.ClockReading{NowMs: nowMs, LatestMs: max(acceptedMs, upperMs, current.TimeMs), ElapsedMs: elapsedMs}, nil
 }
 
 // followMedian accepts a small step of the median clock, and records a large one as pending.
-func (c *leaderClock) followMedian(lowerMs, upperMs, elapsedMs int64) {
+func (c *leaderClock) followMedian(lowerMs, upperMs, elapsedMs, localStepMs int64) {
 	accepted, isSplit := c.accepted, upperMs-lowerMs > state.MaxClockSkewMs
 	acceptedMs := elapsedMs + accepted.OffsetMs
 	stepMs := lowerMs - acceptedMs
@@ -80,7 +93,9 @@ func (c *leaderClock) followMedian(lowerMs, upperMs, elapsedMs int64) {
 		accepted.PendingStep.SizeMs = stepMs
 	default:
 		followsJump := accepted.PendingStep.GetSizeMs() > 0 && !accepted.PendingStep.MayBeDowntime
-		mayBeDowntime := stepMs > 0 && !c.isSynchronized && !followsJump
+		// This node may have seen the step happen before it became the leader.
+		isWitnessed := localStepMs > state.MaxImmediateStepMs && isWithin(stepMs-localStepMs, state.MaxFailoverStepMs)
+		mayBeDowntime := stepMs > 0 && !c.isSynchronized && !followsJump && !isWitnessed
 		accepted.PendingStep = &wire.ClockStep{SizeMs: stepMs, StartElapsedMs: elapsedMs, MayBeDowntime: mayBeDowntime}
 	}
 }

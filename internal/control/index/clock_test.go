@@ -185,6 +185,19 @@ func TestDowntimeIsAcceptedSoonUnlessAVoterContradictsIt(t *testing.T) {
 	}
 }
 
+func TestJumpDuringAChangeOfLeaderIsNoDowntime(t *testing.T) {
+	h := newHarness(t)
+	h.commitAll([]*wire.Write{h.newExpiringPut("key", time.Hour)})
+	h.startTerm(firstGroup)
+	h.service.clockOrigin.unixMs -= day.Milliseconds()
+	h.replicas[firstGroup].minorityClockOffset = day
+	h.setClocks(firstGroup, day)
+	h.advanceClock(2 * downtimeDelayMs * time.Millisecond)
+	h.requireUndecided("key")
+	h.setClocks(firstGroup, 0)
+	require.NotNil(t, h.getHead(firstGroup, "key"))
+}
+
 func TestDowntimeThatExpiresNoKeyIsNotReported(t *testing.T) {
 	h := newHarness(t)
 	h.commitAll([]*wire.Write{h.newExpiringPut("key", 2*day)})

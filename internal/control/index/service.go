@@ -56,9 +56,10 @@ type Options struct {
 
 // Service serves the index groups of one control node.
 type Service struct {
-	values  *valueCache
-	options Options
-	metrics *metrics
+	clockOrigin clockOrigin
+	values      *valueCache
+	options     Options
+	metrics     *metrics
 	// Separate pools keep slow requests from delaying fast ones.
 	lookupWorkers, commitWorkers, listWorkers, standbyWorkers, scanWorkers *workerPool
 	standbyThrottle                                                        *pace.Throttle
@@ -79,7 +80,7 @@ func NewService(options Options) *Service {
 	options.CoreCount = cmp.Or(options.CoreCount, runtime.GOMAXPROCS(0))
 	readWorkerCount := max(minReadWorkerCount, options.CoreCount)
 	service := &Service{
-		values:  newValueCache(options.CacheBytes),
+		values: newValueCache(options.CacheBytes), clockOrigin: newClockOrigin(options.Runtime.Now()),
 		options: options, metrics: newMetrics(options.Registerer),
 		lookupWorkers:   newWorkerPool(options.Runtime, "index lookup", lookupWorkerFactor*readWorkerCount, false),
 		commitWorkers:   newWorkerPool(options.Runtime, "index entry", readWorkerCount, false),
