@@ -31,3 +31,4 @@ With cells and node connections on the event loop, 600 storage nodes, 30 control
 The profile is spread over the wakeups of heartbeats and ticks, so no timer was changed.
 
 At a load average of about 60, alternating runs of 40 s gave 0.89 and 0.94 cores for 897f00c, and 1.01, 1.05 and 1.02 for 971738d. The control nodes' memory rose from 2.2 to 3.8 GiB. Neither increase was traced to a change.
+On a quiet machine, 35308bf took 0.98, 1.52 and 1.11 cores in three consecutive periods of 15 s, from 30 s after its start.
