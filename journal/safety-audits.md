@@ -7,7 +7,7 @@ Some findings were reproduced on real processes, and others come from reading.
 Most findings lay between two mechanisms, such as a recovery command that erased the evidence of a rollback. The tenth round, of `2a2389e..e547031`, was the first to find no loss, wrong answer or leak between tenants.
 It only read. The [eleventh](#the-eleventh-round) also injected faults, and found seven, all in the backup tool, the clients and the HTTP layer.
 The [twelfth](#the-twelfth-round) found four, of which three lay in or beside those fixes. The [thirteenth](#the-thirteenth-round) found no loss and three wrong answers, each a remaining case of an earlier finding.
-The [fourteenth](#the-fourteenth-round) found no loss and two lesser faults.
+The [fourteenth](#the-fourteenth-round) found no loss and two lesser faults. The [fifteenth](#the-fifteenth-round) found nothing in consensus, collection and repair, and two remaining cases of a new fix for clock jumps.
 
 | round | kind | finding | state |
 |---|---|---|---|
@@ -86,14 +86,19 @@ The [fourteenth](#the-fourteenth-round) found no loss and two lesser faults.
 | 12 | outage | the fix for ignored headers refused X-Metadata on a copy or put by hash, which failed imports. | fixed |
 | 12 | outage | a restore that creates a tenant waited for the running range move, and failed if that outlasted its retries (4 of 5 restores around one move of about 250,000 keys). | fixed |
 | 12 | operator | `restore --into` copied the namespace's title, `import` accepted an empty --prefix, and the TypeScript client read a UTF-8 Content-Type as Latin-1. | fixed |
-| 12 | API | concurrent renames give two namespaces one title, the TypeScript client cannot put a non-ASCII Content-Type, `X-Metadata: null` is stored and returned, and a Range whose end exceeds 64 bits gets 416. | open |
+| 12 | API | the TypeScript client could not put a non-ASCII Content-Type. | fixed |
+| 12 | API | concurrent renames give two namespaces one title, `X-Metadata: null` is stored and returned, and a Range whose end exceeds 64 bits gets 416. | open |
 | 13 | wrong | a put by hash got 404 for a live key that sorted after 16 expired, unswept keys with the same value (2 of 144 requests). | fixed |
 | 13 | wrong | an export that continued on a cluster rebuilt with `restore --tokens` was complete, but 293 of its 2,000 values were those of the old cluster. | fixed |
 | 13 | wrong | after a rollback of all disks, which is outside the fault model, `restore` reused versions against docs/backup.md: an old ETag gave 304 for other content, and a stale If-Match committed. | fixed |
 | 13 | outage | restored control disks accepted a restore's generation before any storage node had started. After the newest disks returned, puts got 503 until storage nodes and gateways restarted. | fixed |
 | 13 | outage | a table that is truncated under a compaction can make Pebble panic, which ends the control process until its next start (1 of 13 damaged tables). | open |
 | 13 | operator | a route repair that an earlier loss left pending ends the suspension of a salvaged group, and does not pause collection again if the operator has resumed it (from reading). | open |
-| 13 | API | a put drops Content-Encoding and stores the encoded bytes, `import` keeps the earlier of two records if the later has expired, and an interrupted range move can start after the 9 s that docs/guarantees.md gives admin changes (from reading). | open |
+| 13 | API | a put drops Content-Encoding and stores the encoded bytes, and `import` keeps the earlier of two records if the later has expired. | open |
+| 13 | API | an interrupted range move can restart after the 9 s of an admin change (docs/guarantees.md). | limit |
+| 14 | operator | one damaged record or manifest fails `backup list`, and a restore without an id. | open |
+| 15 | loss | a new leader that had seen its own clock jump a day still took the jump for downtime if the group had no leader for over 60 s, or if that clock had stepped earlier. A key with a TTL of an hour then expired after 30 s of wrong clocks instead of 10 minutes. | open |
+| 15 | API | the TypeScript client stores an unpaired surrogate in a content type as U+FFFD. | open |
 | simulation | loss | a replica that installed an unconfirmed snapshot of a leader without references supplies the second list, so collection deletes live bodies (simulation seed 216); the same copy confirms exports, drops and purges. | fixed |
 | simulation | loss | damage that a leader suffers between the snapshot gate's scrub and a snapshot (the scan plus 10 s) is copied to a replica that counts as independent (simulation seed 183). | fixed |
 | simulation | outage | with 3 voters, one wrong replica and another that needs a snapshot leave no majority of digests, so the group refuses until an operator acts (docs/guarantees.md). | limit |
@@ -219,3 +224,27 @@ No change of an existing test in `dcae9e0..35308bf` hides a fault, and neither d
 - `97eca2b` is stricter, because gets reach the disks again.
 - `1595c92` expects no report of a corrupt copy that a put replaces unread, but still reads every body back. It now compares all file operations of a duplicate, not only writes.
 - `TestImportContinuesOnlySameContent` keeps its exact counts and values. It no longer covers a stored key beyond the checkpoint.
+
+## The fifteenth round
+
+At `843dd53` it read the consensus protocol with its log, snapshots and digests, the index's writes, lookups, lists, expiry and range moves, collection and repair, the body store's writes and recovery,
+placement, voter changes, tenant purges, and the gateway's gets, lists and writes. It did not read salvage, the checks of incarnations, the scheduler's planning, the gateway's caches or the Workers KV routes.
+
+| target | faults | result |
+|---|---|---|
+| rejoin and repair, with 8 clients of the eleventh round's workload | 14 rollbacks of one domain's control and storage disks, 4 of them with a kill of all control nodes; 7 pauses; 73 moves | 25,914 checked operations |
+| drops and previous members, with the same workload | 23 times 3 storage nodes began a drain that was canceled, while one was paused; 4 doublings of the placement groups; 2 kills; 91 moves | 26,979 checked operations |
+| the TypeScript client's content types (`81aeeb4`) | none | 11 valid ones came back equal |
+| a key with a TTL of an hour (`843dd53`) | all control clocks jumped a day while the group had no leader, during 24 s of pauses | 503 for 45 s, and 200 after the correction |
+| the same | 65 s of pauses | 404 after 34 s, also after the correction |
+| the same | 24 s of pauses, in processes whose clocks had been corrected by 2 minutes after their start | 404 after 31 s, also after the correction |
+
+In the first two, no answer was wrong, and every key ended with 3 copies. Each of the last three ran once.
+
+The fix compared the group's step with the sum of the leader's own steps since its start, within 60 s. But the group's step also includes the time without a leader,
+and the sum includes steps that the group has already accepted. The fix's test had neither.
+
+Wrong guesses: that a late drop or pass deletes the copies of a node that has become a member again (the claim of the prefix and the pins exclude it),
+that a clock jump shortens a deleted tenant's retention (the root group's clock is monotonic), and that a content type loses a final byte 0x85 or 0xA0 as white space.
+
+Of the earlier open rows, `X-Metadata: null`, the Range beyond 64 bits and Content-Encoding were reproduced again. The others were not run, and no commit after the fourteenth round changes their code.
