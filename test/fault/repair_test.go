@@ -57,6 +57,51 @@ func TestCollectionBetweenStoreAndCommit(t *testing.T) {
 	})
 }
 
+// Puts store their bodies after a fence, and commit after its pass. The epoch floor admits them and
+// no reference list names them, so only their pins protect the copies.
+func TestCollectionKeepsPinnedBodies(t *testing.T) {
+	testcluster.RequireFullSuite(t)
+	runScenario(t, func(s *scenario) {
+		const putCount = 64
+		s.RequirePartitions()
+		s.startLoad()
+		s.waitForService()
+		s.stopBackground()
+		storage, gateways := s.ListNodes(testcluster.Storage), s.ListNodes(testcluster.Gateway)[1:2]
+		endpoint, tenant := s.listEndpoints(gateways)[0], s.recorder.GetTenants()[0]
+		previousEpoch := s.GetStatus().Epoch
+
+		s.PauseNodes(storage...) // The pass cannot start before the puts.
+		reconcileResult := make(chan error, 1)
+		go func() { reconcileResult <- s.Admin.Call(t.Context(), http.MethodPost, "/v1/admin/reconcile", nil, nil) }()
+		s.WaitForStatus("the new epoch is fenced", func(status *admin.Status) error {
+			if status.EpochFloor <= previousEpoch {
+				return fmt.Errorf("epoch_floor is %d, expected more than %d", status.EpochFloor, previousEpoch)
+			}
+			return nil
+		})
+		time.Sleep(200 * time.Millisecond) // The gateway receives the new map.
+		s.Partition(testcluster.Symmetric, gateways, s.ListNodes(testcluster.Control))
+		results := make(chan history.Attempt, putCount)
+		for index := range putCount {
+			value := s.makeValue(1000)
+			s.background.Go(func() {
+				results <- s.sendRequest(endpoint, history.KindPut, tenant, fmt.Sprintf("pinned/%d", index), value)
+			})
+		}
+		time.Sleep(100 * time.Millisecond) // The bodies reach the storage nodes' sockets.
+		s.ResumeNodes(storage...)
+		require.NoError(t, <-reconcileResult)
+		require.Empty(t, results, "puts ended before the pass")
+		s.HealNetwork()
+		for range putCount {
+			result := <-results
+			require.Equal(t, history.OutcomeOK, result.Outcome, "status %d: %s", result.Status, result.Error)
+		}
+		s.waitForService()
+	})
+}
+
 // Each role in turn is paused for longer than every request deadline, while collection runs.
 func TestCollectionWithLongPauses(t *testing.T) {
 	testcluster.RequireFullSuite(t)

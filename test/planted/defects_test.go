@@ -66,7 +66,7 @@ var defects = []defect{
 	},
 	{
 		name: "key skipped between pages", scenario: "TestKillEverything", expected: []history.Promise{history.PromiseScans},
-		substitutions: []substitution{{"gateway/list.go", "return encodeCursor(lastKey), nil", "_, lastKey = wire.SplitIndexKey(indexKey)\nreturn encodeCursor(lastKey), nil"}},
+		substitutions: []substitution{{"gateway/list.go", "return encodeCursor(lastKey), nil", "lastKey = entry.GetKey()\nreturn encodeCursor(lastKey), nil"}},
 	},
 	{
 		name: "missing fsync of bodies", scenario: "TestPowerLoss", expected: lostBody,
@@ -77,7 +77,7 @@ var defects = []defect{
 		substitutions: []substitution{{"control/consensus/wal/wal.go", "	return file.SyncData()\n", "	return nil\n"}},
 	},
 	{
-		name: "collection without pins", scenario: "TestCollectionWithLongPauses", expected: lostBody,
+		name: "collection without pins", scenario: "TestCollectionKeepsPinnedBodies", expected: lostBody,
 		substitutions: []substitution{{"storage/pin/table.go", "if s.getEpoch(&hash) < minEpoch {", "if true {"}},
 	},
 	{

@@ -84,6 +84,10 @@ var removedSafeguards = []struct {
 		substitution{"control/consensus/salvage/scan.go", "span.sequence >= r.sequence", "false"},
 	},
 	{
+		"pins of puts in flight", "storage", "TestCollectionKeepsCommittedCopy",
+		substitution{"storage/pin/table.go", "if s.getEpoch(&hash) < minEpoch {", "if true {"},
+	},
+	{
 		"pins after a restart", "storage", "TestRestartedNodeKeepsUnlistedCopiesUntilTheNextFence",
 		substitution{"storage/heartbeat.go", "p.service.PinAll(registered)", "_ = registered"},
 	},
