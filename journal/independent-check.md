@@ -2,7 +2,7 @@
 
 The checker wrote none of the product, and none of the tests before this check. [fault-testing.md](fault-testing.md) has its review of changed tests.
 The check was repeated [on `b2a5e5d`](#repetition-on-b2a5e5d), [on `9eb4e52`](#repetition-on-9eb4e52), [on `ae4dfee`](#repetition-on-ae4dfee),
-[on `813d440`](#repetition-on-813d440), [on `27e2325`](#repetition-on-27e2325) and [on `ba1d302`](#repetition-on-ba1d302), with more promises each time.
+[on `813d440`](#repetition-on-813d440), [on `27e2325`](#repetition-on-27e2325), [on `ba1d302`](#repetition-on-ba1d302) and [on `66a591d` and `35308bf`](#repetition-on-66a591d-and-35308bf), with more promises each time.
 
 ## Promises and their checks
 
@@ -424,3 +424,68 @@ The largest sample of any process: resident MiB / file descriptors / MiB on disk
 - After a control node's removal, each of the other five held all 4 index replicas. The one that was never restarted had at most 509 MiB of live heap in its profiles, 315 of them memtables, and ended at 697 MiB resident.
   Its peak of 1,964 MiB lasted about 20 s and was not profiled. Another stayed near 1,600 MiB. The rule in `cli.md` allows 2,180 MiB and more.
 - The gateway that was never restarted stayed at 626 to 698 MiB from minute 6 on, and ended with 53 descriptors. That domain's storage nodes showed no trend.
+
+## Repetition on `66a591d` and `35308bf`
+
+A checker that wrote none of the product ran 12 minutes on `66a591d` and 31 minutes on `35308bf`, both at two thirds of saturation.
+**No data was lost. The first run found a wrong 404. The second found no wrong answer, but one reply started after 10.001 s.**
+
+### Further promises
+
+Besides the promises of the first table, these got a check. `test/history/native_test.go` has planted wrong records for all but the last.
+
+| promise | source | checked as |
+|---|---|---|
+| Each operation of a batch has the guarantees of a single request | `api.md` | a whole history with `-protocol batch`, under the existing checks |
+| A copy or a put by hash stores the source's current value once, outlives its source, and gets 404 only without a live source | `api.md` | a put in the history, also onto contended keys with conditions; a third of them race the source's delete |
+| A renewal changes only the version and the expiry, and revives no key | `api.md` | a replay of each renewed key, under `expiry-punctual` |
+| A prefix delete removes its keys, and neither a neighbor nor a later version | `api.md` | one delete per key in the history |
+| Every byte of a stream or range is right, also if the response ends early | `api.md` | the hash of the received bytes, for values of 128 KiB to 8 MiB |
+| A reply starts within 10 s of the end of its request | `api.md` | no tolerance, on the 2 gateways that were never paused or slowed; the scripts' bound fell from 12 s to 10 s |
+| A backup has each key as of some instant of its run | `backup.md` | one tenant of each backup is restored; each restored or absent key is a get that lasted for the backup |
+| A new cluster is rebuilt whole, with higher versions | `backup.md` | `compare-restored.py`, which reported 1,072 differences once the original was written to again |
+
+Not checked in these runs: lists with a delimiter, list entries and backups of renewed keys, `X-Write-Deadline`, HTTPS, the fair share, S3 repositories, full or corrupt disks,
+and the scripts for tenant deletion, node removal and slow clients.
+
+### Method
+
+- 20 virtual machines. Each of 6 domains had a control machine and a machine with 2 storage nodes, and there were 5 gateways with caches of 32 MiB, all of 2 cores. 3 machines ran clients. The cluster's settings were as before.
+- `certkv bench` supplied the load: 500 tenants, 60,000 keys, 6.5% writes, 97% of values below 2 KiB and the rest below 64 KiB. Saturation is its correct replies per second under overload, for 8 to 11 s:
+  58,000 to 66,000 for the first run, and 69,000 to 73,000 for the second, on other machines. The runs offered 44,000 and 47,000 per second, 4,000 of them multiplexed.
+  The generator checks each answer, but saves no history. After a fault its backlog saturated the cluster.
+- Four `historycheck` processes recorded about 1,500 further requests per second: native, batch, Workers KV, and native with backups. 499 and 925 of their ranges moved.
+- Both runs began with 10 minutes of scripted faults: power losses and a pause of all domains, a killed and a paused domain, a rollback and a wipe of one, five partitions of 15 to 40 s (one of them one-way),
+  a clock an hour ahead, disks at 20 operations per second, links at 3 Mbit/s, and 10% loss with 200 ms of delay.
+- The second run continued with 35 random faults (seed 17302), among them 8 wipes of one domain, and ended with 5 scripted ones.
+  **Its minutes 19 to 28 had no such fault**, because the next schedule was started late.
+- Throughout, each server machine but those 2 gateways also killed, paused or restarted its own nodes at random: 36 times (seed 16301) and 114 times (seed 17301).
+
+### Results
+
+| check | `66a591d`, seeds 16200 to 16240 | `35308bf`, seeds 17200 to 17240 |
+|---|---|---|
+| Four histories | 1,446,382 attempts; **8 wrong 404s**, all else held | 3,669,895 attempts; all held but the reply time |
+| Replies that started after 10 s | none | **1** |
+| Backups under faults | 2, with 17,575 keys checked; passed | 7, with 139,609 keys checked; passed |
+| Restore into a new cluster | 231,311 keys equal | 413,053 keys equal |
+| `certkv bench` | 39,287 correct replies per second; no wrong answer | 40,479; no wrong answer |
+| Requests that it could not send for lack of a connection | 5% | 12% |
+| Revocations | 740; passed | 1,860; passed |
+| Bulk requests, expiry, rate limits, usage, shared fetches | passed | passed |
+| Quotas | **33 reports**, from an outdated check | passed |
+| Persistent connections | **2 truncated downloads** | **3 truncated downloads** |
+
+**A put by hash got 404 although a live key had the value.** The gateway answered `hash_unknown` when too few members of the placement group had the body, as when a domain is slow or has just failed.
+The manual says that an outage never gets 404. It now gets 503 `body_unavailable`.
+
+**The late reply was the product's.** Of 9,221 recorded replies that took over 9 s on those 2 gateways, the slowest 8 were all copies or puts by hash with an idempotency key, at 9.65 to 10.001 s.
+From reading: the lookup of the source can take 9 s plus the 500 ms that each call to a leader gets at least, and the search for a stored result then gets another 500 ms. That was not fixed in `35308bf`.
+
+**The truncated downloads are documented behavior, but `check-connections.py` fails on them.** Each happened while every storage node was paused, without power or partitioned from the gateway,
+and a stream ends early when no copy can be read. The script cannot see the faults, so it was left as strict, and the times were compared by hand.
+
+**The quota check did not count content types**, which the quota includes. So it reported refusals of 4 tenants that were within 2,700 bytes of their 2 MB in values alone. It now counts them exactly.
+
+No node crashed. One error was logged in the second run, by a scrub whose replica had stopped. The largest resident sizes in that run were 2,689 MiB for a control node, within the rule in `cli.md`,
+573 MiB for a storage node and 587 MiB for a gateway. Power losses limited the uptime of control and storage nodes to about 10 minutes, so these runs exclude no slow leak.
