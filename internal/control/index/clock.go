@@ -93,8 +93,8 @@ func (c *leaderClock) followMedian(lowerMs, upperMs, elapsedMs, localStepMs int6
 		accepted.PendingStep.SizeMs = stepMs
 	default:
 		followsJump := accepted.PendingStep.GetSizeMs() > 0 && !accepted.PendingStep.MayBeDowntime
-		// This node may have seen the step happen before it became the leader.
-		isWitnessed := localStepMs > state.MaxImmediateStepMs && isWithin(stepMs-localStepMs, state.MaxFailoverStepMs)
+		// This node may have seen the step before it became the leader. Downtime and earlier steps make the sizes differ.
+		isWitnessed := !isWithin(localStepMs, state.MaxImmediateStepMs)
 		mayBeDowntime := stepMs > 0 && !c.isSynchronized && !followsJump && !isWitnessed
 		accepted.PendingStep = &wire.ClockStep{SizeMs: stepMs, StartElapsedMs: elapsedMs, MayBeDowntime: mayBeDowntime}
 	}

@@ -186,16 +186,18 @@ func TestDowntimeIsAcceptedSoonUnlessAVoterContradictsIt(t *testing.T) {
 }
 
 func TestJumpDuringAChangeOfLeaderIsNoDowntime(t *testing.T) {
-	h := newHarness(t)
-	h.commitAll([]*wire.Write{h.newExpiringPut("key", time.Hour)})
-	h.startTerm(firstGroup)
-	h.service.clockOrigin.unixMs -= day.Milliseconds()
-	h.replicas[firstGroup].minorityClockOffset = day
-	h.setClocks(firstGroup, day)
-	h.advanceClock(2 * downtimeDelayMs * time.Millisecond)
-	h.requireUndecided("key")
-	h.setClocks(firstGroup, 0)
-	require.NotNil(t, h.getHead(firstGroup, "key"))
+	for _, localStep := range []time.Duration{day, day - time.Hour, day + time.Hour, -day} {
+		h := newHarness(t)
+		h.commitAll([]*wire.Write{h.newExpiringPut("key", time.Hour)})
+		h.startTerm(firstGroup)
+		h.service.clockOrigin.unixMs -= localStep.Milliseconds()
+		h.replicas[firstGroup].minorityClockOffset = day
+		h.setClocks(firstGroup, day)
+		h.advanceClock(2 * downtimeDelayMs * time.Millisecond)
+		h.requireUndecided("key")
+		h.setClocks(firstGroup, 0)
+		require.NotNil(t, h.getHead(firstGroup, "key"))
+	}
 }
 
 func TestDowntimeThatExpiresNoKeyIsNotReported(t *testing.T) {
