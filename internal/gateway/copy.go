@@ -108,6 +108,9 @@ func (o *Operation) findStoredResult(w *pendingWrite, refusal error) (*wire.Writ
 	if w.Write.Fingerprint == 0 {
 		return nil, refusal
 	}
+	if err := o.checkDeadline(); err != nil { // Only one call may end after the deadline.
+		return nil, err
+	}
 	w.certification.Upload = nil
 	result, err := o.commitWrite(w)
 	if errors.Is(err, errNotCertified) {
