@@ -109,6 +109,24 @@ at any gateway with one Idempotency-Key and deadline, and also copy and renew.
 
 Seeds 1 to 31, less 8, 16 and 24, passed, and seeds 8, 16, 24 and 32 passed and replayed. They found no bug. A seed with 20 s of faults took about 3 s on a busy machine.
 
+## Open fault: a control node is refused as a copy of the cluster
+
+At 0445ca9, `go test ./internal/simulation -run TestSeeds -fault-duration 1m -seed-count 1 -first-seed 930246` violates convergence. The cause is in the product.
+
+1. A partition isolates control-1 and control-4, and the majority admits a replacement of control-1 at another address.
+2. The old control-1 restarts during the partition, with a generation that outranks its replacement's. Only control-4 saves that incarnation.
+3. When the partition ends, the old process is refused and exits. But control-4's vector now contradicts a running process, so `checkSameCluster` refuses
+   each of its handshakes with `ErrOtherCopy`. It is dead in the map and its replicas have been replaced, so no simulated peer connects to it.
+
+The cluster loses one control node; each control node on the minority side could be affected (reasoned). The refusal precedes every message, the stale replicas
+have no leader, and the history check passes. The seed also fails without the branch that 41add39 added.
+
+Between registries alone, a restart of the refused node does not help, because its vector is saved. It is admitted after a start on an empty directory, after
+the replacement has restarted to a higher generation, or after a peer has connected to it, which ends the replacement's incarnation with `ErrOutdated`.
+
+Removing `isNewer(claimed, known)` from `checkSameCluster` makes the seed pass, but was not kept: a real copy whose other nodes fail a probe could then supersede
+running processes of the original, and such a merge has lost acknowledged puts ([incarnations.md](incarnations.md)).
+
 ## Not simulated
 
 The RPC and HTTP layers; the gateway's background tasks, pacing and streamed values; the loops in packages `control`, `storage` and `routing`; the mover's planning policy; tokens and
