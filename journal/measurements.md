@@ -696,3 +696,30 @@ small 7050c23 70000: 14737 (9.0/40), 98000: 14745! (27/52), 137200: 19229! (477/
 small e017f0f 25510: 3970 (8.8/13), 35714: 5320! (14/21), 50000: 7161! (21/31)
 small 7050c23 70000: 15796 (8.8/40), 98000: 15197! (23/48), 137200: 17576! (1028/1057)
 ```
+
+## Series 20: `78874c4` and `8ecd225`
+
+Series 19 had a lower saturation than series 17, on another host. Side by side, the work on tail latency between the two commits cost 7 to 10% of the operations per CPU-second. `8ecd225` generated the load, and `small` had 1,000,000 keys.
+
+```
+mixed 78874c4 53782: 9260! (33/77), 9325! (12/46), 9064! (19/86)
+mixed 8ecd225 53782: 8712 (8.6/40), 8344! (14/77), 8346! (23/159)
+small 78874c4 98000: 21911! (11/43), 21942 (9.2/42), 21803 (9.9/42)
+small 8ecd225 98000: 20761 (7.7/39), 20390 (7.3/40), 20371 (8.1/40)
+```
+
+`measure.py overload storage-faults control-faults --max-rate 38416` on `8ecd225`:
+
+```
+saturation 200000: 106807/s 15577/cpu-s
+overload 76832: 77088/s status_503=27993 get_p50=418 refusal_p50=3.8 refusal_p99=679.9
+overload 213613: 78129/s not_sent=896189 status_503=12759 useful=73% refusal_p50=3.8 refusal_p99=761.9
+no-fault 26891/s errors=0 get_p99/p99.9/max=4.0/5.0/8.2 put_p99=36 hit=96%
+slow 26891/s errors=0 get_p99/p99.9/max=4.0/5.3/9.3 put_p99=36 hit=96%
+paused 26891/s errors=0 get_p99/p99.9/max=4.2/5.6/7.8 put_p99=37 hit=95%
+no-fault 26891/s errors=0 get_p99/p99.9/max=4.4/6.0/14.3 put_p99=37 hit=94%
+killed 26891/s errors=0 get_p99/p99.9/max=4.6/6.7/9.6 put_p99=37 hit=93%
+killed control-0 26891/s errors=0 led=562/536 other=21/70 other=21/62
+killed control-1 26891/s errors=0 other=24/77 led=533/543 other=28/75
+killed control-2 26891/s errors=0 other=25/48 other=27/49 led=523/514
+```
