@@ -723,3 +723,92 @@ killed control-0 26891/s errors=0 led=562/536 other=21/70 other=21/62
 killed control-1 26891/s errors=0 other=24/77 led=533/543 other=28/75
 killed control-2 26891/s errors=0 other=25/48 other=27/49 led=523/514
 ```
+
+## Series 21: 33f4980 and `35308bf`
+
+**`mixed` and `small` have regressed.** At 98,000/s on `small`, the gateway takes 42 µs against 34, and the control nodes 18 against 16. Series 17 had 34 and 13 for `78874c4`,
+so most of the loss is probably later than that commit; it was not bisected. Series 20 saw only 7% with a third of the keys and no cache misses, which points to the path of a miss.
+Storage nodes also hold 3.8 GiB on `small`, against 0.8.
+
+```
+mixed    33f4980 53782: 8572 (10.0/35), 75295: 10254! (241/261), 105413: 10405! (15008/15008)
+mixed    35308bf 53782: 8493! (12/41), 75295: 10040! (578/614), 38416: 7909 (8.2/38)
+mixed    33f4980 53782: 8821 (7.5/32), 75295: 10992! (26/49), 105413: 10986! (15008/15008)
+mixed    35308bf 53782: 8424! (12/41), 75295: 9535! (762/795), 38416: 7558 (6.4/37)
+mixed    33f4980 53782: 8516 (8.4/33), 75295: 10045! (383/406), 105413: 9633! (15008/15008)
+mixed    35308bf 53782: 7918! (86/118), 75295: 8814! (1081/1122), 38416: 7125 (7.8/38)
+small    33f4980 98000: 17623 (8.6/31), 137200: 17558! (688/709), 192080: 21727! (15008/15008)
+small    35308bf 98000: 14884! (95/121), 137200: 18436! (836/852), 70000: 15661 (5.6/37)
+small    33f4980 98000: 18080 (6.4/31), 137200: 20044! (100/118), 192080: 20466! (15008/15008)
+small    35308bf 98000: 15146! (16/45), 137200: 17418! (999/1020), 70000: 13758 (7.2/40)
+small    33f4980 98000: 16552 (7.2/32), 137200: 19754! (32/50), 192080: 21879! (15008/15008)
+small    35308bf 98000: 14949! (17/45), 137200: 18900! (518/541), 70000: 13721 (6.5/39)
+writes   33f4980 27440: 7217 (5.1/39), 38416: 8518 (8.1/39), 53782: 8798! (172/205), 75295: 9659! (877/909)
+writes   35308bf 27440: 7711 (8.8/36), 38416: 8841! (42/78), 53782: 8488! (389/424)
+writes   33f4980 27440: 6670 (5.8/32), 38416: 8049! (22/49), 53782: 8949! (156/184)
+writes   35308bf 27440: 8037 (6.3/34), 38416: 6987! (119/157), 53782: 8308! (309/344)
+writes   33f4980 27440: 6549 (7.0/34), 38416: 7778! (21/53), 53782: 9586! (130/159)
+writes   35308bf 27440: 7437 (9.3/40), 38416: 7488! (112/150), 53782: 8292! (340/375)
+dominant 33f4980 6860: 2163 (3.1/28), 9604: 2495! (3.6/29; large puts), 13446: 2943! (385/391)
+dominant 35308bf 26353: 6708! (183/201), 36894: 6442! (15008/15008), 18824: 6105 (7.9/41)
+dominant 33f4980 6860: 2005 (3.3/28), 9604: 2333 (3.7/48), 13446: 2730! (261/274), 18824: 3977! (565/598)
+dominant 35308bf 26353: 5708! (50/95), 36894: 5606! (15008/15008), 18824: 5692 (7.5/40)
+dominant 33f4980 6860: 2023 (3.5/28), 9604: 2292 (3.8/28), 13446: 2933! (6.4/30; lists 274), 18824: 3967! (455/477)
+dominant 35308bf 26353: 6338! (36/54), 36894: 6073! (819/848), 18824: 6665 (7.8/40)
+cold     33f4980 4312: 1044! (22/39), 6037: 1248! (11/28), 3080: 1007 (4.1/19)
+cold     35308bf 8452: 2460 (6.8/37), 11833: 2490 (8.8/40), 16566: 2627! (16/50), 23192: 3125! (277/101)
+cold     33f4980 4312: 1066 (9.2/23), 6037: 1280 (7.7/25), 8452: 1462! (17/33), 11832: 1825! (52/56)
+cold     35308bf 8452: 2550 (7.5/37), 11833: 2642 (7.8/38), 16566: 2709! (20/47), 23192: 3123! (196/90)
+cold     33f4980 4312: 1042 (6.5/22), 6037: 1179! (12/35), 8452: 1471! (20/39)
+cold     35308bf 8452: 2494 (6.6/37), 11833: 2660 (7.4/39), 16566: 2780! (13/45), 23192: 3026! (746/151)
+large    33f4980 13720: 2558! (9.6/430), 19208: 3304! (18/512), 9800: 2056! (3.9/83), 7000: 1702! (3.6/133), 5000: 1545 (3.3/21)
+large    35308bf 13720: 3184 (6.5/44), 19208: 3472 (8.8/47), 26891: 3879! (18/64), 37648: 4912! (385/434)
+large    33f4980 13720: 2537 (5.4/32), 19208: 3574 (7.4/34), 26891: 3931! (22/56), 37648: 5173! (184/220)
+large    35308bf 13720: 3280 (6.0/40), 19208: 3231! (11/47), 26891: 3625! (79/181)
+large    33f4980 13720: 2269 (8.4/38), 19208: 3198! (26/60), 26891: 3645! (49/91)
+large    35308bf 13720: 2846 (7.1/43), 19208: 3000! (16/57), 26891: 3631! (103/193)
+mixed    33f4980 5000: 1616 (2.1/21), 1769 (1.9/20), 1738 (1.9/20)
+mixed    35308bf 5000: 3780 (4.1/36), 4191 (3.8/35), 4333 (3.9/35)
+```
+
+## Series 22: peers and other scenarios, `35308bf`
+
+Only the peers that were best, or near it, in series 17 and 18. Most of them were 10 to 20% slower on this host. `spread` had one run of 8 s, with one cluster at a time.
+
+```
+mix certkv 13287,13254,11965 71379 1024
+mix certkv-multiplexed 16824,16275,15689 101668 1024
+mix etcd-multiplexed 6795,6754,6488 40866 1024
+mix postgresql 6684,6097,6500 42480 256
+mix postgresql-multiplexed 12540,11456,12139 50875 1024
+get-1k certkv 28920,27238,29578 70283 256
+get-1k certkv-multiplexed 87393,88778,99550 81013 256
+get-1k postgresql 17987,19174,20340 151751 256
+get-1k postgresql-multiplexed 79187,76667,81408 60366 64
+get-64k certkv 16359,17079,16804 32089 64
+get-64k postgresql 7081,7738,7398 58534 64
+get-4m certkv 414,415,353 2376 64
+get-4m postgresql 272,236,258 663 4
+put-1k certkv 7618,7334,7192 30733 1024
+put-1k certkv-multiplexed 7823,7961,7742 29356 1024
+put-1k postgresql 3068,3249,3083 17703 256
+put-1k postgresql-multiplexed 15370,15613,14134 44817 256
+put-1k nats-multiplexed 9995,10388,9376 33663 1024
+put-64k certkv 1217,1232,1104 4788 256
+put-64k etcd-multiplexed 681,820,739 2607 64
+put-64k nats-multiplexed 781,695,733 1227 64
+put-4m certkv 23.8,25.4,21.6 45 1
+put-4m nats-multiplexed 23.3,20.3,22.1 34 16
+uncached-64k certkv 3387,3540,3576 20660 256 read_from_disk=104%
+uncached-64k postgresql 1631,1351,1260 4214 16 read_from_disk=278%
+uncached-64k seaweedfs 1508,1596,1597 11184 256 read_from_disk=108%
+uncached-4m certkv 81.1,82.2,80.6 459 16 read_from_disk=98%
+uncached-4m seaweedfs 96.3,93.9,89.8 616 16 read_from_disk=103%
+
+spread  33f4980 20000: 1125 (6.0/19), 398/297/194 µs
+spread  35308bf 20000: 2873 (7.2/36), 100/165/84 µs
+peak    35308bf 160000: 17842! (10.6/41), 240000: 18372! (19/52), 280000: 19411! (346/375), 320000: 18635! (15008/15008)
+hot-key 35308bf 201000: 24887! (13/37), 27442 (4.9/37), 28005 (5.2/37)
+```
+
+`put-only` at 200/s had a median of 2.53, 2.46 and 2.43 ms.
