@@ -480,7 +480,7 @@ and the scripts for tenant deletion, node removal and slow clients.
 The manual says that an outage never gets 404. It now gets 503 `body_unavailable`.
 
 **The late reply was the product's.** Of 9,221 recorded replies that took over 9 s on those 2 gateways, the slowest 8 were all copies or puts by hash with an idempotency key, at 9.65 to 10.001 s.
-From reading: the lookup of the source can take 9 s plus the 500 ms that each call to a leader gets at least, and the search for a stored result then gets another 500 ms. That was not fixed in `35308bf`.
+From reading: the lookup of the source can take 9 s plus the 500 ms that each call to a leader gets at least, and the search for a stored result then gets another 500 ms. Since `4f48e51`, which was not soaked, that search does not start after the deadline.
 
 **The truncated downloads are documented behavior, but `check-connections.py` fails on them.** Each happened while every storage node was paused, without power or partitioned from the gateway,
 and a stream ends early when no copy can be read. The script cannot see the faults, so it was left as strict, and the times were compared by hand.
