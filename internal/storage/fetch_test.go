@@ -170,3 +170,23 @@ func TestCacheServesOnlyTheTenantThatFilledIt(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, fetchBody(reported, tenantID), "a report of corrupt bytes clears the cache")
 }
+
+func TestBatchKeepsItsOrderWhenSomeBodiesAreCached(t *testing.T) {
+	t.Parallel()
+	f := startFakeControl(t)
+	started := f.startServingNodes(2)[0]
+	for _, sizes := range [][]int{{100, 200, 300, 20 << 10, 400, 500}, {101, 201, 301, 300 << 10, 401, 501}} {
+		request, expected := &wire.FetchBodiesRequest{}, []byte{}
+		for index, size := range sizes {
+			value := newBody(index, size)
+			started.storeBody(value)
+			request.Hashes, expected = append(request.Hashes, value.Hash[:]...), append(expected, value.Data...)
+			request.CacheTenantIds = append(request.CacheTenantIds, uint64(index%2))
+		}
+		for round := range 3 {
+			_, data, err := wire.FetchBodies.Exchange(t.Context(), f.gateway, started.getTarget(), request, nil)
+			require.NoError(t, err)
+			require.Equal(t, expected, data, "round %d", round)
+		}
+	}
+}
