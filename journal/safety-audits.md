@@ -8,6 +8,7 @@ Most findings lay between two mechanisms, such as a recovery command that erased
 It only read. The [eleventh](#the-eleventh-round) also injected faults, and found seven, all in the backup tool, the clients and the HTTP layer.
 The [twelfth](#the-twelfth-round) found four, of which three lay in or beside those fixes. The [thirteenth](#the-thirteenth-round) found no loss and three wrong answers, each a remaining case of an earlier finding.
 The [fourteenth](#the-fourteenth-round) found no loss and two lesser faults. The [fifteenth](#the-fifteenth-round) found nothing in consensus, collection and repair, and two remaining cases of a new fix for clock jumps.
+The [sixteenth](#the-sixteenth-round) verified their fix, and found no loss or wrong answer.
 
 | round | kind | finding | state |
 |---|---|---|---|
@@ -97,7 +98,7 @@ The [fourteenth](#the-fourteenth-round) found no loss and two lesser faults. The
 | 13 | API | a put drops Content-Encoding and stores the encoded bytes, and `import` keeps the earlier of two records if the later has expired. | open |
 | 13 | API | an interrupted range move can restart after the 9 s of an admin change (docs/guarantees.md). | limit |
 | 14 | operator | one damaged record or manifest fails `backup list`, and a restore without an id. | open |
-| 15 | loss | a new leader that had seen its own clock jump a day still took the jump for downtime if the group had no leader for over 60 s, or if that clock had stepped earlier. A key with a TTL of an hour then expired after 30 s of wrong clocks instead of 10 minutes. | open |
+| 15 | loss | a new leader that had seen its own clock jump a day still took the jump for downtime if the group had no leader for over 60 s, or if that clock had stepped earlier. A key with a TTL of an hour then expired after 30 s of wrong clocks instead of 10 minutes. | fixed, except for steps that cancel each other |
 | 15 | API | the TypeScript client stores an unpaired surrogate in a content type as U+FFFD. | open |
 | simulation | loss | a replica that installed an unconfirmed snapshot of a leader without references supplies the second list, so collection deletes live bodies (simulation seed 216); the same copy confirms exports, drops and purges. | fixed |
 | simulation | loss | damage that a leader suffers between the snapshot gate's scrub and a snapshot (the scan plus 10 s) is copied to a replica that counts as independent (simulation seed 183). | fixed |
@@ -248,3 +249,32 @@ Wrong guesses: that a late drop or pass deletes the copies of a node that has be
 that a clock jump shortens a deleted tenant's retention (the root group's clock is monotonic), and that a content type loses a final byte 0x85 or 0xA0 as white space.
 
 Of the earlier open rows, `X-Metadata: null`, the Range beyond 64 bits and Content-Encoding were reproduced again. The others were not run, and no commit after the fourteenth round changes their code.
+
+## The sixteenth round
+
+At `0445ca9` it read `b81473a`, salvage, the checks of incarnations, the scheduler's planning of placement, node states and removals, the gateway's body caches and the Workers KV routes.
+It found no loss or wrong answer. It aimed no fault at the checks of incarnations, apart from restarts. Each case ran once.
+
+| target | faults | result |
+|---|---|---|
+| a key with a TTL of an hour (`b81473a`) | the fifteenth round's three clock jumps | in each, 503 for 45 s, and 200 after the correction |
+| a key with a TTL of 10 minutes | an hour of downtime, simulated by a clock offset; all clocks were corrected by 2 minutes just after the start | 503 for that key and for a list throughout 55 s, and 200 for the other keys |
+| bulk writes, bulk gets and ranges on 2 gateways, with 18 value sizes up to 1 MiB + 1, and collection every 3 s | 3 kills and 6 pauses of a domain | 7,362 writes; 8,840 bulk gets and 12,118 gets of a range were checked |
+| base64 values of bulk puts | up to 2 inserted or replaced characters | 2,148 were accepted and equal to Python's decoding; 1,611 got 400 |
+| salvage of 5 killed voters, one of them rolled back, after overwrites and deletes | a flipped bit in each of 10 tables | installed without `--accept-loss`; all 2,892 keys were right |
+| the same | 8 tables truncated, and a flipped bit in the other 2 | the same, for 2,909 keys |
+
+Both salvages had intact, short logs, so they do not test a result with lost keys.
+
+The second row is the documented cost of `b81473a`: real downtime now counts after 10 minutes instead of 30 s if the leader's clock has stepped by over 5 s since its start.
+The status is critical meanwhile, and names `group confirm-time`.
+
+Wrong guesses: that a bulk get's worker overwrites an earlier key's head with its next lookup, and that the vectorized base64 decoder accepts an invalid character.
+
+Neither of these changes of existing tests hides a fault:
+
+- `4f7ca05` deletes the tests of the page cache with that cache. Absent bodies, closed files, read errors, short reads, damage and the access time keep their checks, which now skip outside ext4 and XFS.
+  `TestEveryReadReachesTheDisk` is stricter than the test of duplicates that it replaces. But no storage test still mixed cached and uncached bodies in one batch.
+  The new `TestBatchKeepsItsOrderWhenSomeBodiesAreCached` does, and passes.
+- `7113fb0` lets `check-quota.py` accept a 403 earlier by 16 bytes for each native put, which is the content type that the manual and `countChargedBytes` count.
+  The base of its upper limit is unchanged, and the allowance for unmeasured puts starts earlier by the same bytes.
