@@ -278,3 +278,5 @@ Neither of these changes of existing tests hides a fault:
   The new `TestBatchKeepsItsOrderWhenSomeBodiesAreCached` does, and passes.
 - `7113fb0` lets `check-quota.py` accept a 403 earlier by 16 bytes for each native put, which is the content type that the manual and `countChargedBytes` count.
   The base of its upper limit is unchanged, and the allowance for unmeasured puts starts earlier by the same bytes.
+
+It also read `4f48e51`. Its 503 is right, because every caller of `findStoredResult` has either sent no commit or knows that none has applied.
