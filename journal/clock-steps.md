@@ -31,7 +31,7 @@ reads get 503 from 1 s after it until then.
 - The simulation failed 2 of 60 seeds, because it took `expires_at` for the earliest end of a key. Those puts used to be refused. It now takes the earlier of that and the call's time plus the TTL.
 - A step in a leader's first sample was taken for downtime. A fault test once stepped all clocks during a transfer of leadership, and that group accepted a day after 30 s.
   A new leader whose wall clock has left its monotonic one now assumes a jump. The first fix required equal sizes, which a minute without a leader or an earlier step defeated.
-  Steps that cancel each other are still missed.
+  Steps that cancel each other are still missed. The same coincidence then made the status report 24h0m1s, so large steps are rounded to minutes.
 - Expiry was not the only user of the wall clock. TLS would refuse every peer on a node that is over 30 days behind its certificate, so a node now verifies as of that certificate's issue at the earliest.
   A clock beyond the certificates' end still disconnects its node, because the alternative is to accept expired certificates.
 

@@ -55,13 +55,22 @@ func (c *call) listClockProblems(groupIDs []uint32, stats []*wire.GetGroupStatsR
 	if earliest != nil {
 		problems = append(problems, fmt.Sprintf("the time of groups %v stepped by %s, through downtime or a change of clocks: "+
 			"keys that expire within the step get 503 until it counts in %s; correct the clocks, or if they are right, "+
-			"wait or run `certkv group confirm-time`", pendingIDs, roundToSeconds(earliest.StepMs), roundToSeconds(earliest.RemainingMs)))
+			"wait or run `certkv group confirm-time`", pendingIDs, roundStep(earliest.StepMs), roundToSeconds(earliest.RemainingMs)))
 	}
 	for _, nodeID := range slices.Sorted(maps.Keys(offsetsMs)) {
 		problems = append(problems, fmt.Sprintf("the clock of node %s differs from its group's time by %s; check its time synchronization",
 			c.state.Map.Nodes[nodeID].GetName(), roundToSeconds(offsetsMs[nodeID])))
 	}
 	return problems
+}
+
+// roundStep omits the seconds of a large step, because a change of leader adds the uncommitted elapsed time to it.
+func roundStep(stepMs int64) time.Duration {
+	step := roundToSeconds(stepMs)
+	if step.Abs() < 10*time.Minute {
+		return step
+	}
+	return step.Round(time.Minute)
 }
 
 func roundToSeconds(durationMs int64) time.Duration {
