@@ -32,8 +32,9 @@ type driver struct {
 	revision uint64
 	record   *wire.MoveRecord
 	// frozenAt is when this driver asked the source to freeze, if it did.
+	frozenAt time.Time
+	// checkedEpoch is the map epoch at which pauseCopy last read the move record.
 	checkedEpoch uint64
-	frozenAt     time.Time
 }
 
 // finishMove returns nil or ErrCanceled once the record says that the move has finished.
