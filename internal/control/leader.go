@@ -56,7 +56,7 @@ func (n *controlNode) leadTerm(ctx context.Context, replica *rootReplica, term u
 	ctx, cancel := context.WithCancel(ctx)
 	l := &leader{node: n, replica: replica, term: term, ended: ctx.Done()}
 	l.LeaderTerm = NewLeaderTerm(l.buildTermConfig())
-	l.proposer = &proposer{replica.Replica, l.GetClockMs, make(chan *proposal, maxQueuedProposals), ctx.Done(), rand.Uint64()}
+	l.proposer = &proposer{replica.Replica, l.GetClockMs, l.GetState, make(chan *proposal, maxQueuedProposals), ctx.Done(), rand.Uint64()}
 	var tasks sync.WaitGroup
 	tasks.Go(func() { l.proposer.run(ctx) })
 	// The term's branch starts with its first entry. Until then, a restored state appears to be confirmed.

@@ -23,6 +23,7 @@ const (
 type proposer struct {
 	replica    *consensus.Replica
 	getClockMs func() int64
+	getState   func() *root.State
 	queue      chan *proposal
 	stopped    <-chan struct{}
 	branchID   uint64
@@ -101,7 +102,7 @@ func (p *proposer) receiveUntil(deadline time.Time) *proposal {
 }
 
 func (p *proposer) commitBatch(ctx context.Context, batch []*proposal) {
-	entry := &root.Entry{ClockMs: p.getClockMs(), BranchId: p.branchID}
+	entry := &root.Entry{ClockMs: p.getClockMs(), BranchId: p.branchID, FeatureLevel: p.getState().Map.GetEntryFeatureLevel()}
 	for _, queued := range batch {
 		entry.Commands = append(entry.Commands, queued.commands...)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control"
@@ -79,7 +80,7 @@ func (l *rootLeader) proposeCommands(commands ...*root.Command) (err error) {
 	if l.getRootLeader() != l {
 		return l.newNotLeaderError()
 	}
-	entry := &root.Entry{ClockMs: l.GetClockMs(), Commands: commands, BranchId: l.branchID}
+	entry := &root.Entry{ClockMs: l.GetClockMs(), Commands: commands, BranchId: l.branchID, FeatureLevel: l.GetState().Map.GetEntryFeatureLevel()}
 	data, err := entry.MarshalVT()
 	requireNoError(err)
 	l.observeRootEntry(entry, data)
@@ -174,6 +175,7 @@ func serveRegister(server *process, caller *node, request *wire.RegisterRequest)
 	record := &wire.Node{
 		Id: caller.id, Name: caller.name, Role: caller.role, Domain: caller.domain,
 		Address: request.Address, Incarnation: request.Incarnation, CapacityBytes: request.CapacityBytes,
+		MaxFeatureLevel: release.MaxFeatureLevel,
 	}
 	check := &root.CheckHistory{NodeId: caller.id, NodeName: caller.name, Point: request.HistoryPoint, HasBodies: request.HasBodies}
 	if err := l.proposeCommands(&root.Command{Kind: &root.Command_CheckHistory{CheckHistory: check}}, &root.Command{Kind: &root.Command_RegisterNode{RegisterNode: record}}); err != nil {

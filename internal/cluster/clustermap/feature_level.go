@@ -1,6 +1,21 @@
 package clustermap
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/corvane/certkv/internal/cluster/release"
+)
+
+// HasFeatureLevel reports whether every node supports level, so that requests and proposals may use its additions.
+func (m *Map) HasFeatureLevel(level uint32) bool { return m.Settings.GetFeatureLevel() >= level }
+
+// GetEntryFeatureLevel returns the feature_level of a new log entry. Releases below level 2 do not know that field.
+func (m *Map) GetEntryFeatureLevel() uint32 {
+	if !m.HasFeatureLevel(release.FeatureLevel2) {
+		return 0
+	}
+	return m.Settings.FeatureLevel
+}
 
 // CheckFeatureLevel refuses a release that lacks commands or formats which the cluster may already use.
 func (m *Map) CheckFeatureLevel(release string, maxFeatureLevel uint32) error {

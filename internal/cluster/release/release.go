@@ -9,8 +9,12 @@ import (
 
 // MaxFeatureLevel is the highest feature level that this release supports. A release that adds a log command, a record
 // kind, or a field or enum value of a replicated message or an index request increments it, and uses the addition only
-// once the map's Settings.FeatureLevel has reached the new value.
-const MaxFeatureLevel = 1
+// once the map's Settings.FeatureLevel has reached the new value. So does a release that changes what an entry does.
+const MaxFeatureLevel = FeatureLevel2
+
+// FeatureLevel2 is the first level that each group records in its own log. A state machine selects its behavior by
+// that recorded level, so an entry has one effect in every release that accepts it.
+const FeatureLevel2 = 2
 
 // version is set by the Makefile.
 var version string
@@ -21,6 +25,14 @@ func GetVersion() string {
 		return information.Main.Version
 	}
 	return version
+}
+
+// CheckEntryFeatureLevel refuses an entry that a later release applies differently.
+func CheckEntryFeatureLevel(level uint32) error {
+	if level > MaxFeatureLevel {
+		return NewUnknownError("the entry has feature_level %d", level)
+	}
+	return nil
 }
 
 // NewUnknownError reports data of a later release. It matches errors.ErrUnsupported.

@@ -186,6 +186,8 @@ type IndexEntry struct {
 	AcceptedClock *AcceptedClock `protobuf:"bytes,22,opt,name=accepted_clock,json=acceptedClock,proto3" json:"accepted_clock,omitempty"`
 	// The leader found no expired head at this group time. If group time still has this value, it goes back to time_ms.
 	RewindFromMs int64 `protobuf:"varint,23,opt,name=rewind_from_ms,json=rewindFromMs,proto3" json:"rewind_from_ms,omitempty"`
+	// Set if it exceeds Ownership.feature_level. It holds from this entry on.
+	FeatureLevel uint32 `protobuf:"varint,24,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	// If basis_index is not 0, previous_heads has the identity of the head of each key of the command, as
 	// of that log index. A replica that knows the key to be unchanged since then need not read it.
 	BasisIndex    uint64         `protobuf:"varint,2,opt,name=basis_index,json=basisIndex,proto3" json:"basis_index,omitempty"`
@@ -266,6 +268,13 @@ func (x *IndexEntry) GetAcceptedClock() *AcceptedClock {
 func (x *IndexEntry) GetRewindFromMs() int64 {
 	if x != nil {
 		return x.RewindFromMs
+	}
+	return 0
+}
+
+func (x *IndexEntry) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
 	}
 	return 0
 }
@@ -476,9 +485,11 @@ type Ownership struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// Sorted, and neither overlapping nor adjacent.
-	Spans         []*Span        `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
-	Move          *MoveProgress  `protobuf:"bytes,3,opt,name=move,proto3" json:"move,omitempty"`
-	Recovery      *RecoveryState `protobuf:"bytes,8,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Spans    []*Span        `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
+	Move     *MoveProgress  `protobuf:"bytes,3,opt,name=move,proto3" json:"move,omitempty"`
+	Recovery *RecoveryState `protobuf:"bytes,8,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// The highest feature_level of an entry.
+	FeatureLevel  uint32 `protobuf:"varint,9,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,6 +552,13 @@ func (x *Ownership) GetRecovery() *RecoveryState {
 	return nil
 }
 
+func (x *Ownership) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
+	}
+	return 0
+}
+
 var File_internal_cluster_wire_index_log_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
@@ -564,7 +582,7 @@ const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\ris_map_behind\x18\f \x01(\bR\visMapBehind\x12\"\n" +
 	"\rkeep_until_ms\x18\r \x01(\x03R\vkeepUntilMs\x12\x1d\n" +
 	"\n" +
-	"is_renewal\x18\x1e \x01(\bR\tisRenewal\"\xa0\x05\n" +
+	"is_renewal\x18\x1e \x01(\bR\tisRenewal\"\xc5\x05\n" +
 	"\n" +
 	"IndexEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
@@ -572,7 +590,8 @@ const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"elapsed_ms\x18\x14 \x01(\x03R\telapsedMs\x12$\n" +
 	"\x0elatest_time_ms\x18\x15 \x01(\x03R\flatestTimeMs\x12<\n" +
 	"\x0eaccepted_clock\x18\x16 \x01(\v2\x15.certkv.AcceptedClockR\racceptedClock\x12$\n" +
-	"\x0erewind_from_ms\x18\x17 \x01(\x03R\frewindFromMs\x12\x1f\n" +
+	"\x0erewind_from_ms\x18\x17 \x01(\x03R\frewindFromMs\x12#\n" +
+	"\rfeature_level\x18\x18 \x01(\rR\ffeatureLevel\x12\x1f\n" +
 	"\vbasis_index\x18\x02 \x01(\x04R\n" +
 	"basisIndex\x12%\n" +
 	"\x0eprevious_heads\x18\x03 \x03(\fR\rpreviousHeads\x12+\n" +
@@ -595,12 +614,13 @@ const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\tClockStep\x12\x17\n" +
 	"\asize_ms\x18\x01 \x01(\x03R\x06sizeMs\x12(\n" +
 	"\x10start_elapsed_ms\x18\x02 \x01(\x03R\x0estartElapsedMs\x12&\n" +
-	"\x0fmay_be_downtime\x18\x03 \x01(\bR\rmayBeDowntime\"\xb3\x01\n" +
+	"\x0fmay_be_downtime\x18\x03 \x01(\bR\rmayBeDowntime\"\xd8\x01\n" +
 	"\tOwnership\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.certkv.SpanR\x05spans\x12(\n" +
 	"\x04move\x18\x03 \x01(\v2\x14.certkv.MoveProgressR\x04move\x121\n" +
-	"\brecovery\x18\b \x01(\v2\x15.certkv.RecoveryStateR\brecoveryB1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
+	"\brecovery\x18\b \x01(\v2\x15.certkv.RecoveryStateR\brecovery\x12#\n" +
+	"\rfeature_level\x18\t \x01(\rR\ffeatureLevelB1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
 
 var (
 	file_internal_cluster_wire_index_log_proto_rawDescOnce sync.Once

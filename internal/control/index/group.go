@@ -65,6 +65,9 @@ func (g *group) propose(entry *wire.IndexEntry, done func(result any, err error)
 		return
 	}
 	entry.ReservesVersions = len(entry.Writes) > 0
+	if level := g.service.options.Maps.Get().GetEntryFeatureLevel(); level > g.machine.GetSummary().Ownership.FeatureLevel {
+		entry.FeatureLevel = level
+	}
 	g.replica.Propose(state.EncodeEntry(entry), func(result any, err error) { done(result, classifyError(err)) })
 }
 

@@ -6,6 +6,10 @@ import (
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
+// HasFeatureLevel reports whether entries are applied with the behavior of level. The map's level does not decide
+// that, because an older release applies the entry that raises it without an error.
+func (s *State) HasFeatureLevel(level uint32) bool { return s.Header.FeatureLevel >= level }
+
 // raiseFeatureLevel enables what every node supports. A node that is down counts, because it may return unchanged.
 func (t *transaction) raiseFeatureLevel() {
 	level := uint32(math.MaxUint32)

@@ -1,11 +1,14 @@
 package root
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/consensus"
 )
 
 func TestFeatureLevelRisesOnlyWhenEveryNodeSupportsIt(t *testing.T) {
@@ -37,4 +40,20 @@ func TestFeatureLevelRisesOnlyWhenEveryNodeSupportsIt(t *testing.T) {
 	require.EqualValues(t, 2, state.Map.Settings.FeatureLevel)
 	require.NoError(t, applyCommand(&Command{Kind: &Command_RemoveNode{RemoveNode: &RemoveNode{NodeId: 2}}}))
 	require.EqualValues(t, 3, state.Map.Settings.FeatureLevel)
+}
+
+func TestOnlyAnEntrySelectsTheBehaviorOfAFeatureLevel(t *testing.T) {
+	state := NewState()
+	state.Map.Settings = &wire.Settings{FeatureLevel: 1}
+	require.Zero(t, state.Map.GetEntryFeatureLevel(), "a release of level 1 stops at the field")
+
+	state.Map.Settings.FeatureLevel = release.FeatureLevel2
+	state, _ = state.Apply(&Entry{})
+	require.False(t, state.HasFeatureLevel(release.FeatureLevel2))
+	state, _ = state.Apply(&Entry{FeatureLevel: state.Map.GetEntryFeatureLevel()})
+	state, _ = state.Apply(&Entry{})
+	require.True(t, state.HasFeatureLevel(release.FeatureLevel2))
+
+	_, err := decodeEntry(consensus.Entry{Data: mustMarshal(&Entry{FeatureLevel: release.MaxFeatureLevel + 1})})
+	require.ErrorIs(t, err, errors.ErrUnsupported)
 }

@@ -1,6 +1,7 @@
 package root
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -52,13 +53,23 @@ func (m *Machine) GetState() *State { return m.published.Load() }
 
 // Apply implements consensus.StateMachine.
 func (m *Machine) Apply(batch *pebble.Batch, logEntry consensus.Entry) (any, error) {
-	entry := &Entry{}
-	if err := wire.DecodeKnown(entry, logEntry.Data); err != nil {
-		return nil, fmt.Errorf("decode root entry %d: %w", logEntry.Index, err)
+	entry, err := decodeEntry(logEntry)
+	if err != nil {
+		return nil, err
 	}
 	t, results := m.applied.execute(entry)
 	m.applied = t.State
 	return results, t.writeChanges(batch)
+}
+
+// decodeEntry fails on anything that a later release has added.
+func decodeEntry(logged consensus.Entry) (*Entry, error) {
+	entry := &Entry{}
+	err := wire.DecodeKnown(entry, logged.Data)
+	if err = cmp.Or(err, release.CheckEntryFeatureLevel(entry.FeatureLevel)); err != nil {
+		return nil, fmt.Errorf("decode root entry %d: %w", logged.Index, err)
+	}
+	return entry, nil
 }
 
 // Commit implements consensus.StateMachine.

@@ -40,9 +40,9 @@ func (s *Salvager) ReplayEntry(batch *pebble.Batch, logged consensus.Entry, comm
 		}
 		return s.Commit(commitBatch)
 	}
-	entry := &Entry{}
-	if err := wire.DecodeKnown(entry, logged.Data); err != nil {
-		return fmt.Errorf("decode root entry %d: %w", logged.Index, err)
+	entry, err := decodeEntry(logged)
+	if err != nil {
+		return err
 	}
 	s.unknown.AddSpan(getRecordSpan(kindHeader, 0))
 	for _, command := range entry.Commands {

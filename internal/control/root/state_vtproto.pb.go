@@ -40,6 +40,7 @@ func (m *Header) CloneVT() *Header {
 	r.LastTenantSerial = m.LastTenantSerial
 	r.MinGroupId = m.MinGroupId
 	r.History = m.History.CloneVT()
+	r.FeatureLevel = m.FeatureLevel
 	if rhs := m.AdminTokens; rhs != nil {
 		tmpContainer := make([]*wirepb.Token, len(rhs))
 		for k, v := range rhs {
@@ -119,6 +120,7 @@ func (m *Entry) CloneVT() *Entry {
 	r := new(Entry)
 	r.ClockMs = m.ClockMs
 	r.BranchId = m.BranchId
+	r.FeatureLevel = m.FeatureLevel
 	if rhs := m.Commands; rhs != nil {
 		tmpContainer := make([]*Command, len(rhs))
 		for k, v := range rhs {
@@ -1032,6 +1034,9 @@ func (this *Header) EqualVT(that *Header) bool {
 	if this.MinGroupId != that.MinGroupId {
 		return false
 	}
+	if this.FeatureLevel != that.FeatureLevel {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1128,6 +1133,9 @@ func (this *Entry) EqualVT(that *Entry) bool {
 		}
 	}
 	if this.BranchId != that.BranchId {
+		return false
+	}
+	if this.FeatureLevel != that.FeatureLevel {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2609,6 +2617,13 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FeatureLevel != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeatureLevel))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.MinGroupId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinGroupId))
 		i--
@@ -2864,6 +2879,11 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FeatureLevel != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeatureLevel))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.BranchId != 0 {
 		i -= 8
@@ -5066,6 +5086,9 @@ func (m *Header) SizeVT() (n int) {
 	if m.MinGroupId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinGroupId))
 	}
+	if m.FeatureLevel != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FeatureLevel))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5131,6 +5154,9 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	if m.BranchId != 0 {
 		n += 9
+	}
+	if m.FeatureLevel != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FeatureLevel))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6455,6 +6481,25 @@ func (m *Header) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeatureLevel", wireType)
+			}
+			m.FeatureLevel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeatureLevel |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6919,6 +6964,25 @@ func (m *Entry) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.BranchId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeatureLevel", wireType)
+			}
+			m.FeatureLevel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeatureLevel |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11961,6 +12025,25 @@ func (m *Header) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeatureLevel", wireType)
+			}
+			m.FeatureLevel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeatureLevel |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12422,6 +12505,25 @@ func (m *Entry) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.BranchId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeatureLevel", wireType)
+			}
+			m.FeatureLevel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeatureLevel |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

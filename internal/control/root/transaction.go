@@ -35,6 +35,7 @@ func (s *State) execute(entry *Entry) (*transaction, []error) {
 	next := *s
 	next.Header = s.Header.CloneVT()
 	next.Header.ClockMs = max(s.Header.ClockMs, entry.ClockMs)
+	next.Header.FeatureLevel = max(s.Header.FeatureLevel, entry.FeatureLevel)
 	t := &transaction{State: &next, previous: s}
 	t.enterBranch(entry.BranchId)
 	results := make([]error, len(entry.Commands))

@@ -24,6 +24,9 @@ func (m *Machine) Apply(batch *pebble.Batch, logged consensus.Entry) (result any
 		return nil, fmt.Errorf("decode index entry %d: %w", logged.Index, err)
 	}
 	m.batch, m.next.AppliedIndex = batch, logged.Index
+	if err := m.raiseFeatureLevel(entry.FeatureLevel); err != nil {
+		return nil, fmt.Errorf("apply index entry %d: %w", logged.Index, err)
+	}
 	if err := m.applyTime(entry); err != nil {
 		return nil, fmt.Errorf("apply the time of index entry %d: %w", logged.Index, err)
 	}

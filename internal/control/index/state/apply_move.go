@@ -208,7 +208,9 @@ func (m *Machine) importChunk(entry *wire.IndexEntry, move *wire.MoveProgress) e
 
 func (m *Machine) saveOwnership(spans keyspan.Set, move *wire.MoveProgress) error {
 	// The copy keeps the state from retaining a whole log entry.
-	m.next.Ownership = (&wire.Ownership{FormatVersion: FormatVersion, Spans: spans, Move: move, Recovery: m.next.Ownership.Recovery}).CloneVT()
+	m.next.Ownership = (&wire.Ownership{
+		FormatVersion: FormatVersion, Spans: spans, Move: move, Recovery: m.next.Ownership.Recovery, FeatureLevel: m.next.Ownership.FeatureLevel,
+	}).CloneVT()
 	discardNextSpan(m.next.Ownership)
 	encoded, err := m.next.Ownership.MarshalVT()
 	if err == nil {

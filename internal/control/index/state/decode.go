@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
@@ -25,7 +26,7 @@ func (d *entryDecoder) decodeEntry(data []byte) (*wire.IndexEntry, error) {
 			return nil, err
 		}
 	}
-	return entry, cmp.Or(wire.CheckKnown(entry), wire.CheckKnownHeads(entry.MoveStep.GetChunk().GetHeads()...))
+	return entry, cmp.Or(wire.CheckKnown(entry), release.CheckEntryFeatureLevel(entry.FeatureLevel), wire.CheckKnownHeads(entry.MoveStep.GetChunk().GetHeads()...))
 }
 
 // EncodeEntry returns the data of a log entry.

@@ -1,0 +1,14 @@
+package state
+
+// HasFeatureLevel reports whether entries are applied with the behavior of level.
+func (s *Summary) HasFeatureLevel(level uint32) bool { return s.Ownership.FeatureLevel >= level }
+
+// raiseFeatureLevel never lowers the level, because a new leader's map may be older than its log.
+func (m *Machine) raiseFeatureLevel(level uint32) error {
+	if m.next.HasFeatureLevel(level) {
+		return nil
+	}
+	m.next.Ownership = m.next.Ownership.CloneVT()
+	m.next.Ownership.FeatureLevel = level
+	return m.saveOwnership(m.next.Ownership.Spans, m.next.Ownership.Move)
+}
