@@ -32,6 +32,7 @@ const (
 	segmentSuffix   = ".segment"
 	largeSuffix     = ".body"
 	temporarySuffix = ".tmp"
+	unsealedSuffix  = ".unsealed"
 
 	// largeOffset is the location.offset of a body that has its own file.
 	largeOffset = math.MaxUint32

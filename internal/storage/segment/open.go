@@ -109,7 +109,7 @@ func (s *Store) loadDirectory() error {
 		} else if stored, valid := parseLargeName(name); valid {
 			s.lastFileID = stored.fileID
 			err = s.publishCopies([]entry{stored}, nil)
-		} else if strings.HasSuffix(name, largeSuffix+temporarySuffix) {
+		} else if strings.HasSuffix(name, largeSuffix+temporarySuffix) || isOrphanedUnsealedName(name, names) {
 			err = s.removeFile(name)
 		}
 		if err != nil {
@@ -148,7 +148,7 @@ func (s *Store) loadSegment(fileID uint32, scratch []entry, isRetry bool) ([]ent
 		return nil, err
 	}
 	loaded := &segmentWriter{identity: s.identity.withFileID(fileID), buffered: file, fileBytes: info.Size()}
-	entries, err := readFooter(loaded, scratch)
+	entries, err := s.readFooter(loaded, scratch)
 	isPartial := false
 	if err != nil && !errors.Is(err, ErrWrongDirectory) {
 		entries, isPartial, err = s.recoverSegment(loaded)
@@ -188,8 +188,8 @@ func (s *Store) reloadPartialSegments() {
 	}
 }
 
-func readFooter(loaded *segmentWriter, scratch []entry) ([]entry, error) {
-	if loaded.fileBytes < footerTrailerSize {
+func (s *Store) readFooter(loaded *segmentWriter, scratch []entry) ([]entry, error) {
+	if loaded.fileBytes < footerTrailerSize || s.mayBeUnsealed(loaded.identity.fileID) {
 		return nil, errDamaged
 	}
 	trailer, pooled, err := readExtent(loaded.buffered, loaded.fileBytes-footerTrailerSize, loaded.fileBytes, false)

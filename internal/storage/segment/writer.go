@@ -86,14 +86,19 @@ func (a *segmentWriter) countFittingRecords(records []record, segmentBytes int64
 func (s *Store) createActiveSegment() error {
 	fileID := s.allocateFileID()
 	name := formatSegmentName(fileID)
+	if err := s.markUnsealed(fileID); err != nil {
+		return err
+	}
 	file, err := s.createFile(name)
 	if err != nil {
+		s.clearUnsealed(fileID)
 		return err
 	}
 	active := &segmentWriter{identity: s.identity.withFileID(fileID), buffered: file, direct: file, end: identitySize}
 	active.lastBlock = active.identity.appendTo(make([]byte, 0, blockSize))
 	info, err := file.Stat()
 	if err := errors.Join(err, s.syncDirectory()); err != nil {
+		s.clearUnsealed(fileID)
 		return errors.Join(err, file.Close(), s.removeFile(name))
 	}
 	if s.directIO {
@@ -236,5 +241,9 @@ func (s *Store) writeFooter(active *segmentWriter) error {
 		s.options.Logger.Warn("segment has no footer", "error", err)
 		return s.checkWritable()
 	}
-	return s.recordSync(active.buffered.SyncData())
+	if err := s.recordSync(active.buffered.SyncData()); err != nil {
+		return err
+	}
+	s.clearUnsealed(active.identity.fileID)
+	return nil
 }

@@ -1,0 +1,27 @@
+# `value_taken_for_footer`: a value passes for its segment's footer
+
+**Found by** an independent model tester of the storage layer.
+
+**Symptom.** A tenant put a value whose last 48 bytes were an empty footer of the active segment, and the three storage nodes crashed. Each loaded the segment as empty, and compaction removed it. Another tenant's 100 values were lost.
+
+**Cause.** `readFooter` trusted any end of a file with the right identity block and CRC. Neither is secret, and a value that ends on a block boundary is the end of the file until the next write.
+
+**Fix.** An empty file, `<file id>.segment.unsealed`, becomes durable with the segment's directory entry, and is removed after the footer's fsync. While it exists, a start ignores the end of the segment and scans its records.
+Earlier releases ignore the name, so the format version is unchanged.
+
+Rejected by reasoning, and not built:
+
+| option | why not |
+|---|---|
+| Pad each write with zeros | A full disk or a power loss can still end the file inside a value. |
+| Compare the footer with the last record's header | A value can contain that header too. Only a walk over all records proves a footer, and that reads the whole disk at each start. |
+| A random number in the header, repeated in the footer | It needs a new format, and still gives old segments no protection. |
+
+**Other cases.** A frame of the write-ahead log is tagged with a random salt. A backup pack's table precedes its bodies, and its length is in the object's name. So is a large body's size.
+The scan of a segment looks inside a value only if that value's record is damaged, and names what it finds by its hash.
+
+**Remaining.** A segment that 77eb4b2 left without a footer has no such file, so the first start after that crash is unprotected. A sealed segment that a disk fault truncates exactly at the end of such a value loses its copies on that node, as if the file had been removed; the node's reconciliation restores them.
+
+**Cost.** One creation and one removal of an empty file per 64 MiB segment, without another fsync, and one `stat` per segment at a start. Not measured by itself.
+
+**Test.** `TestRecoveryIgnoresAValueThatEqualsTheFooterOfItsSegment` loses both of its bodies without the fix.
