@@ -16,7 +16,7 @@ LINTER_VERSION = 2.15.0
 LINTER = .tools/golangci-lint-$(LINTER_VERSION)
 PEERS_MODULE = scripts/measure/peers
 
-.PHONY: build install up down test test-peers test-typescript test-clients fault-test simulate lint generate dist clean
+.PHONY: build install up down test test-peers test-typescript test-clients test-open-bugs test-reproductions fault-test simulate lint generate dist clean
 
 build:
 	$(GO_BUILD) -o bin/certkv ./cmd/certkv
@@ -47,6 +47,12 @@ test-typescript: build
 
 test-clients: build
 	test/clients/run.sh
+
+test-open-bugs:
+	test/reproductions/run.sh open $(TEST_FLAGS)
+
+test-reproductions:
+	test/reproductions/run.sh all $(TEST_FLAGS)
 
 fault-test: build
 	go test -tags faulttest -count=1 -timeout 60m $(TEST_FLAGS) ./test/...

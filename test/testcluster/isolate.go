@@ -49,18 +49,23 @@ func RunIsolated(t *testing.T, body func()) {
 			arguments = append(arguments, "-"+set.Name+"="+set.Value.String())
 		}
 	})
-	command := newIsolatedCommand(arguments...)
-	command.Env = append(os.Environ(), isolatedVariable+"=1", BinaryVariable+"="+getBinary(t))
-	// Pdeathsig follows the thread that starts the command, not the process.
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	output, err := command.CombinedOutput()
+	output, err := RunIsolatedCommand(append(os.Environ(), isolatedVariable+"=1", BinaryVariable+"="+getBinary(t)), arguments...)
 	t.Logf("\n%s", output)
 	require.NoError(t, err)
 	if bytes.Contains(output, []byte("--- SKIP: "+t.Name()+" ")) {
 		t.SkipNow()
 	}
 	require.Contains(t, string(output), "--- PASS: "+t.Name()+" ", "the isolated process did not run the test")
+}
+
+// RunIsolatedCommand returns the combined output of a command that has its own network, mount and process namespaces.
+func RunIsolatedCommand(environment []string, arguments ...string) ([]byte, error) {
+	command := newIsolatedCommand(arguments...)
+	command.Env = environment
+	// Pdeathsig follows the thread that starts the command, not the process.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	return command.CombinedOutput()
 }
 
 func isIsolated() bool { return os.Getenv(isolatedVariable) != "" }

@@ -1,0 +1,131 @@
+package reproductions
+
+import (
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/test/testcluster"
+)
+
+const (
+	scriptTimeout = "15m"
+	// A script's last line starts with one of these, or else its setup has failed.
+	passPrefix  = "PASS: "
+	faultPrefix = "FAULT: "
+)
+
+var selection = flag.String("scripts", "", `"open" runs the scripts of expected_failures.txt, and "all" every script`)
+
+// exclusiveScripts need an idle machine, or use up a limit of the kernel that all clusters share.
+var exclusiveScripts = []string{
+	"kb28_domain_loss_overloads_control_links", "kb73_reconcile_overloads_control_links",
+	"pipelining_expires_requests", "result_table_blocks_other_tenants",
+}
+
+func getScriptName(path string) string { return strings.TrimSuffix(filepath.Base(path), ".py") }
+
+// listScripts omits the modules that scripts import.
+func listScripts(t *testing.T) []string {
+	paths, err := filepath.Glob("*/*.py")
+	require.NoError(t, err)
+	return slices.DeleteFunc(paths, func(path string) bool { return !strings.Contains(readText(t, path), "run_scenario(") })
+}
+
+func listExpectedFailures(t *testing.T) []string {
+	return strings.Fields(readText(t, "expected_failures.txt"))
+}
+
+func readText(t *testing.T, path string) string {
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return string(content)
+}
+
+func TestEachExpectedFailureHasAScriptAndAKnownIssue(t *testing.T) {
+	paths, readme := listScripts(t), readText(t, "../../README.md")
+	for _, name := range listExpectedFailures(t) {
+		require.True(t, slices.ContainsFunc(paths, func(path string) bool { return getScriptName(path) == name }), "no script has name=%s", name)
+		require.True(t, strings.Contains(readme, "`"+name+"`"), "README.md has no known issue with name=%s", name)
+	}
+}
+
+func TestScripts(t *testing.T) {
+	if *selection == "" {
+		t.Skip("runs with make test-open-bugs and make test-reproductions")
+	}
+	require.Contains(t, []string{"open", "all"}, *selection)
+	environment, expectedFailures := buildEnvironment(t), listExpectedFailures(t)
+	paths := slices.DeleteFunc(listScripts(t), func(path string) bool {
+		return *selection == "open" && !slices.Contains(expectedFailures, getScriptName(path))
+	})
+	exclusivePaths := make(chan string, len(paths))
+	t.Run("concurrent", func(t *testing.T) {
+		for _, path := range paths {
+			name := getScriptName(path)
+			if slices.Contains(exclusiveScripts, name) {
+				exclusivePaths <- path
+				continue
+			}
+			t.Run(name, func(t *testing.T) {
+				testcluster.AcquireSlot(t)
+				if result := runScript(t, path, environment); result.hasVerdict() {
+					result.checkVerdict(t, slices.Contains(expectedFailures, name))
+				} else {
+					t.Logf("the script runs again without other load: %s", result.lastLine)
+					exclusivePaths <- path
+				}
+			})
+		}
+	})
+	close(exclusivePaths)
+	t.Run("exclusive", func(t *testing.T) {
+		for path := range exclusivePaths {
+			name := getScriptName(path)
+			t.Run(name, func(t *testing.T) {
+				runScript(t, path, environment).checkVerdict(t, slices.Contains(expectedFailures, name))
+			})
+		}
+	})
+}
+
+func buildEnvironment(t *testing.T) []string {
+	moduleDirectory, binary := testcluster.FindModuleDirectory(t), filepath.Join(t.TempDir(), "certkv")
+	require.NoError(t, testcluster.BuildBinary(moduleDirectory, binary))
+	return append(os.Environ(), "CERTKV_CHECKOUT="+moduleDirectory, "CERTKV_BINARY="+binary, "CERTKV_CLOCK_BINARY="+testcluster.BuildClockBinary(t),
+		"PYTHONPATH="+filepath.Join(moduleDirectory, "test/reproductions"), "PYTHONDONTWRITEBYTECODE=1")
+}
+
+type scriptResult struct{ output, lastLine string }
+
+func runScript(t *testing.T, path string, environment []string) scriptResult {
+	output, err := testcluster.RunIsolatedCommand(environment, "timeout", "--kill-after=1m", scriptTimeout, "python3", path)
+	if err != nil {
+		require.ErrorAs(t, err, new(*exec.ExitError))
+	}
+	text := strings.TrimSpace(string(output))
+	return scriptResult{text, text[strings.LastIndexByte(text, '\n')+1:]}
+}
+
+func (r scriptResult) hasVerdict() bool {
+	return strings.HasPrefix(r.lastLine, passPrefix) || strings.HasPrefix(r.lastLine, faultPrefix)
+}
+
+func (r scriptResult) checkVerdict(t *testing.T, isFailureExpected bool) {
+	switch hasPassed := strings.HasPrefix(r.lastLine, passPrefix); {
+	case !r.hasVerdict(), !hasPassed && !isFailureExpected:
+		t.Fatal(r.output)
+	case !hasPassed:
+		t.Logf("expected failure: %s", r.lastLine)
+	case isFailureExpected: // Many open bugs depend on timing.
+		t.Logf("the expected failure did not occur in this run: %s", r.lastLine)
+	default:
+		t.Log(r.lastLine)
+	}
+}
