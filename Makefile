@@ -16,7 +16,7 @@ LINTER_VERSION = 2.15.0
 LINTER = .tools/golangci-lint-$(LINTER_VERSION)
 PEERS_MODULE = scripts/measure/peers
 
-.PHONY: build install up down test test-peers test-typescript test-clients test-open-bugs test-reproductions fault-test simulate lint generate dist clean
+.PHONY: build install up down test test-peers test-typescript test-clients test-open-bugs test-reproductions fault-test simulate lint lint-scripts generate dist clean
 
 build:
 	$(GO_BUILD) -o bin/certkv ./cmd/certkv
@@ -68,6 +68,9 @@ lint: $(LINTER)
 	go vet ./...
 	$(LINTER) run ./...
 	cd $(PEERS_MODULE) && '$(CURDIR)/$(LINTER)' run ./...
+
+lint-scripts:
+	scripts/lint-scripts.sh
 
 $(LINTER):
 	@mkdir -p .tools
