@@ -159,6 +159,10 @@ func (l *rootLeader) RepairGroup(ctx context.Context, request *wire.RepairGroupR
 	return newIndexMethod((*index.Service).RepairGroup).callLeader(ctx, l.process, request.GroupId, request, moveCallTimeout)
 }
 
+func (l *rootLeader) FindStrayHeads(ctx context.Context, request *wire.FindStrayHeadsRequest) (*wire.StrayHeads, error) {
+	return newIndexMethod((*index.Service).FindStrayHeads).callLeader(ctx, l.process, request.GroupId, request, moveCallTimeout)
+}
+
 func (l *rootLeader) GetGroupStats(ctx context.Context, request *wire.GetGroupStatsRequest) (*wire.GetGroupStatsResponse, error) {
 	return getGroupStatsMethod.callLeader(ctx, l.process, request.GroupId, request, moveCallTimeout)
 }

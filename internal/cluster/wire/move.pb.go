@@ -457,9 +457,11 @@ type StepMoveRequest struct {
 	// Optional with MOVE_PHASE_IMPORTING.
 	Chunk *MoveChunk `protobuf:"bytes,5,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	// Required with MOVE_PHASE_ACTIVE.
-	Handover      *Handover `protobuf:"bytes,6,opt,name=handover,proto3" json:"handover,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Handover *Handover `protobuf:"bytes,6,opt,name=handover,proto3" json:"handover,omitempty"`
+	// The target keeps the heads that it already stores in span, also if the move is canceled. Feature level 2.
+	KeepsStrayHeads bool `protobuf:"varint,40,opt,name=keeps_stray_heads,json=keepsStrayHeads,proto3" json:"keeps_stray_heads,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StepMoveRequest) Reset() {
@@ -532,6 +534,13 @@ func (x *StepMoveRequest) GetHandover() *Handover {
 		return x.Handover
 	}
 	return nil
+}
+
+func (x *StepMoveRequest) GetKeepsStrayHeads() bool {
+	if x != nil {
+		return x.KeepsStrayHeads
+	}
+	return false
 }
 
 type StepMoveResponse struct {
@@ -784,8 +793,11 @@ type MoveRecord struct {
 	UnownedSpans []*Span `protobuf:"bytes,7,rep,name=unowned_spans,json=unownedSpans,proto3" json:"unowned_spans,omitempty"`
 	// The repair only raises versions, so it needs no survey of every control node for forgotten groups.
 	IsWithoutLoss bool `protobuf:"varint,8,opt,name=is_without_loss,json=isWithoutLoss,proto3" json:"is_without_loss,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The heads in unowned_spans. An operator must choose among the groups that store them.
+	StrayHeads      []*StrayHeads `protobuf:"bytes,40,rep,name=stray_heads,json=strayHeads,proto3" json:"stray_heads,omitempty"`
+	KeepsStrayHeads bool          `protobuf:"varint,41,opt,name=keeps_stray_heads,json=keepsStrayHeads,proto3" json:"keeps_stray_heads,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MoveRecord) Reset() {
@@ -874,6 +886,74 @@ func (x *MoveRecord) GetIsWithoutLoss() bool {
 	return false
 }
 
+func (x *MoveRecord) GetStrayHeads() []*StrayHeads {
+	if x != nil {
+		return x.StrayHeads
+	}
+	return nil
+}
+
+func (x *MoveRecord) GetKeepsStrayHeads() bool {
+	if x != nil {
+		return x.KeepsStrayHeads
+	}
+	return false
+}
+
+// The heads that a group stores without owning them.
+type StrayHeads struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// Each starts and ends with such a head, and is inside one searched span.
+	Spans         []*Span `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StrayHeads) Reset() {
+	*x = StrayHeads{}
+	mi := &file_internal_cluster_wire_move_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StrayHeads) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StrayHeads) ProtoMessage() {}
+
+func (x *StrayHeads) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_move_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StrayHeads.ProtoReflect.Descriptor instead.
+func (*StrayHeads) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_move_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StrayHeads) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *StrayHeads) GetSpans() []*Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
 var File_internal_cluster_wire_move_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_move_proto_rawDesc = "" +
@@ -909,14 +989,15 @@ const file_internal_cluster_wire_move_proto_rawDesc = "" +
 	"\x13VerifyExportRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12'\n" +
-	"\x05chunk\x18\x03 \x01(\v2\x11.certkv.MoveChunkR\x05chunk\"\xe6\x01\n" +
+	"\x05chunk\x18\x03 \x01(\v2\x11.certkv.MoveChunkR\x05chunk\"\x92\x02\n" +
 	"\x0fStepMoveRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12 \n" +
 	"\x04span\x18\x03 \x01(\v2\f.certkv.SpanR\x04span\x12'\n" +
 	"\x05phase\x18\x04 \x01(\x0e2\x11.certkv.MovePhaseR\x05phase\x12'\n" +
 	"\x05chunk\x18\x05 \x01(\v2\x11.certkv.MoveChunkR\x05chunk\x12,\n" +
-	"\bhandover\x18\x06 \x01(\v2\x10.certkv.HandoverR\bhandover\"r\n" +
+	"\bhandover\x18\x06 \x01(\v2\x10.certkv.HandoverR\bhandover\x12*\n" +
+	"\x11keeps_stray_heads\x18( \x01(\bR\x0fkeepsStrayHeads\"r\n" +
 	"\x10StepMoveResponse\x120\n" +
 	"\bprogress\x18\x01 \x01(\v2\x14.certkv.MoveProgressR\bprogress\x12,\n" +
 	"\bhandover\x18\x02 \x01(\v2\x10.certkv.HandoverR\bhandover\"^\n" +
@@ -933,7 +1014,7 @@ const file_internal_cluster_wire_move_proto_rawDesc = "" +
 	"\x04span\x18\x01 \x01(\v2\f.certkv.SpanR\x04span\x12\x1b\n" +
 	"\tkey_count\x18\x02 \x01(\x04R\bkeyCount\x12\x1d\n" +
 	"\n" +
-	"load_share\x18\x03 \x01(\x01R\tloadShare\"\xaf\x02\n" +
+	"load_share\x18\x03 \x01(\x01R\tloadShare\"\x90\x03\n" +
 	"\n" +
 	"MoveRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12 \n" +
@@ -944,7 +1025,14 @@ const file_internal_cluster_wire_move_proto_rawDesc = "" +
 	"\vis_finished\x18\x06 \x01(\bR\n" +
 	"isFinished\x121\n" +
 	"\runowned_spans\x18\a \x03(\v2\f.certkv.SpanR\funownedSpans\x12&\n" +
-	"\x0fis_without_loss\x18\b \x01(\bR\risWithoutLoss*\x99\x02\n" +
+	"\x0fis_without_loss\x18\b \x01(\bR\risWithoutLoss\x123\n" +
+	"\vstray_heads\x18( \x03(\v2\x12.certkv.StrayHeadsR\n" +
+	"strayHeads\x12*\n" +
+	"\x11keeps_stray_heads\x18) \x01(\bR\x0fkeepsStrayHeads\"K\n" +
+	"\n" +
+	"StrayHeads\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\"\n" +
+	"\x05spans\x18\x02 \x03(\v2\f.certkv.SpanR\x05spans*\x99\x02\n" +
 	"\tMovePhase\x12\x13\n" +
 	"\x0fMOVE_PHASE_NONE\x10\x00\x12\x18\n" +
 	"\x14MOVE_PHASE_EXPORTING\x10\x01\x12\x15\n" +
@@ -972,7 +1060,7 @@ func file_internal_cluster_wire_move_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_wire_move_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_wire_move_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_cluster_wire_move_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_cluster_wire_move_proto_goTypes = []any{
 	(MovePhase)(0),              // 0: certkv.MovePhase
 	(*MoveProgress)(nil),        // 1: certkv.MoveProgress
@@ -985,26 +1073,29 @@ var file_internal_cluster_wire_move_proto_goTypes = []any{
 	(*SuggestSpanRequest)(nil),  // 8: certkv.SuggestSpanRequest
 	(*SuggestSpanResponse)(nil), // 9: certkv.SuggestSpanResponse
 	(*MoveRecord)(nil),          // 10: certkv.MoveRecord
-	(*Span)(nil),                // 11: certkv.Span
+	(*StrayHeads)(nil),          // 11: certkv.StrayHeads
+	(*Span)(nil),                // 12: certkv.Span
 }
 var file_internal_cluster_wire_move_proto_depIdxs = []int32{
-	11, // 0: certkv.MoveProgress.span:type_name -> certkv.Span
+	12, // 0: certkv.MoveProgress.span:type_name -> certkv.Span
 	0,  // 1: certkv.MoveProgress.phase:type_name -> certkv.MovePhase
 	3,  // 2: certkv.VerifyExportRequest.chunk:type_name -> certkv.MoveChunk
-	11, // 3: certkv.StepMoveRequest.span:type_name -> certkv.Span
+	12, // 3: certkv.StepMoveRequest.span:type_name -> certkv.Span
 	0,  // 4: certkv.StepMoveRequest.phase:type_name -> certkv.MovePhase
 	3,  // 5: certkv.StepMoveRequest.chunk:type_name -> certkv.MoveChunk
 	2,  // 6: certkv.StepMoveRequest.handover:type_name -> certkv.Handover
 	1,  // 7: certkv.StepMoveResponse.progress:type_name -> certkv.MoveProgress
 	2,  // 8: certkv.StepMoveResponse.handover:type_name -> certkv.Handover
-	11, // 9: certkv.SuggestSpanResponse.span:type_name -> certkv.Span
-	11, // 10: certkv.MoveRecord.span:type_name -> certkv.Span
-	11, // 11: certkv.MoveRecord.unowned_spans:type_name -> certkv.Span
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 9: certkv.SuggestSpanResponse.span:type_name -> certkv.Span
+	12, // 10: certkv.MoveRecord.span:type_name -> certkv.Span
+	12, // 11: certkv.MoveRecord.unowned_spans:type_name -> certkv.Span
+	11, // 12: certkv.MoveRecord.stray_heads:type_name -> certkv.StrayHeads
+	12, // 13: certkv.StrayHeads.spans:type_name -> certkv.Span
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_move_proto_init() }
@@ -1019,7 +1110,7 @@ func file_internal_cluster_wire_move_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_wire_move_proto_rawDesc), len(file_internal_cluster_wire_move_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -437,6 +437,60 @@ func (x *NodeList) GetNodeIds() []uint32 {
 	return nil
 }
 
+// Searches for stray heads: those that a group stores, but neither owns nor imports nor removes.
+type FindStrayHeadsRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// Sorted, and not overlapping.
+	Spans         []*Span `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindStrayHeadsRequest) Reset() {
+	*x = FindStrayHeadsRequest{}
+	mi := &file_internal_cluster_wire_recovery_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindStrayHeadsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindStrayHeadsRequest) ProtoMessage() {}
+
+func (x *FindStrayHeadsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_recovery_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindStrayHeadsRequest.ProtoReflect.Descriptor instead.
+func (*FindStrayHeadsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_recovery_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FindStrayHeadsRequest) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *FindStrayHeadsRequest) GetSpans() []*Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
 var File_internal_cluster_wire_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_recovery_proto_rawDesc = "" +
@@ -472,7 +526,10 @@ const file_internal_cluster_wire_recovery_proto_rawDesc = "" +
 	"\x17ListMembershipsResponse\x12;\n" +
 	"\vmemberships\x18\x01 \x03(\v2\x19.certkv.ReplicaMembershipR\vmemberships\"%\n" +
 	"\bNodeList\x12\x19\n" +
-	"\bnode_ids\x18\x01 \x03(\rR\anodeIdsB1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
+	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"V\n" +
+	"\x15FindStrayHeadsRequest\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\"\n" +
+	"\x05spans\x18\x02 \x03(\v2\f.certkv.SpanR\x05spansB1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
 
 var (
 	file_internal_cluster_wire_recovery_proto_rawDescOnce sync.Once
@@ -486,7 +543,7 @@ func file_internal_cluster_wire_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_wire_recovery_proto_rawDescData
 }
 
-var file_internal_cluster_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_cluster_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_cluster_wire_recovery_proto_goTypes = []any{
 	(*RepairGroupRequest)(nil),      // 0: certkv.RepairGroupRequest
 	(*SpanAssignment)(nil),          // 1: certkv.SpanAssignment
@@ -495,25 +552,27 @@ var file_internal_cluster_wire_recovery_proto_goTypes = []any{
 	(*ReplicaMembership)(nil),       // 4: certkv.ReplicaMembership
 	(*ListMembershipsResponse)(nil), // 5: certkv.ListMembershipsResponse
 	(*NodeList)(nil),                // 6: certkv.NodeList
-	(*Span)(nil),                    // 7: certkv.Span
-	(*Handover)(nil),                // 8: certkv.Handover
-	(*MoveProgress)(nil),            // 9: certkv.MoveProgress
+	(*FindStrayHeadsRequest)(nil),   // 7: certkv.FindStrayHeadsRequest
+	(*Span)(nil),                    // 8: certkv.Span
+	(*Handover)(nil),                // 9: certkv.Handover
+	(*MoveProgress)(nil),            // 10: certkv.MoveProgress
 }
 var file_internal_cluster_wire_recovery_proto_depIdxs = []int32{
-	1, // 0: certkv.RepairGroupRequest.assignment:type_name -> certkv.SpanAssignment
-	7, // 1: certkv.SpanAssignment.spans:type_name -> certkv.Span
-	8, // 2: certkv.SpanAssignment.handover:type_name -> certkv.Handover
-	7, // 3: certkv.RepairGroupResponse.spans:type_name -> certkv.Span
-	9, // 4: certkv.RepairGroupResponse.progress:type_name -> certkv.MoveProgress
-	8, // 5: certkv.RepairGroupResponse.handover:type_name -> certkv.Handover
-	3, // 6: certkv.RepairGroupResponse.recovery:type_name -> certkv.RecoveryState
-	7, // 7: certkv.RecoveryState.discarded_spans:type_name -> certkv.Span
-	4, // 8: certkv.ListMembershipsResponse.memberships:type_name -> certkv.ReplicaMembership
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	1,  // 0: certkv.RepairGroupRequest.assignment:type_name -> certkv.SpanAssignment
+	8,  // 1: certkv.SpanAssignment.spans:type_name -> certkv.Span
+	9,  // 2: certkv.SpanAssignment.handover:type_name -> certkv.Handover
+	8,  // 3: certkv.RepairGroupResponse.spans:type_name -> certkv.Span
+	10, // 4: certkv.RepairGroupResponse.progress:type_name -> certkv.MoveProgress
+	9,  // 5: certkv.RepairGroupResponse.handover:type_name -> certkv.Handover
+	3,  // 6: certkv.RepairGroupResponse.recovery:type_name -> certkv.RecoveryState
+	8,  // 7: certkv.RecoveryState.discarded_spans:type_name -> certkv.Span
+	4,  // 8: certkv.ListMembershipsResponse.memberships:type_name -> certkv.ReplicaMembership
+	8,  // 9: certkv.FindStrayHeadsRequest.spans:type_name -> certkv.Span
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_recovery_proto_init() }
@@ -529,7 +588,7 @@ func file_internal_cluster_wire_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_wire_recovery_proto_rawDesc), len(file_internal_cluster_wire_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

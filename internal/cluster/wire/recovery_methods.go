@@ -6,6 +6,8 @@ import "github.com/corvane/certkv/internal/cluster/rpc"
 var (
 	// RepairGroup is served by the leader of an index group.
 	RepairGroup = rpc.NewMethod[RepairGroupRequest, RepairGroupResponse](36, "RepairGroup", rpc.LaneData, rpc.FromControl)
+	// FindStrayHeads is served by the leader of an index group.
+	FindStrayHeads = rpc.NewMethod[FindStrayHeadsRequest, StrayHeads](140, "FindStrayHeads", rpc.LaneData, rpc.FromControl)
 	// ListMemberships is served by every control node.
 	ListMemberships = rpc.NewMethod[Empty, ListMembershipsResponse](58, "ListMemberships", rpc.LaneControl, rpc.FromControl)
 	// ProbeNodes is served by control and storage nodes. It returns the control nodes of the request that answer there.

@@ -27,8 +27,8 @@ func (g *group) maintainClock() {
 	g.clock.mutex.Lock()
 	clock, err := g.updateClock()
 	current := g.machine.GetSummary()
-	// A group without a range has no key to protect, and may have been created under wrong clocks.
-	isUnused := len(current.GetOwnedSpans()) == 0 && state.IsSettled(current.Ownership.Move)
+	// A group without a range or a head has no key to protect, and may have been created under wrong clocks.
+	isUnused := len(current.Ownership.Spans) == 0 && current.KeyCount == 0 && state.IsSettled(current.Ownership.Move)
 	if err == nil && g.clock.accepted.PendingStep != nil && (isUnused || clock.ElapsedMs >= g.getStepDeadlineMs(clock)) {
 		g.acceptStep()
 	}

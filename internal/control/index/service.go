@@ -109,6 +109,7 @@ func (s *Service) Register(server *rpc.Server) {
 	handle(server, wire.GetUsage, s.GetUsage)
 	handle(server, wire.GetGroupStats, s.GetGroupStats)
 	handle(server, wire.RepairGroup, s.RepairGroup)
+	handle(server, wire.FindStrayHeads, s.FindStrayHeads)
 	handle(server, wire.StepMove, s.StepMove)
 	handle(server, wire.ExportMove, s.ExportMove)
 	handle(server, wire.VerifyExport, s.VerifyExport)

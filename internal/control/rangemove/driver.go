@@ -195,7 +195,7 @@ func (d *driver) waitForPhase(ctx context.Context, groupID uint32, requested, ex
 
 // requestPhase completes and sends step. It fails unless the group's progress belongs to this move.
 func (d *driver) requestPhase(ctx context.Context, groupID uint32, step *wire.StepMoveRequest) (*wire.StepMoveResponse, error) {
-	step.GroupId, step.Number, step.Span = groupID, d.record.Number, d.record.Span
+	step.GroupId, step.Number, step.Span, step.KeepsStrayHeads = groupID, d.record.Number, d.record.Span, d.record.KeepsStrayHeads
 	response, err := d.options.Groups.StepMove(ctx, step)
 	if err != nil {
 		return nil, fmt.Errorf("request phase %s from group %d: %w", step.Phase, groupID, err)

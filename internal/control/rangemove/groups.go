@@ -15,6 +15,8 @@ const (
 	attemptTimeout = 500 * time.Millisecond
 	// A suggestion counts keys, and waits behind reference scans.
 	suggestionTimeout = 30 * time.Second
+	// A search for stray heads passes the tombstones of every span that the group has purged.
+	straySearchTimeout = 30 * time.Second
 )
 
 // Groups calls the leaders of index groups. A call is repeated until it succeeds, is refused as invalid,
@@ -27,6 +29,7 @@ type Groups interface {
 	SuggestSpan(ctx context.Context, request *wire.SuggestSpanRequest) (*wire.SuggestSpanResponse, error)
 	GetGroupStats(ctx context.Context, request *wire.GetGroupStatsRequest) (*wire.GetGroupStatsResponse, error)
 	RepairGroup(ctx context.Context, request *wire.RepairGroupRequest) (*wire.RepairGroupResponse, error)
+	FindStrayHeads(ctx context.Context, request *wire.FindStrayHeadsRequest) (*wire.StrayHeads, error)
 }
 
 // NewRemoteGroups returns the Groups that router reaches.
@@ -68,4 +71,8 @@ func (r remoteGroups) GetGroupStats(ctx context.Context, request *wire.GetGroupS
 
 func (r remoteGroups) RepairGroup(ctx context.Context, request *wire.RepairGroupRequest) (*wire.RepairGroupResponse, error) {
 	return routing.CallLeader(ctx, r.router, request.GroupId, wire.RepairGroup, request, attemptTimeout)
+}
+
+func (r remoteGroups) FindStrayHeads(ctx context.Context, request *wire.FindStrayHeadsRequest) (*wire.StrayHeads, error) {
+	return routing.CallLeader(ctx, r.router, request.GroupId, wire.FindStrayHeads, request, straySearchTimeout/3)
 }

@@ -134,7 +134,8 @@ func (m *Mover) Move(ctx context.Context, span *wire.Span, groupID uint32) error
 	return m.submitRequest(ctx, span, groupID, false)
 }
 
-// AdoptSpan gives groupID the keys of span for which a route repair found no owner. They start absent. It needs Run.
+// AdoptSpan gives groupID the keys of span for which a route repair found no owner. They start absent, unless the group
+// stores them. If every key has an owner, it restores those that the group stores without owning them. It needs Run.
 func (m *Mover) AdoptSpan(ctx context.Context, span *wire.Span, groupID uint32) error {
 	return m.submitRequest(ctx, span, groupID, true)
 }
@@ -167,6 +168,10 @@ func (m *Mover) ResumeMove(ctx context.Context) error {
 // MoveSpan makes one move for each route that overlaps span and belongs to another group. It must not
 // run concurrently with Run.
 func (m *Mover) MoveSpan(ctx context.Context, span *wire.Span, groupID uint32) error {
+	return m.moveParts(ctx, span, groupID, false)
+}
+
+func (m *Mover) moveParts(ctx context.Context, span *wire.Span, groupID uint32, keepsStrayHeads bool) error {
 	for {
 		previous, err := m.resumeMove(ctx)
 		if err != nil {
@@ -179,7 +184,7 @@ func (m *Mover) MoveSpan(ctx context.Context, span *wire.Span, groupID uint32) e
 		if err := checkRouteTable(m.options.Maps.Get().Routes, record); err != nil {
 			return err
 		}
-		record.Number = previous.record.Number + 1
+		record.Number, record.KeepsStrayHeads = previous.record.Number+1, keepsStrayHeads
 		next, start := &driver{Mover: m, revision: previous.revision, record: record}, time.Now()
 		if err := next.saveRecord(ctx, nil); err != nil {
 			return err

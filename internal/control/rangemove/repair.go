@@ -35,10 +35,12 @@ type claim struct {
 	*wire.RepairGroupResponse
 	groupID  uint32
 	assigned keyspan.Set
+	// strayHeads is the extent of the group's heads in the spans that no group claims.
+	strayHeads keyspan.Set
 }
 
 // repairRoutes rebuilds the routes from what the groups own, after any of them or the root group has lost entries.
-// It abandons the recorded move. Keys that no group owns stay unavailable, and the repair pending, unless adoption
+// It abandons the recorded move. Keys that no group owns or stores stay unavailable, and the repair pending, unless adoption
 // gives them to a group.
 func (d *driver) repairRoutes(ctx context.Context, adoption *moveRequest) error {
 	claims, err := d.sealGroups(ctx)
@@ -54,7 +56,7 @@ func (d *driver) repairRoutes(ctx context.Context, adoption *moveRequest) error 
 func (d *driver) sealGroups(ctx context.Context) ([]*claim, error) {
 	generationStart := d.record.Number >> wire.GenerationNumberShift << wire.GenerationNumberShift
 	number := max(d.record.Number+numberIncrement, generationStart|uint64(uint32(d.options.Clock.Now().Unix()))<<numberTimeShift)
-	d.record = &wire.MoveRecord{Number: number, UnownedSpans: d.record.UnownedSpans, IsWithoutLoss: d.record.IsWithoutLoss}
+	d.record = &wire.MoveRecord{Number: number, UnownedSpans: d.record.UnownedSpans, StrayHeads: d.record.StrayHeads, IsWithoutLoss: d.record.IsWithoutLoss}
 	if err := d.saveRecord(ctx, nil); err != nil {
 		return nil, err
 	}
@@ -69,8 +71,10 @@ func (d *driver) sealGroups(ctx context.Context) ([]*claim, error) {
 	if err := errors.Join(adoptionErr, d.callGroups(ctx, claims, func(*claim) *wire.SpanAssignment { return nil })); err != nil {
 		return nil, err
 	}
+	// If an operator has resumed collection during this repair, a suspension may stem from a later loss.
+	isLossRecorded := !d.record.IsWithoutLoss && d.options.Maps.Get().Settings.GetIsCollectionPaused()
 	for _, group := range claims {
-		if d.record.IsWithoutLoss && group.Recovery.IsSuspended { // The assignment would end the suspension, with the loss unrecorded.
+		if !isLossRecorded && group.Recovery.IsSuspended { // The assignment would end the suspension, with the loss unrecorded.
 			return nil, errors.Join(fmt.Errorf("group %d has lost log entries", group.groupID), d.startGeneration(ctx))
 		}
 		if highest := max(group.Progress.GetNumber(), group.Recovery.SealNumber); group.Recovery.SealNumber != number {
@@ -147,13 +151,9 @@ func buildRoutes(claims []*claim, unowned keyspan.Set) []*wire.Route {
 }
 
 func (d *driver) assignSpans(ctx context.Context, claims []*claim, adoption *moveRequest) error {
-	unowned := resolveClaims(claims)
-	for _, group := range claims {
-		if adoption != nil && group.groupID == adoption.groupID {
-			// Only keys that an earlier attempt reported are known to have no leftover heads in any group.
-			adopted := keyspan.Set(d.record.UnownedSpans).Clip(adoption.span).Subtract(unowned.Complement())
-			group.assigned, unowned = group.assigned.Union(adopted), unowned.Subtract(adopted)
-		}
+	unowned, err := d.assignUnowned(ctx, claims, resolveClaims(claims), adoption)
+	if err != nil {
+		return err
 	}
 	if routes := buildRoutes(claims, unowned); !slices.EqualFunc(routes, d.options.Maps.Get().Routes, (*wire.Route).EqualVT) {
 		if err := d.saveRecord(ctx, routes); err != nil {
@@ -163,7 +163,7 @@ func (d *driver) assignSpans(ctx context.Context, claims []*claim, adoption *mov
 	if err := d.deliverAssignments(ctx, claims); err != nil {
 		return err
 	}
-	d.record.UnownedSpans, d.record.IsFinished = unowned, len(unowned) == 0
+	d.record.UnownedSpans, d.record.StrayHeads, d.record.IsFinished = unowned, listStrayHeads(claims, unowned), len(unowned) == 0
 	if err := d.saveRecord(ctx, nil); err != nil {
 		return err
 	}
@@ -199,8 +199,7 @@ func (m *Mover) adoptSpan(ctx context.Context, adoption *moveRequest) error {
 		return err
 	}
 	if !keyspan.Set(recorded.record.UnownedSpans).Overlaps(adoption.span) {
-		return fmt.Errorf("%w: accept_loss is set, but no key from %x to %x is known to lack an owner",
-			ErrInvalidMove, adoption.span.Start, adoption.span.End)
+		return m.restoreStrayHeads(ctx, adoption.span, adoption.groupID)
 	}
 	return recorded.repairRoutes(ctx, adoption)
 }

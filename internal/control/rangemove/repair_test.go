@@ -24,6 +24,7 @@ func (e *environment) startGeneration(ctx context.Context) error {
 	revision, _, loadErr := e.LoadMoveState(ctx)
 	next := *e.Maps.Get()
 	next.Epoch += 1 << wire.GenerationEpochShift
+	next.Settings = &wire.Settings{IsCollectionPaused: true, FeatureLevel: next.Settings.GetFeatureLevel()}
 	defer e.Maps.Publish(&next)
 	return errors.Join(err, loadErr, e.SaveMoveState(ctx, revision, state, nil))
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/corvane/certkv/internal/cluster/keyspan"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/store"
 )
@@ -101,9 +102,13 @@ func (m *Machine) acceptHandover(handover *wire.Handover) {
 }
 
 func (m *Machine) enterPhase(entry *wire.IndexEntry, move *wire.MoveProgress) error {
-	step, spans := entry.MoveStep, m.next.GetOwnedSpans()
+	step, spans := entry.MoveStep, keyspan.Set(m.next.Ownership.Spans)
+	if !m.next.HasFeatureLevel(release.FeatureLevel2) {
+		// At level 1, a cancellation during a suspension erases the spans. The route repair finds their heads.
+		spans = m.next.GetOwnedSpans()
+	}
 	startsImport := move.Phase == phaseNone && step.Phase == PhaseImporting && !spans.Overlaps(move.Span)
-	if startsImport || IsPurging(move) { // Only its end can follow a purge.
+	if startsImport && !step.KeepsStrayHeads || IsPurging(move) { // Only its end can follow a purge.
 		if err := m.removeHeads(move.Span); err != nil {
 			return err
 		}
@@ -132,8 +137,8 @@ func (m *Machine) enterPhase(entry *wire.IndexEntry, move *wire.MoveProgress) er
 			}
 		}
 	case PhaseDiscarding:
-		if spans.Overlaps(move.Span) {
-			move.Phase = PhaseDiscarded // It imported nothing.
+		if spans.Overlaps(move.Span) || step.KeepsStrayHeads {
+			move.Phase = PhaseDiscarded // It has nothing to remove.
 		}
 	case PhaseActive:
 		spans = spans.Add(move.Span)

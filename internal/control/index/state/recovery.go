@@ -3,7 +3,6 @@ package state
 import (
 	"cmp"
 
-	"github.com/corvane/certkv/internal/cluster/keyspan"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/store"
 )
@@ -49,10 +48,7 @@ func (m *Machine) applyRepair(request *wire.RepairGroupRequest) (*wire.RepairGro
 
 // assignSpans abandons the group's move, and discards every span in which it may have heads that it does not own.
 func (m *Machine) assignSpans(ownership *wire.Ownership, request *wire.RepairGroupRequest) {
-	stored := keyspan.Set(ownership.Spans).Union(ownership.Recovery.DiscardedSpans)
-	if hasUnownedHeads(ownership.Move) {
-		stored = stored.Add(ownership.Move.Span)
-	}
+	stored := listStoredSpans(ownership)
 	ownership.Spans = request.Assignment.Spans
 	ownership.Recovery.IsSuspended, ownership.Recovery.DiscardedSpans = false, stored.Subtract(ownership.Spans)
 	ownership.Move = &wire.MoveProgress{Number: request.Number, Phase: PhaseDiscarded}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/keyspan"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/store"
 )
@@ -58,7 +59,7 @@ func (s *Snapshot) findNextReference(hash, key []byte, isListed bool) []byte {
 	return store.AppendReferenceKey(nil, hash, store.KeyAfterAll)
 }
 
-// FindKeys adds the owned keys that refer to hash, until response has limit keys.
+// FindKeys adds the owned keys that refer to hash, also during a suspension, until response has limit keys.
 func (s *Snapshot) FindKeys(hash []byte, limit int, response *wire.FindKeysResponse) error {
 	keys := store.Bounds{Lower: store.AppendReferenceKey(nil, hash, nil), Upper: []byte{store.ReferencePrefix + 1}}
 	return s.scan(keys, func(databaseKey, _ []byte) bool {
@@ -66,7 +67,7 @@ func (s *Snapshot) FindKeys(hash []byte, limit int, response *wire.FindKeysRespo
 		if !hasHash || len(response.Keys) >= limit {
 			return false
 		}
-		if s.Owns(key) {
+		if keyspan.Set(s.Ownership.Spans).Find(key) != nil {
 			response.Keys, response.Hashes = append(response.Keys, bytes.Clone(key)), append(response.Hashes, hash)
 		}
 		return true
