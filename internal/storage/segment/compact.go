@@ -166,7 +166,7 @@ func (s *Store) removeSegment(fileID uint32) error {
 	if !usage.sealed || usage.liveCount != 0 {
 		return errSegmentInUse
 	}
-	if err := s.removeFile(formatSegmentName(fileID)); err != nil {
+	if err := s.removeDataFile(formatSegmentName(fileID), fileID); err != nil {
 		return err
 	}
 	s.files.evictFile(fileID)

@@ -38,6 +38,7 @@ func Open(options Options) (*Store, error) {
 		largeCopies: make(map[uint32]entry),
 		unreadable:  make(map[body.Hash]bool),
 	}
+	s.markers.fileIDs = make(map[uint32]bool)
 	s.treeBuilds.slots = make(chan struct{}, maxTreeBuildCount)
 	s.files.initialize(getMaxOpenSegments())
 	s.largeFiles.initialize(maxOpenLargeFiles)
@@ -117,7 +118,7 @@ func (s *Store) loadDirectory() error {
 		}
 	}
 	s.options.Logger.Info("opened body store", "body_count", s.counters.BodyCount, "disk_bytes", s.counters.DiskBytes, "direct_io", s.directIO)
-	return nil
+	return s.verifyMarkedFiles(names)
 }
 
 // probeDirectIO tries a read, because a filesystem may accept O_DIRECT and need a larger alignment.

@@ -167,6 +167,7 @@ func (s *Store) dropCorruptCopy(stored entry, cause error) bool {
 	s.counters.CorruptCount++
 	s.mutex.Unlock()
 
+	s.createDamageMarker(stored.fileID, cause)
 	cause = errors.Join(cause, s.removeLargeFiles(obsolete))
 	s.options.Logger.Warn("dropped a corrupt copy", "hash", stored.hash.String(), "file_id", stored.fileID, "error", cause)
 	s.options.OnCorrupt(stored.hash)

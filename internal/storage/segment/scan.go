@@ -97,17 +97,24 @@ func (s *Store) Scrub(cursor uint32, visit func(ScrubResult) error) error {
 	for cursor <= lastFileID {
 		rangeEnd := min(s.findScrubRangeEnd(cursor), lastFileID)
 		entries := s.collectEntries(func(fileID uint32) bool { return cursor <= fileID && fileID <= rangeEnd })
-		for len(entries) > 0 && !s.isClosed() {
-			run, _ := selectRun(entries)
-			entries = entries[len(run):]
-			if err := s.readRun(run, func(copies []loadedCopy) error { return s.verifyHashes(copies, run[0].fileID, visit) }); err != nil {
-				return err
-			}
+		if err := s.scrubEntries(entries, visit); err != nil {
+			return err
 		}
 		cursor = rangeEnd + 1
 	}
 	if s.isClosed() {
 		return ErrClosed
+	}
+	return nil
+}
+
+func (s *Store) scrubEntries(entries []entry, visit func(ScrubResult) error) error {
+	for len(entries) > 0 && !s.isClosed() {
+		run, _ := selectRun(entries)
+		entries = entries[len(run):]
+		if err := s.readRun(run, func(copies []loadedCopy) error { return s.verifyHashes(copies, run[0].fileID, visit) }); err != nil {
+			return err
+		}
 	}
 	return nil
 }

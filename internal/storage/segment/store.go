@@ -45,6 +45,7 @@ type Store struct {
 	largeFiles    fileCache
 	disk          diskqueue.Scheduler
 	treeBuilds    treeBuilds
+	markers       damageMarkers
 
 	compactionMutex sync.Mutex
 	writeBarrier    sync.RWMutex // shared by whatever changes the directory, exclusive in Close
@@ -189,7 +190,7 @@ func (s *Store) releaseCopyLocked(obsolete []entry, stored entry) []entry {
 // removeLargeFiles cannot remove a later copy of the same body, which has another file id.
 func (s *Store) removeLargeFiles(obsolete []entry) (err error) {
 	for _, stored := range obsolete {
-		err = errors.Join(err, s.removeFile(formatLargeName(stored)))
+		err = errors.Join(err, s.removeDataFile(formatLargeName(stored), stored.fileID))
 		s.largeFiles.evictFile(stored.fileID)
 	}
 	return err
@@ -201,6 +202,13 @@ func (s *Store) removeReplacedFiles() error {
 	s.replacedCopies = nil
 	s.mutex.Unlock()
 	return s.removeLargeFiles(replaced)
+}
+
+func (s *Store) removeDataFile(name string, fileID uint32) error {
+	if err := s.removeFile(name); err != nil {
+		return err
+	}
+	return s.removeDamageMarker(fileID)
 }
 
 func (s *Store) removeFile(name string) error {

@@ -36,6 +36,7 @@ func (s *Store) markUnreadable(stored entry, cause error) bool {
 		if count := previousCount + 1; count&previousCount == 0 { // Powers of 2 limit the log's growth.
 			s.options.Logger.Warn("a copy is unreadable", "hash", stored.hash.String(), "unreadable_count", count, "error", cause)
 		}
+		s.createDamageMarker(stored.fileID, cause)
 		s.options.OnCorrupt(stored.hash)
 	}
 	return isCurrent
