@@ -16,6 +16,8 @@ type outbox struct {
 	reports []*wire.ReconcileReport
 	// damaged maps an encoded prefix to whether it has been marked again since a heartbeat took it.
 	damaged map[uint32]bool
+	// restoring has the bodies that were lost since the last heartbeat, unless all restores have finished.
+	restoring []body.Hash
 }
 
 func (o *outbox) findReport(prefix uint32) int {
@@ -52,6 +54,10 @@ func (r *Reconciler) FillHeartbeat(request *wire.HeartbeatRequest) {
 		}
 		request.Reports = append(request.Reports, report)
 	}
+	for _, hash := range r.outbox.restoring {
+		r.markDamaged(hash)
+	}
+	r.outbox.restoring = nil
 	request.DamagedPrefixes = slices.Sorted(maps.Keys(r.outbox.damaged))
 	for _, prefix := range request.DamagedPrefixes {
 		r.outbox.damaged[prefix] = false

@@ -24,11 +24,12 @@ func (r *Reconciler) QueueRestore(hash body.Hash, size uint32) {
 		r.markDamaged(hash)
 	default:
 		r.restores = append(r.restores, reference{hash, size})
+		r.outbox.restoring = append(r.outbox.restoring, hash)
 	}
 }
 
 // RunRestores pulls the queued bodies, and reports whether there were any. The placement group of a
-// body that it cannot pull is reported as damaged.
+// body that it cannot pull, or has not pulled by the next heartbeat, is reported as damaged.
 func (r *Reconciler) RunRestores(ctx context.Context) bool {
 	r.mutex.Lock()
 	queued := r.restores
@@ -47,6 +48,9 @@ func (r *Reconciler) RunRestores(ctx context.Context) bool {
 	defer r.mutex.Unlock()
 	for _, lacking := range absent {
 		r.markDamaged(lacking.hash)
+	}
+	if len(r.restores) == 0 {
+		r.outbox.restoring = nil
 	}
 	return true
 }
