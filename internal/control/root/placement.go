@@ -6,6 +6,7 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
@@ -140,9 +141,15 @@ func (t *transaction) selectNeededPreviousMembers(index int) []uint32 {
 			doneCount++
 		}
 	}
-	for _, nodeID := range slices.Backward(slices.Concat(group.PreviousMembers, t.ListReconciledLeavers(index))) {
+	var needed []uint32
+	leavers := t.ListReconciledLeavers(index)
+	for _, nodeID := range slices.Backward(slices.Concat(group.PreviousMembers, leavers)) {
 		if doneCount >= clustermap.MinDomainCount && t.Map.IsUp(nodeID) {
-			return []uint32{nodeID}
+			return append(needed, nodeID)
+		}
+		// The node that is up may hold far fewer bodies than a reconciled leaver that is down.
+		if t.HasFeatureLevel(release.FeatureLevel2) && slices.Contains(leavers, nodeID) && !slices.Contains(needed, nodeID) {
+			needed = append(needed, nodeID)
 		}
 	}
 	return group.PreviousMembers
