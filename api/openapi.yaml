@@ -1115,6 +1115,7 @@ components:
         is_in_maintenance: {type: boolean}
         is_full: {type: boolean}
         is_reporting: {type: boolean, description: "Heartbeats arrive. Otherwise the counts of bodies and bytes are old or 0."}
+        report_age: {type: string, description: "A duration such as 1.5s. The status reflects what the node knew, and the writes that it had started, that long ago. Absent if unknown."}
         placement_group_count: {type: integer, format: int64}
         replica_count: {type: integer, format: int64}
         release: {type: string}

@@ -101,6 +101,9 @@ type Node struct {
 	IsFull          bool   `json:"is_full"`
 	// IsReporting is set while the node's heartbeats arrive. Otherwise its counts of bodies and bytes are old or 0.
 	IsReporting bool `json:"is_reporting"`
+	// ReportAge bounds how far the status lags behind the node: it reflects every fault that the node knew of, and
+	// the outcome of every write that a gateway had started, that long ago. It is nil if no bound is known.
+	ReportAge *Duration `json:"report_age,omitempty"`
 	// PlacementGroupCount counts the placement groups that list the node as a member or previous
 	// member, and ReplicaCount its Raft replicas. A drain is complete when both are 0.
 	PlacementGroupCount int `json:"placement_group_count"`

@@ -11,30 +11,36 @@ import (
 
 const (
 	statusPollInterval = 500 * time.Millisecond
-	// A stopped node is listed as up for 2.5 s, and a restarted one reports its recovery with its next
-	// heartbeat. So one healthy status proves nothing about a restart just before it.
+	// A node takes a few seconds to notice some faults, such as removed files. So reports from just after one prove nothing.
 	minHealthyDuration = 4 * time.Second
-	maxListedProblems  = 10
+	// A gateway's report is complete only when its writes have ended, which can take 9 s.
+	maxReportDelay    = 12 * time.Second
+	maxListedProblems = 10
+	// From this Status.FeatureLevel on, every root leader sets Node.ReportAge.
+	reportAgeFeatureLevel = 2
 )
 
-// WaitUntilHealthy returns a status once ListProblems has found nothing for 4 s. If it finds a problem
-// after timeout, the error names it. Use it between the steps of a rolling restart.
+// WaitUntilHealthy returns a status once ListProblems has found nothing for 4 s, and every node has reported after that
+// time. If it finds a problem after timeout, the error names it. Use it between the steps of a rolling restart.
 func (c *Client) WaitUntilHealthy(ctx context.Context, timeout time.Duration) (*Status, error) {
 	deadline := time.Now().Add(timeout)
 	for healthySince := time.Now(); ; {
+		maxReportAge := time.Since(healthySince) - minHealthyDuration // The response may be delayed, so its arrival does not count.
 		status, err := c.GetStatus(ctx)
 		if err == nil {
 			err = joinProblems(status.ListProblems())
 		} else if !errors.Is(err, client.ErrUnavailable) {
 			return nil, err
 		}
-		switch now := time.Now(); {
-		case err == nil && now.Sub(healthySince) >= minHealthyDuration:
+		if err != nil {
+			healthySince = time.Now()
+		} else if overdue := status.listOverdueReports(maxReportAge); len(overdue) == 0 && maxReportAge >= 0 {
 			return status, nil
-		case err != nil && now.After(deadline):
+		} else if maxReportAge > maxReportDelay {
+			err = joinProblems(overdue)
+		}
+		if err != nil && time.Now().After(deadline) {
 			return nil, fmt.Errorf("the cluster is not healthy after %s: %w", timeout, err)
-		case err != nil:
-			healthySince = now
 		}
 		select {
 		case <-time.After(statusPollInterval):
@@ -42,6 +48,16 @@ func (c *Client) WaitUntilHealthy(ctx context.Context, timeout time.Duration) (*
 			return nil, ctx.Err()
 		}
 	}
+}
+
+func (s *Status) listOverdueReports(maxAge time.Duration) (reasons reasonList) {
+	reasons.addNodes(s.Nodes, "not confirmed by a recent heartbeat", func(node Node) bool {
+		if node.ReportAge == nil {
+			return s.FeatureLevel >= reportAgeFeatureLevel
+		}
+		return time.Duration(*node.ReportAge) > maxAge
+	})
+	return reasons
 }
 
 func joinProblems(problems []string) error {

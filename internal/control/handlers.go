@@ -65,8 +65,7 @@ func (n *controlNode) registerNode(ctx context.Context, call *rpc.Incoming, requ
 		return nil, err
 	}
 	check := &root.CheckHistory{NodeId: peer.NodeID, NodeName: peer.Name, Point: request.HistoryPoint, HasBodies: request.HasBodies}
-	commands := []*root.Command{{Kind: &root.Command_CheckHistory{CheckHistory: check}}, {Kind: &root.Command_RegisterNode{RegisterNode: record}}}
-	if err := leader.proposer.propose(ctx, registrationLinger, commands...); err != nil {
+	if err := leader.proposer.propose(ctx, registrationLinger, leader.PlanRegistration(check, record)...); err != nil {
 		return nil, convertRefusal(err)
 	}
 	registered := leader.GetState().Map.Nodes[peer.NodeID]
@@ -76,12 +75,12 @@ func (n *controlNode) registerNode(ctx context.Context, call *rpc.Incoming, requ
 	return &wire.RegisterResponse{RegisteredEpoch: registered.RegisteredEpoch}, nil
 }
 
-func (n *controlNode) receiveHeartbeat(_ context.Context, call *rpc.Incoming, request *wire.HeartbeatRequest) (*wire.HeartbeatResponse, error) {
+func (n *controlNode) receiveHeartbeat(ctx context.Context, call *rpc.Incoming, request *wire.HeartbeatRequest) (*wire.HeartbeatResponse, error) {
 	leader, err := n.getLeader()
 	if err != nil {
 		return nil, err
 	}
-	return leader.HandleHeartbeat(call.Peer.NodeID, request), nil
+	return leader.HandleHeartbeat(ctx, call.Peer.NodeID, request)
 }
 
 func (n *controlNode) callAdmin(ctx context.Context, call *rpc.Incoming, request *wire.AdminRequest) (*wire.AdminResponse, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -53,13 +54,35 @@ func NewLeaderTerm(config TermConfig) *LeaderTerm {
 	return l
 }
 
-// HandleHeartbeat passes a heartbeat of nodeID to the scheduler.
-func (l *LeaderTerm) HandleHeartbeat(nodeID uint32, request *wire.HeartbeatRequest) *wire.HeartbeatResponse {
+// HandleHeartbeat passes a heartbeat of nodeID to the scheduler. It succeeds once the reported damage has committed.
+func (l *LeaderTerm) HandleHeartbeat(ctx context.Context, nodeID uint32, request *wire.HeartbeatRequest) (*wire.HeartbeatResponse, error) {
+	var commands []*root.Command
+	l.mutex.Lock()
+	response := l.scheduler.HandleHeartbeat(l.GetState(), nodeID, request, l.config.Runtime.Now())
+	if !response.MustRegister {
+		commands = l.scheduler.PlanAcknowledgement(nodeID, request)
+	}
+	l.mutex.Unlock()
+	if len(commands) > 0 {
+		if err := l.config.Propose(ctx, commands...); err != nil {
+			return nil, err
+		}
+	}
+	if request.IsFinal && !response.MustRegister {
+		l.mutex.Lock()
+		l.scheduler.RecordFinalHeartbeat(nodeID, request.Incarnation)
+		l.mutex.Unlock()
+	}
+	response.MapEpoch = l.config.Maps.Get().Epoch
+	return response, nil
+}
+
+// PlanRegistration returns the commands that check a node's history and register it, for one entry.
+func (l *LeaderTerm) PlanRegistration(check *root.CheckHistory, record *wire.Node) []*root.Command {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	response := l.scheduler.HandleHeartbeat(l.GetState(), nodeID, request, l.config.Runtime.Now())
-	response.MapEpoch = l.config.Maps.Get().Epoch
-	return response
+	commands := l.scheduler.PlanRegistration(l.GetState(), record, l.config.Runtime.Now())
+	return slices.Insert(commands, 0, &root.Command{Kind: &root.Command_CheckHistory{CheckHistory: check}})
 }
 
 // GetState returns the state of the local root replica.

@@ -107,7 +107,8 @@ func TestPutWithOneCopyIsNeverCommitted(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, apierror.Classify(c.putValue(t, "value", failingTimeout)).Status)
 	heartbeat := &wire.HeartbeatRequest{}
 	c.gateway.storage.ReportDamage(heartbeat)
-	require.Equal(t, []uint32{body.Prefix{}.Encode()}, heartbeat.DamagedPrefixes)
+	require.Equal(t, []uint32{body.Prefix{}.Encode(), body.Prefix{}.Encode()}, heartbeat.DamagedPrefixes)
+	require.Equal(t, []uint32{4, 5}, heartbeat.DamagedNodeIds)
 }
 
 func TestPutReportsNoDamageForAMemberThatIsNotUp(t *testing.T) {

@@ -182,7 +182,7 @@ func serveRegister(server *process, caller *node, request *wire.RegisterRequest)
 		MaxFeatureLevel: release.MaxFeatureLevel,
 	}
 	check := &root.CheckHistory{NodeId: caller.id, NodeName: caller.name, Point: request.HistoryPoint, HasBodies: request.HasBodies}
-	if err := l.proposeCommands(&root.Command{Kind: &root.Command_CheckHistory{CheckHistory: check}}, &root.Command{Kind: &root.Command_RegisterNode{RegisterNode: record}}); err != nil {
+	if err := l.proposeCommands(l.PlanRegistration(check, record)...); err != nil {
 		return nil, err
 	}
 	registered := l.GetState().Map.Nodes[caller.id]
@@ -197,5 +197,5 @@ func serveHeartbeat(server *process, caller *node, request *wire.HeartbeatReques
 	if l == nil {
 		return nil, server.control.newNotLeaderError()
 	}
-	return l.HandleHeartbeat(caller.id, request), nil
+	return l.HandleHeartbeat(context.Background(), caller.id, request)
 }

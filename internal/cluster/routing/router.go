@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
@@ -31,6 +32,8 @@ type Router struct {
 	OnConflict func(refusal error)
 	// DrawIndex returns a random index below count.
 	DrawIndex func(count int) int
+
+	heartbeatNonce atomic.Uint64
 
 	mutex   sync.RWMutex
 	leaders map[uint32]rpc.Target

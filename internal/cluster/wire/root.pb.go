@@ -571,8 +571,16 @@ type HeartbeatRequest struct {
 	StoreCounts []*StoreCounts `protobuf:"bytes,15,rep,name=store_counts,json=storeCounts,proto3" json:"store_counts,omitempty"`
 	// A point whose map lists this storage node as a holder of each group of which it kept copies from an earlier history.
 	InventoryPoint *HistoryPoint `protobuf:"bytes,20,opt,name=inventory_point,json=inventoryPoint,proto3" json:"inventory_point,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For each of a gateway's damaged_prefixes, the member on which the write failed.
+	DamagedNodeIds []uint32 `protobuf:"varint,50,rep,packed,name=damaged_node_ids,json=damagedNodeIds,proto3" json:"damaged_node_ids,omitempty"`
+	// The gateway is exiting, and each of its writes has succeeded or been reported.
+	IsFinal bool `protobuf:"varint,51,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	// The age of a gateway's oldest unanswered write to a storage node.
+	PendingWriteAgeMs uint32 `protobuf:"varint,52,opt,name=pending_write_age_ms,json=pendingWriteAgeMs,proto3" json:"pending_write_age_ms,omitempty"`
+	// The last HeartbeatResponse.nonce. It proves that this heartbeat was built after that response.
+	Nonce         uint64 `protobuf:"fixed64,53,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -680,6 +688,34 @@ func (x *HeartbeatRequest) GetInventoryPoint() *HistoryPoint {
 		return x.InventoryPoint
 	}
 	return nil
+}
+
+func (x *HeartbeatRequest) GetDamagedNodeIds() []uint32 {
+	if x != nil {
+		return x.DamagedNodeIds
+	}
+	return nil
+}
+
+func (x *HeartbeatRequest) GetIsFinal() bool {
+	if x != nil {
+		return x.IsFinal
+	}
+	return false
+}
+
+func (x *HeartbeatRequest) GetPendingWriteAgeMs() uint32 {
+	if x != nil {
+		return x.PendingWriteAgeMs
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
 }
 
 // A gateway's writes to one storage node since its previous heartbeat.
@@ -824,6 +860,7 @@ type HeartbeatResponse struct {
 	MustRegister bool `protobuf:"varint,2,opt,name=must_register,json=mustRegister,proto3" json:"must_register,omitempty"`
 	// The leader's epoch. A node that is behind fetches the map from the leader.
 	MapEpoch      uint64 `protobuf:"varint,3,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
+	Nonce         uint64 `protobuf:"fixed64,50,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -875,6 +912,13 @@ func (x *HeartbeatResponse) GetMustRegister() bool {
 func (x *HeartbeatResponse) GetMapEpoch() uint64 {
 	if x != nil {
 		return x.MapEpoch
+	}
+	return 0
+}
+
+func (x *HeartbeatResponse) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
 	}
 	return 0
 }
@@ -1208,7 +1252,7 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\fControlStats\x12/\n" +
 	"\n" +
 	"led_groups\x18\x01 \x03(\v2\x10.certkv.LedGroupR\tledGroups\x12#\n" +
-	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\xa1\x04\n" +
+	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\xad\x05\n" +
 	"\x10HeartbeatRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12.\n" +
 	"\astorage\x18\x02 \x01(\v2\x14.certkv.StorageStatsR\astorage\x12.\n" +
@@ -1220,7 +1264,11 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\x13unassigned_prefixes\x18\x0e \x03(\rR\x12unassignedPrefixes\x12\x1a\n" +
 	"\bproblems\x18\a \x03(\tR\bproblems\x126\n" +
 	"\fstore_counts\x18\x0f \x03(\v2\x13.certkv.StoreCountsR\vstoreCounts\x12=\n" +
-	"\x0finventory_point\x18\x14 \x01(\v2\x14.certkv.HistoryPointR\x0einventoryPoint\"h\n" +
+	"\x0finventory_point\x18\x14 \x01(\v2\x14.certkv.HistoryPointR\x0einventoryPoint\x12(\n" +
+	"\x10damaged_node_ids\x182 \x03(\rR\x0edamagedNodeIds\x12\x19\n" +
+	"\bis_final\x183 \x01(\bR\aisFinal\x12/\n" +
+	"\x14pending_write_age_ms\x184 \x01(\rR\x11pendingWriteAgeMs\x12\x14\n" +
+	"\x05nonce\x185 \x01(\x06R\x05nonce\"h\n" +
 	"\vStoreCounts\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1d\n" +
 	"\n" +
@@ -1230,11 +1278,12 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\x06prefix\x18\x01 \x01(\rR\x06prefix\x12&\n" +
 	"\x0fmin_epoch_floor\x18\x02 \x01(\x04R\rminEpochFloor\x12\x1b\n" +
 	"\tis_repair\x18\x03 \x01(\bR\bisRepair\x12\x1b\n" +
-	"\tis_shared\x18\x04 \x01(\bR\bisShared\"\x85\x01\n" +
+	"\tis_shared\x18\x04 \x01(\bR\bisShared\"\x9b\x01\n" +
 	"\x11HeartbeatResponse\x12.\n" +
 	"\x06orders\x18\x01 \x03(\v2\x16.certkv.ReconcileOrderR\x06orders\x12#\n" +
 	"\rmust_register\x18\x02 \x01(\bR\fmustRegister\x12\x1b\n" +
-	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\"\xd5\x01\n" +
+	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\x12\x14\n" +
+	"\x05nonce\x182 \x01(\x06R\x05nonce\"\xd5\x01\n" +
 	"\fAdminRequest\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12\x12\n" +

@@ -78,7 +78,7 @@ func (t *transaction) checkHistory(command *CheckHistory) {
 // checkMismatch keeps a contradicted history from changing anything that outlives it, so that newer disks can still return.
 func (t *transaction) checkMismatch(command *Command) error {
 	switch command.Kind.(type) {
-	case *Command_RegisterNode, *Command_SetNodeState, *Command_CheckHistory:
+	case *Command_RegisterNode, *Command_SetNodeState, *Command_CheckHistory, *Command_RecordGaps:
 		return nil
 	}
 	if err := t.Map.CheckHistory(); err != nil && !command.GetRecordLoss().GetIsRootLossAccepted() {

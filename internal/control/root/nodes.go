@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/platform/fileutil"
 )
@@ -100,6 +101,9 @@ func (t *transaction) removeNode(nodeID uint32) error {
 		}
 	}
 	t.editNode(nodeID).State = wire.NodeState_NODE_STATE_REMOVED
+	if node.Role == wire.Role_ROLE_GATEWAY && t.HasFeatureLevel(release.FeatureLevel2) {
+		t.recordGaps(NewClusterWideGaps())
+	}
 	for index, group := range t.Map.PlacementGroups {
 		if position := slices.Index(group.PreviousMembers, nodeID); position >= 0 {
 			edited := t.editPlacementGroup(index)

@@ -203,8 +203,11 @@ type Progress struct {
 	DamagedEpoch uint64 `protobuf:"varint,2,opt,name=damaged_epoch,json=damagedEpoch,proto3" json:"damaged_epoch,omitempty"`
 	// The nodes that had been reconciled when they left. It holds only for those that are still previous members.
 	ReconciledLeavers []uint32 `protobuf:"varint,3,rep,packed,name=reconciled_leavers,json=reconciledLeavers,proto3" json:"reconciled_leavers,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Empty, or for each member the first epoch after a report that it may lack a copy. The gap is open
+	// until the member's required floor reaches that epoch.
+	GapEpochs     []uint64 `protobuf:"varint,50,rep,packed,name=gap_epochs,json=gapEpochs,proto3" json:"gap_epochs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -254,6 +257,13 @@ func (x *Progress) GetDamagedEpoch() uint64 {
 func (x *Progress) GetReconciledLeavers() []uint32 {
 	if x != nil {
 		return x.ReconciledLeavers
+	}
+	return nil
+}
+
+func (x *Progress) GetGapEpochs() []uint64 {
+	if x != nil {
+		return x.GapEpochs
 	}
 	return nil
 }
@@ -401,6 +411,7 @@ type Command struct {
 	//	*Command_SetMembers
 	//	*Command_ReportDone
 	//	*Command_MarkDamaged
+	//	*Command_RecordGaps
 	//	*Command_DoublePlacementGroups
 	//	*Command_AddGroup
 	//	*Command_SetVoters
@@ -579,6 +590,15 @@ func (x *Command) GetMarkDamaged() *MarkDamaged {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_MarkDamaged); ok {
 			return x.MarkDamaged
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRecordGaps() *RecordGaps {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RecordGaps); ok {
+			return x.RecordGaps
 		}
 	}
 	return nil
@@ -794,6 +814,10 @@ type Command_MarkDamaged struct {
 	MarkDamaged *MarkDamaged `protobuf:"bytes,14,opt,name=mark_damaged,json=markDamaged,proto3,oneof"`
 }
 
+type Command_RecordGaps struct {
+	RecordGaps *RecordGaps `protobuf:"bytes,51,opt,name=record_gaps,json=recordGaps,proto3,oneof"`
+}
+
 type Command_DoublePlacementGroups struct {
 	DoublePlacementGroups *wire.Empty `protobuf:"bytes,15,opt,name=double_placement_groups,json=doublePlacementGroups,proto3,oneof"`
 }
@@ -889,6 +913,8 @@ func (*Command_SetMembers) isCommand_Kind() {}
 func (*Command_ReportDone) isCommand_Kind() {}
 
 func (*Command_MarkDamaged) isCommand_Kind() {}
+
+func (*Command_RecordGaps) isCommand_Kind() {}
 
 func (*Command_DoublePlacementGroups) isCommand_Kind() {}
 
@@ -1696,6 +1722,59 @@ func (x *MarkDamaged) GetPrefixes() []uint32 {
 	return nil
 }
 
+// The member node_ids[i] may lack a copy in prefixes[i]. Without node_ids, any member may.
+type RecordGaps struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prefixes      []uint32               `protobuf:"varint,1,rep,packed,name=prefixes,proto3" json:"prefixes,omitempty"`
+	NodeIds       []uint32               `protobuf:"varint,2,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordGaps) Reset() {
+	*x = RecordGaps{}
+	mi := &file_internal_control_root_state_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordGaps) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordGaps) ProtoMessage() {}
+
+func (x *RecordGaps) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_root_state_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordGaps.ProtoReflect.Descriptor instead.
+func (*RecordGaps) Descriptor() ([]byte, []int) {
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RecordGaps) GetPrefixes() []uint32 {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+func (x *RecordGaps) GetNodeIds() []uint32 {
+	if x != nil {
+		return x.NodeIds
+	}
+	return nil
+}
+
 type SetVoters struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -1708,7 +1787,7 @@ type SetVoters struct {
 
 func (x *SetVoters) Reset() {
 	*x = SetVoters{}
-	mi := &file_internal_control_root_state_proto_msgTypes[18]
+	mi := &file_internal_control_root_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1799,7 @@ func (x *SetVoters) String() string {
 func (*SetVoters) ProtoMessage() {}
 
 func (x *SetVoters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[18]
+	mi := &file_internal_control_root_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1812,7 @@ func (x *SetVoters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetVoters.ProtoReflect.Descriptor instead.
 func (*SetVoters) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetVoters) GetGroupId() uint32 {
@@ -1767,7 +1846,7 @@ type SettleGroup struct {
 
 func (x *SettleGroup) Reset() {
 	*x = SettleGroup{}
-	mi := &file_internal_control_root_state_proto_msgTypes[19]
+	mi := &file_internal_control_root_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1858,7 @@ func (x *SettleGroup) String() string {
 func (*SettleGroup) ProtoMessage() {}
 
 func (x *SettleGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[19]
+	mi := &file_internal_control_root_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1871,7 @@ func (x *SettleGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleGroup.ProtoReflect.Descriptor instead.
 func (*SettleGroup) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SettleGroup) GetGroupId() uint32 {
@@ -1819,7 +1898,7 @@ type SetPreferredLeader struct {
 
 func (x *SetPreferredLeader) Reset() {
 	*x = SetPreferredLeader{}
-	mi := &file_internal_control_root_state_proto_msgTypes[20]
+	mi := &file_internal_control_root_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1910,7 @@ func (x *SetPreferredLeader) String() string {
 func (*SetPreferredLeader) ProtoMessage() {}
 
 func (x *SetPreferredLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[20]
+	mi := &file_internal_control_root_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1923,7 @@ func (x *SetPreferredLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPreferredLeader.ProtoReflect.Descriptor instead.
 func (*SetPreferredLeader) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetPreferredLeader) GetGroupId() uint32 {
@@ -1872,7 +1951,7 @@ type SaveMoveState struct {
 
 func (x *SaveMoveState) Reset() {
 	*x = SaveMoveState{}
-	mi := &file_internal_control_root_state_proto_msgTypes[21]
+	mi := &file_internal_control_root_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +1963,7 @@ func (x *SaveMoveState) String() string {
 func (*SaveMoveState) ProtoMessage() {}
 
 func (x *SaveMoveState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[21]
+	mi := &file_internal_control_root_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +1976,7 @@ func (x *SaveMoveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveMoveState.ProtoReflect.Descriptor instead.
 func (*SaveMoveState) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SaveMoveState) GetExpectedRevision() uint64 {
@@ -1935,7 +2014,7 @@ type UpdateTenant struct {
 
 func (x *UpdateTenant) Reset() {
 	*x = UpdateTenant{}
-	mi := &file_internal_control_root_state_proto_msgTypes[22]
+	mi := &file_internal_control_root_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2026,7 @@ func (x *UpdateTenant) String() string {
 func (*UpdateTenant) ProtoMessage() {}
 
 func (x *UpdateTenant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[22]
+	mi := &file_internal_control_root_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2039,7 @@ func (x *UpdateTenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateTenant.ProtoReflect.Descriptor instead.
 func (*UpdateTenant) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UpdateTenant) GetTenantId() uint64 {
@@ -2010,7 +2089,7 @@ type SetTenantState struct {
 
 func (x *SetTenantState) Reset() {
 	*x = SetTenantState{}
-	mi := &file_internal_control_root_state_proto_msgTypes[23]
+	mi := &file_internal_control_root_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2101,7 @@ func (x *SetTenantState) String() string {
 func (*SetTenantState) ProtoMessage() {}
 
 func (x *SetTenantState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[23]
+	mi := &file_internal_control_root_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2114,7 @@ func (x *SetTenantState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTenantState.ProtoReflect.Descriptor instead.
 func (*SetTenantState) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetTenantState) GetTenantId() uint64 {
@@ -2070,7 +2149,7 @@ type AddToken struct {
 
 func (x *AddToken) Reset() {
 	*x = AddToken{}
-	mi := &file_internal_control_root_state_proto_msgTypes[24]
+	mi := &file_internal_control_root_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2161,7 @@ func (x *AddToken) String() string {
 func (*AddToken) ProtoMessage() {}
 
 func (x *AddToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[24]
+	mi := &file_internal_control_root_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2174,7 @@ func (x *AddToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddToken.ProtoReflect.Descriptor instead.
 func (*AddToken) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AddToken) GetTenantId() uint64 {
@@ -2122,7 +2201,7 @@ type RevokeToken struct {
 
 func (x *RevokeToken) Reset() {
 	*x = RevokeToken{}
-	mi := &file_internal_control_root_state_proto_msgTypes[25]
+	mi := &file_internal_control_root_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2213,7 @@ func (x *RevokeToken) String() string {
 func (*RevokeToken) ProtoMessage() {}
 
 func (x *RevokeToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[25]
+	mi := &file_internal_control_root_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2226,7 @@ func (x *RevokeToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeToken.ProtoReflect.Descriptor instead.
 func (*RevokeToken) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RevokeToken) GetTenantId() uint64 {
@@ -2176,7 +2255,7 @@ type ReportID struct {
 
 func (x *ReportID) Reset() {
 	*x = ReportID{}
-	mi := &file_internal_control_root_state_proto_msgTypes[26]
+	mi := &file_internal_control_root_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2267,7 @@ func (x *ReportID) String() string {
 func (*ReportID) ProtoMessage() {}
 
 func (x *ReportID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[26]
+	mi := &file_internal_control_root_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2280,7 @@ func (x *ReportID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportID.ProtoReflect.Descriptor instead.
 func (*ReportID) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReportID) GetNodeId() uint32 {
@@ -2236,7 +2315,7 @@ type AddRequestCounts struct {
 
 func (x *AddRequestCounts) Reset() {
 	*x = AddRequestCounts{}
-	mi := &file_internal_control_root_state_proto_msgTypes[27]
+	mi := &file_internal_control_root_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2248,7 +2327,7 @@ func (x *AddRequestCounts) String() string {
 func (*AddRequestCounts) ProtoMessage() {}
 
 func (x *AddRequestCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[27]
+	mi := &file_internal_control_root_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2261,7 +2340,7 @@ func (x *AddRequestCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddRequestCounts.ProtoReflect.Descriptor instead.
 func (*AddRequestCounts) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AddRequestCounts) GetReportIds() []*ReportID {
@@ -2304,11 +2383,13 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\fmin_group_id\x18\x18 \x01(\rR\n" +
 	"minGroupId\x12)\n" +
 	"\ahistory\x18\x14 \x01(\v2\x0f.certkv.HistoryR\ahistory\x12#\n" +
-	"\rfeature_level\x18\x19 \x01(\rR\ffeatureLevel\"\x8b\x01\n" +
+	"\rfeature_level\x18\x19 \x01(\rR\ffeatureLevel\"\xaa\x01\n" +
 	"\bProgress\x12+\n" +
 	"\x11reconciled_floors\x18\x01 \x03(\x04R\x10reconciledFloors\x12#\n" +
 	"\rdamaged_epoch\x18\x02 \x01(\x04R\fdamagedEpoch\x12-\n" +
-	"\x12reconciled_leavers\x18\x03 \x03(\rR\x11reconciledLeavers\"=\n" +
+	"\x12reconciled_leavers\x18\x03 \x03(\rR\x11reconciledLeavers\x12\x1d\n" +
+	"\n" +
+	"gap_epochs\x182 \x03(\x04R\tgapEpochs\"=\n" +
 	"\tMoveState\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\"\x96\x01\n" +
@@ -2317,7 +2398,7 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\bcommands\x18\x02 \x03(\v2\x14.certkv.root.CommandR\bcommands\x12\x1b\n" +
 	"\tbranch_id\x18\n" +
 	" \x01(\x06R\bbranchId\x12#\n" +
-	"\rfeature_level\x18\v \x01(\rR\ffeatureLevel\"\x84\x0f\n" +
+	"\rfeature_level\x18\v \x01(\rR\ffeatureLevel\"\xc0\x0f\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x129\n" +
@@ -2341,7 +2422,9 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"setMembers\x12:\n" +
 	"\vreport_done\x18\r \x01(\v2\x17.certkv.root.ReportDoneH\x00R\n" +
 	"reportDone\x12=\n" +
-	"\fmark_damaged\x18\x0e \x01(\v2\x18.certkv.root.MarkDamagedH\x00R\vmarkDamaged\x12G\n" +
+	"\fmark_damaged\x18\x0e \x01(\v2\x18.certkv.root.MarkDamagedH\x00R\vmarkDamaged\x12:\n" +
+	"\vrecord_gaps\x183 \x01(\v2\x17.certkv.root.RecordGapsH\x00R\n" +
+	"recordGaps\x12G\n" +
 	"\x17double_placement_groups\x18\x0f \x01(\v2\r.certkv.EmptyH\x00R\x15doublePlacementGroups\x125\n" +
 	"\tadd_group\x18\x10 \x01(\v2\x16.certkv.root.SetVotersH\x00R\baddGroup\x127\n" +
 	"\n" +
@@ -2430,7 +2513,11 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\bprefixes\x18\x03 \x03(\rR\bprefixes\x12\x16\n" +
 	"\x06floors\x18\x04 \x03(\x04R\x06floors\")\n" +
 	"\vMarkDamaged\x12\x1a\n" +
-	"\bprefixes\x18\x01 \x03(\rR\bprefixes\"f\n" +
+	"\bprefixes\x18\x01 \x03(\rR\bprefixes\"C\n" +
+	"\n" +
+	"RecordGaps\x12\x1a\n" +
+	"\bprefixes\x18\x01 \x03(\rR\bprefixes\x12\x19\n" +
+	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"f\n" +
 	"\tSetVoters\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x19\n" +
 	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\x12#\n" +
@@ -2488,7 +2575,7 @@ func file_internal_control_root_state_proto_rawDescGZIP() []byte {
 	return file_internal_control_root_state_proto_rawDescData
 }
 
-var file_internal_control_root_state_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_control_root_state_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_control_root_state_proto_goTypes = []any{
 	(*Header)(nil),                 // 0: certkv.root.Header
 	(*Progress)(nil),               // 1: certkv.root.Progress
@@ -2508,79 +2595,81 @@ var file_internal_control_root_state_proto_goTypes = []any{
 	(*Placement)(nil),              // 15: certkv.root.Placement
 	(*ReportDone)(nil),             // 16: certkv.root.ReportDone
 	(*MarkDamaged)(nil),            // 17: certkv.root.MarkDamaged
-	(*SetVoters)(nil),              // 18: certkv.root.SetVoters
-	(*SettleGroup)(nil),            // 19: certkv.root.SettleGroup
-	(*SetPreferredLeader)(nil),     // 20: certkv.root.SetPreferredLeader
-	(*SaveMoveState)(nil),          // 21: certkv.root.SaveMoveState
-	(*UpdateTenant)(nil),           // 22: certkv.root.UpdateTenant
-	(*SetTenantState)(nil),         // 23: certkv.root.SetTenantState
-	(*AddToken)(nil),               // 24: certkv.root.AddToken
-	(*RevokeToken)(nil),            // 25: certkv.root.RevokeToken
-	(*ReportID)(nil),               // 26: certkv.root.ReportID
-	(*AddRequestCounts)(nil),       // 27: certkv.root.AddRequestCounts
-	(*wire.Settings)(nil),          // 28: certkv.Settings
-	(*wire.Token)(nil),             // 29: certkv.Token
-	(*wire.History)(nil),           // 30: certkv.History
-	(*wire.Node)(nil),              // 31: certkv.Node
-	(*wire.Empty)(nil),             // 32: certkv.Empty
-	(*wire.ReplicaMembership)(nil), // 33: certkv.ReplicaMembership
-	(*wire.Tenant)(nil),            // 34: certkv.Tenant
-	(*wire.MapDelta)(nil),          // 35: certkv.MapDelta
-	(wire.NodeState)(0),            // 36: certkv.NodeState
-	(*wire.HistoryPoint)(nil),      // 37: certkv.HistoryPoint
-	(*wire.Route)(nil),             // 38: certkv.Route
-	(wire.TenantState)(0),          // 39: certkv.TenantState
-	(*wire.RequestCounts)(nil),     // 40: certkv.RequestCounts
+	(*RecordGaps)(nil),             // 18: certkv.root.RecordGaps
+	(*SetVoters)(nil),              // 19: certkv.root.SetVoters
+	(*SettleGroup)(nil),            // 20: certkv.root.SettleGroup
+	(*SetPreferredLeader)(nil),     // 21: certkv.root.SetPreferredLeader
+	(*SaveMoveState)(nil),          // 22: certkv.root.SaveMoveState
+	(*UpdateTenant)(nil),           // 23: certkv.root.UpdateTenant
+	(*SetTenantState)(nil),         // 24: certkv.root.SetTenantState
+	(*AddToken)(nil),               // 25: certkv.root.AddToken
+	(*RevokeToken)(nil),            // 26: certkv.root.RevokeToken
+	(*ReportID)(nil),               // 27: certkv.root.ReportID
+	(*AddRequestCounts)(nil),       // 28: certkv.root.AddRequestCounts
+	(*wire.Settings)(nil),          // 29: certkv.Settings
+	(*wire.Token)(nil),             // 30: certkv.Token
+	(*wire.History)(nil),           // 31: certkv.History
+	(*wire.Node)(nil),              // 32: certkv.Node
+	(*wire.Empty)(nil),             // 33: certkv.Empty
+	(*wire.ReplicaMembership)(nil), // 34: certkv.ReplicaMembership
+	(*wire.Tenant)(nil),            // 35: certkv.Tenant
+	(*wire.MapDelta)(nil),          // 36: certkv.MapDelta
+	(wire.NodeState)(0),            // 37: certkv.NodeState
+	(*wire.HistoryPoint)(nil),      // 38: certkv.HistoryPoint
+	(*wire.Route)(nil),             // 39: certkv.Route
+	(wire.TenantState)(0),          // 40: certkv.TenantState
+	(*wire.RequestCounts)(nil),     // 41: certkv.RequestCounts
 }
 var file_internal_control_root_state_proto_depIdxs = []int32{
-	28, // 0: certkv.root.Header.settings:type_name -> certkv.Settings
-	29, // 1: certkv.root.Header.admin_tokens:type_name -> certkv.Token
-	30, // 2: certkv.root.Header.history:type_name -> certkv.History
+	29, // 0: certkv.root.Header.settings:type_name -> certkv.Settings
+	30, // 1: certkv.root.Header.admin_tokens:type_name -> certkv.Token
+	31, // 2: certkv.root.Header.history:type_name -> certkv.History
 	4,  // 3: certkv.root.Entry.commands:type_name -> certkv.root.Command
 	5,  // 4: certkv.root.Command.initialize:type_name -> certkv.root.Initialize
-	31, // 5: certkv.root.Command.register_node:type_name -> certkv.Node
+	32, // 5: certkv.root.Command.register_node:type_name -> certkv.Node
 	6,  // 6: certkv.root.Command.set_node_state:type_name -> certkv.root.SetNodeState
 	7,  // 7: certkv.root.Command.update_nodes:type_name -> certkv.root.UpdateNodes
 	8,  // 8: certkv.root.Command.remove_node:type_name -> certkv.root.RemoveNode
 	9,  // 9: certkv.root.Command.record_loss:type_name -> certkv.root.RecordLoss
-	32, // 10: certkv.root.Command.advance_epoch:type_name -> certkv.Empty
+	33, // 10: certkv.root.Command.advance_epoch:type_name -> certkv.Empty
 	12, // 11: certkv.root.Command.publish_floor:type_name -> certkv.root.PublishFloor
 	13, // 12: certkv.root.Command.update_settings:type_name -> certkv.root.UpdateSettings
 	15, // 13: certkv.root.Command.place_first:type_name -> certkv.root.Placement
 	15, // 14: certkv.root.Command.set_members:type_name -> certkv.root.Placement
 	16, // 15: certkv.root.Command.report_done:type_name -> certkv.root.ReportDone
 	17, // 16: certkv.root.Command.mark_damaged:type_name -> certkv.root.MarkDamaged
-	32, // 17: certkv.root.Command.double_placement_groups:type_name -> certkv.Empty
-	18, // 18: certkv.root.Command.add_group:type_name -> certkv.root.SetVoters
-	18, // 19: certkv.root.Command.set_voters:type_name -> certkv.root.SetVoters
-	19, // 20: certkv.root.Command.settle_group:type_name -> certkv.root.SettleGroup
-	20, // 21: certkv.root.Command.set_preferred_leader:type_name -> certkv.root.SetPreferredLeader
-	21, // 22: certkv.root.Command.save_move_state:type_name -> certkv.root.SaveMoveState
-	33, // 23: certkv.root.Command.adopt_group:type_name -> certkv.ReplicaMembership
-	34, // 24: certkv.root.Command.create_tenant:type_name -> certkv.Tenant
-	22, // 25: certkv.root.Command.update_tenant:type_name -> certkv.root.UpdateTenant
-	23, // 26: certkv.root.Command.set_tenant_state:type_name -> certkv.root.SetTenantState
-	24, // 27: certkv.root.Command.add_token:type_name -> certkv.root.AddToken
-	25, // 28: certkv.root.Command.revoke_token:type_name -> certkv.root.RevokeToken
-	27, // 29: certkv.root.Command.add_request_counts:type_name -> certkv.root.AddRequestCounts
-	10, // 30: certkv.root.Command.check_history:type_name -> certkv.root.CheckHistory
-	32, // 31: certkv.root.Command.confirm_history:type_name -> certkv.Empty
-	11, // 32: certkv.root.Command.add_holder:type_name -> certkv.root.AddHolder
-	35, // 33: certkv.root.Initialize.map:type_name -> certkv.MapDelta
-	29, // 34: certkv.root.Initialize.admin_token:type_name -> certkv.Token
-	36, // 35: certkv.root.SetNodeState.state:type_name -> certkv.NodeState
-	37, // 36: certkv.root.CheckHistory.point:type_name -> certkv.HistoryPoint
-	14, // 37: certkv.root.Placement.assignments:type_name -> certkv.root.Assignment
-	38, // 38: certkv.root.SaveMoveState.routes:type_name -> certkv.Route
-	39, // 39: certkv.root.SetTenantState.state:type_name -> certkv.TenantState
-	29, // 40: certkv.root.AddToken.token:type_name -> certkv.Token
-	26, // 41: certkv.root.AddRequestCounts.report_ids:type_name -> certkv.root.ReportID
-	40, // 42: certkv.root.AddRequestCounts.counts:type_name -> certkv.RequestCounts
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	18, // 17: certkv.root.Command.record_gaps:type_name -> certkv.root.RecordGaps
+	33, // 18: certkv.root.Command.double_placement_groups:type_name -> certkv.Empty
+	19, // 19: certkv.root.Command.add_group:type_name -> certkv.root.SetVoters
+	19, // 20: certkv.root.Command.set_voters:type_name -> certkv.root.SetVoters
+	20, // 21: certkv.root.Command.settle_group:type_name -> certkv.root.SettleGroup
+	21, // 22: certkv.root.Command.set_preferred_leader:type_name -> certkv.root.SetPreferredLeader
+	22, // 23: certkv.root.Command.save_move_state:type_name -> certkv.root.SaveMoveState
+	34, // 24: certkv.root.Command.adopt_group:type_name -> certkv.ReplicaMembership
+	35, // 25: certkv.root.Command.create_tenant:type_name -> certkv.Tenant
+	23, // 26: certkv.root.Command.update_tenant:type_name -> certkv.root.UpdateTenant
+	24, // 27: certkv.root.Command.set_tenant_state:type_name -> certkv.root.SetTenantState
+	25, // 28: certkv.root.Command.add_token:type_name -> certkv.root.AddToken
+	26, // 29: certkv.root.Command.revoke_token:type_name -> certkv.root.RevokeToken
+	28, // 30: certkv.root.Command.add_request_counts:type_name -> certkv.root.AddRequestCounts
+	10, // 31: certkv.root.Command.check_history:type_name -> certkv.root.CheckHistory
+	33, // 32: certkv.root.Command.confirm_history:type_name -> certkv.Empty
+	11, // 33: certkv.root.Command.add_holder:type_name -> certkv.root.AddHolder
+	36, // 34: certkv.root.Initialize.map:type_name -> certkv.MapDelta
+	30, // 35: certkv.root.Initialize.admin_token:type_name -> certkv.Token
+	37, // 36: certkv.root.SetNodeState.state:type_name -> certkv.NodeState
+	38, // 37: certkv.root.CheckHistory.point:type_name -> certkv.HistoryPoint
+	14, // 38: certkv.root.Placement.assignments:type_name -> certkv.root.Assignment
+	39, // 39: certkv.root.SaveMoveState.routes:type_name -> certkv.Route
+	40, // 40: certkv.root.SetTenantState.state:type_name -> certkv.TenantState
+	30, // 41: certkv.root.AddToken.token:type_name -> certkv.Token
+	27, // 42: certkv.root.AddRequestCounts.report_ids:type_name -> certkv.root.ReportID
+	41, // 43: certkv.root.AddRequestCounts.counts:type_name -> certkv.RequestCounts
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_root_state_proto_init() }
@@ -2602,6 +2691,7 @@ func file_internal_control_root_state_proto_init() {
 		(*Command_SetMembers)(nil),
 		(*Command_ReportDone)(nil),
 		(*Command_MarkDamaged)(nil),
+		(*Command_RecordGaps)(nil),
 		(*Command_DoublePlacementGroups)(nil),
 		(*Command_AddGroup)(nil),
 		(*Command_SetVoters)(nil),
@@ -2622,14 +2712,14 @@ func file_internal_control_root_state_proto_init() {
 	}
 	file_internal_control_root_state_proto_msgTypes[7].OneofWrappers = []any{}
 	file_internal_control_root_state_proto_msgTypes[13].OneofWrappers = []any{}
-	file_internal_control_root_state_proto_msgTypes[22].OneofWrappers = []any{}
+	file_internal_control_root_state_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_root_state_proto_rawDesc), len(file_internal_control_root_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

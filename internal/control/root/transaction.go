@@ -103,6 +103,8 @@ func (t *transaction) applyCommand(command *Command) error {
 		return t.reportDone(kind.ReportDone)
 	case *Command_MarkDamaged:
 		t.markDamaged(kind.MarkDamaged.Prefixes)
+	case *Command_RecordGaps:
+		t.recordGaps(kind.RecordGaps)
 	case *Command_DoublePlacementGroups:
 		return t.doublePlacementGroups()
 	case *Command_AddGroup:

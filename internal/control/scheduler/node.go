@@ -27,6 +27,9 @@ type observedNode struct {
 	problems    []string
 	storeCounts []*wire.StoreCounts
 	exclusion   exclusion
+	reportClock reportClock
+	// finishedIncarnation is that of a gateway's last final heartbeat.
+	finishedIncarnation uint64
 	// inventoryPoint is that of the current incarnation's last heartbeat.
 	inventoryPoint *wire.HistoryPoint
 
@@ -91,7 +94,7 @@ func (s *Scheduler) observeRecord(node *observedNode, record *wire.Node, now tim
 		}
 		node.lastHeardAt, node.wasHeard = now, true
 		node.storage, node.rateBase, node.control, node.problems = nil, nil, nil, nil
-		node.exclusion, node.inventoryPoint = exclusion{}, nil
+		node.exclusion, node.inventoryPoint, node.reportClock = exclusion{}, nil, reportClock{}
 		clear(node.completedFloors)
 	}
 	if node.isUp() && (hasRestarted && previous.Incarnation != 0 || previous.State != record.State) {
@@ -129,14 +132,15 @@ func (s *Scheduler) HandleHeartbeat(state *root.State, nodeID uint32, request *w
 	node.problems, node.storeCounts, node.inventoryPoint = request.Problems, request.StoreCounts, request.InventoryPoint
 	s.needsScan = s.needsScan || wasFull != node.isFull()
 	node.measureRepairRate(now)
-	s.observeDamage(node, request.DamagedPrefixes)
+	s.observeGaps(node, getReportedGaps(node, request), now)
+	nonce := node.dateReport(request, now)
 	if !node.isStorage() || s.state.Map.CheckHistory() != nil {
-		return &wire.HeartbeatResponse{}
+		return &wire.HeartbeatResponse{Nonce: nonce}
 	}
 	for _, report := range request.Reports {
 		s.observeReport(node, report)
 	}
-	return &wire.HeartbeatResponse{Orders: s.listOrders(node)}
+	return &wire.HeartbeatResponse{Orders: s.listOrders(node), Nonce: nonce}
 }
 
 // GetContactTimes returns since when a node of state counts as silent, and its last heartbeat in this term, if any.

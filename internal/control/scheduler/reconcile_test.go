@@ -107,7 +107,7 @@ func TestFailedWriteIsReconciledUnlessAMemberHasStopped(t *testing.T) {
 		group := s.state.Map.PlacementGroups[7]
 		s.getNode(group.Members[0]).isSilent = isStopped
 		require.NotEqual(t, wire.Role_ROLE_STORAGE, s.nodes[0].record.Role, "a storage node's report means a lost copy")
-		s.nodes[0].damagedPrefix = []uint32{group.Prefix}
+		s.nodes[0].damagedPrefix, s.nodes[0].damagedNodeIDs = []uint32{group.Prefix}, group.Members[:1]
 		s.runFor(3 * suspectTimeout)
 		require.Equal(t, expectedPassCount, s.passCounts[group.Prefix])
 		s.getNode(group.Members[0]).isSilent = false

@@ -121,7 +121,7 @@ func (s *Scheduler) scan(now time.Time) []*root.Command {
 	if len(placement) == 0 {
 		s.checkPass()
 	}
-	commands = slices.Concat(commands, s.planReports(), s.planDamage(now), placement)
+	commands = slices.Concat(commands, s.planDamage(now), s.planReports(), placement)
 	s.needsScan = s.needsScan || len(commands) > 0
 	return commands
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/root"
@@ -42,12 +43,14 @@ type simulatedNode struct {
 	record   *wire.Node
 	isSilent bool
 	// isStalled nodes send heartbeats, but finish no order and no change of voters.
-	isStalled     bool
-	missingCount  uint32
-	stats         *wire.StorageStats
-	orders        []*wire.ReconcileOrder
-	damagedPrefix []uint32
-	storeCounts   []*wire.StoreCounts
+	isStalled      bool
+	missingCount   uint32
+	stats          *wire.StorageStats
+	orders         []*wire.ReconcileOrder
+	damagedPrefix  []uint32
+	damagedNodeIDs []uint32
+	nonce          uint64
+	storeCounts    []*wire.StoreCounts
 }
 
 type clusterShape struct {
@@ -67,6 +70,7 @@ func newUnplacedSimulation(t testing.TB, shape clusterShape) *simulation {
 	for index := range shape.controlCount {
 		id := uint32(index + 1)
 		record := &wire.Node{Id: id, Name: fmt.Sprint("control-", id), Role: wire.Role_ROLE_CONTROL, Domain: getDomainName(index % shape.domainCount), Incarnation: 1}
+		record.MaxFeatureLevel = release.MaxFeatureLevel
 		first.Nodes, s.nodes = append(first.Nodes, record), append(s.nodes, &simulatedNode{record: record.CloneVT()})
 	}
 	for index := range shape.controlCount + 1 {
@@ -102,6 +106,7 @@ func (s *simulation) electLeader() { s.scheduler = New(s.state, s.now) }
 
 func (s *simulation) apply(commands ...*root.Command) {
 	entry, previous := &root.Entry{ClockMs: s.scheduler.GetClockMs(s.now), Commands: commands}, s.state.Map
+	entry.FeatureLevel = previous.GetEntryFeatureLevel()
 	var results []error
 	s.state, results = s.state.Apply(entry)
 	s.logBytes += entry.SizeVT()
@@ -116,7 +121,7 @@ func (s *simulation) apply(commands ...*root.Command) {
 }
 
 func (s *simulation) addNode(record *wire.Node) *simulatedNode {
-	record.Name = fmt.Sprint("node-", record.Id)
+	record.Name, record.MaxFeatureLevel = fmt.Sprint("node-", record.Id), release.MaxFeatureLevel
 	node := &simulatedNode{record: record}
 	s.nodes = append(s.nodes, node)
 	s.restart(node)
@@ -144,7 +149,7 @@ func (s *simulation) getState(node *simulatedNode) wire.NodeState {
 func (s *simulation) restart(node *simulatedNode) {
 	node.record.Incarnation++
 	node.isSilent, node.orders = false, nil
-	s.apply(&root.Command{Kind: &root.Command_RegisterNode{RegisterNode: node.record.CloneVT()}})
+	s.apply(s.scheduler.PlanRegistration(s.state, node.record.CloneVT(), s.now)...)
 }
 
 func (s *simulation) updateNode(node *simulatedNode, update *root.UpdateNodes) {
@@ -154,7 +159,7 @@ func (s *simulation) updateNode(node *simulatedNode, update *root.UpdateNodes) {
 
 func (s *simulation) sendHeartbeat(node *simulatedNode) {
 	request := &wire.HeartbeatRequest{Incarnation: node.record.Incarnation, Storage: node.stats.CloneVT(), DamagedPrefixes: node.damagedPrefix}
-	request.StoreCounts = node.storeCounts
+	request.StoreCounts, request.DamagedNodeIds, request.Nonce = node.storeCounts, node.damagedNodeIDs, node.nonce
 	for _, order := range node.orders {
 		if floor := s.state.Map.EpochFloor; order.MinEpochFloor <= floor && !node.isStalled {
 			request.Reports = append(request.Reports, &wire.ReconcileReport{
@@ -171,7 +176,11 @@ func (s *simulation) sendHeartbeat(node *simulatedNode) {
 			}
 		}
 	}
-	node.orders, node.damagedPrefix = s.scheduler.HandleHeartbeat(s.state, node.record.Id, request, s.now).Orders, nil
+	response := s.scheduler.HandleHeartbeat(s.state, node.record.Id, request, s.now)
+	if commands := s.scheduler.PlanAcknowledgement(node.record.Id, request); len(commands) > 0 {
+		s.apply(commands...)
+	}
+	node.orders, node.nonce, node.damagedPrefix, node.damagedNodeIDs = response.Orders, response.Nonce, nil, nil
 }
 
 func (s *simulation) findLeader(group *wire.Group) *simulatedNode {

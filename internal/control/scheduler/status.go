@@ -40,6 +40,7 @@ func (s *Scheduler) BuildStatus(state *root.State, now time.Time) *admin.Status 
 			IsDraining: node.IsDraining, IsInMaintenance: node.IsInMaintenance, Problems: node.listProblems(),
 			Release: node.Release, MaxFeatureLevel: node.MaxFeatureLevel, IsFull: node.isFull(), IsReporting: node.isReporting(),
 			PlacementGroupCount: len(node.memberships) + previousCounts[node.Id], ReplicaCount: replicaCounts[node.Id],
+			ReportAge: node.reportClock.getAge(now),
 		})
 		if node.isUp() {
 			addRates(status, node)
@@ -78,7 +79,7 @@ func (s *Scheduler) countPlacementGroups(counts *admin.PlacementGroups) map[uint
 	previousCounts := map[uint32]int{}
 	counts.Total = len(s.state.Progress)
 	for index, group := range s.state.Map.PlacementGroups {
-		if s.state.IsDegraded(index) || s.audits[index].isDamaged() {
+		if s.state.IsDegraded(index) || s.isDamaged(index) {
 			counts.Degraded++
 		}
 		if len(group.PreviousMembers) > 0 {

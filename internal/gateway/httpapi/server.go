@@ -62,6 +62,9 @@ func Run(ctx context.Context, config node.Config, options Options) error {
 	time.Sleep(options.ShutdownDelay)
 	err = httpServer.Shutdown(context.WithoutCancel(ctx))
 	core.FlushRequestCounts(context.WithoutCancel(ctx))
+	if err == nil {
+		core.SendFinalHeartbeat(context.WithoutCancel(ctx))
+	}
 	return cmp.Or(base.Incarnations.Err(), err)
 }
 

@@ -314,7 +314,9 @@ func (c *Client) sendStoreRequest(lane rpc.Lane, nodeID uint32, tasks []storeTas
 		}
 	}
 	c.windows.recordRequest(window, byteCount)
+	c.damage.startRequest(request)
 	wire.StoreBodies.On(lane).Start(c.Router.Client, c.Maps.Get().GetTarget(nodeID), request, attachments, storeTimeout, func(response *wire.StoreBodiesResponse, err error) {
+		defer c.damage.finishRequest(request)
 		if err == nil && len(response.Results) != len(tasks) {
 			err = fmt.Errorf("%d results for %d bodies", len(response.Results), len(tasks))
 		}
@@ -326,7 +328,7 @@ func (c *Client) sendStoreRequest(lane rpc.Lane, nodeID uint32, tasks []storeTas
 				result.status, result.signature, result.mapEpoch = response.Results[index].Status, response.Results[index].Signature, response.MapEpoch
 			}
 			if !result.isStored() {
-				c.damage.add(c.Maps.Get().FindPlacementGroup(task.upload.Hash).Prefix)
+				c.damage.add(c.Maps.Get().FindPlacementGroup(task.upload.Hash).Prefix, nodeID)
 			}
 			if err != nil {
 				task.upload.mayBeQueued.Store(true)

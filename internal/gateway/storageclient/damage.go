@@ -1,42 +1,74 @@
 package storageclient
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
-// damageSet holds the placement groups in which a write to a member failed, until the root group has
-// been told. A report that is lost with the process is made up for by the periodic reconciliation.
+// failedWrite names a placement group, by its encoded prefix, and the member that lacks a body of it.
+type failedWrite struct{ prefix, nodeID uint32 }
+
+// damageSet holds the writes to members that are unanswered, and those that failed until the root group has
+// recorded them. If the process ends without a final heartbeat, every placement group is reconciled.
 type damageSet struct {
 	mutex sync.Mutex
-	// sequences maps an encoded prefix to the sequence number of its latest failure.
-	sequences    map[uint32]uint64
+	// sequences has the sequence number of each latest failure.
+	sequences    map[failedWrite]uint64
 	lastSequence uint64
+	startTimes   map[*wire.StoreBodiesRequest]time.Time
 }
 
-func (d *damageSet) add(prefix uint32) {
+func (d *damageSet) add(prefix, nodeID uint32) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.sequences == nil {
-		d.sequences = map[uint32]uint64{}
+		d.sequences = map[failedWrite]uint64{}
 	}
 	d.lastSequence++
-	d.sequences[prefix] = d.lastSequence
+	d.sequences[failedWrite{prefix, nodeID}] = d.lastSequence
 }
 
-// ReportDamage adds the failed writes to request, and returns a function that forgets them.
+func (d *damageSet) startRequest(request *wire.StoreBodiesRequest) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.startTimes == nil {
+		d.startTimes = map[*wire.StoreBodiesRequest]time.Time{}
+	}
+	d.startTimes[request] = time.Now()
+}
+
+// finishRequest must follow the calls of add for the request's failures.
+func (d *damageSet) finishRequest(request *wire.StoreBodiesRequest) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	delete(d.startTimes, request)
+}
+
+// ReportDamage adds the failed and the unanswered writes to request, and returns a function that forgets the failed ones.
 func (c *Client) ReportDamage(request *wire.HeartbeatRequest) (onDelivered func()) {
 	d := &c.damage
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	request.DamagedPrefixes = slices.Collect(maps.Keys(d.sequences))
+	compareFailures := func(a, b failedWrite) int {
+		return cmp.Or(cmp.Compare(a.prefix, b.prefix), cmp.Compare(a.nodeID, b.nodeID))
+	}
+	for _, failure := range slices.SortedFunc(maps.Keys(d.sequences), compareFailures) {
+		request.DamagedPrefixes = append(request.DamagedPrefixes, failure.prefix)
+		request.DamagedNodeIds = append(request.DamagedNodeIds, failure.nodeID)
+	}
+	now := time.Now()
+	for _, startTime := range d.startTimes {
+		request.PendingWriteAgeMs = max(request.PendingWriteAgeMs, uint32(now.Sub(startTime).Milliseconds())+1)
+	}
 	reportedSequence := d.lastSequence
 	return func() {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
-		maps.DeleteFunc(d.sequences, func(_ uint32, sequence uint64) bool { return sequence <= reportedSequence })
+		maps.DeleteFunc(d.sequences, func(_ failedWrite, sequence uint64) bool { return sequence <= reportedSequence })
 	}
 }
