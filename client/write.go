@@ -110,7 +110,7 @@ func (o *PutOptions) buildHeader() (http.Header, error) {
 	if !attribute.IsHeaderText(o.ContentType) || !httpguts.ValidHeaderFieldValue(o.IdempotencyKey) {
 		return nil, fmt.Errorf("%w: content type %q or idempotency key %q has a control character or is not UTF-8", ErrInvalid, o.ContentType, o.IdempotencyKey)
 	}
-	header := http.Header{"Idempotency-Key": {cmp.Or(o.IdempotencyKey, rand.Text())}}
+	header := http.Header{"Idempotency-Key": {cmp.Or(o.IdempotencyKey, attribute.SingleCallKeyPrefix+rand.Text())}}
 	if o.ContentType != "" {
 		header.Set("Content-Type", o.ContentType)
 	}

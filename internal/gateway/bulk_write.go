@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/admission"
@@ -109,17 +108,18 @@ func (o *Operation) checkEarliestExpiry(writes []BulkWrite) error {
 	}
 	index, groupID := o.gateway.index, o.gateway.Maps.Get().FindIndexGroup(wire.AppendIndexKey(nil, o.tenant.ID, key))
 	for attempt := 0; ; attempt++ {
-		err := index.FetchGroupTime(o.task, groupID, o.deadline)
-		if err == nil {
-			break
+		timeMs, latestTimeMs, err := index.FetchTimeRange(o.task, groupID, o.deadline)
+		switch {
+		case err != nil:
+			err = apierror.Unavailablef("index group %d did not answer: %v", groupID, err)
+		case expiresAt*1000 <= timeMs:
+			failure := apierror.Classify(newPastExpiryError(expiresAt))
+			return apierror.Errorf(failure.Status, failure.Code, "key %.100q: %s", key, failure.Message)
+		case expiresAt*1000 <= latestTimeMs:
+			err = apierror.Unavailablef("key %.100q: index group %d cannot tell yet whether expires_at %d passed during its downtime", key, groupID, expiresAt)
 		}
-		if !o.waitToRetry(attempt) {
-			return apierror.Unavailablef("index group %d did not answer: %v", groupID, err)
+		if err == nil || !o.waitToRetry(attempt) {
+			return err
 		}
 	}
-	if nowMs, _, _ := index.ConvertTime(groupID, time.Now()); expiresAt*1000 <= nowMs {
-		failure := apierror.Classify(newPastExpiryError(expiresAt))
-		return apierror.Errorf(failure.Status, failure.Code, "key %.100q: %s", key, failure.Message)
-	}
-	return nil
 }

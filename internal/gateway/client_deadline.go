@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"math"
 	"net/http"
 	"strconv"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/indexclient"
+	"github.com/corvane/certkv/internal/platform/pace"
 )
 
 // A client sends one deadline with all attempts of a write, and the index keeps the result until then. So an attempt
@@ -22,8 +25,10 @@ const (
 	// noGroupID as a write's deadline group permits only a stored result.
 	noGroupID = math.MaxUint32
 	// maxIssueLead bounds how long a client can make the index keep a result. A gateway's estimate of an elapsed
-	// time is ahead by the time that the group has had no leader since the last sample.
+	// time is ahead by at most its sample's age plus what a change of leader loses.
 	maxIssueLead = 30 * time.Second
+	// maxCallDuration is the longest retry timeout of the clients, plus their last attempt without its upload.
+	maxCallDuration = 65 * time.Second
 )
 
 // The refusals after which a client needs a new deadline.
@@ -39,6 +44,7 @@ type clientDeadline struct {
 	refusal    *apierror.Error // the answer if the deadline does not permit the write; nil without a deadline
 	groupID    uint32
 	issuedAtMs int64
+	lifetimeMs int64
 	isBinding  bool // it is the limit of the current attempt, because the gateway's own is later
 }
 
@@ -47,11 +53,27 @@ func (g *Gateway) IssueDeadline(tenantID uint64) []byte {
 	routes, now := g.tenantRoutes.findRoutes(g.Maps.Get(), tenantID), time.Now()
 	text := strconv.AppendUint(nil, routes.digest, 16)
 	for _, groupID := range routes.groupIDs {
-		if _, elapsedMs, ok := g.index.ConvertTime(groupID, now); ok {
+		if elapsedMs, ok := g.index.ConvertTime(groupID, now); ok {
 			text = strconv.AppendInt(appendGroupLabel(text, groupID), elapsedMs, 10)
 		}
 	}
 	return text
+}
+
+// refreshClocksContinually lets IssueDeadline cover the groups that no request has used recently.
+func (g *Gateway) refreshClocksContinually(ctx context.Context) {
+	for pace.Sleep(ctx, indexclient.ClockRefreshInterval) {
+		if g.CheckReadiness() == nil {
+			g.index.RefreshClocks()
+		}
+	}
+}
+
+// getRepeatedCallRetention covers a caller that repeats a client's call within idempotencyWindow of its failure.
+// The second call takes a new deadline, possibly in its last attempt.
+func getRepeatedCallRetention(write *wire.Write) time.Duration {
+	firstCallDuration := maxCallDuration + GetUploadTimeout(int(write.Size)) - GetUploadTimeout(0)
+	return firstCallDuration + idempotencyWindow + maxCallDuration + getRetention(write)
 }
 
 func appendGroupLabel(text []byte, groupID uint32) []byte {
@@ -93,6 +115,6 @@ func (d *clientDeadline) limitAttempt(write *wire.Write) {
 		write.DeadlineGroupId, d.isBinding = noGroupID, true
 		return
 	}
-	write.KeepUntilMs = d.issuedAtMs + getRetention(write).Milliseconds()
+	write.KeepUntilMs = d.issuedAtMs + d.lifetimeMs
 	write.DeadlineMs, d.isBinding = min(write.DeadlineMs, write.KeepUntilMs), write.KeepUntilMs <= write.DeadlineMs
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -15,7 +16,7 @@ var (
 	errNotCertified  = errors.New("the put has no receipts and no stored result")
 	errMapsDiffer    = errors.New("the index leader's cluster map differs from the gateway's; check that both reach the root leader")
 	errCommitTooLate = errors.New("the index group did not commit before the deadline; check the load and disks of its voters")
-	errRangeMoving   = errors.New("the key's range is moving between index groups; if that lasts, see `certkv status`")
+	errRangeMoving   = fmt.Errorf("%w; if that lasts, see `certkv status`", indexclient.ErrNotOwned)
 )
 
 // pendingWrite is the state that one write carries from attempt to attempt.
@@ -23,6 +24,7 @@ type pendingWrite struct {
 	indexclient.Commit
 	certification  storageclient.Certification // has no upload for a write without receipts
 	clientDeadline clientDeadline
+	sourceAbsence  error // a copy's answer to WRITE_STATUS_SOURCE_ABSENT
 }
 
 // commitWrite certifies and commits w, and retries until it has a final result or the time is used up.
@@ -42,7 +44,7 @@ func (o *Operation) commitWrite(w *pendingWrite) (*wire.WriteResult, error) {
 		if errors.Is(err, storageclient.ErrTooFewCopies) && !w.MayHaveApplied {
 			return nil, err
 		}
-		if !o.waitToRetry(attempt) {
+		if !o.waitToRetry(attempt) || o.checkDeadline() != nil {
 			return nil, apierror.NewWriteFailure(w.MayHaveApplied, err)
 		}
 	}
@@ -69,6 +71,9 @@ func (o *Operation) attemptWrite(w *pendingWrite) (err error) {
 		}
 		w.Write.Epoch = w.certification.Epoch
 	}
+	if err := o.checkDeadline(); err != nil { // This process may have been paused while the group's elapsed time stood still.
+		return err
+	}
 	if err := g.index.Commit(o.task, &w.Commit, o.deadline); err != nil {
 		return err
 	}
@@ -82,7 +87,7 @@ func (g *Gateway) routeWrite(w *pendingWrite, deadline time.Time) (ok bool) {
 		return true
 	}
 	w.Write.DeadlineGroupId = w.GroupID
-	_, w.Write.DeadlineMs, ok = g.index.ConvertTime(w.GroupID, deadline)
+	w.Write.DeadlineMs, ok = g.index.ConvertTime(w.GroupID, deadline)
 	w.clientDeadline.limitAttempt(&w.Write)
 	return ok
 }
@@ -119,6 +124,8 @@ func (w *pendingWrite) convertStatus() error {
 		return apierror.Errorf(http.StatusUnprocessableEntity, "idempotency_key_reused", "Idempotency-Key was used for a different request on this key")
 	case wire.WriteStatus_WRITE_STATUS_TENANT_DELETED:
 		return apierror.Errorf(http.StatusUnauthorized, "tenant_deleted", "the tenant was deleted")
+	case wire.WriteStatus_WRITE_STATUS_SOURCE_ABSENT:
+		return w.sourceAbsence
 	case wire.WriteStatus_WRITE_STATUS_EXPIRY_IN_PAST:
 		return newPastExpiryError(w.Write.ExpiresAtMs / 1000)
 	case wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED:

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/apierror"
@@ -27,13 +28,20 @@ type CopySource struct {
 // witnesses may collect the body before the commit. A source key supplies the content type and metadata that attributes lack.
 func (o *Operation) Copy(key []byte, source CopySource, attributes Attributes, options WriteOptions) (*wire.WriteResult, error) {
 	// The fingerprint and the retention depend on the request alone, since the source may change between attempts.
-	w := &pendingWrite{}
+	w := &pendingWrite{sourceAbsence: errHashUnknown}
+	if source.Key != nil {
+		w.sourceAbsence = apierror.ErrNotFound
+	}
 	sourceDigest := body.Sum(append(source.Hash[:], source.Key...))
 	attributes.fillWrite(&w.Write, sourceDigest[:], 0)
 	if err := cmp.Or(o.checkDeadline(), attributes.Validate(), o.identifyWrite(w, key, options)); err != nil {
 		return nil, err
 	}
+	w.Write.IsCopy = w.Write.Fingerprint != 0 && o.gateway.Maps.Get().HasFeatureLevel(release.FeatureLevel2)
 	if err := o.prepareCopy(w, key, source); err != nil {
+		if w.Write.IsCopy && errors.Is(err, w.sourceAbsence) {
+			w.Write.Hash = nil // The index stores the 404, so that no other attempt takes effect after it.
+		}
 		return o.findStoredResult(w, err)
 	}
 	upload := w.certification.Upload

@@ -45,6 +45,8 @@ type fakeCluster struct {
 	onWrite     func(write *wire.Write) (wire.WriteStatus, error)
 	onUsage     func() (valueBytes uint64, err error)
 	onList      func(request *wire.ListKeysRequest) *wire.ListKeysResponse
+	// latestTimeMs is that of every commit response.
+	latestTimeMs int64
 	// Every lookup returns leaderValue.
 	leaderValue   []byte
 	offeredValues []string
@@ -135,6 +137,7 @@ func (c *fakeCluster) registerIndex(server *rpc.Server, nodeID uint32) {
 			return
 		}
 		response := &wire.CommitResponse{TimeMs: time.Now().Add(c.clockOffset).UnixMilli(), ElapsedMs: time.Now().UnixMilli(), MapEpoch: c.gateway.Maps.Get().Epoch}
+		response.LatestTimeMs = c.latestTimeMs
 		c.recordOffers(request.OfferedValues)
 		for _, write := range request.Writes {
 			status, err := c.onWrite(write)

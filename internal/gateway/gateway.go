@@ -91,6 +91,7 @@ func Start(base *node.Base, options Options) (*Gateway, error) {
 	g.startMeter()
 	base.Go(g.adminLog.logRepeats)
 	base.Go(cache.RebalanceContinually)
+	base.Go(g.refreshClocksContinually)
 	base.Go(func(ctx context.Context) {
 		for pace.Sleep(ctx, tenantSweepInterval) {
 			g.limits.forgetDeletedTenants(g.directory.GetTenants())

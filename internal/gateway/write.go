@@ -12,6 +12,7 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/encoding/attribute"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/bodycache"
 	"github.com/corvane/certkv/internal/gateway/storageclient"
@@ -112,6 +113,7 @@ func (o *Operation) identifyWrite(w *pendingWrite, key []byte, options WriteOpti
 	if w.clientDeadline, err = o.gateway.parseClientDeadline(options.Deadline, write.Key); err != nil {
 		return err
 	}
+	w.clientDeadline.lifetimeMs = getRetention(write).Milliseconds() // The size of a copy is set later, and may differ between its attempts.
 	switch size := len(options.IdempotencyKey); {
 	case size > MaxIdempotencyKeySize:
 		return apierror.Invalidf("idempotency_key_too_long", "Idempotency-Key is %d bytes; the limit is %d", size, MaxIdempotencyKeySize)
@@ -128,6 +130,9 @@ func (o *Operation) identifyWrite(w *pendingWrite, key []byte, options WriteOpti
 	requestID := sha256.Sum256(slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(len(write.Key))), write.Key, options.IdempotencyKey))
 	write.RequestId, write.Fingerprint = requestID[:requestIDSize], binary.BigEndian.Uint64(fingerprint[:])|1
 	write.RetentionMs = uint32(getRetention(write).Milliseconds())
+	if w.clientDeadline.refusal != nil && !bytes.HasPrefix(options.IdempotencyKey, []byte(attribute.SingleCallKeyPrefix)) {
+		write.RetentionMs = uint32(getRepeatedCallRetention(write).Milliseconds())
+	}
 	return o.checkUploadDuration(write)
 }
 
@@ -143,8 +148,5 @@ func (o *Operation) checkUploadDuration(write *wire.Write) error {
 
 // getRetention lets a repeat that starts at the end of idempotencyWindow send its headers, upload and commit.
 func getRetention(write *wire.Write) time.Duration {
-	if write.RetentionMs > 0 { // The size of a copy is set later, and may differ between its attempts.
-		return time.Duration(write.RetentionMs) * time.Millisecond
-	}
 	return idempotencyWindow + retentionMargin + GetUploadTimeout(int(write.Size)) + answerTimeout
 }

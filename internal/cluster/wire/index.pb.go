@@ -40,20 +40,23 @@ const (
 	WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED WriteStatus = 7
 	// expires_at_ms is not after group time.
 	WriteStatus_WRITE_STATUS_EXPIRY_IN_PAST WriteStatus = 8
+	// An attempt of this copy found no source. A different request may still use its request_id.
+	WriteStatus_WRITE_STATUS_SOURCE_ABSENT WriteStatus = 45
 )
 
 // Enum value maps for WriteStatus.
 var (
 	WriteStatus_name = map[int32]string{
-		0: "WRITE_STATUS_COMMITTED",
-		1: "WRITE_STATUS_PRECONDITION_FAILED",
-		2: "WRITE_STATUS_FINGERPRINT_MISMATCH",
-		3: "WRITE_STATUS_TENANT_DELETED",
-		4: "WRITE_STATUS_STALE_EPOCH",
-		5: "WRITE_STATUS_MAP_BEHIND",
-		6: "WRITE_STATUS_NOT_OWNED",
-		7: "WRITE_STATUS_DEADLINE_EXCEEDED",
-		8: "WRITE_STATUS_EXPIRY_IN_PAST",
+		0:  "WRITE_STATUS_COMMITTED",
+		1:  "WRITE_STATUS_PRECONDITION_FAILED",
+		2:  "WRITE_STATUS_FINGERPRINT_MISMATCH",
+		3:  "WRITE_STATUS_TENANT_DELETED",
+		4:  "WRITE_STATUS_STALE_EPOCH",
+		5:  "WRITE_STATUS_MAP_BEHIND",
+		6:  "WRITE_STATUS_NOT_OWNED",
+		7:  "WRITE_STATUS_DEADLINE_EXCEEDED",
+		8:  "WRITE_STATUS_EXPIRY_IN_PAST",
+		45: "WRITE_STATUS_SOURCE_ABSENT",
 	}
 	WriteStatus_value = map[string]int32{
 		"WRITE_STATUS_COMMITTED":            0,
@@ -65,6 +68,7 @@ var (
 		"WRITE_STATUS_NOT_OWNED":            6,
 		"WRITE_STATUS_DEADLINE_EXCEEDED":    7,
 		"WRITE_STATUS_EXPIRY_IN_PAST":       8,
+		"WRITE_STATUS_SOURCE_ABSENT":        45,
 	}
 )
 
@@ -589,7 +593,9 @@ type Write struct {
 	Epoch       uint64     `protobuf:"varint,13,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Receipts    []*Receipt `protobuf:"bytes,14,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// Gives a live head a new expiry and version. An absent key fails the precondition.
-	IsRenewal     bool `protobuf:"varint,30,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	IsRenewal bool `protobuf:"varint,30,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	// From feature level 2 on. A copy without hash only stores the result WRITE_STATUS_SOURCE_ABSENT.
+	IsCopy        bool `protobuf:"varint,45,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -743,6 +749,13 @@ func (x *Write) GetIsRenewal() bool {
 	return false
 }
 
+func (x *Write) GetIsCopy() bool {
+	if x != nil {
+		return x.IsCopy
+	}
+	return false
+}
+
 // An empty request is answered at once, and reports the time.
 type CommitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -872,8 +885,11 @@ type CommitResponse struct {
 	TimeMs   int64  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	MapEpoch uint64 `protobuf:"varint,3,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
 	// The group's elapsed time: positive, from an arbitrary origin, and never faster than real time. It stands still
-	// without a leader, and a new leader resumes at the last committed value, which may be less than one reported here.
-	ElapsedMs     int64 `protobuf:"varint,4,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	// without a leader, and a new leader resumes at the last committed value, which may be up to 10 s less than one reported here.
+	// It is 0 while the leader cannot ensure that.
+	ElapsedMs int64 `protobuf:"varint,4,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	// The latest time that may be true, while downtime does not count yet; otherwise 0.
+	LatestTimeMs  int64 `protobuf:"varint,45,opt,name=latest_time_ms,json=latestTimeMs,proto3" json:"latest_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -932,6 +948,13 @@ func (x *CommitResponse) GetMapEpoch() uint64 {
 func (x *CommitResponse) GetElapsedMs() int64 {
 	if x != nil {
 		return x.ElapsedMs
+	}
+	return 0
+}
+
+func (x *CommitResponse) GetLatestTimeMs() int64 {
+	if x != nil {
+		return x.LatestTimeMs
 	}
 	return 0
 }
@@ -2008,7 +2031,7 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"must_exist\x18\x01 \x01(\bR\tmustExist\x12$\n" +
 	"\x0emust_not_exist\x18\x02 \x01(\bR\fmustNotExist\x12%\n" +
 	"\x0ematch_versions\x18\x03 \x03(\x04R\rmatchVersions\x12)\n" +
-	"\x10exclude_versions\x18\x04 \x03(\x04R\x0fexcludeVersions\"\xa3\x04\n" +
+	"\x10exclude_versions\x18\x04 \x03(\x04R\x0fexcludeVersions\"\xbc\x04\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
@@ -2030,7 +2053,8 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\x05epoch\x18\r \x01(\x04R\x05epoch\x12+\n" +
 	"\breceipts\x18\x0e \x03(\v2\x0f.certkv.ReceiptR\breceipts\x12\x1d\n" +
 	"\n" +
-	"is_renewal\x18\x1e \x01(\bR\tisRenewal\"x\n" +
+	"is_renewal\x18\x1e \x01(\bR\tisRenewal\x12\x17\n" +
+	"\ais_copy\x18- \x01(\bR\x06isCopy\"x\n" +
 	"\rCommitRequest\x12%\n" +
 	"\x0eoffered_values\x18\x04 \x03(\fR\rofferedValues\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12%\n" +
@@ -2038,13 +2062,14 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\vWriteResult\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.certkv.WriteStatusR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\"\n" +
-	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\"\x94\x01\n" +
+	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\"\xba\x01\n" +
 	"\x0eCommitResponse\x12-\n" +
 	"\aresults\x18\x01 \x03(\v2\x13.certkv.WriteResultR\aresults\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1b\n" +
 	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x04 \x01(\x03R\telapsedMs\"\xc4\x01\n" +
+	"elapsed_ms\x18\x04 \x01(\x03R\telapsedMs\x12$\n" +
+	"\x0elatest_time_ms\x18- \x01(\x03R\flatestTimeMs\"\xc4\x01\n" +
 	"\x0fListKeysRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -2125,7 +2150,7 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\toffset_ms\x18\x02 \x01(\x03R\boffsetMs\"H\n" +
 	"\x12ConfirmTimeRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs*\xb3\x02\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs*\xd3\x02\n" +
 	"\vWriteStatus\x12\x1a\n" +
 	"\x16WRITE_STATUS_COMMITTED\x10\x00\x12$\n" +
 	" WRITE_STATUS_PRECONDITION_FAILED\x10\x01\x12%\n" +
@@ -2135,7 +2160,8 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\x17WRITE_STATUS_MAP_BEHIND\x10\x05\x12\x1a\n" +
 	"\x16WRITE_STATUS_NOT_OWNED\x10\x06\x12\"\n" +
 	"\x1eWRITE_STATUS_DEADLINE_EXCEEDED\x10\a\x12\x1f\n" +
-	"\x1bWRITE_STATUS_EXPIRY_IN_PAST\x10\bB1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
+	"\x1bWRITE_STATUS_EXPIRY_IN_PAST\x10\b\x12\x1e\n" +
+	"\x1aWRITE_STATUS_SOURCE_ABSENT\x10-B1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
 
 var (
 	file_internal_cluster_wire_index_proto_rawDescOnce sync.Once

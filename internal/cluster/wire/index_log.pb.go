@@ -41,6 +41,7 @@ type LoggedWrite struct {
 	IsMapBehind   bool   `protobuf:"varint,12,opt,name=is_map_behind,json=isMapBehind,proto3" json:"is_map_behind,omitempty"`
 	KeepUntilMs   int64  `protobuf:"varint,13,opt,name=keep_until_ms,json=keepUntilMs,proto3" json:"keep_until_ms,omitempty"`
 	IsRenewal     bool   `protobuf:"varint,30,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	IsCopy        bool   `protobuf:"varint,45,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,6 +170,13 @@ func (x *LoggedWrite) GetKeepUntilMs() int64 {
 func (x *LoggedWrite) GetIsRenewal() bool {
 	if x != nil {
 		return x.IsRenewal
+	}
+	return false
+}
+
+func (x *LoggedWrite) GetIsCopy() bool {
+	if x != nil {
+		return x.IsCopy
 	}
 	return false
 }
@@ -563,7 +571,7 @@ var File_internal_cluster_wire_index_log_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\n" +
-	"%internal/cluster/wire/index_log.proto\x12\x06certkv\x1a!internal/cluster/wire/index.proto\x1a internal/cluster/wire/move.proto\x1a$internal/cluster/wire/recovery.proto\"\xc4\x03\n" +
+	"%internal/cluster/wire/index_log.proto\x12\x06certkv\x1a!internal/cluster/wire/index.proto\x1a internal/cluster/wire/move.proto\x1a$internal/cluster/wire/recovery.proto\"\xdd\x03\n" +
 	"\vLoggedWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
@@ -582,7 +590,8 @@ const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\ris_map_behind\x18\f \x01(\bR\visMapBehind\x12\"\n" +
 	"\rkeep_until_ms\x18\r \x01(\x03R\vkeepUntilMs\x12\x1d\n" +
 	"\n" +
-	"is_renewal\x18\x1e \x01(\bR\tisRenewal\"\xc5\x05\n" +
+	"is_renewal\x18\x1e \x01(\bR\tisRenewal\x12\x17\n" +
+	"\ais_copy\x18- \x01(\bR\x06isCopy\"\xc5\x05\n" +
 	"\n" +
 	"IndexEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +

@@ -37,6 +37,7 @@ func (m *LoggedWrite) CloneVT() *LoggedWrite {
 	r.IsMapBehind = m.IsMapBehind
 	r.KeepUntilMs = m.KeepUntilMs
 	r.IsRenewal = m.IsRenewal
+	r.IsCopy = m.IsCopy
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -239,6 +240,9 @@ func (this *LoggedWrite) EqualVT(that *LoggedWrite) bool {
 		return false
 	}
 	if this.IsRenewal != that.IsRenewal {
+		return false
+	}
+	if this.IsCopy != that.IsCopy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -488,6 +492,18 @@ func (m *LoggedWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCopy {
+		i--
+		if m.IsCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.IsRenewal {
 		i--
@@ -1038,6 +1054,9 @@ func (m *LoggedWrite) SizeVT() (n int) {
 	if m.IsRenewal {
 		n += 3
 	}
+	if m.IsCopy {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1545,6 +1564,26 @@ func (m *LoggedWrite) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsRenewal = bool(v != 0)
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2907,6 +2946,26 @@ func (m *LoggedWrite) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsRenewal = bool(v != 0)
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

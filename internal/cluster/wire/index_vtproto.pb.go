@@ -234,6 +234,7 @@ func (m *Write) CloneVT() *Write {
 	r.ExpiresAtMs = m.ExpiresAtMs
 	r.Epoch = m.Epoch
 	r.IsRenewal = m.IsRenewal
+	r.IsCopy = m.IsCopy
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -332,6 +333,7 @@ func (m *CommitResponse) CloneVT() *CommitResponse {
 	r.TimeMs = m.TimeMs
 	r.MapEpoch = m.MapEpoch
 	r.ElapsedMs = m.ElapsedMs
+	r.LatestTimeMs = m.LatestTimeMs
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*WriteResult, len(rhs))
 		for k, v := range rhs {
@@ -1099,6 +1101,9 @@ func (this *Write) EqualVT(that *Write) bool {
 	if this.IsRenewal != that.IsRenewal {
 		return false
 	}
+	if this.IsCopy != that.IsCopy {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1209,6 +1214,9 @@ func (this *CommitResponse) EqualVT(that *CommitResponse) bool {
 		return false
 	}
 	if this.ElapsedMs != that.ElapsedMs {
+		return false
+	}
+	if this.LatestTimeMs != that.LatestTimeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2248,6 +2256,18 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsCopy {
+		i--
+		if m.IsCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.IsRenewal {
 		i--
 		if m.IsRenewal {
@@ -2504,6 +2524,13 @@ func (m *CommitResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LatestTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestTimeMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.ElapsedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ElapsedMs))
@@ -3738,6 +3765,9 @@ func (m *Write) SizeVT() (n int) {
 	if m.IsRenewal {
 		n += 3
 	}
+	if m.IsCopy {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3806,6 +3836,9 @@ func (m *CommitResponse) SizeVT() (n int) {
 	}
 	if m.ElapsedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ElapsedMs))
+	}
+	if m.LatestTimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatestTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5976,6 +6009,26 @@ func (m *Write) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsRenewal = bool(v != 0)
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6382,6 +6435,25 @@ func (m *CommitResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ElapsedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestTimeMs", wireType)
+			}
+			m.LatestTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestTimeMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10682,6 +10754,26 @@ func (m *Write) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsRenewal = bool(v != 0)
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11087,6 +11179,25 @@ func (m *CommitResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ElapsedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestTimeMs", wireType)
+			}
+			m.LatestTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestTimeMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -57,6 +57,7 @@ type certifier struct {
 func (c *certifier) fillLoggedWrite(logged *wire.LoggedWrite, write *wire.Write) {
 	logged.Key, logged.RequestId, logged.Condition = write.Key, write.RequestId, write.Condition
 	logged.KeepUntilMs, logged.Fingerprint, logged.RetentionMs = write.KeepUntilMs, write.Fingerprint, write.RetentionMs
+	logged.IsCopy = write.IsCopy
 	if write.DeadlineGroupId == 0 || write.DeadlineGroupId == c.groupID {
 		logged.DeadlineMs = write.DeadlineMs
 	}

@@ -112,7 +112,7 @@ func (g *group) stampEntry(entry *wire.IndexEntry) error {
 	defer g.clock.mutex.Unlock()
 	clock, err := g.updateClock()
 	entry.TimeMs, entry.ElapsedMs = clock.NowMs, clock.ElapsedMs
-	if clock.LatestMs-clock.NowMs > state.MaxClockSkewMs {
+	if clock.IsDisputed() {
 		entry.LatestTimeMs = clock.LatestMs
 	}
 	if err == nil && g.clock.differsFrom(g.machine.GetSummary().AcceptedClock) {

@@ -58,7 +58,10 @@ func (g *group) buildCommitResponse(outcomes []state.Outcome) *wire.CommitRespon
 	if err != nil {
 		clock.NowMs = g.machine.GetSummary().TimeMs
 	}
-	response.TimeMs, response.ElapsedMs = clock.NowMs, clock.ElapsedMs
+	response.TimeMs, response.ElapsedMs = clock.NowMs, g.getReportedElapsedMs(clock)
+	if clock.IsDisputed() && g.hasPendingDowntime() {
+		response.LatestTimeMs = clock.LatestMs
+	}
 	results := make([]wire.WriteResult, len(outcomes))
 	for index, executed := range outcomes {
 		result := &results[index]

@@ -134,7 +134,7 @@ func (l *lookup) finish() {
 		return
 	}
 	l.group.service.values.attachValues(l.request, &l.response)
-	l.response.TimeMs, l.response.ElapsedMs = l.clock.NowMs, l.clock.ElapsedMs
+	l.response.TimeMs, l.response.ElapsedMs = l.clock.NowMs, l.group.getReportedElapsedMs(l.clock)
 	slices.Sort(l.response.UnownedIndexes)
 	l.reply(&l.response, nil)
 }

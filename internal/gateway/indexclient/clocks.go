@@ -4,14 +4,24 @@ import (
 	"sync"
 	"time"
 
+	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
-// groupClock is a group's median time and elapsed time, as last reported.
+const (
+	// Elapsed time stands still without a leader, so an extrapolation may be ahead by the sample's whole age.
+	maxSampleAge = 10 * time.Second
+	// RefreshClocks replaces a sample before a write has to.
+	sampleRefreshAge     = maxSampleAge / 2
+	sampleRefreshTimeout = 2 * time.Second
+	// ClockRefreshInterval separates the calls of RefreshClocks.
+	ClockRefreshInterval = 250 * time.Millisecond
+)
+
+// groupClock is a group's elapsed time, as last reported.
 type groupClock struct {
-	timeMs     int64
 	elapsedMs  int64
 	receivedAt time.Time
 }
@@ -22,7 +32,6 @@ type groupClocks struct {
 }
 
 type timedResponse interface {
-	GetTimeMs() int64
 	GetElapsedMs() int64
 }
 
@@ -31,26 +40,47 @@ func (c *groupClocks) record(groupID uint32, response timedResponse, minAge time
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if now := time.Now(); response.GetElapsedMs() > 0 && now.Sub(c.byGroup[groupID].receivedAt) >= minAge {
-		c.byGroup[groupID] = groupClock{response.GetTimeMs(), response.GetElapsedMs(), now}
+		c.byGroup[groupID] = groupClock{response.GetElapsedMs(), now}
 	}
 }
 
-// FetchGroupTime returns nil once ConvertTime knows the group's clock.
+func (c *groupClocks) getSample(groupID uint32) groupClock {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.byGroup[groupID]
+}
+
+// FetchGroupTime returns nil once ConvertTime knows the group's clock. Concurrent calls share a request.
 func (c *Client) FetchGroupTime(task *eventloop.Task, groupID uint32, deadline time.Time) error {
-	response, err := callLeader(c.leaders, task, groupID, wire.Commit, &wire.CommitRequest{GroupId: groupID}, deadline)
-	if err == nil && response.ElapsedMs <= 0 {
-		err = rpc.Errorf(rpc.CodeUnavailable, "group %d reported elapsed_ms=%d", groupID, response.ElapsedMs)
+	if err := c.Commit(task, &Commit{GroupID: groupID}, deadline); err != nil {
+		return err
 	}
-	c.clocks.record(groupID, response, 0)
-	return err
+	if _, ok := c.ConvertTime(groupID, deadline); !ok {
+		return rpc.Errorf(rpc.CodeUnavailable, "group %d has not committed its elapsed time recently", groupID)
+	}
+	return nil
 }
 
-// ConvertTime returns instant as the group's median time and as its elapsed time, using only this process's
-// monotonic clock.
-func (c *Client) ConvertTime(groupID uint32, instant time.Time) (timeMs, elapsedMs int64, ok bool) {
-	c.clocks.mutex.Lock()
-	clock, ok := c.clocks.byGroup[groupID]
-	c.clocks.mutex.Unlock()
-	offsetMs := instant.Sub(clock.receivedAt).Milliseconds()
-	return clock.timeMs + offsetMs, clock.elapsedMs + offsetMs, ok
+// FetchTimeRange returns the group's median time, and a later time if downtime may have passed since.
+func (c *Client) FetchTimeRange(task *eventloop.Task, groupID uint32, deadline time.Time) (timeMs, latestTimeMs int64, err error) {
+	response, err := callLeader(c.leaders, task, groupID, wire.Commit, &wire.CommitRequest{GroupId: groupID}, deadline)
+	return response.GetTimeMs(), response.GetLatestTimeMs(), err
+}
+
+// RefreshClocks requests a sample from each index group that has not answered recently. It does not block.
+func (c *Client) RefreshClocks() {
+	now := time.Now()
+	for groupID := range c.Maps.Get().Groups {
+		if groupID != clustermap.RootGroupID && now.Sub(c.clocks.getSample(groupID).receivedAt) >= sampleRefreshAge {
+			startLeaderCall(c.leaders, groupID, c.Router.GetLeader(groupID), wire.Commit, &wire.CommitRequest{GroupId: groupID}, now.Add(sampleRefreshTimeout),
+				func(response *wire.CommitResponse, _ error) { c.clocks.record(groupID, response, 0) })
+		}
+	}
+}
+
+// ConvertTime returns instant as the group's elapsed time, using only this process's monotonic clock.
+// It reports false without a recent sample.
+func (c *Client) ConvertTime(groupID uint32, instant time.Time) (elapsedMs int64, ok bool) {
+	clock := c.clocks.getSample(groupID)
+	return clock.elapsedMs + instant.Sub(clock.receivedAt).Milliseconds(), time.Since(clock.receivedAt) <= maxSampleAge
 }

@@ -12,7 +12,7 @@ const maxWritesPerRequest = 512
 
 // Commit is a write, and what its attempts have returned.
 type Commit struct {
-	Write   wire.Write
+	Write   wire.Write // without a key, only the group's time is requested
 	GroupID uint32
 	// MayHaveApplied is set by an attempt that got no answer. From then on the write's deadline is
 	// fixed, and its outcome is the group's stored result or unknown.
@@ -46,23 +46,26 @@ func (c *Client) sendCommits(commits []*Commit) {
 }
 
 func (c *Client) sendCommitRequest(groupID uint32, items []*Commit) {
-	request, deadline := &wire.CommitRequest{GroupId: groupID, Writes: make([]*wire.Write, len(items))}, items[0].deadline
-	for index, item := range items {
-		request.Writes[index] = &item.Write
+	request, deadline := &wire.CommitRequest{GroupId: groupID, Writes: make([]*wire.Write, 0, len(items))}, items[0].deadline
+	for _, item := range items {
+		if item.Write.Key != nil {
+			request.Writes = append(request.Writes, &item.Write)
+		}
 		if item.deadline.Before(deadline) {
 			deadline = item.deadline
 		}
 	}
 	request.OfferedValues = c.offers.takeOffers(groupID)
 	startLeaderCall(c.leaders, groupID, c.Router.GetLeader(groupID), wire.Commit, request, deadline, func(response *wire.CommitResponse, err error) {
-		if err == nil && len(response.Results) != len(items) {
-			err = rpc.Errorf(rpc.CodeUnknown, "group %d returned %d results for %d writes", groupID, len(response.Results), len(items))
+		if err == nil && len(response.Results) != len(request.Writes) {
+			err = rpc.Errorf(rpc.CodeUnknown, "group %d returned %d results for %d writes", groupID, len(response.Results), len(request.Writes))
 		}
 		c.clocks.record(groupID, response, 0)
-		for index, item := range items {
-			if item.err = err; err == nil {
-				item.Result, item.MapEpoch = response.Results[index], response.MapEpoch
-			} else if rpc.Classify(err).Code == rpc.CodeUnknown {
+		results := response.GetResults()
+		for _, item := range items {
+			if item.err = err; err == nil && item.Write.Key != nil {
+				item.Result, item.MapEpoch, results = results[0], response.MapEpoch, results[1:]
+			} else if err != nil && rpc.Classify(err).Code == rpc.CodeUnknown {
 				item.MayHaveApplied = true
 			}
 			item.finished.Set()

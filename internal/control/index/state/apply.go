@@ -67,7 +67,7 @@ func (m *Machine) applyWrites(entry *wire.IndexEntry) ([]Outcome, error) {
 		if entry.ReservesVersions && (len(write.Head) > 0 || write.IsRenewal) {
 			m.next.lastVersion++
 		}
-		if stored, ok := m.results.find(requestID(write.RequestId), m.next.GetElapsedMs()); ok {
+		if stored, ok := m.results.findForWrite(write, m.next.GetElapsedMs()); ok {
 			outcomes[position] = stored.getOutcome(write.Fingerprint)
 			continue
 		}
@@ -118,6 +118,8 @@ func (m *Machine) executeWrite(entry *wire.IndexEntry, write *wire.LoggedWrite, 
 		liveVersion = 0
 	}
 	switch {
+	case isSourceAbsent(write):
+		return Outcome{Status: wire.WriteStatus_WRITE_STATUS_SOURCE_ABSENT}
 	case store.IsExpired(next.ExpiresAtMs, m.next.TimeMs):
 		return Outcome{Status: wire.WriteStatus_WRITE_STATUS_EXPIRY_IN_PAST}
 	case !IsConditionMet(write.Condition, liveVersion):
@@ -150,7 +152,7 @@ func IsConditionMet(condition *wire.Condition, liveVersion uint64) bool {
 
 func (m *Machine) storeResult(write *wire.LoggedWrite, position int, executed Outcome) {
 	timeMs := m.next.GetElapsedMs()
-	record := resultRecord{requestID(write.RequestId), store.GetTenantID(write.Key), storedResult{
+	record := resultRecord{getResultID(write), store.GetTenantID(write.Key), storedResult{
 		Outcome: executed, fingerprint: write.Fingerprint,
 		keepUntilMs: max(write.DeadlineMs, roundRetentionEnd(max(write.KeepUntilMs, timeMs+int64(write.RetentionMs)), timeMs)),
 	}}

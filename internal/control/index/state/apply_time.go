@@ -1,6 +1,7 @@
 package state
 
 import (
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/store"
 )
@@ -40,7 +41,18 @@ func (m *Machine) loadAcceptedClock(_, value []byte) error {
 func (m *Machine) isWriteUndecided(entry *wire.IndexEntry, write *wire.LoggedWrite, previous store.HeadSummary) bool {
 	clock := ClockReading{m.next.TimeMs, entry.LatestTimeMs, entry.ElapsedMs}
 	needsRewind := entry.LatestTimeMs != 0 && write.ExpiresAtMs > entry.TimeMs && write.ExpiresAtMs <= m.next.TimeMs
-	return needsRewind || write.Condition != nil && clock.IsUndecided(previous.Expiry)
+	if !m.next.HasFeatureLevel(release.FeatureLevel2) {
+		return needsRewind || write.Condition != nil && clock.isUndecidedBeyond(previous.Expiry, MaxClockSkewMs)
+	}
+	return needsRewind || write.Condition != nil && clock.IsUndecided(previous.Expiry) ||
+		clock.IsUndecided(store.Expiry{ExpiresAtMs: write.ExpiresAtMs}) && m.mustWaitForStep(previous)
+}
+
+// mustWaitForStep decides on a write whose own expiry may have passed. A pending step forward that is no downtime
+// probably comes from wrong clocks, so it delays only a write that could replace a live value with an expired one.
+func (m *Machine) mustWaitForStep(previous store.HeadSummary) bool {
+	step := m.next.AcceptedClock.GetPendingStep()
+	return step.GetMayBeDowntime() || step.GetSizeMs() > 0 && previous.Exists() && !store.IsExpired(previous.ExpiresAtMs, m.next.TimeMs)
 }
 
 // computeExpiry counts a TTL from the latest time that may be true, so that it cannot end early, and from elapsed

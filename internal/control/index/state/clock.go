@@ -24,6 +24,21 @@ type ClockReading struct {
 // IsUndecided reports whether a head can be reported neither as live nor as expired. Its elapsed expiry takes effect
 // only through a sweep, because elapsed time does not carry over exactly to the target of a range move.
 func (c ClockReading) IsUndecided(head store.Expiry) bool {
-	return !store.IsExpired(head.ExpiresAtMs, c.NowMs) && (store.IsExpired(head.ExpiresAtMs, c.LatestMs-MaxClockSkewMs) ||
-		store.IsExpired(head.ElapsedExpiryMs, c.ElapsedMs-MaxClockSkewMs))
+	return c.isUndecidedBeyond(head, c.getToleranceMs())
+}
+
+func (c ClockReading) isUndecidedBeyond(head store.Expiry, toleranceMs int64) bool {
+	return !store.IsExpired(head.ExpiresAtMs, c.NowMs) && (store.IsExpired(head.ExpiresAtMs, c.LatestMs-toleranceMs) ||
+		store.IsExpired(head.ElapsedExpiryMs, c.ElapsedMs-toleranceMs))
+}
+
+// IsDisputed reports that the two times differ by more than skew explains.
+func (c ClockReading) IsDisputed() bool { return c.LatestMs-c.NowMs > MaxClockSkewMs }
+
+// getToleranceMs is 0 in a dispute, because after downtime LatestMs is the true time.
+func (c ClockReading) getToleranceMs() int64 {
+	if c.IsDisputed() {
+		return 0
+	}
+	return MaxClockSkewMs
 }

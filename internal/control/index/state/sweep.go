@@ -33,7 +33,7 @@ type SweepCursors struct {
 // HasUndecidedKey reports whether a head expires between the two times of clock.
 func (s *Snapshot) HasUndecidedKey(clock ClockReading) (bool, error) {
 	isFound := false
-	keys := store.Bounds{Lower: getExpiryEnd(store.ExpiryPrefix, clock.NowMs), Upper: getExpiryEnd(store.ExpiryPrefix, clock.LatestMs-MaxClockSkewMs)}
+	keys := store.Bounds{Lower: getExpiryEnd(store.ExpiryPrefix, clock.NowMs), Upper: getExpiryEnd(store.ExpiryPrefix, clock.LatestMs-clock.getToleranceMs())}
 	err := s.scan(keys, func(_, _ []byte) bool {
 		isFound = true
 		return false
