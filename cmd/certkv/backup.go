@@ -190,6 +190,9 @@ func addBackupSummary(action string) func(*display.Table, *backup.Summary) {
 		table.AddRow("backup", summary.BackupID)
 		table.AddRow("keys", summary.KeyCount)
 		table.AddRow(action, fmt.Sprintf("%d values, %s", summary.ValueCount, humanize.IBytes(uint64(summary.ValueBytes))))
+		for _, name := range summary.OmittedTenants {
+			table.AddRow("omitted tenant", name)
+		}
 	}
 }
 

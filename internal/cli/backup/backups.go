@@ -28,6 +28,8 @@ type manifest struct {
 	ValueBytes int64   `json:"value_bytes"`
 	// DeletedTenantIDs were deleted during the run, so the part has only some of their keys.
 	DeletedTenantIDs []uint64 `json:"deleted_tenant_ids"`
+	// IsCanceled means that a prune has taken the manifest's name, so that the part never finishes.
+	IsCanceled bool `json:"is_canceled,omitzero"`
 }
 
 // Backup describes one backup.
@@ -43,6 +45,7 @@ type Backup struct {
 
 	chunks           []chunk
 	deletedTenantIDs []uint64
+	isCanceled       bool
 }
 
 func (b *Backup) isComplete() bool       { return len(b.UnfinishedParts) == 0 }
@@ -82,7 +85,8 @@ func (r *Repository) readBackup(ctx context.Context, id string) (*Backup, error)
 	backup.ClusterID, backup.StartedAt, backup.PartCount = started.ClusterID, started.StartedAt, started.PartCount
 	for part := 1; part <= backup.PartCount; part++ {
 		finished, err := readDocument[manifest](ctx, r, backup.getManifestName(part))
-		if errors.Is(err, fs.ErrNotExist) {
+		if errors.Is(err, fs.ErrNotExist) || finished.IsCanceled {
+			backup.isCanceled = backup.isCanceled || finished.IsCanceled
 			backup.UnfinishedParts = append(backup.UnfinishedParts, part)
 		} else if err != nil {
 			return nil, err

@@ -16,12 +16,9 @@ const importConcurrency = 32
 
 // saveCatalog returns the tenants to copy, in the order of their ids. All parts use the catalog that was saved first.
 func (r *Repository) saveCatalog(ctx context.Context, cluster Cluster, backup *Backup) ([]*wire.Tenant, error) {
-	current, err := cluster.Admin.GetCatalog(ctx)
+	current, err := cluster.getSourceCatalog(ctx, backup)
 	if err != nil {
 		return nil, err
-	}
-	if current.ClusterID != backup.ClusterID {
-		return nil, fmt.Errorf("the gateways belong to cluster %s, but backup %s is of cluster %s", current.ClusterID, backup.ID, backup.ClusterID)
 	}
 	if err := r.createDocument(ctx, backup.getCatalogName(), current); err != nil {
 		return nil, err

@@ -31,6 +31,8 @@ type fakeGateway struct {
 	// refusals has the error for a get of each key.
 	refusals map[string]client.Error
 	getCount int
+	// isTenantDeleted follows the first refusal with codeTenantDeleted.
+	isTenantDeleted bool
 }
 
 func (g *fakeGateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -40,6 +42,9 @@ func (g *fakeGateway) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	switch request.URL.Path {
 	case "/v1/admin/catalog":
 		directory, _ := (&wire.TenantDelta{Tenants: []*wire.Tenant{{Id: 1, Name: "shop"}}}).MarshalVT()
+		if g.isTenantDeleted {
+			directory = nil
+		}
 		_ = json.NewEncoder(writer).Encode(admin.Catalog{ClusterID: g.clusterID, Directory: directory})
 	case "/v1/keys":
 		var page client.Page
@@ -64,6 +69,7 @@ func (g *fakeGateway) serveGet(writer http.ResponseWriter, key string) {
 		refusal, isRefused = client.Error{StatusCode: http.StatusNotFound, Code: "key_not_found"}, true
 	}
 	if isRefused {
+		g.isTenantDeleted = g.isTenantDeleted || refusal.Code == codeTenantDeleted
 		writer.Header().Set("X-Certkv-Error", refusal.Code)
 		writer.WriteHeader(refusal.StatusCode)
 		fmt.Fprintf(writer, `{"error": {"code": %q, "message": "refused"}}`, refusal.Code)
@@ -82,8 +88,10 @@ func (g *fakeGateway) edit(change func()) {
 }
 
 type fixture struct {
-	t          *testing.T
-	gateway    *fakeGateway
+	t       *testing.T
+	gateway *fakeGateway
+	// routes passes to gateway the requests for which a test has added no handler.
+	routes     *http.ServeMux
 	cluster    Cluster
 	directory  string
 	repository *Repository
@@ -91,7 +99,9 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, gateway: &fakeGateway{clusterID: "first"}, directory: t.TempDir()}
-	server := httptest.NewServer(f.gateway)
+	f.routes = http.NewServeMux()
+	f.routes.Handle("/", f.gateway)
+	server := httptest.NewServer(f.routes)
 	t.Cleanup(server.Close)
 	config := client.Config{Endpoints: []string{server.URL}, Token: "token", RetryTimeout: -1}
 	store, err := objectstore.Open(f.directory)

@@ -28,6 +28,8 @@ type Summary struct {
 	// ValueCount and ValueBytes count the values that were copied, or verified.
 	ValueCount int64 `json:"value_count"`
 	ValueBytes int64 `json:"value_bytes"`
+	// OmittedTenants has the names of the tenants that were deleted during a backup.
+	OmittedTenants []string `json:"omitted_tenants,omitempty"`
 }
 
 // meter limits the rate of one operation and reports its progress. It is safe for concurrent use.
@@ -98,5 +100,5 @@ func (m *meter) reportFailure(format string, values ...any) {
 }
 
 func (m *meter) buildSummary(backupID string) Summary {
-	return Summary{backupID, m.keyCount.Load(), m.valueCount.Load(), m.valueBytes.Load()}
+	return Summary{BackupID: backupID, KeyCount: m.keyCount.Load(), ValueCount: m.valueCount.Load(), ValueBytes: m.valueBytes.Load()}
 }

@@ -49,7 +49,7 @@ func (r *Repository) listPacks(ctx context.Context) (packs []*pack, retirements 
 		}
 		retirements = append(retirements, object.Name)
 	}
-	objects, err = r.store.List(ctx, packsDirectory)
+	objects, err = r.listDocuments(ctx, packsDirectory)
 	for _, object := range objects {
 		packs = append(packs, &pack{object, isRetired[object.Name]})
 	}

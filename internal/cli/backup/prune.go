@@ -41,8 +41,8 @@ func (r *Repository) Prune(ctx context.Context, keepCount int) (*PruneSummary, e
 		return nil, fmt.Errorf("keep is %d; expected at least 1", keepCount)
 	}
 	// A backup's record precedes its data, so the later listing of the records has the owner of each of these objects.
-	data, dataErr := r.store.List(ctx, dataDirectory)
-	temporary, temporaryErr := r.store.List(ctx, objectstore.TemporaryDirectory)
+	data, dataErr := r.listDocuments(ctx, dataDirectory)
+	temporary, temporaryErr := r.listDocuments(ctx, objectstore.TemporaryDirectory)
 	run := &pruneRun{Repository: r, isNeeded: map[string]bool{}, summary: PruneSummary{DeletedBackupIDs: []string{}}}
 	if err := cmp.Or(dataErr, temporaryErr, run.selectBackups(ctx, keepCount)); err != nil {
 		return nil, err
@@ -88,7 +88,7 @@ func (p *pruneRun) selectBackups(ctx context.Context, keepCount int) error {
 		case backup.isComplete() && keptCount < keepCount:
 			keptCounts[backup.ClusterID]++
 			p.kept = append(p.kept, backup)
-		case keptCount == 0:
+		case keptCount == 0 && !backup.isCanceled:
 			return fmt.Errorf("%w: backup %s is unfinished; wait for it, resume it or delete it", ErrBusy, backup.ID)
 		default:
 			p.expired = append(p.expired, backup)
@@ -188,8 +188,12 @@ func (p *pruneRun) deleteUnneeded(ctx context.Context, index *bodyIndex, data []
 	if err := p.checkExclusion(ctx, retirement); err != nil {
 		return errors.Join(err, p.store.Delete(ctx, retirement))
 	}
+	cancellations, err := p.cancelUnfinished(ctx, p.expired)
+	if err != nil {
+		return errors.Join(err, p.store.Delete(ctx, retirement))
+	}
 	// In this order, an interruption leaves no record without its data, and no pack without its retirement.
-	for _, names := range [][]string{recordNames, dataNames, packNames, index.retirements, {retirement}} {
+	for _, names := range [][]string{recordNames, dataNames, cancellations, packNames, index.retirements, {retirement}} {
 		deletions, ctx := errgroup.WithContext(ctx)
 		deletions.SetLimit(storeConcurrency)
 		for _, name := range names {

@@ -134,12 +134,13 @@ func (r *Repository) createIfAbsent(ctx context.Context, name string, pieces ...
 	return nil
 }
 
-var documentNamePattern = regexp.MustCompile(`^[a-z]+/(\d+-[a-z2-7]{10}|[a-z2-7]{26,})$`)
+var objectNamePattern = regexp.MustCompile(`^(backups/\d+-[a-z2-7]{10}|data/\d+-[a-z2-7]{10}/(catalog|manifest-\d+)|` +
+	`packs/[a-z2-7]{2}/[a-z2-7]{24,}-\d+|retirements/[a-z2-7]{26,}|temporary/[A-Z2-7]{26,})$`)
 
-// listDocuments lists the records or the retirements, without other programs' files such as .DS_Store.
+// listDocuments omits what a prune must not delete: other programs' files, and another repository inside directory.
 func (r *Repository) listDocuments(ctx context.Context, directory string) ([]objectstore.Object, error) {
 	objects, err := r.store.List(ctx, directory)
-	return slices.DeleteFunc(objects, func(object objectstore.Object) bool { return !documentNamePattern.MatchString(object.Name) }), err
+	return slices.DeleteFunc(objects, func(object objectstore.Object) bool { return !objectNamePattern.MatchString(object.Name) }), err
 }
 
 func (r *Repository) createDocument(ctx context.Context, name string, document any) error {

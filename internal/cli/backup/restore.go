@@ -67,6 +67,7 @@ type restoreRun struct {
 	cluster    Cluster
 	targetIDs  map[uint64]uint64
 	index      *bodyIndex
+	lost       lostBodies
 	meter      *meter
 	summary    RestoreSummary
 }
@@ -101,6 +102,9 @@ func (r *Repository) Restore(ctx context.Context, cluster Cluster, options Resto
 		return nil, err
 	}
 	defer run.index.close()
+	if err := run.findLostBodies(ctx); err != nil {
+		return nil, err
+	}
 	if err := run.restoreKeys(ctx, backup); err != nil {
 		return nil, err
 	}
@@ -204,14 +208,14 @@ func (r *restoreRun) planTenant(ctx context.Context, heads []head, listing clien
 		for err == nil && hasCurrent && current.Key < saved.Key {
 			current, err, hasCurrent = getNext()
 		}
-		switch {
+		switch isEqual := current.Key == saved.Key && hasSameContent(saved, &current); {
 		case err != nil:
 			return nil, err
 		case current.Key != saved.Key:
 			puts = append(puts, &plannedPut{head: saved, tenant: tenant})
-		case hasSameContent(saved, &current):
+		case isEqual && !r.lost.mayContain(current.Hash):
 			r.summary.UnchangedCount++
-		case r.IsOverwrite:
+		case isEqual || r.IsOverwrite:
 			puts = append(puts, &plannedPut{head: saved, tenant: tenant, replacedVersion: new(current.Version)})
 		default:
 			r.summary.KeptCount++
@@ -250,6 +254,10 @@ func (p *plannedPut) send(ctx context.Context) error {
 		ContentType: p.ContentType, Metadata: []byte(p.Metadata), ExpiresAt: p.ExpiresAt,
 		IfVersion: p.replacedVersion, IfAbsent: p.replacedVersion == nil,
 	})
+	if errors.Is(err, client.ErrPreconditionFailed) && p.replacedVersion != nil { // The listed version may have expired or been deleted.
+		p.replacedVersion = nil
+		return p.send(ctx)
+	}
 	return err
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/corvane/certkv/client"
+	"github.com/corvane/certkv/internal/cli/listedkey"
 	"github.com/corvane/certkv/internal/cli/pipeline"
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/wire"
@@ -41,9 +42,9 @@ type partRun struct {
 // scannedKey is a key on its way from the listing to the repository.
 type scannedKey struct {
 	head
-	tenant        *client.Client
-	listedVersion uint64
-	listedHash    body.Hash
+	tenant     *client.Client
+	listed     client.Entry
+	listedHash body.Hash
 
 	value                               []byte
 	hasValue, isAbsent, isTenantDeleted bool
@@ -54,7 +55,7 @@ type scannedKey struct {
 // Run copies one part of the backup that Start returned. After an interruption, another call lists the keys again
 // and copies only the values that the repository lacks.
 func (r *Repository) Run(ctx context.Context, cluster Cluster, id string, part int) (*Summary, error) {
-	backup, err := r.readBackup(ctx, id)
+	backup, err := r.readUncanceledBackup(ctx, id)
 	if err != nil {
 		return nil, err
 	}
@@ -80,6 +81,10 @@ func (r *Repository) Run(ctx context.Context, cluster Cluster, id string, part i
 	if err := cmp.Or(run.copyKeys(ctx, tenants), run.uploader.finish(), run.chunks.uploader.finish()); err != nil {
 		return nil, err
 	}
+	omittedTenants, err := run.confirmOmissions(ctx, tenants)
+	if err != nil {
+		return nil, err
+	}
 	if err := r.checkPacks(ctx, slices.Concat(run.index.listObjects(false), run.uploader.packs, run.chunks.uploader.packs)); err != nil {
 		return nil, err
 	}
@@ -88,13 +93,15 @@ func (r *Repository) Run(ctx context.Context, cluster Cluster, id string, part i
 		return nil, err
 	}
 	// Only a record that still exists has kept every prune from deleting what the manifest needs.
-	if backup, err = r.readBackup(ctx, id); err != nil {
+	if backup, err = r.readUncanceledBackup(ctx, id); err != nil {
 		return nil, err
 	}
 	if slices.Contains(backup.UnfinishedParts, part) {
 		return nil, fmt.Errorf("object %s was written, but the repository lacks it", backup.getManifestName(part))
 	}
-	return new(run.meter.buildSummary(id)), nil
+	summary := run.meter.buildSummary(id)
+	summary.OmittedTenants = omittedTenants
+	return &summary, nil
 }
 
 func (p *partRun) copyKeys(ctx context.Context, tenants []*wire.Tenant) error {
@@ -133,7 +140,7 @@ func (p *partRun) scanTenant(ctx context.Context, scanned *wire.Tenant, yield fu
 			continue
 		}
 		listed, err := convertEntry(scanned.Id, &entry)
-		if !yield(&scannedKey{head: listed, tenant: tenant, listedVersion: entry.Version, listedHash: listed.Hash}, err) {
+		if !yield(&scannedKey{head: listed, tenant: tenant, listed: entry, listedHash: listed.Hash}, err) {
 			return false
 		}
 	}
@@ -166,14 +173,14 @@ func (p *partRun) prepareFetch(ctx context.Context, key *scannedKey) pipeline.Jo
 
 // fetchValue replaces the head if the key has changed since the listing.
 func (k *scannedKey) fetchValue(ctx context.Context) error {
-	item, err := k.tenant.Get(ctx, k.Key, nil)
+	item, err := listedkey.GetItem(ctx, k.tenant, k.listed)
 	k.isAbsent, k.isTenantDeleted = errors.Is(err, client.ErrNotFound), hasErrorCode(err, codeTenantDeleted)
 	switch {
 	case k.isAbsent || k.isTenantDeleted:
 		return nil
 	case err != nil:
 		return fmt.Errorf("get key %q of tenant %016x: %w", k.Key, k.TenantID, err)
-	case item.Version != k.listedVersion || item.Hash != k.Hash.String():
+	case item.Version != k.listed.Version || item.Hash != k.Hash.String():
 		k.head, err = convertEntry(k.TenantID, &item.Entry)
 	}
 	k.value, k.hasValue = item.Value, true
