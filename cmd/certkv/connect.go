@@ -77,11 +77,11 @@ func show[Client, Result any](call *invocation[Client], addRows func(*display.Ta
 			return err
 		}
 		if call.isJSON {
-			return display.WriteJSON(call.command.OutOrStdout(), result)
+			return call.classifyOutputError(display.WriteJSON(call.command.OutOrStdout(), result))
 		}
 		table := display.NewTable(call.command.OutOrStdout())
 		addRows(table, result)
-		return table.Flush()
+		return call.classifyOutputError(table.Flush())
 	}
 }
 
@@ -91,10 +91,10 @@ func (i *invocation[Client]) confirm(err error, format string, values ...any) er
 		return err
 	}
 	if i.isJSON {
-		return display.WriteJSON(i.command.OutOrStdout(), struct{}{})
+		return i.classifyOutputError(display.WriteJSON(i.command.OutOrStdout(), struct{}{}))
 	}
 	_, err = fmt.Fprintln(i.command.OutOrStdout(), display.Escape(fmt.Sprintf(format, values...)))
-	return err
+	return i.classifyOutputError(err)
 }
 
 // selectIfChanged returns value if the named flag was given, and nil otherwise.

@@ -31,6 +31,11 @@ func (s *byteSize) Set(text string) error {
 	if err != nil || byteCount > math.MaxInt64 || strings.Contains(text, ",") {
 		return errors.New("expected a size such as 1048576, 64MiB or 2TB")
 	}
+	// Truncation would turn a size that lacks its unit, such as 0.5, into 0, which turns most options off.
+	unitBytes, _ := humanize.ParseBytes("1" + strings.TrimLeft(text, "0123456789."))
+	if strings.Contains(text, ".") && unitBytes == 1 || byteCount == 0 && strings.ContainsAny(text, "123456789") {
+		return errors.New("expected a whole number of bytes, or a size with a unit such as 0.5GiB")
+	}
 	*s = byteSize(byteCount)
 	return nil
 }

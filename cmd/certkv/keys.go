@@ -1,8 +1,8 @@
 package main
 
 import (
+	"cmp"
 	"errors"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -10,6 +10,7 @@ import (
 	"github.com/corvane/certkv/internal/cli/display"
 	"github.com/corvane/certkv/internal/cli/transfer"
 	"github.com/corvane/certkv/internal/platform/fileutil"
+	"github.com/corvane/certkv/internal/platform/interrupt"
 	"github.com/corvane/certkv/internal/platform/tuning"
 )
 
@@ -57,7 +58,8 @@ func readValue(call *tenantCall, path string) ([]byte, error) {
 	case len(call.arguments) == 2:
 		return []byte(call.arguments[1]), nil
 	case call.command.Flags().Changed("file") && path != "-":
-		return transfer.ReadValueFile(path)
+		value, err := transfer.ReadValueFile(path)
+		return value, cmp.Or(interrupt.CheckContext(call.ctx), err) // path may be a pipe.
 	case display.IsTerminal(input):
 		return nil, errors.New("no value: pass VALUE or --file, or redirect standard input")
 	}
@@ -79,7 +81,7 @@ func newGetCommand() *cobra.Command {
 			}
 			return err
 		case path != "" && path != "-":
-			return os.WriteFile(path, item.Value, 0o666)
+			return fileutil.ReplaceFile(path, item.Value)
 		}
 		return display.WriteValue(call.command.OutOrStdout(), item.Value)
 	})

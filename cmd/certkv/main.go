@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/signal"
 	"strings"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -16,12 +14,11 @@ import (
 	"github.com/corvane/certkv/internal/cli/display"
 	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
+	"github.com/corvane/certkv/internal/platform/interrupt"
 )
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	// After the first signal, a second one ends the process at once.
-	context.AfterFunc(ctx, stop)
+	ctx := interrupt.NewContext(context.Background())
 	if err := newRootCommand(os.Args[1:]).ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "certkv:", display.Escape(strings.Replace(err.Error(), context.Canceled.Error(), "interrupted", 1)))
 		os.Exit(getExitStatus(err))
@@ -33,7 +30,7 @@ func getExitStatus(err error) int {
 	switch {
 	case rpc.Classify(err).Code == rpc.CodeConflict:
 		return 6 // The units in deploy/ name it in RestartPreventExitStatus.
-	case errors.Is(err, client.ErrOutcomeUnknown):
+	case errors.Is(err, client.ErrOutcomeUnknown), errors.Is(err, errResultLost):
 		return 5
 	case errors.Is(err, client.ErrPreconditionFailed):
 		return 4
@@ -67,6 +64,7 @@ func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
 	root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
 	for _, command := range commands {
 		command.GroupID = title
+		makeIntegerFlagsDecimal(command)
 		root.AddCommand(command)
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"io"
 	"os"
 	"syscall"
+
+	"github.com/corvane/certkv/internal/platform/interrupt"
 )
 
 // Lock creates the file at path if needed and waits for an exclusive advisory lock on it, which ends with the process at the latest.
@@ -67,7 +69,7 @@ func NewCancelableReader(ctx context.Context, source io.Reader) io.Reader {
 	go func() {
 		defer stop()
 		_, err := io.Copy(writer, source)
-		writer.CloseWithError(cmp.Or(ctx.Err(), err))
+		writer.CloseWithError(cmp.Or(interrupt.CheckContext(ctx), err))
 	}()
 	return reader
 }
