@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 const checkpointInterval = time.Second
@@ -20,6 +22,9 @@ const checkpointInterval = time.Second
 type checkpoint struct {
 	FormatVersion int   `json:"format_version"`
 	FinishedCount int64 `json:"finished_count"`
+	// LastVersion is that of the last finished put, and HasGenerationChanged means that an earlier one had another generation.
+	LastVersion          uint64 `json:"last_version,string"`
+	HasGenerationChanged bool   `json:"has_generation_changed"`
 
 	path      string
 	savedAt   time.Time
@@ -39,12 +44,19 @@ func openCheckpoint(options ImportOptions, digest []byte) *checkpoint {
 	opened := &checkpoint{path: filepath.Join(directory, "import-"+options.computeFingerprint(digest)+".json"), savedAt: time.Now(), messages: options.Messages}
 	encoded, err := os.ReadFile(opened.path)
 	if options.IsRestart || err != nil || json.Unmarshal(encoded, opened) != nil || opened.FormatVersion != formatVersion {
-		opened.FormatVersion, opened.FinishedCount = formatVersion, 0
+		opened.FormatVersion, opened.FinishedCount, opened.LastVersion, opened.HasGenerationChanged = formatVersion, 0, 0, false
 	}
 	return opened
 }
 
-func (c *checkpoint) advance() {
+// advance takes version 0 for a record that was skipped.
+func (c *checkpoint) advance(version uint64) {
+	if version != 0 {
+		if c.LastVersion != 0 && c.LastVersion>>wire.GenerationNumberShift != version>>wire.GenerationNumberShift {
+			c.HasGenerationChanged = true
+		}
+		c.LastVersion = version
+	}
 	c.FinishedCount++
 	if time.Since(c.savedAt) >= checkpointInterval {
 		c.save()

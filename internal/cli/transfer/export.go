@@ -15,6 +15,7 @@ import (
 
 	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/internal/cli/display"
+	"github.com/corvane/certkv/internal/cli/listedkey"
 	"github.com/corvane/certkv/internal/cli/pipeline"
 	"github.com/corvane/certkv/internal/platform/buffer"
 	"github.com/corvane/certkv/internal/platform/fileutil"
@@ -179,7 +180,7 @@ func writeRecords(ctx context.Context, tenant *client.Client, output io.Writer, 
 		return tenant.List(ctx, client.ListOptions{Prefix: options.Prefix, StartAfter: startAfter})
 	})
 	prepare := func(entry client.Entry) pipeline.Job[exportLine] {
-		return pipeline.Job[exportLine]{SizeBytes: entry.Size, Run: func() (exportLine, error) { return fetchLine(ctx, tenant, entry.Key) }}
+		return pipeline.Job[exportLine]{SizeBytes: entry.Size, Run: func() (exportLine, error) { return fetchLine(ctx, tenant, entry) }}
 	}
 	for line, err := range pipeline.MapInOrder(ctx, entries, options.Concurrency, prepare) {
 		if err != nil {
@@ -214,13 +215,13 @@ func estimateKeyCount(ctx context.Context, tenant *client.Client, options Option
 	return int64(usage.KeyCount)
 }
 
-func fetchLine(ctx context.Context, tenant *client.Client, key string) (exportLine, error) {
-	item, err := tenant.Get(ctx, key, nil)
+func fetchLine(ctx context.Context, tenant *client.Client, listed client.Entry) (exportLine, error) {
+	item, err := listedkey.GetItem(ctx, tenant, listed)
 	if errors.Is(err, client.ErrNotFound) {
 		return exportLine{}, nil
 	}
 	if err != nil {
-		return exportLine{}, fmt.Errorf("get %.100q: %w", key, err)
+		return exportLine{}, fmt.Errorf("get %.100q: %w", listed.Key, err)
 	}
 	item.Version = 0
 	text, err := EncodeRecord(item)

@@ -1,18 +1,16 @@
 package transfer
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/internal/cli/pipeline"
-	"github.com/corvane/certkv/internal/cluster/body"
 )
 
 // ImportOptions describe an import. Path is a file, a directory, or "-" for Input.
@@ -23,8 +21,8 @@ type ImportOptions struct {
 	CheckpointDirectory string
 }
 
-// Import checks the whole input, and then puts its keys. If a key occurs twice, the later value wins.
-// If an import of the same content for the same tenant was interrupted, it skips those of its keys that are still stored.
+// Import checks the whole input, and then puts the last record of each key. If an import of the same content for the
+// same tenant was interrupted, it puts the remaining records and then verifies the finished ones.
 func Import(ctx context.Context, tenant *client.Client, options ImportOptions) (*Summary, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
@@ -34,145 +32,163 @@ func Import(ctx context.Context, tenant *client.Client, options ImportOptions) (
 		return nil, err
 	}
 	defer input.Close()
-	keyCount, digest, err := checkSource(ctx, input, options.Options)
+	run := &importRun{tenant: tenant, input: input, options: options.Options}
+	keyHashes, digest, err := checkSource(ctx, input, options.Options)
+	if err == nil {
+		run.lastIndexes, err = findLastRecords(ctx, input, keyHashes)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w; nothing was imported", err)
 	}
-	run := &importRun{tenant: tenant, checkpoint: openCheckpoint(options, digest), lastPuts: map[string]*putResult{}}
-	if run.checkpoint.FinishedCount > 0 {
-		fmt.Fprintf(options.Messages, "continuing an interrupted import after %d of %d keys; --restart starts from the beginning\n", run.checkpoint.FinishedCount, keyCount)
+	run.keyCount, run.checkpoint = int64(len(keyHashes)), openCheckpoint(options, digest)
+	resumedCount := run.checkpoint.FinishedCount
+	if resumedCount > 0 {
+		fmt.Fprintf(options.Messages, "continuing an interrupted import after %d of %d keys; --restart starts from the beginning\n", resumedCount, run.keyCount)
 	}
-	if err := run.putAll(ctx, input, options.Options, keyCount); err != nil {
+	// The puts come first, because their versions show whether the cluster has been restored.
+	err = run.processRecords(ctx, "importing", resumedCount, run.keyCount, run.putPair)
+	if err == nil && resumedCount > 0 {
+		err = run.processRecords(ctx, "verifying", 0, resumedCount, run.verifyPair)
+	}
+	if err != nil {
 		if run.checkpoint.FinishedCount == 0 {
 			return nil, err
 		}
 		run.checkpoint.save()
-		return nil, fmt.Errorf("%w; %d of %d keys are imported, and the same command continues from there", err, run.checkpoint.FinishedCount, keyCount)
+		return nil, fmt.Errorf("%w; %d of %d keys are imported, and the same command continues from there", err, run.checkpoint.FinishedCount, run.keyCount)
 	}
 	return &run.summary, run.checkpoint.remove()
 }
 
-func checkSource(ctx context.Context, input source, options Options) (keyCount int64, digest []byte, err error) {
+func checkSource(ctx context.Context, input source, options Options) (keyHashes []uint64, digest []byte, err error) {
 	bar := options.newProgressBar("checking", 0)
 	defer bar.Close()
 	hasher := xxhash.New()
-	for _, err := range input.readPairs(ctx, hasher, options.Messages) {
-		if err != nil {
-			return 0, nil, err
+	for next, err := range input.readPairs(ctx, hasher, options.Messages) {
+		if err == nil && next.path != "" {
+			var value []byte
+			value, err = ReadValueFile(next.path)
+			_, _ = hasher.Write(value) // a hash never fails
 		}
-		keyCount++
+		if err != nil {
+			return nil, nil, err
+		}
+		keyHashes = append(keyHashes, xxhash.Sum64String(next.key))
 		_ = bar.Add(1)
 	}
-	return keyCount, hasher.Sum(nil), nil
+	return keyHashes, hasher.Sum(nil), nil
 }
 
 type importRun struct {
-	tenant     *client.Client
-	checkpoint *checkpoint
-	summary    Summary
-	uploader   uploader
-	// lastPuts has the newest unfinished put of each key.
-	lastPuts map[string]*putResult
+	tenant      *client.Client
+	input       source
+	options     Options
+	keyCount    int64
+	lastIndexes map[string]int64 // from findLastRecords
+	checkpoint  *checkpoint
+	summary     Summary
+	uploader    uploader
 }
 
-type putResult struct {
-	pair      *pair
-	done      chan struct{}
-	err       error
-	isExpired bool
-	wasStored bool // by an interrupted run
+type recordOutcome int
+
+const (
+	outcomePut recordOutcome = iota
+	outcomeSuperseded
+	outcomeExpired
+	outcomeResumed
+	outcomeChanged
+)
+
+type recordResult struct {
+	outcome recordOutcome
+	version uint64 // of the put
+	pair    *pair
 }
 
-func (r *importRun) putAll(ctx context.Context, input source, options Options, keyCount int64) error {
-	bar := options.newProgressBar("importing", keyCount)
+type recordProcessor func(ctx context.Context, next *pair, value []byte) (recordResult, error)
+
+// processRecords calls process for each record from startIndex up to endIndex that is the last of its key.
+func (r *importRun) processRecords(ctx context.Context, description string, startIndex, endIndex int64, process recordProcessor) error {
+	bar := r.options.newProgressBar(description, endIndex-startIndex)
 	defer bar.Close()
-	// A put that was abandoned could commit after a later one of the same key, so those in flight run to their end.
-	putContext := context.WithoutCancel(ctx)
-	var startedCount, finishedCount int64
-	checkpointCount := r.checkpoint.FinishedCount
-	prepare := func(next *pair) pipeline.Job[*putResult] {
-		startedCount++
-		return r.preparePut(putContext, next, startedCount <= checkpointCount)
+	// A put that was abandoned could commit after a client's later one, so those in flight run to their end.
+	requestContext := context.WithoutCancel(ctx)
+	nextIndex, finishedCount := startIndex, startIndex
+	prepare := func(next *pair) pipeline.Job[recordResult] {
+		isSuperseded := r.lastIndexes[next.key] > nextIndex
+		nextIndex++
+		return pipeline.Job[recordResult]{SizeBytes: next.sizeBytes, Run: func() (recordResult, error) {
+			if isSuperseded {
+				return recordResult{outcome: outcomeSuperseded}, nil
+			}
+			return processRecord(requestContext, next, process)
+		}}
 	}
-	for result, err := range pipeline.MapInOrder(ctx, input.readPairs(ctx, io.Discard, io.Discard), options.Concurrency, prepare) {
+	for result, err := range pipeline.MapInOrder(ctx, r.readRecords(ctx, startIndex, endIndex), r.options.Concurrency, prepare) {
 		if err != nil {
 			return err
 		}
-		if r.lastPuts[result.pair.key] == result {
-			delete(r.lastPuts, result.pair.key)
-		}
-		switch {
-		case result.wasStored:
-			r.summary.ResumedCount++
-		case result.isExpired:
-			r.summary.ExpiredCount++
-		default:
-			r.summary.KeyCount++
-			r.summary.ValueBytes += result.pair.sizeBytes
-		}
-		if finishedCount++; finishedCount > checkpointCount {
-			r.checkpoint.advance()
+		r.countResult(result)
+		if finishedCount++; finishedCount > r.checkpoint.FinishedCount {
+			r.checkpoint.advance(result.version)
 		}
 		_ = bar.Add(1)
 	}
 	return nil
 }
 
-func (r *importRun) preparePut(ctx context.Context, next *pair, mayBeStored bool) pipeline.Job[*putResult] {
-	previous, result := r.lastPuts[next.key], &putResult{pair: next, done: make(chan struct{})}
-	r.lastPuts[next.key] = result
-	return pipeline.Job[*putResult]{SizeBytes: next.sizeBytes, Run: func() (*putResult, error) {
-		defer close(result.done)
-		if previous != nil {
-			<-previous.done
-			result.err = previous.err
+func (r *importRun) readRecords(ctx context.Context, startIndex, endIndex int64) iter.Seq2[*pair, error] {
+	return func(yield func(*pair, error) bool) {
+		var index int64
+		for next, err := range r.input.readPairs(ctx, io.Discard, io.Discard) {
+			isPastEnd := index == endIndex && endIndex < r.keyCount // A directory may have gained files since the check.
+			if isPastEnd || (err != nil || index >= startIndex) && !yield(next, err) {
+				return
+			}
+			index++
 		}
-		if result.err == nil {
-			result.err = r.putPair(ctx, result, mayBeStored)
-		}
-		return result, result.err
-	}}
+	}
 }
 
-func (r *importRun) putPair(ctx context.Context, result *putResult, mayBeStored bool) (err error) {
-	next, value := result.pair, result.pair.value
+func processRecord(ctx context.Context, next *pair, process recordProcessor) (result recordResult, err error) {
+	value := next.value
 	if next.path != "" {
 		value, err = ReadValueFile(next.path)
 	}
-	if err == nil && mayBeStored {
-		result.wasStored, err = r.isPairStored(ctx, next, value)
+	if err == nil {
+		result, err = process(ctx, next, value)
 	}
-	if err == nil && !result.wasStored {
-		err = r.uploader.putValue(ctx, r.tenant, next.key, value, &next.options)
+	if err != nil {
+		return result, fmt.Errorf("put %.100q: %w", next.key, err)
 	}
-	switch refusal, isRefused := errors.AsType[*client.Error](err); {
-	case isRefused && refusal.Code == "expires_at_invalid": // The cluster's clock decides, not that of this machine.
-		result.isExpired = true
-	case err != nil:
-		return fmt.Errorf("put %.100q: %w", next.key, err)
-	}
-	return nil
+	result.pair = next
+	return result, nil
 }
 
-// isPairStored verifies what a checkpoint claims. The files may have changed, or the cluster may be a restored one.
-func (r *importRun) isPairStored(ctx context.Context, next *pair, value []byte) (bool, error) {
-	stored, err := r.tenant.Head(ctx, next.key)
-	if errors.Is(err, client.ErrNotFound) {
-		return false, nil
-	} else if err != nil {
-		return false, err
+func (r *importRun) putPair(ctx context.Context, next *pair, value []byte) (recordResult, error) {
+	version, err := r.uploader.putValue(ctx, r.tenant, next.key, value, &next.options)
+	if refusal, isRefused := errors.AsType[*client.Error](err); isRefused && refusal.Code == "expires_at_invalid" {
+		return recordResult{outcome: outcomeExpired}, nil // The cluster's clock decides, not that of this machine.
 	}
-	return next.matchesEntry(stored, value), nil
+	return recordResult{outcome: outcomePut, version: version}, err
 }
 
-// matchesEntry reports whether stored has value and the pair's attributes.
-func (p *pair) matchesEntry(stored *client.Entry, value []byte) bool {
-	const defaultContentType = "application/octet-stream"
-	expected := p.options
-	hasExpiry := stored.ExpiresAt == expected.ExpiresAt
-	if expected.TTL > 0 {
-		hasExpiry = stored.ExpiresAt != 0
+func (r *importRun) countResult(result recordResult) {
+	const maxNamedKeyCount = 20
+	switch result.outcome {
+	case outcomePut:
+		r.summary.KeyCount++
+		r.summary.ValueBytes += result.pair.sizeBytes
+	case outcomeSuperseded:
+		r.summary.SupersededCount++
+	case outcomeExpired:
+		r.summary.ExpiredCount++
+	case outcomeResumed:
+		r.summary.ResumedCount++
+	case outcomeChanged:
+		if r.summary.ChangedCount++; r.summary.ChangedCount <= maxNamedKeyCount {
+			fmt.Fprintf(r.options.Messages, "key %.100q was changed or deleted after its import, or has expired; --restart puts it again\n", result.pair.key)
+		}
 	}
-	return hasExpiry && stored.Hash == body.Sum(value).String() && bytes.Equal(stored.Metadata, expected.Metadata) &&
-		cmp.Or(stored.ContentType, defaultContentType) == cmp.Or(expected.ContentType, defaultContentType)
 }

@@ -182,6 +182,6 @@ func (s *directorySource) describeFile(path string, entry fs.DirEntry, digest io
 	if err := next.checkLimits(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	fmt.Fprintf(digest, "%q %d %d\n", next.key, next.sizeBytes, information.ModTime().UnixNano())
+	fmt.Fprintf(digest, "%q %d\n", next.key, next.sizeBytes)
 	return next, nil
 }

@@ -68,6 +68,10 @@ type Summary struct {
 	ResumedCount int64 `json:"resumed_count"`
 	// ExpiredCount is the number of keys that an import skipped because their expiry had passed.
 	ExpiredCount int64 `json:"expired_count"`
+	// SupersededCount is the number of records that an import skipped because a later one has their key.
+	SupersededCount int64 `json:"superseded_count"`
+	// ChangedCount is the number of keys that an interrupted import had finished, and that now differ or are absent.
+	ChangedCount int64 `json:"changed_count"`
 }
 
 // AddSummary shows the result of a run.
@@ -79,5 +83,11 @@ func AddSummary(table *display.Table, summary *Summary) {
 	}
 	if summary.ExpiredCount > 0 {
 		table.AddRow("skipped as expired", summary.ExpiredCount)
+	}
+	if summary.SupersededCount > 0 {
+		table.AddRow("skipped as superseded", summary.SupersededCount)
+	}
+	if summary.ChangedCount > 0 {
+		table.AddRow("finished earlier, changed since", summary.ChangedCount)
 	}
 }

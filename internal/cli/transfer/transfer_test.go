@@ -25,6 +25,7 @@ import (
 
 	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 // fakeGateway keeps values in memory, and refuses requests for one key.
@@ -33,6 +34,7 @@ type fakeGateway struct {
 	values     map[string]string
 	refusedKey string
 	putCount   atomic.Int64
+	generation uint64
 }
 
 func startGateway(t *testing.T) (*fakeGateway, *client.Client) {
@@ -78,7 +80,7 @@ func (g *fakeGateway) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	case request.Method == http.MethodPut:
 		g.putCount.Add(1)
 		g.values[key] = string(value)
-		fmt.Fprint(writer, "{}")
+		fmt.Fprintf(writer, `{"version": "%d"}`, g.generation<<wire.GenerationNumberShift+1)
 	default:
 		writer.Header().Set("ETag", `"1"`)
 		writer.Header().Set("Content-Type", "application/octet-stream")
@@ -305,6 +307,7 @@ func TestImportContinuesOnlySameContent(t *testing.T) {
 		// As in a restored cluster. Puts beyond the checkpoint may have been in flight.
 		maps.DeleteFunc(gateway.values, func(key, _ string) bool { return key == "k010" || key >= "k060" })
 		gateway.values["k020"] = "older"
+		gateway.generation++
 		gateway.mutex.Unlock()
 		gateway.putCount.Store(0)
 		summary, err := importText(t, tenant, checkpointDirectory, buildNumberedRecords(step.recordCount))

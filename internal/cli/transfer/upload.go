@@ -22,19 +22,24 @@ const (
 // uploader avoids sending values that the tenant already stores. It is safe for concurrent use.
 type uploader struct{ missCount atomic.Int64 }
 
-func (u *uploader) putValue(ctx context.Context, tenant *client.Client, key string, value []byte, options *client.PutOptions) error {
+func (u *uploader) putValue(ctx context.Context, tenant *client.Client, key string, value []byte, options *client.PutOptions) (version uint64, err error) {
 	if len(value) >= minPutByHashSize && u.shouldProbe(len(value)) {
 		// Only a definite refusal permits the upload: after ErrOutcomeUnknown, both writes could take effect.
 		// ErrUnavailable includes a value whose copies are lost, which the upload restores.
-		_, err := tenant.PutByHash(ctx, key, body.Sum(value).String(), options)
-		if !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrUnavailable) {
+		result, err := tenant.PutByHash(ctx, key, body.Sum(value).String(), options)
+		if err == nil {
 			u.missCount.Store(0)
-			return err
+			return result.Version, nil
+		} else if !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrUnavailable) {
+			return 0, err
 		}
 		u.missCount.Add(1)
 	}
-	_, err := tenant.Put(ctx, key, value, options)
-	return err
+	entry, err := tenant.Put(ctx, key, value, options)
+	if err != nil {
+		return 0, err
+	}
+	return entry.Version, nil
 }
 
 func (u *uploader) shouldProbe(size int) bool {

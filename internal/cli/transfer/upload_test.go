@@ -32,7 +32,7 @@ func TestValueIsNotUploadedWhileAPutByHashMayTakeEffect(t *testing.T) {
 		tenant, err := client.New(client.Config{Endpoints: []string{gateway.URL}, Token: "token", RetryTimeout: time.Second})
 		require.NoError(t, err)
 		t.Cleanup(tenant.Close)
-		err = new(uploader).putValue(t.Context(), tenant, "key", make([]byte, minPutByHashSize), &client.PutOptions{})
+		_, err = new(uploader).putValue(t.Context(), tenant, "key", make([]byte, minPutByHashSize), &client.PutOptions{})
 		require.ErrorIs(t, err, client.ErrOutcomeUnknown, "status %d", retryStatus)
 		require.NotErrorIs(t, err, client.ErrInvalid, "status %d", retryStatus)
 		require.Zero(t, uploadCount.Load(), "status %d", retryStatus)
@@ -53,5 +53,6 @@ func TestValueWithoutCopiesIsUploaded(t *testing.T) {
 	tenant, err := client.New(client.Config{Endpoints: []string{gateway.URL}, Token: "token", RetryTimeout: time.Second})
 	require.NoError(t, err)
 	defer tenant.Close()
-	require.NoError(t, new(uploader).putValue(t.Context(), tenant, "key", make([]byte, minPutByHashSize), &client.PutOptions{}))
+	_, err = new(uploader).putValue(t.Context(), tenant, "key", make([]byte, minPutByHashSize), &client.PutOptions{})
+	require.NoError(t, err)
 }
