@@ -27,6 +27,9 @@ func (e *extensions) setMember(name string, value jsontext.Value) error {
 	if name == "source" && value.Kind() != '"' { // Any record may have a member of that name.
 		return nil
 	}
+	if target == nil && value.Kind() != 'n' {
+		return checkUnknownMember(name)
+	}
 	if target != nil && json.Unmarshal(value, target) != nil {
 		return fmt.Errorf("%q is %.40s, which has the wrong JSON type", name, []byte(value))
 	}
