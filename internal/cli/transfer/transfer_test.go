@@ -58,7 +58,7 @@ func (g *fakeGateway) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 		var page client.Page
 		for _, key := range slices.Sorted(maps.Keys(g.values)) {
 			if key > request.URL.Query().Get("start_after") {
-				page.Entries = append(page.Entries, client.Entry{Key: key, Hash: body.Sum([]byte(g.values[key])).String()})
+				page.Entries = append(page.Entries, client.Entry{Key: key, Version: 1, Size: int64(len(g.values[key])), Hash: body.Sum([]byte(g.values[key])).String()})
 			}
 		}
 		_ = json.NewEncoder(writer).Encode(page)
