@@ -8,9 +8,9 @@ import (
 	"time"
 
 	api "github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
-	"github.com/corvane/certkv/internal/control/scheduler"
 	"github.com/corvane/certkv/internal/platform/pace"
 )
 
@@ -41,11 +41,13 @@ func drainNode(c *call) (int, any, error) {
 		return 0, nil, root.Refuse(root.ReasonInvalid, "node %s is a gateway, which holds nothing to drain", node.Name)
 	}
 	if request.Enabled && !node.IsDraining {
-		if err := scheduler.CheckDrain(c.state.Map, node); err != nil {
+		if err := root.CheckDrain(c.state.Map, node); err != nil {
 			return 0, nil, err
 		}
 	}
-	return c.updateNodes(&root.UpdateNodes{NodeIds: []uint32{node.Id}, IsDraining: &request.Enabled})
+	// Concurrent drains each pass the check above, so the state machine repeats it.
+	isChecked := c.state.Map.HasFeatureLevel(release.FeatureLevel2)
+	return c.updateNodes(&root.UpdateNodes{NodeIds: []uint32{node.Id}, IsDraining: &request.Enabled, IsDrainChecked: isChecked})
 }
 
 func setMaintenance(c *call) (int, any, error) {

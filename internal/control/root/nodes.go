@@ -74,7 +74,11 @@ func (t *transaction) setNodeState(command *SetNodeState) error {
 
 func (t *transaction) updateNodes(command *UpdateNodes) error {
 	for _, nodeID := range command.NodeIds {
-		if _, err := t.getNode(nodeID); err != nil {
+		node, err := t.getNode(nodeID)
+		if err == nil && command.IsDrainChecked && command.GetIsDraining() && !node.IsDraining {
+			err = CheckDrain(t.Map, node)
+		}
+		if err != nil {
 			return err
 		}
 	}

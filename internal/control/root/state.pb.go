@@ -1084,8 +1084,10 @@ type UpdateNodes struct {
 	IsDraining      *bool                  `protobuf:"varint,2,opt,name=is_draining,json=isDraining,proto3,oneof" json:"is_draining,omitempty"`
 	IsInMaintenance *bool                  `protobuf:"varint,3,opt,name=is_in_maintenance,json=isInMaintenance,proto3,oneof" json:"is_in_maintenance,omitempty"`
 	CellId          *uint32                `protobuf:"varint,4,opt,name=cell_id,json=cellId,proto3,oneof" json:"cell_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The command is refused if it starts a drain that cannot finish.
+	IsDrainChecked bool `protobuf:"varint,50,opt,name=is_drain_checked,json=isDrainChecked,proto3" json:"is_drain_checked,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *UpdateNodes) Reset() {
@@ -1144,6 +1146,13 @@ func (x *UpdateNodes) GetCellId() uint32 {
 		return *x.CellId
 	}
 	return 0
+}
+
+func (x *UpdateNodes) GetIsDrainChecked() bool {
+	if x != nil {
+		return x.IsDrainChecked
+	}
+	return false
 }
 
 type RemoveNode struct {
@@ -2456,13 +2465,14 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\fSetNodeState\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12'\n" +
-	"\x05state\x18\x03 \x01(\x0e2\x11.certkv.NodeStateR\x05state\"\xcf\x01\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x11.certkv.NodeStateR\x05state\"\xf9\x01\n" +
 	"\vUpdateNodes\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12$\n" +
 	"\vis_draining\x18\x02 \x01(\bH\x00R\n" +
 	"isDraining\x88\x01\x01\x12/\n" +
 	"\x11is_in_maintenance\x18\x03 \x01(\bH\x01R\x0fisInMaintenance\x88\x01\x01\x12\x1c\n" +
-	"\acell_id\x18\x04 \x01(\rH\x02R\x06cellId\x88\x01\x01B\x0e\n" +
+	"\acell_id\x18\x04 \x01(\rH\x02R\x06cellId\x88\x01\x01\x12(\n" +
+	"\x10is_drain_checked\x182 \x01(\bR\x0eisDrainCheckedB\x0e\n" +
 	"\f_is_drainingB\x14\n" +
 	"\x12_is_in_maintenanceB\n" +
 	"\n" +

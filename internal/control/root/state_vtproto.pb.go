@@ -33,18 +33,27 @@ func (m *Header) CloneVT() *Header {
 	r.FenceEpoch = m.FenceEpoch
 	r.ClockMs = m.ClockMs
 	r.PrefixLength = m.PrefixLength
-	r.Settings = m.Settings.CloneVT()
 	r.TenantVersion = m.TenantVersion
 	r.FirstPlacementGroupCount = m.FirstPlacementGroupCount
 	r.FirstStorageNodeCount = m.FirstStorageNodeCount
 	r.LastTenantSerial = m.LastTenantSerial
 	r.MinGroupId = m.MinGroupId
-	r.History = m.History.CloneVT()
 	r.FeatureLevel = m.FeatureLevel
+	if rhs := m.Settings; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Settings }); ok {
+			r.Settings = vtpb.CloneVT()
+		} else {
+			r.Settings = proto.Clone(rhs).(*wirepb.Settings)
+		}
+	}
 	if rhs := m.AdminTokens; rhs != nil {
 		tmpContainer := make([]*wirepb.Token, len(rhs))
 		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *wirepb.Token }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*wirepb.Token)
+			}
 		}
 		r.AdminTokens = tmpContainer
 	}
@@ -52,6 +61,13 @@ func (m *Header) CloneVT() *Header {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.RequestIds = tmpContainer
+	}
+	if rhs := m.History; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.History }); ok {
+			r.History = vtpb.CloneVT()
+		} else {
+			r.History = proto.Clone(rhs).(*wirepb.History)
+		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -178,7 +194,13 @@ func (m *Command_RegisterNode) CloneVT() isCommand_Kind {
 		return (*Command_RegisterNode)(nil)
 	}
 	r := new(Command_RegisterNode)
-	r.RegisterNode = m.RegisterNode.CloneVT()
+	if rhs := m.RegisterNode; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Node }); ok {
+			r.RegisterNode = vtpb.CloneVT()
+		} else {
+			r.RegisterNode = proto.Clone(rhs).(*wirepb.Node)
+		}
+	}
 	return r
 }
 
@@ -223,7 +245,13 @@ func (m *Command_AdvanceEpoch) CloneVT() isCommand_Kind {
 		return (*Command_AdvanceEpoch)(nil)
 	}
 	r := new(Command_AdvanceEpoch)
-	r.AdvanceEpoch = m.AdvanceEpoch.CloneVT()
+	if rhs := m.AdvanceEpoch; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Empty }); ok {
+			r.AdvanceEpoch = vtpb.CloneVT()
+		} else {
+			r.AdvanceEpoch = proto.Clone(rhs).(*wirepb.Empty)
+		}
+	}
 	return r
 }
 
@@ -295,7 +323,13 @@ func (m *Command_DoublePlacementGroups) CloneVT() isCommand_Kind {
 		return (*Command_DoublePlacementGroups)(nil)
 	}
 	r := new(Command_DoublePlacementGroups)
-	r.DoublePlacementGroups = m.DoublePlacementGroups.CloneVT()
+	if rhs := m.DoublePlacementGroups; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Empty }); ok {
+			r.DoublePlacementGroups = vtpb.CloneVT()
+		} else {
+			r.DoublePlacementGroups = proto.Clone(rhs).(*wirepb.Empty)
+		}
+	}
 	return r
 }
 
@@ -349,7 +383,15 @@ func (m *Command_AdoptGroup) CloneVT() isCommand_Kind {
 		return (*Command_AdoptGroup)(nil)
 	}
 	r := new(Command_AdoptGroup)
-	r.AdoptGroup = m.AdoptGroup.CloneVT()
+	if rhs := m.AdoptGroup; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface {
+			CloneVT() *wirepb.ReplicaMembership
+		}); ok {
+			r.AdoptGroup = vtpb.CloneVT()
+		} else {
+			r.AdoptGroup = proto.Clone(rhs).(*wirepb.ReplicaMembership)
+		}
+	}
 	return r
 }
 
@@ -358,7 +400,13 @@ func (m *Command_CreateTenant) CloneVT() isCommand_Kind {
 		return (*Command_CreateTenant)(nil)
 	}
 	r := new(Command_CreateTenant)
-	r.CreateTenant = m.CreateTenant.CloneVT()
+	if rhs := m.CreateTenant; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Tenant }); ok {
+			r.CreateTenant = vtpb.CloneVT()
+		} else {
+			r.CreateTenant = proto.Clone(rhs).(*wirepb.Tenant)
+		}
+	}
 	return r
 }
 
@@ -421,7 +469,13 @@ func (m *Command_ConfirmHistory) CloneVT() isCommand_Kind {
 		return (*Command_ConfirmHistory)(nil)
 	}
 	r := new(Command_ConfirmHistory)
-	r.ConfirmHistory = m.ConfirmHistory.CloneVT()
+	if rhs := m.ConfirmHistory; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Empty }); ok {
+			r.ConfirmHistory = vtpb.CloneVT()
+		} else {
+			r.ConfirmHistory = proto.Clone(rhs).(*wirepb.Empty)
+		}
+	}
 	return r
 }
 
@@ -448,10 +502,22 @@ func (m *Initialize) CloneVT() *Initialize {
 		return (*Initialize)(nil)
 	}
 	r := new(Initialize)
-	r.Map = m.Map.CloneVT()
-	r.AdminToken = m.AdminToken.CloneVT()
 	r.PlacementGroupCount = m.PlacementGroupCount
 	r.StorageNodeCount = m.StorageNodeCount
+	if rhs := m.Map; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.MapDelta }); ok {
+			r.Map = vtpb.CloneVT()
+		} else {
+			r.Map = proto.Clone(rhs).(*wirepb.MapDelta)
+		}
+	}
+	if rhs := m.AdminToken; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Token }); ok {
+			r.AdminToken = vtpb.CloneVT()
+		} else {
+			r.AdminToken = proto.Clone(rhs).(*wirepb.Token)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -487,6 +553,7 @@ func (m *UpdateNodes) CloneVT() *UpdateNodes {
 		return (*UpdateNodes)(nil)
 	}
 	r := new(UpdateNodes)
+	r.IsDrainChecked = m.IsDrainChecked
 	if rhs := m.NodeIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -566,8 +633,14 @@ func (m *CheckHistory) CloneVT() *CheckHistory {
 	r := new(CheckHistory)
 	r.NodeId = m.NodeId
 	r.NodeName = m.NodeName
-	r.Point = m.Point.CloneVT()
 	r.HasBodies = m.HasBodies
+	if rhs := m.Point; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.HistoryPoint }); ok {
+			r.Point = vtpb.CloneVT()
+		} else {
+			r.Point = proto.Clone(rhs).(*wirepb.HistoryPoint)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -853,7 +926,11 @@ func (m *SaveMoveState) CloneVT() *SaveMoveState {
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*wirepb.Route, len(rhs))
 		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *wirepb.Route }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*wirepb.Route)
+			}
 		}
 		r.Routes = tmpContainer
 	}
@@ -930,7 +1007,13 @@ func (m *AddToken) CloneVT() *AddToken {
 	}
 	r := new(AddToken)
 	r.TenantId = m.TenantId
-	r.Token = m.Token.CloneVT()
+	if rhs := m.Token; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Token }); ok {
+			r.Token = vtpb.CloneVT()
+		} else {
+			r.Token = proto.Clone(rhs).(*wirepb.Token)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -984,13 +1067,19 @@ func (m *AddRequestCounts) CloneVT() *AddRequestCounts {
 		return (*AddRequestCounts)(nil)
 	}
 	r := new(AddRequestCounts)
-	r.Counts = m.Counts.CloneVT()
 	if rhs := m.ReportIds; rhs != nil {
 		tmpContainer := make([]*ReportID, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.ReportIds = tmpContainer
+	}
+	if rhs := m.Counts; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.RequestCounts }); ok {
+			r.Counts = vtpb.CloneVT()
+		} else {
+			r.Counts = proto.Clone(rhs).(*wirepb.RequestCounts)
+		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1027,7 +1116,11 @@ func (this *Header) EqualVT(that *Header) bool {
 	if this.PrefixLength != that.PrefixLength {
 		return false
 	}
-	if !this.Settings.EqualVT(that.Settings) {
+	if equal, ok := interface{}(this.Settings).(interface{ EqualVT(*wirepb.Settings) bool }); ok {
+		if !equal.EqualVT(that.Settings) {
+			return false
+		}
+	} else if !proto.Equal(this.Settings, that.Settings) {
 		return false
 	}
 	if this.TenantVersion != that.TenantVersion {
@@ -1045,7 +1138,11 @@ func (this *Header) EqualVT(that *Header) bool {
 			if q == nil {
 				q = &wirepb.Token{}
 			}
-			if !p.EqualVT(q) {
+			if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Token) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
 				return false
 			}
 		}
@@ -1068,7 +1165,11 @@ func (this *Header) EqualVT(that *Header) bool {
 	if this.LastTenantSerial != that.LastTenantSerial {
 		return false
 	}
-	if !this.History.EqualVT(that.History) {
+	if equal, ok := interface{}(this.History).(interface{ EqualVT(*wirepb.History) bool }); ok {
+		if !equal.EqualVT(that.History) {
+			return false
+		}
+	} else if !proto.Equal(this.History, that.History) {
 		return false
 	}
 	if this.MinGroupId != that.MinGroupId {
@@ -1269,7 +1370,11 @@ func (this *Command_RegisterNode) EqualVT(thatIface isCommand_Kind) bool {
 		if q == nil {
 			q = &wirepb.Node{}
 		}
-		if !p.EqualVT(q) {
+		if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Node) bool }); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
 			return false
 		}
 	}
@@ -1394,7 +1499,11 @@ func (this *Command_AdvanceEpoch) EqualVT(thatIface isCommand_Kind) bool {
 		if q == nil {
 			q = &wirepb.Empty{}
 		}
-		if !p.EqualVT(q) {
+		if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Empty) bool }); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
 			return false
 		}
 	}
@@ -1569,7 +1678,11 @@ func (this *Command_DoublePlacementGroups) EqualVT(thatIface isCommand_Kind) boo
 		if q == nil {
 			q = &wirepb.Empty{}
 		}
-		if !p.EqualVT(q) {
+		if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Empty) bool }); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
 			return false
 		}
 	}
@@ -1719,7 +1832,11 @@ func (this *Command_CreateTenant) EqualVT(thatIface isCommand_Kind) bool {
 		if q == nil {
 			q = &wirepb.Tenant{}
 		}
-		if !p.EqualVT(q) {
+		if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Tenant) bool }); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
 			return false
 		}
 	}
@@ -1844,7 +1961,13 @@ func (this *Command_AdoptGroup) EqualVT(thatIface isCommand_Kind) bool {
 		if q == nil {
 			q = &wirepb.ReplicaMembership{}
 		}
-		if !p.EqualVT(q) {
+		if equal, ok := interface{}(p).(interface {
+			EqualVT(*wirepb.ReplicaMembership) bool
+		}); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
 			return false
 		}
 	}
@@ -1894,7 +2017,11 @@ func (this *Command_ConfirmHistory) EqualVT(thatIface isCommand_Kind) bool {
 		if q == nil {
 			q = &wirepb.Empty{}
 		}
-		if !p.EqualVT(q) {
+		if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Empty) bool }); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
 			return false
 		}
 	}
@@ -1999,10 +2126,18 @@ func (this *Initialize) EqualVT(that *Initialize) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if !this.Map.EqualVT(that.Map) {
+	if equal, ok := interface{}(this.Map).(interface{ EqualVT(*wirepb.MapDelta) bool }); ok {
+		if !equal.EqualVT(that.Map) {
+			return false
+		}
+	} else if !proto.Equal(this.Map, that.Map) {
 		return false
 	}
-	if !this.AdminToken.EqualVT(that.AdminToken) {
+	if equal, ok := interface{}(this.AdminToken).(interface{ EqualVT(*wirepb.Token) bool }); ok {
+		if !equal.EqualVT(that.AdminToken) {
+			return false
+		}
+	} else if !proto.Equal(this.AdminToken, that.AdminToken) {
 		return false
 	}
 	if this.PlacementGroupCount != that.PlacementGroupCount {
@@ -2068,6 +2203,9 @@ func (this *UpdateNodes) EqualVT(that *UpdateNodes) bool {
 		return false
 	}
 	if p, q := this.CellId, that.CellId; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.IsDrainChecked != that.IsDrainChecked {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2148,7 +2286,11 @@ func (this *CheckHistory) EqualVT(that *CheckHistory) bool {
 	if this.NodeName != that.NodeName {
 		return false
 	}
-	if !this.Point.EqualVT(that.Point) {
+	if equal, ok := interface{}(this.Point).(interface{ EqualVT(*wirepb.HistoryPoint) bool }); ok {
+		if !equal.EqualVT(that.Point) {
+			return false
+		}
+	} else if !proto.Equal(this.Point, that.Point) {
 		return false
 	}
 	if this.HasBodies != that.HasBodies {
@@ -2513,7 +2655,11 @@ func (this *SaveMoveState) EqualVT(that *SaveMoveState) bool {
 			if q == nil {
 				q = &wirepb.Route{}
 			}
-			if !p.EqualVT(q) {
+			if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Route) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
 				return false
 			}
 		}
@@ -2599,7 +2745,11 @@ func (this *AddToken) EqualVT(that *AddToken) bool {
 	if this.TenantId != that.TenantId {
 		return false
 	}
-	if !this.Token.EqualVT(that.Token) {
+	if equal, ok := interface{}(this.Token).(interface{ EqualVT(*wirepb.Token) bool }); ok {
+		if !equal.EqualVT(that.Token) {
+			return false
+		}
+	} else if !proto.Equal(this.Token, that.Token) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2682,7 +2832,13 @@ func (this *AddRequestCounts) EqualVT(that *AddRequestCounts) bool {
 			}
 		}
 	}
-	if !this.Counts.EqualVT(that.Counts) {
+	if equal, ok := interface{}(this.Counts).(interface {
+		EqualVT(*wirepb.RequestCounts) bool
+	}); ok {
+		if !equal.EqualVT(that.Counts) {
+			return false
+		}
+	} else if !proto.Equal(this.Counts, that.Counts) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2740,12 +2896,24 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xc0
 	}
 	if m.History != nil {
-		size, err := m.History.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.History).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.History)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -2777,12 +2945,24 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.AdminTokens) > 0 {
 		for iNdEx := len(m.AdminTokens) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.AdminTokens[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
+			if vtmsg, ok := interface{}(m.AdminTokens[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.AdminTokens[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x4a
 		}
@@ -2793,12 +2973,24 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x40
 	}
 	if m.Settings != nil {
-		size, err := m.Settings.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.Settings).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Settings)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x3a
 	}
@@ -3120,12 +3312,24 @@ func (m *Command_RegisterNode) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_RegisterNode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.RegisterNode != nil {
-		size, err := m.RegisterNode.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.RegisterNode).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.RegisterNode)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1a
 	} else {
@@ -3235,12 +3439,24 @@ func (m *Command_AdvanceEpoch) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_AdvanceEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.AdvanceEpoch != nil {
-		size, err := m.AdvanceEpoch.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.AdvanceEpoch).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.AdvanceEpoch)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x42
 	} else {
@@ -3396,12 +3612,24 @@ func (m *Command_DoublePlacementGroups) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_DoublePlacementGroups) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.DoublePlacementGroups != nil {
-		size, err := m.DoublePlacementGroups.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.DoublePlacementGroups).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.DoublePlacementGroups)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x7a
 	} else {
@@ -3554,12 +3782,24 @@ func (m *Command_CreateTenant) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_CreateTenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.CreateTenant != nil {
-		size, err := m.CreateTenant.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.CreateTenant).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.CreateTenant)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -3689,12 +3929,24 @@ func (m *Command_AdoptGroup) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_AdoptGroup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.AdoptGroup != nil {
-		size, err := m.AdoptGroup.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.AdoptGroup).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.AdoptGroup)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -3743,12 +3995,24 @@ func (m *Command_ConfirmHistory) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_ConfirmHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.ConfirmHistory != nil {
-		size, err := m.ConfirmHistory.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.ConfirmHistory).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.ConfirmHistory)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -3898,22 +4162,46 @@ func (m *Initialize) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x18
 	}
 	if m.AdminToken != nil {
-		size, err := m.AdminToken.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.AdminToken).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.AdminToken)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x12
 	}
 	if m.Map != nil {
-		size, err := m.Map.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.Map).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Map)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -3998,6 +4286,18 @@ func (m *UpdateNodes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDrainChecked {
+		i--
+		if m.IsDrainChecked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.CellId != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.CellId))
@@ -4209,12 +4509,24 @@ func (m *CheckHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x20
 	}
 	if m.Point != nil {
-		size, err := m.Point.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.Point).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Point)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -4911,12 +5223,24 @@ func (m *SaveMoveState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Routes) > 0 {
 		for iNdEx := len(m.Routes) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Routes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
+			if vtmsg, ok := interface{}(m.Routes[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Routes[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x1a
 		}
@@ -5092,12 +5416,24 @@ func (m *AddToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if m.Token != nil {
-		size, err := m.Token.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.Token).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Token)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -5236,12 +5572,24 @@ func (m *AddRequestCounts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if m.Counts != nil {
-		size, err := m.Counts.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.Counts).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Counts)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -5285,7 +5633,13 @@ func (m *Header) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PrefixLength))
 	}
 	if m.Settings != nil {
-		l = m.Settings.SizeVT()
+		if size, ok := interface{}(m.Settings).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Settings)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.TenantVersion != 0 {
@@ -5293,7 +5647,13 @@ func (m *Header) SizeVT() (n int) {
 	}
 	if len(m.AdminTokens) > 0 {
 		for _, e := range m.AdminTokens {
-			l = e.SizeVT()
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -5310,7 +5670,13 @@ func (m *Header) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastTenantSerial))
 	}
 	if m.History != nil {
-		l = m.History.SizeVT()
+		if size, ok := interface{}(m.History).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.History)
+		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.MinGroupId != 0 {
@@ -5436,7 +5802,13 @@ func (m *Command_RegisterNode) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.RegisterNode != nil {
-		l = m.RegisterNode.SizeVT()
+		if size, ok := interface{}(m.RegisterNode).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.RegisterNode)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 2
@@ -5506,7 +5878,13 @@ func (m *Command_AdvanceEpoch) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.AdvanceEpoch != nil {
-		l = m.AdvanceEpoch.SizeVT()
+		if size, ok := interface{}(m.AdvanceEpoch).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.AdvanceEpoch)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 2
@@ -5604,7 +5982,13 @@ func (m *Command_DoublePlacementGroups) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.DoublePlacementGroups != nil {
-		l = m.DoublePlacementGroups.SizeVT()
+		if size, ok := interface{}(m.DoublePlacementGroups).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.DoublePlacementGroups)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 2
@@ -5688,7 +6072,13 @@ func (m *Command_CreateTenant) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.CreateTenant != nil {
-		l = m.CreateTenant.SizeVT()
+		if size, ok := interface{}(m.CreateTenant).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.CreateTenant)
+		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -5758,7 +6148,13 @@ func (m *Command_AdoptGroup) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.AdoptGroup != nil {
-		l = m.AdoptGroup.SizeVT()
+		if size, ok := interface{}(m.AdoptGroup).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.AdoptGroup)
+		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -5786,7 +6182,13 @@ func (m *Command_ConfirmHistory) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.ConfirmHistory != nil {
-		l = m.ConfirmHistory.SizeVT()
+		if size, ok := interface{}(m.ConfirmHistory).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.ConfirmHistory)
+		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -5851,11 +6253,23 @@ func (m *Initialize) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Map != nil {
-		l = m.Map.SizeVT()
+		if size, ok := interface{}(m.Map).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Map)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.AdminToken != nil {
-		l = m.AdminToken.SizeVT()
+		if size, ok := interface{}(m.AdminToken).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.AdminToken)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.PlacementGroupCount != 0 {
@@ -5908,6 +6322,9 @@ func (m *UpdateNodes) SizeVT() (n int) {
 	}
 	if m.CellId != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.CellId))
+	}
+	if m.IsDrainChecked {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5967,7 +6384,13 @@ func (m *CheckHistory) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Point != nil {
-		l = m.Point.SizeVT()
+		if size, ok := interface{}(m.Point).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Point)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.HasBodies {
@@ -6222,7 +6645,13 @@ func (m *SaveMoveState) SizeVT() (n int) {
 	}
 	if len(m.Routes) > 0 {
 		for _, e := range m.Routes {
-			l = e.SizeVT()
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -6289,7 +6718,13 @@ func (m *AddToken) SizeVT() (n int) {
 		n += 9
 	}
 	if m.Token != nil {
-		l = m.Token.SizeVT()
+		if size, ok := interface{}(m.Token).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Token)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -6345,7 +6780,13 @@ func (m *AddRequestCounts) SizeVT() (n int) {
 		}
 	}
 	if m.Counts != nil {
-		l = m.Counts.SizeVT()
+		if size, ok := interface{}(m.Counts).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Counts)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -6535,8 +6976,16 @@ func (m *Header) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Settings == nil {
 				m.Settings = &wirepb.Settings{}
 			}
-			if err := m.Settings.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Settings).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Settings); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 8:
@@ -6588,8 +7037,16 @@ func (m *Header) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.AdminTokens = append(m.AdminTokens, &wirepb.Token{})
-			if err := m.AdminTokens[len(m.AdminTokens)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.AdminTokens[len(m.AdminTokens)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.AdminTokens[len(m.AdminTokens)-1]); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 10:
@@ -6733,8 +7190,16 @@ func (m *Header) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.History == nil {
 				m.History = &wirepb.History{}
 			}
-			if err := m.History.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.History).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.History); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 24:
@@ -7474,13 +7939,29 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_RegisterNode); ok {
-				if err := oneof.RegisterNode.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(oneof.RegisterNode).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.RegisterNode); err != nil {
+						return err
+					}
 				}
 			} else {
 				v := &wirepb.Node{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
 				}
 				m.Kind = &Command_RegisterNode{RegisterNode: v}
 			}
@@ -7679,13 +8160,29 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_AdvanceEpoch); ok {
-				if err := oneof.AdvanceEpoch.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(oneof.AdvanceEpoch).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.AdvanceEpoch); err != nil {
+						return err
+					}
 				}
 			} else {
 				v := &wirepb.Empty{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
 				}
 				m.Kind = &Command_AdvanceEpoch{AdvanceEpoch: v}
 			}
@@ -7966,13 +8463,29 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_DoublePlacementGroups); ok {
-				if err := oneof.DoublePlacementGroups.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(oneof.DoublePlacementGroups).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.DoublePlacementGroups); err != nil {
+						return err
+					}
 				}
 			} else {
 				v := &wirepb.Empty{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
 				}
 				m.Kind = &Command_DoublePlacementGroups{DoublePlacementGroups: v}
 			}
@@ -8212,13 +8725,29 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_CreateTenant); ok {
-				if err := oneof.CreateTenant.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(oneof.CreateTenant).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.CreateTenant); err != nil {
+						return err
+					}
 				}
 			} else {
 				v := &wirepb.Tenant{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
 				}
 				m.Kind = &Command_CreateTenant{CreateTenant: v}
 			}
@@ -8417,13 +8946,29 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_AdoptGroup); ok {
-				if err := oneof.AdoptGroup.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(oneof.AdoptGroup).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.AdoptGroup); err != nil {
+						return err
+					}
 				}
 			} else {
 				v := &wirepb.ReplicaMembership{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
 				}
 				m.Kind = &Command_AdoptGroup{AdoptGroup: v}
 			}
@@ -8499,13 +9044,29 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_ConfirmHistory); ok {
-				if err := oneof.ConfirmHistory.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(oneof.ConfirmHistory).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.ConfirmHistory); err != nil {
+						return err
+					}
 				}
 			} else {
 				v := &wirepb.Empty{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
 				}
 				m.Kind = &Command_ConfirmHistory{ConfirmHistory: v}
 			}
@@ -8744,8 +9305,16 @@ func (m *Initialize) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Map == nil {
 				m.Map = &wirepb.MapDelta{}
 			}
-			if err := m.Map.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Map).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Map); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 2:
@@ -8780,8 +9349,16 @@ func (m *Initialize) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.AdminToken == nil {
 				m.AdminToken = &wirepb.Token{}
 			}
-			if err := m.AdminToken.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.AdminToken).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.AdminToken); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 3:
@@ -9126,6 +9703,26 @@ func (m *UpdateNodes) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.CellId = &v
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDrainChecked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDrainChecked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9577,8 +10174,16 @@ func (m *CheckHistory) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Point == nil {
 				m.Point = &wirepb.HistoryPoint{}
 			}
-			if err := m.Point.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Point).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Point); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 4:
@@ -11430,8 +12035,16 @@ func (m *SaveMoveState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Routes = append(m.Routes, &wirepb.Route{})
-			if err := m.Routes[len(m.Routes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Routes[len(m.Routes)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Routes[len(m.Routes)-1]); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:
@@ -11861,8 +12474,16 @@ func (m *AddToken) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Token == nil {
 				m.Token = &wirepb.Token{}
 			}
-			if err := m.Token.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Token).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Token); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:
@@ -12198,8 +12819,16 @@ func (m *AddRequestCounts) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Counts == nil {
 				m.Counts = &wirepb.RequestCounts{}
 			}
-			if err := m.Counts.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Counts).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Counts); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:
@@ -12407,8 +13036,16 @@ func (m *Header) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if m.Settings == nil {
 				m.Settings = &wirepb.Settings{}
 			}
-			if err := m.Settings.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Settings).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Settings); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 8:
@@ -12460,8 +13097,16 @@ func (m *Header) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.AdminTokens = append(m.AdminTokens, &wirepb.Token{})
-			if err := m.AdminTokens[len(m.AdminTokens)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.AdminTokens[len(m.AdminTokens)-1]).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.AdminTokens[len(m.AdminTokens)-1]); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 10:
@@ -12605,8 +13250,16 @@ func (m *Header) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if m.History == nil {
 				m.History = &wirepb.History{}
 			}
-			if err := m.History.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.History).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.History); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 24:
@@ -13343,13 +13996,29 @@ func (m *Command) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_RegisterNode); ok {
-				if err := oneof.RegisterNode.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(oneof.RegisterNode).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.RegisterNode); err != nil {
+						return err
+					}
 				}
 			} else {
 				v := &wirepb.Node{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
 				}
 				m.Kind = &Command_RegisterNode{RegisterNode: v}
 			}
@@ -13548,13 +14217,29 @@ func (m *Command) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_AdvanceEpoch); ok {
-				if err := oneof.AdvanceEpoch.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(oneof.AdvanceEpoch).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.AdvanceEpoch); err != nil {
+						return err
+					}
 				}
 			} else {
 				v := &wirepb.Empty{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
 				}
 				m.Kind = &Command_AdvanceEpoch{AdvanceEpoch: v}
 			}
@@ -13835,13 +14520,29 @@ func (m *Command) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_DoublePlacementGroups); ok {
-				if err := oneof.DoublePlacementGroups.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(oneof.DoublePlacementGroups).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.DoublePlacementGroups); err != nil {
+						return err
+					}
 				}
 			} else {
 				v := &wirepb.Empty{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
 				}
 				m.Kind = &Command_DoublePlacementGroups{DoublePlacementGroups: v}
 			}
@@ -14081,13 +14782,29 @@ func (m *Command) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_CreateTenant); ok {
-				if err := oneof.CreateTenant.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(oneof.CreateTenant).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.CreateTenant); err != nil {
+						return err
+					}
 				}
 			} else {
 				v := &wirepb.Tenant{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
 				}
 				m.Kind = &Command_CreateTenant{CreateTenant: v}
 			}
@@ -14286,13 +15003,29 @@ func (m *Command) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_AdoptGroup); ok {
-				if err := oneof.AdoptGroup.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(oneof.AdoptGroup).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.AdoptGroup); err != nil {
+						return err
+					}
 				}
 			} else {
 				v := &wirepb.ReplicaMembership{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
 				}
 				m.Kind = &Command_AdoptGroup{AdoptGroup: v}
 			}
@@ -14368,13 +15101,29 @@ func (m *Command) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_ConfirmHistory); ok {
-				if err := oneof.ConfirmHistory.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(oneof.ConfirmHistory).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.ConfirmHistory); err != nil {
+						return err
+					}
 				}
 			} else {
 				v := &wirepb.Empty{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
 				}
 				m.Kind = &Command_ConfirmHistory{ConfirmHistory: v}
 			}
@@ -14613,8 +15362,16 @@ func (m *Initialize) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if m.Map == nil {
 				m.Map = &wirepb.MapDelta{}
 			}
-			if err := m.Map.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Map).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Map); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 2:
@@ -14649,8 +15406,16 @@ func (m *Initialize) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if m.AdminToken == nil {
 				m.AdminToken = &wirepb.Token{}
 			}
-			if err := m.AdminToken.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.AdminToken).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.AdminToken); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 3:
@@ -14995,6 +15760,26 @@ func (m *UpdateNodes) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.CellId = &v
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDrainChecked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDrainChecked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15450,8 +16235,16 @@ func (m *CheckHistory) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if m.Point == nil {
 				m.Point = &wirepb.HistoryPoint{}
 			}
-			if err := m.Point.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Point).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Point); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 4:
@@ -17300,8 +18093,16 @@ func (m *SaveMoveState) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Routes = append(m.Routes, &wirepb.Route{})
-			if err := m.Routes[len(m.Routes)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Routes[len(m.Routes)-1]).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Routes[len(m.Routes)-1]); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:
@@ -17735,8 +18536,16 @@ func (m *AddToken) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if m.Token == nil {
 				m.Token = &wirepb.Token{}
 			}
-			if err := m.Token.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Token).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Token); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:
@@ -18076,8 +18885,16 @@ func (m *AddRequestCounts) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error 
 			if m.Counts == nil {
 				m.Counts = &wirepb.RequestCounts{}
 			}
-			if err := m.Counts.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Counts).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Counts); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:

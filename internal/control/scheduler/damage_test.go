@@ -10,10 +10,6 @@ import (
 	"github.com/corvane/certkv/internal/control/root"
 )
 
-func (s *simulation) startGateway() *simulatedNode {
-	return s.addNode(&wire.Node{Id: firstStorageID - 1, Role: wire.Role_ROLE_GATEWAY})
-}
-
 func TestFailedWriteOutlastsASecondFault(t *testing.T) {
 	for name, injectFault := range map[string]func(*simulation, *simulatedNode){
 		"election": func(s *simulation, _ *simulatedNode) { s.electLeader() },
@@ -25,7 +21,7 @@ func TestFailedWriteOutlastsASecondFault(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSimulation(t, smallShape)
-			gateway, group := s.startGateway(), s.state.Map.PlacementGroups[7]
+			gateway, group := s.addGateway(200), s.state.Map.PlacementGroups[7]
 			s.now = s.now.Add(time.Millisecond)
 			epoch := s.state.Map.Epoch
 			gateway.damagedPrefix, gateway.damagedNodeIDs = []uint32{group.Prefix}, group.Members[2:]
@@ -39,7 +35,7 @@ func TestFailedWriteOutlastsASecondFault(t *testing.T) {
 
 func TestGatewayThatEndsWithoutAFinalHeartbeatDegradesEveryGroup(t *testing.T) {
 	s := newSimulation(t, smallShape)
-	gateway := s.startGateway()
+	gateway := s.addGateway(200)
 	s.scheduler.HandleHeartbeat(s.state, gateway.record.Id, &wire.HeartbeatRequest{Incarnation: gateway.record.Incarnation}, s.now)
 	s.scheduler.RecordFinalHeartbeat(gateway.record.Id, gateway.record.Incarnation)
 	s.restart(gateway)

@@ -13,7 +13,7 @@ import (
 
 func TestReportAgeIncludesStallsDelaysAndPendingWrites(t *testing.T) {
 	s := newSimulation(t, smallShape)
-	gateway := s.startGateway()
+	gateway := s.addGateway(200)
 	getAge := func() *admin.Duration {
 		nodes := s.getStatus().Nodes
 		return nodes[slices.IndexFunc(nodes, func(node admin.Node) bool { return node.Name == gateway.record.Name })].ReportAge

@@ -2,7 +2,6 @@ package scheduler
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/corvane/certkv/client/admin"
@@ -34,7 +33,7 @@ func (s *Scheduler) BuildStatus(state *root.State, now time.Time) *admin.Status 
 			continue
 		}
 		status.Nodes = append(status.Nodes, admin.Node{
-			Name: node.Name, Role: getRoleName(node.Role), Domain: node.Domain, Address: node.Address, State: s.getStateName(node),
+			Name: node.Name, Role: root.GetRoleName(node.Role), Domain: node.Domain, Address: node.Address, State: s.getStateName(node),
 			BodyCount: node.storage.GetBodyCount(), BodyBytes: node.storage.GetBodyBytes(), DiskBytes: node.storage.GetDiskBytes(),
 			FreeBytes: node.storage.GetFreeBytes(), CapacityBytes: node.CapacityBytes, IsDiskFailed: node.storage.GetIsDiskFailed(),
 			IsDraining: node.IsDraining, IsInMaintenance: node.IsInMaintenance, Problems: node.listProblems(),
@@ -112,10 +111,6 @@ func addRates(status *admin.Status, node *observedNode) {
 	traffic.ErrorsPerSecond += node.gateway.GetErrorsPerSecond()
 	traffic.ReadP99Seconds = max(traffic.ReadP99Seconds, node.gateway.GetReadP99Seconds())
 	traffic.WriteP99Seconds = max(traffic.WriteP99Seconds, node.gateway.GetWriteP99Seconds())
-}
-
-func getRoleName(role wire.Role) string {
-	return strings.ToLower(strings.TrimPrefix(role.String(), "ROLE_"))
 }
 
 func (s *Scheduler) getStateName(node *observedNode) string {

@@ -1,12 +1,12 @@
-package scheduler
+package root
 
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/wire"
-	"github.com/corvane/certkv/internal/control/root"
 )
 
 // CheckDrain refuses a drain that cannot finish, because the other nodes of that role span too few
@@ -19,8 +19,8 @@ func CheckDrain(current *clustermap.Map, drained *wire.Node) error {
 		}
 	}
 	if requiredCount := countRequiredDomains(current, drained); len(domains) < requiredCount {
-		role := getRoleName(drained.Role)
-		return root.Refuse(root.ReasonConflict, "without %s, %s nodes remain in the domains %v; expected %d domains, so add a %s node first",
+		role := GetRoleName(drained.Role)
+		return Refuse(ReasonConflict, "without %s, %s nodes remain in the domains %v; expected %d domains, so add a %s node first",
 			drained.Name, role, slices.Sorted(maps.Keys(domains)), requiredCount, role)
 	}
 	return nil
@@ -32,9 +32,14 @@ func countRequiredDomains(current *clustermap.Map, node *wire.Node) (count int) 
 		return clustermap.CopyCount
 	}
 	for _, group := range current.Groups {
-		if slices.Contains(root.ListReplicaNodes(group.Voters), node.Id) {
+		if slices.Contains(ListReplicaNodes(group.Voters), node.Id) {
 			count = max(count, len(group.Voters))
 		}
 	}
 	return count
+}
+
+// GetRoleName returns the name of role in the admin API.
+func GetRoleName(role wire.Role) string {
+	return strings.ToLower(strings.TrimPrefix(role.String(), "ROLE_"))
 }
