@@ -51,14 +51,21 @@ func (c *call) findKeys(bodies scheduler.Bodies) (keys []api.MissingKey, isTrunc
 	for _, response := range responses {
 		for index, indexKey := range response.GetKeys() {
 			tenantID, key := wire.SplitIndexKey(indexKey)
-			tenant := cmp.Or(c.state.Tenants.FindByID(tenantID).GetName(), fmt.Sprintf("%016x", tenantID)) // A purged tenant has no name.
-			keys = append(keys, api.MissingKey{Tenant: tenant, Key: string(key), Hash: hex.EncodeToString(response.Hashes[index])})
+			keys = append(keys, api.MissingKey{Tenant: formatKeyOwner(tenantID, c.state.Tenants.FindByID(tenantID)), Key: string(key), Hash: hex.EncodeToString(response.Hashes[index])})
 		}
 	}
 	slices.SortFunc(keys, func(a, b api.MissingKey) int {
 		return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Key, b.Key))
 	})
 	return keys[:min(len(keys), maxMissingKeys)], isTruncated || err != nil || len(keys) >= maxMissingKeys
+}
+
+// formatKeyOwner returns the id of a deleted or purged tenant, because another tenant may have its name.
+func formatKeyOwner(tenantID uint64, tenant *wire.Tenant) string {
+	if tenant == nil || tenant.State != wire.TenantState_TENANT_STATE_ACTIVE {
+		return fmt.Sprintf("%016x", tenantID)
+	}
+	return tenant.Name
 }
 
 func reconcileAll(c *call) (int, any, error) {
