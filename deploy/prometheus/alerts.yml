@@ -1,4 +1,5 @@
 # Only the root leader exports the cluster-wide metrics. max() keeps an alert's identity when the leader changes.
+# Without that leader, the expression after `or` takes over, from the metrics of the other nodes.
 groups:
   - name: certkv-data
     rules:
@@ -10,7 +11,7 @@ groups:
           summary: "{{ $value }} referenced bodies are on no reachable node."
           action: "Bring back the storage nodes that are down, with their disks. certkv missing lists the keys."
       - alert: CertkvProblemsReported
-        expr: max(certkv_cluster_problems) > 0
+        expr: (max(certkv_cluster_problems) or sum(certkv_node_problems)) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -84,10 +85,10 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "No control node reports leading the root group. Cluster-wide alerts cannot fire meanwhile."
+          summary: "No control node reports leading the root group. Repair waits, and the state of bodies and placement groups is unknown."
           action: "Bring back a majority of the root group's voters, and check that Prometheus can scrape the control nodes."
       - alert: CertkvGroupsLeaderless
-        expr: max(certkv_cluster_leaderless_groups) > 0
+        expr: (max(certkv_cluster_leaderless_groups) or count(max by (group) (certkv_consensus_is_leader) == 0)) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -114,6 +115,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} set a damaged log or store aside."
           action: "The node restores it from its peers. Check the disk."
+      - alert: CertkvControlDiskFilling
+        expr: 1 - certkv_control_free_bytes / certkv_control_filesystem_bytes > 0.8
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is {{ $value | humanizePercentage }} full."
+          action: "Free space on it, or replace it with a larger one. A voter with a full disk cannot append to its log."
       - alert: CertkvSlowLogSync
         expr: histogram_quantile(0.99, rate(certkv_consensus_log_sync_seconds_bucket[5m])) > 0.1
         for: 10m
@@ -125,7 +133,7 @@ groups:
   - name: certkv-nodes
     rules:
       - alert: CertkvNodesDown
-        expr: sum(certkv_cluster_nodes{state=~"suspect|dead"}) > 0
+        expr: (sum(certkv_cluster_nodes{state=~"suspect|dead"}) or count(up{job=~"certkv-nodes|certkv-gateways"} == 0)) > 0
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -23,6 +23,7 @@ var errRootDisputed = rpc.Errorf(rpc.CodeUnavailable, "the replicas of the root 
 func (n *controlNode) monitorIntegrity(ctx context.Context) {
 	for pace.Sleep(ctx, integrityCheckInterval) {
 		n.host.CheckDirectory()
+		n.measureDiskUsage()
 		for code, messages := range n.describeDamage() {
 			if len(messages) == 0 {
 				n.Router.Problems.Clear(code)

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"context"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -11,7 +12,7 @@ import (
 	"github.com/corvane/certkv/internal/control/scheduler"
 )
 
-// clusterCollector exports the state of the whole cluster while its node leads the root group.
+// clusterCollector exports its node's disk usage, and the state of the whole cluster while that node leads the root group.
 type clusterCollector struct{ node *controlNode }
 
 // Describe declares nothing, because the metrics exist only on the leader.
@@ -21,12 +22,16 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	export := func(name, help string, value float64, labels prometheus.Labels) {
 		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("certkv_"+name, help, nil, labels), prometheus.GaugeValue, value)
 	}
+	if usage := c.node.diskUsage.Load(); usage != nil {
+		export("control_free_bytes", "Free space on the filesystem of the data directory.", float64(usage.AvailBytes), nil)
+		export("control_filesystem_bytes", "Size of the filesystem of the data directory.", float64(usage.TotalBytes), nil)
+	}
 	leader, err := c.node.getLeader()
 	export("root_is_leader", "1 if this node leads the root group.", convertBool(err == nil), nil)
 	if err != nil {
 		return
 	}
-	status := leader.BuildStatus()
+	status := c.node.admin.BuildStatus(context.Background(), leader)
 	leaderlessCount := callScheduler(leader, func(s *scheduler.Scheduler, _ *root.State, _ time.Time) int { return s.CountLeaderlessGroups() })
 	export("cluster_epoch_floor", "The published epoch floor. It stops rising while an index group is unavailable.", float64(status.EpochFloor), nil)
 	export("cluster_problems", "Problems that the cluster and its nodes report in the status.", float64(len(status.ListReportedProblems())), nil)

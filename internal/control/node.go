@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/credentials"
 	"github.com/corvane/certkv/internal/cluster/incarnation"
@@ -53,6 +55,7 @@ type controlNode struct {
 	deltas              deltaCache
 	fallback            fallbackGate
 	requestReports      chan receivedReport
+	diskUsage           atomic.Pointer[vfs.DiskUsage]
 
 	root        atomic.Pointer[rootReplica] // nil if the node runs none
 	rootChanged node.Signal
@@ -195,6 +198,7 @@ func (n *controlNode) registerMethods(server *rpc.Server) {
 
 func (n *controlNode) sendHeartbeats(ctx context.Context) {
 	n.Router.KeepRegistered(ctx, n.NewRegistration(0), func(request *wire.HeartbeatRequest) func() {
+		n.reportDiskProblem()
 		request.Control = n.replicas.stats.Load()
 		return n.Incarnations.RecordHeartbeat
 	})

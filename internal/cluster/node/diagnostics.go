@@ -17,6 +17,8 @@ import (
 
 func newRegistry(base *Base) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
+	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "certkv_node_problems", Help: "Problems that this node reports in the status."},
+		func() float64 { return float64(len(base.Router.Problems.ListMessages())) }))
 	registry.MustRegister(
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),

@@ -21,7 +21,9 @@ import (
 
 const groupStatsTimeout = 900 * time.Millisecond
 
-func getStatus(c *call) (int, any, error) {
+func getStatus(c *call) (int, any, error) { return http.StatusOK, c.buildStatus(), nil }
+
+func (c *call) buildStatus() *api.Status {
 	groupIDs := c.state.Map.ListIndexGroups()
 	var stats []*wire.GetGroupStatsResponse
 	var fetch sync.WaitGroup
@@ -41,8 +43,9 @@ func getStatus(c *call) (int, any, error) {
 	status.Problems = append(status.Problems, c.listHistoryProblems(groups)...)
 	status.Problems = append(status.Problems, c.listRouteProblems()...)
 	status.Problems = append(status.Problems, listSuspensions(groupIDs, stats)...)
+	status.Problems = append(status.Problems, listVoterProblems(status)...)
 	status.Health = status.AssessHealth()
-	return http.StatusOK, status, nil
+	return status
 }
 
 // buildStaleStatus has no heartbeats. It probes the control nodes, and knows the state of no other node.

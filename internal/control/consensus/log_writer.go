@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/corvane/certkv/internal/control/consensus/protocol"
@@ -30,7 +31,8 @@ type logBatch struct {
 type logWriter struct {
 	mutex   sync.Mutex
 	wal     *wal.Log
-	writing logBatch // stays set after an error, and is then written again
+	writing logBatch                   // stays set after an error, and is then written again
+	attempt atomic.Pointer[logAttempt] // nil after a successful append
 }
 
 // openLog replays the write-ahead log into h.dormant. A damaged log is set aside with all stores.
@@ -133,7 +135,7 @@ func (h *Host) appendBatch() error {
 		return err
 	}
 	start := h.options.Runtime.Now()
-	if err := errors.Join(w.wal.Append(w.writing.frame), h.checkLogFile()); err != nil {
+	if err := errors.Join(w.appendFrame(start), h.checkLogFile()); err != nil {
 		return err
 	}
 	h.metrics.syncSeconds.Observe(h.options.Runtime.Now().Sub(start).Seconds())
