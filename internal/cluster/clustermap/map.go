@@ -163,9 +163,9 @@ func (m *Map) findRoute(indexKey []byte) int {
 
 // ListTenantGroups returns the groups to which some of the tenant's keys are routed, in ascending order.
 func (m *Map) ListTenantGroups(tenantID uint64) (groupIDs []uint32) {
-	prefix := wire.AppendIndexKey(nil, tenantID, nil)
+	prefix, end := wire.AppendIndexKey(nil, tenantID, nil), wire.AppendIndexKey(nil, tenantID+1, nil)
 	for index, route := range m.Routes[max(m.findRoute(prefix), 0):] {
-		if index > 0 && !bytes.HasPrefix(route.Start, prefix) {
+		if index > 0 && !bytes.HasPrefix(route.Start, prefix) && bytes.Compare(route.Start, end) >= 0 {
 			break
 		}
 		groupIDs = append(groupIDs, route.GroupId)

@@ -123,3 +123,10 @@ func TestTenantDeltaHasCopiesOfAdminTokens(t *testing.T) {
 	tenants.BuildDelta(0).AdminTokens[0].Id = "changed"
 	require.Equal(t, "initial", tenants.BuildDelta(0).AdminTokens[0].Id)
 }
+
+func TestTenantGroupsIncludeARouteThatStartsWithAShortBoundary(t *testing.T) {
+	current := &Map{Routes: []*wire.Route{{GroupId: 2}, {Start: wire.AppendIndexKey(nil, 0x100, nil)[:wire.TenantIDSize-1], GroupId: 3}}}
+	for tenantID, expected := range map[uint64][]uint32{0xfe: {2}, 0xff: {2, 3}, 0x100: {3}} {
+		require.Equal(t, expected, current.ListTenantGroups(tenantID), "tenant %d", tenantID)
+	}
+}

@@ -151,7 +151,7 @@ func OpenOfflineDatabase(filesystem vfs.FS, path string, isNew bool) (*pebble.DB
 	options.ErrorIfExists, options.ReadOnly = isNew, !isNew
 	options.DisableConsistencyCheck, options.DisableTableStats = true, true
 	if !isNew {
-		if err := verifyCurrentManifest(filesystem, path); err != nil {
+		if _, err := verifyCurrentManifest(filesystem, path); err != nil {
 			return nil, err
 		}
 	}

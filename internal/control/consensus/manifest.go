@@ -79,19 +79,20 @@ func (f *manifestFile) Sync() error {
 func (f *manifestFile) Close() error { return errors.Join(f.File.Close(), f.lengthFile.Close()) }
 
 // verifyCurrentManifest checks the closed store at path, and changes none of its files.
-func verifyCurrentManifest(fs vfs.FS, path string) error {
+func verifyCurrentManifest(fs vfs.FS, path string) (*syncedManifest, error) {
 	description, err := pebble.Peek(path, fs)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if !description.Exists {
-		return pebble.ErrDBDoesNotExist
+		return nil, pebble.ErrDBDoesNotExist
 	}
 	length, err := readSyncedLength(fs, description.ManifestFilename)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return syncedManifest{description.ManifestFilename, length}.verifyRecords(fs)
+	current := &syncedManifest{description.ManifestFilename, length}
+	return current, current.verifyRecords(fs)
 }
 
 // readSyncedLength returns the size of the whole MANIFEST if it has no intact length file.

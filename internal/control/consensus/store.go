@@ -109,7 +109,9 @@ func (h *Host) openStore(groupID uint32, storeID uint64, isNew bool) (*Store, er
 	store.options = options
 	var err error
 	if !isNew {
-		err = verifyCurrentManifest(h.options.FS, path)
+		var current *syncedManifest
+		current, err = verifyCurrentManifest(h.options.FS, path)
+		store.manifest.Store(current) // Pebble writes a new one only if it has a log to replay.
 	}
 	if err == nil {
 		guard := &manifestGuard{pebbleLogger: pebbleLogger{logger}, closing: h.closing, synced: &store.manifest}

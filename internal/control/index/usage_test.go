@@ -66,7 +66,7 @@ func (m *usageModel) checkStep() {
 		response := call(m.h, m.h.service.GetUsage, &wire.GetUsageRequest{GroupId: groupID, TenantIds: m.tenantIDs})
 		keyCounts, valueBytes := make([]uint64, len(m.tenantIDs)), make([]uint64, len(m.tenantIDs))
 		for key, size := range m.sizes {
-			if index := store.GetTenantID([]byte(key)) - testTenant; keyspan.Set(response.OwnedSpans).Find([]byte(key)) != nil {
+			if index := store.GetTenantID([]byte(key)) - m.tenantIDs[0]; keyspan.Set(response.OwnedSpans).Find([]byte(key)) != nil {
 				keyCounts[index]++
 				valueBytes[index] += uint64(size)
 			}

@@ -43,11 +43,14 @@ func (r *Reloader) GetCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error
 }
 
 func (r *Reloader) loadFiles() error {
-	loaded, err := tls.LoadX509KeyPair(r.certificatePath, r.keyPath)
+	loaded, err := loadKeyPair(r.certificatePath, r.keyPath)
+	if current := r.current.Load(); err == nil && current != nil {
+		err = checkReplacement(current.Leaf, loaded.Leaf, time.Now())
+	}
 	if err != nil {
 		return fmt.Errorf("load TLS certificate %q and key %q: %w", r.certificatePath, r.keyPath, err)
 	}
-	if previous := r.current.Swap(&loaded); previous == nil || !slices.EqualFunc(previous.Certificate, loaded.Certificate, bytes.Equal) {
+	if previous := r.current.Swap(loaded); previous == nil || !slices.EqualFunc(previous.Certificate, loaded.Certificate, bytes.Equal) {
 		r.base.Logger.Info("loaded the HTTPS certificate", "path", r.certificatePath, "expires_at", loaded.Leaf.NotAfter)
 	}
 	return nil

@@ -67,10 +67,25 @@ func (l listener) Accept() (net.Conn, error) { return l.setup.wrapConnection(l.T
 
 // Dial returns a *Conn like those of Listen. sourceIP may be nil.
 func Dial(address string, sourceIP net.IP, dialTimeout, stallTimeout time.Duration) (net.Conn, error) {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
+	}
+	start := time.Now()
+	hostAddresses, err := systemResolver.resolveHost(host, dialTimeout/2)
+	if err != nil {
+		return nil, err
+	}
 	setup := &socketSetup{stallTimeout: stallTimeout}
-	dialer := net.Dialer{Timeout: dialTimeout, KeepAliveConfig: keepAlive, Control: setup.prepareSocket}
+	dialer := net.Dialer{Timeout: (dialTimeout - time.Since(start)) / time.Duration(len(hostAddresses)), KeepAliveConfig: keepAlive, Control: setup.prepareSocket}
 	if sourceIP != nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: sourceIP}
 	}
-	return setup.wrapConnection(dialer.Dial("tcp", address))
+	var connection net.Conn
+	for _, hostAddress := range hostAddresses {
+		if connection, err = dialer.Dial("tcp", net.JoinHostPort(hostAddress, port)); err == nil {
+			break
+		}
+	}
+	return setup.wrapConnection(connection, err)
 }

@@ -115,6 +115,12 @@ func (m *Machine) getOwnedUsage(read *Snapshot, tenantID uint64, canScan bool) (
 		return Usage{}, nil
 	}
 	index := findBoundary(move.Span, tenantSpan.Start)
+	if index < 0 { // A boundary that is shorter than a tenant id divides tenantSpan only after its last key.
+		if keyspan.Contains(move.Span, tenantSpan.Start) {
+			return Usage{}, nil
+		}
+		return m.Tenants.GetUsage(tenantID), nil
+	}
 	boundary, origin := read.boundaries[index], m.unownedOrigins[index].Load()
 	if origin == nil || origin.generation != read.generation || origin.moveNumber != move.Number {
 		if !canScan {
