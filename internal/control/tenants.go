@@ -50,11 +50,7 @@ func (l *leader) purgeTenants(ctx context.Context) {
 		if state.Map.Settings.GetIsCollectionPaused() {
 			continue // The state machine would refuse each attempt.
 		}
-		for _, tenant := range state.Tenants.ListMonitored() {
-			isDue := tenant.State == wire.TenantState_TENANT_STATE_DELETED && state.GetRetentionRemainingMs(tenant, l.GetClockMs()) == 0
-			if !isDue && tenant.State != wire.TenantState_TENANT_STATE_PURGING {
-				continue
-			}
+		for _, tenant := range state.ListDueForPurge(l.GetClockMs()) {
 			if err := l.purgeTenant(ctx, tenant.Id); err != nil {
 				l.node.Logger.Warn("cannot purge a tenant yet", "tenant", tenant.Name, "error", err)
 				break

@@ -26,7 +26,7 @@ const (
 var workTimeouts = map[string]time.Duration{reconcileTarget: 24 * time.Hour, moveTarget: 24 * time.Hour}
 
 // isResumable reports whether a request gets a new deadline whenever its work is interrupted, as by a change of the
-// root leader. That is only for work which the cluster also starts by itself, and which is thus harmless at any time.
+// root leader. That is only for work which the cluster also starts by itself. The leader lets no restart undo a later move.
 func isResumable(request *wire.AdminRequest) bool {
 	var move admin.MoveRangeRequest
 	return request.Target == reconcileTarget || request.Target == moveTarget && json.Unmarshal(request.Body, &move) == nil && !move.AcceptLoss
@@ -44,7 +44,11 @@ func (o *Operation) CallAdmin(request *wire.AdminRequest) (*wire.AdminResponse, 
 	call, deadline, mayHaveApplied := o.gateway.Router.NewAdminCall(), o.deadline, false
 	call.WorkTimeout = workTimeouts[request.Target]
 	for {
-		response, err := call.Attempt(request, deadline)
+		attemptDeadline := o.deadline
+		if request.IsRestart = !time.Now().Before(o.deadline); request.IsRestart {
+			attemptDeadline = deadline
+		}
+		response, err := call.Attempt(request, attemptDeadline)
 		if err == nil {
 			return response, nil
 		}

@@ -938,6 +938,8 @@ type AdminRequest struct {
 	Deadline *ProcessTime `protobuf:"bytes,6,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// Asks only for AdminResponse.time.
 	IsTimeRequest bool `protobuf:"varint,7,opt,name=is_time_request,json=isTimeRequest,proto3" json:"is_time_request,omitempty"`
+	// The first deadline has passed, so the attempt may only continue work that an earlier one recorded.
+	IsRestart     bool `protobuf:"varint,45,opt,name=is_restart,json=isRestart,proto3" json:"is_restart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1017,6 +1019,13 @@ func (x *AdminRequest) GetDeadline() *ProcessTime {
 func (x *AdminRequest) GetIsTimeRequest() bool {
 	if x != nil {
 		return x.IsTimeRequest
+	}
+	return false
+}
+
+func (x *AdminRequest) GetIsRestart() bool {
+	if x != nil {
+		return x.IsRestart
 	}
 	return false
 }
@@ -1283,7 +1292,7 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\x06orders\x18\x01 \x03(\v2\x16.certkv.ReconcileOrderR\x06orders\x12#\n" +
 	"\rmust_register\x18\x02 \x01(\bR\fmustRegister\x12\x1b\n" +
 	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\x12\x14\n" +
-	"\x05nonce\x182 \x01(\x06R\x05nonce\"\xd5\x01\n" +
+	"\x05nonce\x182 \x01(\x06R\x05nonce\"\xf4\x01\n" +
 	"\fAdminRequest\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12\x12\n" +
@@ -1291,7 +1300,9 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\x05token\x18\x04 \x01(\tR\x05token\x12\x12\n" +
 	"\x04seed\x18\x05 \x01(\fR\x04seed\x12/\n" +
 	"\bdeadline\x18\x06 \x01(\v2\x13.certkv.ProcessTimeR\bdeadline\x12&\n" +
-	"\x0fis_time_request\x18\a \x01(\bR\risTimeRequest\"I\n" +
+	"\x0fis_time_request\x18\a \x01(\bR\risTimeRequest\x12\x1d\n" +
+	"\n" +
+	"is_restart\x18- \x01(\bR\tisRestart\"I\n" +
 	"\vProcessTime\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12\x1b\n" +

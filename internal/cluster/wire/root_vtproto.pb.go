@@ -315,6 +315,7 @@ func (m *AdminRequest) CloneVT() *AdminRequest {
 	r.Token = m.Token
 	r.Deadline = m.Deadline.CloneVT()
 	r.IsTimeRequest = m.IsTimeRequest
+	r.IsRestart = m.IsRestart
 	if rhs := m.Body; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -868,6 +869,9 @@ func (this *AdminRequest) EqualVT(that *AdminRequest) bool {
 		return false
 	}
 	if this.IsTimeRequest != that.IsTimeRequest {
+		return false
+	}
+	if this.IsRestart != that.IsRestart {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1847,6 +1851,18 @@ func (m *AdminRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRestart {
+		i--
+		if m.IsRestart {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.IsTimeRequest {
 		i--
 		if m.IsTimeRequest {
@@ -2431,6 +2447,9 @@ func (m *AdminRequest) SizeVT() (n int) {
 	}
 	if m.IsTimeRequest {
 		n += 2
+	}
+	if m.IsRestart {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4915,6 +4934,26 @@ func (m *AdminRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsTimeRequest = bool(v != 0)
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRestart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRestart = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7794,6 +7833,26 @@ func (m *AdminRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsTimeRequest = bool(v != 0)
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRestart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRestart = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -27,6 +27,10 @@ type call struct {
 	body   []byte
 	// gatewayID is the node that forwarded the request.
 	gatewayID uint32
+	isRestart bool
+	// startClockMs is the root group's clock from before the check of the attempt's deadline.
+	startClockMs int64
+	commandCount int
 }
 
 // decodeBody treats an empty body as an empty object.
@@ -57,6 +61,7 @@ func (c *call) deriveID(purpose string) uint64 {
 }
 
 func (c *call) propose(command *root.Command) error {
+	c.identifyCommand(command)
 	err := c.leader.Propose(c.Context(), command)
 	c.state = c.leader.GetState()
 	return err

@@ -119,12 +119,15 @@ func (c *call) importTokens(tenantID uint64, tokens []*wire.Token) error {
 }
 
 // assignFreeID renames token if another has its id, as the first admin tokens of all clusters do.
+// A token that is already stored gets the stored id, so that it is not added again.
 func (c *call) assignFreeID(token *wire.Token, tenantID uint64) {
 	existing := c.state.Header.AdminTokens
 	if tenantID != 0 {
 		existing = c.state.Tenants.FindByID(tenantID).GetTokens()
 	}
-	if slices.ContainsFunc(existing, func(other *wire.Token) bool { return other.Id == token.Id && !bytes.Equal(other.Hash, token.Hash) }) {
+	if index := slices.IndexFunc(existing, func(other *wire.Token) bool { return bytes.Equal(other.Hash, token.Hash) }); index >= 0 {
+		token.Id = existing[index].Id
+	} else if slices.ContainsFunc(existing, func(other *wire.Token) bool { return other.Id == token.Id }) {
 		token.Id = hex.EncodeToString(token.Hash[:tokenIDSize])
 	}
 }

@@ -21,7 +21,7 @@ func addGroup(c *call) (int, any, error) {
 	if err := c.propose(&root.Command{RequestId: c.deriveID("request id"), Kind: &root.Command_AddGroup{AddGroup: &root.SetVoters{NodeIds: nodeIDs}}}); err != nil {
 		return 0, nil, err
 	}
-	added := c.state.Map.Groups[c.state.GetNewestGroupID()]
+	added := c.state.Map.Groups[cmp.Or(c.findResult().GetAddedGroupId(), c.state.GetNewestGroupID())]
 	return http.StatusCreated, c.describeGroup(added.Id, added.Voters), nil
 }
 
@@ -41,7 +41,7 @@ func moveRange(c *call) (int, any, error) {
 	if err := c.decodeBody(&request); err != nil {
 		return 0, nil, err
 	}
-	span, err := c.parseSpan(request)
+	span, err := c.recordMove(request)
 	if err != nil {
 		return 0, nil, err
 	}

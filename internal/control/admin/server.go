@@ -124,6 +124,7 @@ func (s *Server) Serve(ctx context.Context, gatewayID uint32, request *wire.Admi
 	}
 	response, err := s.dispatch(ctx, request, &call{
 		router: s.router, credentials: s.credentials, state: state, leader: leader, token: request.Token, seed: request.Seed, body: request.Body, gatewayID: gatewayID,
+		isRestart: request.IsRestart, startClockMs: state.Header.ClockMs,
 	})
 	if err != nil {
 		response, err = encodeFailure(err)

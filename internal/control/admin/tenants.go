@@ -17,6 +17,7 @@ import (
 
 	api "github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/cluster/broadcast"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
 )
@@ -25,8 +26,9 @@ const usageTimeout = 2 * time.Second
 
 var getTenantNamePattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`) })
 
+// findActiveTenant returns the tenant of an earlier attempt in any state, because its command is not applied again.
 func (c *call) findActiveTenant(name string) (*wire.Tenant, error) {
-	if tenant := c.state.Tenants.FindByName(name); tenant != nil {
+	if tenant := cmp.Or(c.findChangedTenant(), c.state.Tenants.FindByName(name)); tenant != nil {
 		return tenant, nil
 	}
 	return nil, &httpError{http.StatusNotFound, "tenant_not_found", fmt.Sprintf("tenant %q does not exist or is deleted", name)}
@@ -72,6 +74,8 @@ func checkTenantTitle(title string) error {
 	return nil
 }
 
+func (c *call) canCheckTitles() bool { return c.state.Map.HasFeatureLevel(release.FeatureLevel2) }
+
 func createTenant(c *call) (int, any, error) {
 	var request api.CreateTenantRequest
 	if err := c.decodeBody(&request); err != nil {
@@ -98,7 +102,7 @@ func (c *call) proposeTenant(request api.CreateTenantRequest, nonce uint64) erro
 	}
 	_, token := c.generateToken(nonce, false)
 	tenant := &wire.Tenant{Name: request.Name, Title: request.Title, Nonce: nonce, Tokens: []*wire.Token{token}}
-	return c.propose(&root.Command{Kind: &root.Command_CreateTenant{CreateTenant: tenant}})
+	return c.propose(&root.Command{RequiresUniqueTitle: c.canCheckTitles(), Kind: &root.Command_CreateTenant{CreateTenant: tenant}})
 }
 
 // isCreatorOf reports whether an attempt of this request created tenant, which may be nil.
@@ -141,11 +145,7 @@ func (c *call) changeTenant(tenantID uint64, command *root.Command) (int, any, e
 	if err := c.propose(command); err != nil {
 		return 0, nil, err
 	}
-	tenant := c.state.Tenants.FindByID(tenantID)
-	if tenant == nil { // It was purged after the command.
-		tenant = &wire.Tenant{Id: tenantID, Name: c.PathValue("name"), State: wire.TenantState_TENANT_STATE_PURGED}
-	}
-	return http.StatusOK, c.describeTenant(tenant), nil
+	return http.StatusOK, c.describeTenant(c.getTenantOrPurged(tenantID)), nil
 }
 
 func updateTenant(c *call) (int, any, error) {
@@ -163,7 +163,7 @@ func updateTenant(c *call) (int, any, error) {
 			update.ValueBytes = &usage.ChargedBytes
 		}
 	}
-	return c.changeTenant(tenant.Id, &root.Command{Kind: &root.Command_UpdateTenant{UpdateTenant: update}})
+	return c.changeTenant(tenant.Id, &root.Command{RequiresUniqueTitle: c.canCheckTitles(), Kind: &root.Command_UpdateTenant{UpdateTenant: update}})
 }
 
 func (c *call) setTenantState(tenantID uint64, state wire.TenantState) (int, any, error) {
@@ -189,7 +189,7 @@ func restoreTenant(c *call) (int, any, error) {
 		return 0, nil, err
 	}
 	// The state machine refuses the deleted tenant if an active one has taken its name.
-	return c.activateTenant(cmp.Or(c.state.Tenants.FindDeleted(tenant.Name), tenant))
+	return c.activateTenant(cmp.Or(c.findChangedTenant(), c.state.Tenants.FindDeleted(tenant.Name), tenant))
 }
 
 func (c *call) activateTenant(tenant *wire.Tenant) (int, any, error) {

@@ -30,6 +30,7 @@ const (
 	kindTenant
 	kindRequestTotals
 	kindLastReport
+	kindRequestResult
 	kindLimit
 )
 
@@ -145,6 +146,12 @@ func (t *transaction) writeChanges(batch *pebble.Batch) (err error) {
 	for _, report := range t.addedReports {
 		write(kindLastReport, uint64(report.NodeId), report)
 	}
+	for _, result := range t.addedResults {
+		write(kindRequestResult, result.RequestId, result)
+	}
+	for _, requestID := range t.expiredRequestIDs {
+		err = errors.Join(err, batch.Delete(makeKey(kindRequestResult, requestID), nil))
+	}
 	for _, tenant := range t.changedTenants {
 		if tenant.State == wire.TenantState_TENANT_STATE_PURGED {
 			err = errors.Join(err, batch.Delete(makeKey(kindTenant, tenant.Id), nil), batch.Delete(makeKey(kindRequestTotals, tenant.Id), nil))
@@ -160,6 +167,7 @@ type stateReader struct {
 	state   *State
 	delta   wire.MapDelta
 	tenants []*wire.Tenant
+	results []*RequestResult
 }
 
 func readState(database *pebble.DB) (*State, error) {
@@ -179,6 +187,7 @@ func readState(database *pebble.DB) (*State, error) {
 	delta.History = header.History
 	slices.SortFunc(reader.tenants, compareTenants)
 	state.Tenants.merge(header, 0, reader.tenants)
+	state.Results.restoreResults(reader.results)
 	state.Map, err = state.Map.Apply(delta)
 	return state, err
 }
@@ -209,6 +218,8 @@ func (r *stateReader) readRecord(kind byte, value []byte) error {
 		return r.state.Requests.restoreTotals(value)
 	case kindLastReport:
 		return r.state.Requests.restoreLastReport(value)
+	case kindRequestResult:
+		return appendRecord(&r.results, value)
 	}
 	return release.NewUnknownError("state has a record of kind %d", kind)
 }

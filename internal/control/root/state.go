@@ -13,21 +13,22 @@ import (
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
-// State is the root group's state after one entry. Except for Tenants and Requests, it is immutable.
+// State is the root group's state after one entry. Except for Tenants, Requests and Results, it is immutable.
 type State struct {
 	Header *Header
 	Map    *clustermap.Map
 	// Progress is indexed like Map.PlacementGroups.
 	Progress []*Progress
 	Moves    *MoveState
-	// Tenants and Requests are shared with the later states, and so may be ahead of the other fields.
+	// Tenants, Requests and Results are shared with the later states, and so may be ahead of the other fields.
 	Tenants  *Tenants
 	Requests *RequestTotals
+	Results  *RequestResults
 }
 
 // NewState returns the state before the first entry.
 func NewState() *State {
-	return &State{Header: &Header{}, Map: &clustermap.Map{}, Moves: &MoveState{}, Tenants: newTenants(), Requests: newRequestTotals()}
+	return &State{Header: &Header{}, Map: &clustermap.Map{}, Moves: &MoveState{}, Tenants: newTenants(), Requests: newRequestTotals(), Results: newRequestResults()}
 }
 
 // GetRequiredFloor returns the lowest floor with which a report of a member counts. index selects the

@@ -39,7 +39,7 @@ type Header struct {
 	FirstPlacementGroupCount uint32         `protobuf:"varint,10,opt,name=first_placement_group_count,json=firstPlacementGroupCount,proto3" json:"first_placement_group_count,omitempty"`
 	// The first placement waits for this many storage nodes; with 0, for a pause in registrations.
 	FirstStorageNodeCount uint32 `protobuf:"varint,11,opt,name=first_storage_node_count,json=firstStorageNodeCount,proto3" json:"first_storage_node_count,omitempty"`
-	// The latest commands that would take effect twice if they were repeated.
+	// The latest commands with a request_id, but no deadline_ms.
 	RequestIds []uint64 `protobuf:"fixed64,12,rep,packed,name=request_ids,json=requestIds,proto3" json:"request_ids,omitempty"`
 	// The serial number in the id of the newest tenant.
 	LastTenantSerial uint64 `protobuf:"varint,13,opt,name=last_tenant_serial,json=lastTenantSerial,proto3" json:"last_tenant_serial,omitempty"`
@@ -396,6 +396,10 @@ type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If not 0, a recent command with the same id makes this one succeed without effect.
 	RequestId uint64 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// From feature level 2 on. If not 0, the command leaves a RequestResult, and is refused after this clock_ms.
+	DeadlineMs int64 `protobuf:"varint,45,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	// From feature level 2 on, for create_tenant and update_tenant.
+	RequiresUniqueTitle bool `protobuf:"varint,46,opt,name=requires_unique_title,json=requiresUniqueTitle,proto3" json:"requires_unique_title,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Initialize
@@ -418,6 +422,7 @@ type Command struct {
 	//	*Command_SettleGroup
 	//	*Command_SetPreferredLeader
 	//	*Command_SaveMoveState
+	//	*Command_RecordMove
 	//	*Command_AdoptGroup
 	//	*Command_CreateTenant
 	//	*Command_UpdateTenant
@@ -469,6 +474,20 @@ func (x *Command) GetRequestId() uint64 {
 		return x.RequestId
 	}
 	return 0
+}
+
+func (x *Command) GetDeadlineMs() int64 {
+	if x != nil {
+		return x.DeadlineMs
+	}
+	return 0
+}
+
+func (x *Command) GetRequiresUniqueTitle() bool {
+	if x != nil {
+		return x.RequiresUniqueTitle
+	}
+	return false
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -658,6 +677,15 @@ func (x *Command) GetSaveMoveState() *SaveMoveState {
 	return nil
 }
 
+func (x *Command) GetRecordMove() *RequestedMove {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RecordMove); ok {
+			return x.RecordMove
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAdoptGroup() *wire.ReplicaMembership {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_AdoptGroup); ok {
@@ -842,6 +870,11 @@ type Command_SaveMoveState struct {
 	SaveMoveState *SaveMoveState `protobuf:"bytes,20,opt,name=save_move_state,json=saveMoveState,proto3,oneof"`
 }
 
+type Command_RecordMove struct {
+	// Only leaves a RequestResult.
+	RecordMove *RequestedMove `protobuf:"bytes,47,opt,name=record_move,json=recordMove,proto3,oneof"`
+}
+
 type Command_AdoptGroup struct {
 	AdoptGroup *wire.ReplicaMembership `protobuf:"bytes,36,opt,name=adopt_group,json=adoptGroup,proto3,oneof"`
 }
@@ -928,6 +961,8 @@ func (*Command_SetPreferredLeader) isCommand_Kind() {}
 
 func (*Command_SaveMoveState) isCommand_Kind() {}
 
+func (*Command_RecordMove) isCommand_Kind() {}
+
 func (*Command_AdoptGroup) isCommand_Kind() {}
 
 func (*Command_CreateTenant) isCommand_Kind() {}
@@ -950,6 +985,135 @@ func (*Command_AddHolder) isCommand_Kind() {}
 
 func (*Command_RaiseGeneration) isCommand_Kind() {}
 
+// A command that took effect, with what the answer to its repetition needs.
+type RequestResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	KeepUntilMs   int64                  `protobuf:"varint,2,opt,name=keep_until_ms,json=keepUntilMs,proto3" json:"keep_until_ms,omitempty"`
+	TenantId      uint64                 `protobuf:"fixed64,3,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	AddedGroupId  uint32                 `protobuf:"varint,4,opt,name=added_group_id,json=addedGroupId,proto3" json:"added_group_id,omitempty"`
+	Move          *RequestedMove         `protobuf:"bytes,5,opt,name=move,proto3" json:"move,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestResult) Reset() {
+	*x = RequestResult{}
+	mi := &file_internal_control_root_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestResult) ProtoMessage() {}
+
+func (x *RequestResult) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_root_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestResult.ProtoReflect.Descriptor instead.
+func (*RequestResult) Descriptor() ([]byte, []int) {
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RequestResult) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *RequestResult) GetKeepUntilMs() int64 {
+	if x != nil {
+		return x.KeepUntilMs
+	}
+	return 0
+}
+
+func (x *RequestResult) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *RequestResult) GetAddedGroupId() uint32 {
+	if x != nil {
+		return x.AddedGroupId
+	}
+	return 0
+}
+
+func (x *RequestResult) GetMove() *RequestedMove {
+	if x != nil {
+		return x.Move
+	}
+	return nil
+}
+
+type RequestedMove struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Span          *wire.Span             `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	GroupId       uint32                 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestedMove) Reset() {
+	*x = RequestedMove{}
+	mi := &file_internal_control_root_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestedMove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestedMove) ProtoMessage() {}
+
+func (x *RequestedMove) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_root_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestedMove.ProtoReflect.Descriptor instead.
+func (*RequestedMove) Descriptor() ([]byte, []int) {
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RequestedMove) GetSpan() *wire.Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *RequestedMove) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
 type Initialize struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	Map                 *wire.MapDelta         `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
@@ -962,7 +1126,7 @@ type Initialize struct {
 
 func (x *Initialize) Reset() {
 	*x = Initialize{}
-	mi := &file_internal_control_root_state_proto_msgTypes[5]
+	mi := &file_internal_control_root_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1138,7 @@ func (x *Initialize) String() string {
 func (*Initialize) ProtoMessage() {}
 
 func (x *Initialize) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[5]
+	mi := &file_internal_control_root_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1151,7 @@ func (x *Initialize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Initialize.ProtoReflect.Descriptor instead.
 func (*Initialize) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Initialize) GetMap() *wire.MapDelta {
@@ -1029,7 +1193,7 @@ type SetNodeState struct {
 
 func (x *SetNodeState) Reset() {
 	*x = SetNodeState{}
-	mi := &file_internal_control_root_state_proto_msgTypes[6]
+	mi := &file_internal_control_root_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1205,7 @@ func (x *SetNodeState) String() string {
 func (*SetNodeState) ProtoMessage() {}
 
 func (x *SetNodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[6]
+	mi := &file_internal_control_root_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1218,7 @@ func (x *SetNodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeState.ProtoReflect.Descriptor instead.
 func (*SetNodeState) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SetNodeState) GetNodeId() uint32 {
@@ -1092,7 +1256,7 @@ type UpdateNodes struct {
 
 func (x *UpdateNodes) Reset() {
 	*x = UpdateNodes{}
-	mi := &file_internal_control_root_state_proto_msgTypes[7]
+	mi := &file_internal_control_root_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1268,7 @@ func (x *UpdateNodes) String() string {
 func (*UpdateNodes) ProtoMessage() {}
 
 func (x *UpdateNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[7]
+	mi := &file_internal_control_root_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1281,7 @@ func (x *UpdateNodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateNodes.ProtoReflect.Descriptor instead.
 func (*UpdateNodes) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UpdateNodes) GetNodeIds() []uint32 {
@@ -1164,7 +1328,7 @@ type RemoveNode struct {
 
 func (x *RemoveNode) Reset() {
 	*x = RemoveNode{}
-	mi := &file_internal_control_root_state_proto_msgTypes[8]
+	mi := &file_internal_control_root_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1340,7 @@ func (x *RemoveNode) String() string {
 func (*RemoveNode) ProtoMessage() {}
 
 func (x *RemoveNode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[8]
+	mi := &file_internal_control_root_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1353,7 @@ func (x *RemoveNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNode.ProtoReflect.Descriptor instead.
 func (*RemoveNode) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RemoveNode) GetNodeId() uint32 {
@@ -1212,7 +1376,7 @@ type RecordLoss struct {
 
 func (x *RecordLoss) Reset() {
 	*x = RecordLoss{}
-	mi := &file_internal_control_root_state_proto_msgTypes[9]
+	mi := &file_internal_control_root_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1388,7 @@ func (x *RecordLoss) String() string {
 func (*RecordLoss) ProtoMessage() {}
 
 func (x *RecordLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[9]
+	mi := &file_internal_control_root_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1401,7 @@ func (x *RecordLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordLoss.ProtoReflect.Descriptor instead.
 func (*RecordLoss) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RecordLoss) GetNodeIds() []uint32 {
@@ -1275,7 +1439,7 @@ type CheckHistory struct {
 
 func (x *CheckHistory) Reset() {
 	*x = CheckHistory{}
-	mi := &file_internal_control_root_state_proto_msgTypes[10]
+	mi := &file_internal_control_root_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1451,7 @@ func (x *CheckHistory) String() string {
 func (*CheckHistory) ProtoMessage() {}
 
 func (x *CheckHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[10]
+	mi := &file_internal_control_root_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1464,7 @@ func (x *CheckHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckHistory.ProtoReflect.Descriptor instead.
 func (*CheckHistory) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CheckHistory) GetNodeId() uint32 {
@@ -1342,7 +1506,7 @@ type AddHolder struct {
 
 func (x *AddHolder) Reset() {
 	*x = AddHolder{}
-	mi := &file_internal_control_root_state_proto_msgTypes[11]
+	mi := &file_internal_control_root_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1518,7 @@ func (x *AddHolder) String() string {
 func (*AddHolder) ProtoMessage() {}
 
 func (x *AddHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[11]
+	mi := &file_internal_control_root_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1531,7 @@ func (x *AddHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHolder.ProtoReflect.Descriptor instead.
 func (*AddHolder) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AddHolder) GetNodeId() uint32 {
@@ -1395,7 +1559,7 @@ type PublishFloor struct {
 
 func (x *PublishFloor) Reset() {
 	*x = PublishFloor{}
-	mi := &file_internal_control_root_state_proto_msgTypes[12]
+	mi := &file_internal_control_root_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1571,7 @@ func (x *PublishFloor) String() string {
 func (*PublishFloor) ProtoMessage() {}
 
 func (x *PublishFloor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[12]
+	mi := &file_internal_control_root_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1584,7 @@ func (x *PublishFloor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishFloor.ProtoReflect.Descriptor instead.
 func (*PublishFloor) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PublishFloor) GetEpochFloor() uint64 {
@@ -1450,7 +1614,7 @@ type UpdateSettings struct {
 
 func (x *UpdateSettings) Reset() {
 	*x = UpdateSettings{}
-	mi := &file_internal_control_root_state_proto_msgTypes[13]
+	mi := &file_internal_control_root_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1626,7 @@ func (x *UpdateSettings) String() string {
 func (*UpdateSettings) ProtoMessage() {}
 
 func (x *UpdateSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[13]
+	mi := &file_internal_control_root_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1639,7 @@ func (x *UpdateSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettings.ProtoReflect.Descriptor instead.
 func (*UpdateSettings) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UpdateSettings) GetRepairDelayMs() uint64 {
@@ -1525,7 +1689,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_internal_control_root_state_proto_msgTypes[14]
+	mi := &file_internal_control_root_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1701,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[14]
+	mi := &file_internal_control_root_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1714,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Assignment) GetPrefix() uint32 {
@@ -1583,7 +1747,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_internal_control_root_state_proto_msgTypes[15]
+	mi := &file_internal_control_root_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1759,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[15]
+	mi := &file_internal_control_root_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1772,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Placement) GetAssignments() []*Assignment {
@@ -1631,7 +1795,7 @@ type ReportDone struct {
 
 func (x *ReportDone) Reset() {
 	*x = ReportDone{}
-	mi := &file_internal_control_root_state_proto_msgTypes[16]
+	mi := &file_internal_control_root_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1807,7 @@ func (x *ReportDone) String() string {
 func (*ReportDone) ProtoMessage() {}
 
 func (x *ReportDone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[16]
+	mi := &file_internal_control_root_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1820,7 @@ func (x *ReportDone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDone.ProtoReflect.Descriptor instead.
 func (*ReportDone) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReportDone) GetNodeId() uint32 {
@@ -1696,7 +1860,7 @@ type MarkDamaged struct {
 
 func (x *MarkDamaged) Reset() {
 	*x = MarkDamaged{}
-	mi := &file_internal_control_root_state_proto_msgTypes[17]
+	mi := &file_internal_control_root_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1708,7 +1872,7 @@ func (x *MarkDamaged) String() string {
 func (*MarkDamaged) ProtoMessage() {}
 
 func (x *MarkDamaged) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[17]
+	mi := &file_internal_control_root_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +1885,7 @@ func (x *MarkDamaged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDamaged.ProtoReflect.Descriptor instead.
 func (*MarkDamaged) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MarkDamaged) GetPrefixes() []uint32 {
@@ -1742,7 +1906,7 @@ type RecordGaps struct {
 
 func (x *RecordGaps) Reset() {
 	*x = RecordGaps{}
-	mi := &file_internal_control_root_state_proto_msgTypes[18]
+	mi := &file_internal_control_root_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1918,7 @@ func (x *RecordGaps) String() string {
 func (*RecordGaps) ProtoMessage() {}
 
 func (x *RecordGaps) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[18]
+	mi := &file_internal_control_root_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1931,7 @@ func (x *RecordGaps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordGaps.ProtoReflect.Descriptor instead.
 func (*RecordGaps) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecordGaps) GetPrefixes() []uint32 {
@@ -1796,7 +1960,7 @@ type SetVoters struct {
 
 func (x *SetVoters) Reset() {
 	*x = SetVoters{}
-	mi := &file_internal_control_root_state_proto_msgTypes[19]
+	mi := &file_internal_control_root_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1972,7 @@ func (x *SetVoters) String() string {
 func (*SetVoters) ProtoMessage() {}
 
 func (x *SetVoters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[19]
+	mi := &file_internal_control_root_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +1985,7 @@ func (x *SetVoters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetVoters.ProtoReflect.Descriptor instead.
 func (*SetVoters) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetVoters) GetGroupId() uint32 {
@@ -1855,7 +2019,7 @@ type SettleGroup struct {
 
 func (x *SettleGroup) Reset() {
 	*x = SettleGroup{}
-	mi := &file_internal_control_root_state_proto_msgTypes[20]
+	mi := &file_internal_control_root_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +2031,7 @@ func (x *SettleGroup) String() string {
 func (*SettleGroup) ProtoMessage() {}
 
 func (x *SettleGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[20]
+	mi := &file_internal_control_root_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +2044,7 @@ func (x *SettleGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleGroup.ProtoReflect.Descriptor instead.
 func (*SettleGroup) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SettleGroup) GetGroupId() uint32 {
@@ -1907,7 +2071,7 @@ type SetPreferredLeader struct {
 
 func (x *SetPreferredLeader) Reset() {
 	*x = SetPreferredLeader{}
-	mi := &file_internal_control_root_state_proto_msgTypes[21]
+	mi := &file_internal_control_root_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +2083,7 @@ func (x *SetPreferredLeader) String() string {
 func (*SetPreferredLeader) ProtoMessage() {}
 
 func (x *SetPreferredLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[21]
+	mi := &file_internal_control_root_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2096,7 @@ func (x *SetPreferredLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPreferredLeader.ProtoReflect.Descriptor instead.
 func (*SetPreferredLeader) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetPreferredLeader) GetGroupId() uint32 {
@@ -1960,7 +2124,7 @@ type SaveMoveState struct {
 
 func (x *SaveMoveState) Reset() {
 	*x = SaveMoveState{}
-	mi := &file_internal_control_root_state_proto_msgTypes[22]
+	mi := &file_internal_control_root_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2136,7 @@ func (x *SaveMoveState) String() string {
 func (*SaveMoveState) ProtoMessage() {}
 
 func (x *SaveMoveState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[22]
+	mi := &file_internal_control_root_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2149,7 @@ func (x *SaveMoveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveMoveState.ProtoReflect.Descriptor instead.
 func (*SaveMoveState) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SaveMoveState) GetExpectedRevision() uint64 {
@@ -2023,7 +2187,7 @@ type UpdateTenant struct {
 
 func (x *UpdateTenant) Reset() {
 	*x = UpdateTenant{}
-	mi := &file_internal_control_root_state_proto_msgTypes[23]
+	mi := &file_internal_control_root_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2199,7 @@ func (x *UpdateTenant) String() string {
 func (*UpdateTenant) ProtoMessage() {}
 
 func (x *UpdateTenant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[23]
+	mi := &file_internal_control_root_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2212,7 @@ func (x *UpdateTenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateTenant.ProtoReflect.Descriptor instead.
 func (*UpdateTenant) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *UpdateTenant) GetTenantId() uint64 {
@@ -2098,7 +2262,7 @@ type SetTenantState struct {
 
 func (x *SetTenantState) Reset() {
 	*x = SetTenantState{}
-	mi := &file_internal_control_root_state_proto_msgTypes[24]
+	mi := &file_internal_control_root_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2274,7 @@ func (x *SetTenantState) String() string {
 func (*SetTenantState) ProtoMessage() {}
 
 func (x *SetTenantState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[24]
+	mi := &file_internal_control_root_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2287,7 @@ func (x *SetTenantState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTenantState.ProtoReflect.Descriptor instead.
 func (*SetTenantState) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetTenantState) GetTenantId() uint64 {
@@ -2158,7 +2322,7 @@ type AddToken struct {
 
 func (x *AddToken) Reset() {
 	*x = AddToken{}
-	mi := &file_internal_control_root_state_proto_msgTypes[25]
+	mi := &file_internal_control_root_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2334,7 @@ func (x *AddToken) String() string {
 func (*AddToken) ProtoMessage() {}
 
 func (x *AddToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[25]
+	mi := &file_internal_control_root_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2347,7 @@ func (x *AddToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddToken.ProtoReflect.Descriptor instead.
 func (*AddToken) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AddToken) GetTenantId() uint64 {
@@ -2210,7 +2374,7 @@ type RevokeToken struct {
 
 func (x *RevokeToken) Reset() {
 	*x = RevokeToken{}
-	mi := &file_internal_control_root_state_proto_msgTypes[26]
+	mi := &file_internal_control_root_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2386,7 @@ func (x *RevokeToken) String() string {
 func (*RevokeToken) ProtoMessage() {}
 
 func (x *RevokeToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[26]
+	mi := &file_internal_control_root_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2399,7 @@ func (x *RevokeToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeToken.ProtoReflect.Descriptor instead.
 func (*RevokeToken) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RevokeToken) GetTenantId() uint64 {
@@ -2264,7 +2428,7 @@ type ReportID struct {
 
 func (x *ReportID) Reset() {
 	*x = ReportID{}
-	mi := &file_internal_control_root_state_proto_msgTypes[27]
+	mi := &file_internal_control_root_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2440,7 @@ func (x *ReportID) String() string {
 func (*ReportID) ProtoMessage() {}
 
 func (x *ReportID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[27]
+	mi := &file_internal_control_root_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2453,7 @@ func (x *ReportID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportID.ProtoReflect.Descriptor instead.
 func (*ReportID) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReportID) GetNodeId() uint32 {
@@ -2324,7 +2488,7 @@ type AddRequestCounts struct {
 
 func (x *AddRequestCounts) Reset() {
 	*x = AddRequestCounts{}
-	mi := &file_internal_control_root_state_proto_msgTypes[28]
+	mi := &file_internal_control_root_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2500,7 @@ func (x *AddRequestCounts) String() string {
 func (*AddRequestCounts) ProtoMessage() {}
 
 func (x *AddRequestCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[28]
+	mi := &file_internal_control_root_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2513,7 @@ func (x *AddRequestCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddRequestCounts.ProtoReflect.Descriptor instead.
 func (*AddRequestCounts) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AddRequestCounts) GetReportIds() []*ReportID {
@@ -2370,7 +2534,7 @@ var File_internal_control_root_state_proto protoreflect.FileDescriptor
 
 const file_internal_control_root_state_proto_rawDesc = "" +
 	"\n" +
-	"!internal/control/root/state.proto\x12\vcertkv.root\x1a\x1finternal/cluster/wire/map.proto\x1a$internal/cluster/wire/metering.proto\x1a$internal/cluster/wire/recovery.proto\x1a\"internal/cluster/wire/tenant.proto\"\x87\x05\n" +
+	"!internal/control/root/state.proto\x12\vcertkv.root\x1a!internal/cluster/wire/index.proto\x1a\x1finternal/cluster/wire/map.proto\x1a$internal/cluster/wire/metering.proto\x1a$internal/cluster/wire/recovery.proto\x1a\"internal/cluster/wire/tenant.proto\"\x87\x05\n" +
 	"\x06Header\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -2407,10 +2571,13 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\bcommands\x18\x02 \x03(\v2\x14.certkv.root.CommandR\bcommands\x12\x1b\n" +
 	"\tbranch_id\x18\n" +
 	" \x01(\x06R\bbranchId\x12#\n" +
-	"\rfeature_level\x18\v \x01(\rR\ffeatureLevel\"\xc0\x0f\n" +
+	"\rfeature_level\x18\v \x01(\rR\ffeatureLevel\"\xd4\x10\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x01 \x01(\x06R\trequestId\x129\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x1f\n" +
+	"\vdeadline_ms\x18- \x01(\x03R\n" +
+	"deadlineMs\x122\n" +
+	"\x15requires_unique_title\x18. \x01(\bR\x13requiresUniqueTitle\x129\n" +
 	"\n" +
 	"initialize\x18\x02 \x01(\v2\x17.certkv.root.InitializeH\x00R\n" +
 	"initialize\x123\n" +
@@ -2440,7 +2607,9 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"set_voters\x18\x11 \x01(\v2\x16.certkv.root.SetVotersH\x00R\tsetVoters\x12=\n" +
 	"\fsettle_group\x18\x12 \x01(\v2\x18.certkv.root.SettleGroupH\x00R\vsettleGroup\x12S\n" +
 	"\x14set_preferred_leader\x18\x13 \x01(\v2\x1f.certkv.root.SetPreferredLeaderH\x00R\x12setPreferredLeader\x12D\n" +
-	"\x0fsave_move_state\x18\x14 \x01(\v2\x1a.certkv.root.SaveMoveStateH\x00R\rsaveMoveState\x12<\n" +
+	"\x0fsave_move_state\x18\x14 \x01(\v2\x1a.certkv.root.SaveMoveStateH\x00R\rsaveMoveState\x12=\n" +
+	"\vrecord_move\x18/ \x01(\v2\x1a.certkv.root.RequestedMoveH\x00R\n" +
+	"recordMove\x12<\n" +
 	"\vadopt_group\x18$ \x01(\v2\x19.certkv.ReplicaMembershipH\x00R\n" +
 	"adoptGroup\x125\n" +
 	"\rcreate_tenant\x18\x15 \x01(\v2\x0e.certkv.TenantH\x00R\fcreateTenant\x12@\n" +
@@ -2454,7 +2623,17 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\n" +
 	"add_holder\x18* \x01(\v2\x16.certkv.root.AddHolderH\x00R\taddHolder\x12+\n" +
 	"\x10raise_generation\x182 \x01(\x04H\x00R\x0fraiseGenerationB\x06\n" +
-	"\x04kind\"\xc2\x01\n" +
+	"\x04kind\"\xc5\x01\n" +
+	"\rRequestResult\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\x12\"\n" +
+	"\rkeep_until_ms\x18\x02 \x01(\x03R\vkeepUntilMs\x12\x1b\n" +
+	"\ttenant_id\x18\x03 \x01(\x06R\btenantId\x12$\n" +
+	"\x0eadded_group_id\x18\x04 \x01(\rR\faddedGroupId\x12.\n" +
+	"\x04move\x18\x05 \x01(\v2\x1a.certkv.root.RequestedMoveR\x04move\"L\n" +
+	"\rRequestedMove\x12 \n" +
+	"\x04span\x18\x01 \x01(\v2\f.certkv.SpanR\x04span\x12\x19\n" +
+	"\bgroup_id\x18\x02 \x01(\rR\agroupId\"\xc2\x01\n" +
 	"\n" +
 	"Initialize\x12\"\n" +
 	"\x03map\x18\x01 \x01(\v2\x10.certkv.MapDeltaR\x03map\x12.\n" +
@@ -2585,101 +2764,107 @@ func file_internal_control_root_state_proto_rawDescGZIP() []byte {
 	return file_internal_control_root_state_proto_rawDescData
 }
 
-var file_internal_control_root_state_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_control_root_state_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_control_root_state_proto_goTypes = []any{
 	(*Header)(nil),                 // 0: certkv.root.Header
 	(*Progress)(nil),               // 1: certkv.root.Progress
 	(*MoveState)(nil),              // 2: certkv.root.MoveState
 	(*Entry)(nil),                  // 3: certkv.root.Entry
 	(*Command)(nil),                // 4: certkv.root.Command
-	(*Initialize)(nil),             // 5: certkv.root.Initialize
-	(*SetNodeState)(nil),           // 6: certkv.root.SetNodeState
-	(*UpdateNodes)(nil),            // 7: certkv.root.UpdateNodes
-	(*RemoveNode)(nil),             // 8: certkv.root.RemoveNode
-	(*RecordLoss)(nil),             // 9: certkv.root.RecordLoss
-	(*CheckHistory)(nil),           // 10: certkv.root.CheckHistory
-	(*AddHolder)(nil),              // 11: certkv.root.AddHolder
-	(*PublishFloor)(nil),           // 12: certkv.root.PublishFloor
-	(*UpdateSettings)(nil),         // 13: certkv.root.UpdateSettings
-	(*Assignment)(nil),             // 14: certkv.root.Assignment
-	(*Placement)(nil),              // 15: certkv.root.Placement
-	(*ReportDone)(nil),             // 16: certkv.root.ReportDone
-	(*MarkDamaged)(nil),            // 17: certkv.root.MarkDamaged
-	(*RecordGaps)(nil),             // 18: certkv.root.RecordGaps
-	(*SetVoters)(nil),              // 19: certkv.root.SetVoters
-	(*SettleGroup)(nil),            // 20: certkv.root.SettleGroup
-	(*SetPreferredLeader)(nil),     // 21: certkv.root.SetPreferredLeader
-	(*SaveMoveState)(nil),          // 22: certkv.root.SaveMoveState
-	(*UpdateTenant)(nil),           // 23: certkv.root.UpdateTenant
-	(*SetTenantState)(nil),         // 24: certkv.root.SetTenantState
-	(*AddToken)(nil),               // 25: certkv.root.AddToken
-	(*RevokeToken)(nil),            // 26: certkv.root.RevokeToken
-	(*ReportID)(nil),               // 27: certkv.root.ReportID
-	(*AddRequestCounts)(nil),       // 28: certkv.root.AddRequestCounts
-	(*wire.Settings)(nil),          // 29: certkv.Settings
-	(*wire.Token)(nil),             // 30: certkv.Token
-	(*wire.History)(nil),           // 31: certkv.History
-	(*wire.Node)(nil),              // 32: certkv.Node
-	(*wire.Empty)(nil),             // 33: certkv.Empty
-	(*wire.ReplicaMembership)(nil), // 34: certkv.ReplicaMembership
-	(*wire.Tenant)(nil),            // 35: certkv.Tenant
-	(*wire.MapDelta)(nil),          // 36: certkv.MapDelta
-	(wire.NodeState)(0),            // 37: certkv.NodeState
-	(*wire.HistoryPoint)(nil),      // 38: certkv.HistoryPoint
-	(*wire.Route)(nil),             // 39: certkv.Route
-	(wire.TenantState)(0),          // 40: certkv.TenantState
-	(*wire.RequestCounts)(nil),     // 41: certkv.RequestCounts
+	(*RequestResult)(nil),          // 5: certkv.root.RequestResult
+	(*RequestedMove)(nil),          // 6: certkv.root.RequestedMove
+	(*Initialize)(nil),             // 7: certkv.root.Initialize
+	(*SetNodeState)(nil),           // 8: certkv.root.SetNodeState
+	(*UpdateNodes)(nil),            // 9: certkv.root.UpdateNodes
+	(*RemoveNode)(nil),             // 10: certkv.root.RemoveNode
+	(*RecordLoss)(nil),             // 11: certkv.root.RecordLoss
+	(*CheckHistory)(nil),           // 12: certkv.root.CheckHistory
+	(*AddHolder)(nil),              // 13: certkv.root.AddHolder
+	(*PublishFloor)(nil),           // 14: certkv.root.PublishFloor
+	(*UpdateSettings)(nil),         // 15: certkv.root.UpdateSettings
+	(*Assignment)(nil),             // 16: certkv.root.Assignment
+	(*Placement)(nil),              // 17: certkv.root.Placement
+	(*ReportDone)(nil),             // 18: certkv.root.ReportDone
+	(*MarkDamaged)(nil),            // 19: certkv.root.MarkDamaged
+	(*RecordGaps)(nil),             // 20: certkv.root.RecordGaps
+	(*SetVoters)(nil),              // 21: certkv.root.SetVoters
+	(*SettleGroup)(nil),            // 22: certkv.root.SettleGroup
+	(*SetPreferredLeader)(nil),     // 23: certkv.root.SetPreferredLeader
+	(*SaveMoveState)(nil),          // 24: certkv.root.SaveMoveState
+	(*UpdateTenant)(nil),           // 25: certkv.root.UpdateTenant
+	(*SetTenantState)(nil),         // 26: certkv.root.SetTenantState
+	(*AddToken)(nil),               // 27: certkv.root.AddToken
+	(*RevokeToken)(nil),            // 28: certkv.root.RevokeToken
+	(*ReportID)(nil),               // 29: certkv.root.ReportID
+	(*AddRequestCounts)(nil),       // 30: certkv.root.AddRequestCounts
+	(*wire.Settings)(nil),          // 31: certkv.Settings
+	(*wire.Token)(nil),             // 32: certkv.Token
+	(*wire.History)(nil),           // 33: certkv.History
+	(*wire.Node)(nil),              // 34: certkv.Node
+	(*wire.Empty)(nil),             // 35: certkv.Empty
+	(*wire.ReplicaMembership)(nil), // 36: certkv.ReplicaMembership
+	(*wire.Tenant)(nil),            // 37: certkv.Tenant
+	(*wire.Span)(nil),              // 38: certkv.Span
+	(*wire.MapDelta)(nil),          // 39: certkv.MapDelta
+	(wire.NodeState)(0),            // 40: certkv.NodeState
+	(*wire.HistoryPoint)(nil),      // 41: certkv.HistoryPoint
+	(*wire.Route)(nil),             // 42: certkv.Route
+	(wire.TenantState)(0),          // 43: certkv.TenantState
+	(*wire.RequestCounts)(nil),     // 44: certkv.RequestCounts
 }
 var file_internal_control_root_state_proto_depIdxs = []int32{
-	29, // 0: certkv.root.Header.settings:type_name -> certkv.Settings
-	30, // 1: certkv.root.Header.admin_tokens:type_name -> certkv.Token
-	31, // 2: certkv.root.Header.history:type_name -> certkv.History
+	31, // 0: certkv.root.Header.settings:type_name -> certkv.Settings
+	32, // 1: certkv.root.Header.admin_tokens:type_name -> certkv.Token
+	33, // 2: certkv.root.Header.history:type_name -> certkv.History
 	4,  // 3: certkv.root.Entry.commands:type_name -> certkv.root.Command
-	5,  // 4: certkv.root.Command.initialize:type_name -> certkv.root.Initialize
-	32, // 5: certkv.root.Command.register_node:type_name -> certkv.Node
-	6,  // 6: certkv.root.Command.set_node_state:type_name -> certkv.root.SetNodeState
-	7,  // 7: certkv.root.Command.update_nodes:type_name -> certkv.root.UpdateNodes
-	8,  // 8: certkv.root.Command.remove_node:type_name -> certkv.root.RemoveNode
-	9,  // 9: certkv.root.Command.record_loss:type_name -> certkv.root.RecordLoss
-	33, // 10: certkv.root.Command.advance_epoch:type_name -> certkv.Empty
-	12, // 11: certkv.root.Command.publish_floor:type_name -> certkv.root.PublishFloor
-	13, // 12: certkv.root.Command.update_settings:type_name -> certkv.root.UpdateSettings
-	15, // 13: certkv.root.Command.place_first:type_name -> certkv.root.Placement
-	15, // 14: certkv.root.Command.set_members:type_name -> certkv.root.Placement
-	16, // 15: certkv.root.Command.report_done:type_name -> certkv.root.ReportDone
-	17, // 16: certkv.root.Command.mark_damaged:type_name -> certkv.root.MarkDamaged
-	18, // 17: certkv.root.Command.record_gaps:type_name -> certkv.root.RecordGaps
-	33, // 18: certkv.root.Command.double_placement_groups:type_name -> certkv.Empty
-	19, // 19: certkv.root.Command.add_group:type_name -> certkv.root.SetVoters
-	19, // 20: certkv.root.Command.set_voters:type_name -> certkv.root.SetVoters
-	20, // 21: certkv.root.Command.settle_group:type_name -> certkv.root.SettleGroup
-	21, // 22: certkv.root.Command.set_preferred_leader:type_name -> certkv.root.SetPreferredLeader
-	22, // 23: certkv.root.Command.save_move_state:type_name -> certkv.root.SaveMoveState
-	34, // 24: certkv.root.Command.adopt_group:type_name -> certkv.ReplicaMembership
-	35, // 25: certkv.root.Command.create_tenant:type_name -> certkv.Tenant
-	23, // 26: certkv.root.Command.update_tenant:type_name -> certkv.root.UpdateTenant
-	24, // 27: certkv.root.Command.set_tenant_state:type_name -> certkv.root.SetTenantState
-	25, // 28: certkv.root.Command.add_token:type_name -> certkv.root.AddToken
-	26, // 29: certkv.root.Command.revoke_token:type_name -> certkv.root.RevokeToken
-	28, // 30: certkv.root.Command.add_request_counts:type_name -> certkv.root.AddRequestCounts
-	10, // 31: certkv.root.Command.check_history:type_name -> certkv.root.CheckHistory
-	33, // 32: certkv.root.Command.confirm_history:type_name -> certkv.Empty
-	11, // 33: certkv.root.Command.add_holder:type_name -> certkv.root.AddHolder
-	36, // 34: certkv.root.Initialize.map:type_name -> certkv.MapDelta
-	30, // 35: certkv.root.Initialize.admin_token:type_name -> certkv.Token
-	37, // 36: certkv.root.SetNodeState.state:type_name -> certkv.NodeState
-	38, // 37: certkv.root.CheckHistory.point:type_name -> certkv.HistoryPoint
-	14, // 38: certkv.root.Placement.assignments:type_name -> certkv.root.Assignment
-	39, // 39: certkv.root.SaveMoveState.routes:type_name -> certkv.Route
-	40, // 40: certkv.root.SetTenantState.state:type_name -> certkv.TenantState
-	30, // 41: certkv.root.AddToken.token:type_name -> certkv.Token
-	27, // 42: certkv.root.AddRequestCounts.report_ids:type_name -> certkv.root.ReportID
-	41, // 43: certkv.root.AddRequestCounts.counts:type_name -> certkv.RequestCounts
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	7,  // 4: certkv.root.Command.initialize:type_name -> certkv.root.Initialize
+	34, // 5: certkv.root.Command.register_node:type_name -> certkv.Node
+	8,  // 6: certkv.root.Command.set_node_state:type_name -> certkv.root.SetNodeState
+	9,  // 7: certkv.root.Command.update_nodes:type_name -> certkv.root.UpdateNodes
+	10, // 8: certkv.root.Command.remove_node:type_name -> certkv.root.RemoveNode
+	11, // 9: certkv.root.Command.record_loss:type_name -> certkv.root.RecordLoss
+	35, // 10: certkv.root.Command.advance_epoch:type_name -> certkv.Empty
+	14, // 11: certkv.root.Command.publish_floor:type_name -> certkv.root.PublishFloor
+	15, // 12: certkv.root.Command.update_settings:type_name -> certkv.root.UpdateSettings
+	17, // 13: certkv.root.Command.place_first:type_name -> certkv.root.Placement
+	17, // 14: certkv.root.Command.set_members:type_name -> certkv.root.Placement
+	18, // 15: certkv.root.Command.report_done:type_name -> certkv.root.ReportDone
+	19, // 16: certkv.root.Command.mark_damaged:type_name -> certkv.root.MarkDamaged
+	20, // 17: certkv.root.Command.record_gaps:type_name -> certkv.root.RecordGaps
+	35, // 18: certkv.root.Command.double_placement_groups:type_name -> certkv.Empty
+	21, // 19: certkv.root.Command.add_group:type_name -> certkv.root.SetVoters
+	21, // 20: certkv.root.Command.set_voters:type_name -> certkv.root.SetVoters
+	22, // 21: certkv.root.Command.settle_group:type_name -> certkv.root.SettleGroup
+	23, // 22: certkv.root.Command.set_preferred_leader:type_name -> certkv.root.SetPreferredLeader
+	24, // 23: certkv.root.Command.save_move_state:type_name -> certkv.root.SaveMoveState
+	6,  // 24: certkv.root.Command.record_move:type_name -> certkv.root.RequestedMove
+	36, // 25: certkv.root.Command.adopt_group:type_name -> certkv.ReplicaMembership
+	37, // 26: certkv.root.Command.create_tenant:type_name -> certkv.Tenant
+	25, // 27: certkv.root.Command.update_tenant:type_name -> certkv.root.UpdateTenant
+	26, // 28: certkv.root.Command.set_tenant_state:type_name -> certkv.root.SetTenantState
+	27, // 29: certkv.root.Command.add_token:type_name -> certkv.root.AddToken
+	28, // 30: certkv.root.Command.revoke_token:type_name -> certkv.root.RevokeToken
+	30, // 31: certkv.root.Command.add_request_counts:type_name -> certkv.root.AddRequestCounts
+	12, // 32: certkv.root.Command.check_history:type_name -> certkv.root.CheckHistory
+	35, // 33: certkv.root.Command.confirm_history:type_name -> certkv.Empty
+	13, // 34: certkv.root.Command.add_holder:type_name -> certkv.root.AddHolder
+	6,  // 35: certkv.root.RequestResult.move:type_name -> certkv.root.RequestedMove
+	38, // 36: certkv.root.RequestedMove.span:type_name -> certkv.Span
+	39, // 37: certkv.root.Initialize.map:type_name -> certkv.MapDelta
+	32, // 38: certkv.root.Initialize.admin_token:type_name -> certkv.Token
+	40, // 39: certkv.root.SetNodeState.state:type_name -> certkv.NodeState
+	41, // 40: certkv.root.CheckHistory.point:type_name -> certkv.HistoryPoint
+	16, // 41: certkv.root.Placement.assignments:type_name -> certkv.root.Assignment
+	42, // 42: certkv.root.SaveMoveState.routes:type_name -> certkv.Route
+	43, // 43: certkv.root.SetTenantState.state:type_name -> certkv.TenantState
+	32, // 44: certkv.root.AddToken.token:type_name -> certkv.Token
+	29, // 45: certkv.root.AddRequestCounts.report_ids:type_name -> certkv.root.ReportID
+	44, // 46: certkv.root.AddRequestCounts.counts:type_name -> certkv.RequestCounts
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_root_state_proto_init() }
@@ -2708,6 +2893,7 @@ func file_internal_control_root_state_proto_init() {
 		(*Command_SettleGroup)(nil),
 		(*Command_SetPreferredLeader)(nil),
 		(*Command_SaveMoveState)(nil),
+		(*Command_RecordMove)(nil),
 		(*Command_AdoptGroup)(nil),
 		(*Command_CreateTenant)(nil),
 		(*Command_UpdateTenant)(nil),
@@ -2720,16 +2906,16 @@ func file_internal_control_root_state_proto_init() {
 		(*Command_AddHolder)(nil),
 		(*Command_RaiseGeneration)(nil),
 	}
-	file_internal_control_root_state_proto_msgTypes[7].OneofWrappers = []any{}
-	file_internal_control_root_state_proto_msgTypes[13].OneofWrappers = []any{}
-	file_internal_control_root_state_proto_msgTypes[23].OneofWrappers = []any{}
+	file_internal_control_root_state_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_control_root_state_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_control_root_state_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_root_state_proto_rawDesc), len(file_internal_control_root_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,7 @@
 package root
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
@@ -8,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
@@ -20,10 +22,11 @@ type Tenants struct {
 
 	mutex     sync.Mutex
 	monitored map[uint64]*wire.Tenant
+	titles    titleIndex
 }
 
 func newTenants() *Tenants {
-	return &Tenants{Tenants: clustermap.NewTenants(), monitored: map[uint64]*wire.Tenant{}}
+	return &Tenants{Tenants: clustermap.NewTenants(), monitored: map[uint64]*wire.Tenant{}, titles: titleIndex{map[uint64]string{}, map[string]int{}}}
 }
 
 func (t *Tenants) merge(header *Header, baseVersion uint64, changed []*wire.Tenant) {
@@ -33,6 +36,7 @@ func (t *Tenants) merge(header *Header, baseVersion uint64, changed []*wire.Tena
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, tenant := range changed {
+		t.titles.updateTenant(tenant)
 		if tenant.State == wire.TenantState_TENANT_STATE_PURGED || tenant.State == wire.TenantState_TENANT_STATE_ACTIVE && tenant.QuotaBytes == 0 {
 			delete(t.monitored, tenant.Id)
 		} else {
@@ -46,6 +50,17 @@ func (t *Tenants) ListMonitored() []*wire.Tenant {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return slices.Collect(maps.Values(t.monitored))
+}
+
+// ListDueForPurge returns the tenants to purge, in the order of their deletion. Otherwise the purge of a tenant would
+// let its name select an earlier one.
+func (s *State) ListDueForPurge(clockMs int64) []*wire.Tenant {
+	due := slices.DeleteFunc(s.Tenants.ListMonitored(), func(tenant *wire.Tenant) bool {
+		isDue := tenant.State == wire.TenantState_TENANT_STATE_DELETED && s.GetRetentionRemainingMs(tenant, clockMs) == 0
+		return !isDue && tenant.State != wire.TenantState_TENANT_STATE_PURGING
+	})
+	slices.SortFunc(due, func(a, b *wire.Tenant) int { return cmp.Compare(a.DeletedAtMs, b.DeletedAtMs) })
+	return due
 }
 
 // FindDeleted returns the most recently deleted tenant with that name that can be restored, or nil.
@@ -217,13 +232,16 @@ func (t *transaction) addToken(command *AddToken) error {
 func (t *transaction) revokeToken(command *RevokeToken) error {
 	return t.editTokens(command.TenantId, func(tokens []*wire.Token) ([]*wire.Token, error) {
 		index := findToken(tokens, command.TokenId)
-		isOtherAdmin := func(token *wire.Token) bool { return !token.IsReadOnly && token.Id != command.TokenId }
-		switch {
-		case index < 0:
+		if index < 0 {
 			return nil, Refuse(ReasonNotFound, "no token has id %q", command.TokenId)
-		case command.TenantId == 0 && !slices.ContainsFunc(tokens, isOtherAdmin):
+		}
+		hash := tokens[index].Hash // A restore may have stored it under several ids.
+		tokens = slices.DeleteFunc(tokens, func(token *wire.Token) bool {
+			return token.Id == command.TokenId || t.HasFeatureLevel(release.FeatureLevel2) && bytes.Equal(token.Hash, hash)
+		})
+		if command.TenantId == 0 && !slices.ContainsFunc(tokens, func(token *wire.Token) bool { return !token.IsReadOnly }) {
 			return nil, Refuse(ReasonConflict, "token %q is the last admin token; create another first", command.TokenId)
 		}
-		return slices.Delete(tokens, index, index+1), nil
+		return tokens, nil
 	})
 }

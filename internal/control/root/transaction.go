@@ -23,9 +23,11 @@ type transaction struct {
 	changedTenants                             []*wire.Tenant
 	changedTotals                              []metering.Row
 	addedReports                               []*ReportID
+	addedResults                               []*RequestResult
+	expiredRequestIDs                          []uint64
 }
 
-// Apply returns the state after entry, and for each command nil or a *RefusalError.
+// Apply returns the state after entry, and for each command nil, a *RefusalError, or an *rpc.Error if it has expired.
 func (s *State) Apply(entry *Entry) (*State, []error) {
 	t, results := s.execute(entry)
 	return t.State, results
@@ -42,6 +44,7 @@ func (s *State) execute(entry *Entry) (*transaction, []error) {
 	for index, command := range entry.Commands {
 		results[index] = t.applyOnce(command)
 	}
+	t.expiredRequestIDs = t.Results.removeExpired(t.Header.ClockMs)
 	if t.hasOwnNodes {
 		t.raiseFeatureLevel()
 	}
@@ -54,15 +57,22 @@ func (t *transaction) applyOnce(command *Command) error {
 	if slices.Contains(t.Header.RequestIds, command.RequestId) {
 		return nil
 	}
-	if err := cmp.Or(t.checkMismatch(command), t.checkPurge(command)); err != nil {
-		return err
+	if command.DeadlineMs != 0 {
+		return t.applyWithDeadline(command)
 	}
-	err := t.applyCommand(command)
+	err := t.applyChecked(command)
 	if err == nil && command.RequestId != 0 {
 		recent := t.Header.RequestIds[max(0, len(t.Header.RequestIds)-maxRequestIDs+1):]
 		t.Header.RequestIds = append(slices.Clone(recent), command.RequestId)
 	}
 	return err
+}
+
+func (t *transaction) applyChecked(command *Command) error {
+	if err := cmp.Or(t.checkMismatch(command), t.checkPurge(command), t.checkTitle(command)); err != nil {
+		return err
+	}
+	return t.applyCommand(command)
 }
 
 func (t *transaction) applyCommand(command *Command) error {
@@ -117,6 +127,7 @@ func (t *transaction) applyCommand(command *Command) error {
 		return t.setPreferredLeader(kind.SetPreferredLeader)
 	case *Command_SaveMoveState:
 		return t.saveMoveState(kind.SaveMoveState)
+	case *Command_RecordMove:
 	default:
 		return t.applyTenantCommand(command)
 	}

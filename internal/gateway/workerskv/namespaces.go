@@ -145,10 +145,7 @@ func (r *request) createNamespace() error {
 	content, _ := json.Marshal(admin.CreateTenantRequest{Name: deriveName(title, others), Title: title}) // strings always encode
 	var tenant admin.CreateTenantResponse
 	if err := r.callAdmin(http.MethodPost, tenantsPath, content, &tenant); err != nil {
-		if failure := apierror.Classify(err); failure.Status == http.StatusConflict {
-			return apierror.Invalidf("tenant_exists", "%s", failure.Message)
-		}
-		return err
+		return convertConflict(err)
 	}
 	created := newNamespace(tenant.Name, title)
 	created.Token = tenant.Token
@@ -165,7 +162,7 @@ func (r *request) renameNamespace(name string) error {
 	}
 	content, _ := json.Marshal(admin.UpdateTenantRequest{Title: &title}) // strings always encode
 	if err := r.callAdmin(http.MethodPatch, tenantsPath+"/"+url.PathEscape(name), content, &admin.Tenant{}); err != nil {
-		return err
+		return convertConflict(err)
 	}
 	return writeSuccess(r.Exchange, newNamespace(name, title), nil)
 }

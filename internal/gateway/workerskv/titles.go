@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"unicode"
@@ -24,6 +25,14 @@ func (r *request) checkTitleUnused(title, ownID string) ([]namespace, error) {
 		return nil, apierror.Invalidf("tenant_exists", "a namespace with title %.100q already exists", title)
 	}
 	return namespaces, err
+}
+
+// convertConflict reports a name or title that a concurrent request took after checkTitleUnused.
+func convertConflict(err error) error {
+	if failure := apierror.Classify(err); failure.Status == http.StatusConflict {
+		return apierror.Invalidf("tenant_exists", "%s", failure.Message)
+	}
+	return err
 }
 
 // deriveName returns title if that is a valid, unused tenant name. It is deterministic, so that concurrent creations

@@ -1,0 +1,48 @@
+package root
+
+import (
+	"cmp"
+
+	"github.com/corvane/certkv/internal/cluster/wire"
+)
+
+// titleIndex has the titles that active tenants have set.
+type titleIndex struct {
+	byTenantID map[uint64]string
+	// counts exceed 1 for titles from a backup, or from before feature level 2.
+	counts map[string]int
+}
+
+func (i *titleIndex) updateTenant(tenant *wire.Tenant) {
+	if previous, ok := i.byTenantID[tenant.Id]; ok {
+		delete(i.byTenantID, tenant.Id)
+		if i.counts[previous]--; i.counts[previous] == 0 {
+			delete(i.counts, previous)
+		}
+	}
+	if tenant.State == wire.TenantState_TENANT_STATE_ACTIVE && tenant.Title != "" {
+		i.byTenantID[tenant.Id] = tenant.Title
+		i.counts[tenant.Title]++
+	}
+}
+
+// hasTitle counts the name of a tenant without a title as its title.
+func (t *Tenants) hasTitle(title string) bool {
+	named := t.FindByName(title)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.titles.counts[title] > 0 || named != nil && named.Title == ""
+}
+
+// checkTitle refuses a command that sets the title of another tenant.
+func (t *transaction) checkTitle(command *Command) error {
+	title := cmp.Or(command.GetCreateTenant().GetTitle(), command.GetUpdateTenant().GetTitle())
+	if !command.RequiresUniqueTitle || title == "" {
+		return nil
+	}
+	own := t.Tenants.FindByID(command.GetUpdateTenant().GetTenantId())
+	if title != cmp.Or(own.GetTitle(), own.GetName()) && t.Tenants.hasTitle(title) {
+		return Refuse(ReasonConflict, "a tenant with title %.100q already exists", title)
+	}
+	return nil
+}
