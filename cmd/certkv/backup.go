@@ -203,6 +203,9 @@ func addBackups(table *display.Table, backups *[]*backup.Backup) {
 		if len(listed.UnfinishedParts) > 0 {
 			state = fmt.Sprint("unfinished parts ", listed.UnfinishedParts)
 		}
+		if len(listed.Damage) > 0 {
+			state = "damaged"
+		}
 		table.AddRow(listed.ID, listed.StartedAt.Format(time.RFC3339), listed.ClusterID, listed.KeyCount, humanize.IBytes(uint64(listed.ValueBytes)), state)
 	}
 }

@@ -14,6 +14,8 @@ import (
 
 const maxPartCount = 1024
 
+var errBackupAbsent = errors.New("does not exist, or was deleted")
+
 // record is the object whose existence makes a backup exist.
 type record struct {
 	ClusterID string    `json:"cluster_id"`
@@ -42,6 +44,8 @@ type Backup struct {
 	UnfinishedParts []int `json:"unfinished_parts"`
 	KeyCount        int64 `json:"key_count"`
 	ValueBytes      int64 `json:"value_bytes"`
+	// Damage describes the record and the manifests that cannot be read. The counts omit those parts.
+	Damage []string `json:"damage,omitempty"`
 
 	chunks           []chunk
 	deletedTenantIDs []uint64
@@ -67,28 +71,46 @@ func (r *Repository) listIDs(ctx context.Context) (ids []string, err error) {
 // List returns all backups, oldest first.
 func (r *Repository) List(ctx context.Context) ([]*Backup, error) {
 	ids, err := r.listIDs(ctx)
-	backups := make([]*Backup, len(ids))
-	for index := 0; err == nil && index < len(ids); index++ {
-		backups[index], err = r.readBackup(ctx, ids[index])
+	if err != nil {
+		return nil, err
 	}
-	return backups, err
+	backups := make([]*Backup, 0, len(ids))
+	for _, id := range ids {
+		if backup, err := r.readBackup(ctx, id); err == nil {
+			backups = append(backups, backup)
+		} else if !errors.Is(err, errBackupAbsent) {
+			return nil, err
+		}
+	}
+	return backups, nil
 }
 
 func (r *Repository) readBackup(ctx context.Context, id string) (*Backup, error) {
 	backup := &Backup{ID: id, UnfinishedParts: []int{}}
+	if !objectNamePattern.MatchString(backupsDirectory + "/" + id) {
+		return nil, fmt.Errorf("backup %q %w", id, errBackupAbsent)
+	}
 	started, err := readDocument[record](ctx, r, backup.getRecordName())
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("backup %q does not exist, or was deleted", id)
-	} else if err != nil {
+		return nil, fmt.Errorf("backup %q %w", id, errBackupAbsent)
+	} else if isDamage(err) {
+		backup.Damage = append(backup.Damage, err.Error())
+		started, err = r.inferRecord(ctx, backup)
+	}
+	if err != nil {
 		return nil, err
 	}
 	backup.ClusterID, backup.StartedAt, backup.PartCount = started.ClusterID, started.StartedAt, started.PartCount
 	for part := 1; part <= backup.PartCount; part++ {
 		finished, err := readDocument[manifest](ctx, r, backup.getManifestName(part))
-		if errors.Is(err, fs.ErrNotExist) || finished.IsCanceled {
+		switch {
+		case errors.Is(err, fs.ErrNotExist) || finished.IsCanceled:
 			backup.isCanceled = backup.isCanceled || finished.IsCanceled
 			backup.UnfinishedParts = append(backup.UnfinishedParts, part)
-		} else if err != nil {
+		case isDamage(err):
+			backup.Damage = append(backup.Damage, err.Error())
+			continue
+		case err != nil:
 			return nil, err
 		}
 		backup.KeyCount += finished.KeyCount
@@ -115,7 +137,8 @@ func (r *Repository) findComplete(ctx context.Context, id string) (*Backup, erro
 	if backups = slices.DeleteFunc(backups, func(b *Backup) bool { return !b.isComplete() }); len(backups) == 0 {
 		return nil, errors.New("the repository has no complete backup")
 	}
-	if slices.ContainsFunc(backups, func(b *Backup) bool { return b.ClusterID != backups[0].ClusterID }) {
+	identified := slices.DeleteFunc(slices.Clone(backups), func(b *Backup) bool { return b.ClusterID == "" })
+	if slices.ContainsFunc(identified, func(b *Backup) bool { return b.ClusterID != identified[0].ClusterID }) {
 		return nil, errors.New("the repository has backups of several clusters; expected an id from `certkv backup list`")
 	}
 	return backups[len(backups)-1], nil

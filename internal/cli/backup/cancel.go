@@ -27,10 +27,13 @@ func (r *Repository) cancelUnfinished(ctx context.Context, backups []*Backup) (n
 	return names, nil
 }
 
-func (r *Repository) readUncanceledBackup(ctx context.Context, id string) (*Backup, error) {
+func (r *Repository) readResumableBackup(ctx context.Context, id string) (*Backup, error) {
 	backup, err := r.readBackup(ctx, id)
 	if err == nil && backup.isCanceled {
 		return nil, fmt.Errorf("a prune canceled backup %s, because a newer one was complete; create a new backup", id)
+	}
+	if err == nil && len(backup.Damage) > 0 {
+		return nil, fmt.Errorf("%s; create a new backup", backup.Damage[0])
 	}
 	return backup, err
 }

@@ -1,13 +1,13 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
-	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 
 	"github.com/corvane/certkv/internal/cli/backup/objectstore"
 	"github.com/corvane/certkv/internal/cli/pipeline"
@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// The index maps hashPrefix|hash to a position, and has markPrefix|position|hash for each body that is needed.
+	// The index maps hashPrefix|hash to the positions of all copies, and has markPrefix|position|hash for each body that is needed.
 	hashPrefix    = 'h'
 	markPrefix    = 'm'
 	positionBytes = 12
@@ -23,40 +23,29 @@ const (
 
 // bodyIndex locates the repository's bodies. It is on a local disk, so memory does not grow with their number.
 type bodyIndex struct {
+	*scratchDatabase
 	repository  *Repository
-	directory   string
-	database    *pebble.DB
 	packs       []*pack
 	retirements []string
+	// retirementErr is set if a retirement is damaged, so that any pack may be about to be deleted.
+	retirementErr error
 }
-
-type quietLogger struct{ pebble.Logger }
-
-func (quietLogger) Infof(string, ...any) {}
 
 func (r *Repository) buildIndex(ctx context.Context) (_ *bodyIndex, err error) {
 	index := &bodyIndex{repository: r}
-	if index.packs, index.retirements, err = r.listPacks(ctx); err != nil {
+	if index.packs, index.retirements, err = r.listPacks(ctx); isDamage(err) {
+		index.retirementErr = err
+	} else if err != nil {
 		return nil, err
 	}
-	if index.directory, err = os.MkdirTemp(r.options.ScratchDirectory, "certkv-backup-index-"); err != nil {
+	if index.scratchDatabase, err = openScratchDatabase(r.options.ScratchDirectory); err != nil {
 		return nil, err
-	}
-	options := &pebble.Options{DisableWAL: true, MemTableSize: 64 << 20, CacheSize: 256 << 20, Logger: quietLogger{pebble.DefaultLogger}}
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	if index.database, err = pebble.Open(index.directory, options); err != nil {
-		return nil, errors.Join(err, os.RemoveAll(index.directory))
 	}
 	if err := index.loadTables(ctx); err != nil {
 		index.close()
 		return nil, err
 	}
 	return index, nil
-}
-
-func (x *bodyIndex) close() {
-	_ = x.database.Close() // Its content is discarded.
-	_ = os.RemoveAll(x.directory)
 }
 
 func (x *bodyIndex) listObjects(includesRetired bool) (objects []objectstore.Object) {
@@ -86,26 +75,18 @@ func (x *bodyIndex) loadTables(ctx context.Context) error {
 			return err
 		}
 	}
-	return x.database.Flush() // A lookup in a table is several times as fast as one in a large memtable.
+	return x.flushMemtable() // A lookup in a table is several times as fast as one in a large memtable.
 }
 
-// addLocations lets a copy in a retired pack replace no other.
 func (x *bodyIndex) addLocations(locations ...location) error {
 	batch := x.database.NewBatch()
-	defer batch.Close()
 	for _, added := range locations {
-		if x.packs[added.packIndex].isRetired {
-			if _, isFound, err := x.findBody(added.hash); err != nil {
-				return err
-			} else if isFound {
-				continue
-			}
-		}
-		if err := batch.Set(append([]byte{hashPrefix}, added.hash[:]...), appendPosition(nil, added), nil); err != nil {
+		// Pebble's default merge concatenates the values.
+		if err := batch.Merge(append([]byte{hashPrefix}, added.hash[:]...), appendPosition(nil, added), nil); err != nil {
 			return err
 		}
 	}
-	return batch.Commit(pebble.NoSync)
+	return x.commitBatch(batch)
 }
 
 func appendPosition(destination []byte, source location) []byte {
@@ -120,15 +101,31 @@ func parsePosition(hash body.Hash, position []byte) location {
 	return location{hash, int(getField(0)), getField(1), getField(2)}
 }
 
-func (x *bodyIndex) findBody(hash body.Hash) (found location, isFound bool, err error) {
-	position, closer, err := x.database.Get(append([]byte{hashPrefix}, hash[:]...))
+// findCopies returns the preferred copy first: the last one that is in no retired pack.
+func (x *bodyIndex) findCopies(hash body.Hash) (copies []location, err error) {
+	positions, closer, err := x.database.Get(append([]byte{hashPrefix}, hash[:]...))
 	if errors.Is(err, pebble.ErrNotFound) {
-		return found, false, nil
+		return nil, nil
 	} else if err != nil {
-		return found, false, err
+		return nil, err
 	}
 	defer closer.Close()
-	return parsePosition(hash, position), true, nil
+	for position := range slices.Chunk(positions, positionBytes) {
+		if found := parsePosition(hash, position); x.packs[found.packIndex].isRetired {
+			copies = append(copies, found)
+		} else {
+			copies = slices.Insert(copies, 0, found)
+		}
+	}
+	return copies, nil
+}
+
+func (x *bodyIndex) findBody(hash body.Hash) (found location, isFound bool, err error) {
+	copies, err := x.findCopies(hash)
+	if len(copies) == 0 {
+		return found, false, err
+	}
+	return copies[0], true, nil
 }
 
 // findBodies omits the hashes that are in no pack.
@@ -160,14 +157,16 @@ func (x *bodyIndex) markDocuments(backup *Backup) error {
 		hashes = append(hashes, source.Base, source.Delta)
 	}
 	locations, err := x.findBodies(hashes)
+	batch := x.database.NewBatch()
 	for index := 0; err == nil && index < len(locations); index++ {
-		err = x.database.Set(buildMarkKey(locations[index]), nil, pebble.NoSync)
+		err = batch.Set(buildMarkKey(locations[index]), nil, nil)
 	}
-	return err
+	return cmp.Or(err, x.commitBatch(batch))
 }
 
 // markBodies marks the bodies of backup as needed, and reports the keys whose body is in no pack to meter.
 func (x *bodyIndex) markBodies(ctx context.Context, backup *Backup, meter *meter) error {
+	backup.reportDamage(meter)
 	prepare := func(source chunk) pipeline.Job[struct{}] {
 		return pipeline.Job[struct{}]{Run: func() (struct{}, error) { return struct{}{}, x.markChunk(ctx, source, meter) }}
 	}
@@ -189,7 +188,6 @@ func (x *bodyIndex) markChunk(ctx context.Context, source chunk, meter *meter) e
 		return err
 	}
 	batch := x.database.NewBatch()
-	defer batch.Close()
 	for _, saved := range heads {
 		found, isFound, err := x.findBody(saved.Hash)
 		if isFound {
@@ -202,7 +200,7 @@ func (x *bodyIndex) markChunk(ctx context.Context, source chunk, meter *meter) e
 		}
 	}
 	meter.keyCount.Add(int64(len(heads)))
-	return batch.Commit(pebble.NoSync)
+	return x.commitBatch(batch)
 }
 
 // listMarked yields the marked bodies of each pack that has any.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"path"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,19 +31,25 @@ type pack struct {
 	objectstore.Object
 	// isRetired means that the pack is damaged or about to be deleted, so no new backup may depend on it.
 	isRetired bool
+	// tableErr is set if the pack's table is unreadable.
+	tableErr              error
+	failedReadNanoseconds atomic.Int64
 }
 
 // listPacks also returns the names of the retirements, which are lists of packs. It reads those first, because a
-// prune deletes them last.
+// prune deletes them last. If one is damaged, it returns the results with that error.
 func (r *Repository) listPacks(ctx context.Context) (packs []*pack, retirements []string, err error) {
 	objects, err := r.listDocuments(ctx, retirementsDirectory)
 	if err != nil {
 		return nil, nil, err
 	}
 	isRetired := map[string]bool{}
+	var damage error
 	for _, object := range objects {
 		names, err := readDocument[[]string](ctx, r, object.Name)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if isDamage(err) {
+			damage = fmt.Errorf("%w; each backup copies all values and each prune fails until you delete that object, while no prune runs", err)
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, nil, err
 		}
 		for _, name := range names {
@@ -51,9 +59,9 @@ func (r *Repository) listPacks(ctx context.Context) (packs []*pack, retirements 
 	}
 	objects, err = r.listDocuments(ctx, packsDirectory)
 	for _, object := range objects {
-		packs = append(packs, &pack{object, isRetired[object.Name]})
+		packs = append(packs, &pack{Object: object, isRetired: isRetired[object.Name]})
 	}
-	return packs, retirements, err
+	return packs, retirements, cmp.Or(err, damage)
 }
 
 // checkPacks fails if the repository has lost one of the needed packs.
@@ -98,8 +106,11 @@ func (r *Repository) readTable(ctx context.Context, source *pack, packIndex int)
 		return nil, nil
 	}
 	table := make([]byte, offset)
-	if err := r.store.ReadRange(ctx, source.Name, 0, table); errors.Is(err, fs.ErrNotExist) {
+	if err := r.readPackRange(ctx, source, 0, table); errors.Is(err, fs.ErrNotExist) {
 		source.isRetired = true
+		return nil, nil
+	} else if errors.Is(err, errUnreadable) {
+		source.isRetired, source.tableErr = true, err
 		return nil, nil
 	} else if err != nil {
 		return nil, err

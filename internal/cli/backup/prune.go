@@ -16,7 +16,7 @@ import (
 // minNeededPercent of a pack must be needed, or its bodies move to a new one.
 const minNeededPercent = 75
 
-// ErrBusy means that a prune has deleted nothing, because of a backup or another prune.
+// ErrBusy means that a prune has deleted nothing, because of a backup or another prune, or that a prune has disturbed a verification.
 var ErrBusy = errors.New("the repository is in use")
 
 // PruneSummary is the result of a prune.
@@ -54,6 +54,10 @@ func (r *Repository) Prune(ctx context.Context, keepCount int) (*PruneSummary, e
 		return nil, err
 	}
 	defer index.close()
+	if index.retirementErr != nil {
+		return nil, index.retirementErr
+	}
+	index.printDamage(meter)
 	for _, backup := range run.kept {
 		run.markData(backup)
 		if err := cmp.Or(index.markBodies(ctx, backup, meter), index.markDocuments(backup)); err != nil {
@@ -85,6 +89,8 @@ func (p *pruneRun) selectBackups(ctx context.Context, keepCount int) error {
 	keptCounts := map[string]int{}
 	for _, backup := range slices.Backward(backups) {
 		switch keptCount := keptCounts[backup.ClusterID]; {
+		case len(backup.Damage) > 0 && keptCount < keepCount:
+			return fmt.Errorf("nothing was deleted: %s; to continue, delete backup %s", backup.Damage[0], backup.ID)
 		case backup.isComplete() && keptCount < keepCount:
 			keptCounts[backup.ClusterID]++
 			p.kept = append(p.kept, backup)
@@ -170,13 +176,22 @@ func (p *pruneRun) appendIfUnneeded(names []string, object objectstore.Object) [
 }
 
 func (p *pruneRun) deleteUnneeded(ctx context.Context, index *bodyIndex, data []objectstore.Object) error {
-	var recordNames, packNames, dataNames []string
+	var recordNames, packNames, dataNames, unreadableNames []string
 	for _, backup := range p.expired {
 		recordNames = append(recordNames, backup.getRecordName())
 		p.summary.DeletedBackupIDs = append(p.summary.DeletedBackupIDs, backup.ID)
 	}
 	for _, listed := range index.packs {
-		packNames = p.appendIfUnneeded(packNames, listed.Object)
+		if listed.tableErr != nil { // It may have the only intact copy of a value.
+			unreadableNames = append(unreadableNames, listed.Name)
+		} else {
+			packNames = p.appendIfUnneeded(packNames, listed.Object)
+		}
+	}
+	if len(unreadableNames) > 0 { // They may be in a retirement that is deleted below.
+		if _, err := p.retirePacks(ctx, unreadableNames); err != nil {
+			return err
+		}
 	}
 	for _, listed := range data {
 		dataNames = p.appendIfUnneeded(dataNames, listed)

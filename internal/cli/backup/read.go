@@ -16,13 +16,29 @@ import (
 // maxGapBytes of unneeded content between two bodies cost less than another request.
 const maxGapBytes = 64 << 10
 
-// readHashes is readBodies for the bodies with hashes.
+// readHashes is readBodies for the bodies with hashes. It reads other copies in place of a damaged one.
 func (x *bodyIndex) readHashes(ctx context.Context, hashes []body.Hash) (map[body.Hash][]byte, error) {
 	locations, err := x.findBodies(hashes)
 	if err != nil {
 		return nil, err
 	}
-	return x.readBodies(ctx, locations)
+	values, err := x.readBodies(ctx, locations)
+	if err != nil {
+		return nil, err
+	}
+	var otherCopies []location
+	for _, preferred := range slices.Compact(locations) {
+		if _, isIntact := values[preferred.hash]; !isIntact {
+			copies, err := x.findCopies(preferred.hash)
+			if err != nil {
+				return nil, err
+			}
+			otherCopies = append(otherCopies, copies[1:]...)
+		}
+	}
+	otherValues, err := x.readBodies(ctx, otherCopies)
+	maps.Copy(values, otherValues)
+	return values, err
 }
 
 // verifyStored is isStored, but also reads the body, and retires its pack if it is damaged.
@@ -62,7 +78,9 @@ func (x *bodyIndex) readNeighbors(ctx context.Context, neighbors []location, end
 	start := neighbors[0].offset
 	content := make([]byte, end-start)
 	if len(content) > 0 {
-		if err := x.repository.store.ReadRange(ctx, x.packs[neighbors[0].packIndex].Name, start, content); err != nil {
+		if err := x.repository.readPackRange(ctx, x.packs[neighbors[0].packIndex], start, content); errors.Is(err, errUnreadable) {
+			return x.readHalves(ctx, neighbors, values)
+		} else if err != nil {
 			return err
 		}
 	}
@@ -74,6 +92,20 @@ func (x *bodyIndex) readNeighbors(ctx context.Context, neighbors []location, end
 		}
 		if _, isRead := values[neighbor.hash]; !isRead && body.Sum(value) == neighbor.hash {
 			values[neighbor.hash] = value
+		}
+	}
+	return nil
+}
+
+// readHalves narrows a failed read, because a bad sector leaves the other bodies of its pack readable.
+func (x *bodyIndex) readHalves(ctx context.Context, neighbors []location, values map[body.Hash][]byte) error {
+	if len(neighbors) == 1 {
+		return nil
+	}
+	for half := range slices.Chunk(neighbors, (len(neighbors)+1)/2) {
+		last := half[len(half)-1]
+		if err := x.readNeighbors(ctx, half, last.offset+last.size, values); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -120,7 +152,7 @@ func (x *bodyIndex) verifyBodies(
 			value, isIntact := group.values[source.hash]
 			meter.countValue(len(value))
 			if name := x.packs[source.packIndex].Name; !isIntact {
-				meter.reportFailure("value %s in %s is damaged", source.hash, name)
+				meter.reportFailure("value %s in %s is missing or damaged", source.hash, name)
 				damagedPacks[name] = true
 			} else if err := consume(source.hash, value); err != nil {
 				return err

@@ -39,5 +39,5 @@ func (r *recentHashes) addHash(hash body.Hash) error {
 	if err := r.index.addLocations(locations...); err != nil {
 		return err
 	}
-	return r.index.database.Flush()
+	return r.index.flushMemtable()
 }

@@ -64,6 +64,8 @@ func Open(ctx context.Context, store objectstore.Store, options Options) (*Repos
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("the location has no backup repository: %w", err)
+	case errors.Is(err, errUndecodable):
+		return nil, fmt.Errorf("%w; if it is damaged, replace it by the same object of a new repository", err)
 	case err != nil:
 		return nil, err
 	case format.FormatVersion != formatVersion:
@@ -152,7 +154,11 @@ func (r *Repository) createDocument(ctx context.Context, name string, document a
 }
 
 func readDocument[Document any](ctx context.Context, r *Repository, name string) (document Document, err error) {
-	content, err := r.store.Read(ctx, name)
+	var content []byte
+	err = r.classifyRead(ctx, name, func() (err error) {
+		content, err = r.store.Read(ctx, name)
+		return err
+	})
 	if err != nil {
 		return document, err
 	}

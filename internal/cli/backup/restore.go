@@ -102,6 +102,8 @@ func (r *Repository) Restore(ctx context.Context, cluster Cluster, options Resto
 		return nil, err
 	}
 	defer run.index.close()
+	run.index.printDamage(run.meter)
+	backup.reportDamage(run.meter)
 	if err := run.findLostBodies(ctx); err != nil {
 		return nil, err
 	}

@@ -55,7 +55,7 @@ type scannedKey struct {
 // Run copies one part of the backup that Start returned. After an interruption, another call lists the keys again
 // and copies only the values that the repository lacks.
 func (r *Repository) Run(ctx context.Context, cluster Cluster, id string, part int) (*Summary, error) {
-	backup, err := r.readUncanceledBackup(ctx, id)
+	backup, err := r.readResumableBackup(ctx, id)
 	if err != nil {
 		return nil, err
 	}
@@ -72,6 +72,10 @@ func (r *Repository) Run(ctx context.Context, cluster Cluster, id string, part i
 		return nil, err
 	}
 	defer run.index.close()
+	run.index.printDamage(run.meter)
+	for _, listed := range run.index.packs {
+		listed.isRetired = listed.isRetired || run.index.retirementErr != nil
+	}
 	run.recent = newRecentHashes(run.index)
 	run.uploader = r.newUploader(ctx)
 	run.chunks = &chunkWriter{index: run.index, uploader: r.newUploader(ctx)}
@@ -93,7 +97,7 @@ func (r *Repository) Run(ctx context.Context, cluster Cluster, id string, part i
 		return nil, err
 	}
 	// Only a record that still exists has kept every prune from deleting what the manifest needs.
-	if backup, err = r.readUncanceledBackup(ctx, id); err != nil {
+	if backup, err = r.readResumableBackup(ctx, id); err != nil {
 		return nil, err
 	}
 	if slices.Contains(backup.UnfinishedParts, part) {

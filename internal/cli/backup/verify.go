@@ -13,6 +13,17 @@ func (r *Repository) Verify(ctx context.Context, id string) (*Summary, error) {
 	if err != nil {
 		return nil, err
 	}
+	const maxAttemptCount = 3
+	for attemptCount := 1; ; attemptCount++ {
+		summary, err := r.verifyBackup(ctx, backup)
+		if !errors.Is(err, ErrBusy) || attemptCount == maxAttemptCount {
+			return summary, err
+		}
+		fmt.Fprintf(r.options.Messages, "verifying again: %v\n", err)
+	}
+}
+
+func (r *Repository) verifyBackup(ctx context.Context, backup *Backup) (*Summary, error) {
 	meter := r.startMeter()
 	defer meter.stop()
 	index, err := r.buildIndex(ctx)
@@ -20,11 +31,20 @@ func (r *Repository) Verify(ctx context.Context, id string) (*Summary, error) {
 		return nil, err
 	}
 	defer index.close()
-	if err := index.markBodies(ctx, backup, meter); err != nil {
-		return nil, err
+	index.printDamage(meter)
+	if err = index.markBodies(ctx, backup, meter); err == nil {
+		err = index.verifyBodies(ctx, index.listMarked, meter, discardBody)
 	}
-	err = index.verifyBodies(ctx, index.listMarked, meter, discardBody)
 	if count := meter.failureCount.Load(); count > 0 {
+		if _, err := r.readBackup(ctx, backup.ID); err != nil {
+			return nil, err
+		}
+		if err := r.checkPacks(ctx, index.listObjects(true)); err != nil {
+			return nil, fmt.Errorf("%w, probably by a prune: %w", ErrBusy, err)
+		}
+		if len(backup.Damage) > 0 {
+			return nil, errors.Join(err, fmt.Errorf("backup %s cannot be repaired: %s", backup.ID, backup.Damage[0]))
+		}
 		err = errors.Join(err, fmt.Errorf(
 			"backup %s has %d missing or damaged values; the next backup repairs those that the cluster still has", backup.ID, count))
 	}

@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -25,7 +26,7 @@ type bucketStore struct {
 }
 
 // openBucket takes credentials from the environment only, so it contacts no host but that of location.
-func openBucket(location string) (Store, error) {
+func openBucket(location string, stallTimeout time.Duration) (Store, error) {
 	address, err := url.Parse(location)
 	if err != nil || address.Scheme != "https" && address.Scheme != "http" || address.User != nil || strings.Trim(address.Path, "/") == "" {
 		return nil, errors.New("the repository's URL is invalid; expected https://HOST/BUCKET/PREFIX, without credentials")
@@ -40,7 +41,7 @@ func openBucket(location string) (Store, error) {
 	}
 	client, err := minio.NewCore(address.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(keyID, secret, os.Getenv("AWS_SESSION_TOKEN")),
-		Secure: address.Scheme == "https", Region: os.Getenv("AWS_REGION"), Transport: listingChecker{transport},
+		Secure: address.Scheme == "https", Region: os.Getenv("AWS_REGION"), Transport: listingChecker{newWholeResponseTransport(transport, stallTimeout)},
 	})
 	bucket, prefix, _ := strings.Cut(strings.Trim(address.Path, "/")+"/", "/")
 	return &bucketStore{client, bucket, prefix}, err

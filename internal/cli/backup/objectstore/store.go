@@ -40,7 +40,7 @@ func Open(location string) (Store, error) {
 		return nil, errors.New("repository is empty; expected a directory or https://HOST/BUCKET/PREFIX")
 	}
 	if strings.Contains(location, "://") {
-		return openBucket(location)
+		return openBucket(location, defaultStallTimeout)
 	}
 	root, err := os.OpenRoot(location)
 	if err != nil {

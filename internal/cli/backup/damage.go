@@ -1,0 +1,78 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"time"
+)
+
+// maxFailedReadDuration is the time in failed reads after which the rest of a pack counts as unreadable.
+const maxFailedReadDuration = 20 * time.Second
+
+var errUnreadable = errors.New("unreadable")
+
+func isDamage(err error) bool { return errors.Is(err, errUndecodable) || errors.Is(err, errUnreadable) }
+
+// classifyRead calls read, and fails with errUnreadable if it keeps failing while the repository serves another object.
+func (r *Repository) classifyRead(ctx context.Context, name string, read func() error) (err error) {
+	for range 2 {
+		if err = read(); err == nil || errors.Is(err, fs.ErrNotExist) || ctx.Err() != nil {
+			return err
+		}
+		if _, probeErr := r.store.Read(ctx, formatName); probeErr != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("object %s is %w: %w", name, errUnreadable, err)
+}
+
+func (r *Repository) readPackRange(ctx context.Context, source *pack, offset int64, destination []byte) error {
+	if time.Duration(source.failedReadNanoseconds.Load()) > maxFailedReadDuration {
+		return fmt.Errorf("object %s is %w", source.Name, errUnreadable)
+	}
+	startedAt := time.Now()
+	err := r.classifyRead(ctx, source.Name, func() error { return r.store.ReadRange(ctx, source.Name, offset, destination) })
+	if errors.Is(err, errUnreadable) {
+		source.failedReadNanoseconds.Add(int64(time.Since(startedAt)))
+	}
+	return err
+}
+
+// inferRecord stands in for a damaged record. It cannot tell whether the backup had further, unfinished parts.
+func (r *Repository) inferRecord(ctx context.Context, backup *Backup) (record, error) {
+	inferred := record{PartCount: 1}
+	if catalog, _, err := r.readCatalog(ctx, backup); err == nil {
+		inferred.ClusterID = catalog.ClusterID
+	} else if !isDamage(err) && !errors.Is(err, fs.ErrNotExist) {
+		return inferred, err
+	}
+	objects, err := r.listDocuments(ctx, path.Join(dataDirectory, backup.ID))
+	for _, object := range objects {
+		var part int
+		if _, err := fmt.Sscanf(path.Base(object.Name), "manifest-%d", &part); err == nil {
+			inferred.PartCount = max(inferred.PartCount, min(part, maxPartCount))
+		}
+	}
+	return inferred, err
+}
+
+func (b *Backup) reportDamage(meter *meter) {
+	for _, description := range b.Damage {
+		meter.reportFailure("keys of backup %s may be lost, and `certkv backup list` shows the intact backups: %s", b.ID, description)
+	}
+}
+
+// printDamage names the objects that an operation continues without.
+func (x *bodyIndex) printDamage(meter *meter) {
+	if x.retirementErr != nil {
+		meter.printMessage("%v", x.retirementErr)
+	}
+	for _, listed := range x.packs {
+		if listed.tableErr != nil {
+			meter.printMessage("%v; delete it if that lasts and `certkv backup verify` passes", listed.tableErr)
+		}
+	}
+}
