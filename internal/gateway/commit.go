@@ -13,10 +13,11 @@ import (
 )
 
 var (
-	errNotCertified  = errors.New("the put has no receipts and no stored result")
-	errMapsDiffer    = errors.New("the index leader's cluster map differs from the gateway's; check that both reach the root leader")
-	errCommitTooLate = errors.New("the index group did not commit before the deadline; check the load and disks of its voters")
-	errRangeMoving   = fmt.Errorf("%w; if that lasts, see `certkv status`", indexclient.ErrNotOwned)
+	errNotCertified   = errors.New("the put has no receipts and no stored result")
+	errMapsDiffer     = errors.New("the index leader's cluster map differs from the gateway's; check that both reach the root leader")
+	errCommitTooLate  = errors.New("the index group did not commit before the deadline; check the load and disks of its voters")
+	errTooManyResults = errors.New("the results of the tenant's recent writes fill its share of the index group's memory; lower its write rate")
+	errRangeMoving    = fmt.Errorf("%w; if that lasts, see `certkv status`", indexclient.ErrNotOwned)
 )
 
 // pendingWrite is the state that one write carries from attempt to attempt.
@@ -107,6 +108,8 @@ func (g *Gateway) evaluateResult(w *pendingWrite) error {
 		return errCommitTooLate
 	case wire.WriteStatus_WRITE_STATUS_NOT_OWNED:
 		return errRangeMoving
+	case wire.WriteStatus_WRITE_STATUS_TOO_MANY_RESULTS:
+		return errTooManyResults
 	default:
 		return nil
 	}

@@ -42,6 +42,8 @@ const (
 	WriteStatus_WRITE_STATUS_EXPIRY_IN_PAST WriteStatus = 8
 	// An attempt of this copy found no source. A different request may still use its request_id.
 	WriteStatus_WRITE_STATUS_SOURCE_ABSENT WriteStatus = 45
+	// Refusal, without a search for a stored result: the tenant holds its share of the group's results.
+	WriteStatus_WRITE_STATUS_TOO_MANY_RESULTS WriteStatus = 46
 )
 
 // Enum value maps for WriteStatus.
@@ -57,6 +59,7 @@ var (
 		7:  "WRITE_STATUS_DEADLINE_EXCEEDED",
 		8:  "WRITE_STATUS_EXPIRY_IN_PAST",
 		45: "WRITE_STATUS_SOURCE_ABSENT",
+		46: "WRITE_STATUS_TOO_MANY_RESULTS",
 	}
 	WriteStatus_value = map[string]int32{
 		"WRITE_STATUS_COMMITTED":            0,
@@ -69,6 +72,7 @@ var (
 		"WRITE_STATUS_DEADLINE_EXCEEDED":    7,
 		"WRITE_STATUS_EXPIRY_IN_PAST":       8,
 		"WRITE_STATUS_SOURCE_ABSENT":        45,
+		"WRITE_STATUS_TOO_MANY_RESULTS":     46,
 	}
 )
 
@@ -1063,7 +1067,7 @@ type ListKeysResponse struct {
 	// Every live key in [start, next_start) is in entries. It equals start if the group does not own start,
 	// and end if the scan is complete.
 	NextStart []byte `protobuf:"bytes,3,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
-	// The encoded Head of a live, owned key in [start, end) with the hash, if a bounded search finds one.
+	// The encoded Head of a live, owned key in [start, end) with the hash, if there is one.
 	MatchingHead []byte `protobuf:"bytes,14,opt,name=matching_head,json=matchingHead,proto3" json:"matching_head,omitempty"`
 	// The parts of [start, end) that the search for the hash has covered.
 	SearchedSpans []*Span `protobuf:"bytes,15,rep,name=searched_spans,json=searchedSpans,proto3" json:"searched_spans,omitempty"`
@@ -2150,7 +2154,7 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\toffset_ms\x18\x02 \x01(\x03R\boffsetMs\"H\n" +
 	"\x12ConfirmTimeRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs*\xd3\x02\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs*\xf6\x02\n" +
 	"\vWriteStatus\x12\x1a\n" +
 	"\x16WRITE_STATUS_COMMITTED\x10\x00\x12$\n" +
 	" WRITE_STATUS_PRECONDITION_FAILED\x10\x01\x12%\n" +
@@ -2161,7 +2165,8 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\x16WRITE_STATUS_NOT_OWNED\x10\x06\x12\"\n" +
 	"\x1eWRITE_STATUS_DEADLINE_EXCEEDED\x10\a\x12\x1f\n" +
 	"\x1bWRITE_STATUS_EXPIRY_IN_PAST\x10\b\x12\x1e\n" +
-	"\x1aWRITE_STATUS_SOURCE_ABSENT\x10-B1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
+	"\x1aWRITE_STATUS_SOURCE_ABSENT\x10-\x12!\n" +
+	"\x1dWRITE_STATUS_TOO_MANY_RESULTS\x10.B1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
 
 var (
 	file_internal_cluster_wire_index_proto_rawDescOnce sync.Once

@@ -17,8 +17,6 @@ const (
 	// These bound the requests that are queued or proposed.
 	maxPendingBytes = 32 << 20
 	requestOverhead = 256
-	// maxResultCount bounds the result table at about 800 MiB.
-	maxResultCount = 10 << 20
 )
 
 // Commit serves wire.Commit.
@@ -42,14 +40,11 @@ func (s *Service) Commit(request *wire.CommitRequest, reply func(*wire.CommitRes
 		}
 		reply(g.buildCommitResponse(outcomes), nil)
 	}
-	switch resultCount := g.machine.GetSummary().ResultCount; {
-	case len(request.Writes) == 0:
+	if g.committer.refuseExcessWrites(pending); len(pending.writes) == 0 {
 		pending.done(nil, nil)
-	case resultCount >= maxResultCount:
-		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "group %d stores %d request results; the limit is %d", g.id, resultCount, maxResultCount))
-	default:
-		g.committer.enqueue(pending)
+		return
 	}
+	g.committer.enqueue(pending)
 }
 
 func (g *group) buildCommitResponse(outcomes []state.Outcome) *wire.CommitResponse {

@@ -24,9 +24,10 @@ const (
 
 // committer packs a leader's concurrent requests into log entries.
 type committer struct {
-	group   *group
-	runtime consensus.Runtime
-	task    consensus.Task
+	group          *group
+	runtime        consensus.Runtime
+	task           consensus.Task
+	maxResultCount int
 
 	closableQueue[*pendingCommit] // its mutex also guards the fields below
 
@@ -39,7 +40,7 @@ type committer struct {
 }
 
 func newCommitter(g *group) *committer {
-	c := &committer{group: g, runtime: g.service.options.Runtime}
+	c := &committer{group: g, runtime: g.service.options.Runtime, maxResultCount: maxResultCount}
 	c.task = c.runtime.NewTask("index commit", c.proposeQueued)
 	return c
 }

@@ -1,10 +1,12 @@
 package index
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"time"
 
+	"github.com/corvane/certkv/internal/cluster/keyspan"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/state"
@@ -82,12 +84,16 @@ func (l *list) scan() error {
 	if len(l.request.Hash) == 0 {
 		return l.group.machine.ScanEntries(l.page)
 	}
-	l.page.IsComplete = true
+	response := &l.page.Response
+	step := &wire.ListKeysRequest{Hash: l.request.Hash, Start: response.NextStart, End: l.request.End}
 	return l.group.machine.ReadSnapshot(func(s *state.Snapshot) (err error) {
 		var isExhaustive bool
-		if l.page.Response.MatchingHead, isExhaustive, err = s.FindLiveHead(l.request, l.page.Clock); isExhaustive {
-			l.page.Response.SearchedSpans = s.GetOwnedSpans().Clip(&wire.Span{Start: l.request.Start, End: l.request.End})
+		if response.MatchingHead, response.NextStart, isExhaustive, err = s.FindLiveHead(step, l.page.Clock); isExhaustive {
+			for _, span := range s.GetOwnedSpans().Clip(&wire.Span{Start: step.Start, End: response.NextStart}) {
+				response.SearchedSpans = keyspan.Set(response.SearchedSpans).Add(span)
+			}
 		}
+		l.page.IsComplete = response.MatchingHead != nil || bytes.Equal(response.NextStart, step.End)
 		return err
 	})
 }

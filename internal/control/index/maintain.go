@@ -112,7 +112,9 @@ func (m *maintainer) sweep(clock state.ClockReading) error {
 		m.proposeMovePhase(move, state.PhaseDiscarded)
 	}
 	if len(batch.Keys) == 0 && batch.RewindFromMs == 0 {
-		m.cursors = batch.Cursors
+		if m.cursors = batch.Cursors; batch.HasMoreExpired {
+			m.task.Schedule(sweepInterval)
+		}
 		return nil
 	}
 	entry := &wire.IndexEntry{SweepKeys: batch.Keys, RewindFromMs: batch.RewindFromMs}

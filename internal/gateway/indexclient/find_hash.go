@@ -19,7 +19,7 @@ func (c *Client) FindHash(task *eventloop.Task, tenantID uint64, hash body.Hash,
 	results := make(chan result, len(groupIDs))
 	start, end := wire.AppendIndexKey(nil, tenantID, nil), wire.AppendIndexKey(nil, tenantID, []byte{0xff})
 	for _, groupID := range groupIDs {
-		request := &wire.ListKeysRequest{GroupId: groupID, Start: start, End: end, Limit: 1, Hash: hash[:]}
+		request := &wire.ListKeysRequest{GroupId: groupID, Start: start, End: end, Limit: 1, Hash: hash[:], TimeoutMs: getTimeoutMs(deadline)}
 		startLeaderCall(c.leaders, groupID, c.Router.GetLeader(groupID), wire.ListKeys, request, deadline, func(response *wire.ListKeysResponse, err error) {
 			results <- result{response, err}
 			task.Wake()

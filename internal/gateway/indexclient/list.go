@@ -18,6 +18,10 @@ func (c *Client) ConfirmTerm(task *eventloop.Task, groupID uint32, deadline time
 
 // ListKeys sends request to its group's leader.
 func (c *Client) ListKeys(task *eventloop.Task, request *wire.ListKeysRequest, deadline time.Time) (*wire.ListKeysResponse, error) {
-	request.TimeoutMs = uint32(max(time.Until(deadline), minLeaderCallTimeout).Milliseconds())
+	request.TimeoutMs = getTimeoutMs(deadline)
 	return callLeader(c.leaders, task, request.GroupId, wire.ListKeys, request, deadline)
+}
+
+func getTimeoutMs(deadline time.Time) uint32 {
+	return uint32(max(time.Until(deadline), minLeaderCallTimeout).Milliseconds())
 }

@@ -10,14 +10,15 @@ import (
 	"github.com/corvane/certkv/internal/control/index/store"
 )
 
-// maxCandidateCount bounds the heads read for a hash whose keys have expired but are not swept yet.
-const maxCandidateCount = 16
+// maxCandidateCount bounds the heads that one step reads for a hash whose keys have expired but are not swept yet.
+const maxCandidateCount = 256
 
-// FindLiveHead serves a ListKeysRequest with a hash. It reads no reference outside the request's span, so its work
-// does not depend on other tenants' keys. Without a match, only isExhaustive proves that no owned key is live.
-func (s *Snapshot) FindLiveHead(request *wire.ListKeysRequest, clock ClockReading) (matchingHead []byte, isExhaustive bool, err error) {
+// FindLiveHead makes one step of a ListKeysRequest with a hash, up to nextStart. It reads no reference outside the request's
+// span, so its work does not depend on other tenants' keys. Without a match, only isExhaustive proves that no owned key
+// before nextStart is live.
+func (s *Snapshot) FindLiveHead(request *wire.ListKeysRequest, clock ClockReading) (matchingHead, nextStart []byte, isExhaustive bool, err error) {
 	if _, err := body.HashFromBytes(request.Hash); err != nil {
-		return nil, false, rpc.Errorf(rpc.CodeInvalid, "%v", err)
+		return nil, nil, false, rpc.Errorf(rpc.CodeInvalid, "%v", err)
 	}
 	references := store.Bounds{
 		Lower: store.AppendReferenceKey(nil, request.Hash, request.Start),
@@ -25,14 +26,18 @@ func (s *Snapshot) FindLiveHead(request *wire.ListKeysRequest, clock ClockReadin
 	}
 	var candidates [][]byte
 	scanCount := 0
-	isExhaustive = true
+	nextStart, isExhaustive = request.End, true
 	err = s.scan(references, func(databaseKey, _ []byte) bool {
-		if key := databaseKey[store.ReferenceKeyOffset:]; s.Owns(key) {
+		key := databaseKey[store.ReferenceKeyOffset:]
+		if len(candidates) == maxCandidateCount || scanCount == MaxListScanCount {
+			nextStart = bytes.Clone(key)
+			return false
+		}
+		if s.Owns(key) {
 			candidates = append(candidates, bytes.Clone(key))
 		}
 		scanCount++
-		isExhaustive = len(candidates) < maxCandidateCount && scanCount < MaxListScanCount
-		return isExhaustive
+		return true
 	})
 	for _, key := range candidates {
 		bounds := store.GetHeadBounds(&wire.Span{Start: key, End: append(bytes.Clone(key), 0)})
@@ -52,5 +57,5 @@ func (s *Snapshot) FindLiveHead(request *wire.ListKeysRequest, clock ClockReadin
 			break
 		}
 	}
-	return matchingHead, isExhaustive, err
+	return matchingHead, nextStart, isExhaustive, err
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,16 +16,16 @@ func TestSearchByHashThatMayMissALiveKeyIsNotExhaustive(t *testing.T) {
 	head, err := (&wire.Head{Hash: hash[:], Size: 1}).MarshalVT()
 	require.NoError(t, err)
 	putKey := func(index int, write *wire.LoggedWrite) {
-		write.Key, write.Head, write.DomainCount = wire.AppendIndexKey(nil, 1, []byte{byte('a' + index)}), head, 2
+		write.Key, write.Head, write.DomainCount = wire.AppendIndexKey(nil, 1, fmt.Appendf(nil, "%03d", index)), head, 2
 		f.applyEntry(f.buildEntry(index+1, write))
 	}
 	requireMiss := func(groupTimeMs int64, clock ClockReading, isExpectedExhaustive bool) {
 		t.Helper()
 		require.NoError(t, f.ReadSnapshot(func(snapshot *Snapshot) error {
 			snapshot.TimeMs = groupTimeMs
-			found, isExhaustive, err := snapshot.FindLiveHead(&wire.ListKeysRequest{Hash: hash[:], End: []byte{0xff}}, clock)
+			found, nextStart, isExhaustive, err := snapshot.FindLiveHead(&wire.ListKeysRequest{Hash: hash[:], End: []byte{0xff}}, clock)
 			require.Nil(t, found)
-			require.Equal(t, isExpectedExhaustive, isExhaustive)
+			require.Equal(t, isExpectedExhaustive, isExhaustive && string(nextStart) == "\xff")
 			return err
 		}))
 	}

@@ -43,6 +43,7 @@ type Summary struct {
 	EpochFloor   uint64
 	Ownership    *wire.Ownership // immutable
 	ResultCount  int
+	resultCounts *resultCounts
 	KeyCount     uint64
 	boundaries   [2]boundaryUsage
 	// stampedElapsedMs is the highest elapsed_ms of an entry.
@@ -229,7 +230,7 @@ func (m *Machine) Commit(commitBatch func() error) error {
 
 // publish requires commitMutex.
 func (m *Machine) publish(updateCache func()) {
-	m.next.ResultCount = m.results.countResults()
+	m.next.ResultCount, m.next.resultCounts = m.results.countResults(), m.results.counts
 	m.next.KeyCount = m.Tenants.GetTotalUsage().KeyCount
 	m.updateBoundaries()
 	m.mutex.Lock()

@@ -19,10 +19,12 @@ type resultBucket struct {
 	chunks [][]identifiedResult
 	count  int
 	packed []byte // the current entry's records
+	// tenantCounts divides count by tenant id.
+	tenantCounts map[uint64]int
 }
 
 func newResultBucket(number uint64) *resultBucket {
-	return &resultBucket{number: number, slots: make([]uint64, minResultSlotCount), chunks: [][]identifiedResult{nil}}
+	return &resultBucket{number: number, slots: make([]uint64, minResultSlotCount), chunks: [][]identifiedResult{nil}, tenantCounts: map[uint64]int{}}
 }
 
 // getFirstSlot keeps the order of hashes, so that growSlots writes sequentially.

@@ -84,11 +84,14 @@ type resultTable struct {
 	buckets []*resultBucket
 	// unsaved has the buckets to which the current entry has added.
 	unsaved []*resultBucket
+	counts  *resultCounts
 	// prefetchSink keeps the compiler from removing the reads of prefetch.
 	prefetchSink uint64
 }
 
-func newResultTable() *resultTable { return &resultTable{seed: maphash.MakeSeed()} }
+func newResultTable() *resultTable {
+	return &resultTable{seed: maphash.MakeSeed(), counts: &resultCounts{byTenantID: map[uint64]int{}}}
+}
 
 func getBucketNumber(timeMs int64) uint64 { return uint64(timeMs) >> resultBucketShift }
 
@@ -145,8 +148,12 @@ func (t *resultTable) insert(record resultRecord) *resultBucket {
 	if !ok {
 		t.buckets = slices.Insert(t.buckets, index, newResultBucket(number))
 	}
-	t.buckets[index].insert(identifiedResult{record.id, record.storedResult}, t.hashID(record.id))
-	return t.buckets[index]
+	bucket, previousCount := t.buckets[index], t.buckets[index].count
+	if bucket.insert(identifiedResult{record.id, record.storedResult}, t.hashID(record.id)); bucket.count > previousCount {
+		bucket.tenantCounts[record.tenantID]++
+		t.counts.addCount(record.tenantID, 1)
+	}
+	return bucket
 }
 
 func (t *resultTable) loadRecord(key, packed []byte) error {
@@ -173,6 +180,9 @@ func (t *resultTable) removeExpired(batch *pebble.Batch, timeMs int64) {
 	for len(t.buckets) > 0 && t.buckets[0].number < getBucketNumber(timeMs) {
 		number := t.buckets[0].number
 		_ = batch.DeleteRange(store.AppendNumberedKey(nil, store.ResultPrefix, number), store.AppendNumberedKey(nil, store.ResultPrefix, number, math.MaxUint64), nil)
+		for tenantID, count := range t.buckets[0].tenantCounts {
+			t.counts.addCount(tenantID, -count)
+		}
 		t.buckets = slices.Delete(t.buckets, 0, 1)
 	}
 }

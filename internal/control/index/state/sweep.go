@@ -24,6 +24,7 @@ type SweepCursors struct {
 	// expiry and elapsedExpiry come from the state at AppliedIndex.
 	expiry, elapsedExpiry []byte
 	appliedIndex          uint64
+	pass                  sweepPass
 	purge                 []byte
 	// purgeSpan is the tenant's or the move's span to which purge belongs.
 	purgeSpan       *wire.Span
@@ -72,14 +73,14 @@ func (b *SweepBatch) addKeys(s *Snapshot, keys store.Bounds, cursor []byte, keyO
 }
 
 // AddExpiredKeys takes keys that are due by either time.
-func (b *SweepBatch) AddExpiredKeys(s *Snapshot, clock ClockReading) (err error) {
+func (b *SweepBatch) AddExpiredKeys(s *Snapshot, clock ClockReading) error {
 	cursors := &b.Cursors
 	if cursors.appliedIndex < max(s.rescanIndex, s.restoredIndex) {
-		cursors.expiry, cursors.elapsedExpiry = nil, nil
+		cursors.expiry, cursors.elapsedExpiry, cursors.pass = nil, nil, sweepPass{}
 	}
 	cursors.appliedIndex = s.AppliedIndex
-	cursors.expiry, err = b.addDueKeys(s, store.ExpiryPrefix, cursors.expiry, max(clock.NowMs, s.TimeMs), s.TimeMs)
-	if len(b.Keys) == 0 && s.TimeMs > clock.NowMs+MaxClockSkewMs {
+	hasSkipped, err := b.continuePass(s, max(clock.NowMs, s.TimeMs))
+	if !hasSkipped && len(b.Keys) == 0 && s.TimeMs > clock.NowMs+MaxClockSkewMs {
 		b.RewindFromMs = s.TimeMs
 	}
 	if err == nil && !b.HasMoreExpired {

@@ -1,0 +1,45 @@
+package index
+
+import (
+	"slices"
+
+	"github.com/corvane/certkv/internal/cluster/release"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/index/state"
+	"github.com/corvane/certkv/internal/control/index/store"
+)
+
+const (
+	// maxResultCount bounds the result table at about 1 GiB.
+	maxResultCount = 25 << 19
+	// A tenant may hold this multiple of the free capacity: 80% of the table if it is alone.
+	resultShareRatio = 4
+)
+
+// refuseExcessWrites removes from pending the writes of the tenants that hold their share of the result table.
+func (c *committer) refuseExcessWrites(pending *pendingCommit) {
+	current := c.group.machine.GetSummary()
+	maxTenantCount := resultShareRatio * (c.maxResultCount - current.ResultCount)
+	if current.ResultCount < maxTenantCount {
+		return
+	}
+	refusal := state.Outcome{Status: wire.WriteStatus_WRITE_STATUS_NOT_OWNED}
+	if c.group.service.options.Maps.Get().HasFeatureLevel(release.FeatureLevel2) {
+		refusal.Status = wire.WriteStatus_WRITE_STATUS_TOO_MANY_RESULTS
+	}
+	writes, done := pending.writes, pending.done
+	var admittedIndexes []int
+	pending.writes = nil
+	for index, write := range writes {
+		if current.CountTenantResults(store.GetTenantID(write.Key)) < maxTenantCount {
+			pending.writes, admittedIndexes = append(pending.writes, write), append(admittedIndexes, index)
+		}
+	}
+	pending.done = func(admitted []state.Outcome, err error) {
+		outcomes := slices.Repeat([]state.Outcome{refusal}, len(writes))
+		for index, outcome := range admitted {
+			outcomes[admittedIndexes[index]] = outcome
+		}
+		done(outcomes, err)
+	}
+}

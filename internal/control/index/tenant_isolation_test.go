@@ -1,0 +1,79 @@
+package index
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/keyspan"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/index/state"
+)
+
+const otherTenant = testTenant + 1
+
+func (h *harness) newOtherTenantsPut(ttl time.Duration) *wire.Write {
+	write := h.newExpiringPut("key", ttl)
+	write.Key = wire.AppendIndexKey(nil, otherTenant, []byte("key"))
+	return write
+}
+
+func TestFullShareOfResultsRefusesOnlyItsTenant(t *testing.T) {
+	h := newHarness(t)
+	h.service.getGroup(firstGroup).committer.maxResultCount = 100
+	h.putKeys(makeKeyNames(80)...)
+	for range 2 {
+		results := h.startCommit(firstGroup, h.newPut("refused", ""), h.newOtherTenantsPut(0)).waitForResponse().Results
+		require.Equal(t, []wire.WriteStatus{notOwned, committed}, []wire.WriteStatus{results[0].Status, results[1].Status})
+		require.NotZero(t, results[1].Version)
+		h.requireStatus(notOwned, firstGroup, h.newPut("refused", ""))
+		require.Nil(t, h.getHead(firstGroup, "refused"))
+		h.restart(firstGroup)
+	}
+
+	h.advanceClock(time.Minute)
+	for range 80 {
+		h.requireStatus(committed, firstGroup, h.newOtherTenantsPut(0))
+	}
+	h.requireStatus(notOwned, firstGroup, h.newOtherTenantsPut(0))
+	h.putKeys("accepted")
+}
+
+func TestBacklogOfExpiredKeysDelaysNoOtherTenant(t *testing.T) {
+	const keyCount = state.MaxPassKeyCount + 4*state.MaxSweepKeyCount
+	h := newHarness(t)
+	writes := []*wire.Write{h.newOtherTenantsPut(2 * time.Hour)}
+	for index, name := range makeKeyNames(keyCount) {
+		writes = append(writes, h.newExpiringPut(name, time.Hour+time.Duration(index/100)*time.Millisecond))
+	}
+	h.commitAll(writes)
+	h.acceptJump(firstGroup, day)
+	for h.getKeyCount(firstGroup) > 2*state.MaxSweepKeyCount {
+		h.advanceClock(sweepInterval)
+	}
+	require.Zero(t, h.replicas[firstGroup].machine.Tenants.GetUsage(otherTenant))
+
+	h.setClocks(firstGroup, 0)
+	require.Zero(t, h.getKeyCount(firstGroup), "the skipped keys are removed before group time goes back")
+}
+
+func TestSearchByHashPassesKeysThatAwaitTheSweeper(t *testing.T) {
+	h, hash := newHarness(t), body.Sum([]byte("value"))
+	h.runtime.setPaused("index maintenance", true)
+	writes := []*wire.Write{h.newPut("live", "value")}
+	for _, name := range makeKeyNames(1000) {
+		write := h.newPut(name, "value")
+		write.TtlMs, writes = 1000, append(writes, write)
+	}
+	h.commitAll(writes)
+	h.acceptJump(firstGroup, day)
+	request := &wire.ListKeysRequest{GroupId: firstGroup, Start: makeKey(""), End: getTenantEnd(), Limit: 1, Hash: hash[:]}
+	require.Equal(t, h.getHead(firstGroup, "live"), decodeHead(t, call(h, h.service.ListKeys, request).MatchingHead))
+
+	h.commitAll([]*wire.Write{h.newDelete("live")})
+	response := call(h, h.service.ListKeys, request)
+	require.Empty(t, response.MatchingHead)
+	require.True(t, keyspan.Set(response.SearchedSpans).Covers(keyspan.ForTenant(testTenant)))
+}
