@@ -15,6 +15,8 @@ const (
 	minLateDelay   = 300 * time.Millisecond
 	lateFactor     = 8
 	meanRoundCount = 32
+	// The cluster is overloaded if writes queue for this long even at the fastest member.
+	overloadQueueDelay = 25 * time.Millisecond
 )
 
 // roundTiming is the part of a storeRound that latenessTracker.mutex guards.
@@ -35,10 +37,11 @@ type latenessTracker struct {
 	counts map[uint32]*wire.StoreCounts
 	// meanDelay is a moving average of the time to a first receipt, without the transfer.
 	meanDelay time.Duration
+	minDelay  time.Duration
 }
 
 func newLatenessTracker() *latenessTracker {
-	return &latenessTracker{rounds: map[*roundTiming]struct{}{}, counts: map[uint32]*wire.StoreCounts{}}
+	return &latenessTracker{rounds: map[*roundTiming]struct{}{}, counts: map[uint32]*wire.StoreCounts{}, minDelay: storeTimeout}
 }
 
 func (t *latenessTracker) recordAnswer(round *roundTiming, nodeID uint32, isStored bool, now time.Time) {
@@ -51,7 +54,9 @@ func (t *latenessTracker) recordAnswer(round *roundTiming, nodeID uint32, isStor
 	round.pendingNodeIDs = slices.Delete(round.pendingNodeIDs, index, index+1)
 	if isStored && round.firstReceiptAt.IsZero() {
 		round.firstReceiptAt = now
-		t.meanDelay += (max(now.Sub(round.startedAt)-round.transferTime, 0) - t.meanDelay) / meanRoundCount
+		delay := max(now.Sub(round.startedAt)-round.transferTime, 0)
+		t.meanDelay += (delay - t.meanDelay) / meanRoundCount
+		t.minDelay = min(t.minDelay, delay)
 		t.rounds[round] = struct{}{}
 	}
 	if isStored {
@@ -64,6 +69,12 @@ func (t *latenessTracker) recordAnswer(round *roundTiming, nodeID uint32, isStor
 
 func (t *latenessTracker) isLate(round *roundTiming, now time.Time) bool {
 	return now.Sub(round.startedAt) > minLateDelay+round.transferTime+lateFactor*max(round.firstReceiptAt.Sub(round.startedAt), t.meanDelay)
+}
+
+func (t *latenessTracker) isOverloaded() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.meanDelay-t.minDelay > overloadQueueDelay
 }
 
 func (t *latenessTracker) countWrite(nodeID uint32, isLate bool) {
@@ -98,6 +109,6 @@ func (t *latenessTracker) takeCounts(now time.Time) []*wire.StoreCounts {
 // It omits saturated nodes: their writes wait in this gateway's queue, and excluding them would worsen the overload.
 func (c *Client) TakeStoreCounts() []*wire.StoreCounts {
 	now := time.Now()
-	saturatedIDs := c.windows.findSaturatedNodes(now)
+	saturatedIDs := c.windows.findSaturatedNodes(now, c.lateness.isOverloaded())
 	return slices.DeleteFunc(c.lateness.takeCounts(now), func(counts *wire.StoreCounts) bool { return slices.Contains(saturatedIDs, counts.NodeId) })
 }

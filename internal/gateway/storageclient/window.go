@@ -73,7 +73,8 @@ func (s *sendWindows) isOpen(key connectionKey, now, deadline time.Time) bool {
 }
 
 // findSaturatedNodes returns the nodes that have a backlog although their throughput is similar to the highest.
-func (s *sendWindows) findSaturatedNodes(now time.Time) (nodeIDs []uint32) {
+// Under overload any backlog counts: a put returns at two receipts, so the excess collects on whichever member is behind.
+func (s *sendWindows) findSaturatedNodes(now time.Time, isOverloaded bool) (nodeIDs []uint32) {
 	totals, maxRate := map[uint32]sendWindow{}, 0.0
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -84,7 +85,7 @@ func (s *sendWindows) findSaturatedNodes(now time.Time) (nodeIDs []uint32) {
 		totals[key.nodeID], maxRate = total, max(maxRate, total.bytesPerSecond)
 	}
 	for nodeID, total := range totals {
-		if total.inFlightBytes >= minWindowBytes && slowRateRatio*total.bytesPerSecond > maxRate {
+		if (isOverloaded || total.inFlightBytes >= minWindowBytes) && slowRateRatio*total.bytesPerSecond > maxRate {
 			nodeIDs = append(nodeIDs, nodeID)
 		}
 	}
