@@ -33,6 +33,7 @@ func (p *process) listBackgroundTasks() []func(context.Context) {
 		p.sendHeartbeats,
 		p.followMap,
 		p.checkFiles,
+		p.probeWrites,
 		p.restoreSignal.NewWorker(func(ctx context.Context) { reconciler.RunRestores(ctx) }),
 		p.dropSignal.NewWorker(reconciler.RunDrops),
 		p.compactionSignal.NewWorker(p.compactSegments),

@@ -52,6 +52,7 @@ type process struct {
 	// stats is the store's state at the last heartbeat.
 	stats         atomic.Pointer[segment.Stats]
 	scrubbedBytes atomic.Int64
+	watchdog      writeWatchdog
 
 	// requestGate is held exclusively while the node does not serve. A request shares it until its response is written.
 	requestGate   sync.RWMutex

@@ -52,6 +52,10 @@ func (s *Store) putBodies(bodies []Body, class diskqueue.Class) error {
 	if err := s.checkWritable(); err != nil {
 		return err
 	}
+	if len(bodies) > 0 {
+		s.writes.startedCount.Add(1)
+		defer s.writes.finishedCount.Add(1)
+	}
 	records := make([]record, 0, len(bodies))
 	for _, value := range bodies {
 		if value.file == nil && len(value.Data) < s.options.LargeBodyBytes {

@@ -46,6 +46,7 @@ type Store struct {
 	disk          diskqueue.Scheduler
 	treeBuilds    treeBuilds
 	markers       damageMarkers
+	writes        writeMonitor
 
 	compactionMutex sync.Mutex
 	writeBarrier    sync.RWMutex // shared by whatever changes the directory, exclusive in Close
@@ -247,7 +248,8 @@ func (s *Store) failDisk(operation string, cause error) error {
 }
 
 // classifyWriteError handles the failure of any change to the directory except an fsync.
-func (s *Store) classifyWriteError(operation string, cause error) error {
+func (s *Store) classifyWriteError(operation string, cause error) (err error) {
+	defer func() { s.writes.lastError.Store(new(err)) }()
 	switch {
 	case isNoSpace(cause):
 		return fmt.Errorf("%w: %s in %s: %w", ErrFull, operation, s.options.Directory, cause)
