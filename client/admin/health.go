@@ -102,6 +102,7 @@ func (s *Status) listDegradedReasons() (reasons reasonList) {
 		reasons.addIf(groups.Total == 0, "the first placement waits for storage nodes")
 		reasons.addIf(groups.Unconfirmed > 0, "%d placement groups have no confirmed copy of some bodies; see `certkv missing`", groups.Unconfirmed)
 		reasons.addIf(groups.Degraded > 0, "%d placement groups are degraded (under 3 confirmed copies)", groups.Degraded)
+		reasons.addNodes(s.Nodes, "full", func(node Node) bool { return node.IsFull && groups.Degraded > 0 && groups.Unwritable == 0 })
 		reasons.addIf(groups.Moving > 0, "%d placement groups are moving", groups.Moving)
 	}
 	return reasons

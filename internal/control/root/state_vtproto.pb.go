@@ -2420,7 +2420,9 @@ func (this *CheckHistory) EqualVT(that *CheckHistory) bool {
 	if this.NodeName != that.NodeName {
 		return false
 	}
-	if equal, ok := interface{}(this.Point).(interface{ EqualVT(*wirepb.HistoryPoint) bool }); ok {
+	if equal, ok := interface{}(this.Point).(interface {
+		EqualVT(*wirepb.HistoryPoint) bool
+	}); ok {
 		if !equal.EqualVT(that.Point) {
 			return false
 		}

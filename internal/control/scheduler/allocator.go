@@ -16,6 +16,7 @@ type allocation struct {
 	target             float64
 	load               int
 	incoming, outgoing int // moves in progress
+	completeCount      int // the groups of which it has had every body, as a member or previous member
 	score              float64
 	// jitter, in [0, 1), is added to the load when nodes are ranked, and drawn again with every new group.
 	// Without it the same nodes would come up together, and a node's groups would share few peers.

@@ -62,8 +62,12 @@ func (s *Scheduler) scheduleAudits(elapsed time.Duration, now time.Time) {
 	for _, node := range s.nodes {
 		age, phase := now.Sub(node.auditedAt), node.getAuditPhase()
 		isDue := start <= phase && phase < end || phase+1 < end
-		if isDue || node.isFilling() && age >= interval/fillingAuditFactor || node.isFull() && age >= fullAuditInterval {
-			node.auditFloor, node.auditedAt = floor, now
+		// Garbage must be collected before it makes the node full, which would move its groups.
+		freeBytes := node.storage.GetFreeBytes()
+		node.maxFreeBytes = max(node.maxFreeBytes, freeBytes)
+		hasLostSpace := freeBytes < node.maxFreeBytes/4*3 && floor > node.auditFloor
+		if isDue || node.isFilling() && (hasLostSpace || age >= interval/fillingAuditFactor) || node.isFull() && age >= fullAuditInterval {
+			node.auditFloor, node.auditedAt, node.maxFreeBytes = floor, now, freeBytes
 		}
 	}
 }

@@ -44,6 +44,7 @@ type observedNode struct {
 	completedFloors map[int]passResult // by placement group index, for the current incarnation
 	auditFloor      uint64
 	auditedAt       time.Time
+	maxFreeBytes    uint64 // since auditedAt
 }
 
 type membership struct{ index, slot int }
@@ -69,13 +70,22 @@ func (n *observedNode) getUsableBytes() uint64 {
 	return n.storage.GetDiskBytes() + n.storage.GetFreeBytes()
 }
 
+// getFullThreshold must stay below the tenth of the usable space that compaction keeps free.
+func (n *observedNode) getFullThreshold() uint64 {
+	return max(min(minFreeBytes, n.CapacityBytes/20), n.getUsableBytes()/50)
+}
+
+func (n *observedNode) getFillingThreshold() uint64 {
+	return max(min(2*minFreeBytes, n.CapacityBytes/5), n.getUsableBytes()/5)
+}
+
 func (n *observedNode) isFull() bool {
-	return n.storage != nil && n.storage.FreeBytes < max(min(minFreeBytes, n.CapacityBytes/10), n.getUsableBytes()/50)
+	return n.storage != nil && n.storage.FreeBytes < n.getFullThreshold()
 }
 
 // isFilling holds well before isFull, so that a node that was just relieved is not filled again.
 func (n *observedNode) isFilling() bool {
-	return n.storage != nil && n.storage.FreeBytes < max(min(2*minFreeBytes, n.CapacityBytes/5), n.getUsableBytes()/5)
+	return n.storage != nil && n.storage.FreeBytes < n.getFillingThreshold()
 }
 
 func (n *observedNode) isWritable() bool { return n.isUp() && !n.isFull() }

@@ -66,12 +66,14 @@ type placementPlan struct {
 	state       *root.State
 	assignments []*root.Assignment
 	isChanged   []bool
+	groupBytes  uint64
 }
 
 func (s *Scheduler) planPlacement(now time.Time) []*root.Command {
 	groupCount := len(s.state.Progress)
 	plan := &placementPlan{allocator: s.newAllocator(groupCount), state: s.state, isChanged: make([]bool, groupCount)}
 	plan.countMoves()
+	plan.groupBytes = plan.estimateGroupBytes()
 	plan.repairGroups()
 	plan.moveGroups(now)
 	if len(plan.assignments) == 0 {
@@ -85,10 +87,15 @@ func (p *placementPlan) countMoves() {
 		for slot, floor := range p.state.Progress[index].ReconciledFloors {
 			if floor == 0 {
 				p.nodes[group.Members[slot]].incoming++
+			} else {
+				p.nodes[group.Members[slot]].completeCount++
 			}
 		}
 		for _, nodeID := range group.PreviousMembers {
 			p.nodes[nodeID].outgoing++
+			if slices.Contains(p.state.Progress[index].ReconciledLeavers, nodeID) {
+				p.nodes[nodeID].completeCount++
+			}
 		}
 	}
 }
@@ -112,7 +119,10 @@ func (p *placementPlan) repairGroups() {
 	p.setRanking(func(node *allocation) (float64, bool) {
 		settled := max(float64(node.load-node.incoming), minRepairFill*node.target)
 		score := (settled + float64(node.incoming) + node.jitter) / node.target
-		if node.IsInMaintenance || node.isFilling() {
+		if node.IsInMaintenance || !p.hasSpaceForGroup(node, node.getFillingThreshold()) {
+			score++
+		}
+		if !p.hasSpaceForGroup(node, 2*node.getFullThreshold()) {
 			score++
 		}
 		return score, node.isUp() && node.wasHeard
@@ -173,11 +183,11 @@ func (p *placementPlan) repairGroup(index int) []uint32 {
 
 // selectRepairDestination avoids further copies of a group whose previous members still hold theirs, because those can fill every disk.
 func (p *placementPlan) selectRepairDestination(members []uint32, slot int, previousMembers []uint32) *allocation {
-	// A member that is up leaves because it is full. Its successor must not become full too, so it takes few groups at a time.
+	// A member that is up leaves because it is full. Its successor must not become full too.
 	isRelief := p.nodes[members[slot]].isUp()
 	hasSpace := func(node *allocation) bool {
 		acceptsFilling := len(previousMembers) < maxPreviousCountForRelief && !slices.Contains(previousMembers, node.Id)
-		return !node.isFull() && (!isRelief || canMove(node.incoming, node.target) && (acceptsFilling || !node.isFilling()))
+		return !node.isFull() && (!isRelief || p.hasSpaceForGroup(node, 2*node.getFullThreshold()) && (acceptsFilling || !node.isFilling()))
 	}
 	if previous := p.selectPreviousMember(members, slot, previousMembers, hasSpace); previous != nil {
 		return previous
@@ -205,18 +215,26 @@ func canMove(moveCount int, groupCount float64) bool {
 
 // moveGroups plans the voluntary changes: off draining and full nodes first, then toward the targets.
 func (p *placementPlan) moveGroups(now time.Time) {
-	p.setRanking(func(node *allocation) (float64, bool) {
-		score, _ := rankByLoad(node)
-		return score, node.isStable(now) && !node.isFilling() && canMove(node.incoming, node.target)
-	})
+	// An evacuation may use half of the space that rebalancing leaves free.
+	rankDestinations := func(reserveDivisor uint64) {
+		p.setRanking(func(node *allocation) (float64, bool) {
+			score, _ := rankByLoad(node)
+			hasSpace := !node.isFilling() && p.hasSpaceForGroup(node, node.getFillingThreshold()/reserveDivisor)
+			return score, node.isStable(now) && hasSpace && canMove(node.incoming, node.target)
+		})
+	}
 	hasEvacuation, hasImbalance := false, false
 	for _, node := range p.nodes {
 		hasEvacuation = hasEvacuation || node.load > 0 && node.mustEvacuate()
 		hasImbalance = hasImbalance || node.target > 0 && node.isImbalanced()
 	}
 	if hasEvacuation {
+		rankDestinations(2)
+		p.evacuateStalledMembers()
 		p.visitMovableGroups(p.evacuateGroup)
 	}
+	rankDestinations(1)
+	p.redirectMoves(now)
 	if hasImbalance {
 		// The fullest nodes give first; otherwise they would need moves of their own afterwards.
 		for _, minSurplus := range []float64{1, 0} {
@@ -250,13 +268,18 @@ func (p *placementPlan) visitMovableGroups(visit func(index int, members []uint3
 
 func (p *placementPlan) evacuateGroup(index int, members []uint32) {
 	for slot, nodeID := range members {
-		if source := p.nodes[nodeID]; source.mustEvacuate() && p.canSend(source) {
-			if destination := p.selectDestination(members, slot); destination != nil {
-				p.assign(index, p.replaceMember(members, slot, destination))
-				return
-			}
+		if source := p.nodes[nodeID]; source.mustEvacuate() && p.canSend(source) && p.evacuateMember(index, members, slot) {
+			return
 		}
 	}
+}
+
+func (p *placementPlan) evacuateMember(index int, members []uint32, slot int) (isReplaced bool) {
+	destination := p.selectDestination(members, slot)
+	if destination != nil {
+		p.assign(index, p.replaceMember(members, slot, destination))
+	}
+	return destination != nil
 }
 
 // rebalanceGroup moves a copy only from above a target to below one, and only if that reduces the sum
