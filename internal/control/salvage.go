@@ -10,10 +10,12 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/credentials"
+	"github.com/corvane/certkv/internal/cluster/keyspan"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/consensus/salvage"
@@ -68,11 +70,16 @@ func SalvageGroup(ctx context.Context, clusterID credentials.ClusterID, options 
 		return nil, err
 	}
 	err = writeLostKeys(filepath.Join(options.OutputDirectory, LostKeysName), func(addKey func(indexKey, hash []byte)) (err error) {
-		rebuild.Machine, rebuild.GetVoters = state.NewSalvager(addKey), group.GetVoters
+		getMap := savedMaps.Get
 		if isRoot {
 			machine := root.NewSalvager()
-			rebuild.Machine, rebuild.GetVoters = machine, func() []uint64 { return machine.GetState().Map.Groups[options.GroupID].GetVoters() }
+			rebuild.Machine, getMap = machine, func() *clustermap.Map { return machine.GetState().Map }
+		} else {
+			machine := state.NewSalvager(addKey)
+			machine.RoutedSpans, machine.KeepsOlderHeads = keyspan.SelectRouted(getMap().Routes, options.GroupID), options.AcceptsRollback
+			rebuild.Machine = machine
 		}
+		rebuild.GetVoters = func() []uint64 { return estimateVoters(getMap().Groups[options.GroupID], rebuild.Inventories) }
 		result, err = salvage.RebuildGroup(ctx, rebuild)
 		return err
 	})
@@ -80,6 +87,19 @@ func SalvageGroup(ctx context.Context, clusterID credentials.ClusterID, options 
 		err = errors.Join(err, os.RemoveAll(options.OutputDirectory))
 	}
 	return result, err
+}
+
+// estimateVoters takes the target of an unsettled change only if each of its new voters holds a log of the group.
+func estimateVoters(group *wire.Group, inventories []*consensus.Inventory) []uint64 {
+	lacksLog := func(replicaID uint64) bool {
+		return !slices.Contains(group.StableVoters, replicaID) && !slices.ContainsFunc(inventories, func(inventory *consensus.Inventory) bool {
+			return inventory.ReplicaID == replicaID && inventory.HasEntries()
+		})
+	}
+	if len(group.GetStableVoters()) > 0 && slices.ContainsFunc(group.Voters, lacksLog) {
+		return group.StableVoters
+	}
+	return group.GetVoters()
 }
 
 func writeLostKeys(path string, produce func(addKey func(indexKey, hash []byte)) error) error {
@@ -101,6 +121,10 @@ func InstallSalvage(dataDirectory string, identity credentials.Identity, outputD
 	result, err := salvage.ReadResult(storePath)
 	if err != nil {
 		return err
+	}
+	if result.ClusterID == identity.ClusterID.String() && root.FindReplica(result.Voters, identity.NodeID) == 0 {
+		return fmt.Errorf("node %s is not among the voters in the salvaged log of group %d; install the result on the group's other nodes, "+
+			"and start this one unchanged", identity.Name, result.GroupID)
 	}
 	if len(result.Losses) > 0 && !acceptsLoss {
 		return fmt.Errorf("the salvaged group is incomplete; pass --accept-loss to install it:\n%s", strings.Join(result.Losses, "\n"))

@@ -63,6 +63,11 @@ func ReadInventory(options Options, groupID uint32) (*Inventory, error) {
 	return inventory, err
 }
 
+// HasEntries reports whether the replica has received any state of its group.
+func (i *Inventory) HasEntries() bool {
+	return slices.ContainsFunc(i.LogFragments, func(log protocol.Log) bool { return log.Last().Index > 0 })
+}
+
 func ignoreMissingFile(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

@@ -169,7 +169,7 @@ func (s *Store) readValue(key string, decode func(*protocol.Decoder)) error {
 func (s *Store) readMetadata(clusterID string) (applied protocol.Position, membership Membership, err error) {
 	version, foundClusterID := uint64(formatVersion), clusterID
 	err = s.readValue(membershipKey, func(decoder *protocol.Decoder) {
-		version, foundClusterID, membership = decoder.ReadUint(), string(decoder.ReadBytes()), decoder.ReadMembership()
+		version, foundClusterID, membership = readMembershipRecord(decoder)
 	})
 	if version > formatVersion || err == nil && foundClusterID != clusterID {
 		err = fmt.Errorf("store has format_version=%d cluster_id=%s, expected %d and %s", version, foundClusterID, formatVersion, clusterID)

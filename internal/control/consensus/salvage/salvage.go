@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/consensus/protocol"
 )
@@ -42,7 +43,7 @@ type Options struct {
 	GroupID     uint32
 	Inventories []*consensus.Inventory
 	Machine     Machine
-	// GetVoters is called after Machine.CompleteState.
+	// GetVoters is called after Machine.CompleteState, if no store has a readable membership.
 	GetVoters func() []uint64
 	// OutputPath becomes a Pebble database.
 	OutputPath string
@@ -69,6 +70,7 @@ type Store struct {
 
 	tables        []table
 	lacksManifest bool
+	membership    protocol.Membership // empty if it is unreadable
 }
 
 // Result describes a salvaged group.
@@ -116,8 +118,15 @@ func RebuildGroup(ctx context.Context, options Options) (result *Result, err err
 	if err != nil {
 		return result, err
 	}
+	voters, err := findVoters(result.Stores, log)
+	if err != nil {
+		return result, err
+	}
+	if voters == nil {
+		voters = options.GetVoters()
+	}
 	result.SalvagedGroup = consensus.SalvagedGroup{
-		ClusterID: options.ClusterID, GroupID: options.GroupID, Voters: options.GetVoters(),
+		ClusterID: options.ClusterID, GroupID: options.GroupID, Voters: voters,
 		Position:  protocol.Position{Term: tree.maxTerm + termIncrement, Index: tree.maxIndex + 1},
 		LossEntry: options.Machine.BuildLossEntry(nil),
 	}
@@ -147,8 +156,13 @@ func inspectStore(path string, overrides Overrides) (store *Store, err error) {
 	store.SkipReason = "it is empty"
 	for current, err := range scanTables(store.tables) {
 		switch {
-		case err != nil || string(current.key) > consensus.AppliedKey:
+		case err != nil || string(current.key) > consensus.MembershipKey:
 			return store, err
+		case string(current.key) == consensus.MembershipKey && current.kind == kindValue:
+			if membership, err := consensus.DecodeMembership(current.value); err == nil {
+				store.membership = membership
+			}
+		case string(current.key) > consensus.AppliedKey:
 		case current.kind == kindGap:
 			store.SkipReason = "its applied index is unreadable"
 		case string(current.key) == consensus.AppliedKey:
@@ -211,6 +225,9 @@ func replayLog(ctx context.Context, state *partialState, log protocol.Log, store
 			}
 		}
 	}
+	if reader, ok := state.machine.(interface{ GetHiddenRecordSpan() *wire.Span }); ok && err == nil {
+		return state.addHiddenRecords(ctx, stores, reader.GetHiddenRecordSpan())
+	}
 	return err
 }
 
@@ -218,8 +235,7 @@ func replayLog(ctx context.Context, state *partialState, log protocol.Log, store
 func (r *Result) checkLogQuorum(inventories []*consensus.Inventory, overrides Overrides) error {
 	isIntact, voters := map[uint64]bool{}, r.Voters
 	for _, inventory := range inventories {
-		hasEntries := slices.ContainsFunc(inventory.LogFragments, func(log protocol.Log) bool { return log.Last().Index > 0 })
-		if hasEntries && !inventory.IsLogDamaged && slices.Contains(voters, inventory.ReplicaID) {
+		if inventory.HasEntries() && !inventory.IsLogDamaged && slices.Contains(voters, inventory.ReplicaID) {
 			isIntact[inventory.ReplicaID] = true
 		}
 	}

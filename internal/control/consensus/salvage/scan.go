@@ -75,7 +75,10 @@ func mergeTables(tables []table) iter.Seq2[*record, error] {
 
 // scanTables returns, in key order, the gaps of a store and the newest value or deletion of each key. It omits a key
 // of which a gap may hide a newer version. A key that it omits outside the gaps does not exist.
-func scanTables(tables []table) iter.Seq2[*record, error] {
+func scanTables(tables []table) iter.Seq2[*record, error] { return scanReadable(tables, false) }
+
+// scanReadable is scanTables, which with includesHidden returns the newest readable version of every key.
+func scanReadable(tables []table, includesHidden bool) iter.Seq2[*record, error] {
 	return func(yield func(*record, error) bool) {
 		var spans []*record
 		var previousKey []byte
@@ -87,7 +90,7 @@ func scanTables(tables []table) iter.Seq2[*record, error] {
 			case current.kind == kindGap || current.kind == kindRangeDeletion:
 				spans = append(spans, current)
 			case current.kind >= kindValue && !bytes.Equal(current.key, previousKey):
-				previousKey, isVisible = current.key, current.applySpans(spans)
+				previousKey, isVisible = current.key, current.applySpans(spans) || includesHidden
 			}
 			if isVisible && !yield(current, err) {
 				return

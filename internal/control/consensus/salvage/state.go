@@ -104,3 +104,25 @@ func (s *partialState) mergeRecord(store *Store, own *pebble.Iterator, merged *r
 	}
 	return s.database.Delete(merged.key, pebble.NoSync)
 }
+
+// addHiddenRecords gives each unknown key of span its last readable value. The key stays unknown.
+func (s *partialState) addHiddenRecords(ctx context.Context, stores []*Store, span *wire.Span) error {
+	for _, store := range stores {
+		if store.SkipReason != "" || !s.unknown.GetSpans().Overlaps(span) {
+			continue
+		}
+		for current, err := range scanReadable(store.tables, true) {
+			switch err = errors.Join(err, ctx.Err()); {
+			case err != nil || !keyspan.Contains(span, current.key) || !s.unknown.Contains(current.key):
+			case current.kind == kindValue:
+				err = s.database.Set(current.key, current.value, pebble.NoSync)
+			case current.kind == kindDeletion:
+				err = s.database.Delete(current.key, pebble.NoSync)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

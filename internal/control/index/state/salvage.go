@@ -1,9 +1,7 @@
 package state
 
 import (
-	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -29,7 +27,13 @@ var (
 // Salvager is the salvage.Machine of an index group.
 type Salvager struct {
 	*Machine
-	unknown *salvage.UnknownKeys
+	// RoutedSpans replace an unreadable record of the ownership.
+	RoutedSpans keyspan.Set
+	// KeepsOlderHeads lets a key keep its last readable head where an unreadable block may hold a newer one.
+	KeepsOlderHeads bool
+	// unreplayedKeys may have been changed by an entry whose outcome is unknown.
+	unreplayedKeys map[string]bool
+	unknown        *salvage.UnknownKeys
 	// isComplete is set while the machine's memory equals that of an undamaged replica, apart from the
 	// tenant table, for which hasUsage says the same.
 	isComplete, hasUsage bool
@@ -41,7 +45,7 @@ type Salvager struct {
 // NewSalvager returns a Salvager that passes each lost key that it can name to reportLostKey. hash is the last one
 // known, or nil. Neither slice may be retained.
 func NewSalvager(reportLostKey func(indexKey, hash []byte)) *Salvager {
-	return &Salvager{Machine: NewMachine(0, prometheus.NewCounter(prometheus.CounterOpts{})), reportLostKey: reportLostKey}
+	return &Salvager{Machine: NewMachine(0, prometheus.NewCounter(prometheus.CounterOpts{})), reportLostKey: reportLostKey, unreplayedKeys: map[string]bool{}}
 }
 
 // LoadState implements salvage.Machine.
@@ -78,7 +82,7 @@ func (s *Salvager) ReplayEntry(batch *pebble.Batch, logged consensus.Entry, comm
 		renewedKeys := s.recordRenewedSummaries(entry)
 		err := s.Commit(commitBatch)
 		for _, key := range renewedKeys {
-			s.unknown.AddKey(store.AppendHeadKey(nil, key))
+			s.invalidateHead(key)
 		}
 		if !s.hasUsage {
 			s.invalidateJournal()
@@ -89,7 +93,7 @@ func (s *Salvager) ReplayEntry(batch *pebble.Batch, logged consensus.Entry, comm
 		s.unknown.AddSpan(span)
 	}
 	for _, key := range keys {
-		s.unknown.AddKey(store.AppendHeadKey(nil, key))
+		s.invalidateHead(key)
 	}
 	mayCancelMove := IsServingExports(s.next.Ownership.Move)
 	if entry.MoveStep != nil || len(entry.InitialSpans) > 0 || entry.Repair != nil || entry.IsSuspension || mayCancelMove {
@@ -148,15 +152,20 @@ func (s *Salvager) supplyPreviousHeads(entry *wire.IndexEntry, keys [][]byte) (h
 
 // CompleteState implements salvage.Machine.
 func (s *Salvager) CompleteState() (losses []string, err error) {
-	if s.unknown.Contains([]byte{store.OwnershipPrefix}) {
-		return nil, errors.New("no replica holds the record of the ranges that the group owns")
-	}
 	if losses, err = s.removeUnknownHeads(); err != nil {
 		return nil, err
 	}
 	recorded := s.Tenants.GetTotalUsage()
 	batch := s.next.store.DB.NewBatch()
 	defer batch.Close()
+	if s.unknown.Contains([]byte{store.OwnershipPrefix}) {
+		// Without a move number, this claim yields to that of any group to which a span has moved since.
+		s.batch, s.next.Ownership = batch, &wire.Ownership{FeatureLevel: s.next.Ownership.FeatureLevel}
+		if err := s.saveOwnership(s.RoutedSpans, nil); err != nil {
+			return nil, err
+		}
+		losses = append(losses, "the record of the group's ranges is unreadable: they were taken from the routes of the saved map")
+	}
 	if err := s.RebuildDerived(batch, s.next.AppliedIndex); err != nil {
 		return nil, err
 	}
@@ -174,43 +183,4 @@ func (s *Salvager) CompleteState() (losses []string, err error) {
 			recorded.KeyCount, recorded.ValueBytes, counted.KeyCount, counted.ValueBytes))
 	}
 	return losses, nil
-}
-
-// removeUnknownHeads names the keys from the log and from the reverse index, which other blocks hold.
-func (s *Salvager) removeUnknownHeads() (losses []string, err error) {
-	for _, span := range s.unknown.GetSpans().Clip(headSpan) {
-		losses = append(losses, fmt.Sprintf("no replica can read the keys from %s up to %s",
-			describeBoundary(span.Start[1:], "the first"), describeBoundary(span.End[1:], "the last")))
-	}
-	unreported := map[string]bool{}
-	for _, key := range s.unknown.ListSingleKeys() {
-		unreported[key[1:]] = true
-	}
-	if len(unreported) > 0 {
-		losses = append(losses, fmt.Sprintf("no replica holds the outcome of the last writes to %d keys", len(unreported)))
-	}
-	err = s.scanPrefixes([]byte{store.ReferencePrefix}, func(reference, _ []byte) error {
-		if key := reference[store.ReferenceKeyOffset:]; s.unknown.Contains(store.AppendHeadKey(nil, key)) {
-			s.reportLostKey(key, reference[1:store.ReferenceKeyOffset])
-			delete(unreported, string(key))
-		}
-		return nil
-	})
-	for _, key := range slices.Sorted(maps.Keys(unreported)) {
-		s.reportLostKey([]byte(key), nil)
-	}
-	return losses, errors.Join(err, s.scanPrefixes([]byte{store.HeadPrefix}, func(key, _ []byte) error {
-		if s.unknown.Contains(key) {
-			return s.next.store.DB.Delete(key, pebble.NoSync)
-		}
-		return nil
-	}))
-}
-
-func describeBoundary(indexKey []byte, nameIfEmpty string) string {
-	if len(indexKey) == 0 {
-		return nameIfEmpty
-	}
-	split := min(len(indexKey), wire.TenantIDSize)
-	return fmt.Sprintf("%q of tenant id %x", indexKey[split:], indexKey[:split])
 }

@@ -1,0 +1,72 @@
+package state
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/keyspan"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/consensus"
+	"github.com/corvane/certkv/internal/control/consensus/protocol"
+	"github.com/corvane/certkv/internal/control/consensus/salvage"
+)
+
+// writeStoreWithHiddenHead writes three tables. The first has the ownership and the head of key, and the only block of
+// the second, which is unreadable, spans both.
+func writeStoreWithHiddenHead(t *testing.T, key []byte) (path string) {
+	path = t.TempDir()
+	database, err := pebble.Open(path, &pebble.Options{FormatMajorVersion: pebble.FormatTableFormatV6, DisableWAL: true, DisableAutomaticCompactions: true})
+	require.NoError(t, err)
+	f := newReplayFixture(t)
+	require.NoError(t, f.Restore(&consensus.Store{DB: database}))
+	f.applyEntry(&wire.IndexEntry{InitialSpans: []*wire.Span{{}}})
+	for number, written := range [][]byte{key, wire.AppendIndexKey(nil, 1, []byte("unreadable")), wire.AppendIndexKey(nil, 1, []byte("newest"))} {
+		f.applyPut(number+1, written, body.Hash{byte(number)})
+		require.NoError(t, database.Set([]byte(consensus.AppliedKey), protocol.AppendUints(nil, 1, f.next.AppliedIndex), pebble.NoSync))
+		require.NoError(t, database.Flush())
+	}
+	require.NoError(t, database.Close())
+	tablePaths, err := filepath.Glob(filepath.Join(path, "*.sst"))
+	require.NoError(t, err)
+	data, err := os.ReadFile(tablePaths[1])
+	require.NoError(t, err)
+	data[20] ^= 1
+	require.NoError(t, os.WriteFile(tablePaths[1], data, 0o600))
+	return path
+}
+
+func TestSalvageWithoutAnOwnershipRecordNamesOrKeepsHiddenHeads(t *testing.T) {
+	key := wire.AppendIndexKey(nil, 1, []byte("hidden"))
+	path := writeStoreWithHiddenHead(t, key)
+	for _, keepsOlderHeads := range []bool{false, true} {
+		var lostKeys []string
+		machine := NewSalvager(func(key, _ []byte) { lostKeys = append(lostKeys, string(key)) })
+		machine.RoutedSpans, machine.KeepsOlderHeads = keyspan.Set{keyspan.ForTenant(1)}, keepsOlderHeads
+		options := salvage.Options{
+			Inventories: []*consensus.Inventory{{StorePaths: []string{path}}}, Machine: machine, GetVoters: func() []uint64 { return nil }, OutputPath: t.TempDir(),
+		}
+		_, err := salvage.RebuildGroup(t.Context(), options)
+		require.NoError(t, err)
+
+		database, err := consensus.OpenOfflineDatabase(vfs.Default, options.OutputPath, false)
+		require.NoError(t, err)
+		require.NoError(t, machine.Restore(&consensus.Store{DB: database}))
+		require.True(t, machine.next.Owns(key))
+		head, err := machine.readHead(key)
+		require.NoError(t, err)
+		require.NoError(t, database.Close())
+		if keepsOlderHeads {
+			require.NotEmpty(t, head)
+			require.Empty(t, lostKeys)
+		} else {
+			require.Empty(t, head)
+			require.Equal(t, []string{string(key)}, lostKeys)
+		}
+	}
+}
