@@ -32,4 +32,4 @@ One search per group and repair attempt, only while a span has no claim. During 
 ## Tests
 
 `TestClockStepCancelsTheMoveOfASuspendedGroupAndKeepsItsSpans`, `TestSuspendedGroupNamesTheKeysOfAMissingBody`, `TestRepairReturnsErasedSpansToTheGroupWithTheirHeads` and `TestOperatorRestoresStrayHeadsAfterAnAdoption`.
-`erased_ranges_return_after_upgrade.py` produces both states with a build of 77eb4b2, upgrades, and reads every key.
+Both states were also produced on processes of 77eb4b2. After a rolling upgrade, every key that was read had its value.

@@ -191,7 +191,7 @@ func serveMemberships(server *process, _ *node, _ *wire.Empty) (*wire.ListMember
 	waitForBarrier := func(replica *consensus.Replica, _ context.Context) error {
 		return server.control.waitForBarrier(replica)
 	}
-	return control.ListMemberships(context.Background(), server, server.control.host, waitForBarrier), nil
+	return control.ListMemberships(context.Background(), server, server.control.host, server.control.supervisor.GetSupervisedEpoch(), waitForBarrier), nil
 }
 
 func (c *controlProcess) waitForBarrier(replica *consensus.Replica) (err error) {

@@ -284,8 +284,10 @@ type ReplicaMembership struct {
 	// The log index of the change that produced voters.
 	Index  uint64   `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	Voters []uint64 `protobuf:"varint,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	// The replica has passed a read barrier, and no change of the voters is in progress.
-	IsCurrent     bool `protobuf:"varint,4,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
+	// The replica is a leader that has passed a read barrier, and no change of the voters is in progress.
+	IsCurrent bool `protobuf:"varint,4,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
+	// The voters that a joint configuration removes. It is empty in a log entry.
+	LeavingVoters []uint64 `protobuf:"varint,40,rep,packed,name=leaving_voters,json=leavingVoters,proto3" json:"leaving_voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,12 +350,21 @@ func (x *ReplicaMembership) GetIsCurrent() bool {
 	return false
 }
 
+func (x *ReplicaMembership) GetLeavingVoters() []uint64 {
+	if x != nil {
+		return x.LeavingVoters
+	}
+	return nil
+}
+
 // The replicas of index groups that a control node runs, whether or not its map has them.
 type ListMembershipsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Memberships   []*ReplicaMembership   `protobuf:"bytes,1,rep,name=memberships,proto3" json:"memberships,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Memberships []*ReplicaMembership   `protobuf:"bytes,1,rep,name=memberships,proto3" json:"memberships,omitempty"`
+	// The node's replicas followed the map of this epoch before the memberships were read. It is 0 below feature level 2.
+	SupervisedEpoch uint64 `protobuf:"varint,40,opt,name=supervised_epoch,json=supervisedEpoch,proto3" json:"supervised_epoch,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListMembershipsResponse) Reset() {
@@ -391,6 +402,13 @@ func (x *ListMembershipsResponse) GetMemberships() []*ReplicaMembership {
 		return x.Memberships
 	}
 	return nil
+}
+
+func (x *ListMembershipsResponse) GetSupervisedEpoch() uint64 {
+	if x != nil {
+		return x.SupervisedEpoch
+	}
+	return 0
 }
 
 type NodeList struct {
@@ -516,15 +534,17 @@ const file_internal_cluster_wire_recovery_proto_rawDesc = "" +
 	"\fis_suspended\x18\x01 \x01(\bR\visSuspended\x12\x1f\n" +
 	"\vseal_number\x18\x02 \x01(\x04R\n" +
 	"sealNumber\x125\n" +
-	"\x0fdiscarded_spans\x18\x03 \x03(\v2\f.certkv.SpanR\x0ediscardedSpans\"{\n" +
+	"\x0fdiscarded_spans\x18\x03 \x03(\v2\f.certkv.SpanR\x0ediscardedSpans\"\xa2\x01\n" +
 	"\x11ReplicaMembership\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\x04R\x06voters\x12\x1d\n" +
 	"\n" +
-	"is_current\x18\x04 \x01(\bR\tisCurrent\"V\n" +
+	"is_current\x18\x04 \x01(\bR\tisCurrent\x12%\n" +
+	"\x0eleaving_voters\x18( \x03(\x04R\rleavingVoters\"\x81\x01\n" +
 	"\x17ListMembershipsResponse\x12;\n" +
-	"\vmemberships\x18\x01 \x03(\v2\x19.certkv.ReplicaMembershipR\vmemberships\"%\n" +
+	"\vmemberships\x18\x01 \x03(\v2\x19.certkv.ReplicaMembershipR\vmemberships\x12)\n" +
+	"\x10supervised_epoch\x18( \x01(\x04R\x0fsupervisedEpoch\"%\n" +
 	"\bNodeList\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"V\n" +
 	"\x15FindStrayHeadsRequest\x12\x19\n" +

@@ -127,6 +127,11 @@ func (m *ReplicaMembership) CloneVT() *ReplicaMembership {
 		copy(tmpContainer, rhs)
 		r.Voters = tmpContainer
 	}
+	if rhs := m.LeavingVoters; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LeavingVoters = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -143,6 +148,7 @@ func (m *ListMembershipsResponse) CloneVT() *ListMembershipsResponse {
 		return (*ListMembershipsResponse)(nil)
 	}
 	r := new(ListMembershipsResponse)
+	r.SupervisedEpoch = m.SupervisedEpoch
 	if rhs := m.Memberships; rhs != nil {
 		tmpContainer := make([]*ReplicaMembership, len(rhs))
 		for k, v := range rhs {
@@ -375,6 +381,15 @@ func (this *ReplicaMembership) EqualVT(that *ReplicaMembership) bool {
 	if this.IsCurrent != that.IsCurrent {
 		return false
 	}
+	if len(this.LeavingVoters) != len(that.LeavingVoters) {
+		return false
+	}
+	for i, vx := range this.LeavingVoters {
+		vy := that.LeavingVoters[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -407,6 +422,9 @@ func (this *ListMembershipsResponse) EqualVT(that *ListMembershipsResponse) bool
 				return false
 			}
 		}
+	}
+	if this.SupervisedEpoch != that.SupervisedEpoch {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -757,6 +775,28 @@ func (m *ReplicaMembership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LeavingVoters) > 0 {
+		var pksize2 int
+		for _, num := range m.LeavingVoters {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.LeavingVoters {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.IsCurrent {
 		i--
 		if m.IsCurrent {
@@ -768,22 +808,22 @@ func (m *ReplicaMembership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x20
 	}
 	if len(m.Voters) > 0 {
-		var pksize2 int
+		var pksize4 int
 		for _, num := range m.Voters {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize2
-		j1 := i
+		i -= pksize4
+		j3 := i
 		for _, num := range m.Voters {
 			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j1++
+				j3++
 			}
-			dAtA[j1] = uint8(num)
-			j1++
+			dAtA[j3] = uint8(num)
+			j3++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -829,6 +869,13 @@ func (m *ListMembershipsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SupervisedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupervisedEpoch))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Memberships) > 0 {
 		for iNdEx := len(m.Memberships) - 1; iNdEx >= 0; iNdEx-- {
@@ -1063,6 +1110,13 @@ func (m *ReplicaMembership) SizeVT() (n int) {
 	if m.IsCurrent {
 		n += 2
 	}
+	if len(m.LeavingVoters) > 0 {
+		l = 0
+		for _, e := range m.LeavingVoters {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1078,6 +1132,9 @@ func (m *ListMembershipsResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SupervisedEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SupervisedEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1904,6 +1961,82 @@ func (m *ReplicaMembership) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsCurrent = bool(v != 0)
+		case 40:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.LeavingVoters = append(m.LeavingVoters, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.LeavingVoters) == 0 {
+					m.LeavingVoters = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.LeavingVoters = append(m.LeavingVoters, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeavingVoters", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1997,6 +2130,25 @@ func (m *ListMembershipsResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupervisedEpoch", wireType)
+			}
+			m.SupervisedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupervisedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3051,6 +3203,82 @@ func (m *ReplicaMembership) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error
 				}
 			}
 			m.IsCurrent = bool(v != 0)
+		case 40:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.LeavingVoters = append(m.LeavingVoters, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.LeavingVoters) == 0 {
+					m.LeavingVoters = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.LeavingVoters = append(m.LeavingVoters, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeavingVoters", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3144,6 +3372,25 @@ func (m *ListMembershipsResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int)
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupervisedEpoch", wireType)
+			}
+			m.SupervisedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupervisedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,6 +22,8 @@ import (
 
 const (
 	declareTimeout = 6 * time.Second
+	// membershipTimeout exceeds the time for which a replica without a leader tries its read barrier.
+	membershipTimeout = 3 * time.Second
 
 	lossWarning = "The nodes are removed for good, and exit if they are started again. Each group continues from its most " +
 		"up-to-date survivor, so every survivor must be running. A group without a leader may lose acknowledged changes: " +
@@ -111,6 +114,7 @@ func (c *call) checkUnreachable(nodeIDs []uint32) error {
 
 func (c *call) listAffectedGroups(nodeIDs []uint32, groups []api.Group) ([]api.AffectedGroup, error) {
 	affected := []api.AffectedGroup{}
+	getReports := sync.OnceValue(func() map[uint32]membershipReports { return c.fetchMemberships(groups, nodeIDs) })
 	for _, groupID := range slices.Sorted(maps.Keys(c.state.Map.Groups)) {
 		group := c.state.Map.Groups[groupID]
 		var lost, survivors []uint32
@@ -121,8 +125,12 @@ func (c *call) listAffectedGroups(nodeIDs []uint32, groups []api.Group) ([]api.A
 				survivors = append(survivors, nodeID)
 			}
 		}
+		if len(lost) > 0 && groupID != clustermap.RootGroupID && !hasLeader(groups, groupID) {
+			survivors = getReports()[groupID].listSurvivors()
+		}
 		if len(survivors) == 0 {
-			return nil, root.Refuse(root.ReasonConflict, "group %d has no replica outside the nodes %v", group.Id, c.listNodeNames(lost))
+			return nil, root.Refuse(root.ReasonConflict, "group %d has no replica outside the nodes %v that is running and can continue it; "+
+				"start more of the nodes %v on their disks, or salvage the group", group.Id, c.listNodeNames(lost), c.listNodeNames(root.ListReplicaNodes(group.ReplicaIds)))
 		}
 		if len(lost) > 0 {
 			affected = append(affected, api.AffectedGroup{

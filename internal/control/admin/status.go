@@ -103,12 +103,13 @@ func (c *call) fetchGroupStats(groupIDs []uint32) []*wire.GetGroupStatsResponse 
 	return responses
 }
 
-// describeGroups lists the voters that each leader reports, and those of the map where none answered.
+// describeGroups lists the voters that each leader reports, and every replica of the map where none answered.
+// The map's voters are only a target, which a group without a leader cannot reach.
 func (c *call) describeGroups(groupIDs []uint32, allStats []*wire.GetGroupStatsResponse) []api.Group {
 	current := c.state.Map
 	groups := map[uint32]api.Group{}
 	for groupID, group := range current.Groups {
-		groups[groupID] = c.describeGroup(groupID, group.Voters)
+		groups[groupID] = c.describeGroup(groupID, group.ReplicaIds)
 	}
 	if c.leader != nil {
 		nodeID, voters := c.leader.GetMembership()

@@ -31,3 +31,9 @@ func (r *Replica) Halt(conflict Conflict) {
 	defer r.host.unlock()
 	r.lock().Halt(conflict)
 }
+
+// CancelConvergence stops a leader from pursuing the target of ConvergeVoters.
+func (r *Replica) CancelConvergence() {
+	defer r.host.unlock()
+	r.lock().CancelConvergence()
+}

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
@@ -48,8 +49,9 @@ type Config struct {
 
 // Supervisor owns the replicas of one node. It is not safe for concurrent use.
 type Supervisor struct {
-	config  Config
-	running map[uint32]*supervisedReplica
+	config          Config
+	running         map[uint32]*supervisedReplica
+	supervisedEpoch atomic.Uint64
 }
 
 type supervisedReplica struct {
@@ -63,8 +65,11 @@ type supervisedReplica struct {
 
 // New returns a Supervisor that runs no replica yet.
 func New(config Config) *Supervisor {
-	return &Supervisor{config, map[uint32]*supervisedReplica{}}
+	return &Supervisor{config: config, running: map[uint32]*supervisedReplica{}}
 }
+
+// GetSupervisedEpoch returns the epoch of the last map that every replica has followed. Any goroutine may call it.
+func (s *Supervisor) GetSupervisedEpoch() uint64 { return s.supervisedEpoch.Load() }
 
 // StartStored starts the replicas in the directory, which needs no map.
 func (s *Supervisor) StartStored() error {
@@ -106,7 +111,18 @@ func (s *Supervisor) SuperviseGroups(ctx context.Context, current *clustermap.Ma
 		stats.LedGroups = append(stats.LedGroups, &wire.LedGroup{GroupId: groupID, ConvergedEpoch: s.convergeVoters(replica, current, group)})
 		replica.transferToPreferred(current, group, now)
 	}
+	s.freezeUnconfirmedGroups(current)
+	s.supervisedEpoch.Store(current.Epoch)
 	return stats
+}
+
+// freezeUnconfirmedGroups keeps the voters that a group reports from changing before the root group has adopted them.
+func (s *Supervisor) freezeUnconfirmedGroups(current *clustermap.Map) {
+	for _, groupID := range slices.Sorted(maps.Keys(s.running)) {
+		if group, isKnown := current.Groups[groupID]; group.GetIsUnconfirmed() || !isKnown {
+			s.running[groupID].CancelConvergence()
+		}
+	}
 }
 
 // listPreferredLeaders returns the nodes that already wake and sync in every write round. As the followers that a
