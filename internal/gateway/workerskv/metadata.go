@@ -2,6 +2,7 @@ package workerskv
 
 import (
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -49,8 +50,15 @@ func (m *metadataFields) addLeaf(suffix, text string) bool {
 	case strings.HasPrefix(suffix, "[") && strings.HasSuffix(suffix, "]"):
 		path = strings.Split(suffix[1:len(suffix)-1], "][")
 	case strings.HasPrefix(suffix, "."):
-		path = strings.Split(suffix[1:], ".")
+		if path = strings.Split(suffix[1:], "."); slices.Contains(path, "0") { // an array's first element, or a member's name
+			return false
+		}
 	default:
+		return false
+	}
+	// An empty name is an element of an array of arrays or objects, and nothing marks where it ends. A form escapes
+	// three characters of a name, but not the percent sign.
+	if slices.Contains(path, "") || strings.Contains(suffix, "%22") || strings.Contains(suffix, "%0A") || strings.Contains(suffix, "%0D") {
 		return false
 	}
 	if m.flattened == nil {
@@ -62,7 +70,7 @@ func (m *metadataFields) addLeaf(suffix, text string) bool {
 			parent[name] = map[string]any{}
 		}
 		child, isObject := parent[name].(map[string]any)
-		if !isObject || name == "" { // in an array of objects, nothing marks where an element ends
+		if !isObject {
 			return false
 		}
 		parent = child
