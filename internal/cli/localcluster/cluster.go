@@ -93,13 +93,7 @@ func (c *Cluster) Up(ctx context.Context, options Options) (*Description, error)
 	}
 	var started []Node
 	description, err := c.update(func(description *Description) (err error) {
-		var stopped []*Node
-		for index, node := range description.Nodes {
-			if !node.IsRemoved && !node.IsRunning() {
-				stopped = append(stopped, &description.Nodes[index])
-			}
-		}
-		started, err = c.launchNodes(description, stopped)
+		started, err = c.launchNodes(description, listStoppedNodes(ctx, description))
 		return err
 	})
 	if err == nil {
