@@ -94,6 +94,9 @@ func (r *restoreRun) restoreCatalog(ctx context.Context, backup *Backup) (map[ui
 		return nil, err
 	}
 	current, targetIDs, err := options.matchTenants(ctx, cluster, directory.Tenants)
+	if err == nil && options.RestoresTokens {
+		err = cluster.checkTokenOwners(ctx, directory.Tenants)
+	}
 	switch { // The old versions must be passed before a token or a key exists.
 	case err != nil:
 	case current.ClusterID != saved.ClusterID:
