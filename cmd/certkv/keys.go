@@ -177,7 +177,7 @@ func newExportCommand() *cobra.Command {
 
 func addTransferFlags(command *cobra.Command, options *transfer.Options, prefixUsage string) {
 	command.Flags().StringVar(&options.Prefix, "prefix", "", prefixUsage)
-	command.Flags().IntVar(&options.Concurrency, "concurrency", transfer.DefaultConcurrency, "number of requests in flight")
+	command.Flags().IntVar(&options.Concurrency, "concurrency", transfer.DefaultConcurrency, "limit on the requests in flight")
 	// Page faults of new buffers were most of the CPU time of large transfers.
 	command.PreRun = func(*cobra.Command, []string) { tuning.UseHugePages(1 << 30) }
 	command.Flags().BoolVar(&options.IsRestart, "restart", false, "start from the beginning after an interruption")

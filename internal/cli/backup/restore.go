@@ -130,10 +130,11 @@ func (r *restoreRun) restoreKeys(ctx context.Context, backup *Backup) error {
 		return max(put.Size, maxBatchBytes/maxBatchKeyCount)
 	})
 	loaded := flattenGroups(pipeline.MapInOrder(ctx, batches, storeConcurrency, prepareRead))
+	var window pipeline.Window
 	preparePut := func(put *plannedPut) pipeline.Job[*plannedPut] {
 		r.meter.waitForRate(ctx, 1, put.Size)
 		return pipeline.Job[*plannedPut]{SizeBytes: getRequestWeight(put.Size), Run: func() (*plannedPut, error) {
-			put.err = put.send(ctx)
+			put.err = window.SendRequest(ctx, put.Size, func() error { return put.send(ctx) })
 			put.value = nil // The plan of the chunk outlives the put.
 			return put, nil
 		}}

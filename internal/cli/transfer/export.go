@@ -179,8 +179,15 @@ func writeRecords(ctx context.Context, tenant *client.Client, output io.Writer, 
 	entries := pipeline.ReadAhead(ctx, client.MaxListLimit, func(ctx context.Context) iter.Seq2[client.Entry, error] {
 		return tenant.List(ctx, client.ListOptions{Prefix: options.Prefix, StartAfter: startAfter})
 	})
+	var window pipeline.Window
 	prepare := func(entry client.Entry) pipeline.Job[exportLine] {
-		return pipeline.Job[exportLine]{SizeBytes: entry.Size, Run: func() (exportLine, error) { return fetchLine(ctx, tenant, entry) }}
+		return pipeline.Job[exportLine]{SizeBytes: entry.Size, Run: func() (line exportLine, err error) {
+			err = window.SendRequest(ctx, entry.Size, func() (err error) {
+				line, err = fetchLine(ctx, tenant, entry)
+				return err
+			})
+			return line, err
+		}}
 	}
 	for line, err := range pipeline.MapInOrder(ctx, entries, options.Concurrency, prepare) {
 		if err != nil {

@@ -88,6 +88,7 @@ type importRun struct {
 	checkpoint  *checkpoint
 	summary     Summary
 	uploader    uploader
+	window      pipeline.Window
 }
 
 type recordOutcome int
@@ -118,11 +119,15 @@ func (r *importRun) processRecords(ctx context.Context, description string, star
 	prepare := func(next *pair) pipeline.Job[recordResult] {
 		isSuperseded := r.lastIndexes[next.key] > nextIndex
 		nextIndex++
-		return pipeline.Job[recordResult]{SizeBytes: next.sizeBytes, Run: func() (recordResult, error) {
+		return pipeline.Job[recordResult]{SizeBytes: next.sizeBytes, Run: func() (result recordResult, err error) {
 			if isSuperseded {
 				return recordResult{outcome: outcomeSuperseded}, nil
 			}
-			return processRecord(requestContext, next, process)
+			err = r.window.SendRequest(ctx, next.sizeBytes, func() (err error) {
+				result, err = processRecord(requestContext, next, process)
+				return err
+			})
+			return result, err
 		}}
 	}
 	for result, err := range pipeline.MapInOrder(ctx, r.readRecords(ctx, startIndex, endIndex), r.options.Concurrency, prepare) {
