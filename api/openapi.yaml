@@ -1005,6 +1005,7 @@ components:
       headers:
         X-Request-Id: {$ref: "#/components/headers/RequestID"}
         X-Certkv-Error: {required: true, description: "The error's code. A 404 or 503 without it is a proxy's.", schema: {type: string}}
+        X-Result-Stored: {description: "1 on the 404 of a copy or renewal if all attempts with its Idempotency-Key have this result.", schema: {type: string}}
         Retry-After: {description: "Seconds, with 429 and 503.", schema: {type: integer}}
       content:
         application/json:

@@ -128,7 +128,7 @@ func (w *pendingWrite) convertStatus() error {
 	case wire.WriteStatus_WRITE_STATUS_TENANT_DELETED:
 		return apierror.Errorf(http.StatusUnauthorized, "tenant_deleted", "the tenant was deleted")
 	case wire.WriteStatus_WRITE_STATUS_SOURCE_ABSENT:
-		return w.sourceAbsence
+		return errors.Join(w.sourceAbsence, apierror.ErrResultStored)
 	case wire.WriteStatus_WRITE_STATUS_EXPIRY_IN_PAST:
 		return newPastExpiryError(w.Write.ExpiresAtMs / 1000)
 	case wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED:

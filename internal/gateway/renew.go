@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"errors"
 
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/apierror"
@@ -22,7 +23,7 @@ func (o *Operation) RenewExpiry(key []byte, attributes Attributes, options Write
 	}
 	result, err := o.commitWrite(w)
 	if options.Condition == nil && result.GetStatus() == wire.WriteStatus_WRITE_STATUS_PRECONDITION_FAILED {
-		return nil, apierror.ErrNotFound
+		return nil, errors.Join(apierror.ErrNotFound, apierror.ErrResultStored)
 	}
 	return result, err
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/affinity"
+	"github.com/corvane/certkv/internal/encoding/batch"
 )
 
 type attemptResult struct {
@@ -76,12 +77,15 @@ func classifyResponse(err *Error) attemptResult {
 func (t *Transport) exchange(ctx context.Context, baseURL string, request *Request) (*Response, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	onProgress := func() {}
-	if !request.IsLongRunning {
-		timer := time.AfterFunc(t.config.StallTimeout, func() { cancel(fmt.Errorf("no progress for %s", t.config.StallTimeout)) })
-		defer timer.Stop()
-		onProgress = func() { timer.Reset(t.config.StallTimeout) }
+	timer := time.AfterFunc(t.config.StallTimeout, func() { cancel(fmt.Errorf("no progress for %s", t.config.StallTimeout)) })
+	defer timer.Stop()
+	onProgress := func() { timer.Reset(t.config.StallTimeout) }
+	if request.IsLongRunning {
+		probeContext, stopProbes := context.WithCancel(context.Background()) // The trace of ctx would count the probes' connections.
+		defer stopProbes()
+		go t.probeGateway(probeContext, baseURL, onProgress)
 	}
+	ctx = batch.WithProgress(ctx, onProgress)
 	outgoing, err := http.NewRequestWithContext(ctx, request.Method, baseURL+request.Target, http.NoBody)
 	if err != nil {
 		return nil, err
@@ -107,7 +111,7 @@ func (t *Transport) exchange(ctx context.Context, baseURL string, request *Reque
 	}
 	response := &Response{StatusCode: incoming.StatusCode, Header: incoming.Header}
 	if request.Method != http.MethodHead {
-		response.Body, err = readBody(progressReader{incoming.Body, onProgress}, incoming.ContentLength, request.MaxResponseBytes)
+		response.Body, err = readBody(batch.NewProgressReader(incoming.Body, onProgress), incoming.ContentLength, request.MaxResponseBytes)
 	}
 	if request.Method == http.MethodGet {
 		return request.resumption.joinResponse(response, err)
@@ -121,7 +125,7 @@ func newRequestBody(content []byte, onProgress func()) io.ReadCloser {
 	if len(content) <= maxUntrackedBytes {
 		return io.NopCloser(bytes.NewReader(content))
 	}
-	return io.NopCloser(progressReader{bytes.NewReader(content), onProgress})
+	return io.NopCloser(batch.NewProgressReader(bytes.NewReader(content), onProgress))
 }
 
 func readBody(source io.Reader, declaredBytes, maxBytes int64) ([]byte, error) {
@@ -137,15 +141,4 @@ func readBody(source io.Reader, declaredBytes, maxBytes int64) ([]byte, error) {
 		return nil, fmt.Errorf("response exceeds the limit of %d bytes", maxBytes)
 	}
 	return content, nil
-}
-
-type progressReader struct {
-	source     io.Reader
-	onProgress func()
-}
-
-func (r progressReader) Read(buffer []byte) (int, error) {
-	byteCount, err := r.source.Read(buffer)
-	r.onProgress()
-	return byteCount, err
 }

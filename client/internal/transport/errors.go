@@ -32,6 +32,13 @@ type Error struct {
 	RetryAfter time.Duration
 
 	nextDeadline string // replaces a deadline that was refused
+	isStored     bool
+}
+
+// isStoredResult reports whether err is the result of all attempts of a write.
+func isStoredResult(err error) bool {
+	refusal, isRefusal := errors.AsType[*Error](err)
+	return isRefusal && refusal.isStored || errors.Is(err, ErrPreconditionFailed)
 }
 
 func (e *Error) Error() string {
@@ -80,6 +87,7 @@ func parseError(response *Response) *Error {
 	result := &Error{
 		StatusCode: response.StatusCode, Code: response.Header.Get("X-Certkv-Error"), Message: document.Error.Message,
 		RequestID: response.Header.Get("X-Request-Id"), RetryAfter: time.Duration(seconds) * time.Second,
+		isStored: response.Header.Get("X-Result-Stored") != "",
 	}
 	if result.Code == codeDeadlineRequired || result.Code == codeDeadlineExpired {
 		result.nextDeadline = response.Header.Get(deadlineHeader)

@@ -62,7 +62,7 @@ type Request struct {
 	IsIdempotent bool
 	// UsesDeadlines gives the attempts of a write one deadline, and lets any request fetch the next.
 	UsesDeadlines bool
-	// IsLongRunning disables the stall timeout.
+	// IsLongRunning applies the stall timeout to probes of the gateway, and starts the retry timeout after the first attempt.
 	IsLongRunning bool
 	// MaxResponseBytes bounds the response body.
 	MaxResponseBytes int64
@@ -130,8 +130,8 @@ func New(config Config) (*Transport, error) {
 func (t *Transport) Close() { t.connections.CloseIdleConnections() }
 
 // Send makes attempts until one gives a definite result, the retry timeout passes or ctx ends.
-// Once an attempt of a write may have taken effect, only the cluster's recorded result, which is success or a failed
-// precondition, is definite: every other error becomes ErrOutcomeUnknown and matches no other sentinel error.
+// Once an attempt of a write may have taken effect, only the cluster's recorded result, which is success, a failed
+// precondition or an absent source, is definite: every other error becomes ErrOutcomeUnknown and matches no other sentinel error.
 func (t *Transport) Send(ctx context.Context, request *Request) error {
 	if err := ctx.Err(); err != nil {
 		return err
@@ -147,10 +147,10 @@ func (t *Transport) Send(ctx context.Context, request *Request) error {
 		if ctx.Err() == nil {
 			gateway.recordAttempt(result.isGatewayFault)
 		}
-		if result.err == nil || errors.Is(result.err, ErrPreconditionFailed) {
+		if result.err == nil || isStoredResult(result.err) {
 			return result.err
 		}
-		if request.resumption.maxLength > receivedLength {
+		if request.resumption.maxLength > receivedLength || request.IsLongRunning && attemptCount == 1 {
 			deadline = time.Now().Add(t.config.RetryTimeout) // A download has no time limit while it progresses.
 		}
 		mayHaveApplied = mayHaveApplied || request.isWrite() && result.mayHaveApplied

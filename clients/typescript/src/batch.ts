@@ -16,6 +16,7 @@ interface QueuedCall {
   /** Takes null if the operation had no effect, and needs a request of its own. */
   resolve: (response: Response | null) => void;
   reject: (error: unknown) => void;
+  reportProgress: () => void;
 }
 
 /** Sends concurrent attempts to one gateway in batches. It never repeats one that may have taken effect. */
@@ -23,6 +24,8 @@ export class Batcher {
   readonly #endpoint: string;
   readonly #authorization: string;
   readonly #fetch: typeof fetch;
+  /** This runtime binds I/O to the incoming request that started it. Only calls in one run of microtasks share that request. */
+  readonly #isRequestScoped = globalThis.navigator?.userAgent === "Cloudflare-Workers";
   #inFlightCount = 0;
   #unsent: { calls: QueuedCall[]; byteCount: number; createdAtMs: number; timer: ReturnType<typeof setTimeout> } | null = null;
 
@@ -32,13 +35,13 @@ export class Batcher {
     this.#fetch = sendRequest;
   }
 
-  async sendAttempt(target: string, attempt: Attempt): Promise<Response> {
+  async sendAttempt(target: string, attempt: Attempt, reportProgress: () => void): Promise<Response> {
     const sendDirectly = () => this.#fetch(this.#endpoint + target, attempt);
     if (this.#inFlightCount < MAX_DIRECT_REQUESTS) {
       return this.#countInFlight(sendDirectly);
     }
     const frame = encodeFrame(target, attempt);
-    const response = frame && (await new Promise<Response | null>((resolve, reject) => this.#enqueueCall({ frame, signal: attempt.signal, resolve, reject })));
+    const response = frame && (await new Promise<Response | null>((resolve, reject) => this.#enqueueCall({ frame, signal: attempt.signal, resolve, reject, reportProgress })));
     return response ?? sendDirectly();
   }
 
@@ -47,7 +50,7 @@ export class Batcher {
     try {
       return await sendRequest();
     } finally {
-      if (--this.#inFlightCount < MAX_DIRECT_REQUESTS) {
+      if (--this.#inFlightCount < MAX_DIRECT_REQUESTS && !this.#isRequestScoped) {
         this.#flushQueue();
       }
     }
@@ -57,6 +60,9 @@ export class Batcher {
     call.signal.addEventListener("abort", () => call.reject(call.signal.reason));
     if ((this.#unsent?.byteCount ?? 0) + call.frame.length > MAX_BATCH_BYTES) {
       this.#flushQueue();
+    }
+    if (this.#isRequestScoped && !this.#unsent) {
+      queueMicrotask(() => this.#flushQueue());
     }
     const unsent = (this.#unsent ??= { calls: [], byteCount: 0, createdAtMs: performance.now(), timer: setTimeout(() => this.#flushQueue(), MAX_QUEUE_DELAY_MS) });
     unsent.byteCount += call.frame.length;
@@ -69,7 +75,9 @@ export class Batcher {
     const calls = this.#unsent?.calls.filter((call) => !call.signal.aborted) ?? [];
     clearTimeout(this.#unsent?.timer);
     this.#unsent = null;
-    if (calls.length > 0) {
+    if (this.#isRequestScoped && calls.length === 1) {
+      calls[0]!.resolve(null);
+    } else if (calls.length > 0) {
       void this.#countInFlight(() => this.#sendBatch(calls));
     }
   }
@@ -93,7 +101,8 @@ export class Batcher {
         // Below 500, a proxy may have refused the route or the size.
         return waiting.forEach((call) => call.resolve(batch.status < 500 ? null : new Response(failure, batch)));
       }
-      await readFrames(batch, (id, response) => {
+      const reportProgress = () => waiting.forEach((call) => call.reportProgress());
+      await readFrames(batch, reportProgress, (id, response) => {
         waiting.get(id)?.resolve(response.status === 421 ? null : response);
         removeCall(id);
       });

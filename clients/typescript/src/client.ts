@@ -191,13 +191,17 @@ function buildQuery(parameters: QueryParameters): string {
     if (value === undefined) {
       continue;
     }
-    // URLSearchParams would substitute U+FFFD, and so name another key.
-    if (/\p{Surrogate}/u.test(String(value))) {
-      throw new TypeError(`${name} is ${JSON.stringify(value)}; an unpaired surrogate has no UTF-8 form`);
-    }
+    checkUnicode(name, String(value));
     fields.push(`${name}=${encodeURIComponent(value)}`);
   }
   return fields.join("&");
+}
+
+/** An encoder would substitute U+FFFD, and so name another key or store other text. */
+function checkUnicode(name: string, text: string): void {
+  if (/\p{Surrogate}/u.test(text)) {
+    throw new TypeError(`${name} is ${JSON.stringify(text)}; an unpaired surrogate has no UTF-8 form`);
+  }
 }
 
 function buildExpiryParameters({ ttlSeconds, expiresAt }: PutOptions): QueryParameters {
@@ -207,6 +211,7 @@ function buildExpiryParameters({ ttlSeconds, expiresAt }: PutOptions): QueryPara
 function buildPutHeaders(options: PutOptions): Record<string, string> {
   const headers = buildWriteHeaders(options);
   if (options.contentType !== undefined) {
+    checkUnicode("contentType", options.contentType);
     headers["Content-Type"] = encodeHeaderText(options.contentType);
   }
   if (options.metadata !== undefined && options.metadata !== null) {

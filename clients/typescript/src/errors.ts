@@ -12,6 +12,8 @@ export class ApiError extends CertkvError {
     readonly code: string,
     message: string,
     readonly requestId: string | null,
+    /** Whether every attempt of the write has this result. */
+    readonly isStoredResult = false,
   ) {
     super(`${message} (status ${status}, code ${code})`);
   }

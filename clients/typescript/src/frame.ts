@@ -46,8 +46,8 @@ export function joinFrames(frames: Uint8Array[]): Uint8Array<ArrayBuffer> {
   return content;
 }
 
-/** Calls onResponse as soon as each whole frame has arrived. */
-export async function readFrames(batch: Response, onResponse: (id: number, response: Response) => void): Promise<void> {
+/** Calls onResponse as soon as each whole frame has arrived, and onProgress after each chunk. */
+export async function readFrames(batch: Response, onProgress: () => void, onResponse: (id: number, response: Response) => void): Promise<void> {
   const reader = batch.body?.getReader();
   let unread = new Uint8Array(0);
   for (let chunk; (chunk = await reader?.read()) && !chunk.done; ) {
@@ -68,6 +68,7 @@ export async function readFrames(batch: Response, onResponse: (id: number, respo
       onResponse(view.getUint16(0), decodeResponse(unread.subarray(PREFIX_BYTES, bodyStart), unread.subarray(bodyStart, bodyStart + bodySize)));
       unread = unread.subarray(bodyStart + bodySize);
     }
+    onProgress();
   }
 }
 

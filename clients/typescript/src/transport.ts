@@ -96,8 +96,8 @@ export class Transport {
           this.#onRetry?.(error);
           continue;
         }
-        // A retry gets the stored result of an earlier attempt, so a failed precondition is final.
-        if (idempotencyKey !== null && mayHaveTakenEffect && !(error instanceof PreconditionFailedError)) {
+        // A retry gets the stored result of an earlier attempt, so a failed precondition or an absent source is final.
+        if (idempotencyKey !== null && mayHaveTakenEffect && !(error instanceof ApiError && error.isStoredResult)) {
           throw new OutcomeUnknownError(idempotencyKey, error);
         }
         throw isRetryable ? new UnavailableError(`${call.method} failed after ${attemptCount} attempts: ${String(error)}`, { cause: error }) : error;
@@ -161,7 +161,7 @@ export class Transport {
       const attemptHeaders = this.#deadlines.requestRenewal(headers);
       this.#gateways.requestRenewal(attemptHeaders);
       const init: Attempt = { method: call.method, headers: attemptHeaders, body: call.body ?? null, redirect: "manual", signal: controller.signal };
-      const response = await this.#batchers[this.#gateways.getEndpointIndex(rank)]!.sendAttempt(call.target, init);
+      const response = await this.#batchers[this.#gateways.getEndpointIndex(rank)]!.sendAttempt(call.target, init, reportProgress);
       checkSender(response);
       this.#deadlines.recordResponse(response.headers);
       this.#gateways.recordResponse(response.headers);
@@ -212,8 +212,9 @@ export function isAbsence(error: unknown): boolean {
 
 async function readApiError(response: Response): Promise<ApiError> {
   const body = (await response.json().catch(() => null)) as { error?: { message?: string } } | null;
+  const isStoredResult = response.status === 412 || response.headers.has("X-Result-Stored");
   const ErrorClass = response.status === 412 ? PreconditionFailedError : ApiError;
-  return new ErrorClass(response.status, response.headers.get("X-Certkv-Error") ?? FOREIGN_CODE, body?.error?.message ?? response.statusText, response.headers.get("X-Request-Id"));
+  return new ErrorClass(response.status, response.headers.get("X-Certkv-Error") ?? FOREIGN_CODE, body?.error?.message ?? response.statusText, response.headers.get("X-Request-Id"), isStoredResult);
 }
 
 function parseEndpoint(endpoint: string): string {

@@ -40,6 +40,8 @@ type outgoing struct {
 	referenceCount  atomic.Int32
 	hasCanceledCall atomic.Bool
 	connectionCount atomic.Int32
+	// progressReportedAt belongs to sendCalls.
+	progressReportedAt time.Time
 }
 
 func newOutgoing(flushTimer *time.Timer) *outgoing {
@@ -123,7 +125,7 @@ func (o *outgoing) exchangeFrames(base http.RoundTripper, target destination) er
 	defer response.Body.Close()
 	switch status := response.StatusCode; {
 	case status < http.StatusMultipleChoices:
-		return o.readResults(response.Body, frameCount)
+		return o.readResults(NewProgressReader(response.Body, o.reportProgress), frameCount)
 	case status < http.StatusInternalServerError: // A proxy may refuse the route or the size.
 		return errNotBatched
 	}

@@ -29,6 +29,9 @@ func Invalidf(code, format string, arguments ...any) error {
 // ErrNotFound reports that a key is absent, as a linearizable fact.
 var ErrNotFound = &Error{http.StatusNotFound, "key_not_found", "the key does not exist"}
 
+// ErrResultStored accompanies the 404 of a write if every attempt with its idempotency key gets that result.
+var ErrResultStored = errors.New("the index has stored this result")
+
 // Unavailablef promises that the request did not and will not take effect.
 func Unavailablef(format string, arguments ...any) error {
 	return Errorf(http.StatusServiceUnavailable, "unavailable", format, arguments...)

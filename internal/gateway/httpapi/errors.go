@@ -43,6 +43,9 @@ func writeError(ctx *httpserver.Exchange, err error) {
 	failure := apierror.Classify(err)
 	httpio.SetFailureStatus(ctx, failure.Status)
 	ctx.Response.Header.Set(errorCodeHeader, failure.Code)
+	if errors.Is(err, apierror.ErrResultStored) {
+		ctx.Response.Header.Set("X-Result-Stored", "1")
+	}
 	if failure == apierror.ErrNotFound {
 		ctx.Response.SetBodyRaw(notFoundBody)
 	} else {
