@@ -44,6 +44,7 @@ test-peers:
 test-typescript: build
 	@scripts/require-command.sh npm nodejs npm
 	cd clients/typescript && npm ci --no-audit --no-fund && npm test
+	node --test internal/gateway/statuspage/page.test.mjs
 
 test-clients: build
 	test/clients/run.sh

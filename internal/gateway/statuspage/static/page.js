@@ -13,9 +13,9 @@ const getElement = (id) => document.getElementById(id);
 const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 const formatCount = new Intl.NumberFormat("en", { maximumFractionDigits: 0 }).format;
 const formatSmallRate = new Intl.NumberFormat("en", { maximumSignificantDigits: 2 }).format;
-const formatRate = (perSecond) => (perSecond < 10 ? formatSmallRate : formatCount)(perSecond);
+const formatRate = (perSecond) => (perSecond < 10 ? formatSmallRate : formatCount)(Math.round(perSecond * 100) / 100);
 
-/** The signed-in state: the token, the time of the last status, and the largest backlog of the current repair. */
+/** The signed-in state: the token, and the time, health level and nodes of the last status. */
 let session = null;
 let selectedNodeName = null;
 
@@ -87,7 +87,7 @@ function createDomain(name, nodes) {
   const sections = ROLES.flatMap((role) => {
     const members = nodes.filter((node) => node.role === role);
     if (members.length === 0) return [];
-    const upCount = members.filter((node) => getNodeState(node) === "up").length;
+    const upCount = members.filter((node) => ["up", "maintenance"].includes(getNodeState(node))).length;
     const stored = role === "storage" && members.every((node) => node.is_reporting) ? `, ${formatBytes(sumField(members, "body_bytes"))}` : "";
     const summary = members.some((node) => node.state === UNKNOWN) ? UNKNOWN : `${upCount} of ${members.length} up${stored}`;
     return [
@@ -114,6 +114,7 @@ function renderNodes(nodes) {
 function renderSelectedNode() {
   const node = session?.nodes.find(({ name }) => name === selectedNodeName);
   if (node) Object.assign(getElement("node-detail"), { className: "selected", textContent: describeNode(node) });
+  else if (selectedNodeName) Object.assign(getElement("node-detail"), { className: "muted", textContent: `${selectedNodeName} is no longer in the cluster.` });
 }
 
 function createFigure(label, isKnown, value, severity, ...details) {
@@ -123,13 +124,10 @@ function createFigure(label, isKnown, value, severity, ...details) {
     createElement("span", { className: "muted" }, ...(isKnown ? details : [])));
 }
 
-/** Returns the severity and the details of the repair figure. */
+/** Returns the severity and the details of the repair figure. The backlog omits the groups that await their pass, so it predicts no end. */
 function describeRepair(repair) {
-  session.peakBacklog = repair.backlog_bodies && Math.max(session.peakBacklog, repair.backlog_bodies);
-  if (repair.backlog_bodies === 0) return ["", `${formatBytes(repair.bytes_per_second)}/s`];
-  const remaining = repair.bodies_per_second > 0 ? `, ${formatDuration(repair.backlog_bodies / repair.bodies_per_second)} left` : "";
-  return ["warning", `${formatBytes(repair.backlog_bytes)} at ${formatBytes(repair.bytes_per_second)}/s${remaining}`,
-    createElement("progress", { max: session.peakBacklog, value: session.peakBacklog - repair.backlog_bodies, title: "Share of the largest backlog that this page has seen" })];
+  const rate = `${formatBytes(repair.bytes_per_second)}/s`;
+  return repair.backlog_bodies === 0 ? ["", rate] : ["warning", `${formatBytes(repair.backlog_bytes)} found so far, at ${rate}`];
 }
 
 function renderFigures(status) {
@@ -157,6 +155,7 @@ function renderHealth(className, textContent) {
 function renderStatus(status) {
   session.nodes = status.nodes.toSorted((a, b) => compareNames(a.name, b.name));
   const { level, reasons } = status.health;
+  session.level = level;
   renderHealth(...HEALTH_STYLES[level]);
   getElement("reasons").hidden = reasons.length === 0;
   updateChildren(getElement("reasons"), reasons.map((reason) => createElement("li", {}, reason)));
@@ -213,6 +212,7 @@ function renderUnknownHealth(cause) {
 }
 
 function checkStatusAge() {
+  if (session?.level === "critical") return; // Its requests wait for silent nodes. If one fails or times out, the health becomes unknown.
   if (session?.receivedAt && Math.abs(Date.now() - session.receivedAt) > MAX_STATUS_AGE_MS) renderUnknownHealth("the gateway has not answered yet");
 }
 
@@ -250,7 +250,7 @@ async function pollStatus(current) {
 
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  session = { token: getElement("token").value.trim(), receivedAt: Date.now(), nodes: [], peakBacklog: 0, missingBodyCount: null };
+  session = { token: getElement("token").value.trim(), receivedAt: Date.now(), nodes: [], missingBodyCount: null };
   getElement("token").value = "";
   pollStatus(session);
 });

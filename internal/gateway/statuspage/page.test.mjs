@@ -1,0 +1,44 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { createContext, runInContext } from "node:vm";
+
+/** Loads the page's script with plain objects as elements, and returns a function that evaluates code in it. */
+function loadPage() {
+  const createElement = () => ({
+    dataset: {}, children: [], classList: { toggle() {} }, addEventListener() {},
+    append(...children) { this.children.push(...children); },
+  });
+  const elements = {};
+  const context = createContext({ document: { createElement, getElementById: (id) => (elements[id] ??= createElement()) }, setInterval() {} });
+  runInContext(readFileSync(new URL("static/page.js", import.meta.url), "utf8"), context);
+  runInContext("session = { nodes: [] }", context);
+  return (code) => runInContext(code, context);
+}
+
+test("a rate that has decayed is 0", () => {
+  assert.equal(loadPage()("[2.1e-19, 0.123, 1234].map(formatRate).join(' ')"), "0 0.12 1,234");
+});
+
+test("a slow response ends every health level but critical", () => {
+  for (const [level, expected] of [["healthy", "Unknown"], ["critical", "Critical"]]) {
+    const evaluate = loadPage();
+    evaluate(`renderHealth(...HEALTH_STYLES.${level}); Object.assign(session, { level: "${level}", receivedAt: Date.now() - 9000 }); checkStatusAge()`);
+    assert.equal(evaluate("getElement('health').textContent"), expected);
+  }
+});
+
+test("the backlog of the current passes predicts no end of a repair", () => {
+  const details = loadPage()("describeRepair({ backlog_bodies: 9, backlog_bytes: 900, bodies_per_second: 1, bytes_per_second: 100 })");
+  assert.deepEqual([...details], ["warning", "900 B found so far, at 100 B/s"]);
+});
+
+test("a running node in maintenance is up", () => {
+  assert.match(JSON.stringify(loadPage()("createDomain('a', [{ role: 'control', state: 'up', is_in_maintenance: true }])")), /1 of 1 up/);
+});
+
+test("a removed node has no details", () => {
+  const evaluate = loadPage();
+  evaluate("selectedNodeName = 'g'; session.nodes = [{ name: 'g', state: 'up' }]; renderSelectedNode(); session.nodes = []; renderSelectedNode()");
+  assert.equal(evaluate("getElement('node-detail').textContent"), "g is no longer in the cluster.");
+});
