@@ -184,7 +184,7 @@ func (w *world) observeWitnesses(head *wire.Head, put *operation) {
 	}
 }
 
-func (w *world) observeReceipt(n *node, item *wire.StoreItem, data []byte, wasCorrupt bool) {
+func (w *world) observeReceipt(n *node, item *wire.StoreItem, data []byte, wasCorrupt, wasRemovedDuringRequest bool) {
 	hash := body.Hash(item.Hash)
 	if item.IsRenewal && wasCorrupt {
 		w.reportViolation(CertifiedHeads, "%s renewed its receipt for a corrupt copy of body %s", n.name, hash)
@@ -193,8 +193,9 @@ func (w *world) observeReceipt(n *node, item *wire.StoreItem, data []byte, wasCo
 		w.reportViolation(CertifiedHeads, "%s issued a receipt for bytes that do not match hash %s", n.name, hash)
 	}
 	// A slow request may lose its copy once a fence has passed its epoch, because its receipt is then void.
-	// A bit may also flip between the fsync and the reply.
-	if !n.copies[hash] && !n.corruptCopies[hash] && item.Epoch >= max(w.oracle.root.Map.EpochFloor, w.oracle.root.Map.FindPlacementGroup(hash).ChangedEpoch) {
+	// A bit may also flip, or a file be removed, between the fsync and the reply.
+	isExplained := n.copies[hash] || n.corruptCopies[hash] || wasRemovedDuringRequest
+	if !isExplained && item.Epoch >= max(w.oracle.root.Map.EpochFloor, w.oracle.root.Map.FindPlacementGroup(hash).ChangedEpoch) {
 		w.reportViolation(CertifiedHeads, "%s issued a receipt for body %s in epoch %d without a durable copy", n.name, hash, item.Epoch)
 	}
 }

@@ -53,10 +53,12 @@ type storageProcess struct {
 	heartbeatDue signal
 
 	isReadFailing, hasRemovedFiles bool
+	// removalTimes has when the store found that a copy's file was removed, if a replaced duplicate hid that from the oracle.
+	removalTimes map[body.Hash]time.Time
 }
 
 func startStorage(p *process) {
-	s := &storageProcess{process: p}
+	s := &storageProcess{process: p, removalTimes: map[body.Hash]time.Time{}}
 	p.storage = s
 	var err error
 	s.store, err = segment.Open(segment.Options{
@@ -83,6 +85,9 @@ func startStorage(p *process) {
 func (s *storageProcess) restoreCorruptCopy(hash body.Hash) {
 	s.recordEvent("corrupt copy dropped", "name", s.node.name, "hash", hash)
 	if !s.isReadFailing {
+		if s.hasRemovedFiles && s.node.copies[hash] {
+			s.removalTimes[hash] = s.Now()
+		}
 		delete(s.node.copies, hash)
 	}
 	if s.service != nil {
@@ -197,7 +202,7 @@ func serveStore(server *process, _ *node, request attached[*wire.StoreBodiesRequ
 	for _, item := range items {
 		server.waitForEpoch(item.Epoch, storeMapWait)
 	}
-	wasCorrupt := make([]bool, len(items))
+	startTime, wasCorrupt := server.Now(), make([]bool, len(items))
 	for index, item := range items {
 		wasCorrupt[index] = server.isCorruptOnDisk(server.node, body.Hash(item.Hash))
 	}
@@ -213,7 +218,7 @@ func serveStore(server *process, _ *node, request attached[*wire.StoreBodiesRequ
 			value, data = data[:item.Size], data[item.Size:]
 		}
 		if response.Results[index].Status == wire.StoreStatus_STORE_STATUS_STORED {
-			server.observeReceipt(server.node, item, value, wasCorrupt[index])
+			server.observeReceipt(server.node, item, value, wasCorrupt[index], server.storage.removalTimes[body.Hash(item.Hash)].After(startTime))
 		}
 	}
 	return response, nil
