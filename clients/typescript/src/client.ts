@@ -7,6 +7,8 @@ import { isAbsence, Transport } from "./transport.js";
 import type { ClientOptions, Entry, GetOptions, Head, KeyInfo, ListOptions, ListPage, PutOptions, PutResult, RenewOptions, RequestOptions, Usage, Value, WriteOptions, WriteResult } from "./types.js";
 
 const MAX_METADATA_BYTES = 1024;
+/** Each deleted key counts as a request. One deletion uses at most this much of the tenant's rate limit, so that the next request's retries outlast its charge. */
+const MAX_CHARGE_SECONDS = 10;
 
 interface UsageJson {
   key_count: number;
@@ -128,11 +130,18 @@ export class Client {
     }
     const readResponse = async (response: Response) => ((await response.json()) as { deleted_count: number }).deleted_count;
     let deletedCount = 0;
+    let requestsPerSecond: number | undefined;
     for (let cursor: string | null = ""; cursor !== null; ) {
       const page: ListPage = await this.listPage({ ...options, prefix, cursor });
-      // A delayed attempt that named only the prefix could delete later puts.
-      const body = copyValue(JSON.stringify({ delete: page.keys.map(({ key, version }) => ({ key, version })) }));
-      deletedCount += await this.#transport.sendCall({ method: "POST", target: "/v1/keys", headers: buildWriteHeaders({}), body, signal: options.signal, readResponse });
+      do {
+        if (page.keys.length > MAX_CHARGE_SECONDS) {
+          requestsPerSecond ??= await this.getUsage(options).then((usage) => usage.requestsPerSecond, () => 0);
+        }
+        const keys = page.keys.splice(0, MAX_CHARGE_SECONDS * (requestsPerSecond || Infinity));
+        // A delayed attempt that named only the prefix could delete later puts.
+        const body = copyValue(JSON.stringify({ delete: keys.map(({ key, version }) => ({ key, version })) }));
+        deletedCount += await this.#transport.sendCall({ method: "POST", target: "/v1/keys", headers: buildWriteHeaders({}), body, signal: options.signal, readResponse });
+      } while (page.keys.length > 0);
       cursor = page.cursor;
     }
     return deletedCount;
