@@ -2,7 +2,7 @@
 """New TypeScript clients call copy, putByHash and renewExpiry without a source, while one of their two gateways is stopped.
 
 Fails unless every call gives null. With CERTKV_OMIT_TRIGGER=1 both gateways run.
-Needs node, and `npm ci && npm run build` in clients/typescript of CERTKV_CHECKOUT.
+Needs node, and `npm ci` in clients/typescript of CERTKV_CHECKOUT.
 """
 import json
 import os
@@ -27,7 +27,8 @@ console.log(JSON.stringify(resultCounts));
 
 def check_scenario():
     module_path = os.path.abspath(os.path.join(os.environ["CERTKV_CHECKOUT"], "clients/typescript/dist/src/index.js"))
-    require_setup(os.path.exists(module_path), f"module_path={module_path} does not exist; build the TypeScript client")
+    build = subprocess.run(["npm", "run", "build"], cwd=os.path.join(os.environ["CERTKV_CHECKOUT"], "clients/typescript"), capture_output=True, text=True)
+    require_setup(build.returncode == 0, f"the build of the TypeScript client failed: {build.stdout}{build.stderr}")
     with Cluster(gateway_count=2) as cluster:
         cluster.write_file("program.mjs", PROGRAM)
         if HAS_TRIGGER:
