@@ -4,8 +4,8 @@
 
 - **Symptom.** The second case of `KB12`: 46 of 50 copies that were found corrupt counted after a restart, and no pass replaced them.
 - **Cause.** The finding was only in memory, and a start indexes footers without reading bodies. Unreadable copies had the same fault.
-- **Fix.** The store creates an empty `<file id>.damaged` file, and a start verifies the copies of each marked file.
+- **Fix.** The store creates an empty `<file id>.damaged` file, and a start verifies the copies of each marked file. The pause between scrubs also continues across restarts, which could postpone a scrub without end.
 - **Rejected.** Invalidating the footer, which writes to a file that may be failing, and does not cover large bodies.
 - **Cost.** One directory fsync per damaged file, and one read of it at the next start.
 - **Open.** A filesystem that cannot create the marker forgets the finding, until the next read or scrub.
-- **Test.** `TestCorruptCopyDoesNotCountAfterAPowerLoss`, `TestUnreadableCopyCountsAfterARestartOnlyIfItIsReadable`.
+- **Test.** `TestCorruptCopyDoesNotCountAfterAPowerLoss`, `TestRestartsDoNotPostponeTheScrub`, `TestUnreadableCopyCountsAfterARestartOnlyIfItIsReadable`.

@@ -33,23 +33,29 @@ type scrubCursor struct {
 	FormatVersion int    `json:"format_version"`
 	ClusterID     string `json:"cluster_id"`
 	Cursor        uint32 `json:"cursor"`
+	// PauseStart keeps frequent restarts from postponing the next scan.
+	PauseStart time.Time `json:"pause_start"`
 }
 
 // scrubber re-hashes every stored copy, again and again. The store reports the corrupt ones for repair.
 type scrubber struct {
-	process      *process
-	path         string
-	cursor       uint32 // not 0 while a scan is unfinished
-	savedCursor  uint32
-	lastScanEnd  time.Time
-	lastSaveTime time.Time
-	budgetBytes  float64
+	process        *process
+	path           string
+	cursor         uint32 // not 0 while a scan is unfinished
+	savedCursor    uint32
+	lastScanEnd    time.Time
+	isPauseUnsaved bool
+	lastSaveTime   time.Time
+	budgetBytes    float64
 }
 
 func newScrubber(p *process) *scrubber {
 	s := &scrubber{process: p, path: filepath.Join(p.options.DataDirectory, scrubCursorName), lastScanEnd: time.Now()}
-	if err := s.loadCursor(); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		p.Logger.Warn("ignored the scrub cursor", "path", s.path, "error", err)
+	if err := s.loadCursor(); err != nil {
+		if !errors.Is(err, fs.ErrNotExist) {
+			p.Logger.Warn("ignored the scrub cursor", "path", s.path, "error", err)
+		}
+		s.isPauseUnsaved = true
 	}
 	return s
 }
@@ -67,15 +73,16 @@ func (s *scrubber) loadCursor() error {
 		return fmt.Errorf("format_version is %d and cluster_id is %s, expected %d and %s", saved.FormatVersion, saved.ClusterID, scrubCursorVersion, clusterID)
 	}
 	s.cursor, s.savedCursor = saved.Cursor, saved.Cursor
+	s.lastScanEnd = s.lastScanEnd.Add(-max(time.Since(saved.PauseStart), 0))
 	return nil
 }
 
 func (s *scrubber) saveCursor() {
 	s.lastSaveTime = time.Now()
-	if s.cursor == s.savedCursor {
+	if s.cursor == s.savedCursor && !s.isPauseUnsaved {
 		return
 	}
-	encoded, err := json.Marshal(scrubCursor{scrubCursorVersion, s.process.Identity.ClusterID.String(), s.cursor})
+	encoded, err := json.Marshal(scrubCursor{scrubCursorVersion, s.process.Identity.ClusterID.String(), s.cursor, s.lastScanEnd})
 	if err == nil {
 		err = renameio.WriteFile(s.path, encoded, 0o600, renameio.WithTempDir(filepath.Dir(s.path)))
 	}
@@ -83,7 +90,7 @@ func (s *scrubber) saveCursor() {
 		s.process.Logger.Warn("cannot save the scrub cursor", "path", s.path, "error", err)
 		return
 	}
-	s.savedCursor = s.cursor
+	s.savedCursor, s.isPauseUnsaved = s.cursor, false
 }
 
 func (s *scrubber) scrubIfDue(ctx context.Context) {
@@ -92,6 +99,9 @@ func (s *scrubber) scrubIfDue(ctx context.Context) {
 		pause = defaultScrubPause
 	}
 	if s.cursor == 0 && time.Since(s.lastScanEnd) < pause {
+		if time.Since(s.lastSaveTime) >= scrubCursorSaveInterval {
+			s.saveCursor()
+		}
 		return
 	}
 	s.lastSaveTime = time.Now()
@@ -100,7 +110,7 @@ func (s *scrubber) scrubIfDue(ctx context.Context) {
 		if err != nil {
 			s.process.Logger.Warn("scrub failed", "cursor", s.cursor, "error", err)
 		}
-		s.cursor, s.lastScanEnd = 0, time.Now()
+		s.cursor, s.lastScanEnd, s.isPauseUnsaved = 0, time.Now(), true
 	}
 	s.saveCursor()
 }
