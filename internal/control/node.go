@@ -194,6 +194,7 @@ func (n *controlNode) registerMethods(server *rpc.Server) {
 	wire.RequestScrub.Handle(server, n.requestScrub)
 	wire.DeclareLost.Handle(server, n.declareLost)
 	wire.ListMemberships.Handle(server, n.listMemberships)
+	wire.FinishHandover.Handle(server, n.finishHandover)
 }
 
 func (n *controlNode) sendHeartbeats(ctx context.Context) {

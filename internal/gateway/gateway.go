@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"github.com/corvane/certkv/internal/cluster/broadcast"
 	"github.com/corvane/certkv/internal/cluster/metering"
 	"github.com/corvane/certkv/internal/cluster/node"
 	"github.com/corvane/certkv/internal/cluster/wire"
@@ -90,6 +91,7 @@ func Start(base *node.Base, options Options) (*Gateway, error) {
 	g.loads.loaded = map[bodycache.Key]*loadedBody{}
 	g.startMeter()
 	base.Go(g.adminLog.logRepeats)
+	base.Go(func(ctx context.Context) { broadcast.FollowHandovers(ctx, base.Router) })
 	base.Go(cache.RebalanceContinually)
 	base.Go(g.refreshClocksContinually)
 	base.Go(func(ctx context.Context) {

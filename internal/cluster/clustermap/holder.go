@@ -78,6 +78,18 @@ func (h *Holder) Publish(next *Map) {
 	}
 }
 
+// ReplaceRoutes publishes current with other routes and the same epochs, unless it has been replaced meanwhile.
+func (h *Holder) ReplaceRoutes(current *Map, routes []*wire.Route) {
+	next := *current
+	next.Routes = routes
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if previous := h.current.Load(); previous.clusterMap == current {
+		h.current.Store(&publishedMap{&next, make(chan struct{}), previous.receivedAt})
+		close(previous.replaced)
+	}
+}
+
 // Apply publishes the map that results from delta.
 func (h *Holder) Apply(delta *wire.MapDelta) error {
 	next, err := h.Get().Apply(delta)

@@ -32,6 +32,7 @@ func (r *Router) pollControlNodes(ctx context.Context, logger *slog.Logger, poll
 		pollCtx, cancel := context.WithTimeout(ctx, pollWait+slack)
 		hasRootContact, err := poll(pollCtx, target)
 		cancel()
+		r.lacksRootContact.Store(!hasRootContact)
 		if err == nil {
 			slack, failureCount = pollSlack, 0
 		} else {
@@ -46,6 +47,9 @@ func (r *Router) pollControlNodes(ctx context.Context, logger *slog.Logger, poll
 		}
 	}
 }
+
+// LacksRootContact reports whether the last poll found no control node that hears from the root leader.
+func (r *Router) LacksRootContact() bool { return r.lacksRootContact.Load() }
 
 // FollowMap keeps r.Maps current until ctx ends.
 func (r *Router) FollowMap(ctx context.Context, logger *slog.Logger) {

@@ -33,7 +33,8 @@ type Router struct {
 	// DrawIndex returns a random index below count.
 	DrawIndex func(count int) int
 
-	heartbeatNonce atomic.Uint64
+	heartbeatNonce   atomic.Uint64
+	lacksRootContact atomic.Bool
 
 	mutex   sync.RWMutex
 	leaders map[uint32]rpc.Target

@@ -114,7 +114,9 @@ type MoveProgress struct {
 	// Target: the cursor of the chunk that it accepts next.
 	Cursor []byte `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Source: group time at the release. It is 0 in format 1.
-	ReleasedAtMs  int64 `protobuf:"varint,20,opt,name=released_at_ms,json=releasedAtMs,proto3" json:"released_at_ms,omitempty"`
+	ReleasedAtMs int64 `protobuf:"varint,20,opt,name=released_at_ms,json=releasedAtMs,proto3" json:"released_at_ms,omitempty"`
+	// Source: from the step that released the span.
+	RouteChange   *RouteChange `protobuf:"bytes,40,opt,name=route_change,json=routeChange,proto3" json:"route_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +186,119 @@ func (x *MoveProgress) GetReleasedAtMs() int64 {
 	return 0
 }
 
+func (x *MoveProgress) GetRouteChange() *RouteChange {
+	if x != nil {
+		return x.RouteChange
+	}
+	return nil
+}
+
+// What a release changes in the routes of one epoch.
+type RouteChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RoutesEpoch   uint64                 `protobuf:"varint,1,opt,name=routes_epoch,json=routesEpoch,proto3" json:"routes_epoch,omitempty"`
+	TargetGroupId uint32                 `protobuf:"varint,2,opt,name=target_group_id,json=targetGroupId,proto3" json:"target_group_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RouteChange) Reset() {
+	*x = RouteChange{}
+	mi := &file_internal_cluster_wire_move_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RouteChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RouteChange) ProtoMessage() {}
+
+func (x *RouteChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_move_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RouteChange.ProtoReflect.Descriptor instead.
+func (*RouteChange) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_move_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RouteChange) GetRoutesEpoch() uint64 {
+	if x != nil {
+		return x.RoutesEpoch
+	}
+	return 0
+}
+
+func (x *RouteChange) GetTargetGroupId() uint32 {
+	if x != nil {
+		return x.TargetGroupId
+	}
+	return 0
+}
+
+// Asks a source to activate the target of the span that it has released under the routes of routes_epoch.
+type FinishHandoverRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupId       uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	RoutesEpoch   uint64                 `protobuf:"varint,2,opt,name=routes_epoch,json=routesEpoch,proto3" json:"routes_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishHandoverRequest) Reset() {
+	*x = FinishHandoverRequest{}
+	mi := &file_internal_cluster_wire_move_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishHandoverRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishHandoverRequest) ProtoMessage() {}
+
+func (x *FinishHandoverRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_move_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishHandoverRequest.ProtoReflect.Descriptor instead.
+func (*FinishHandoverRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_move_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FinishHandoverRequest) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *FinishHandoverRequest) GetRoutesEpoch() uint64 {
+	if x != nil {
+		return x.RoutesEpoch
+	}
+	return 0
+}
+
 // What the target takes over from the source at activation.
 type Handover struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -198,7 +313,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_internal_cluster_wire_move_proto_msgTypes[1]
+	mi := &file_internal_cluster_wire_move_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -210,7 +325,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_move_proto_msgTypes[1]
+	mi := &file_internal_cluster_wire_move_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -223,7 +338,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_move_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_wire_move_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Handover) GetTimeMs() int64 {
@@ -280,7 +395,7 @@ type MoveChunk struct {
 
 func (x *MoveChunk) Reset() {
 	*x = MoveChunk{}
-	mi := &file_internal_cluster_wire_move_proto_msgTypes[2]
+	mi := &file_internal_cluster_wire_move_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +407,7 @@ func (x *MoveChunk) String() string {
 func (*MoveChunk) ProtoMessage() {}
 
 func (x *MoveChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_move_proto_msgTypes[2]
+	mi := &file_internal_cluster_wire_move_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +420,7 @@ func (x *MoveChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveChunk.ProtoReflect.Descriptor instead.
 func (*MoveChunk) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_move_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_wire_move_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MoveChunk) GetCursor() []byte {
@@ -397,7 +512,7 @@ type VerifyExportRequest struct {
 
 func (x *VerifyExportRequest) Reset() {
 	*x = VerifyExportRequest{}
-	mi := &file_internal_cluster_wire_move_proto_msgTypes[3]
+	mi := &file_internal_cluster_wire_move_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +524,7 @@ func (x *VerifyExportRequest) String() string {
 func (*VerifyExportRequest) ProtoMessage() {}
 
 func (x *VerifyExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_move_proto_msgTypes[3]
+	mi := &file_internal_cluster_wire_move_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +537,7 @@ func (x *VerifyExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyExportRequest.ProtoReflect.Descriptor instead.
 func (*VerifyExportRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_move_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_wire_move_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *VerifyExportRequest) GetGroupId() uint32 {
@@ -460,13 +575,15 @@ type StepMoveRequest struct {
 	Handover *Handover `protobuf:"bytes,6,opt,name=handover,proto3" json:"handover,omitempty"`
 	// The target keeps the heads that it already stores in span, also if the move is canceled. Feature level 2.
 	KeepsStrayHeads bool `protobuf:"varint,40,opt,name=keeps_stray_heads,json=keepsStrayHeads,proto3" json:"keeps_stray_heads,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With MOVE_PHASE_RELEASED, from feature level 2.
+	RouteChange   *RouteChange `protobuf:"bytes,41,opt,name=route_change,json=routeChange,proto3" json:"route_change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StepMoveRequest) Reset() {
 	*x = StepMoveRequest{}
-	mi := &file_internal_cluster_wire_move_proto_msgTypes[4]
+	mi := &file_internal_cluster_wire_move_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +595,7 @@ func (x *StepMoveRequest) String() string {
 func (*StepMoveRequest) ProtoMessage() {}
 
 func (x *StepMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_move_proto_msgTypes[4]
+	mi := &file_internal_cluster_wire_move_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +608,7 @@ func (x *StepMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepMoveRequest.ProtoReflect.Descriptor instead.
 func (*StepMoveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_move_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_wire_move_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StepMoveRequest) GetGroupId() uint32 {
@@ -543,6 +660,13 @@ func (x *StepMoveRequest) GetKeepsStrayHeads() bool {
 	return false
 }
 
+func (x *StepMoveRequest) GetRouteChange() *RouteChange {
+	if x != nil {
+		return x.RouteChange
+	}
+	return nil
+}
+
 type StepMoveResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Progress *MoveProgress          `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
@@ -554,7 +678,7 @@ type StepMoveResponse struct {
 
 func (x *StepMoveResponse) Reset() {
 	*x = StepMoveResponse{}
-	mi := &file_internal_cluster_wire_move_proto_msgTypes[5]
+	mi := &file_internal_cluster_wire_move_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +690,7 @@ func (x *StepMoveResponse) String() string {
 func (*StepMoveResponse) ProtoMessage() {}
 
 func (x *StepMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_move_proto_msgTypes[5]
+	mi := &file_internal_cluster_wire_move_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +703,7 @@ func (x *StepMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepMoveResponse.ProtoReflect.Descriptor instead.
 func (*StepMoveResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_move_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_wire_move_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StepMoveResponse) GetProgress() *MoveProgress {
@@ -607,7 +731,7 @@ type ExportMoveRequest struct {
 
 func (x *ExportMoveRequest) Reset() {
 	*x = ExportMoveRequest{}
-	mi := &file_internal_cluster_wire_move_proto_msgTypes[6]
+	mi := &file_internal_cluster_wire_move_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +743,7 @@ func (x *ExportMoveRequest) String() string {
 func (*ExportMoveRequest) ProtoMessage() {}
 
 func (x *ExportMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_move_proto_msgTypes[6]
+	mi := &file_internal_cluster_wire_move_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +756,7 @@ func (x *ExportMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportMoveRequest.ProtoReflect.Descriptor instead.
 func (*ExportMoveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_move_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_wire_move_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExportMoveRequest) GetGroupId() uint32 {
@@ -663,14 +787,16 @@ type SuggestSpanRequest struct {
 	MaxKeyCount uint64                 `protobuf:"varint,2,opt,name=max_key_count,json=maxKeyCount,proto3" json:"max_key_count,omitempty"`
 	// If positive, the span should carry at most this share of the group's load; otherwise it should
 	// have as many keys as allowed.
-	LoadShare     float64 `protobuf:"fixed64,3,opt,name=load_share,json=loadShare,proto3" json:"load_share,omitempty"`
+	LoadShare float64 `protobuf:"fixed64,3,opt,name=load_share,json=loadShare,proto3" json:"load_share,omitempty"`
+	// If set, the suggestion is inside this span, and load_share is ignored. Feature level 2.
+	Bounds        *Span `protobuf:"bytes,40,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SuggestSpanRequest) Reset() {
 	*x = SuggestSpanRequest{}
-	mi := &file_internal_cluster_wire_move_proto_msgTypes[7]
+	mi := &file_internal_cluster_wire_move_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +808,7 @@ func (x *SuggestSpanRequest) String() string {
 func (*SuggestSpanRequest) ProtoMessage() {}
 
 func (x *SuggestSpanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_move_proto_msgTypes[7]
+	mi := &file_internal_cluster_wire_move_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +821,7 @@ func (x *SuggestSpanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestSpanRequest.ProtoReflect.Descriptor instead.
 func (*SuggestSpanRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_move_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_wire_move_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SuggestSpanRequest) GetGroupId() uint32 {
@@ -719,6 +845,13 @@ func (x *SuggestSpanRequest) GetLoadShare() float64 {
 	return 0
 }
 
+func (x *SuggestSpanRequest) GetBounds() *Span {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
 type SuggestSpanResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if no span qualifies.
@@ -731,7 +864,7 @@ type SuggestSpanResponse struct {
 
 func (x *SuggestSpanResponse) Reset() {
 	*x = SuggestSpanResponse{}
-	mi := &file_internal_cluster_wire_move_proto_msgTypes[8]
+	mi := &file_internal_cluster_wire_move_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +876,7 @@ func (x *SuggestSpanResponse) String() string {
 func (*SuggestSpanResponse) ProtoMessage() {}
 
 func (x *SuggestSpanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_move_proto_msgTypes[8]
+	mi := &file_internal_cluster_wire_move_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +889,7 @@ func (x *SuggestSpanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestSpanResponse.ProtoReflect.Descriptor instead.
 func (*SuggestSpanResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_move_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_wire_move_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SuggestSpanResponse) GetSpan() *Span {
@@ -796,13 +929,15 @@ type MoveRecord struct {
 	// The heads in unowned_spans. An operator must choose among the groups that store them.
 	StrayHeads      []*StrayHeads `protobuf:"bytes,40,rep,name=stray_heads,json=strayHeads,proto3" json:"stray_heads,omitempty"`
 	KeepsStrayHeads bool          `protobuf:"varint,41,opt,name=keeps_stray_heads,json=keepsStrayHeads,proto3" json:"keeps_stray_heads,omitempty"`
+	// A move that the repair replaced before its routes were saved.
+	InterruptedMove *MoveRecord `protobuf:"bytes,42,opt,name=interrupted_move,json=interruptedMove,proto3" json:"interrupted_move,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MoveRecord) Reset() {
 	*x = MoveRecord{}
-	mi := &file_internal_cluster_wire_move_proto_msgTypes[9]
+	mi := &file_internal_cluster_wire_move_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +949,7 @@ func (x *MoveRecord) String() string {
 func (*MoveRecord) ProtoMessage() {}
 
 func (x *MoveRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_move_proto_msgTypes[9]
+	mi := &file_internal_cluster_wire_move_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +962,7 @@ func (x *MoveRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRecord.ProtoReflect.Descriptor instead.
 func (*MoveRecord) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_move_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_wire_move_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MoveRecord) GetNumber() uint64 {
@@ -900,6 +1035,13 @@ func (x *MoveRecord) GetKeepsStrayHeads() bool {
 	return false
 }
 
+func (x *MoveRecord) GetInterruptedMove() *MoveRecord {
+	if x != nil {
+		return x.InterruptedMove
+	}
+	return nil
+}
+
 // The heads that a group stores without owning them.
 type StrayHeads struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -912,7 +1054,7 @@ type StrayHeads struct {
 
 func (x *StrayHeads) Reset() {
 	*x = StrayHeads{}
-	mi := &file_internal_cluster_wire_move_proto_msgTypes[10]
+	mi := &file_internal_cluster_wire_move_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1066,7 @@ func (x *StrayHeads) String() string {
 func (*StrayHeads) ProtoMessage() {}
 
 func (x *StrayHeads) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_move_proto_msgTypes[10]
+	mi := &file_internal_cluster_wire_move_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1079,7 @@ func (x *StrayHeads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StrayHeads.ProtoReflect.Descriptor instead.
 func (*StrayHeads) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_move_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_wire_move_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StrayHeads) GetGroupId() uint32 {
@@ -958,13 +1100,20 @@ var File_internal_cluster_wire_move_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_move_proto_rawDesc = "" +
 	"\n" +
-	" internal/cluster/wire/move.proto\x12\x06certkv\x1a!internal/cluster/wire/index.proto\"\xaf\x01\n" +
+	" internal/cluster/wire/move.proto\x12\x06certkv\x1a!internal/cluster/wire/index.proto\"\xe7\x01\n" +
 	"\fMoveProgress\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12 \n" +
 	"\x04span\x18\x02 \x01(\v2\f.certkv.SpanR\x04span\x12'\n" +
 	"\x05phase\x18\x03 \x01(\x0e2\x11.certkv.MovePhaseR\x05phase\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12$\n" +
-	"\x0ereleased_at_ms\x18\x14 \x01(\x03R\freleasedAtMs\"\x94\x01\n" +
+	"\x0ereleased_at_ms\x18\x14 \x01(\x03R\freleasedAtMs\x126\n" +
+	"\froute_change\x18( \x01(\v2\x13.certkv.RouteChangeR\vrouteChange\"X\n" +
+	"\vRouteChange\x12!\n" +
+	"\froutes_epoch\x18\x01 \x01(\x04R\vroutesEpoch\x12&\n" +
+	"\x0ftarget_group_id\x18\x02 \x01(\rR\rtargetGroupId\"U\n" +
+	"\x15FinishHandoverRequest\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12!\n" +
+	"\froutes_epoch\x18\x02 \x01(\x04R\vroutesEpoch\"\x94\x01\n" +
 	"\bHandover\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12!\n" +
 	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\x12\x1f\n" +
@@ -989,7 +1138,7 @@ const file_internal_cluster_wire_move_proto_rawDesc = "" +
 	"\x13VerifyExportRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12'\n" +
-	"\x05chunk\x18\x03 \x01(\v2\x11.certkv.MoveChunkR\x05chunk\"\x92\x02\n" +
+	"\x05chunk\x18\x03 \x01(\v2\x11.certkv.MoveChunkR\x05chunk\"\xca\x02\n" +
 	"\x0fStepMoveRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12 \n" +
@@ -997,24 +1146,26 @@ const file_internal_cluster_wire_move_proto_rawDesc = "" +
 	"\x05phase\x18\x04 \x01(\x0e2\x11.certkv.MovePhaseR\x05phase\x12'\n" +
 	"\x05chunk\x18\x05 \x01(\v2\x11.certkv.MoveChunkR\x05chunk\x12,\n" +
 	"\bhandover\x18\x06 \x01(\v2\x10.certkv.HandoverR\bhandover\x12*\n" +
-	"\x11keeps_stray_heads\x18( \x01(\bR\x0fkeepsStrayHeads\"r\n" +
+	"\x11keeps_stray_heads\x18( \x01(\bR\x0fkeepsStrayHeads\x126\n" +
+	"\froute_change\x18) \x01(\v2\x13.certkv.RouteChangeR\vrouteChange\"r\n" +
 	"\x10StepMoveResponse\x120\n" +
 	"\bprogress\x18\x01 \x01(\v2\x14.certkv.MoveProgressR\bprogress\x12,\n" +
 	"\bhandover\x18\x02 \x01(\v2\x10.certkv.HandoverR\bhandover\"^\n" +
 	"\x11ExportMoveRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"r\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"\x98\x01\n" +
 	"\x12SuggestSpanRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\"\n" +
 	"\rmax_key_count\x18\x02 \x01(\x04R\vmaxKeyCount\x12\x1d\n" +
 	"\n" +
-	"load_share\x18\x03 \x01(\x01R\tloadShare\"s\n" +
+	"load_share\x18\x03 \x01(\x01R\tloadShare\x12$\n" +
+	"\x06bounds\x18( \x01(\v2\f.certkv.SpanR\x06bounds\"s\n" +
 	"\x13SuggestSpanResponse\x12 \n" +
 	"\x04span\x18\x01 \x01(\v2\f.certkv.SpanR\x04span\x12\x1b\n" +
 	"\tkey_count\x18\x02 \x01(\x04R\bkeyCount\x12\x1d\n" +
 	"\n" +
-	"load_share\x18\x03 \x01(\x01R\tloadShare\"\x90\x03\n" +
+	"load_share\x18\x03 \x01(\x01R\tloadShare\"\xcf\x03\n" +
 	"\n" +
 	"MoveRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12 \n" +
@@ -1028,7 +1179,8 @@ const file_internal_cluster_wire_move_proto_rawDesc = "" +
 	"\x0fis_without_loss\x18\b \x01(\bR\risWithoutLoss\x123\n" +
 	"\vstray_heads\x18( \x03(\v2\x12.certkv.StrayHeadsR\n" +
 	"strayHeads\x12*\n" +
-	"\x11keeps_stray_heads\x18) \x01(\bR\x0fkeepsStrayHeads\"K\n" +
+	"\x11keeps_stray_heads\x18) \x01(\bR\x0fkeepsStrayHeads\x12=\n" +
+	"\x10interrupted_move\x18* \x01(\v2\x12.certkv.MoveRecordR\x0finterruptedMove\"K\n" +
 	"\n" +
 	"StrayHeads\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\"\n" +
@@ -1060,42 +1212,48 @@ func file_internal_cluster_wire_move_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_wire_move_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_wire_move_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_cluster_wire_move_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_cluster_wire_move_proto_goTypes = []any{
-	(MovePhase)(0),              // 0: certkv.MovePhase
-	(*MoveProgress)(nil),        // 1: certkv.MoveProgress
-	(*Handover)(nil),            // 2: certkv.Handover
-	(*MoveChunk)(nil),           // 3: certkv.MoveChunk
-	(*VerifyExportRequest)(nil), // 4: certkv.VerifyExportRequest
-	(*StepMoveRequest)(nil),     // 5: certkv.StepMoveRequest
-	(*StepMoveResponse)(nil),    // 6: certkv.StepMoveResponse
-	(*ExportMoveRequest)(nil),   // 7: certkv.ExportMoveRequest
-	(*SuggestSpanRequest)(nil),  // 8: certkv.SuggestSpanRequest
-	(*SuggestSpanResponse)(nil), // 9: certkv.SuggestSpanResponse
-	(*MoveRecord)(nil),          // 10: certkv.MoveRecord
-	(*StrayHeads)(nil),          // 11: certkv.StrayHeads
-	(*Span)(nil),                // 12: certkv.Span
+	(MovePhase)(0),                // 0: certkv.MovePhase
+	(*MoveProgress)(nil),          // 1: certkv.MoveProgress
+	(*RouteChange)(nil),           // 2: certkv.RouteChange
+	(*FinishHandoverRequest)(nil), // 3: certkv.FinishHandoverRequest
+	(*Handover)(nil),              // 4: certkv.Handover
+	(*MoveChunk)(nil),             // 5: certkv.MoveChunk
+	(*VerifyExportRequest)(nil),   // 6: certkv.VerifyExportRequest
+	(*StepMoveRequest)(nil),       // 7: certkv.StepMoveRequest
+	(*StepMoveResponse)(nil),      // 8: certkv.StepMoveResponse
+	(*ExportMoveRequest)(nil),     // 9: certkv.ExportMoveRequest
+	(*SuggestSpanRequest)(nil),    // 10: certkv.SuggestSpanRequest
+	(*SuggestSpanResponse)(nil),   // 11: certkv.SuggestSpanResponse
+	(*MoveRecord)(nil),            // 12: certkv.MoveRecord
+	(*StrayHeads)(nil),            // 13: certkv.StrayHeads
+	(*Span)(nil),                  // 14: certkv.Span
 }
 var file_internal_cluster_wire_move_proto_depIdxs = []int32{
-	12, // 0: certkv.MoveProgress.span:type_name -> certkv.Span
+	14, // 0: certkv.MoveProgress.span:type_name -> certkv.Span
 	0,  // 1: certkv.MoveProgress.phase:type_name -> certkv.MovePhase
-	3,  // 2: certkv.VerifyExportRequest.chunk:type_name -> certkv.MoveChunk
-	12, // 3: certkv.StepMoveRequest.span:type_name -> certkv.Span
-	0,  // 4: certkv.StepMoveRequest.phase:type_name -> certkv.MovePhase
-	3,  // 5: certkv.StepMoveRequest.chunk:type_name -> certkv.MoveChunk
-	2,  // 6: certkv.StepMoveRequest.handover:type_name -> certkv.Handover
-	1,  // 7: certkv.StepMoveResponse.progress:type_name -> certkv.MoveProgress
-	2,  // 8: certkv.StepMoveResponse.handover:type_name -> certkv.Handover
-	12, // 9: certkv.SuggestSpanResponse.span:type_name -> certkv.Span
-	12, // 10: certkv.MoveRecord.span:type_name -> certkv.Span
-	12, // 11: certkv.MoveRecord.unowned_spans:type_name -> certkv.Span
-	11, // 12: certkv.MoveRecord.stray_heads:type_name -> certkv.StrayHeads
-	12, // 13: certkv.StrayHeads.spans:type_name -> certkv.Span
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	2,  // 2: certkv.MoveProgress.route_change:type_name -> certkv.RouteChange
+	5,  // 3: certkv.VerifyExportRequest.chunk:type_name -> certkv.MoveChunk
+	14, // 4: certkv.StepMoveRequest.span:type_name -> certkv.Span
+	0,  // 5: certkv.StepMoveRequest.phase:type_name -> certkv.MovePhase
+	5,  // 6: certkv.StepMoveRequest.chunk:type_name -> certkv.MoveChunk
+	4,  // 7: certkv.StepMoveRequest.handover:type_name -> certkv.Handover
+	2,  // 8: certkv.StepMoveRequest.route_change:type_name -> certkv.RouteChange
+	1,  // 9: certkv.StepMoveResponse.progress:type_name -> certkv.MoveProgress
+	4,  // 10: certkv.StepMoveResponse.handover:type_name -> certkv.Handover
+	14, // 11: certkv.SuggestSpanRequest.bounds:type_name -> certkv.Span
+	14, // 12: certkv.SuggestSpanResponse.span:type_name -> certkv.Span
+	14, // 13: certkv.MoveRecord.span:type_name -> certkv.Span
+	14, // 14: certkv.MoveRecord.unowned_spans:type_name -> certkv.Span
+	13, // 15: certkv.MoveRecord.stray_heads:type_name -> certkv.StrayHeads
+	12, // 16: certkv.MoveRecord.interrupted_move:type_name -> certkv.MoveRecord
+	14, // 17: certkv.StrayHeads.spans:type_name -> certkv.Span
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_move_proto_init() }
@@ -1110,7 +1268,7 @@ func file_internal_cluster_wire_move_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_wire_move_proto_rawDesc), len(file_internal_cluster_wire_move_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,6 +8,8 @@ var (
 	RepairGroup = rpc.NewMethod[RepairGroupRequest, RepairGroupResponse](36, "RepairGroup", rpc.LaneData, rpc.FromControl)
 	// FindStrayHeads is served by the leader of an index group.
 	FindStrayHeads = rpc.NewMethod[FindStrayHeadsRequest, StrayHeads](140, "FindStrayHeads", rpc.LaneData, rpc.FromControl)
+	// FinishHandover is served by the leader of an index group. The progress is empty unless the target now owns its span.
+	FinishHandover = rpc.NewMethod[FinishHandoverRequest, MoveProgress](141, "FinishHandover", rpc.LaneControl, rpc.FromGateway)
 	// ListMemberships is served by every control node.
 	ListMemberships = rpc.NewMethod[Empty, ListMembershipsResponse](58, "ListMemberships", rpc.LaneControl, rpc.FromControl)
 	// ProbeNodes is served by control and storage nodes. It returns the control nodes of the request that answer there.

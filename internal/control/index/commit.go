@@ -74,7 +74,9 @@ type pendingCommit struct {
 	maxEpoch  uint64
 	// mapDeadline is set once the request has started to wait for maxEpoch.
 	mapDeadline time.Time
-	done        func([]state.Outcome, error)
+	// throttleDeadline is set once the request has met an active moveThrottle.
+	throttleDeadline time.Time
+	done             func([]state.Outcome, error)
 }
 
 func newPendingCommit(request *wire.CommitRequest) (*pendingCommit, error) {

@@ -28,6 +28,7 @@ type committer struct {
 	runtime        consensus.Runtime
 	task           consensus.Task
 	maxResultCount int
+	moveThrottle   moveThrottle
 
 	closableQueue[*pendingCommit] // its mutex also guards the fields below
 
@@ -93,7 +94,7 @@ func (c *committer) proposeQueued() {
 	}
 }
 
-// takeReady empties the queue, except for the requests that wait for a newer map than mapEpoch.
+// takeReady empties the queue, except for the requests that wait for a newer map than mapEpoch, or for a move.
 func (c *committer) takeReady(mapEpoch uint64) []*pendingCommit {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -104,7 +105,7 @@ func (c *committer) takeReady(mapEpoch uint64) []*pendingCommit {
 		if pending.maxEpoch > mapEpoch && pending.mapDeadline.IsZero() {
 			pending.mapDeadline = now.Add(mapTimeout)
 		}
-		if pending.maxEpoch > mapEpoch && now.Before(pending.mapDeadline) {
+		if pending.maxEpoch > mapEpoch && now.Before(pending.mapDeadline) || !c.moveThrottle.admitRequest(pending, now) {
 			c.queue = append(c.queue, pending)
 		} else {
 			ready = append(ready, pending)

@@ -78,8 +78,21 @@ func (s *Service) ExportMove(request *wire.ExportMoveRequest, reply func(*wire.M
 		if err != nil {
 			return nil, err
 		}
-		return read.ExportChunk(request, status.LeaderNode, clock)
+		chunk, err := read.ExportChunk(request, status.LeaderNode, clock)
+		if err == nil {
+			g.committer.moveThrottle.recordExport(read.Ownership.Move.Span, chunk, s.options.Runtime.Now())
+		}
+		return chunk, err
 	}, reply)
+}
+
+// GetMove returns the newest move of a group that this node leads, or nil.
+func (s *Service) GetMove(groupID uint32) (*wire.MoveProgress, error) {
+	g, _, err := s.getLedGroup(groupID)
+	if err != nil {
+		return nil, err
+	}
+	return g.machine.GetSummary().Ownership.Move, nil
 }
 
 // HasMoreHeads reports whether the export that follows chunk continues with the span's heads.

@@ -30,7 +30,9 @@ func (s *Service) SuggestSpan(request *wire.SuggestSpanRequest, reply func(*wire
 	serveSnapshot(g, s.scanWorkers, func(read *state.Snapshot) (*wire.SuggestSpanResponse, error) {
 		loadKeys := predictLoadKeys(g.load.listSamples(), read.GetOwnedSpans())
 		candidates := read.GetOwnedSpans()
-		if request.LoadShare > 0 {
+		if request.Bounds != nil {
+			candidates = candidates.Clip(request.Bounds)
+		} else if request.LoadShare > 0 {
 			candidates = selectLoadSpan(loadKeys, candidates, int(request.LoadShare*float64(len(loadKeys))))
 		}
 		response, err := read.SelectLargestSpan(candidates, request.MaxKeyCount)

@@ -3,12 +3,14 @@ package rangemove
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"maps"
 	"math"
 	"slices"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/keyspan"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
@@ -29,6 +31,20 @@ func (p Policy) planCellMoves(current *clustermap.Map, groups []groupStats) (pla
 	getUrgency := func(planned plan) float64 { return math.Ceil(planned.request.LoadShare) }
 	slices.SortStableFunc(plans, func(a, b plan) int { return cmp.Compare(getUrgency(b), getUrgency(a)) })
 	return plans
+}
+
+// trimUnlessEmpty returns the result of trimToTenants, or span if the source has no key in that result.
+func (m *Mover) trimUnlessEmpty(ctx context.Context, sourceGroupID uint32, span *wire.Span) (*wire.Span, error) {
+	current := m.options.Maps.Get()
+	trimmed := trimToTenants(span, current.Routes)
+	if !current.HasFeatureLevel(release.FeatureLevel2) {
+		return trimmed, nil
+	}
+	counted, err := m.options.Groups.SuggestSpan(ctx, &wire.SuggestSpanRequest{GroupId: sourceGroupID, MaxKeyCount: 1, Bounds: trimmed})
+	if counted.GetKeyCount() == 0 {
+		return span, err
+	}
+	return trimmed, nil
 }
 
 // trimToTenants drops the partial tenants at the ends of span, unless that leaves nothing. An end at which a route

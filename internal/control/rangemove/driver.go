@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/keyspan"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index"
 )
@@ -18,8 +19,9 @@ const (
 	frozenTimeout = time.Second
 
 	// headChunkPause limits the copy to about 20,000 keys a second, which throttled compactions can absorb.
-	headChunkPause    = 8 * time.Millisecond
-	purgePollInterval = 100 * time.Millisecond
+	headChunkPause      = 8 * time.Millisecond
+	purgePollInterval   = 100 * time.Millisecond
+	recordCheckInterval = time.Second
 )
 
 // ErrCanceled reports a move that ended with the span still in its source group.
@@ -33,7 +35,7 @@ type driver struct {
 	record   *wire.MoveRecord
 	// frozenAt is when this driver asked the source to freeze, if it did.
 	frozenAt time.Time
-	// checkedEpoch is the map epoch at which pauseCopy last read the move record.
+	// checkedEpoch is the map epoch at which checkRecord last read the move record.
 	checkedEpoch uint64
 }
 
@@ -118,25 +120,24 @@ func (d *driver) copyChunks(ctx context.Context, target *wire.MoveProgress, isLa
 		if err != nil || isLast(chunk) {
 			return target, err
 		}
-		if index.HasMoreHeads(chunk) {
-			if err := d.pauseCopy(ctx); err != nil {
-				return nil, err
-			}
+		if index.HasMoreHeads(chunk) && !d.options.Clock.Sleep(ctx, headChunkPause) {
+			return nil, ctx.Err()
+		}
+		if err := d.checkRecord(ctx); err != nil {
+			return nil, err
 		}
 	}
 	return target, nil
 }
 
-// pauseCopy fails if a route repair has replaced the move, so that a restore does not wait for a useless copy.
-func (d *driver) pauseCopy(ctx context.Context) error {
-	if !d.options.Clock.Sleep(ctx, headChunkPause) {
-		return ctx.Err()
-	}
+// checkRecord fails if a route repair has replaced the move, so that the repair does not wait for a useless copy.
+func (d *driver) checkRecord(ctx context.Context) error {
 	if epoch := d.options.Maps.Get().Epoch; epoch != d.checkedEpoch {
 		if revision, _, err := d.options.Store.LoadMoveState(ctx); err == nil && revision != d.revision {
 			return fmt.Errorf("the move record has revision %d, expected %d", revision, d.revision)
+		} else if err == nil {
+			d.checkedEpoch = epoch
 		}
-		d.checkedEpoch = epoch
 	}
 	return nil
 }
@@ -196,7 +197,10 @@ func (d *driver) waitForPhase(ctx context.Context, groupID uint32, requested, ex
 // requestPhase completes and sends step. It fails unless the group's progress belongs to this move.
 func (d *driver) requestPhase(ctx context.Context, groupID uint32, step *wire.StepMoveRequest) (*wire.StepMoveResponse, error) {
 	step.GroupId, step.Number, step.Span, step.KeepsStrayHeads = groupID, d.record.Number, d.record.Span, d.record.KeepsStrayHeads
-	response, err := d.options.Groups.StepMove(ctx, step)
+	if current := d.options.Maps.Get(); step.Phase == wire.MovePhase_MOVE_PHASE_RELEASED && current.HasFeatureLevel(release.FeatureLevel2) {
+		step.RouteChange = &wire.RouteChange{RoutesEpoch: current.RoutesEpoch, TargetGroupId: d.record.TargetGroupId}
+	}
+	response, err := d.sendStep(ctx, step)
 	if err != nil {
 		return nil, fmt.Errorf("request phase %s from group %d: %w", step.Phase, groupID, err)
 	}
@@ -207,6 +211,22 @@ func (d *driver) requestPhase(ctx context.Context, groupID uint32, step *wire.St
 		return nil, fmt.Errorf("group %d has move %d in phase %s, expected move %d", groupID, progress.GetNumber(), progress.GetPhase(), step.Number)
 	}
 	return response, nil
+}
+
+// sendStep waits for the group only while the move is recorded. A restored group accepts no step before its route repair.
+func (d *driver) sendStep(ctx context.Context, step *wire.StepMoveRequest) (*wire.StepMoveResponse, error) {
+	for {
+		attemptCtx, cancel := d.options.Clock.WithTimeout(ctx, recordCheckInterval)
+		response, err := d.options.Groups.StepMove(attemptCtx, step)
+		hasTimedOut := attemptCtx.Err() != nil
+		cancel()
+		if err == nil || !hasTimedOut || ctx.Err() != nil {
+			return response, err
+		}
+		if err := d.checkRecord(ctx); err != nil {
+			return nil, err
+		}
+	}
 }
 
 func (d *driver) saveRecord(ctx context.Context, routes []*wire.Route) error {

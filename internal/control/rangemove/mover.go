@@ -18,6 +18,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/keyspan"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/consensus"
+	"github.com/corvane/certkv/internal/control/index/store"
 	"github.com/corvane/certkv/internal/platform/pace"
 )
 
@@ -26,6 +27,8 @@ const (
 	resumeDelay = 100 * time.Millisecond
 	// All routes travel in one log entry.
 	maxRouteTableBytes = consensus.MaxEntryBytes / 2
+	// The longest useful boundary is the successor of a key.
+	maxBoundaryBytes = store.MaxKeySize + 1
 )
 
 // ErrInvalidMove reports a request for a move that cannot be made.
@@ -144,6 +147,9 @@ func (m *Mover) submitRequest(ctx context.Context, span *wire.Span, groupID uint
 	if !keyspan.IsBeforeEnd(span.Start, span.End) {
 		return fmt.Errorf("%w: start %q is not before end %q", ErrInvalidMove, span.Start, span.End)
 	}
+	if size := max(len(span.Start), len(span.End)); size > maxBoundaryBytes {
+		return fmt.Errorf("%w: start or end has %d bytes, with the tenant id; the limit is %d", ErrInvalidMove, size, maxBoundaryBytes)
+	}
 	if groupIDs := m.options.ListGroups(); !slices.Contains(groupIDs, groupID) {
 		return fmt.Errorf("%w: group_id is %d, expected one of %v", ErrInvalidMove, groupID, groupIDs)
 	}
@@ -198,10 +204,10 @@ func (m *Mover) moveParts(ctx context.Context, span *wire.Span, groupID uint32, 
 }
 
 // checkRouteTable refuses a move whose routes the root group might not accept, because the span would be
-// released by then. A move that adds no route is always allowed.
+// released by then. A move that does not enlarge them is always allowed.
 func checkRouteTable(routes []*wire.Route, record *wire.MoveRecord) error {
 	rerouted := keyspan.Reroute(routes, record.Span, record.TargetGroupId)
-	if size := (&wire.MapDelta{Routes: rerouted}).SizeVT(); size > maxRouteTableBytes && len(rerouted) > len(routes) {
+	if size := (&wire.MapDelta{Routes: rerouted}).SizeVT(); size > maxRouteTableBytes && size > (&wire.MapDelta{Routes: routes}).SizeVT() {
 		return fmt.Errorf("%w: its %d routes would take %d bytes, and the limit is %d; move adjacent ranges to one group first",
 			ErrInvalidMove, len(rerouted), size, maxRouteTableBytes)
 	}

@@ -99,10 +99,10 @@ func (m *Mover) rebalance(ctx context.Context) (time.Duration, error) {
 	for _, planned := range policy.planCellMoves(current, groups) {
 		suggestCtx, cancel := context.WithTimeout(ctx, suggestionTimeout)
 		suggestion, err := m.options.Groups.SuggestSpan(suggestCtx, planned.request)
-		cancel()
 		if suggestion.GetSpan() != nil && current.GetGroupCell(planned.request.GroupId) != current.GetGroupCell(planned.targetGroupID) {
-			suggestion.Span = trimToTenants(suggestion.Span, current.Routes)
+			suggestion.Span, err = m.trimUnlessEmpty(suggestCtx, planned.request.GroupId, suggestion.Span)
 		}
+		cancel()
 		switch isByLoad := planned.request.LoadShare > 0; {
 		case err != nil:
 			return 0, err

@@ -43,7 +43,11 @@ type claim struct {
 // It abandons the recorded move. Keys that no group owns or stores stay unavailable, and the repair pending, unless adoption
 // gives them to a group.
 func (d *driver) repairRoutes(ctx context.Context, adoption *moveRequest) error {
-	claims, err := d.sealGroups(ctx)
+	var claims []*claim
+	err := d.routeInterruptedMove(ctx)
+	if err == nil {
+		claims, err = d.sealGroups(ctx)
+	}
 	if err == nil {
 		err = d.assignSpans(ctx, claims, adoption)
 	}

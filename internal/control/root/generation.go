@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
@@ -51,7 +52,22 @@ func (t *transaction) startGeneration() {
 // requestRouteRepair makes the leader raise the versions of every index group above number, and above those of all others.
 func (t *transaction) requestRouteRepair(number uint64, isWithoutLoss bool) {
 	pendingRepair := &wire.MoveRecord{Number: number, IsWithoutLoss: isWithoutLoss}
+	if t.HasFeatureLevel(release.FeatureLevel2) {
+		pendingRepair.InterruptedMove = t.findUnroutedMove()
+	}
 	t.Moves = &MoveState{Revision: t.Moves.Revision + 1, State: mustMarshal(pendingRepair)}
+}
+
+// findUnroutedMove returns nil unless a recorded move may have released a span that the routes still give to its source.
+func (s *State) findUnroutedMove() *wire.MoveRecord {
+	record := &wire.MoveRecord{}
+	switch err := record.UnmarshalVT(s.Moves.State); {
+	case err != nil || record.IsFinished || record.IsRouted:
+		return nil
+	case record.Span == nil:
+		return record.InterruptedMove
+	}
+	return record
 }
 
 // raiseGeneration precedes a restore, so that the new versions of its keys exceed the old ones. Within one cluster,

@@ -120,7 +120,7 @@ func (m *Machine) enterPhase(entry *wire.IndexEntry, move *wire.MoveProgress) er
 			move.Phase = PhaseCanceled
 		}
 	case PhaseReleased:
-		spans = spans.Remove(move.Span)
+		spans, move.RouteChange = spans.Remove(move.Span), step.RouteChange
 		if entry.ElapsedMs != 0 {
 			move.ReleasedAtMs = m.next.TimeMs
 		}
