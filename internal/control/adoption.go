@@ -6,11 +6,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/consensus"
@@ -53,18 +51,23 @@ func ListMemberships(ctx context.Context, runtime pace.Runtime, host *consensus.
 // adoptGroups corrects the map after the root group may have lost the creation of an index group or a change of its
 // voters. It returns nil once every control node has answered and every group is confirmed.
 func (l *LeaderTerm) adoptGroups(ctx context.Context) error {
-	newest, frozenNodes, err := l.surveyMemberships(ctx)
-	if l.needsAdoption(newest) {
+	first, err := l.surveyMemberships(ctx)
+	survey := first
+	if first.needsAdoption() {
 		// A node that froze its groups during the first survey may have changed their voters after another one's report.
-		newest, _, err = l.surveyMemberships(ctx)
+		survey, err = l.surveyMemberships(ctx)
 	}
-	for _, groupID := range slices.Sorted(maps.Keys(newest)) {
-		current := l.GetState().Map
-		reported, known := newest[groupID], current.Groups[groupID]
+	isComplete := err == nil
+	for _, groupID := range slices.Sorted(maps.Keys(survey.reports)) {
+		reported, known := survey.selectMembership(groupID), l.GetState().Map.Groups[groupID]
+		if known == nil && !reported.IsCurrent && survey.hasEmptyVoter(reported) {
+			err = errors.Join(err, fmt.Errorf("group %d must first drop its empty voters", groupID), l.dropEmptyVoters(ctx, survey, reported))
+			continue
+		}
 		// Restored voters may have a leader of their own, while a silent node has the group's newer history.
-		mayBeSuperseded := err != nil && known.GetRequiredGeneration() != 0
-		reported.IsCurrent, reported.LeavingVoters = reported.IsCurrent && !mayBeSuperseded && areVotersFrozen(current, reported.Voters, frozenNodes), nil
-		if known == nil || known.IsUnconfirmed && (reported.IsCurrent || err == nil && !slices.Equal(known.ReplicaIds, reported.Voters)) {
+		mayBeSuperseded := !isComplete && known.GetRequiredGeneration() != 0
+		reported.IsCurrent, reported.LeavingVoters = reported.IsCurrent && !mayBeSuperseded && first.areVotersFrozen(reported.Voters), nil
+		if known == nil || known.IsUnconfirmed && (reported.IsCurrent || isComplete && !slices.Equal(known.ReplicaIds, reported.Voters)) {
 			err = errors.Join(err, l.Propose(ctx, &root.Command{Kind: &root.Command_AdoptGroup{AdoptGroup: reported}}))
 		}
 	}
@@ -76,47 +79,19 @@ func (l *LeaderTerm) adoptGroups(ctx context.Context) error {
 	return err
 }
 
-func (l *LeaderTerm) needsAdoption(reported map[uint32]*wire.ReplicaMembership) bool {
-	for groupID := range reported {
-		if known := l.GetState().Map.Groups[groupID]; known == nil || known.IsUnconfirmed {
-			return true
+// dropEmptyVoters lets a forgotten group continue from the voters that still have it. The disks of the others were
+// restored to a time before its creation, which is a part of the loss that the operator has accepted.
+func (l *LeaderTerm) dropEmptyVoters(ctx context.Context, survey *membershipSurvey, reported *wire.ReplicaMembership) error {
+	request := &wire.DeclareLostRequest{GroupId: reported.GroupId}
+	var holders []uint32
+	for _, nodeID := range root.ListReplicaNodes(reported.Voters) {
+		if survey.reports[reported.GroupId][nodeID] != nil {
+			holders = append(holders, nodeID)
+		} else if survey.hasAnswered(nodeID) || survey.isRemoved(nodeID) {
+			request.NodeIds = append(request.NodeIds, nodeID)
 		}
 	}
-	return false
-}
-
-// areVotersFrozen reports whether no possible leader still pursues a change of the voters. The adoption deletes every
-// other replica, also one that such a change has promoted meanwhile.
-func areVotersFrozen(current *clustermap.Map, voters []uint64, frozenNodes map[uint32]bool) bool {
-	return !slices.ContainsFunc(root.ListReplicaNodes(voters), func(nodeID uint32) bool {
-		return !frozenNodes[nodeID] && current.Nodes[nodeID].GetState() != wire.NodeState_NODE_STATE_REMOVED
+	return pace.CallAll(ctx, l.config.Runtime, broadcastTimeout, holders, func(ctx context.Context, nodeID uint32) error {
+		return l.config.DeclareLost(ctx, nodeID, request)
 	})
-}
-
-// surveyMemberships returns the newest membership of each group among the control nodes that answered, and those of
-// them that change the voters of no unconfirmed group any more.
-func (l *LeaderTerm) surveyMemberships(ctx context.Context) (map[uint32]*wire.ReplicaMembership, map[uint32]bool, error) {
-	current, newest, frozenNodes := l.GetState().Map, map[uint32]*wire.ReplicaMembership{}, map[uint32]bool{}
-	var mutex sync.Mutex
-	nodeIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(current.Nodes)), func(nodeID uint32) bool {
-		member := current.Nodes[nodeID]
-		return member.Role != wire.Role_ROLE_CONTROL || member.State == wire.NodeState_NODE_STATE_REMOVED
-	})
-	err := pace.CallAll(ctx, l.config.Runtime, broadcastTimeout, nodeIDs, func(ctx context.Context, nodeID uint32) error {
-		response, err := l.config.ListMemberships(ctx, nodeID)
-		if err != nil {
-			return fmt.Errorf("list the replicas of node %s: %w", current.Nodes[nodeID].Name, err)
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		isEarlierRelease := current.Nodes[nodeID].MaxFeatureLevel < release.FeatureLevel2 // It reports no epoch.
-		frozenNodes[nodeID] = isEarlierRelease || wire.GetGeneration(response.SupervisedEpoch) >= wire.GetGeneration(current.Epoch)
-		for _, reported := range response.Memberships {
-			if index := newest[reported.GroupId].GetIndex(); reported.Index > index || reported.Index == index && reported.IsCurrent {
-				newest[reported.GroupId] = reported
-			}
-		}
-		return nil
-	})
-	return newest, frozenNodes, err
 }

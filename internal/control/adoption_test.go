@@ -46,6 +46,8 @@ type adoptionCluster struct {
 	// delayedMaps has the map of each node that does not receive the newest one.
 	delayedMaps map[uint32]*clustermap.Map
 	silentNode  uint32
+	// discardedReport, if set, is that of node 6.
+	discardedReport *wire.ReplicaMembership
 	// beforeAdoption runs between a survey and the commit of its result.
 	beforeAdoption func()
 }
@@ -60,6 +62,9 @@ func startAdoptionCluster(t *testing.T, nodeIDs ...uint32) *adoptionCluster {
 	}
 	c.LeaderTerm = &LeaderTerm{config: TermConfig{
 		Machine: root.NewMachine(func(*root.State) {}), Maps: clustermap.NewHolder(), Runtime: serialRuntime{}, ListMemberships: c.listMemberships,
+		DeclareLost: func(_ context.Context, nodeID uint32, request *wire.DeclareLostRequest) error {
+			return c.hosts[nodeID].Replica(request.GroupId).DeclareLost(request.NodeIds)
+		},
 		Propose: func(_ context.Context, commands ...*root.Command) error {
 			c.beforeAdoption()
 			c.applyCommand(commands[0])
@@ -127,6 +132,9 @@ func (c *adoptionCluster) listMemberships(ctx context.Context, nodeID uint32) (*
 	if nodeID == c.silentNode {
 		return nil, context.DeadlineExceeded
 	}
+	if nodeID == 6 && c.discardedReport != nil {
+		return &wire.ListMembershipsResponse{Memberships: []*wire.ReplicaMembership{c.discardedReport}}, nil
+	}
 	return ListMemberships(ctx, serialRuntime{}, c.hosts[nodeID], c.supervisors[nodeID].GetSupervisedEpoch(), func(replica *consensus.Replica, _ context.Context) error {
 		result := context.DeadlineExceeded
 		replica.ReadBarrier(func(err error) { result = err })
@@ -161,10 +169,11 @@ func (c *adoptionCluster) requireAdoption() {
 		clear(c.delayedMaps)
 	}
 	c.superviseGroups(10 * time.Second)
-	reports, _, err := c.surveyMemberships(c.t.Context())
+	survey, err := c.surveyMemberships(c.t.Context())
 	require.NoError(c.t, err)
-	require.True(c.t, reports[adoptedGroupID].GetIsCurrent(), "the group has no leader")
-	require.Equal(c.t, c.GetState().Map.Groups[adoptedGroupID].Voters, reports[adoptedGroupID].Voters)
+	reported := survey.selectMembership(adoptedGroupID)
+	require.True(c.t, reported.GetIsCurrent(), "the group has no leader")
+	require.Equal(c.t, c.GetState().Map.Groups[adoptedGroupID].Voters, reported.Voters)
 }
 
 func TestAdoptionKeepsTheVotersOfAChangingGroup(t *testing.T) {
@@ -192,4 +201,29 @@ func TestRestoredGroupIsNotConfirmedWhileAControlNodeIsSilent(t *testing.T) {
 	require.ErrorContains(t, c.adoptGroups(t.Context()), "has not confirmed its voters")
 	c.silentNode = 0
 	c.requireAdoption()
+}
+
+func TestRestoredGroupIsAdoptedDespiteAVoterOfTheDiscardedHistory(t *testing.T) {
+	c := startAdoptionCluster(t, 1, 2, 3)
+	voters := []uint64{consensus.MakeReplicaID(1, 2), consensus.MakeReplicaID(1, 3), consensus.MakeReplicaID(9, 6)}
+	c.discardedReport = &wire.ReplicaMembership{GroupId: adoptedGroupID, Index: 100, Voters: voters}
+	c.applyCommand(&root.Command{Kind: &root.Command_RecordLoss{RecordLoss: &root.RecordLoss{RestoredGroupIds: []uint32{adoptedGroupID}}}})
+	c.requireAdoption()
+}
+
+func TestForgottenGroupContinuesFromItsOnlyVoterWithState(t *testing.T) {
+	const forgottenGroupID = 3
+	c := startAdoptionCluster(t, 1, 2, 3)
+	voters := []uint64{consensus.MakeReplicaID(9, 2), consensus.MakeReplicaID(9, 3), consensus.MakeReplicaID(9, 6)}
+	replica, err := c.hosts[6].StartReplica(consensus.ReplicaOptions{
+		GroupID: forgottenGroupID, ReplicaID: voters[2], Genesis: &consensus.Genesis{Voters: voters}, Machine: root.NewMachine(func(*root.State) {}),
+	})
+	require.NoError(t, err)
+	c.applyCommand(root.NewLossCommand(nil))
+	for attempt := 0; c.adoptGroups(t.Context()) != nil; attempt++ {
+		require.Less(t, attempt, 10)
+		c.superviseGroups(2 * time.Second)
+	}
+	require.True(t, replica.Status().IsServingLeader)
+	require.Equal(t, voters[2:], c.GetState().Map.Groups[forgottenGroupID].Voters)
 }

@@ -97,6 +97,10 @@ func (l *leader) buildTermConfig() TermConfig {
 		ListMemberships: func(ctx context.Context, nodeID uint32) (*wire.ListMembershipsResponse, error) {
 			return wire.ListMemberships.Call(ctx, n.Client, l.GetState().Map.GetTarget(nodeID), &wire.Empty{})
 		},
+		DeclareLost: func(ctx context.Context, nodeID uint32, request *wire.DeclareLostRequest) error {
+			_, err := wire.DeclareLost.Call(ctx, n.Client, l.GetState().Map.GetTarget(nodeID), request)
+			return err
+		},
 	}
 }
 

@@ -30,6 +30,7 @@ type TermConfig struct {
 	// RaiseEpochFloor calls the group's leader until ctx ends.
 	RaiseEpochFloor func(ctx context.Context, request *wire.RaiseEpochFloorRequest, attemptTimeout time.Duration) error
 	ListMemberships func(ctx context.Context, nodeID uint32) (*wire.ListMembershipsResponse, error)
+	DeclareLost     func(ctx context.Context, nodeID uint32, request *wire.DeclareLostRequest) error
 }
 
 // LeaderTerm is the root leader's work in one term. It starts no goroutine and reads no clock except through

@@ -68,6 +68,10 @@ func (c *controlProcess) followLeadership() {
 		ListMemberships: func(_ context.Context, nodeID uint32) (*wire.ListMembershipsResponse, error) {
 			return membershipsMethod.call(c.process, nodeID, &wire.Empty{}, rootCallTimeout)
 		},
+		DeclareLost: func(_ context.Context, nodeID uint32, request *wire.DeclareLostRequest) error {
+			_, err := newBlockingMethod(serveDeclareLost).call(c.process, nodeID, request, rootCallTimeout)
+			return err
+		},
 	})
 	c.leader = l
 	for _, task := range []func(context.Context){l.ExecutePlans, l.ExecuteFences, l.moveRanges} {
@@ -198,4 +202,12 @@ func serveHeartbeat(server *process, caller *node, request *wire.HeartbeatReques
 		return nil, server.control.newNotLeaderError()
 	}
 	return l.HandleHeartbeat(context.Background(), caller.id, request)
+}
+
+func serveDeclareLost(server *process, _ *node, request *wire.DeclareLostRequest) (*wire.Empty, error) {
+	replica := server.control.host.Replica(request.GroupId)
+	if replica == nil {
+		return nil, rpc.NewNotLeaderError(request.GroupId, 0)
+	}
+	return &wire.Empty{}, replica.DeclareLost(request.NodeIds)
 }
