@@ -22,9 +22,10 @@ func (o *Operation) Admit(tenant clustermap.Account, cost admission.Cost) (err e
 	return err
 }
 
-// waitToStart applies to a connection's own request. The operations of a batch are cheap to refuse.
+// waitToStart applies to a connection's own request. The operations of a batch are cheap to refuse, so they wait only
+// if they have turned out to be slow.
 func (o *Operation) waitToStart() error {
-	if o.input == nil || o.input.IsBatched() || o.gateway.scheduler.TryStart() {
+	if o.input == nil || o.input.IsBatched() && !o.gateway.Loop.IsBacklogged() || o.gateway.scheduler.TryStart() {
 		return nil
 	}
 	defer o.timing.endStage(stageQueue)

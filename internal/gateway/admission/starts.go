@@ -12,8 +12,9 @@ const (
 	// A cycle of the event loop, from one poll to the next, starts requests until it has exceeded both of these.
 	maxCycleTime       = time.Millisecond
 	maxCycleStartCount = 2048
-	// Queued requests start in chunks of this size.
+	// Queued requests start in chunks of this size, which slow requests divide by up to maxChunkDivisor.
 	startsPerChunkOfCore = 64
+	maxChunkDivisor      = 16
 )
 
 // startQueue keeps the event loop's cycles short at any load. The backlog then waits here, where tenants take turns and
@@ -26,9 +27,10 @@ type startQueue struct {
 	polledAt, startCount atomic.Int64 // of the current cycle
 	waiterCount          atomic.Int64
 
-	mutex   sync.Mutex
-	tenants map[uint64]*tenantQueue
-	turns   []*tenantQueue
+	mutex        sync.Mutex
+	tenants      map[uint64]*tenantQueue
+	turns        []*tenantQueue
+	chunkDivisor int // 0 means 1
 }
 
 type tenantQueue struct {
@@ -44,7 +46,7 @@ type startWaiter struct {
 // TryStart reports whether a request may start without WaitToStart.
 func (s *Scheduler) TryStart() bool {
 	q := &s.starts
-	if q.waiterCount.Load() > 0 {
+	if q.waiterCount.Load() > 0 || q.loop.IsBacklogged() {
 		return false
 	}
 	if polledAt := q.loop.GetPolledAt(); q.polledAt.Load() != polledAt {
@@ -85,7 +87,7 @@ func (s *Scheduler) WaitToStart(request Request) error {
 func (q *startQueue) startChunk() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for range min(startsPerChunkOfCore*q.coreCount, int(q.waiterCount.Load())) {
+	for range min(startsPerChunkOfCore*q.coreCount/max(q.chunkDivisor, 1), int(q.waiterCount.Load())) {
 		queue := q.turns[0]
 		waiter := queue.waiters[0]
 		queue.waiters[0], queue.waiters, q.turns = nil, queue.waiters[1:], q.turns[1:]
@@ -106,6 +108,11 @@ func (q *startQueue) startChunk() {
 }
 
 func (q *startQueue) continueCycle() {
+	q.mutex.Lock()
+	if q.chunkDivisor /= 2; q.loop.IsBacklogged() {
+		q.chunkDivisor = maxChunkDivisor
+	}
+	q.mutex.Unlock()
 	if q.isCycleShort() {
 		q.startChunk()
 	} else {

@@ -28,7 +28,7 @@ const (
 )
 
 // Loop runs jobs, which must not block and should end within about 100 µs. Jobs may run concurrently.
-// Any goroutine may call the methods.
+// A watchdog replaces the runner of a job that takes far longer. Any goroutine may call the methods.
 type Loop struct {
 	// Pacing decides when the loop ticks and its batchers wait. Its requests are counted by the loop's owner.
 	Pacing pace.Controller
@@ -39,6 +39,7 @@ type Loop struct {
 	idleTasks      taskPool
 	runners        sync.WaitGroup
 	isPolling      atomic.Bool
+	isBacklogged   atomic.Bool
 
 	mutex   sync.Mutex
 	jobs    []job
@@ -54,6 +55,7 @@ type Loop struct {
 	// blockedUntil is the timeout of the poll in progress, or zero unless that needs an interruption to end.
 	blockedUntil time.Time
 	isClosed     bool
+	watchdog     watchdog
 }
 
 // job has one of its fields.
@@ -67,6 +69,9 @@ type chunk struct {
 	jobs    [chunkLength]job
 	count   int
 	isFlush bool
+	// startedCount is how the runner and the watchdog take jobs.
+	startedCount          atomic.Int32
+	isChecked, isReplaced bool // by the watchdog
 }
 
 // New starts a loop.
@@ -75,6 +80,7 @@ func New() (*Loop, error) {
 	if err := l.poller.open(); err != nil {
 		return nil, err
 	}
+	l.watchdog.timer = time.AfterFunc(watchdogInterval, l.checkRunners)
 	l.startRunner()
 	return l, nil
 }
@@ -162,8 +168,8 @@ func (l *Loop) startRunner() {
 // runTurns is a runner. The first one to find the queue empty polls, and the others end. So a runner that is
 // descheduled, or waits for a page, delays only the jobs that it has taken.
 func (l *Loop) runTurns() {
-	pollForJobs := l.pollForJobs
-	for l.runJobs(); l.isPolling.CompareAndSwap(false, true); l.runJobs() {
+	pollForJobs, taken := l.pollForJobs, new(chunk)
+	for l.runJobs(taken); !taken.isReplaced && l.isPolling.CompareAndSwap(false, true); l.runJobs(taken) {
 		// A thread that blocked in a system call of its own would keep the runtime's monitor thread polling.
 		if err := l.poller.runtimePoller.Read(pollForJobs); err != nil {
 			panic(fmt.Errorf("wait for epoll descriptor %d: %w", l.poller.epoll, err))
@@ -177,6 +183,7 @@ func (l *Loop) finishPolling() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.runnerCount++
+	l.watchdog.hasPolled, l.watchdog.isPollOverdue = true, false
 	l.isPolling.Store(l.isClosed)
 }
 
@@ -215,16 +222,18 @@ func (l *Loop) advanceTick(now time.Time) (isTick bool) {
 }
 
 // runJobs returns once nothing is left for this runner.
-func (l *Loop) runJobs() {
-	var taken chunk
+func (l *Loop) runJobs(taken *chunk) {
 	var spare *Task // Tasks that end without waiting share it, so that its stack stays in the CPU's cache.
 	for startedAt := time.Now(); ; {
 		elapsed := time.Since(startedAt)
 		startedAt = startedAt.Add(elapsed)
-		if l.replaceChunk(&taken, elapsed); taken.count == 0 {
+		if l.replaceChunk(taken, elapsed); taken.count == 0 {
 			break
 		}
 		for _, next := range taken.jobs[:taken.count] {
+			if taken.startedCount.Add(1) > chunkLength {
+				break
+			}
 			if next.run != nil {
 				next.run()
 			} else {
@@ -241,6 +250,14 @@ func (l *Loop) runJobs() {
 func (l *Loop) replaceChunk(taken *chunk, elapsed time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if taken.isReplaced {
+		taken.count = 0
+		return
+	} else if taken.count == 0 {
+		l.watchdog.addChunk(taken)
+	}
+	taken.startedCount.Store(0)
+	taken.isChecked = false
 	// A runner that was descheduled must not make all jobs look long.
 	l.meanJobTime += (min(elapsed, 2*maxRunnerBacklog) - time.Duration(taken.count)*l.meanJobTime) / (32 * chunkLength)
 	if taken.isFlush {
@@ -255,8 +272,8 @@ func (l *Loop) replaceChunk(taken *chunk, elapsed time.Duration) {
 		l.runningFlushCount += taken.count
 		return
 	}
-	if taken.count = copy(taken.jobs[:], l.jobs[l.nextJob:]); taken.count == 0 {
-		l.runnerCount--
+	if taken.count = copy(taken.jobs[:], l.jobs[l.nextJob:]); taken.count == 0 || l.watchdog.isPollOverdue {
+		l.endRunner(taken)
 		return
 	}
 	l.runningJobCount += taken.count
@@ -271,4 +288,15 @@ func (l *Loop) replaceChunk(taken *chunk, elapsed time.Duration) {
 	if l.runnerCount < l.maxRunnerCount && backlog > time.Duration(l.runnerCount)*maxBacklog {
 		l.startRunner()
 	}
+}
+
+// endRunner lets the runner poll. Jobs remain only if that is overdue.
+func (l *Loop) endRunner(taken *chunk) {
+	if l.runnerCount--; taken.count > 0 {
+		l.requireRunner()
+	} else {
+		l.isBacklogged.Store(false)
+	}
+	taken.count, l.watchdog.isPollOverdue = 0, false
+	l.watchdog.removeChunk(taken)
 }

@@ -14,6 +14,6 @@ func (l *Loop) Step() (nextTime time.Time) {
 	l.queueDueTimers(now)
 	l.mutex.Unlock()
 	l.finishPolling()
-	l.runJobs()
+	l.runJobs(new(chunk))
 	return l.timers.getNextTime(time.Time{})
 }

@@ -138,6 +138,15 @@ func (t *Task) Sleep(duration time.Duration) {
 	t.WaitUntil(time.Now().Add(duration), func() bool { return false })
 }
 
+// Yield waits for the loop's next poll, so that the jobs of other connections run first.
+func (t *Task) Yield() {
+	t.timer.Set(time.Now())
+	t.WaitUntil(time.Time{}, t.timer.isUnset)
+}
+
+// IsDetached reports whether the task runs outside of the loop.
+func (t *Task) IsDetached() bool { return t.isDetached }
+
 // Detach continues the task on a goroutine of its own, until its next wait. That costs a thread wakeup.
 func (t *Task) Detach() {
 	if !t.isDetached && !t.loop.isStepped {

@@ -46,6 +46,12 @@ func (t *Timer) Stop() {
 	}
 }
 
+func (t *Timer) isUnset() bool {
+	t.loop.mutex.Lock()
+	defer t.loop.mutex.Unlock()
+	return t.position == 0
+}
+
 func (l *Loop) queueDueTimers(now time.Time) {
 	for len(l.timers) > 0 && !l.timers[0].dueAt.After(now) {
 		if timer := heap.Pop(&l.timers).(*Timer); timer.isFlush {

@@ -26,7 +26,7 @@ func TestWaitInSocketBufferCountsUntilItsRequestEnds(t *testing.T) {
 		require.NoError(t, err)
 		return time.Now()
 	}
-	resumeLoop := poller.stallLoop()
+	resumeLoop := poller.stallLoop(t)
 	sentAt := sendText("onetwo")
 	time.Sleep(stallDuration)
 	resumedAt := time.Now()

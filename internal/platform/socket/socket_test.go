@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/corvane/certkv/internal/platform/eventloop"
 )
@@ -35,10 +36,19 @@ func (p testPoller) takeConnection(t *testing.T) *PolledConn {
 	}
 }
 
-func (p testPoller) stallLoop() (resume func()) {
-	stall := make(chan struct{})
-	p.loop.Post(func() { stall <- struct{}{}; <-stall })
+// stallingWatcher blocks the loop's poll. A blocked job would only have its runner replaced.
+type stallingWatcher chan struct{}
+
+func (w stallingWatcher) HandleEvents(uint32) { w <- struct{}{}; <-w }
+
+func (p testPoller) stallLoop(t *testing.T) (resume func()) {
+	stall := make(stallingWatcher)
+	descriptor, err := unix.Eventfd(1, unix.EFD_CLOEXEC)
+	require.NoError(t, err)
+	require.NoError(t, p.loop.Watch(descriptor, inputEvents, stall))
 	<-stall
+	p.loop.Unwatch(descriptor)
+	require.NoError(t, unix.Close(descriptor))
 	return func() { close(stall) }
 }
 

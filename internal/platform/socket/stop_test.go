@@ -68,7 +68,7 @@ func TestRefuseConnectionsCompletesHandshakesInFlight(t *testing.T) {
 
 func TestCloseIdleKeepsAConnectionWithUnreportedInput(t *testing.T) {
 	client, poller := connectPolled(t, nil, time.Time{})
-	resumeLoop := poller.stallLoop()
+	resumeLoop := poller.stallLoop(t)
 	_, err := io.WriteString(client, "x")
 	require.NoError(t, err)
 	for connection := range poller.connections {
