@@ -33,8 +33,7 @@ type evictionCandidate struct {
 // While the connections have all unreserved descriptors of RLIMIT_NOFILE, each call evicts more, ends the output of
 // those that still wait for their peer after an earlier eviction, and returns false.
 func (p *Poller) EvictExcess(limit int) (hasDescriptors bool) {
-	descriptorLimit := getDescriptorLimit()
-	descriptorLimit -= min(reservedDescriptorCount, descriptorLimit/2)
+	descriptorLimit := p.getDescriptorCount()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	hasDescriptors = len(p.connections)+waitDescriptorCount*int(p.waitingCount.Load()) < descriptorLimit

@@ -20,6 +20,9 @@ const (
 	maxDrainedBytes  = 128 << 20 // above the largest request
 )
 
+// maxReadsPerJob ends a job of the event loop whose peer keeps the socket filled.
+const maxReadsPerJob = 16
+
 // The states of a PolledConn. The Poller is edge-triggered, so it must be told to look again at a
 // connection that is released with input for which no further event will come.
 const (
@@ -42,13 +45,15 @@ type PolledConn struct {
 	idleDeadline time.Time
 	stream       stream
 	age          inputAge
+	readCount    int // since the release
 	// file is a duplicate that the Go runtime watches, from the owner's first wait until the release.
 	file   *os.File
 	secure *secureLayer // nil without TLS
 
 	tenantID       atomic.Uint64
 	isEvicted      bool        // guarded by the Poller's mutex
-	isWaiting      atomic.Bool // file is not nil
+	isWaiting      atomic.Bool // it has file, or waits for the descriptors
+	hasDescriptors bool
 	hasHangupEvent atomic.Bool
 	hangupWaiter   atomic.Pointer[eventloop.Task]
 }
@@ -59,7 +64,12 @@ func (c *PolledConn) IsDisconnected() bool {
 	if c.hangupWaiter.Store(c.Task); !c.hasHangupEvent.Load() {
 		return false
 	}
-	// The event may have been meant for an earlier owner of the descriptor. Poll always reports POLLHUP and POLLERR.
+	// The event may have been meant for an earlier owner of the descriptor.
+	return c.isHungUp()
+}
+
+// isHungUp relies on Poll always reporting POLLHUP and POLLERR.
+func (c *PolledConn) isHungUp() bool {
 	readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(c.descriptor)}}, 0)
 	return readyCount > 0
 }
@@ -107,6 +117,9 @@ func (c *PolledConn) Read(destination []byte, deadline time.Time) (int, error) {
 }
 
 func (c *PolledConn) readSocket(destination []byte, deadline time.Time) (int, error) {
+	if c.readCount++; c.readCount%maxReadsPerJob == 0 && !c.Task.IsDetached() {
+		c.Task.Yield()
+	}
 	if count, err := c.tryReadSocket(destination); count > 0 || err != nil {
 		return count, err
 	}
@@ -148,13 +161,14 @@ func (c *PolledConn) writeSocket(data []byte, deadline time.Time) (int, error) {
 func (c *PolledConn) prepareToWait(deadline time.Time) (syscall.RawConn, error) {
 	c.Task.Detach()
 	if c.file == nil {
+		if err := c.acquireDescriptors(deadline); err != nil {
+			return nil, err
+		}
 		duplicate, err := duplicateDescriptor(c.descriptor)
 		if err != nil {
 			return nil, err
 		}
 		c.file = os.NewFile(uintptr(duplicate), "socket")
-		c.isWaiting.Store(true)
-		c.poller.waitingCount.Add(1)
 	}
 	if err := c.file.SetDeadline(deadline); err != nil {
 		return nil, err
@@ -166,15 +180,14 @@ func (c *PolledConn) closeFile() {
 	if c.file != nil {
 		_ = c.file.Close()
 		c.file = nil
-		c.isWaiting.Store(false)
-		c.poller.waitingCount.Add(-1)
 	}
+	c.releaseDescriptors()
 }
 
 // Release returns the connection to its Poller, to be closed if it sends nothing before idleDeadline.
 func (c *PolledConn) Release(idleDeadline time.Time) {
 	c.closeFile()
-	c.idleDeadline, c.stream, c.age.maxWait = idleDeadline, stream{}, 0
+	c.idleDeadline, c.stream, c.age.maxWait, c.readCount = idleDeadline, stream{}, 0, 0
 	events := uint32(inputEvents)
 	if c.secure != nil && c.secure.mayHaveInput {
 		events |= unix.EPOLLOUT // gives an event at once, and the next release stops watching for it
@@ -197,7 +210,7 @@ func (c *PolledConn) Drain() { c.drain(drainIdleTimeout) }
 
 func (c *PolledConn) drain(idleTimeout time.Duration) {
 	c.notifyClose()
-	deadline, discarded := time.Now().Add(drainTimeout), make([]byte, 32<<10)
+	deadline, discarded := time.Now().Add(drainTimeout), make([]byte, minCountedBytes)
 	if unix.Shutdown(c.descriptor, unix.SHUT_WR) != nil {
 		return
 	}

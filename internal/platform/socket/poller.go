@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"github.com/corvane/certkv/internal/platform/eventloop"
@@ -22,8 +23,11 @@ type Poller struct {
 	loop      *eventloop.Loop
 	tlsConfig *tls.Config
 	serve     func(*PolledConn)
-	// waitingCount is the number of connections with isWaiting.
-	waitingCount atomic.Int64
+	// waitingCount is the number of connections with isWaiting, and grantedCount of those with hasDescriptors.
+	waitingCount, grantedCount atomic.Int64
+	getDescriptorCount         func() int
+	shortages                  chan struct{}
+	handshakeSlots             *semaphore.Weighted
 
 	mutex        sync.Mutex
 	connections  map[*PolledConn]struct{}
@@ -36,7 +40,10 @@ func NewPoller(loop *eventloop.Loop, tlsConfig *tls.Config, serve func(*PolledCo
 	var idleCheck *eventloop.Timer
 	idleCheck = loop.NewTimer(func() { idleCheck.Set(time.Now().Add(idleCheckInterval)) })
 	idleCheck.Set(time.Now())
-	return &Poller{loop: loop, tlsConfig: tlsConfig, serve: serve, connections: map[*PolledConn]struct{}{}}
+	return &Poller{
+		loop: loop, tlsConfig: tlsConfig, serve: serve, connections: map[*PolledConn]struct{}{},
+		getDescriptorCount: getUnreservedDescriptorCount, shortages: make(chan struct{}, 1), handshakeSlots: newHandshakeSlots(),
+	}
 }
 
 // Add takes over a connection from Listen, which is closed if it sends nothing before idleDeadline.

@@ -40,7 +40,11 @@ func (s *secureLayer) runHandshake(task *eventloop.Task) {
 	s.connection.Task = task
 	deadline := s.connection.idleDeadline
 	s.mode, s.deadline = waitForSocket, deadline
-	if s.tls.Handshake() != nil {
+	s.slot.slots = s.connection.poller.handshakeSlots
+	task.Detach()
+	err := s.tls.Handshake()
+	s.slot.release()
+	if s.slot.slots = nil; err != nil {
 		s.connection.Close()
 	} else {
 		s.connection.Release(deadline)
@@ -78,12 +82,20 @@ type transport struct {
 	connection *PolledConn
 	mode       ioMode
 	deadline   time.Time
+	slot       handshakeSlot
 	unsent     []byte // the rest of a record whose write has timed out
 }
 
 func (t *transport) Read(destination []byte) (count int, err error) {
 	if t.mode == waitForSocket {
-		return t.connection.readSocket(destination, t.deadline)
+		t.slot.release()
+		if count, err = t.connection.readSocket(destination, t.deadline); err != nil {
+			return count, err
+		}
+		if err := t.slot.acquire(t.deadline); err != nil {
+			return 0, err
+		}
+		return count, nil
 	}
 	if t.mode == useSocket {
 		count, err = t.connection.tryReadSocket(destination)
@@ -100,6 +112,7 @@ func (t *transport) Write(data []byte) (int, error) {
 		return t.writeOrBuffer(data)
 	}
 	if t.mode == waitForSocket {
+		t.slot.release() // A handshake's costly steps each follow a read.
 		return t.connection.writeSocket(data, t.deadline)
 	}
 	count, err := t.connection.tryWriteSocket(data)
