@@ -25,6 +25,10 @@ func (*server) ServeError(ctx *httpserver.Exchange, err error) {
 		writeError(ctx, apierror.Invalidf("headers_too_long", "the request line and headers exceed the limit of %d bytes; the limit of a key is %d", httpserver.MaxHeaderBytes, gateway.MaxKeySize))
 		return
 	}
+	if errors.Is(err, httpserver.ErrTooManyFields) {
+		writeError(ctx, apierror.Invalidf("headers_too_long", "%v", err))
+		return
+	}
 	cause, _, _ := strings.Cut(err.Error(), ": buffer size=") // what follows quotes the request, with its token
 	writeError(ctx, apierror.Invalidf("request_malformed", "the request cannot be read: %.200s", cause))
 }

@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"bufio"
+	"cmp"
 	"io"
 	"sync"
 	"time"
@@ -69,6 +70,8 @@ type messages struct {
 	fields       []byte // of AddField, encoded
 	headerBuffer []byte
 	validHost    []byte // the last one that checkHost accepted
+	// parsedByteCount is the input that Request.Header has held since it was allocated.
+	parsedByteCount int
 	// One of these, unless both are nil, is the response's body.
 	download *gateway.Download
 	parts    [][]byte
@@ -165,11 +168,13 @@ func (e *Exchange) readHeader() (err error) {
 	err = header.Read(reader)
 	e.isHead, e.isHTTP11, e.isLastRequest = header.IsHead(), header.IsHTTP11(), header.ConnectionClose()
 	if err == io.EOF { //nolint:errorlint // A wrapped EOF is a truncated header.
+		e.trimRequestHeader(true)
 		return errPeerClosed
 	} else if err != nil {
 		return err
 	}
-	if err := e.checkHost(header.Host()); err != nil {
+	e.parsedByteCount += len(header.Method()) + len(header.RequestURI()) + len(header.RawHeaders())
+	if err := cmp.Or(checkFieldCount(header.RawHeaders(), len(header.PeekTrailerKeys())), e.checkHost(header.Host())); err != nil {
 		return err
 	}
 	e.openBody()

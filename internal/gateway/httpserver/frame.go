@@ -26,6 +26,10 @@ func (e *Exchange) readFrame(frame batch.Frame) (err error) {
 	if !bytes.HasPrefix(target, []byte("/")) || !batch.IsOperation(method, e.Target.Path) || bytes.IndexByte(target, ' ') >= 0 {
 		return fmt.Errorf("the start line is %.200q; expected GET, HEAD, PUT or DELETE and the target of a key", startLine)
 	}
+	if err := checkFieldCount(fields, 0); err != nil {
+		return err
+	}
+	e.parsedByteCount += len(frame.Header)
 	header.SetMethodBytes(method)
 	header.SetRequestURIBytes(target)
 	for line := range bytes.SplitSeq(fields, lineEnd) {
@@ -41,7 +45,7 @@ func (e *Exchange) readFrame(frame batch.Frame) (err error) {
 	if len(frame.Body) > 0 || len(fields) > 0 {
 		header.SetContentLength(len(frame.Body))
 	}
-	return nil
+	return checkFieldCount(nil, len(header.PeekTrailerKeys()))
 }
 
 // getResponseFrame is writeResponse for an operation of a batch. The result is valid until finish.

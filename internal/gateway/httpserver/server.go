@@ -91,7 +91,9 @@ func (s *Server) closeIdleConnections() {
 		select {
 		case now := <-ticks:
 			s.poller.CloseIdle(now)
-			s.waitForDescriptors() // Open connections take more of them when their peers become slow.
+			s.waitForDescriptors()
+		case <-s.poller.GetShortages(): // Open connections take more descriptors when their peers become slow.
+			s.waitForDescriptors()
 		case <-s.stopped:
 			return
 		}
@@ -125,6 +127,7 @@ func (s *Server) finishRequest(exchange *Exchange, headerErr error) (hasNextRequ
 		return false
 	}
 	exchange.StartedAt = time.Now()
+	exchange.Task.Yield() // A client that pipelines gets one request per poll, like any other.
 	return true
 }
 
@@ -154,6 +157,7 @@ func (s *Server) sendResponse(exchange *Exchange, headerErr error) (isReusable b
 	}
 	if !isConsumed && !errors.Is(cmp.Or(headerErr, exchange.body.err), os.ErrDeadlineExceeded) {
 		exchange.finish()
+		exchange.input.releaseBuffer()
 		exchange.input.connection.Drain()
 	}
 	return isReusable

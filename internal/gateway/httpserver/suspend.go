@@ -24,7 +24,7 @@ func (e *Exchange) callHandler(headerErr error) (hasResponse bool) {
 	} else {
 		e.server.handler.ServeError(e, headerErr)
 	}
-	if !e.IsSuspended() {
+	if e.trimRequestHeader(headerErr != nil); !e.IsSuspended() {
 		return true
 	}
 	e.releaseMessages()
