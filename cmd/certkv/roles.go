@@ -17,6 +17,7 @@ import (
 	"github.com/corvane/certkv/internal/control"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/httpapi"
+	"github.com/corvane/certkv/internal/platform/logwriter"
 	"github.com/corvane/certkv/internal/platform/tuning"
 	"github.com/corvane/certkv/internal/storage"
 )
@@ -85,7 +86,7 @@ func newRoleCommand(role credentials.Role, summary, defaultListenAddress string,
 			if config.Credentials, err = credentials.LoadNode(credentialsPath); err != nil {
 				return fmt.Errorf("--credentials: %w", err)
 			}
-			handler := slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel})
+			handler := slog.NewJSONHandler(logwriter.New(command.ErrOrStderr()), &slog.HandlerOptions{Level: logLevel})
 			config.Logger = slog.New(handler).With("node", config.Credentials.Identity.Name)
 			config.Logger.Info("starting", "role", role, "listen", config.ListenAddress, "version", release.GetVersion())
 			tuning.ShortenTimeSlice()
