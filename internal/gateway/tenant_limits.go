@@ -21,8 +21,10 @@ type tenantLimits struct {
 }
 
 type tenantLimit struct {
-	limiter atomic.Pointer[rate.Limiter]
-	quota   quotaMeter
+	// limiterMutex orders the times that limiter gets. After an earlier time, it would credit an interval again.
+	limiterMutex sync.Mutex
+	limiter      *rate.Limiter
+	quota        quotaMeter
 	// prepaidCount counts the batched operations that were charged, and have yet to be repeated outside of a batch.
 	prepaidCount atomic.Int64
 	searchCredit searchCredit
@@ -45,14 +47,18 @@ func (l *tenantLimits) forgetDeletedTenants(tenants *clustermap.Tenants) {
 	}
 }
 
-// getLimiter returns a limiter that allows bursts of one second's requests.
+// getLimiter returns a limiter that allows bursts of one second's requests. The caller holds limiterMutex.
 func (l *tenantLimit) getLimiter(requestsPerSecond uint32) *rate.Limiter {
-	limiter := l.limiter.Load()
-	if limiter == nil || limiter.Burst() != int(requestsPerSecond) {
-		limiter = rate.NewLimiter(rate.Limit(requestsPerSecond), int(requestsPerSecond))
-		l.limiter.Store(limiter)
+	if l.limiter == nil || l.limiter.Burst() != int(requestsPerSecond) {
+		l.limiter = rate.NewLimiter(rate.Limit(requestsPerSecond), int(requestsPerSecond))
 	}
-	return limiter
+	return l.limiter
+}
+
+func (l *tenantLimit) allowRequest(requestsPerSecond uint32) bool {
+	l.limiterMutex.Lock()
+	defer l.limiterMutex.Unlock()
+	return l.getLimiter(requestsPerSecond).Allow()
 }
 
 func (o *Operation) checkRateLimit() error {
@@ -62,7 +68,7 @@ func (o *Operation) checkRateLimit() error {
 	}
 	tenant := o.gateway.limits.getTenant(o.tenant.ID)
 	isPrepaid := !o.input.IsBatched() && tenant.addPrepaidCount(-1, limit)
-	if !isPrepaid && !tenant.getLimiter(limit).AllowN(o.timing.startedAt, 1) {
+	if !isPrepaid && !tenant.allowRequest(limit) {
 		return apierror.Errorf(http.StatusTooManyRequests, "rate_limited",
 			"tenant %s is over its requests_per_second of %d", o.tenant.Name, limit)
 	}
@@ -91,7 +97,13 @@ func (o *Operation) PrepayRepetition() {
 // later requests get 429 until it is repaid: otherwise a bulk request above the burst could never be admitted.
 func (o *Operation) chargeRequests(count int) {
 	limit := o.tenant.RequestsPerSecond
-	for now := time.Now(); limit > 0 && count > 0; count -= int(limit) {
-		o.gateway.limits.getTenant(o.tenant.ID).getLimiter(limit).ReserveN(now, min(count, int(limit)))
+	if limit == 0 {
+		return
+	}
+	tenant := o.gateway.limits.getTenant(o.tenant.ID)
+	tenant.limiterMutex.Lock()
+	defer tenant.limiterMutex.Unlock()
+	for now := time.Now(); count > 0; count -= int(limit) {
+		tenant.getLimiter(limit).ReserveN(now, min(count, int(limit)))
 	}
 }

@@ -1,0 +1,26 @@
+package gateway
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+)
+
+func TestRequestsThatArrivedSlowlyDoNotRefillTheRateLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit = 10
+		operation := &Operation{gateway: new(Gateway), input: fixedArrival{}, tenant: clustermap.Account{ID: 1, RequestsPerSecond: limit}}
+		admittedCount := 0
+		for index := range 10 * limit {
+			operation.timing.startedAt = time.Now().Add(-time.Duration(index%2) * time.Second)
+			if operation.checkRateLimit() == nil {
+				admittedCount++
+			}
+		}
+		require.Equal(t, limit, admittedCount)
+	})
+}
