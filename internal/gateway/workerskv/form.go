@@ -51,7 +51,7 @@ func (r *request) readForm(contentType string) (upload *gateway.Upload, metadata
 		} else if err != nil {
 			return nil, nil, apierror.Invalidf("form_invalid", "the multipart body cannot be read: %.200v", err.Error())
 		}
-		switch name, encoding := part.FormName(), strings.ToLower(part.Header.Get("Content-Transfer-Encoding")); {
+		switch name, encoding := takePartHeader(part); {
 		case !slices.Contains([]string{"", "7bit", "8bit", "binary"}, encoding):
 			err = apierror.Invalidf("form_invalid", "form field %.100q has Content-Transfer-Encoding %.100q; expected unencoded bytes", name, encoding)
 		case name == "value" && upload == nil:
@@ -76,6 +76,16 @@ func (r *request) readForm(contentType string) (upload *gateway.Upload, metadata
 	}
 	metadata, err = fields.encode()
 	return upload, metadata, err
+}
+
+// takePartHeader frees the header, which can take 20 times the memory of its text while the content arrives.
+// Part.FormName would keep all parameters of Content-Disposition.
+func takePartHeader(part *multipart.Part) (name, encoding string) {
+	if disposition, parameters, _ := mime.ParseMediaType(part.Header.Get("Content-Disposition")); disposition == "form-data" {
+		name = strings.Clone(parameters["name"])
+	}
+	encoding, part.Header = strings.ToLower(part.Header.Get("Content-Transfer-Encoding")), nil
+	return name, encoding
 }
 
 func (r *request) readValuePart(part io.Reader, formLength int) (*gateway.Upload, error) {

@@ -25,6 +25,8 @@ const (
 type metadataFields struct {
 	document  []byte
 	flattened map[string]any
+	// minEncodedBytes is a lower bound of the size of flattened as JSON. It is checked before each allocation.
+	minEncodedBytes int
 }
 
 func (m *metadataFields) read(name string, part io.Reader) error {
@@ -37,12 +39,21 @@ func (m *metadataFields) read(name string, part io.Reader) error {
 	case name == metadataField && m.document == nil && m.flattened == nil:
 		m.document = content
 	case m.document != nil || !m.addLeaf(name[len(metadataField):], string(content)):
+		if m.minEncodedBytes > gateway.MaxMetadataSize {
+			return apierror.Invalidf("metadata_too_long", "with form field %.100q, metadata exceeds the limit of %d bytes", name, gateway.MaxMetadataSize)
+		}
 		return apierror.Invalidf("metadata_invalid", "form field %.100q does not fit into one JSON object with the other fields; send metadata as one JSON string", name)
 	}
 	return nil
 }
 
-// addLeaf reports false if suffix is no path, or is ambiguous.
+// addEncodedBytes reports false once the metadata is too long.
+func (m *metadataFields) addEncodedBytes(count int) bool {
+	m.minEncodedBytes += count
+	return m.minEncodedBytes <= gateway.MaxMetadataSize
+}
+
+// addLeaf reports false if suffix is no path or is ambiguous, or if the metadata becomes too long.
 func (m *metadataFields) addLeaf(suffix, text string) bool {
 	suffix, isElement := strings.CutSuffix(suffix, "[]")
 	var path []string
@@ -67,6 +78,9 @@ func (m *metadataFields) addLeaf(suffix, text string) bool {
 	parent, leafName := m.flattened, path[len(path)-1]
 	for _, name := range path[:len(path)-1] {
 		if parent[name] == nil {
+			if !m.addEncodedBytes(len(name) + len(`"":{}`)) {
+				return false
+			}
 			parent[name] = map[string]any{}
 		}
 		child, isObject := parent[name].(map[string]any)
@@ -74,6 +88,12 @@ func (m *metadataFields) addLeaf(suffix, text string) bool {
 			return false
 		}
 		parent = child
+	}
+	if parent[leafName] == nil {
+		m.minEncodedBytes += len(leafName) + len(`"":`)
+	}
+	if !m.addEncodedBytes(len(text) + len(`""`)) {
+		return false
 	}
 	switch previous := parent[leafName].(type) {
 	case nil:
