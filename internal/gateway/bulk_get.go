@@ -20,13 +20,15 @@ type BulkItem struct {
 }
 
 // GetMany reads each key linearizably, but not all at one instant. It reserves memory for the values and
-// for a response of the same size.
-func (o *Operation) GetMany(keys [][]byte, maxBytes int) ([]BulkItem, error) {
+// for a response of the same size, or minReservation if that is more.
+func (o *Operation) GetMany(keys [][]byte, maxBytes, minReservation int) ([]BulkItem, error) {
 	o.chargeRequests(len(keys) - 1)
 	if err := o.waitForShare(admission.SizedWork, admission.Cost(len(keys))*admission.ReadCost); err != nil {
 		return nil, err
 	}
 	for round := 1; ; round++ {
+		// After a failure, a body may have moved, or its key was overwritten and the body collected.
+		o.releaseBodies()
 		// The heads come first, because the memory for all values must be reserved in one step.
 		items, byteCount, err := o.readHeads(keys, round > 1)
 		if err != nil {
@@ -38,11 +40,9 @@ func (o *Operation) GetMany(keys [][]byte, maxBytes int) ([]BulkItem, error) {
 		if err := o.waitForShare(admission.SizedWork, getBulkDownloadCost(items)); err != nil {
 			return nil, err
 		}
-		if err := o.ReserveMemory(2 * byteCount); err != nil {
+		if err := o.ReserveMemory(max(2*byteCount, minReservation)); err != nil {
 			return nil, err
 		}
-		// After a failure, a body may have moved, or its key was overwritten and the body collected.
-		o.releaseBodies()
 		err = o.runConcurrently(stageFetch, len(items), func(worker *Operation, index int) (err error) {
 			if item := &items[index]; item.Head != nil {
 				item.Value, err = worker.loadBulkValue(keys[index], item)

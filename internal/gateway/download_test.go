@@ -134,7 +134,7 @@ func TestDownloadReturnsEveryRange(t *testing.T) {
 			c.requireRange(t, value, selected, 1) // partly cached
 		}
 		c.requireRange(t, value, body.Range{End: size}, 1)
-		items, err := c.beginOperation(t).GetMany([][]byte{[]byte("key")}, size)
+		items, err := c.beginOperation(t).GetMany([][]byte{[]byte("key")}, size, 0)
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(value, items[0].Value))
 	}

@@ -201,7 +201,7 @@ func TestBulkGetOfACollectedBodyWaitsForALeaderWhoseApplyLags(t *testing.T) {
 			return newHead(2, "new"), nil
 		}
 	})
-	items, err := c.beginOperation(t).GetMany([][]byte{[]byte("key")}, body.MaxSize)
+	items, err := c.beginOperation(t).GetMany([][]byte{[]byte("key")}, body.MaxSize, 0)
 	require.NoError(t, err)
 	require.Equal(t, "new", string(items[0].Value))
 }

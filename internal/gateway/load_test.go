@@ -46,7 +46,7 @@ func TestCacheAndFetchesAreSharedOnlyWithinATenant(t *testing.T) {
 		for _, step := range []struct{ tenantID, expectedFetchCount int }{{1, 1}, {1, 1}, {2, 2}, {2, 2}} {
 			operation := c.beginOperation(t)
 			operation.tenant.ID = uint64(step.tenantID)
-			items, err := operation.GetMany(slices.Repeat([][]byte{[]byte("key")}, 16), body.MaxSize)
+			items, err := operation.GetMany(slices.Repeat([][]byte{[]byte("key")}, 16), body.MaxSize, 0)
 			require.NoError(t, err)
 			require.Equal(t, value, string(items[15].Value))
 			c.mutex.Lock()

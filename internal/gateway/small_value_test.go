@@ -92,7 +92,7 @@ func TestBulkGetUsesAndFillsTheSameCaches(t *testing.T) {
 	c := startSmallValueCluster(t)
 	c.setValue("value", "value")
 	operation := c.beginOperation(t)
-	items, err := operation.GetMany([][]byte{[]byte("other"), []byte("key")}, body.MaxSize)
+	items, err := operation.GetMany([][]byte{[]byte("other"), []byte("key")}, body.MaxSize, 0)
 	require.NoError(t, err)
 	require.Equal(t, "valuevalue", string(items[0].Value)+string(items[1].Value))
 	require.Empty(t, operation.loaded)

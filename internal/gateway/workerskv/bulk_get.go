@@ -3,6 +3,7 @@ package workerskv
 import (
 	"bytes"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -12,7 +13,6 @@ import (
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
-	"github.com/corvane/certkv/internal/platform/buffer"
 )
 
 const (
@@ -37,29 +37,45 @@ func (r *request) getMany() error {
 	if err != nil {
 		return err
 	}
-	encoding := query.getEncoding()
-	items, err := r.operation.GetMany(keys, body.MaxSize)
+	items, encodedSizes, err := r.loadItems(keys, query.getEncoding())
 	if err != nil {
 		return err
 	}
-	valueBytes := 0
 	for index, item := range items {
-		valueBytes += len(item.Value)
-		r.operation.PrepareToProcess(valueBytes)
-		encoded, ok := encoding.encode(item.Value)
-		if item.Head != nil && !ok {
-			return apierror.Invalidf(encoding.failureCode, encoding.failureFormat, keys[index])
+		if encodedSizes[index] > len(item.Value) {
+			items[index].Value = escapeText(item.Value, encodedSizes[index])
 		}
-		items[index].Value = encoded
-	}
-	parts := query.buildResponse(keys, items).finish()
-	// Escapes can make the response larger than reserved.
-	if err := r.operation.ResizeReservation(valueBytes + buffer.CountBytes(parts)); err != nil {
-		return err
 	}
 	r.SetContentType(httpio.JSONContentType)
-	r.SetBodyParts(parts)
+	r.SetBodyParts(query.buildResponse(keys, items).finish())
 	return nil
+}
+
+// loadItems returns the values with the memory for their encodings reserved. Escapes can need more than is free. A
+// request must not wait while it holds memory, so it then starts again, and waits for all of it at once.
+func (r *request) loadItems(keys [][]byte, encoding *valueEncoding) ([]gateway.BulkItem, []int, error) {
+	for minReservation := 0; ; {
+		items, err := r.operation.GetMany(keys, body.MaxSize, minReservation)
+		if err != nil {
+			return nil, nil, err
+		}
+		encodedSizes, memorySize := make([]int, len(items)), 0
+		for index, item := range items {
+			r.operation.PrepareToProcess(memorySize/2 + len(item.Value))
+			size, ok := encoding.getSize(item.Value)
+			if item.Head != nil && !ok {
+				return nil, nil, apierror.Invalidf(encoding.failureCode, encoding.failureFormat, keys[index])
+			}
+			keySize, _ := getEscapedSize(keys[index])
+			encodedSizes[index] = size
+			memorySize += len(item.Value) + size + keySize + len(item.Head.GetMetadata())
+		}
+		r.operation.PrepareToProcess(memorySize / 2)
+		if err := r.operation.ResizeReservation(memorySize); err == nil || minReservation > 0 {
+			return items, encodedSizes, err
+		}
+		minReservation = memorySize
+	}
 }
 
 func (q *bulkGetRequest) listDistinctKeys() (keys [][]byte, err error) {
@@ -84,29 +100,45 @@ func (q *bulkGetRequest) listDistinctKeys() (keys [][]byte, err error) {
 }
 
 type valueEncoding struct {
-	// encode returns false if the value has no encoding.
-	encode    func(value []byte) (encoded []byte, ok bool)
+	// getSize returns false if the value has no encoding, and more than its length if it needs escapeText.
+	getSize   func(value []byte) (encodedSize int, ok bool)
 	delimiter string
-	// failureCode and failureFormat, which takes the key, describe a value that encode refuses.
+	// failureCode and failureFormat, which takes the key, describe a value that getSize refuses.
 	failureCode, failureFormat string
 }
 
 var (
-	textEncoding = valueEncoding{escapeText, `"`, "value_not_text", "the value of key %q is not UTF-8; get it by itself"}
+	textEncoding = valueEncoding{getEscapedSize, `"`, "value_not_text", "the value of key %q is not UTF-8; get it by itself"}
 	jsonEncoding = valueEncoding{checkJSON, "", "value_not_json", `type is "json", but the value of key %q is not JSON`}
 )
 
-func escapeText(value []byte) ([]byte, bool) {
-	if ascii.ValidPrint(value) && bytes.IndexByte(value, '"') < 0 && bytes.IndexByte(value, '\\') < 0 {
-		return value, true
+// getEscapedSize returns the size of value as a JSON string, without the quotes.
+func getEscapedSize(value []byte) (int, bool) {
+	size := len(value) + bytes.Count(value, []byte(`"`)) + bytes.Count(value, []byte(`\`))
+	if ascii.ValidPrint(value) {
+		return size, true
+	}
+	for _, character := range value {
+		switch {
+		case character >= ' ':
+		case character >= '\b' && character <= '\r' && character != '\v':
+			size += len(`\n`) - 1
+		default:
+			size += len(`\u0000`) - 1
+		}
 	}
 	// Replacement characters for invalid UTF-8 would return a value that was never stored.
-	quoted, err := jsontext.AppendQuote(nil, value)
-	return quoted[1 : len(quoted)-1], err == nil
+	return size, utf8.Valid(value)
 }
 
-func checkJSON(value []byte) ([]byte, bool) {
-	return value, jsontext.Value(value).IsValid(jsontext.AllowDuplicateNames(true))
+// escapeText takes a value and its size from getEscapedSize.
+func escapeText(value []byte, size int) []byte {
+	quoted, _ := jsontext.AppendQuote(make([]byte, 0, size+len(`""`)), value) // It fails only for invalid UTF-8.
+	return quoted[1 : len(quoted)-1]
+}
+
+func checkJSON(value []byte) (int, bool) {
+	return len(value), jsontext.Value(value).IsValid(jsontext.AllowDuplicateNames(true))
 }
 
 func (q *bulkGetRequest) getEncoding() *valueEncoding {
