@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/consensus/salvage"
@@ -45,6 +46,9 @@ func (s *Salvager) ReplayEntry(batch *pebble.Batch, logged consensus.Entry, comm
 		return err
 	}
 	s.unknown.AddSpan(getRecordSpan(kindHeader, 0))
+	if entry.FeatureLevel >= release.FeatureLevel2 { // Any entry may remove expired results.
+		s.unknown.AddSpan(salvage.GetKindSpan(kindRequestResult, kindRequestResult))
+	}
 	for _, command := range entry.Commands {
 		s.unknown.AddSpan(getWrittenSpan(command))
 	}
@@ -55,7 +59,7 @@ func getRecordSpan(kind byte, id uint64) *wire.Span {
 	return &wire.Span{Start: makeKey(kind, id), End: append(makeKey(kind, id), 0)}
 }
 
-// getWrittenSpan bounds the records, besides the header, that command may change.
+// getWrittenSpan bounds the records, besides the header and the results, that command may change.
 func getWrittenSpan(command *Command) *wire.Span {
 	switch kind := command.Kind.(type) {
 	case *Command_AdvanceEpoch, *Command_PublishFloor, *Command_UpdateSettings, *Command_CheckHistory, *Command_ConfirmHistory:
