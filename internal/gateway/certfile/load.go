@@ -1,14 +1,16 @@
 package certfile
 
 import (
-	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"time"
 )
+
+var certificateStartPattern = regexp.MustCompile(`(?m)^-----BEGIN CERTIFICATE-`)
 
 // loadKeyPair refuses a chain with a truncated or malformed certificate, which tls.LoadX509KeyPair would skip.
 func loadKeyPair(certificatePath, keyPath string) (*tls.Certificate, error) {
@@ -21,7 +23,7 @@ func loadKeyPair(certificatePath, keyPath string) (*tls.Certificate, error) {
 	if err != nil {
 		return nil, err
 	}
-	if blockCount := bytes.Count(chain, []byte("-----BEGIN CERTIFICATE-")); blockCount != len(loaded.Certificate) {
+	if blockCount := len(certificateStartPattern.FindAll(chain, -1)); blockCount != len(loaded.Certificate) {
 		return nil, fmt.Errorf("only %d of %d certificates are complete", len(loaded.Certificate), blockCount)
 	}
 	return &loaded, nil

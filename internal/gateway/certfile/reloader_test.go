@@ -41,7 +41,7 @@ func TestInvalidFileDoesNotReplaceAValidCertificate(t *testing.T) {
 	valid, expired := makeCertificate(-time.Hour, time.Hour), makeCertificate(-2*time.Hour, -time.Hour)
 
 	require.NoError(t, loadChain(expired), "a wrong clock must not prevent a start")
-	require.NoError(t, loadChain(valid, []byte("subject=intermediate\n"), valid))
+	require.NoError(t, loadChain(valid, []byte("subject=intermediate\n# -----BEGIN CERTIFICATE-----\n"), valid))
 	current := reloader.current.Load()
 	require.ErrorContains(t, loadChain(valid, valid[:len(valid)-100]), "only 1 of 2 certificates")
 	require.ErrorContains(t, loadChain(expired, valid), "valid only from")
