@@ -1,6 +1,6 @@
 //go:build ignore
 
-// This program puts the key "key" with the metadata in its third argument through cloudflare-go. Arguments: gateway address, token, JSON.
+// This program puts a key of the namespace "default" through cloudflare-go. Arguments: gateway address, token, metadata as JSON, key.
 package main
 
 import (
@@ -29,7 +29,7 @@ func main() {
 	if err := json.Unmarshal([]byte(os.Args[3]), &parameters.Metadata.Value); err != nil {
 		log.Fatal(err)
 	}
-	if _, err := namespaces.Values.Update(context.Background(), "default", "key", parameters); err != nil {
+	if _, err := namespaces.Values.Update(context.Background(), "default", os.Args[4], parameters); err != nil {
 		log.Fatal(err)
 	}
 }
