@@ -2,7 +2,6 @@ package backup
 
 import (
 	"fmt"
-	"net"
 	"os/exec"
 	"testing"
 	"time"
@@ -11,6 +10,8 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/test/testcluster"
 )
 
 // startS3Server starts SeaweedFS on the loopback interface, and returns the URL of a repository in an empty bucket.
@@ -28,17 +29,11 @@ func startS3Server(t *testing.T) string {
 	server := exec.CommandContext(t.Context(), executable, "server", "-dir="+directory, "-ip=127.0.0.1", "-ip.bind=127.0.0.1",
 		"-master.telemetry=false", "-master.volumeSizeLimitMB=256", "-volume.max=32", "-s3", "-s3.port.iceberg=0",
 		"-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock")
-	var listeners []net.Listener
-	for _, service := range []string{"s3", "master", "volume", "filer"} {
-		for _, flag := range []string{"port", "port.grpc"} {
-			listener, err := net.Listen("tcp", "127.0.0.1:0")
-			require.NoError(t, err)
-			listeners = append(listeners, listener)
-			server.Args = append(server.Args, fmt.Sprintf("-%s.%s=%d", service, flag, listener.Addr().(*net.TCPAddr).Port))
-		}
-	}
-	for _, listener := range listeners {
-		require.NoError(t, listener.Close())
+	// Any outgoing connection could take an ephemeral port before the server has bound it.
+	firstPort := testcluster.ReservePorts(t)
+	for index, service := range []string{"s3", "master", "volume", "filer"} {
+		port := firstPort + 2*index
+		server.Args = append(server.Args, fmt.Sprintf("-%s.port=%d", service, port), fmt.Sprintf("-%s.port.grpc=%d", service, port+1))
 	}
 	server.Dir, server.Stderr = directory, t.Output()
 	server.Env = []string{
@@ -47,7 +42,7 @@ func startS3Server(t *testing.T) string {
 	require.NoError(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() })
 
-	address := listeners[0].Addr().String()
+	address := fmt.Sprintf("127.0.0.1:%d", firstPort)
 	s3Client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(keyID, secret, "")})
 	require.NoError(t, err)
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {

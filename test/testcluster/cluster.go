@@ -54,7 +54,7 @@ type Cluster struct {
 // Start starts a cluster with 3 gateways and otherwise default options, as changed by edits.
 func Start(t *testing.T, edits ...func(*Options)) *Cluster {
 	options := localcluster.DefaultOptions()
-	options.GatewayCount, options.Port = 3, reservePorts(t)
+	options.GatewayCount, options.Port = 3, ReservePorts(t)
 	for _, edit := range edits {
 		edit(&options)
 	}
@@ -73,9 +73,9 @@ func Start(t *testing.T, edits ...func(*Options)) *Cluster {
 	return c
 }
 
-// reservePorts returns the first port of a block that no other test uses. A listener on the block's
+// ReservePorts returns the first port of a block that no other test uses. A listener on the block's
 // last port is the lock. Nodes use only ports at the offsets 0 to 19 and 100.
-func reservePorts(t *testing.T) int {
+func ReservePorts(t *testing.T) int {
 	const firstPort, blockSize, blockCount = 23000, 200, 35
 	for _, blockIndex := range rand.Perm(blockCount) {
 		port := firstPort + blockIndex*blockSize
