@@ -61,14 +61,16 @@ func TestDisputedRootLeaderAnswersOnlyTheStatus(t *testing.T) {
 	c.createTenant("shop")
 	c.waitUntilHealthy()
 	caller := c.startClient("caller", credentials.RoleControl, 0)
+	target := c.gateway.Maps.Get().GetTarget(c.members[0].config.Credentials.Identity.NodeID)
+	passesReadBarrier := func() bool {
+		_, err := wire.WatchMap.Call(c.newContext(), c.gateway.Client, target, &wire.WatchMapRequest{IsLinearizable: true})
+		return err == nil
+	}
+	c.waitUntil(passesReadBarrier) // The replica has applied the tenant.
 	c.stop(c.members[0])
 	removeTenantRecords(t, c.members[0], false)
 	c.start(c.members[0])
-	target := c.gateway.Maps.Get().GetTarget(c.members[0].config.Credentials.Identity.NodeID)
-	c.waitUntil(func() bool { // The replica has rejoined once it passes a read barrier.
-		_, err := wire.WatchMap.Call(c.newContext(), c.gateway.Client, target, &wire.WatchMapRequest{IsLinearizable: true})
-		return err == nil
-	})
+	c.waitUntil(passesReadBarrier) // The replica has rejoined.
 	c.stop(c.members[2])
 	current := c.gateway.Maps.Get()
 	c.waitForStatus(func(status api.Status) bool {

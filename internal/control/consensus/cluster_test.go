@@ -44,6 +44,8 @@ type cluster struct {
 	configure     func(*consensus.Options)
 	proposalCount atomic.Uint64
 	entryBytes    int
+	// hasConsecutiveTerms applies to the replicas that start afterwards.
+	hasConsecutiveTerms bool
 }
 
 type testNode struct {
@@ -140,7 +142,7 @@ func (c *cluster) start(nodeID uint32) {
 
 func (c *cluster) startReplica(groupID uint32, replicaID uint64, genesis *consensus.Genesis) error {
 	node, history := c.nodes[consensus.GetReplicaNodeID(replicaID)], c.histories[groupID]
-	host, machine := node.host, &chainMachine{history: history}
+	host, machine := node.host, &chainMachine{history: history, hasConsecutiveTerms: c.hasConsecutiveTerms}
 	_, err := host.StartReplica(consensus.ReplicaOptions{
 		GroupID: groupID, ReplicaID: replicaID, Machine: machine, Peers: listNodeIDs(9), Genesis: genesis,
 		Derived: machine,

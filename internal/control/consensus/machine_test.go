@@ -28,6 +28,8 @@ type chainMachine struct {
 	history *history
 	pending chainState
 	onClose func()
+	// hasConsecutiveTerms keeps the group below feature level 2.
+	hasConsecutiveTerms bool
 
 	mutex sync.Mutex
 	store *consensus.Store

@@ -250,9 +250,15 @@ func TestRejoinSchedules(t *testing.T) {
 			for _, lag := range []lagMode{lagNone, lagWrites, lagApply} {
 				t.Run(fmt.Sprintf("%s/split=%d/lag=%d", test.name, split, lag), func(t *testing.T) {
 					t.Parallel()
-					s := newSchedule(t, test.voterCount, lag)
-					test.run(s, s.copyDisk(3), split)
-					s.requireProgress()
+					// Random terms would hide a second vote in one term.
+					for _, hasConsecutiveTerms := range []bool{true, false} {
+						s := newSchedule(t, test.voterCount, lag)
+						if hasConsecutiveTerms {
+							s.disableRandomTerms()
+						}
+						test.run(s, s.copyDisk(3), split)
+						s.requireProgress()
+					}
 				})
 			}
 		}
@@ -332,7 +338,7 @@ func TestRestartLoopIsRateLimited(t *testing.T) {
 		s.restart(3)
 		s.deliverAll(matchAny)
 	}
-	const admittedStarts, termsPerStart = 8, 2
-	require.LessOrEqual(t, s.getTerm(2)-initialTerm, uint64(admittedStarts*termsPerStart))
+	const admittedStarts = 8
+	require.LessOrEqual(t, s.getTerm(2)/protocol.TermBlockSize-initialTerm/protocol.TermBlockSize, uint64(admittedStarts))
 	s.requireProgress()
 }

@@ -40,6 +40,8 @@ type Replica struct {
 	// replaces it, under Host.mutex.
 	machineStore *Store
 	staleStores  []*Store // predecessors of machineStore that a failed Restore may still use
+
+	allowsRandomTerms atomic.Bool
 }
 
 // GroupID returns the id of the group.

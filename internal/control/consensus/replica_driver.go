@@ -41,11 +41,12 @@ func newReplica(h *Host, options ReplicaOptions) *Replica {
 
 // startNode starts the protocol, and with it a rejoin. The caller holds Host.mutex.
 func (r *Replica) startNode(recovered protocol.Recovered) {
+	r.enableRandomTerms()
 	node, err := protocol.NewNode(protocol.Config{
 		GroupID: r.GroupID(), ID: r.ID(), Peers: r.options.Peers, IsEager: r.options.IsEager,
 		PreferredSuccessors: r.preferredSuccessors,
 		RetainedLogBytes:    r.host.options.RetainedLogBytes, Logger: r.logger, Output: (*replicaOutput)(r),
-		Random: rand.New(rand.NewPCG(drawRandomID(), drawRandomID())),
+		Random: rand.New(rand.NewPCG(drawRandomID(), drawRandomID())), AllowsRandomTerms: r.allowsRandomTerms.Load,
 	}, recovered)
 	if err != nil {
 		panic(err) // The library fails only on an invalid configuration, which is constant.

@@ -19,6 +19,7 @@ type pendingWrite struct {
 func (n *Node) advance() {
 	for {
 		n.drainReady()
+		n.randomizeTerm()
 		n.proposeLossEntry()
 		n.advanceRejoin()
 		n.answerPolls()

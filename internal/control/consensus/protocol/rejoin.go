@@ -10,8 +10,8 @@ import (
 // tell whether its disk is old, so every start goes through these steps:
 //
 //  1. It ignores Raft messages and polls its peers. An empty replica first needs a confirmation.
-//  2. With T the highest term in a rejoin quorum, it raises a rejoin quorum to T and then to T+1, the
-//     fence. No leader can then count an acknowledgement or a vote from before the start.
+//  2. With T the highest term in a rejoin quorum, it raises a rejoin quorum to T and then to the fence, the
+//     first term of the next block. No leader can then count an acknowledgement or a vote from before the start.
 //  3. Once a fenced rejoin quorum has reported its log positions, it becomes active: it processes
 //     Raft messages, but votes only above the fence and only for logs that pass (see isLogPassing).
 //  4. When its own durable log passes, it has caught up and may lead.
@@ -119,8 +119,8 @@ func (n *Node) advanceRejoin() {
 	}
 }
 
-// advanceFence raises the peers in two rounds, so that no term exists before a quorum has reached
-// its predecessor. Otherwise abandoned rejoins could raise a minority beyond a later fence.
+// advanceFence raises the peers in two rounds, so that no fence exists before a quorum has reached
+// the previous block. Otherwise abandoned rejoins could raise a minority beyond a later fence.
 func (n *Node) advanceFence() {
 	r := &n.rejoin
 	previousPoll := r.poll
@@ -128,12 +128,13 @@ func (n *Node) advanceFence() {
 		if !n.hasRejoinQuorumAtTerm(0) {
 			return
 		}
+		r.poll.MinimumTerm = n.getTerm() // A single voter must enter a new block too.
 		for _, term := range r.terms {
 			r.poll.MinimumTerm = max(r.poll.MinimumTerm, term)
 		}
-		r.fenceTerm = r.poll.MinimumTerm + 1
+		r.fenceTerm = (r.poll.MinimumTerm/TermBlockSize + 1) * TermBlockSize
 	}
-	if n.hasRejoinQuorumAtTerm(r.fenceTerm - 1) {
+	if n.hasRejoinQuorumAtTerm(r.poll.MinimumTerm) {
 		r.poll.MinimumTerm = r.fenceTerm
 	}
 	if n.hasRejoinQuorum(func(id uint64) bool { _, ok := r.positions[id]; return ok }) {

@@ -23,14 +23,15 @@ func TestFenceExceedsTermOfReplacedPeersSuccessor(t *testing.T) {
 		Config{GroupID: 2, ID: 1, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler), Output: output},
 		Recovered{Log: Log{Base: base}, Applied: base, Membership: membership})
 	require.NoError(t, err)
-	reportTerm := func(from, term uint64) {
+	reportTerm := func(from, block uint64) {
+		term := block * TermBlockSize
 		node.Receive(&Envelope{From: from, Report: &Report{Nonce: output.lastPoll.Nonce, Term: term, Last: base, Membership: membership}})
 	}
-	// This replica has forgotten term 7, which it shared with node 5 and the successor on node 2.
+	// This replica has forgotten a term of block 7, which it shared with node 5 and the successor on node 2.
 	reportTerm(2, 3)
 	reportTerm(3, 3)
 	node.ForgetReports(2)
 	reportTerm(4, 3)
 	reportTerm(2, 7)
-	require.EqualValues(t, 8, node.rejoin.fenceTerm)
+	require.EqualValues(t, 8*TermBlockSize, node.rejoin.fenceTerm)
 }

@@ -20,7 +20,7 @@ import (
 )
 
 // termIncrement exceeds the terms that replicas can reach after their directories were copied.
-const termIncrement = 1 << 20
+const termIncrement = protocol.TermBlockSize << 20
 
 // genesisPosition is where the log of every group starts, with an empty state.
 var genesisPosition = protocol.Position{Term: 1, Index: 1}
