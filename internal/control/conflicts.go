@@ -43,8 +43,8 @@ func (s *replicaSet) StartStored() error {
 	return nil
 }
 
-// recordConflicts reports and saves the conflicts for which replicas have halted.
-func (s *replicaSet) recordConflicts() {
+// listConflicts returns the conflicts for which replicas have halted, by group id.
+func (s *replicaSet) listConflicts() map[uint32]consensus.Conflict {
 	n, conflicts := s.node, map[uint32]consensus.Conflict{}
 	for _, stored := range n.host.ListReplicas() {
 		if replica := n.host.Replica(stored.GroupID); replica != nil {
@@ -53,10 +53,17 @@ func (s *replicaSet) recordConflicts() {
 			}
 		}
 	}
+	return conflicts
+}
+
+// recordConflicts reports and saves the conflicts for which replicas have halted.
+func (s *replicaSet) recordConflicts() {
+	n, conflicts := s.node, s.listConflicts()
 	if len(conflicts) == 0 {
+		s.surveys.Clear()
 		n.Router.Problems.Clear(conflictProblemCode)
 	} else {
-		n.Router.Problems.Report(conflictProblemCode, n.describeConflicts(conflicts))
+		n.Router.Problems.Report(conflictProblemCode, s.describeConflicts(conflicts))
 	}
 	if maps.Equal(conflicts, s.savedConflicts) {
 		return
@@ -70,13 +77,25 @@ func (s *replicaSet) recordConflicts() {
 	s.savedConflicts = conflicts
 }
 
-func (n *controlNode) describeConflicts(conflicts map[uint32]consensus.Conflict) string {
-	nodes := n.Maps.Get().Nodes
+// describeConflicts does not say which replica was the witness, because either history can have won the election.
+func (s *replicaSet) describeConflicts(conflicts map[uint32]consensus.Conflict) string {
+	nodes := s.node.Maps.Get().Nodes
+	joinNames := func(replicaIDs ...uint64) string {
+		var names []string
+		for _, replicaID := range replicaIDs {
+			names = append(names, nodes[consensus.GetReplicaNodeID(replicaID)].GetName())
+		}
+		slices.Sort(names)
+		return strings.Join(names, ", ")
+	}
 	var causes []string
 	for _, groupID := range slices.Sorted(maps.Keys(conflicts)) {
 		conflict := conflicts[groupID]
-		causes = append(causes, fmt.Sprintf("group %d has halted, because its leader %s lacked entries that %s committed up to index %d", groupID,
-			nodes[consensus.GetReplicaNodeID(conflict.Leader)].GetName(), nodes[consensus.GetReplicaNodeID(conflict.Witness)].GetName(), conflict.Index))
+		cause := fmt.Sprintf("group %d has halted, because the logs of %s conflicted", groupID, joinNames(conflict.Leader, conflict.Witness))
+		if survey, ok := s.surveys.Load(groupID); ok {
+			cause += " (" + survey.(*logSurvey).describeHistories(joinNames) + ")"
+		}
+		causes = append(causes, cause)
 	}
-	return strings.Join(causes, "; ") + "; stop the nodes whose history is to be given up, and run `certkv group declare-lost` for them"
+	return strings.Join(causes, "; ") + "; start all voters on disks of one history, or stop the nodes whose history is to be given up, and run `certkv group declare-lost` for them"
 }

@@ -170,6 +170,7 @@ func (n *controlNode) serve(ctx context.Context, server *rpc.Server) error {
 	tasks.Go(func() { n.checkStorageNodes(ctx) })
 	tasks.Go(func() { n.commitRequestReports(ctx) })
 	tasks.Go(func() { n.logBlockedRejoins(ctx) })
+	tasks.Go(func() { n.replicas.surveyConflicts(ctx) })
 	select {
 	case <-ctx.Done():
 	case <-n.host.Failed():
@@ -192,6 +193,7 @@ func (n *controlNode) registerMethods(server *rpc.Server) {
 	wire.CallAdmin.Handle(server, n.callAdmin)
 	wire.RecordLoss.Handle(server, n.recordLoss)
 	wire.RequestScrub.Handle(server, n.requestScrub)
+	wire.SummarizeLog.Handle(server, n.summarizeLog)
 	wire.DeclareLost.Handle(server, n.declareLost)
 	wire.ListMemberships.Handle(server, n.listMemberships)
 	wire.FinishHandover.Handle(server, n.finishHandover)

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +23,7 @@ type replicaSet struct {
 	statusChanged  node.Signal
 	stats          atomic.Pointer[wire.ControlStats]
 	savedConflicts map[uint32]consensus.Conflict // by group id
+	surveys        sync.Map                      // the last *logSurvey of each halted group, by group id
 }
 
 func newReplicaSet(n *controlNode) *replicaSet {

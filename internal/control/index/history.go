@@ -76,3 +76,14 @@ func (g *group) detectRollback(done func(isRolledBack bool, err error)) {
 	}
 	g.replica.ReadBarrier(func(err error) { done(g.checkFloor(requiredFloor) != nil, classifyError(err)) })
 }
+
+// GetAppliedUnixMs returns the voters' wall clock at the last entry that the local replica of an index group has applied, or 0.
+func (s *Service) GetAppliedUnixMs(groupID uint32) int64 {
+	g := s.getGroup(groupID)
+	if g == nil {
+		return 0
+	}
+	summary := g.machine.GetSummary()
+	// Group time follows a long downtime only after a delay.
+	return summary.TimeMs + max(summary.AcceptedClock.GetPendingStep().GetSizeMs(), 0)
+}

@@ -47,7 +47,9 @@ type Header struct {
 	MinGroupId uint32        `protobuf:"varint,24,opt,name=min_group_id,json=minGroupId,proto3" json:"min_group_id,omitempty"`
 	History    *wire.History `protobuf:"bytes,20,opt,name=history,proto3" json:"history,omitempty"`
 	// The highest feature_level of an entry.
-	FeatureLevel  uint32 `protobuf:"varint,25,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	FeatureLevel uint32 `protobuf:"varint,25,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	// The last unix_ms of an entry. It only describes the histories of a halted group.
+	UnixMs        int64 `protobuf:"varint,60,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +196,13 @@ func (x *Header) GetFeatureLevel() uint32 {
 	return 0
 }
 
+func (x *Header) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
 // The reconciliation state of a placement group. It is replicated, but is not part of the map.
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -329,7 +338,9 @@ type Entry struct {
 	// The same in all entries of one term. See certkv.Branch.
 	BranchId uint64 `protobuf:"fixed64,10,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
 	// The map's level when the entry was proposed, or 0 below level 2. It holds from this entry on.
-	FeatureLevel  uint32 `protobuf:"varint,11,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	FeatureLevel uint32 `protobuf:"varint,11,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	// The leader's wall clock, or 0 below feature level 2.
+	UnixMs        int64 `protobuf:"varint,60,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,6 +399,13 @@ func (x *Entry) GetBranchId() uint64 {
 func (x *Entry) GetFeatureLevel() uint32 {
 	if x != nil {
 		return x.FeatureLevel
+	}
+	return 0
+}
+
+func (x *Entry) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
 	}
 	return 0
 }
@@ -2534,7 +2552,7 @@ var File_internal_control_root_state_proto protoreflect.FileDescriptor
 
 const file_internal_control_root_state_proto_rawDesc = "" +
 	"\n" +
-	"!internal/control/root/state.proto\x12\vcertkv.root\x1a!internal/cluster/wire/index.proto\x1a\x1finternal/cluster/wire/map.proto\x1a$internal/cluster/wire/metering.proto\x1a$internal/cluster/wire/recovery.proto\x1a\"internal/cluster/wire/tenant.proto\"\x87\x05\n" +
+	"!internal/control/root/state.proto\x12\vcertkv.root\x1a!internal/cluster/wire/index.proto\x1a\x1finternal/cluster/wire/map.proto\x1a$internal/cluster/wire/metering.proto\x1a$internal/cluster/wire/recovery.proto\x1a\"internal/cluster/wire/tenant.proto\"\xa0\x05\n" +
 	"\x06Header\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -2556,7 +2574,8 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\fmin_group_id\x18\x18 \x01(\rR\n" +
 	"minGroupId\x12)\n" +
 	"\ahistory\x18\x14 \x01(\v2\x0f.certkv.HistoryR\ahistory\x12#\n" +
-	"\rfeature_level\x18\x19 \x01(\rR\ffeatureLevel\"\xaa\x01\n" +
+	"\rfeature_level\x18\x19 \x01(\rR\ffeatureLevel\x12\x17\n" +
+	"\aunix_ms\x18< \x01(\x03R\x06unixMs\"\xaa\x01\n" +
 	"\bProgress\x12+\n" +
 	"\x11reconciled_floors\x18\x01 \x03(\x04R\x10reconciledFloors\x12#\n" +
 	"\rdamaged_epoch\x18\x02 \x01(\x04R\fdamagedEpoch\x12-\n" +
@@ -2565,13 +2584,14 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"gap_epochs\x182 \x03(\x04R\tgapEpochs\"=\n" +
 	"\tMoveState\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\fR\x05state\"\x96\x01\n" +
+	"\x05state\x18\x02 \x01(\fR\x05state\"\xaf\x01\n" +
 	"\x05Entry\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x120\n" +
 	"\bcommands\x18\x02 \x03(\v2\x14.certkv.root.CommandR\bcommands\x12\x1b\n" +
 	"\tbranch_id\x18\n" +
 	" \x01(\x06R\bbranchId\x12#\n" +
-	"\rfeature_level\x18\v \x01(\rR\ffeatureLevel\"\xd4\x10\n" +
+	"\rfeature_level\x18\v \x01(\rR\ffeatureLevel\x12\x17\n" +
+	"\aunix_ms\x18< \x01(\x03R\x06unixMs\"\xd4\x10\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x1f\n" +

@@ -33,27 +33,19 @@ func (m *Header) CloneVT() *Header {
 	r.FenceEpoch = m.FenceEpoch
 	r.ClockMs = m.ClockMs
 	r.PrefixLength = m.PrefixLength
+	r.Settings = m.Settings.CloneVT()
 	r.TenantVersion = m.TenantVersion
 	r.FirstPlacementGroupCount = m.FirstPlacementGroupCount
 	r.FirstStorageNodeCount = m.FirstStorageNodeCount
 	r.LastTenantSerial = m.LastTenantSerial
 	r.MinGroupId = m.MinGroupId
+	r.History = m.History.CloneVT()
 	r.FeatureLevel = m.FeatureLevel
-	if rhs := m.Settings; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Settings }); ok {
-			r.Settings = vtpb.CloneVT()
-		} else {
-			r.Settings = proto.Clone(rhs).(*wirepb.Settings)
-		}
-	}
+	r.UnixMs = m.UnixMs
 	if rhs := m.AdminTokens; rhs != nil {
 		tmpContainer := make([]*wirepb.Token, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *wirepb.Token }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*wirepb.Token)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.AdminTokens = tmpContainer
 	}
@@ -61,13 +53,6 @@ func (m *Header) CloneVT() *Header {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.RequestIds = tmpContainer
-	}
-	if rhs := m.History; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.History }); ok {
-			r.History = vtpb.CloneVT()
-		} else {
-			r.History = proto.Clone(rhs).(*wirepb.History)
-		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -142,6 +127,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.ClockMs = m.ClockMs
 	r.BranchId = m.BranchId
 	r.FeatureLevel = m.FeatureLevel
+	r.UnixMs = m.UnixMs
 	if rhs := m.Commands; rhs != nil {
 		tmpContainer := make([]*Command, len(rhs))
 		for k, v := range rhs {
@@ -196,13 +182,7 @@ func (m *Command_RegisterNode) CloneVT() isCommand_Kind {
 		return (*Command_RegisterNode)(nil)
 	}
 	r := new(Command_RegisterNode)
-	if rhs := m.RegisterNode; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Node }); ok {
-			r.RegisterNode = vtpb.CloneVT()
-		} else {
-			r.RegisterNode = proto.Clone(rhs).(*wirepb.Node)
-		}
-	}
+	r.RegisterNode = m.RegisterNode.CloneVT()
 	return r
 }
 
@@ -247,13 +227,7 @@ func (m *Command_AdvanceEpoch) CloneVT() isCommand_Kind {
 		return (*Command_AdvanceEpoch)(nil)
 	}
 	r := new(Command_AdvanceEpoch)
-	if rhs := m.AdvanceEpoch; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Empty }); ok {
-			r.AdvanceEpoch = vtpb.CloneVT()
-		} else {
-			r.AdvanceEpoch = proto.Clone(rhs).(*wirepb.Empty)
-		}
-	}
+	r.AdvanceEpoch = m.AdvanceEpoch.CloneVT()
 	return r
 }
 
@@ -325,13 +299,7 @@ func (m *Command_DoublePlacementGroups) CloneVT() isCommand_Kind {
 		return (*Command_DoublePlacementGroups)(nil)
 	}
 	r := new(Command_DoublePlacementGroups)
-	if rhs := m.DoublePlacementGroups; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Empty }); ok {
-			r.DoublePlacementGroups = vtpb.CloneVT()
-		} else {
-			r.DoublePlacementGroups = proto.Clone(rhs).(*wirepb.Empty)
-		}
-	}
+	r.DoublePlacementGroups = m.DoublePlacementGroups.CloneVT()
 	return r
 }
 
@@ -394,15 +362,7 @@ func (m *Command_AdoptGroup) CloneVT() isCommand_Kind {
 		return (*Command_AdoptGroup)(nil)
 	}
 	r := new(Command_AdoptGroup)
-	if rhs := m.AdoptGroup; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface {
-			CloneVT() *wirepb.ReplicaMembership
-		}); ok {
-			r.AdoptGroup = vtpb.CloneVT()
-		} else {
-			r.AdoptGroup = proto.Clone(rhs).(*wirepb.ReplicaMembership)
-		}
-	}
+	r.AdoptGroup = m.AdoptGroup.CloneVT()
 	return r
 }
 
@@ -411,13 +371,7 @@ func (m *Command_CreateTenant) CloneVT() isCommand_Kind {
 		return (*Command_CreateTenant)(nil)
 	}
 	r := new(Command_CreateTenant)
-	if rhs := m.CreateTenant; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Tenant }); ok {
-			r.CreateTenant = vtpb.CloneVT()
-		} else {
-			r.CreateTenant = proto.Clone(rhs).(*wirepb.Tenant)
-		}
-	}
+	r.CreateTenant = m.CreateTenant.CloneVT()
 	return r
 }
 
@@ -480,13 +434,7 @@ func (m *Command_ConfirmHistory) CloneVT() isCommand_Kind {
 		return (*Command_ConfirmHistory)(nil)
 	}
 	r := new(Command_ConfirmHistory)
-	if rhs := m.ConfirmHistory; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Empty }); ok {
-			r.ConfirmHistory = vtpb.CloneVT()
-		} else {
-			r.ConfirmHistory = proto.Clone(rhs).(*wirepb.Empty)
-		}
-	}
+	r.ConfirmHistory = m.ConfirmHistory.CloneVT()
 	return r
 }
 
@@ -552,22 +500,10 @@ func (m *Initialize) CloneVT() *Initialize {
 		return (*Initialize)(nil)
 	}
 	r := new(Initialize)
+	r.Map = m.Map.CloneVT()
+	r.AdminToken = m.AdminToken.CloneVT()
 	r.PlacementGroupCount = m.PlacementGroupCount
 	r.StorageNodeCount = m.StorageNodeCount
-	if rhs := m.Map; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.MapDelta }); ok {
-			r.Map = vtpb.CloneVT()
-		} else {
-			r.Map = proto.Clone(rhs).(*wirepb.MapDelta)
-		}
-	}
-	if rhs := m.AdminToken; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Token }); ok {
-			r.AdminToken = vtpb.CloneVT()
-		} else {
-			r.AdminToken = proto.Clone(rhs).(*wirepb.Token)
-		}
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -683,14 +619,8 @@ func (m *CheckHistory) CloneVT() *CheckHistory {
 	r := new(CheckHistory)
 	r.NodeId = m.NodeId
 	r.NodeName = m.NodeName
+	r.Point = m.Point.CloneVT()
 	r.HasBodies = m.HasBodies
-	if rhs := m.Point; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.HistoryPoint }); ok {
-			r.Point = vtpb.CloneVT()
-		} else {
-			r.Point = proto.Clone(rhs).(*wirepb.HistoryPoint)
-		}
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -976,11 +906,7 @@ func (m *SaveMoveState) CloneVT() *SaveMoveState {
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*wirepb.Route, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *wirepb.Route }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*wirepb.Route)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.Routes = tmpContainer
 	}
@@ -1057,13 +983,7 @@ func (m *AddToken) CloneVT() *AddToken {
 	}
 	r := new(AddToken)
 	r.TenantId = m.TenantId
-	if rhs := m.Token; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.Token }); ok {
-			r.Token = vtpb.CloneVT()
-		} else {
-			r.Token = proto.Clone(rhs).(*wirepb.Token)
-		}
-	}
+	r.Token = m.Token.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1117,19 +1037,13 @@ func (m *AddRequestCounts) CloneVT() *AddRequestCounts {
 		return (*AddRequestCounts)(nil)
 	}
 	r := new(AddRequestCounts)
+	r.Counts = m.Counts.CloneVT()
 	if rhs := m.ReportIds; rhs != nil {
 		tmpContainer := make([]*ReportID, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.ReportIds = tmpContainer
-	}
-	if rhs := m.Counts; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.RequestCounts }); ok {
-			r.Counts = vtpb.CloneVT()
-		} else {
-			r.Counts = proto.Clone(rhs).(*wirepb.RequestCounts)
-		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1166,11 +1080,7 @@ func (this *Header) EqualVT(that *Header) bool {
 	if this.PrefixLength != that.PrefixLength {
 		return false
 	}
-	if equal, ok := interface{}(this.Settings).(interface{ EqualVT(*wirepb.Settings) bool }); ok {
-		if !equal.EqualVT(that.Settings) {
-			return false
-		}
-	} else if !proto.Equal(this.Settings, that.Settings) {
+	if !this.Settings.EqualVT(that.Settings) {
 		return false
 	}
 	if this.TenantVersion != that.TenantVersion {
@@ -1188,11 +1098,7 @@ func (this *Header) EqualVT(that *Header) bool {
 			if q == nil {
 				q = &wirepb.Token{}
 			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Token) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -1215,17 +1121,16 @@ func (this *Header) EqualVT(that *Header) bool {
 	if this.LastTenantSerial != that.LastTenantSerial {
 		return false
 	}
-	if equal, ok := interface{}(this.History).(interface{ EqualVT(*wirepb.History) bool }); ok {
-		if !equal.EqualVT(that.History) {
-			return false
-		}
-	} else if !proto.Equal(this.History, that.History) {
+	if !this.History.EqualVT(that.History) {
 		return false
 	}
 	if this.MinGroupId != that.MinGroupId {
 		return false
 	}
 	if this.FeatureLevel != that.FeatureLevel {
+		return false
+	}
+	if this.UnixMs != that.UnixMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1338,6 +1243,9 @@ func (this *Entry) EqualVT(that *Entry) bool {
 	if this.FeatureLevel != that.FeatureLevel {
 		return false
 	}
+	if this.UnixMs != that.UnixMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1426,11 +1334,7 @@ func (this *Command_RegisterNode) EqualVT(thatIface isCommand_Kind) bool {
 		if q == nil {
 			q = &wirepb.Node{}
 		}
-		if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Node) bool }); ok {
-			if !equal.EqualVT(q) {
-				return false
-			}
-		} else if !proto.Equal(p, q) {
+		if !p.EqualVT(q) {
 			return false
 		}
 	}
@@ -1555,11 +1459,7 @@ func (this *Command_AdvanceEpoch) EqualVT(thatIface isCommand_Kind) bool {
 		if q == nil {
 			q = &wirepb.Empty{}
 		}
-		if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Empty) bool }); ok {
-			if !equal.EqualVT(q) {
-				return false
-			}
-		} else if !proto.Equal(p, q) {
+		if !p.EqualVT(q) {
 			return false
 		}
 	}
@@ -1734,11 +1634,7 @@ func (this *Command_DoublePlacementGroups) EqualVT(thatIface isCommand_Kind) boo
 		if q == nil {
 			q = &wirepb.Empty{}
 		}
-		if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Empty) bool }); ok {
-			if !equal.EqualVT(q) {
-				return false
-			}
-		} else if !proto.Equal(p, q) {
+		if !p.EqualVT(q) {
 			return false
 		}
 	}
@@ -1888,11 +1784,7 @@ func (this *Command_CreateTenant) EqualVT(thatIface isCommand_Kind) bool {
 		if q == nil {
 			q = &wirepb.Tenant{}
 		}
-		if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Tenant) bool }); ok {
-			if !equal.EqualVT(q) {
-				return false
-			}
-		} else if !proto.Equal(p, q) {
+		if !p.EqualVT(q) {
 			return false
 		}
 	}
@@ -2017,13 +1909,7 @@ func (this *Command_AdoptGroup) EqualVT(thatIface isCommand_Kind) bool {
 		if q == nil {
 			q = &wirepb.ReplicaMembership{}
 		}
-		if equal, ok := interface{}(p).(interface {
-			EqualVT(*wirepb.ReplicaMembership) bool
-		}); ok {
-			if !equal.EqualVT(q) {
-				return false
-			}
-		} else if !proto.Equal(p, q) {
+		if !p.EqualVT(q) {
 			return false
 		}
 	}
@@ -2073,11 +1959,7 @@ func (this *Command_ConfirmHistory) EqualVT(thatIface isCommand_Kind) bool {
 		if q == nil {
 			q = &wirepb.Empty{}
 		}
-		if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Empty) bool }); ok {
-			if !equal.EqualVT(q) {
-				return false
-			}
-		} else if !proto.Equal(p, q) {
+		if !p.EqualVT(q) {
 			return false
 		}
 	}
@@ -2260,18 +2142,10 @@ func (this *Initialize) EqualVT(that *Initialize) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if equal, ok := interface{}(this.Map).(interface{ EqualVT(*wirepb.MapDelta) bool }); ok {
-		if !equal.EqualVT(that.Map) {
-			return false
-		}
-	} else if !proto.Equal(this.Map, that.Map) {
+	if !this.Map.EqualVT(that.Map) {
 		return false
 	}
-	if equal, ok := interface{}(this.AdminToken).(interface{ EqualVT(*wirepb.Token) bool }); ok {
-		if !equal.EqualVT(that.AdminToken) {
-			return false
-		}
-	} else if !proto.Equal(this.AdminToken, that.AdminToken) {
+	if !this.AdminToken.EqualVT(that.AdminToken) {
 		return false
 	}
 	if this.PlacementGroupCount != that.PlacementGroupCount {
@@ -2420,13 +2294,7 @@ func (this *CheckHistory) EqualVT(that *CheckHistory) bool {
 	if this.NodeName != that.NodeName {
 		return false
 	}
-	if equal, ok := interface{}(this.Point).(interface {
-		EqualVT(*wirepb.HistoryPoint) bool
-	}); ok {
-		if !equal.EqualVT(that.Point) {
-			return false
-		}
-	} else if !proto.Equal(this.Point, that.Point) {
+	if !this.Point.EqualVT(that.Point) {
 		return false
 	}
 	if this.HasBodies != that.HasBodies {
@@ -2791,11 +2659,7 @@ func (this *SaveMoveState) EqualVT(that *SaveMoveState) bool {
 			if q == nil {
 				q = &wirepb.Route{}
 			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*wirepb.Route) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -2881,11 +2745,7 @@ func (this *AddToken) EqualVT(that *AddToken) bool {
 	if this.TenantId != that.TenantId {
 		return false
 	}
-	if equal, ok := interface{}(this.Token).(interface{ EqualVT(*wirepb.Token) bool }); ok {
-		if !equal.EqualVT(that.Token) {
-			return false
-		}
-	} else if !proto.Equal(this.Token, that.Token) {
+	if !this.Token.EqualVT(that.Token) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2968,13 +2828,7 @@ func (this *AddRequestCounts) EqualVT(that *AddRequestCounts) bool {
 			}
 		}
 	}
-	if equal, ok := interface{}(this.Counts).(interface {
-		EqualVT(*wirepb.RequestCounts) bool
-	}); ok {
-		if !equal.EqualVT(that.Counts) {
-			return false
-		}
-	} else if !proto.Equal(this.Counts, that.Counts) {
+	if !this.Counts.EqualVT(that.Counts) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3017,6 +2871,13 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.FeatureLevel != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeatureLevel))
 		i--
@@ -3032,24 +2893,12 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xc0
 	}
 	if m.History != nil {
-		if vtmsg, ok := interface{}(m.History).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.History)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.History.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -3081,24 +2930,12 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.AdminTokens) > 0 {
 		for iNdEx := len(m.AdminTokens) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.AdminTokens[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.AdminTokens[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.AdminTokens[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x4a
 		}
@@ -3109,24 +2946,12 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x40
 	}
 	if m.Settings != nil {
-		if vtmsg, ok := interface{}(m.Settings).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Settings)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Settings.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x3a
 	}
@@ -3338,6 +3163,13 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.FeatureLevel != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeatureLevel))
 		i--
@@ -3467,24 +3299,12 @@ func (m *Command_RegisterNode) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_RegisterNode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.RegisterNode != nil {
-		if vtmsg, ok := interface{}(m.RegisterNode).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.RegisterNode)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.RegisterNode.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1a
 	} else {
@@ -3594,24 +3414,12 @@ func (m *Command_AdvanceEpoch) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_AdvanceEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.AdvanceEpoch != nil {
-		if vtmsg, ok := interface{}(m.AdvanceEpoch).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.AdvanceEpoch)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.AdvanceEpoch.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x42
 	} else {
@@ -3767,24 +3575,12 @@ func (m *Command_DoublePlacementGroups) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_DoublePlacementGroups) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.DoublePlacementGroups != nil {
-		if vtmsg, ok := interface{}(m.DoublePlacementGroups).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.DoublePlacementGroups)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.DoublePlacementGroups.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x7a
 	} else {
@@ -3937,24 +3733,12 @@ func (m *Command_CreateTenant) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_CreateTenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.CreateTenant != nil {
-		if vtmsg, ok := interface{}(m.CreateTenant).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.CreateTenant)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.CreateTenant.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -4084,24 +3868,12 @@ func (m *Command_AdoptGroup) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_AdoptGroup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.AdoptGroup != nil {
-		if vtmsg, ok := interface{}(m.AdoptGroup).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.AdoptGroup)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.AdoptGroup.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -4150,24 +3922,12 @@ func (m *Command_ConfirmHistory) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_ConfirmHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.ConfirmHistory != nil {
-		if vtmsg, ok := interface{}(m.ConfirmHistory).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.ConfirmHistory)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.ConfirmHistory.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -4457,46 +4217,22 @@ func (m *Initialize) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x18
 	}
 	if m.AdminToken != nil {
-		if vtmsg, ok := interface{}(m.AdminToken).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.AdminToken)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.AdminToken.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x12
 	}
 	if m.Map != nil {
-		if vtmsg, ok := interface{}(m.Map).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Map)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Map.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -4804,24 +4540,12 @@ func (m *CheckHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x20
 	}
 	if m.Point != nil {
-		if vtmsg, ok := interface{}(m.Point).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Point)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Point.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -5518,24 +5242,12 @@ func (m *SaveMoveState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Routes) > 0 {
 		for iNdEx := len(m.Routes) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Routes[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Routes[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.Routes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x1a
 		}
@@ -5711,24 +5423,12 @@ func (m *AddToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if m.Token != nil {
-		if vtmsg, ok := interface{}(m.Token).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Token)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Token.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -5867,24 +5567,12 @@ func (m *AddRequestCounts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if m.Counts != nil {
-		if vtmsg, ok := interface{}(m.Counts).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Counts)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Counts.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -5928,13 +5616,7 @@ func (m *Header) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PrefixLength))
 	}
 	if m.Settings != nil {
-		if size, ok := interface{}(m.Settings).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Settings)
-		}
+		l = m.Settings.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.TenantVersion != 0 {
@@ -5942,13 +5624,7 @@ func (m *Header) SizeVT() (n int) {
 	}
 	if len(m.AdminTokens) > 0 {
 		for _, e := range m.AdminTokens {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -5965,13 +5641,7 @@ func (m *Header) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastTenantSerial))
 	}
 	if m.History != nil {
-		if size, ok := interface{}(m.History).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.History)
-		}
+		l = m.History.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.MinGroupId != 0 {
@@ -5979,6 +5649,9 @@ func (m *Header) SizeVT() (n int) {
 	}
 	if m.FeatureLevel != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FeatureLevel))
+	}
+	if m.UnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6056,6 +5729,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.FeatureLevel != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FeatureLevel))
 	}
+	if m.UnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnixMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6103,13 +5779,7 @@ func (m *Command_RegisterNode) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.RegisterNode != nil {
-		if size, ok := interface{}(m.RegisterNode).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.RegisterNode)
-		}
+		l = m.RegisterNode.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 2
@@ -6179,13 +5849,7 @@ func (m *Command_AdvanceEpoch) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.AdvanceEpoch != nil {
-		if size, ok := interface{}(m.AdvanceEpoch).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.AdvanceEpoch)
-		}
+		l = m.AdvanceEpoch.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 2
@@ -6283,13 +5947,7 @@ func (m *Command_DoublePlacementGroups) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.DoublePlacementGroups != nil {
-		if size, ok := interface{}(m.DoublePlacementGroups).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.DoublePlacementGroups)
-		}
+		l = m.DoublePlacementGroups.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 2
@@ -6373,13 +6031,7 @@ func (m *Command_CreateTenant) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.CreateTenant != nil {
-		if size, ok := interface{}(m.CreateTenant).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.CreateTenant)
-		}
+		l = m.CreateTenant.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -6449,13 +6101,7 @@ func (m *Command_AdoptGroup) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.AdoptGroup != nil {
-		if size, ok := interface{}(m.AdoptGroup).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.AdoptGroup)
-		}
+		l = m.AdoptGroup.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -6483,13 +6129,7 @@ func (m *Command_ConfirmHistory) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.ConfirmHistory != nil {
-		if size, ok := interface{}(m.ConfirmHistory).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.ConfirmHistory)
-		}
+		l = m.ConfirmHistory.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -6611,23 +6251,11 @@ func (m *Initialize) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Map != nil {
-		if size, ok := interface{}(m.Map).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Map)
-		}
+		l = m.Map.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.AdminToken != nil {
-		if size, ok := interface{}(m.AdminToken).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.AdminToken)
-		}
+		l = m.AdminToken.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.PlacementGroupCount != 0 {
@@ -6742,13 +6370,7 @@ func (m *CheckHistory) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Point != nil {
-		if size, ok := interface{}(m.Point).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Point)
-		}
+		l = m.Point.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.HasBodies {
@@ -7003,13 +6625,7 @@ func (m *SaveMoveState) SizeVT() (n int) {
 	}
 	if len(m.Routes) > 0 {
 		for _, e := range m.Routes {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -7076,13 +6692,7 @@ func (m *AddToken) SizeVT() (n int) {
 		n += 9
 	}
 	if m.Token != nil {
-		if size, ok := interface{}(m.Token).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Token)
-		}
+		l = m.Token.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -7138,13 +6748,7 @@ func (m *AddRequestCounts) SizeVT() (n int) {
 		}
 	}
 	if m.Counts != nil {
-		if size, ok := interface{}(m.Counts).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Counts)
-		}
+		l = m.Counts.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -7334,16 +6938,8 @@ func (m *Header) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Settings == nil {
 				m.Settings = &wirepb.Settings{}
 			}
-			if unmarshal, ok := interface{}(m.Settings).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Settings); err != nil {
-					return err
-				}
+			if err := m.Settings.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 8:
@@ -7395,16 +6991,8 @@ func (m *Header) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.AdminTokens = append(m.AdminTokens, &wirepb.Token{})
-			if unmarshal, ok := interface{}(m.AdminTokens[len(m.AdminTokens)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.AdminTokens[len(m.AdminTokens)-1]); err != nil {
-					return err
-				}
+			if err := m.AdminTokens[len(m.AdminTokens)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 10:
@@ -7548,16 +7136,8 @@ func (m *Header) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.History == nil {
 				m.History = &wirepb.History{}
 			}
-			if unmarshal, ok := interface{}(m.History).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.History); err != nil {
-					return err
-				}
+			if err := m.History.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 24:
@@ -7594,6 +7174,25 @@ func (m *Header) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FeatureLevel |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixMs", wireType)
+			}
+			m.UnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8157,6 +7756,25 @@ func (m *Entry) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixMs", wireType)
+			}
+			m.UnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8297,29 +7915,13 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_RegisterNode); ok {
-				if unmarshal, ok := interface{}(oneof.RegisterNode).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.RegisterNode); err != nil {
-						return err
-					}
+				if err := oneof.RegisterNode.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Node{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_RegisterNode{RegisterNode: v}
 			}
@@ -8518,29 +8120,13 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_AdvanceEpoch); ok {
-				if unmarshal, ok := interface{}(oneof.AdvanceEpoch).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.AdvanceEpoch); err != nil {
-						return err
-					}
+				if err := oneof.AdvanceEpoch.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Empty{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_AdvanceEpoch{AdvanceEpoch: v}
 			}
@@ -8821,29 +8407,13 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_DoublePlacementGroups); ok {
-				if unmarshal, ok := interface{}(oneof.DoublePlacementGroups).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.DoublePlacementGroups); err != nil {
-						return err
-					}
+				if err := oneof.DoublePlacementGroups.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Empty{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_DoublePlacementGroups{DoublePlacementGroups: v}
 			}
@@ -9083,29 +8653,13 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_CreateTenant); ok {
-				if unmarshal, ok := interface{}(oneof.CreateTenant).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.CreateTenant); err != nil {
-						return err
-					}
+				if err := oneof.CreateTenant.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Tenant{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_CreateTenant{CreateTenant: v}
 			}
@@ -9304,29 +8858,13 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_AdoptGroup); ok {
-				if unmarshal, ok := interface{}(oneof.AdoptGroup).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.AdoptGroup); err != nil {
-						return err
-					}
+				if err := oneof.AdoptGroup.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.ReplicaMembership{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_AdoptGroup{AdoptGroup: v}
 			}
@@ -9402,29 +8940,13 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_ConfirmHistory); ok {
-				if unmarshal, ok := interface{}(oneof.ConfirmHistory).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.ConfirmHistory); err != nil {
-						return err
-					}
+				if err := oneof.ConfirmHistory.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Empty{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_ConfirmHistory{ConfirmHistory: v}
 			}
@@ -10010,16 +9532,8 @@ func (m *Initialize) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Map == nil {
 				m.Map = &wirepb.MapDelta{}
 			}
-			if unmarshal, ok := interface{}(m.Map).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Map); err != nil {
-					return err
-				}
+			if err := m.Map.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:
@@ -10054,16 +9568,8 @@ func (m *Initialize) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.AdminToken == nil {
 				m.AdminToken = &wirepb.Token{}
 			}
-			if unmarshal, ok := interface{}(m.AdminToken).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.AdminToken); err != nil {
-					return err
-				}
+			if err := m.AdminToken.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 3:
@@ -10879,16 +10385,8 @@ func (m *CheckHistory) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Point == nil {
 				m.Point = &wirepb.HistoryPoint{}
 			}
-			if unmarshal, ok := interface{}(m.Point).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Point); err != nil {
-					return err
-				}
+			if err := m.Point.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 4:
@@ -12740,16 +12238,8 @@ func (m *SaveMoveState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Routes = append(m.Routes, &wirepb.Route{})
-			if unmarshal, ok := interface{}(m.Routes[len(m.Routes)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Routes[len(m.Routes)-1]); err != nil {
-					return err
-				}
+			if err := m.Routes[len(m.Routes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -13179,16 +12669,8 @@ func (m *AddToken) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Token == nil {
 				m.Token = &wirepb.Token{}
 			}
-			if unmarshal, ok := interface{}(m.Token).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Token); err != nil {
-					return err
-				}
+			if err := m.Token.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -13524,16 +13006,8 @@ func (m *AddRequestCounts) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Counts == nil {
 				m.Counts = &wirepb.RequestCounts{}
 			}
-			if unmarshal, ok := interface{}(m.Counts).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Counts); err != nil {
-					return err
-				}
+			if err := m.Counts.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -13741,16 +13215,8 @@ func (m *Header) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if m.Settings == nil {
 				m.Settings = &wirepb.Settings{}
 			}
-			if unmarshal, ok := interface{}(m.Settings).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Settings); err != nil {
-					return err
-				}
+			if err := m.Settings.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 8:
@@ -13802,16 +13268,8 @@ func (m *Header) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.AdminTokens = append(m.AdminTokens, &wirepb.Token{})
-			if unmarshal, ok := interface{}(m.AdminTokens[len(m.AdminTokens)-1]).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.AdminTokens[len(m.AdminTokens)-1]); err != nil {
-					return err
-				}
+			if err := m.AdminTokens[len(m.AdminTokens)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 10:
@@ -13955,16 +13413,8 @@ func (m *Header) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if m.History == nil {
 				m.History = &wirepb.History{}
 			}
-			if unmarshal, ok := interface{}(m.History).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.History); err != nil {
-					return err
-				}
+			if err := m.History.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 24:
@@ -14001,6 +13451,25 @@ func (m *Header) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FeatureLevel |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixMs", wireType)
+			}
+			m.UnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14561,6 +14030,25 @@ func (m *Entry) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixMs", wireType)
+			}
+			m.UnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14701,29 +14189,13 @@ func (m *Command) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_RegisterNode); ok {
-				if unmarshal, ok := interface{}(oneof.RegisterNode).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.RegisterNode); err != nil {
-						return err
-					}
+				if err := oneof.RegisterNode.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Node{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_RegisterNode{RegisterNode: v}
 			}
@@ -14922,29 +14394,13 @@ func (m *Command) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_AdvanceEpoch); ok {
-				if unmarshal, ok := interface{}(oneof.AdvanceEpoch).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.AdvanceEpoch); err != nil {
-						return err
-					}
+				if err := oneof.AdvanceEpoch.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Empty{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_AdvanceEpoch{AdvanceEpoch: v}
 			}
@@ -15225,29 +14681,13 @@ func (m *Command) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_DoublePlacementGroups); ok {
-				if unmarshal, ok := interface{}(oneof.DoublePlacementGroups).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.DoublePlacementGroups); err != nil {
-						return err
-					}
+				if err := oneof.DoublePlacementGroups.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Empty{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_DoublePlacementGroups{DoublePlacementGroups: v}
 			}
@@ -15487,29 +14927,13 @@ func (m *Command) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_CreateTenant); ok {
-				if unmarshal, ok := interface{}(oneof.CreateTenant).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.CreateTenant); err != nil {
-						return err
-					}
+				if err := oneof.CreateTenant.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Tenant{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_CreateTenant{CreateTenant: v}
 			}
@@ -15708,29 +15132,13 @@ func (m *Command) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_AdoptGroup); ok {
-				if unmarshal, ok := interface{}(oneof.AdoptGroup).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.AdoptGroup); err != nil {
-						return err
-					}
+				if err := oneof.AdoptGroup.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.ReplicaMembership{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_AdoptGroup{AdoptGroup: v}
 			}
@@ -15806,29 +15214,13 @@ func (m *Command) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_ConfirmHistory); ok {
-				if unmarshal, ok := interface{}(oneof.ConfirmHistory).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.ConfirmHistory); err != nil {
-						return err
-					}
+				if err := oneof.ConfirmHistory.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &wirepb.Empty{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_ConfirmHistory{ConfirmHistory: v}
 			}
@@ -16414,16 +15806,8 @@ func (m *Initialize) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if m.Map == nil {
 				m.Map = &wirepb.MapDelta{}
 			}
-			if unmarshal, ok := interface{}(m.Map).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Map); err != nil {
-					return err
-				}
+			if err := m.Map.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:
@@ -16458,16 +15842,8 @@ func (m *Initialize) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if m.AdminToken == nil {
 				m.AdminToken = &wirepb.Token{}
 			}
-			if unmarshal, ok := interface{}(m.AdminToken).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.AdminToken); err != nil {
-					return err
-				}
+			if err := m.AdminToken.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 3:
@@ -17287,16 +16663,8 @@ func (m *CheckHistory) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if m.Point == nil {
 				m.Point = &wirepb.HistoryPoint{}
 			}
-			if unmarshal, ok := interface{}(m.Point).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Point); err != nil {
-					return err
-				}
+			if err := m.Point.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 4:
@@ -19145,16 +18513,8 @@ func (m *SaveMoveState) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Routes = append(m.Routes, &wirepb.Route{})
-			if unmarshal, ok := interface{}(m.Routes[len(m.Routes)-1]).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Routes[len(m.Routes)-1]); err != nil {
-					return err
-				}
+			if err := m.Routes[len(m.Routes)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -19588,16 +18948,8 @@ func (m *AddToken) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if m.Token == nil {
 				m.Token = &wirepb.Token{}
 			}
-			if unmarshal, ok := interface{}(m.Token).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Token); err != nil {
-					return err
-				}
+			if err := m.Token.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -19937,16 +19289,8 @@ func (m *AddRequestCounts) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error 
 			if m.Counts == nil {
 				m.Counts = &wirepb.RequestCounts{}
 			}
-			if unmarshal, ok := interface{}(m.Counts).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Counts); err != nil {
-					return err
-				}
+			if err := m.Counts.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:

@@ -37,6 +37,9 @@ func (s *State) execute(entry *Entry) (*transaction, []error) {
 	next := *s
 	next.Header = s.Header.CloneVT()
 	next.Header.ClockMs = max(s.Header.ClockMs, entry.ClockMs)
+	if entry.UnixMs != 0 {
+		next.Header.UnixMs = entry.UnixMs
+	}
 	next.Header.FeatureLevel = max(s.Header.FeatureLevel, entry.FeatureLevel)
 	t := &transaction{State: &next, previous: s}
 	t.enterBranch(entry.BranchId)

@@ -13,8 +13,11 @@ import (
 // knows to be committed. Only disks that went back in time on several voters at once cause one.
 //
 // Either history may have acknowledged writes, so no replica can choose. Each one that learns of the conflict
-// halts with its log unchanged, and tells the others, until the operator declares one side lost.
+// halts with its log unchanged, and tells the others, until the operator declares one side lost or replaces its disks.
 type Conflict struct{ Witness, Leader, Index uint64 }
+
+// resumeTicks is how long a replica that has resumed ignores its peers' reports, while those compare the logs too.
+const resumeTicks = 30
 
 // GetConflict returns the conflict for which the replica has halted, or nil.
 func (n *Node) GetConflict() *Conflict { return n.conflict }
@@ -22,7 +25,9 @@ func (n *Node) GetConflict() *Conflict { return n.conflict }
 // Halt stops the replica from leading, voting, appending and confirming reads.
 func (n *Node) Halt(conflict Conflict) {
 	isDeclared := n.override.isLost(conflict.Witness) || n.override.isLost(conflict.Leader)
-	if n.isStopped || n.conflict != nil || isDeclared && !n.canOutvoteWitness(conflict) {
+	// Peers may have removed the earlier witness, so a replica's own evidence replaces that of another.
+	isHalted := n.conflict != nil && (n.conflict.Witness == n.config.ID || conflict.Witness != n.config.ID)
+	if n.isStopped || isHalted || isDeclared && !n.canOutvoteWitness(conflict) {
 		return
 	}
 	n.config.Logger.Error("halting, because the group has two histories", "index", conflict.Index,
@@ -35,6 +40,14 @@ func (n *Node) Halt(conflict Conflict) {
 	n.sendToMembers(Envelope{Conflict: n.conflict})
 }
 
+// Resume ends the halt for conflict. The caller has found that all voters have one history.
+func (n *Node) Resume(conflict Conflict) {
+	if n.conflict != nil && *n.conflict == conflict {
+		n.config.Logger.Warn("resuming, because the voters have one history again")
+		n.conflict, n.resumeEndTick = nil, n.tickCount+resumeTicks
+	}
+}
+
 // canOutvoteWitness reports whether the witness is a surviving voter, without which the other survivors are a quorum.
 func (n *Node) canOutvoteWitness(conflict Conflict) bool {
 	voters := n.getNewestMembership().Voters
@@ -42,9 +55,10 @@ func (n *Node) canOutvoteWitness(conflict Conflict) bool {
 	return slices.Contains(survivors, conflict.Witness) && len(survivors)-1 > len(voters)/2
 }
 
-// receiveConflict ignores other senders than voters, because only voters can be declared lost.
+// receiveConflict ignores other senders and witnesses than voters, because only voters can be declared lost.
 func (n *Node) receiveConflict(from uint64, conflict Conflict) {
-	if n.getNewestMembership().IsVoter(from) {
+	membership := n.getNewestMembership()
+	if membership.IsVoter(from) && membership.IsVoter(conflict.Witness) && n.tickCount >= n.resumeEndTick {
 		n.Halt(conflict)
 	}
 }

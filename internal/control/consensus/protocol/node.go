@@ -78,6 +78,8 @@ type Node struct {
 	conflict    *Conflict           // nil unless the replica has halted
 	proposals   map[uint64]proposal // by log index
 	lastHeard   map[uint64]uint64   // tick of the last Raft message from each peer
+
+	resumeEndTick uint64 // reported conflicts are ignored before it
 }
 
 // NewNode starts a replica and its rejoin.
