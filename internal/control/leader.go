@@ -159,7 +159,7 @@ func (l *leader) Reconcile(ctx context.Context) (uint64, error) {
 	return floor, nil
 }
 
-func (l *leader) MoveRange(ctx context.Context, span *wire.Span, groupID uint32, isLossAccepted bool) error {
+func (l *leader) MoveRange(ctx context.Context, span *wire.Span, groupID uint32, isLossAccepted bool, isSuperseded func() bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
@@ -178,6 +178,9 @@ func (l *leader) MoveRange(ctx context.Context, span *wire.Span, groupID uint32,
 	for attemptCount := 1; err != nil && !isLossAccepted && !errors.Is(err, rangemove.ErrInvalidMove) && pace.Sleep(ctx, moveRetryDelay); attemptCount++ {
 		if attemptCount == maxMoveAttemptCount {
 			return fmt.Errorf("%w %d times: %s", admin.ErrMoveFailed, attemptCount, err.Error())
+		}
+		if isSuperseded() {
+			return fmt.Errorf("%w, and a restart could undo a later move of its keys: %s", admin.ErrMoveFailed, err.Error())
 		}
 		err = move(ctx, span, groupID)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/bodycache"
 	"github.com/corvane/certkv/internal/gateway/storageclient"
 )
 
@@ -24,7 +25,7 @@ type CopySource struct {
 	Hash body.Hash
 }
 
-// Copy puts a value that the tenant stores, without moving its bytes. It gets new receipts, because the source's
+// Copy puts a value that the tenant stores, usually without moving its bytes. It gets new receipts, because the source's
 // witnesses may collect the body before the commit. A source key supplies the content type and metadata that attributes lack.
 func (o *Operation) Copy(key []byte, source CopySource, attributes Attributes, options WriteOptions) (*wire.WriteResult, error) {
 	// The fingerprint and the retention depend on the request alone, since the source may change between attempts.
@@ -46,6 +47,13 @@ func (o *Operation) Copy(key []byte, source CopySource, attributes Attributes, o
 	}
 	upload := w.certification.Upload
 	result, err := o.commitWrite(w)
+	if errors.Is(err, storageclient.ErrTooFewCopies) { // A new member may not have pulled the body yet.
+		if fetched, fetchErr := o.fetchSource(); fetchErr == nil {
+			defer fetched.Release()
+			w.certification = storageclient.Certification{TenantID: o.tenant.ID, Upload: fetched}
+			result, err = o.commitWrite(w)
+		}
+	}
 	switch {
 	case err == nil:
 		o.gateway.cache.RecordCurrentBody(w.Write.Key, o.getCacheKey(upload.Hash), upload.Size)
@@ -53,6 +61,33 @@ func (o *Operation) Copy(key []byte, source CopySource, attributes Attributes, o
 		return o.findStoredResult(w, apierror.Errorf(http.StatusServiceUnavailable, "body_unavailable", "the request did not take effect: %v", err))
 	}
 	return result, err
+}
+
+// fetchSource reads the body of the head that findSource has found.
+func (o *Operation) fetchSource() (*Upload, error) {
+	head := o.head.CloneVT() // A fetch may outlast the operation.
+	size := int(head.Size)
+	if err := o.ReserveMemory(size + min(size, maxWindowBytes)); err != nil {
+		return nil, err
+	}
+	data, err := o.fetchWholeBody(head)
+	if err := cmp.Or(err, o.checkDeadline()); err != nil {
+		return nil, err
+	}
+	return &Upload{Parts: [][]byte{data}, Size: size, Hash: body.Hash(head.Hash), OnUnused: new(o.reservation.Split(int64(size))).Release}, nil
+}
+
+// fetchWholeBody returns verified bytes that stay valid after Close.
+func (o *Operation) fetchWholeBody(head *wire.Head) ([]byte, error) {
+	if head.Size <= bodycache.MaxWholeSize {
+		data, err := o.fetchBody(head)
+		return bytes.Clone(data), err
+	}
+	download, err := o.openDownload(head, body.Range{End: int(head.Size)}, true)
+	if err != nil {
+		return nil, err
+	}
+	return download.readAll()
 }
 
 func (o *Operation) prepareCopy(w *pendingWrite, key []byte, source CopySource) error {

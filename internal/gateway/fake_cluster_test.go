@@ -54,6 +54,7 @@ type fakeCluster struct {
 	onChunks func(answer *chunksAnswer) error
 	// brokenNodes fail every store, and silentNodes never answer a fetch.
 	brokenNodes, silentNodes map[uint32]bool
+	refusesAbsentRenewals    bool
 	// beforeStore, unless nil, runs without the mutex, and may block.
 	beforeStore func(nodeID uint32)
 }
@@ -170,6 +171,10 @@ func (c *fakeCluster) registerStorage(server *rpc.Server, nodeID uint32) {
 		response := &wire.StoreBodiesResponse{}
 		for _, item := range request.Items {
 			c.stores = append(c.stores, item)
+			if item.IsRenewal && c.refusesAbsentRenewals && c.bodies[nodeID][body.Hash(item.Hash)] == nil {
+				response.Results = append(response.Results, &wire.StoreResult{Status: wire.StoreStatus_STORE_STATUS_ABSENT})
+				continue
+			}
 			if !item.IsRenewal {
 				c.bodies[nodeID][body.Hash(item.Hash)], call.Attachment = bytes.Clone(call.Attachment[:item.Size]), call.Attachment[item.Size:]
 			}

@@ -162,13 +162,14 @@ func TestStaleEpochRenewsReceiptsWithoutAnotherUpload(t *testing.T) {
 func TestRepeatedPutGetsItsResultOverQuota(t *testing.T) {
 	for status, expectedCode := range map[wire.WriteStatus]string{wire.WriteStatus_WRITE_STATUS_COMMITTED: "", wire.WriteStatus_WRITE_STATUS_STALE_EPOCH: "quota_exceeded"} {
 		c := startFakeCluster(t, func(c *fakeCluster) {
+			c.onUsage = func() (uint64, error) { return testQuotaBytes, nil }
 			c.onWrite = func(write *wire.Write) (wire.WriteStatus, error) {
 				assert.Empty(t, write.Receipts)
 				return status, nil
 			}
 		})
 		operation := c.beginOperation(t)
-		operation.tenant.IsOverQuota = true
+		operation.tenant.IsOverQuota, operation.tenant.QuotaBytes = true, testQuotaBytes
 		_, err := operation.Put([]byte("key"), &Upload{}, Attributes{}, WriteOptions{IdempotencyKey: []byte("repeat")})
 		if expectedCode == "" {
 			require.NoError(t, err)
@@ -226,14 +227,16 @@ func TestBulkPutJudgesExpiryByTheGroupsClock(t *testing.T) {
 }
 
 func TestListPagesStayInsideTheMemoryBudget(t *testing.T) {
-	c := startFakeCluster(t, func(*fakeCluster) {})
+	c := startFakeCluster(t, func(c *fakeCluster) {
+		c.onLookup = func(uint32, *wire.LookupRequest) (*wire.Head, error) { return &wire.Head{}, nil }
+	})
 	for tenantID := range uint64(2) {
 		holder := c.beginOperation(t)
 		holder.tenant.ID += tenantID
 		require.NoError(t, holder.ReserveMemory(holder.GetMaxReservation()))
 	}
 	operation := c.beginOperation(t)
-	operation.deadline = time.Now().Add(10 * time.Millisecond)
+	operation.deadline = time.Now().Add(failingTimeout)
 	_, err := operation.List(ListQuery{Limit: MaxListLimit}, nil)
 	require.Equal(t, "overloaded", apierror.Classify(err).Code)
 }

@@ -75,14 +75,11 @@ func (o *Operation) List(query ListQuery, visit func(wire.ListEntry)) (cursor st
 	if err := o.waitForShare(admission.SizedWork, admission.GetListCost(query.Limit)); err != nil {
 		return "", err
 	}
-	if err := o.ReserveMemory(query.Limit * maxListEntryBytes); err != nil {
-		return "", err
-	}
 	var lastKey []byte
 	remaining, byteCount := query.Limit, 0
 	for bytes.Compare(start, end) < 0 {
 		// One key beyond the page shows whether another page exists.
-		response, err := o.listSpan(start, end, remaining+1)
+		response, err := o.listSpan(start, end, remaining+1, query.Limit*maxListEntryBytes)
 		if err != nil {
 			return "", err
 		}
@@ -118,18 +115,31 @@ func (o *Operation) GrowPage(page []byte, limit int) []byte {
 	return append(o.page[:0], page...)
 }
 
-// listSpan returns a response that makes progress.
-func (o *Operation) listSpan(start, end []byte, limit int) (*wire.ListKeysResponse, error) {
+func (o *Operation) releaseEmptyPage() {
+	if o.page == nil {
+		o.reservation.Release()
+	}
+}
+
+// listSpan returns a response that makes progress. An empty page holds its pageBytes only while the group answers,
+// so that the lists of a failed group leave the memory to other requests.
+func (o *Operation) listSpan(start, end []byte, limit, pageBytes int) (*wire.ListKeysResponse, error) {
 	for attempt := 0; ; attempt++ {
 		if o.timing.assigned >= minSlowTime && o.describeRequest().IsAbandoned() {
 			return nil, admission.ErrAbandoned
 		}
+		o.releaseEmptyPage()
 		groupID := o.gateway.Maps.Get().FindIndexGroup(start)
 		request := &wire.ListKeysRequest{GroupId: groupID, Start: start, End: end, Limit: uint32(limit)}
 		var response *wire.ListKeysResponse
 		var err error
 		request.ConfirmedTerm, err = o.gateway.index.ConfirmTerm(o.task, groupID, o.deadline)
 		if o.timing.endStage(stageIndex); err == nil {
+			if o.reservation.GetSize() < int64(pageBytes) {
+				if err := o.ReserveMemory(pageBytes); err != nil {
+					return nil, err
+				}
+			}
 			lease, refusal := o.gateway.scheduler.AdmitListCall(o.describeRequest(), groupID, limit)
 			if o.timing.endStage(stageQueue); refusal != nil {
 				return nil, refusal
@@ -141,7 +151,7 @@ func (o *Operation) listSpan(start, end []byte, limit int) (*wire.ListKeysRespon
 		if err == nil && bytes.Compare(response.NextStart, start) > 0 {
 			return response, nil
 		}
-		if !o.waitToRetry(attempt) {
+		if o.releaseEmptyPage(); !o.waitToRetry(attempt) {
 			return nil, apierror.Unavailablef("index group %d did not answer: %v", groupID, cmp.Or(err, indexclient.ErrNotOwned))
 		}
 	}

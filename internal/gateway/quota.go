@@ -27,10 +27,11 @@ type quotaMeter struct {
 	wasIncomplete bool
 }
 
-// CheckQuota refuses a put of a tenant that the root group has found over its quota, unless it may repeat an earlier put.
-func CheckQuota(tenant clustermap.Account, options WriteOptions) error {
-	if tenant.IsOverQuota && len(options.IdempotencyKey) == 0 {
-		return newQuotaError(tenant)
+// CheckQuota refuses a put before its upload, if the root group has found the tenant over its quota and a measurement
+// confirms that. A put that may repeat an earlier one is exempt.
+func (o *Operation) CheckQuota(options WriteOptions) error {
+	if o.tenant.IsOverQuota && len(options.IdempotencyKey) == 0 {
+		return o.chargeQuota(0)
 	}
 	return nil
 }
@@ -48,16 +49,17 @@ func countChargedBytes(key []byte, valueSize int, attributes Attributes) int {
 // tryChargeQuota reports whether the tenant may put byteCount bytes without a measurement. It does not block.
 func (g *Gateway) tryChargeQuota(tenant clustermap.Account, byteCount int) bool {
 	if tenant.QuotaBytes == 0 || tenant.IsOverQuota {
-		return !tenant.IsOverQuota
+		return tenant.QuotaBytes == 0
 	}
 	return g.limits.getTenant(tenant.ID).quota.unmeasuredBytes.Add(uint64(byteCount)) <= tenant.QuotaBytes/measurementsPerQuota
 }
 
 // chargeQuota admits a put of byteCount bytes, or refuses it with 403 or 503. Concurrent puts share a measurement.
+// Account.IsOverQuota only calls for one, because it stays set while the root group cannot measure.
 func (o *Operation) chargeQuota(byteCount int) error {
 	g, tenant := o.gateway, o.tenant
-	if tenant.IsOverQuota || g.tryChargeQuota(tenant, byteCount) {
-		return CheckQuota(tenant, WriteOptions{})
+	if g.tryChargeQuota(tenant, byteCount) {
+		return nil
 	}
 	o.task.Detach()
 	defer o.timing.endStage(stageQueue)
@@ -66,6 +68,7 @@ func (o *Operation) chargeQuota(byteCount int) error {
 	case result := <-meter.measurements.DoChan("", func() (any, error) { return nil, g.renewAllowance(tenant, meter) }):
 		if result.Err == nil {
 			meter.unmeasuredBytes.Add(uint64(byteCount))
+			o.tenant.IsOverQuota = false
 		}
 		return result.Err
 	case <-time.After(time.Until(o.deadline)):
@@ -79,7 +82,7 @@ func (g *Gateway) renewAllowance(tenant clustermap.Account, meter *quotaMeter) e
 		return newQuotaError(tenant)
 	}
 	// One incomplete measurement is tolerated, so that a short outage of one group stops no put to the others.
-	if !usage.IsComplete && meter.wasIncomplete {
+	if !usage.IsComplete && (meter.wasIncomplete || tenant.IsOverQuota) {
 		return newUnreportedUsageError(tenant)
 	}
 	meter.wasIncomplete = !usage.IsComplete

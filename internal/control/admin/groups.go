@@ -45,7 +45,7 @@ func moveRange(c *call) (int, any, error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	err = c.leader.MoveRange(c.Context(), span, request.GroupID, request.AcceptLoss)
+	err = c.leader.MoveRange(c.Context(), span, request.GroupID, request.AcceptLoss, c.isMoveSuperseded)
 	if errors.Is(err, ErrMoveFailed) {
 		return 0, nil, &httpError{http.StatusGatewayTimeout, "outcome_unknown", err.Error()}
 	}

@@ -44,10 +44,15 @@ func (c *call) getTenantOrPurged(tenantID uint64) *wire.Tenant {
 	return cmp.Or(c.state.Tenants.FindByID(tenantID), &wire.Tenant{Id: tenantID, Name: c.PathValue("name"), State: wire.TenantState_TENANT_STATE_PURGED})
 }
 
+func (c *call) isMoveSuperseded() bool {
+	result := c.findResult()
+	return result != nil && c.state.Results.IsSuperseded(result)
+}
+
 // recordMove returns the span of the request's first attempt. It refuses a restart that could undo a later move.
 func (c *call) recordMove(request api.MoveRangeRequest) (*wire.Span, error) {
 	result, canRecord := c.findResult(), c.state.Map.HasFeatureLevel(release.FeatureLevel2) && !request.AcceptLoss
-	if result != nil && !c.state.Results.IsSuperseded(result) {
+	if result != nil && !c.isMoveSuperseded() {
 		return result.Move.Span, nil
 	}
 	if result != nil || canRecord && c.isRestart {

@@ -39,7 +39,7 @@ func newLocalCluster(t *testing.T) *localCluster {
 
 func (c *localCluster) GetClockMs() int64 { return c.state.Header.ClockMs }
 
-func (c *localCluster) MoveRange(_ context.Context, span *wire.Span, _ uint32, _ bool) error {
+func (c *localCluster) MoveRange(_ context.Context, span *wire.Span, _ uint32, _ bool, _ func() bool) error {
 	c.movedSpans = append(c.movedSpans, span)
 	return nil
 }

@@ -44,7 +44,8 @@ type Leader interface {
 	// Reconcile fences a new epoch, and returns it when every placement group has been reconciled.
 	Reconcile(ctx context.Context) (floor uint64, err error)
 	// MoveRange returns when groupID owns span or, with isLossAccepted, the keys of span that no group owned.
-	MoveRange(ctx context.Context, span *wire.Span, groupID uint32, isLossAccepted bool) error
+	// It repeats a failed move unless isSuperseded.
+	MoveRange(ctx context.Context, span *wire.Span, groupID uint32, isLossAccepted bool, isSuperseded func() bool) error
 }
 
 // Server routes admin requests. It is safe for concurrent use.

@@ -167,7 +167,10 @@ func updateTenant(c *call) (int, any, error) {
 }
 
 func (c *call) setTenantState(tenantID uint64, state wire.TenantState) (int, any, error) {
-	return c.changeTenant(tenantID, &root.Command{Kind: &root.Command_SetTenantState{SetTenantState: &root.SetTenantState{TenantId: tenantID, State: state}}})
+	return c.changeTenant(tenantID, &root.Command{
+		RequiresUniqueTitle: c.canCheckTitles() && state == wire.TenantState_TENANT_STATE_ACTIVE,
+		Kind:                &root.Command_SetTenantState{SetTenantState: &root.SetTenantState{TenantId: tenantID, State: state}},
+	})
 }
 
 func deleteTenant(c *call) (int, any, error) {

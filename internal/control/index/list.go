@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -46,6 +47,7 @@ type list struct {
 	group    *group
 	request  *wire.ListKeysRequest
 	page     *state.ListPage
+	snapshot *state.Snapshot // of a search by hash
 	deadline time.Time
 	reply    func(*wire.ListKeysResponse, error)
 }
@@ -84,16 +86,26 @@ func (l *list) scan() error {
 	if len(l.request.Hash) == 0 {
 		return l.group.machine.ScanEntries(l.page)
 	}
+	return l.continueHashSearch()
+}
+
+// continueHashSearch uses one snapshot for all steps. It would otherwise miss a value that moves to an earlier key.
+func (l *list) continueHashSearch() (err error) {
+	if l.snapshot == nil {
+		if l.snapshot, err = l.group.machine.RetainSnapshot(); err != nil {
+			return err
+		}
+		reply := l.reply
+		l.reply = func(response *wire.ListKeysResponse, err error) { reply(response, cmp.Or(err, l.snapshot.Close())) }
+	}
+	var isExhaustive bool
 	response := &l.page.Response
 	step := &wire.ListKeysRequest{Hash: l.request.Hash, Start: response.NextStart, End: l.request.End}
-	return l.group.machine.ReadSnapshot(func(s *state.Snapshot) (err error) {
-		var isExhaustive bool
-		if response.MatchingHead, response.NextStart, isExhaustive, err = s.FindLiveHead(step, l.page.Clock); isExhaustive {
-			for _, span := range s.GetOwnedSpans().Clip(&wire.Span{Start: step.Start, End: response.NextStart}) {
-				response.SearchedSpans = keyspan.Set(response.SearchedSpans).Add(span)
-			}
+	if response.MatchingHead, response.NextStart, isExhaustive, err = l.snapshot.FindLiveHead(step, l.page.Clock); isExhaustive {
+		for _, span := range l.snapshot.GetOwnedSpans().Clip(&wire.Span{Start: step.Start, End: response.NextStart}) {
+			response.SearchedSpans = keyspan.Set(response.SearchedSpans).Add(span)
 		}
-		l.page.IsComplete = response.MatchingHead != nil || bytes.Equal(response.NextStart, step.End)
-		return err
-	})
+	}
+	l.page.IsComplete = response.MatchingHead != nil || bytes.Equal(response.NextStart, step.End)
+	return err
 }

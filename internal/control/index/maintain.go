@@ -40,6 +40,7 @@ type maintainer struct {
 	ledTerm    uint64 // 0 while this replica is no leader
 	// HasUndecidedKey reports whether the last sweep found an expiry between the clock's two times.
 	hasUndecidedKey atomic.Bool
+	priority        priorityTenants
 }
 
 func newMaintainer(g *group) *maintainer {
@@ -101,7 +102,7 @@ func (m *maintainer) sweep(clock state.ClockReading) error {
 	err := m.group.machine.ReadSnapshot(func(s *state.Snapshot) error {
 		isUndecided, err := s.HasUndecidedKey(clock)
 		m.hasUndecidedKey.Store(isUndecided)
-		return errors.Join(err, batch.AddExpiredKeys(s, clock), batch.AddPurgedKeys(s, &m.group.machine.Tenants))
+		return errors.Join(err, batch.AddExpiredKeys(s, clock), batch.AddPriorityKeys(s, m.priority.takeTenants), batch.AddPurgedKeys(s, &m.group.machine.Tenants))
 	})
 	if err != nil {
 		return err

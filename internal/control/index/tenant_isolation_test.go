@@ -72,8 +72,35 @@ func TestSearchByHashPassesKeysThatAwaitTheSweeper(t *testing.T) {
 	request := &wire.ListKeysRequest{GroupId: firstGroup, Start: makeKey(""), End: getTenantEnd(), Limit: 1, Hash: hash[:]}
 	require.Equal(t, h.getHead(firstGroup, "live"), decodeHead(t, call(h, h.service.ListKeys, request).MatchingHead))
 
-	h.commitAll([]*wire.Write{h.newDelete("live")})
+	g := h.service.getGroup(firstGroup)
+	search := &list{group: g, request: request, page: state.NewListPage(request, state.ClockReading{})}
+	duringRename := startCall(h, func(_ *wire.ListKeysRequest, reply func(*wire.ListKeysResponse, error)) { search.reply = reply }, request)
+	require.NoError(t, search.scan())
+	h.commitAll([]*wire.Write{h.newPut("earlier", "value"), h.newDelete("live")})
+	search.scanRest(nil)
+	require.NotEmpty(t, duringRename.waitForResponse().MatchingHead)
+
+	h.commitAll([]*wire.Write{h.newDelete("earlier")})
 	response := call(h, h.service.ListKeys, request)
 	require.Empty(t, response.MatchingHead)
 	require.True(t, keyspan.Set(response.SearchedSpans).Covers(keyspan.ForTenant(testTenant)))
+}
+
+func TestRequestForUsageOvertakesTheBacklogOfManyTenants(t *testing.T) {
+	h := newHarness(t)
+	writes := []*wire.Write{h.newOtherTenantsPut(2 * time.Hour)}
+	for index, name := range makeKeyNames(8 * state.MaxSweepKeyCount) {
+		write := h.newExpiringPut(name, time.Hour)
+		write.Key, writes = wire.AppendIndexKey(nil, uint64(1+index%100), []byte(name)), append(writes, write)
+	}
+	h.commitAll(writes)
+	h.acceptJump(firstGroup, day)
+	call(h, h.service.GetUsage, &wire.GetUsageRequest{GroupId: firstGroup, TenantIds: []uint64{otherTenant}})
+	for h.getKeyCount(firstGroup) > 4*state.MaxSweepKeyCount {
+		h.advanceClock(sweepInterval)
+	}
+	require.Zero(t, h.replicas[firstGroup].machine.Tenants.GetUsage(otherTenant))
+	h.advanceClock(time.Second)
+	require.Zero(t, h.getKeyCount(firstGroup))
+	checkDerivedState(t, h.replicas[firstGroup])
 }

@@ -18,6 +18,9 @@ func (s *Service) GetUsage(request *wire.GetUsageRequest, reply func(*wire.GetUs
 		reply(nil, err)
 		return
 	}
+	if len(request.TenantIds) == 1 { // The root group's periodic request names all tenants with a quota.
+		g.maintainer.priority.addTenant(request.TenantIds[0])
+	}
 	measure := func(canScan bool) func(*state.Snapshot) (*wire.GetUsageResponse, error) {
 		return func(read *state.Snapshot) (*wire.GetUsageResponse, error) {
 			response, err := g.machine.MeasureUsage(read, request.TenantIds, canScan)

@@ -416,7 +416,7 @@ type Command struct {
 	RequestId uint64 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// From feature level 2 on. If not 0, the command leaves a RequestResult, and is refused after this clock_ms.
 	DeadlineMs int64 `protobuf:"varint,45,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
-	// From feature level 2 on, for create_tenant and update_tenant.
+	// From feature level 2 on, for a command that creates, updates or restores a tenant.
 	RequiresUniqueTitle bool `protobuf:"varint,46,opt,name=requires_unique_title,json=requiresUniqueTitle,proto3" json:"requires_unique_title,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//

@@ -129,10 +129,11 @@ func (t *transaction) updateTenant(command *UpdateTenant) error {
 	if err != nil {
 		return err
 	}
+	isQuotaRaised := command.GetQuotaBytes() > tenant.QuotaBytes && t.HasFeatureLevel(release.FeatureLevel2)
 	assignIfSet(&tenant.RequestsPerSecond, command.RequestsPerSecond)
 	assignIfSet(&tenant.Title, command.Title)
 	assignIfSet(&tenant.QuotaBytes, command.QuotaBytes)
-	if command.ValueBytes != nil || tenant.QuotaBytes == 0 {
+	if command.ValueBytes != nil || tenant.QuotaBytes == 0 || isQuotaRaised {
 		tenant.IsOverQuota = IsOverQuota(tenant, command.GetValueBytes())
 	}
 	t.publishTenants(tenant)

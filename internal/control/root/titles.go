@@ -34,15 +34,22 @@ func (t *Tenants) hasTitle(title string) bool {
 	return t.titles.counts[title] > 0 || named != nil && named.Title == ""
 }
 
-// checkTitle refuses a command that sets the title of another tenant.
+// checkTitle refuses a command after which a second active tenant would have some title.
 func (t *transaction) checkTitle(command *Command) error {
-	title := cmp.Or(command.GetCreateTenant().GetTitle(), command.GetUpdateTenant().GetTitle())
-	if !command.RequiresUniqueTitle || title == "" {
+	if !command.RequiresUniqueTitle {
 		return nil
 	}
-	own := t.Tenants.FindByID(command.GetUpdateTenant().GetTenantId())
-	if title != cmp.Or(own.GetTitle(), own.GetName()) && t.Tenants.hasTitle(title) {
-		return Refuse(ReasonConflict, "a tenant with title %.100q already exists", title)
+	update := command.GetUpdateTenant()
+	tenant := cmp.Or(command.GetCreateTenant(), t.Tenants.FindByID(cmp.Or(update.GetTenantId(), command.GetSetTenantState().GetTenantId())))
+	title := cmp.Or(tenant.GetTitle(), tenant.GetName())
+	isNew := t.Tenants.FindByName(tenant.GetName()) == nil // Otherwise it is active, or is refused for its name.
+	if update != nil {
+		previous := title
+		title = cmp.Or(update.GetTitle(), tenant.GetName())
+		isNew = update.Title != nil && title != previous
+	}
+	if isNew && t.Tenants.hasTitle(title) {
+		return Refuse(ReasonConflict, "a tenant with title %.100q already exists; change its title first", title)
 	}
 	return nil
 }

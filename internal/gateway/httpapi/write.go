@@ -27,6 +27,9 @@ func servePut(ctx *httpserver.Exchange, operation *gateway.Operation, grant clus
 	if err != nil {
 		return err
 	}
+	if err := operation.CheckQuota(options); err != nil {
+		return err
+	}
 	upload, err := operation.ReadValue(ctx.GetBody())
 	if err != nil {
 		return err
@@ -44,7 +47,7 @@ func servePut(ctx *httpserver.Exchange, operation *gateway.Operation, grant clus
 func parsePut(headers *fasthttp.RequestHeader, grant clustermap.Grant, key []byte, query url.Values) (gateway.Attributes, gateway.WriteOptions, error) {
 	attributes, attributesErr := parseAttributes(headers, query)
 	options, optionsErr := parseWriteOptions(headers)
-	return attributes, options, cmp.Or(tenants.CheckWritable(grant), gateway.ValidateKey(key), attributesErr, optionsErr, gateway.CheckQuota(grant.Tenant, options))
+	return attributes, options, cmp.Or(tenants.CheckWritable(grant), gateway.ValidateKey(key), attributesErr, optionsErr)
 }
 
 func checkUpload(headers *fasthttp.RequestHeader, upload *gateway.Upload) error {

@@ -49,7 +49,7 @@ func decodeDelete(decoder *jsontext.Decoder) (gateway.BulkWrite, error) {
 }
 
 func (r *request) putMany() error {
-	if err := cmp.Or(tenants.CheckWritable(r.grant), gateway.CheckQuota(r.tenant, gateway.WriteOptions{})); err != nil {
+	if err := cmp.Or(tenants.CheckWritable(r.grant), r.operation.CheckQuota(gateway.WriteOptions{})); err != nil {
 		return err
 	}
 	return r.writeMany(decodePut)

@@ -77,7 +77,7 @@ func (r *request) putValue() error {
 	attributes, expiryErr := r.parseExpiry()
 	options, optionsErr := httpio.ParseWriteOptions(&r.Request.Header)
 	// Whatever can be refused without the value is refused before it takes memory.
-	err := cmp.Or(tenants.CheckWritable(r.grant), keyErr, expiryErr, optionsErr, gateway.CheckQuota(r.tenant, options))
+	err := cmp.Or(tenants.CheckWritable(r.grant), keyErr, expiryErr, optionsErr, r.operation.CheckQuota(options))
 	if err != nil {
 		return err
 	}

@@ -46,8 +46,22 @@ func (m *Machine) readSnapshotWith(shouldSkipMemtables func() bool, read func(*S
 	if err != nil {
 		return err
 	}
-	defer opened.store.Release()
-	return errors.Join(read(&opened), opened.Iterator.Close())
+	return errors.Join(read(&opened), opened.Close())
+}
+
+// RetainSnapshot is ReadSnapshot for a read in several steps. The caller closes the result.
+func (m *Machine) RetainSnapshot() (*Snapshot, error) {
+	opened, err := m.openSnapshot(func() bool { return false })
+	if err != nil {
+		return nil, err
+	}
+	return &opened, nil
+}
+
+// Close releases the iterator and the store.
+func (s *Snapshot) Close() error {
+	defer s.store.Release()
+	return s.Iterator.Close()
 }
 
 func (m *Machine) openSnapshot(shouldSkipMemtables func() bool) (Snapshot, error) {

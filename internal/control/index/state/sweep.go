@@ -24,7 +24,7 @@ type SweepCursors struct {
 	// expiry and elapsedExpiry come from the state at AppliedIndex.
 	expiry, elapsedExpiry []byte
 	appliedIndex          uint64
-	pass                  sweepPass
+	pass, priorityPass    sweepPass
 	purge                 []byte
 	// purgeSpan is the tenant's or the move's span to which purge belongs.
 	purgeSpan       *wire.Span

@@ -2,9 +2,10 @@ package state
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
-	"github.com/corvane/certkv/internal/cluster/keyspan"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/store"
 )
 
@@ -22,6 +23,35 @@ type sweepPass struct {
 	keyCounts map[uint64]int
 	// position is nil until a key is skipped. SweepCursors.expiry then stays at that key for the next pass.
 	position []byte
+	// tenantIDs, unless nil, is the sorted list of the only tenants whose keys the pass takes.
+	tenantIDs []uint64
+}
+
+// findNextTenant returns the first id from tenantID on that the pass includes, or one beyond all tenants.
+func (p *sweepPass) findNextTenant(tenantID uint64) uint64 {
+	if p.tenantIDs == nil {
+		return tenantID
+	}
+	if index, _ := slices.BinarySearch(p.tenantIDs, tenantID); index < len(p.tenantIDs) {
+		return p.tenantIDs[index]
+	}
+	return math.MaxUint64
+}
+
+// AddPriorityKeys follows AddExpiredKeys. In a backlog, it runs a second pass for the sorted result of takeTenantIDs.
+func (b *SweepBatch) AddPriorityKeys(s *Snapshot, takeTenantIDs func() []uint64) error {
+	pass := &b.Cursors.priorityPass
+	if pass.tenantIDs == nil {
+		*pass = sweepPass{tenantIDs: takeTenantIDs(), position: []byte{store.ExpiryPrefix}}
+	}
+	if !b.HasMoreExpired || pass.tenantIDs == nil {
+		*pass = sweepPass{}
+		return nil
+	}
+	priority := SweepBatch{Cursors: SweepCursors{expiry: b.Cursors.expiry, pass: *pass}}
+	_, err := priority.continuePass(s, s.TimeMs)
+	b.Keys, *pass = append(b.Keys, priority.Keys...), priority.Cursors.pass
+	return err
 }
 
 // continuePass takes keys that have expired by dueMs of group time. It reports whether the pass has skipped any.
@@ -41,7 +71,7 @@ func (b *SweepBatch) continuePass(s *Snapshot, dueMs int64) (hasSkipped bool, er
 	for skipCount := 0; isValid && len(b.Keys) < MaxSweepKeyCount && skipCount < maxSweepSkipCount; {
 		key := s.Iterator.Key()
 		tenantID := store.GetTenantID(key[store.ExpiryKeyOffset:])
-		if pass.keyCounts[tenantID] < MaxPassKeyCount {
+		if pass.findNextTenant(tenantID) == tenantID && pass.keyCounts[tenantID] < MaxPassKeyCount {
 			pass.keyCounts[tenantID]++
 			b.Keys = append(b.Keys, b.copies.Clone(key[store.ExpiryKeyOffset:]))
 			isValid = s.Iterator.Next()
@@ -49,7 +79,7 @@ func (b *SweepBatch) continuePass(s *Snapshot, dueMs int64) (hasSkipped bool, er
 		}
 		advanceCursor(key)
 		hasSkipped, skipCount = true, skipCount+1
-		isValid = s.Iterator.SeekGE(slices.Concat(key[:store.ExpiryKeyOffset], keyspan.ForTenant(tenantID).End))
+		isValid = s.Iterator.SeekGE(wire.AppendIndexKey(bytes.Clone(key[:store.ExpiryKeyOffset]), pass.findNextTenant(tenantID+1), nil))
 	}
 	b.HasMoreExpired = isValid || hasSkipped
 	if !isValid {
