@@ -22,9 +22,11 @@ const checkpointInterval = time.Second
 type checkpoint struct {
 	FormatVersion int   `json:"format_version"`
 	FinishedCount int64 `json:"finished_count"`
-	// LastVersion is that of the last finished put, and HasGenerationChanged means that an earlier one had another generation.
-	LastVersion          uint64 `json:"last_version,string"`
-	HasGenerationChanged bool   `json:"has_generation_changed"`
+	// LastKey and LastVersion are those of the last finished put.
+	LastKey     string `json:"last_key"`
+	LastVersion uint64 `json:"last_version,string"`
+	// MayHaveLostPuts means that a restore or a loss of entries since the first put cannot be ruled out.
+	MayHaveLostPuts bool `json:"may_have_lost_puts"`
 
 	path      string
 	savedAt   time.Time
@@ -44,18 +46,17 @@ func openCheckpoint(options ImportOptions, digest []byte) *checkpoint {
 	opened := &checkpoint{path: filepath.Join(directory, "import-"+options.computeFingerprint(digest)+".json"), savedAt: time.Now(), messages: options.Messages}
 	encoded, err := os.ReadFile(opened.path)
 	if options.IsRestart || err != nil || json.Unmarshal(encoded, opened) != nil || opened.FormatVersion != formatVersion {
-		opened.FormatVersion, opened.FinishedCount, opened.LastVersion, opened.HasGenerationChanged = formatVersion, 0, 0, false
+		return &checkpoint{FormatVersion: formatVersion, path: opened.path, savedAt: opened.savedAt, messages: opened.messages}
 	}
 	return opened
 }
 
-// advance takes version 0 for a record that was skipped.
-func (c *checkpoint) advance(version uint64) {
-	if version != 0 {
+func (c *checkpoint) advance(result recordResult) {
+	if version := result.version; version != 0 {
 		if c.LastVersion != 0 && c.LastVersion>>wire.GenerationNumberShift != version>>wire.GenerationNumberShift {
-			c.HasGenerationChanged = true
+			c.MayHaveLostPuts = true
 		}
-		c.LastVersion = version
+		c.LastKey, c.LastVersion = result.pair.key, version
 	}
 	c.FinishedCount++
 	if time.Since(c.savedAt) >= checkpointInterval {

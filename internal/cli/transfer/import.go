@@ -44,9 +44,11 @@ func Import(ctx context.Context, tenant *client.Client, options ImportOptions) (
 	resumedCount := run.checkpoint.FinishedCount
 	if resumedCount > 0 {
 		fmt.Fprintf(options.Messages, "continuing an interrupted import after %d of %d keys; --restart starts from the beginning\n", resumedCount, run.keyCount)
+		err = run.verifyLastPut(ctx)
 	}
-	// The puts come first, because their versions show whether the cluster has been restored.
-	err = run.processRecords(ctx, "importing", resumedCount, run.keyCount, run.putPair)
+	if err == nil {
+		err = run.processRecords(ctx, "importing", resumedCount, run.keyCount, run.putPair)
+	}
 	if err == nil && resumedCount > 0 {
 		err = run.processRecords(ctx, "verifying", 0, resumedCount, run.verifyPair)
 	}
@@ -56,6 +58,10 @@ func Import(ctx context.Context, tenant *client.Client, options ImportOptions) (
 		}
 		run.checkpoint.save()
 		return nil, fmt.Errorf("%w; %d of %d keys are imported, and the same command continues from there", err, run.checkpoint.FinishedCount, run.keyCount)
+	}
+	if err := run.checkChangedKeys(); err != nil {
+		run.checkpoint.save() // Without it, a retry of the command would overwrite the changed keys.
+		return nil, err
 	}
 	return &run.summary, run.checkpoint.remove()
 }
@@ -136,7 +142,7 @@ func (r *importRun) processRecords(ctx context.Context, description string, star
 		}
 		r.countResult(result)
 		if finishedCount++; finishedCount > r.checkpoint.FinishedCount {
-			r.checkpoint.advance(result.version)
+			r.checkpoint.advance(result)
 		}
 		_ = bar.Add(1)
 	}

@@ -26,8 +26,8 @@ func TestImportPutsOnlyTheLastRecordOfAKey(t *testing.T) {
 }
 
 func TestContinuedImportPutsNoFinishedRecord(t *testing.T) {
-	const text = `[{"key": "twice", "value": "v", "expiration": 2000}, {"key": "twice", "value": "v"},
-		{"key": "overwritten", "value": "v"}, {"key": "deleted", "value": "v"}, {"key": "last", "value": "v"}]`
+	const text = `[{"key": "twice", "value": "v", "expiration": 2000}, {"key": "overwritten", "value": "v"},
+		{"key": "deleted", "value": "v"}, {"key": "twice", "value": "v"}, {"key": "last", "value": "v"}]`
 	gateway, tenant := startGateway(t)
 	checkpointDirectory := t.TempDir()
 	gateway.refuseKey("last")

@@ -82,6 +82,11 @@ func (g *fakeGateway) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 		g.values[key] = string(value)
 		fmt.Fprintf(writer, `{"version": "%d"}`, g.generation<<wire.GenerationNumberShift+1)
 	default:
+		if _, isStored := g.values[key]; !isStored {
+			writer.Header().Set("X-Certkv-Error", "key_not_found")
+			http.Error(writer, `{"error": {"code": "key_not_found"}}`, http.StatusNotFound)
+			return
+		}
 		writer.Header().Set("ETag", `"1"`)
 		writer.Header().Set("Content-Type", "application/octet-stream")
 		writer.Header().Set("X-Content-Hash", body.Sum([]byte(g.values[key])).String())
@@ -302,12 +307,14 @@ func TestImportContinuesOnlySameContent(t *testing.T) {
 	for _, step := range []struct {
 		recordCount          int
 		expectedResumedCount int64
-	}{{70, 0}, {100, 58}, {100, 0}} {
+	}{{70, 0}, {100, 60}, {100, 0}} {
 		gateway.mutex.Lock()
-		// As in a restored cluster. Puts beyond the checkpoint may have been in flight.
-		maps.DeleteFunc(gateway.values, func(key, _ string) bool { return key == "k010" || key >= "k060" })
-		gateway.values["k020"] = "older"
-		gateway.generation++
+		// Puts beyond the checkpoint may have been in flight.
+		maps.DeleteFunc(gateway.values, func(key, _ string) bool { return key >= "k060" })
+		if step.expectedResumedCount == 0 {
+			delete(gateway.values, "k010")
+			gateway.values["k020"] = "older"
+		}
 		gateway.mutex.Unlock()
 		gateway.putCount.Store(0)
 		summary, err := importText(t, tenant, checkpointDirectory, buildNumberedRecords(step.recordCount))

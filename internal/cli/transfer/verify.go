@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -13,8 +14,34 @@ import (
 	"github.com/corvane/certkv/internal/cluster/body"
 )
 
-// verifyPair checks a record that an interrupted run has finished. A difference is a later write of a client and is kept,
-// unless the cluster has been restored or has lost entries.
+// verifyLastPut detects a restored tenant, in which no key has its earlier version. The generation may be the same.
+func (r *importRun) verifyLastPut(ctx context.Context) error {
+	if r.checkpoint.LastKey == "" {
+		r.checkpoint.MayHaveLostPuts = true
+		return nil
+	}
+	stored, err := r.tenant.Head(ctx, r.checkpoint.LastKey)
+	if err != nil && !errors.Is(err, client.ErrNotFound) {
+		return fmt.Errorf("verify %.100q: %w", r.checkpoint.LastKey, err)
+	}
+	if err != nil || stored.Version != r.checkpoint.LastVersion {
+		r.checkpoint.MayHaveLostPuts = true
+	}
+	return nil
+}
+
+// checkChangedKeys fails unless the finished keys that differ are known to be later writes or expiries.
+func (r *importRun) checkChangedKeys() error {
+	isGenerationKnown := r.summary.KeyCount > 0 // Only a put shows the current generation.
+	if r.summary.ChangedCount == 0 || isGenerationKnown && !r.checkpoint.MayHaveLostPuts {
+		return nil
+	}
+	return fmt.Errorf("%d keys that an earlier run imported are now absent or different, and were not put again: "+
+		"the cause may be a restore or a loss of entries, or else later writes or expiry. All other records are imported. "+
+		"To put every record again, also over later writes, add --restart; to keep these keys as they are, do nothing", r.summary.ChangedCount)
+}
+
+// verifyPair checks a record that an interrupted run has finished. It never puts it, because that could undo a later write.
 func (r *importRun) verifyPair(ctx context.Context, next *pair, value []byte) (recordResult, error) {
 	stored, err := r.tenant.Head(ctx, next.key)
 	switch {
@@ -22,8 +49,6 @@ func (r *importRun) verifyPair(ctx context.Context, next *pair, value []byte) (r
 		return recordResult{}, err
 	case err == nil && next.matchesEntry(stored, value):
 		return recordResult{outcome: outcomeResumed}, nil
-	case r.checkpoint.HasGenerationChanged:
-		return r.putPair(ctx, next, value)
 	}
 	return recordResult{outcome: outcomeChanged}, nil
 }
