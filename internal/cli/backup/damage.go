@@ -9,8 +9,11 @@ import (
 	"time"
 )
 
-// maxFailedReadDuration is the time in failed reads after which the rest of a pack counts as unreadable.
-const maxFailedReadDuration = 20 * time.Second
+// A failed read is no longer split once the consecutive failed reads of its pack exceed both limits.
+const (
+	maxFailedReadCount    = 64
+	maxFailedReadDuration = 20 * time.Second
+)
 
 var errUnreadable = errors.New("unreadable")
 
@@ -29,14 +32,19 @@ func (r *Repository) classifyRead(ctx context.Context, name string, read func() 
 	return fmt.Errorf("object %s is %w: %w", name, errUnreadable, err)
 }
 
+func (p *pack) exceedsFailureLimits() bool {
+	return p.failedReadCount.Load() > maxFailedReadCount && time.Duration(p.failedReadNanoseconds.Load()) > maxFailedReadDuration
+}
+
 func (r *Repository) readPackRange(ctx context.Context, source *pack, offset int64, destination []byte) error {
-	if time.Duration(source.failedReadNanoseconds.Load()) > maxFailedReadDuration {
-		return fmt.Errorf("object %s is %w", source.Name, errUnreadable)
-	}
 	startedAt := time.Now()
 	err := r.classifyRead(ctx, source.Name, func() error { return r.store.ReadRange(ctx, source.Name, offset, destination) })
 	if errors.Is(err, errUnreadable) {
+		source.failedReadCount.Add(1)
 		source.failedReadNanoseconds.Add(int64(time.Since(startedAt)))
+	} else if err == nil {
+		source.failedReadCount.Store(0)
+		source.failedReadNanoseconds.Store(0)
 	}
 	return err
 }

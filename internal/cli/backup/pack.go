@@ -32,8 +32,9 @@ type pack struct {
 	// isRetired means that the pack is damaged or about to be deleted, so no new backup may depend on it.
 	isRetired bool
 	// tableErr is set if the pack's table is unreadable.
-	tableErr              error
-	failedReadNanoseconds atomic.Int64
+	tableErr error
+	// failedReadCount and failedReadNanoseconds cover the reads since the last successful one.
+	failedReadCount, failedReadNanoseconds atomic.Int64
 }
 
 // listPacks also returns the names of the retirements, which are lists of packs. It reads those first, because a

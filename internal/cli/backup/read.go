@@ -66,7 +66,7 @@ func (x *bodyIndex) readBodies(ctx context.Context, locations []location) (map[b
 		for ; count < len(locations) && locations[count].packIndex == first.packIndex && locations[count].offset <= end+maxGapBytes; count++ {
 			end = locations[count].offset + locations[count].size
 		}
-		if err := x.readNeighbors(ctx, locations[:count], end, values); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := x.readIntactNeighbors(ctx, locations[:count], values); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
 		locations = locations[count:]
@@ -74,13 +74,11 @@ func (x *bodyIndex) readBodies(ctx context.Context, locations []location) (map[b
 	return values, nil
 }
 
-func (x *bodyIndex) readNeighbors(ctx context.Context, neighbors []location, end int64, values map[body.Hash][]byte) error {
-	start := neighbors[0].offset
-	content := make([]byte, end-start)
+func (x *bodyIndex) readNeighbors(ctx context.Context, neighbors []location, values map[body.Hash][]byte) error {
+	start, last := neighbors[0].offset, neighbors[len(neighbors)-1]
+	content := make([]byte, last.offset+last.size-start)
 	if len(content) > 0 {
-		if err := x.repository.readPackRange(ctx, x.packs[neighbors[0].packIndex], start, content); errors.Is(err, errUnreadable) {
-			return x.readHalves(ctx, neighbors, values)
-		} else if err != nil {
+		if err := x.repository.readPackRange(ctx, x.packs[neighbors[0].packIndex], start, content); err != nil {
 			return err
 		}
 	}
@@ -97,15 +95,17 @@ func (x *bodyIndex) readNeighbors(ctx context.Context, neighbors []location, end
 	return nil
 }
 
-// readHalves narrows a failed read, because a bad sector leaves the other bodies of its pack readable.
-func (x *bodyIndex) readHalves(ctx context.Context, neighbors []location, values map[body.Hash][]byte) error {
-	if len(neighbors) == 1 {
-		return nil
-	}
-	for half := range slices.Chunk(neighbors, (len(neighbors)+1)/2) {
-		last := half[len(half)-1]
-		if err := x.readNeighbors(ctx, half, last.offset+last.size, values); err != nil {
+// readIntactNeighbors splits failed reads in halves, because a bad sector leaves the other bodies of its pack readable.
+// The order is breadth-first, so that the large intact ranges are read before the pack can exceed its failure limits.
+func (x *bodyIndex) readIntactNeighbors(ctx context.Context, neighbors []location, values map[body.Hash][]byte) error {
+	for queue := [][]location{neighbors}; len(queue) > 0; queue = queue[1:] {
+		next := queue[0]
+		err := x.readNeighbors(ctx, next, values)
+		if err != nil && !errors.Is(err, errUnreadable) {
 			return err
+		}
+		if err != nil && len(next) > 1 && !x.packs[next[0].packIndex].exceedsFailureLimits() {
+			queue = append(queue, next[:len(next)/2], next[len(next)/2:])
 		}
 	}
 	return nil
