@@ -2,7 +2,9 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"net/http"
+	"syscall"
 
 	"github.com/corvane/certkv/internal/platform/pace"
 )
@@ -14,7 +16,9 @@ func (t *Transport) probeGateway(ctx context.Context, baseURL string, onProgress
 	for err == nil && pace.Sleep(ctx, t.config.StallTimeout/5) {
 		if response, err := t.connections.RoundTrip(request); err == nil {
 			_ = response.Body.Close() // It is empty.
+			onProgress()
+		} else if errors.Is(err, syscall.ECONNREFUSED) {
+			onProgress()
 		}
-		onProgress()
 	}
 }
