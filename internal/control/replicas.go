@@ -29,7 +29,7 @@ type replicaSet struct {
 func newReplicaSet(n *controlNode) *replicaSet {
 	s := &replicaSet{node: n, statusChanged: node.NewSignal()}
 	s.Supervisor = supervisor.New(supervisor.Config{
-		NodeID: n.Identity.NodeID, Host: n.host, Maps: n.Maps, LacksFence: n.index.LacksFence,
+		NodeID: n.Identity.NodeID, Incarnation: n.Incarnation, Host: n.host, Maps: n.Maps, LacksFence: n.index.LacksFence,
 		RefreshMap: s.refreshMap, StartReplica: s.startReplica, StopGroup: s.stopGroup, Logger: n.Logger,
 	})
 	return s

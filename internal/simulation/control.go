@@ -77,7 +77,8 @@ func startControl(p *process) {
 		IsHistoryVerified: func() bool { return c.isHistoryVerified },
 	})
 	c.supervisor = supervisor.New(supervisor.Config{
-		NodeID: p.node.id, Host: c.host, Maps: p.maps, RefreshMap: c.refreshMap, StartReplica: c.startReplica, StopGroup: c.index.StopGroup, Logger: p.logger,
+		NodeID: p.node.id, Incarnation: p.incarnation, Host: c.host, Maps: p.maps,
+		RefreshMap: c.refreshMap, StartReplica: c.startReplica, StopGroup: c.index.StopGroup, Logger: p.logger,
 	})
 	requireNoError(c.supervisor.StartStored())
 	p.startCoroutine(c.superviseGroups)

@@ -37,3 +37,9 @@ func (r *Replica) CancelConvergence() {
 	defer r.host.unlock()
 	r.lock().CancelConvergence()
 }
+
+// RecheckRemoval asks the peers again if one of them has reported this replica's removal, which its own log lacks.
+func (r *Replica) RecheckRemoval() {
+	defer r.host.unlock()
+	r.lock().RecheckRemoval()
+}

@@ -28,12 +28,14 @@ const (
 	// During the delay the leader warms the preferred node's caches, which takes longer for a large store.
 	// See journal/large-index.md.
 	warmedBytesPerSecond = 256 << 20
+	removalCheckInterval = 5 * time.Second
 )
 
 // Config holds the dependencies of a Supervisor. All but LacksFence are required.
 type Config struct {
-	NodeID uint32
-	Host   *consensus.Host
+	NodeID      uint32
+	Incarnation uint64
+	Host        *consensus.Host
 	// Maps may be arbitrarily old.
 	Maps *clustermap.Holder
 	// RefreshMap brings Maps up to date with a linearizable read of the root group.
@@ -58,9 +60,10 @@ type supervisedReplica struct {
 	*consensus.Replica
 	peers []uint32
 	// preferredSince is when the preferred leader became responsive; zero if it is not.
-	preferredSince time.Time
-	transferredAt  time.Time
-	transferDelay  time.Duration
+	preferredSince   time.Time
+	transferredAt    time.Time
+	transferDelay    time.Duration
+	removalCheckedAt time.Time
 }
 
 // New returns a Supervisor that runs no replica yet.
@@ -103,6 +106,11 @@ func (s *Supervisor) SuperviseGroups(ctx context.Context, current *clustermap.Ma
 			replica.SetPreferredSuccessors(leaders)
 		}
 		status := replica.Status()
+		// After an accepted rollback, the removal may belong to the discarded history.
+		if status.IsRemoved && slices.Contains(group.Voters, replica.ID()) && now.Sub(replica.removalCheckedAt) >= removalCheckInterval {
+			replica.removalCheckedAt = now
+			replica.RecheckRemoval()
+		}
 		stats.IsRecovering = stats.IsRecovering || !status.IsCaughtUp
 		if !status.IsServingLeader {
 			replica.preferredSince = time.Time{}
@@ -139,6 +147,10 @@ func (s *Supervisor) followAssignment(ctx context.Context, current *clustermap.M
 	if replica := s.running[group.Id]; replica != nil {
 		// A map from before the replica was added says nothing about it, and neither does one that may have lost that change.
 		if replica.ID() == assignedID || group.IsUnconfirmed || current.Epoch < root.GetReplicaEpoch(replica.ID()) {
+			return nil
+		}
+		// A map from before this process may belong to a history that the restore of this disk discards.
+		if assignedID == 0 && current.Nodes[s.config.NodeID].GetIncarnation() != s.config.Incarnation {
 			return nil
 		}
 		if err := s.removeReplica(group.Id); err != nil {

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Control node c5 replaces c0 after a backup of c0 to c4. These are restored, and the operator accepts the rollback with all nodes running.
 
-Fails unless the keys of the backup become readable.
+Fails unless the keys of the backup become readable, and the cluster healthy.
 With CERTKV_VARIANT=added_group, an index group is also added after the backup, and c5 is finally declared lost.
 With CERTKV_OMIT_TRIGGER=1, c5 starts on an empty directory.
 """
@@ -54,8 +54,9 @@ def check_scenario():
             cluster.stop_nodes(ADDED_NAME)
             cluster.declare_lost(ADDED_NAME)
             read_counts = cluster.client.wait_for_reads(expected, 20)
+        is_healthy = cluster.wait_until_healthy(60)
         summary = f"after accept-rollback: reads={read_counts} health={cluster.get_status().get('health')}"
-        assert_behavior(are_all_correct(read_counts), summary)
+        assert_behavior(are_all_correct(read_counts) and is_healthy, summary)
         return summary
 
 
