@@ -73,13 +73,19 @@ func SalvageGroup(ctx context.Context, clusterID credentials.ClusterID, options 
 		getMap := savedMaps.Get
 		if isRoot {
 			machine := root.NewSalvager()
-			rebuild.Machine, getMap = machine, func() *clustermap.Map { return machine.GetState().Map }
+			rebuild.Machine, getMap = machine, func() *clustermap.Map {
+				if salvaged := machine.GetState().Map; salvaged.Epoch >= savedMaps.Get().Epoch {
+					return salvaged
+				}
+				return savedMaps.Get()
+			}
 		} else {
 			machine := state.NewSalvager(addKey)
 			machine.RoutedSpans, machine.KeepsOlderHeads = keyspan.SelectRouted(getMap().Routes, options.GroupID), options.AcceptsRollback
 			rebuild.Machine = machine
 		}
 		rebuild.GetVoters = func() []uint64 { return estimateVoters(getMap().Groups[options.GroupID], rebuild.Inventories) }
+		rebuild.HasLeft = func(replicaID uint64) bool { return hasLeftGroup(getMap(), options.GroupID, replicaID) }
 		result, err = salvage.RebuildGroup(ctx, rebuild)
 		return err
 	})
@@ -87,6 +93,11 @@ func SalvageGroup(ctx context.Context, clusterID credentials.ClusterID, options 
 		err = errors.Join(err, os.RemoveAll(options.OutputDirectory))
 	}
 	return result, err
+}
+
+func hasLeftGroup(current *clustermap.Map, groupID uint32, replicaID uint64) bool {
+	group := current.Groups[groupID]
+	return !group.GetIsUnconfirmed() && root.GetReplicaEpoch(replicaID) <= current.Epoch && !slices.Contains(group.GetReplicaIds(), replicaID)
 }
 
 // estimateVoters takes the target of an unsettled change only if each of its new voters holds a log of the group.

@@ -43,8 +43,10 @@ type Options struct {
 	GroupID     uint32
 	Inventories []*consensus.Inventory
 	Machine     Machine
-	// GetVoters is called after Machine.CompleteState, if no store has a readable membership.
+	// GetVoters is called after Machine.CompleteState, if the membership is unreadable or outdated.
 	GetVoters func() []uint64
+	// HasLeft, if set, reports a replica that is known to have left the group, perhaps by a lost entry.
+	HasLeft func(replicaID uint64) bool
 	// OutputPath becomes a Pebble database.
 	OutputPath string
 	Overrides
@@ -122,7 +124,7 @@ func RebuildGroup(ctx context.Context, options Options) (result *Result, err err
 	if err != nil {
 		return result, err
 	}
-	if voters == nil {
+	if voters == nil || options.HasLeft != nil && slices.ContainsFunc(voters, options.HasLeft) {
 		voters = options.GetVoters()
 	}
 	result.SalvagedGroup = consensus.SalvagedGroup{
