@@ -14,10 +14,8 @@ The root leader adopted the membership with the highest log index, which was tha
 
 - For a restored group, a membership with a leader wins over a newer one of which no majority remains.
 - A group that the root group has forgotten, and that has no leader, first drops its empty voters with the override of `declare-lost`. It is then adopted with its keys, and gets new voters.
-- The added node's newer map also made the voter that it had replaced delete its restored replicas, and stay `recovering`. A node now leaves a group only by a map in which its own process is registered.
-- That voter could also learn of its removal from the added node, and stop rejoining (4 of 10 runs). While the map has it as a voter, it now asks its peers again every 5 s.
 
-The added node can still win the restored voters' election before the acceptance. The group then halts with two histories, and the status asks for `declare-lost` of one side.
+The added node also [harmed the restored voters](bug-restored-voter-deletes-replicas.md).
 
 ## Rejected
 
@@ -25,8 +23,8 @@ Discarding the forgotten group: it may have the only heads of a range.
 
 ## Cost
 
-A restarted node keeps a replica that has left its group until the root group has registered that start.
+None.
 
 ## Tests
 
-`TestRestoredGroupIsAdoptedDespiteAVoterOfTheDiscardedHistory`, `TestForgottenGroupContinuesFromItsOnlyVoterWithState`, `TestOnlyAMapThatKnowsThisProcessRemovesAReplica` and `TestRestoredVoterRejoinsAfterTheReportOfADiscardedRemoval`.
+`TestRestoredGroupIsAdoptedDespiteAVoterOfTheDiscardedHistory` and `TestForgottenGroupContinuesFromItsOnlyVoterWithState`.

@@ -205,7 +205,7 @@ func TestRestoredGroupIsNotConfirmedWhileAControlNodeIsSilent(t *testing.T) {
 
 func TestRestoredGroupIsAdoptedDespiteAVoterOfTheDiscardedHistory(t *testing.T) {
 	c := startAdoptionCluster(t, 1, 2, 3)
-	voters := []uint64{consensus.MakeReplicaID(1, 2), consensus.MakeReplicaID(1, 3), consensus.MakeReplicaID(9, 6)}
+	voters := []uint64{consensus.MakeReplicaID(1, 2), consensus.MakeReplicaID(9, 6), consensus.MakeReplicaID(9, 7)} // The map lacks node 7.
 	c.discardedReport = &wire.ReplicaMembership{GroupId: adoptedGroupID, Index: 100, Voters: voters}
 	c.applyCommand(&root.Command{Kind: &root.Command_RecordLoss{RecordLoss: &root.RecordLoss{RestoredGroupIds: []uint32{adoptedGroupID}}}})
 	c.requireAdoption()

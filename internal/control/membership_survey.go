@@ -108,7 +108,8 @@ func (s *membershipSurvey) selectMembership(groupID uint32) *wire.ReplicaMembers
 // canElectLeader reports whether a majority of membership may have state, without the voters that follow rival.
 func (s *membershipSurvey) canElectLeader(membership, rival *wire.ReplicaMembership) bool {
 	remaining := slices.DeleteFunc(root.ListReplicaNodes(membership.Voters), func(nodeID uint32) bool {
-		return s.isEmpty(membership.GroupId, nodeID) || s.isRemoved(nodeID) || s.reports[membership.GroupId][nodeID].GetIndex() == rival.Index
+		isGone := s.clusterMap.Nodes[nodeID] == nil || s.isRemoved(nodeID) // An operator cannot remove a node that the map lacks.
+		return isGone || s.isEmpty(membership.GroupId, nodeID) || s.reports[membership.GroupId][nodeID].GetIndex() == rival.Index
 	})
 	return len(remaining) > len(membership.Voters)/2
 }

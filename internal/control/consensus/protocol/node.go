@@ -211,7 +211,7 @@ func (n *Node) receiveRaftMessage(m *pb.Message) {
 	if n.contradictsCommittedLog(m) {
 		n.Halt(Conflict{Witness: n.config.ID, Leader: m.GetFrom(), Index: n.log.HardState.Commit})
 	}
-	if n.conflict != nil || !n.admitRaftMessage(m) {
+	if n.conflict != nil || n.isDeferredCandidacy(m) || !n.admitRaftMessage(m) {
 		return
 	}
 	n.lastHeard[m.GetFrom()] = n.tickCount
