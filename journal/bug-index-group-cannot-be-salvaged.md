@@ -21,7 +21,7 @@ The first attempt only replaced the ownership. The script's 3,000 keys then got 
 
 ## Cost
 
-A second scan of the stores, only if heads are unknown. A key of which no block and no log entry is readable still cannot be named.
+A second scan of the stores, only if heads are unknown. A key of which no block and no log entry is readable still cannot be named (`salvage_cannot_name_keys`).
 
 ## Tests
 
