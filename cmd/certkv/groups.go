@@ -127,7 +127,8 @@ func newRangeCommand() *cobra.Command {
 	move.Flags().StringVar(&request.Start, "start", "", "first key to move")
 	move.Flags().StringVar(&request.End, "end", "", "first key not to move (default: the end)")
 	move.Flags().Uint32Var(&request.GroupID, "group", 0, "id of the target group")
-	move.Flags().BoolVar(&request.AcceptLoss, "accept-loss", false, "move only keys that no group owns after a loss; they start absent")
+	move.Flags().BoolVar(&request.AcceptLoss, "accept-loss", false,
+		"take only keys without an owner after a loss, or those that the group stores without owning them; keys may be absent, and deleted ones may return")
 	markRequired(move, "group")
 	move.MarkFlagsOneRequired("tenant", "start", "end")
 	return newParentCommand("range", "List and move key ranges", move,

@@ -42,7 +42,7 @@ func newSalvageCommand() *cobra.Command {
 	flags.StringVar(&credentialsPath, "credentials", "", "credentials file of any node of the cluster")
 	flags.StringArrayVar(&options.ExcludedStorePaths, "exclude", nil, "store to ignore, as this command prints it; repeatable")
 	flags.BoolVar(&options.IgnoresManifests, "ignore-manifests", false, "use stores whose MANIFEST is damaged; older values may return")
-	flags.BoolVar(&options.AcceptsRollback, "accept-rollback", false, "continue although committed log entries may be missing; older values may return")
+	flags.BoolVar(&options.AcceptsRollback, "accept-rollback", false, "continue although committed log entries or newer records may be missing; older values may return")
 	markRequired(command, "group", "output", "credentials")
 	return command
 }
