@@ -89,9 +89,13 @@ func (w *world) isCorruptOnDisk(n *node, hash body.Hash) bool {
 }
 
 func (w *world) isOnDisk(n *node, hash body.Hash) bool {
-	value := w.history.operations[slices.IndexFunc(w.history.operations, func(o *operation) bool { return o.hash == hash })].value
 	names, err := n.disk.files.List(dataDirectory)
 	requireNoError(err)
+	return w.isInFiles(n, hash, names)
+}
+
+func (w *world) isInFiles(n *node, hash body.Hash, names []string) bool {
+	value := w.history.operations[slices.IndexFunc(w.history.operations, func(o *operation) bool { return o.hash == hash })].value
 	return slices.ContainsFunc(names, func(name string) bool {
 		file, err := n.disk.files.Open(n.disk.files.PathJoin(dataDirectory, name))
 		requireNoError(err)

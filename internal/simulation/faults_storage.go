@@ -65,6 +65,11 @@ func (w *world) removeDataFiles() {
 	requireNoError(err)
 	for _, name := range slices.Sorted(slices.Values(names)) {
 		if w.drawChance(removalRate) {
+			for hash := range n.copies {
+				if w.isInFiles(n, hash, []string{name}) {
+					n.process.storage.removalTimes[hash] = n.process.Now()
+				}
+			}
 			requireNoError(files.Remove(files.PathJoin(dataDirectory, name)))
 		}
 	}

@@ -53,7 +53,7 @@ type storageProcess struct {
 	heartbeatDue signal
 
 	isReadFailing, hasRemovedFiles bool
-	// removalTimes has when the store found that a copy's file was removed, if a replaced duplicate hid that from the oracle.
+	// removalTimes has when a fault last removed a file with each body.
 	removalTimes map[body.Hash]time.Time
 }
 
@@ -85,9 +85,6 @@ func startStorage(p *process) {
 func (s *storageProcess) restoreCorruptCopy(hash body.Hash) {
 	s.recordEvent("corrupt copy dropped", "name", s.node.name, "hash", hash)
 	if !s.isReadFailing {
-		if s.hasRemovedFiles && s.node.copies[hash] {
-			s.removalTimes[hash] = s.Now()
-		}
 		delete(s.node.copies, hash)
 	}
 	if s.service != nil {
