@@ -15,8 +15,10 @@ import (
 const (
 	problemWritesFail = "writes_fail"
 	// A disk counts as failed while its writes have failed or hung for this long.
-	writeFaultTimeout = 30 * time.Second
-	probeInterval     = time.Second
+	writeFaultTimeout    = 30 * time.Second
+	probeInterval        = time.Second
+	maxProbeDelay        = time.Hour
+	probeBackoffResetAge = 24 * time.Hour
 )
 
 var errWritesHang = errors.New("no write finishes")
@@ -54,16 +56,40 @@ func (w *writeWatchdog) adjustStats(stats *segment.Stats, health segment.WriteHe
 
 func (p *process) checkWrites(stats *segment.Stats) {
 	if fault := p.watchdog.adjustStats(stats, p.store.GetWriteHealth(), time.Now()); fault != nil {
-		p.Router.Problems.Report(problemWritesFail, fmt.Sprintf("it cannot store bodies (check its filesystem, inodes, quota and permissions): %v", fault))
+		p.Router.Problems.Report(problemWritesFail, fmt.Sprintf("it cannot store bodies (check its filesystem, inodes, quota and permissions; a restart ends the wait for its next attempt): %v", fault))
 	} else {
 		p.Router.Problems.Clear(problemWritesFail)
 	}
 }
 
+// probeBackoff keeps a node full for longer each time that it runs out of inodes or quota. Its free bytes do not
+// show that limit, so the root group would fill it again at once.
+type probeBackoff struct {
+	delay    time.Duration
+	probedAt time.Time
+}
+
+func (b *probeBackoff) recordFault(now time.Time) (delay time.Duration) {
+	if now.Sub(b.probedAt) > probeBackoffResetAge {
+		b.delay = 0
+	}
+	b.delay = min(max(4*b.delay, probeInterval), maxProbeDelay)
+	b.probedAt = now.Add(b.delay)
+	return b.delay
+}
+
 func (p *process) probeWrites(ctx context.Context) {
+	var backoff probeBackoff
 	for pace.Sleep(ctx, probeInterval) {
-		if p.store.GetWriteHealth().Err != nil {
-			_ = p.store.ProbeWrite() // GetWriteHealth has the result.
+		err := p.store.GetWriteHealth().Err
+		if errors.Is(err, segment.ErrFull) && p.store.Stats().FreeBytes > 0 {
+			pace.Sleep(ctx, backoff.recordFault(time.Now()))
+		}
+		for err != nil && pace.Sleep(ctx, probeInterval) {
+			// A probe must not take the space that compaction needs on a full disk.
+			if !errors.Is(err, segment.ErrFull) || p.store.Stats().FreeBytes > 0 {
+				err = p.store.ProbeWrite()
+			}
 		}
 	}
 }

@@ -75,3 +75,25 @@ func TestNodeWhoseWriteHangsIsFailedUntilItFinishes(t *testing.T) {
 	require.NoError(t, w.sampleStats(1, time.Second).Failure)
 	require.NoError(t, w.Close())
 }
+
+func TestProbeFailsWithAFewFreeInodes(t *testing.T) {
+	freeInodeCount := 3
+	w := openWatchedStore(t, func() error {
+		if freeInodeCount--; freeInodeCount < 0 {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	require.ErrorIs(t, w.ProbeWrite(), segment.ErrFull)
+	require.NoError(t, w.Close())
+}
+
+func TestRecurringFaultDelaysTheProbe(t *testing.T) {
+	var backoff probeBackoff
+	now, faultCount := time.Now(), 0
+	for end := now.Add(time.Hour); now.Before(end); faultCount++ {
+		now = now.Add(backoff.recordFault(now))
+	}
+	require.Less(t, faultCount, 10)
+	require.Equal(t, probeInterval, backoff.recordFault(now.Add(2*probeBackoffResetAge)))
+}

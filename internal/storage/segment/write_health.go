@@ -2,13 +2,14 @@ package segment
 
 import (
 	"errors"
+	"fmt"
 	"sync/atomic"
 )
 
 const (
-	// Open removes a file with this suffix.
-	probeName  = "probe" + largeSuffix + temporarySuffix
-	probeBytes = 1 << 20
+	// A probe needs more than any one write, so that a node with a few inodes or megabytes left does not pass it.
+	probeFileCount = 16
+	maxProbeBytes  = 32 << 20
 )
 
 // writeMonitor records the faults that leave the disk in service: errors that may be transient, and writes that hang.
@@ -36,7 +37,7 @@ func (s *Store) GetWriteHealth() WriteHealth {
 	return health
 }
 
-// ProbeWrite clears WriteHealth.Err if a new file can be written. A node that reports the error gets no puts that could.
+// ProbeWrite clears WriteHealth.Err if new files can be written. A node that reports the error gets no puts that could.
 func (s *Store) ProbeWrite() error {
 	return s.runWrite(func() error {
 		if !errors.Is(s.GetWriteHealth().Err, ErrFull) {
@@ -44,15 +45,27 @@ func (s *Store) ProbeWrite() error {
 			_ = s.sealActiveSegment() // The fault may be in that file alone. It is valid without a footer.
 			s.writerMutex.Unlock()
 		}
-		file, err := s.createFile(probeName)
-		if err != nil {
+		if err := s.writeProbeFiles(); err != nil {
 			return err
-		}
-		_, err = file.WriteAt(make([]byte, probeBytes), 0)
-		if err = errors.Join(err, file.Close(), s.removeFile(probeName)); err != nil {
-			return s.classifyWriteError("write "+probeName, err)
 		}
 		s.writes.lastError.Store(nil)
 		return nil
 	})
+}
+
+func (s *Store) writeProbeFiles() error {
+	content := make([]byte, min(maxProbeBytes, s.options.SegmentBytes)/probeFileCount)
+	for index := range probeFileCount {
+		name := fmt.Sprint("probe-", index, largeSuffix, temporarySuffix)
+		file, err := s.createFile(name)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = s.removeFile(name) }() // Open removes it otherwise.
+		_, err = file.WriteAt(content, 0)
+		if err = errors.Join(err, file.Close()); err != nil {
+			return s.classifyWriteError("write "+name, err)
+		}
+	}
+	return nil
 }
