@@ -27,6 +27,7 @@ type roundTiming struct {
 	// firstReceiptAt is zero until then.
 	firstReceiptAt time.Time
 	pendingNodeIDs []uint32
+	hasRenewal     bool // A renewal writes nothing, so it is faster than any write.
 }
 
 // latenessTracker counts the late and the timely writes of each storage node, for the root group to find slow nodes.
@@ -54,9 +55,10 @@ func (t *latenessTracker) recordAnswer(round *roundTiming, nodeID uint32, isStor
 	round.pendingNodeIDs = slices.Delete(round.pendingNodeIDs, index, index+1)
 	if isStored && round.firstReceiptAt.IsZero() {
 		round.firstReceiptAt = now
-		delay := max(now.Sub(round.startedAt)-round.transferTime, 0)
-		t.meanDelay += (delay - t.meanDelay) / meanRoundCount
-		t.minDelay = min(t.minDelay, delay)
+		t.meanDelay += (max(now.Sub(round.startedAt)-round.transferTime, 0) - t.meanDelay) / meanRoundCount
+		if !round.hasRenewal {
+			t.minDelay = min(t.minDelay, now.Sub(round.startedAt)) // transferTime is only an upper estimate.
+		}
 		t.rounds[round] = struct{}{}
 	}
 	if isStored {

@@ -30,3 +30,17 @@ func TestLaggingNodeIsLateUnlessItKeepsUpWithAnOverloadedCluster(t *testing.T) {
 		require.Equal(t, test.isLate, isLate, "%+v", test)
 	}
 }
+
+func TestLargePutsAndRenewalsDoNotMakeAnIdleClusterOverloaded(t *testing.T) {
+	tracker, start := newLatenessTracker(), time.Now()
+	recordRound := func(round roundTiming, delay time.Duration) {
+		round.startedAt, round.pendingNodeIDs = start, []uint32{1}
+		tracker.recordAnswer(&round, 1, true, start.Add(delay))
+	}
+	recordRound(roundTiming{transferTime: time.Second}, 100*time.Millisecond)
+	recordRound(roundTiming{hasRenewal: true}, time.Millisecond)
+	for range 100 {
+		recordRound(roundTiming{}, 40*time.Millisecond)
+	}
+	require.False(t, tracker.isOverloaded())
+}
