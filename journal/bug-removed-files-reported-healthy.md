@@ -7,5 +7,5 @@
 - **Fix.** Each heartbeat reports the placement groups of unfinished restores. The report also voids the node's confirmation for `node remove`, and postpones the release of previous members once per move.
 - **Rejected.** A report for every lost copy, which costs three passes for a body that is back within milliseconds.
 - **Cost.** A pass of each affected group. The script's wait takes 10 s instead of 4.
-- **Open.** A node notices a removal only at its next check of the files: every 3 s, or 1 ms per file if that is longer.
+- **Detection.** A node with many files checks them every 8 s instead of at 1 ms per file, and its `report_age` includes the age of that check.
 - **Test.** `TestUnfinishedRestoreIsReportedAsDamageOnce`, `TestLostCopyPostponesTheReleaseOfPreviousMembersOnce`.

@@ -31,6 +31,10 @@ func TestAcknowledgedDamageSurvivesARestartOfTheRootGroup(t *testing.T) {
 		})
 		return err == nil
 	})
+	c.waitUntil(func() bool {
+		response, err := reporter.Router.SendHeartbeat(c.newContext(), &wire.HeartbeatRequest{Incarnation: reporter.Incarnation})
+		return err == nil && !response.IsDamageUncommitted
+	})
 	c.stop(c.members...)
 	c.start(c.members...)
 	c.waitUntilHealthy()

@@ -75,12 +75,12 @@ func (n *controlNode) registerNode(ctx context.Context, call *rpc.Incoming, requ
 	return &wire.RegisterResponse{RegisteredEpoch: registered.RegisteredEpoch}, nil
 }
 
-func (n *controlNode) receiveHeartbeat(ctx context.Context, call *rpc.Incoming, request *wire.HeartbeatRequest) (*wire.HeartbeatResponse, error) {
+func (n *controlNode) receiveHeartbeat(_ context.Context, call *rpc.Incoming, request *wire.HeartbeatRequest) (*wire.HeartbeatResponse, error) {
 	leader, err := n.getLeader()
 	if err != nil {
 		return nil, err
 	}
-	return leader.HandleHeartbeat(ctx, call.Peer.NodeID, request)
+	return leader.HandleHeartbeat(call.Peer.NodeID, request), nil
 }
 
 func (n *controlNode) callAdmin(ctx context.Context, call *rpc.Incoming, request *wire.AdminRequest) (*wire.AdminResponse, error) {

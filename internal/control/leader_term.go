@@ -55,27 +55,13 @@ func NewLeaderTerm(config TermConfig) *LeaderTerm {
 	return l
 }
 
-// HandleHeartbeat passes a heartbeat of nodeID to the scheduler. It succeeds once the reported damage has committed.
-func (l *LeaderTerm) HandleHeartbeat(ctx context.Context, nodeID uint32, request *wire.HeartbeatRequest) (*wire.HeartbeatResponse, error) {
-	var commands []*root.Command
+// HandleHeartbeat passes a heartbeat of nodeID to the scheduler.
+func (l *LeaderTerm) HandleHeartbeat(nodeID uint32, request *wire.HeartbeatRequest) *wire.HeartbeatResponse {
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	response := l.scheduler.HandleHeartbeat(l.GetState(), nodeID, request, l.config.Runtime.Now())
-	if !response.MustRegister {
-		commands = l.scheduler.PlanAcknowledgement(nodeID, request)
-	}
-	l.mutex.Unlock()
-	if len(commands) > 0 {
-		if err := l.config.Propose(ctx, commands...); err != nil {
-			return nil, err
-		}
-	}
-	if request.IsFinal && !response.MustRegister {
-		l.mutex.Lock()
-		l.scheduler.RecordFinalHeartbeat(nodeID, request.Incarnation)
-		l.mutex.Unlock()
-	}
 	response.MapEpoch = l.config.Maps.Get().Epoch
-	return response, nil
+	return response
 }
 
 // PlanRegistration returns the commands that check a node's history and register it, for one entry.

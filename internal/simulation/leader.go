@@ -201,7 +201,7 @@ func serveHeartbeat(server *process, caller *node, request *wire.HeartbeatReques
 	if l == nil {
 		return nil, server.control.newNotLeaderError()
 	}
-	return l.HandleHeartbeat(context.Background(), caller.id, request)
+	return l.HandleHeartbeat(caller.id, request), nil
 }
 
 func serveDeclareLost(server *process, _ *node, request *wire.DeclareLostRequest) (*wire.Empty, error) {

@@ -22,8 +22,9 @@ const (
 	maxCompactionDelay = 30 * time.Second
 	minFreeFraction    = 0.05
 
-	// The check of the data files takes a few microseconds per file, so under 1% of a core.
+	// The check of the data files takes a few microseconds per file. `status --wait` waits for one, which bounds the interval.
 	minFileCheckInterval = 3 * time.Second
+	maxFileCheckInterval = 8 * time.Second
 	checkIntervalPerFile = time.Millisecond
 )
 
@@ -57,7 +58,9 @@ func (p *process) followMap(ctx context.Context) {
 
 func (p *process) checkFiles(ctx context.Context) {
 	for interval := minFileCheckInterval; pace.Sleep(ctx, interval); {
-		interval = max(minFileCheckInterval, time.Duration(p.store.CheckFiles())*checkIntervalPerFile)
+		start := time.Now()
+		interval = max(minFileCheckInterval, min(time.Duration(p.store.CheckFiles())*checkIntervalPerFile, maxFileCheckInterval))
+		p.filesCheckedAt.Store(&start)
 	}
 }
 

@@ -65,8 +65,10 @@ func (p *process) exchangeHeartbeat(ctx context.Context, stats *segment.Stats) {
 		FreeBytes: uint64(stats.FreeBytes), IsDiskFailed: stats.Failure != nil,
 		RepairBacklogBodies: uint64(counters.BacklogBodies.Load()), RepairBacklogBytes: uint64(counters.BacklogBytes.Load()),
 		RepairedBodies: uint64(counters.RepairedBodies.Load()), RepairedBytes: uint64(counters.RepairedBytes.Load()),
+		FileCheckLagMs: uint32(max(time.Since(*p.filesCheckedAt.Load())-minFileCheckInterval, 0).Milliseconds()),
 	}}
 	reconciler.FillHeartbeat(request)
+	request.UnregisteredWriters = p.unregistered.takeWriters()
 	if reconciler.IsPlacementDisputed() {
 		p.Router.Problems.Report(problemPlacementDisputed, "its placement differs from that of a root replica "+
 			"(run `certkv reconcile`, which replaces a damaged replica, and restart this node if the problem remains)")
@@ -74,6 +76,9 @@ func (p *process) exchangeHeartbeat(ctx context.Context, stats *segment.Stats) {
 		p.Router.Problems.Clear(problemPlacementDisputed)
 	}
 	response, err := p.Router.SendHeartbeat(ctx, request)
+	if err != nil || response.MustRegister {
+		p.unregistered.addWriters(request.UnregisteredWriters)
+	}
 	switch {
 	case err != nil:
 		p.Logger.Debug("heartbeat failed", "error", err)

@@ -53,6 +53,9 @@ type process struct {
 	stats         atomic.Pointer[segment.Stats]
 	scrubbedBytes atomic.Int64
 	watchdog      writeWatchdog
+	unregistered  unregisteredWriters
+	// filesCheckedAt is the start of the last complete check of the data files.
+	filesCheckedAt atomic.Pointer[time.Time]
 
 	// requestGate is held exclusively while the node does not serve. A request shares it until its response is written.
 	requestGate   sync.RWMutex
@@ -121,6 +124,7 @@ func openProcess(base *node.Base, options Options, queue *aio.Queue) (*process, 
 		History: historyfile.Load(vfs.Default, options.DataDirectory, base.Logger),
 	})
 	p.finishRequest = p.requestGate.RUnlock
+	p.filesCheckedAt.Store(new(time.Now()))
 	p.refreshStats()
 	p.registerMetrics()
 	return p, nil
@@ -217,6 +221,9 @@ func (p *process) registerHandlers(server *rpc.Server) {
 		defer ReleaseUploads(uploads)
 		if err := p.admitRequest(call); err != nil {
 			return nil, err
+		}
+		if len(uploads) > 0 && uploads[0].unregisteredIncarnation != 0 {
+			p.unregistered.addWriters(map[uint64]uint32{uploads[0].unregisteredIncarnation: call.Peer.NodeID})
 		}
 		return p.service.StoreBodies(ctx, uploads), nil
 	})

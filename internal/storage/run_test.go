@@ -200,6 +200,10 @@ func (n *runningNode) corruptCopy(value segment.Body) {
 	require.NoError(t, err)
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
+		if os.IsNotExist(err) { // Compaction has moved the copy.
+			n.corruptCopy(value)
+			return
+		}
 		require.NoError(t, err)
 		if offset := bytes.Index(content, value.Data); offset >= 0 {
 			file, err := os.OpenFile(path, os.O_WRONLY|os.O_SYNC, 0)

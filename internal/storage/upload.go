@@ -15,6 +15,8 @@ type Upload struct {
 	*wire.StoreItem
 	verified segment.Body
 	hashErr  error
+	// unregisteredIncarnation is that of the request.
+	unregisteredIncarnation uint64
 }
 
 // ReadUploads verifies each body in an attachment as it arrives. The caller passes the result to ReleaseUploads.
@@ -25,7 +27,7 @@ func (s *Service) ReadUploads(request *wire.StoreBodiesRequest, attachment rpc.S
 	uploads := make([]Upload, len(request.Items))
 	for index, item := range request.Items {
 		upload := &uploads[index]
-		upload.StoreItem = item
+		upload.StoreItem, upload.unregisteredIncarnation = item, request.UnregisteredIncarnation
 		if item.IsRenewal {
 			continue
 		}

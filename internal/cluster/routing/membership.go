@@ -38,11 +38,13 @@ func (r *Router) Register(ctx context.Context, request *wire.RegisterRequest) (*
 func (r *Router) SendHeartbeat(ctx context.Context, request *wire.HeartbeatRequest) (*wire.HeartbeatResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, HeartbeatInterval)
 	defer cancel()
-	request.Nonce, request.Problems = r.heartbeatNonce.Load(), r.Problems.ListMessages()
+	request = request.CloneVT() // The caller acknowledges only its own reports.
+	r.heartbeats.fillRequest(request)
+	request.Problems = r.Problems.ListMessages()
 	request.HistoryPoint = cmp.Or(request.HistoryPoint, r.Maps.Get().GetTrustedPoint())
 	response, err := CallLeader(ctx, r, clustermap.RootGroupID, wire.Heartbeat, request, heartbeatAttemptTimeout)
-	if err == nil {
-		r.heartbeatNonce.Store(response.Nonce)
+	if err == nil && !response.MustRegister {
+		r.heartbeats.recordResponse(request, response)
 	}
 	r.fetchOverdueMap(ctx, response.GetMapEpoch())
 	return response, err

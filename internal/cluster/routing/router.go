@@ -33,7 +33,7 @@ type Router struct {
 	// DrawIndex returns a random index below count.
 	DrawIndex func(count int) int
 
-	heartbeatNonce   atomic.Uint64
+	heartbeats       heartbeatSession
 	lacksRootContact atomic.Bool
 
 	mutex   sync.RWMutex

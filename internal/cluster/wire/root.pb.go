@@ -271,6 +271,8 @@ type StorageStats struct {
 	// Totals since the process started.
 	RepairedBodies uint64 `protobuf:"varint,8,opt,name=repaired_bodies,json=repairedBodies,proto3" json:"repaired_bodies,omitempty"`
 	RepairedBytes  uint64 `protobuf:"varint,9,opt,name=repaired_bytes,json=repairedBytes,proto3" json:"repaired_bytes,omitempty"`
+	// How much older than 3 s the last complete check of the data files is.
+	FileCheckLagMs uint32 `protobuf:"varint,50,opt,name=file_check_lag_ms,json=fileCheckLagMs,proto3" json:"file_check_lag_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -364,6 +366,13 @@ func (x *StorageStats) GetRepairedBodies() uint64 {
 func (x *StorageStats) GetRepairedBytes() uint64 {
 	if x != nil {
 		return x.RepairedBytes
+	}
+	return 0
+}
+
+func (x *StorageStats) GetFileCheckLagMs() uint32 {
+	if x != nil {
+		return x.FileCheckLagMs
 	}
 	return 0
 }
@@ -578,9 +587,11 @@ type HeartbeatRequest struct {
 	// The age of a gateway's oldest unanswered write to a storage node.
 	PendingWriteAgeMs uint32 `protobuf:"varint,52,opt,name=pending_write_age_ms,json=pendingWriteAgeMs,proto3" json:"pending_write_age_ms,omitempty"`
 	// The last HeartbeatResponse.nonce. It proves that this heartbeat was built after that response.
-	Nonce         uint64 `protobuf:"fixed64,53,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Nonce uint64 `protobuf:"fixed64,53,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The gateway's node id for each StoreBodiesRequest.unregistered_incarnation since the last delivered heartbeat.
+	UnregisteredWriters map[uint64]uint32 `protobuf:"bytes,54,rep,name=unregistered_writers,json=unregisteredWriters,proto3" json:"unregistered_writers,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -716,6 +727,13 @@ func (x *HeartbeatRequest) GetNonce() uint64 {
 		return x.Nonce
 	}
 	return 0
+}
+
+func (x *HeartbeatRequest) GetUnregisteredWriters() map[uint64]uint32 {
+	if x != nil {
+		return x.UnregisteredWriters
+	}
+	return nil
 }
 
 // A gateway's writes to one storage node since its previous heartbeat.
@@ -859,10 +877,13 @@ type HeartbeatResponse struct {
 	// The incarnation is not the registered one.
 	MustRegister bool `protobuf:"varint,2,opt,name=must_register,json=mustRegister,proto3" json:"must_register,omitempty"`
 	// The leader's epoch. A node that is behind fetches the map from the leader.
-	MapEpoch      uint64 `protobuf:"varint,3,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
-	Nonce         uint64 `protobuf:"fixed64,50,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MapEpoch uint64 `protobuf:"varint,3,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
+	Nonce    uint64 `protobuf:"fixed64,50,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The node's damage reports may be only in the leader's memory. It keeps them, and repeats them if term_id changes.
+	IsDamageUncommitted bool   `protobuf:"varint,51,opt,name=is_damage_uncommitted,json=isDamageUncommitted,proto3" json:"is_damage_uncommitted,omitempty"`
+	TermId              uint64 `protobuf:"fixed64,52,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -919,6 +940,20 @@ func (x *HeartbeatResponse) GetMapEpoch() uint64 {
 func (x *HeartbeatResponse) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
+	}
+	return 0
+}
+
+func (x *HeartbeatResponse) GetIsDamageUncommitted() bool {
+	if x != nil {
+		return x.IsDamageUncommitted
+	}
+	return false
+}
+
+func (x *HeartbeatResponse) GetTermId() uint64 {
+	if x != nil {
+		return x.TermId
 	}
 	return 0
 }
@@ -1234,7 +1269,7 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"isComplete\x12#\n" +
 	"\rmissing_count\x18\x04 \x01(\rR\fmissingCount\x12%\n" +
 	"\x0emissing_hashes\x18\x05 \x01(\fR\rmissingHashes\x12*\n" +
-	"\x11answered_node_ids\x18\x06 \x03(\rR\x0fansweredNodeIds\"\xe6\x02\n" +
+	"\x11answered_node_ids\x18\x06 \x03(\rR\x0fansweredNodeIds\"\x91\x03\n" +
 	"\fStorageStats\x12\x1d\n" +
 	"\n" +
 	"body_count\x18\x01 \x01(\x04R\tbodyCount\x12\x1d\n" +
@@ -1248,7 +1283,8 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\x15repair_backlog_bodies\x18\x06 \x01(\x04R\x13repairBacklogBodies\x120\n" +
 	"\x14repair_backlog_bytes\x18\a \x01(\x04R\x12repairBacklogBytes\x12'\n" +
 	"\x0frepaired_bodies\x18\b \x01(\x04R\x0erepairedBodies\x12%\n" +
-	"\x0erepaired_bytes\x18\t \x01(\x04R\rrepairedBytes\"\xe6\x01\n" +
+	"\x0erepaired_bytes\x18\t \x01(\x04R\rrepairedBytes\x12)\n" +
+	"\x11file_check_lag_ms\x182 \x01(\rR\x0efileCheckLagMs\"\xe6\x01\n" +
 	"\fGatewayStats\x12(\n" +
 	"\x10reads_per_second\x18\x01 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
 	"\x11writes_per_second\x18\x02 \x01(\x01R\x0fwritesPerSecond\x12*\n" +
@@ -1261,7 +1297,7 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\fControlStats\x12/\n" +
 	"\n" +
 	"led_groups\x18\x01 \x03(\v2\x10.certkv.LedGroupR\tledGroups\x12#\n" +
-	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\xad\x05\n" +
+	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\xdb\x06\n" +
 	"\x10HeartbeatRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12.\n" +
 	"\astorage\x18\x02 \x01(\v2\x14.certkv.StorageStatsR\astorage\x12.\n" +
@@ -1277,7 +1313,11 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\x10damaged_node_ids\x182 \x03(\rR\x0edamagedNodeIds\x12\x19\n" +
 	"\bis_final\x183 \x01(\bR\aisFinal\x12/\n" +
 	"\x14pending_write_age_ms\x184 \x01(\rR\x11pendingWriteAgeMs\x12\x14\n" +
-	"\x05nonce\x185 \x01(\x06R\x05nonce\"h\n" +
+	"\x05nonce\x185 \x01(\x06R\x05nonce\x12d\n" +
+	"\x14unregistered_writers\x186 \x03(\v21.certkv.HeartbeatRequest.UnregisteredWritersEntryR\x13unregisteredWriters\x1aF\n" +
+	"\x18UnregisteredWritersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"h\n" +
 	"\vStoreCounts\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1d\n" +
 	"\n" +
@@ -1287,12 +1327,14 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\x06prefix\x18\x01 \x01(\rR\x06prefix\x12&\n" +
 	"\x0fmin_epoch_floor\x18\x02 \x01(\x04R\rminEpochFloor\x12\x1b\n" +
 	"\tis_repair\x18\x03 \x01(\bR\bisRepair\x12\x1b\n" +
-	"\tis_shared\x18\x04 \x01(\bR\bisShared\"\x9b\x01\n" +
+	"\tis_shared\x18\x04 \x01(\bR\bisShared\"\xe8\x01\n" +
 	"\x11HeartbeatResponse\x12.\n" +
 	"\x06orders\x18\x01 \x03(\v2\x16.certkv.ReconcileOrderR\x06orders\x12#\n" +
 	"\rmust_register\x18\x02 \x01(\bR\fmustRegister\x12\x1b\n" +
 	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\x12\x14\n" +
-	"\x05nonce\x182 \x01(\x06R\x05nonce\"\xf4\x01\n" +
+	"\x05nonce\x182 \x01(\x06R\x05nonce\x122\n" +
+	"\x15is_damage_uncommitted\x183 \x01(\bR\x13isDamageUncommitted\x12\x17\n" +
+	"\aterm_id\x184 \x01(\x06R\x06termId\"\xf4\x01\n" +
 	"\fAdminRequest\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12\x12\n" +
@@ -1329,7 +1371,7 @@ func file_internal_cluster_wire_root_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_wire_root_proto_rawDescData
 }
 
-var file_internal_cluster_wire_root_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_cluster_wire_root_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_cluster_wire_root_proto_goTypes = []any{
 	(*RegisterRequest)(nil),    // 0: certkv.RegisterRequest
 	(*RegisterResponse)(nil),   // 1: certkv.RegisterResponse
@@ -1346,26 +1388,28 @@ var file_internal_cluster_wire_root_proto_goTypes = []any{
 	(*ProcessTime)(nil),        // 12: certkv.ProcessTime
 	(*AdminResponse)(nil),      // 13: certkv.AdminResponse
 	(*DeclareLostRequest)(nil), // 14: certkv.DeclareLostRequest
-	(*HistoryPoint)(nil),       // 15: certkv.HistoryPoint
+	nil,                        // 15: certkv.HeartbeatRequest.UnregisteredWritersEntry
+	(*HistoryPoint)(nil),       // 16: certkv.HistoryPoint
 }
 var file_internal_cluster_wire_root_proto_depIdxs = []int32{
-	15, // 0: certkv.RegisterRequest.history_point:type_name -> certkv.HistoryPoint
+	16, // 0: certkv.RegisterRequest.history_point:type_name -> certkv.HistoryPoint
 	5,  // 1: certkv.ControlStats.led_groups:type_name -> certkv.LedGroup
 	3,  // 2: certkv.HeartbeatRequest.storage:type_name -> certkv.StorageStats
 	4,  // 3: certkv.HeartbeatRequest.gateway:type_name -> certkv.GatewayStats
 	2,  // 4: certkv.HeartbeatRequest.reports:type_name -> certkv.ReconcileReport
 	6,  // 5: certkv.HeartbeatRequest.control:type_name -> certkv.ControlStats
-	15, // 6: certkv.HeartbeatRequest.history_point:type_name -> certkv.HistoryPoint
+	16, // 6: certkv.HeartbeatRequest.history_point:type_name -> certkv.HistoryPoint
 	8,  // 7: certkv.HeartbeatRequest.store_counts:type_name -> certkv.StoreCounts
-	15, // 8: certkv.HeartbeatRequest.inventory_point:type_name -> certkv.HistoryPoint
-	9,  // 9: certkv.HeartbeatResponse.orders:type_name -> certkv.ReconcileOrder
-	12, // 10: certkv.AdminRequest.deadline:type_name -> certkv.ProcessTime
-	12, // 11: certkv.AdminResponse.time:type_name -> certkv.ProcessTime
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	16, // 8: certkv.HeartbeatRequest.inventory_point:type_name -> certkv.HistoryPoint
+	15, // 9: certkv.HeartbeatRequest.unregistered_writers:type_name -> certkv.HeartbeatRequest.UnregisteredWritersEntry
+	9,  // 10: certkv.HeartbeatResponse.orders:type_name -> certkv.ReconcileOrder
+	12, // 11: certkv.AdminRequest.deadline:type_name -> certkv.ProcessTime
+	12, // 12: certkv.AdminResponse.time:type_name -> certkv.ProcessTime
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_root_proto_init() }
@@ -1380,7 +1424,7 @@ func file_internal_cluster_wire_root_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_wire_root_proto_rawDesc), len(file_internal_cluster_wire_root_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -213,10 +213,12 @@ func (x *StoreItem) GetCacheTenantId() uint64 {
 
 // The attachment is the concatenation of the bodies of the items that are not renewals.
 type StoreBodiesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Items         []*StoreItem           `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Items []*StoreItem           `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	// The gateway's incarnation, if its map lacks it. The root group may then not know that this process can leave gaps.
+	UnregisteredIncarnation uint64 `protobuf:"fixed64,50,opt,name=unregistered_incarnation,json=unregisteredIncarnation,proto3" json:"unregistered_incarnation,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *StoreBodiesRequest) Reset() {
@@ -254,6 +256,13 @@ func (x *StoreBodiesRequest) GetItems() []*StoreItem {
 		return x.Items
 	}
 	return nil
+}
+
+func (x *StoreBodiesRequest) GetUnregisteredIncarnation() uint64 {
+	if x != nil {
+		return x.UnregisteredIncarnation
+	}
+	return 0
 }
 
 type StoreResult struct {
@@ -705,9 +714,10 @@ const file_internal_cluster_wire_storage_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"is_renewal\x18\x04 \x01(\bR\tisRenewal\x12&\n" +
-	"\x0fcache_tenant_id\x18\x05 \x01(\x06R\rcacheTenantId\"=\n" +
+	"\x0fcache_tenant_id\x18\x05 \x01(\x06R\rcacheTenantId\"x\n" +
 	"\x12StoreBodiesRequest\x12'\n" +
-	"\x05items\x18\x01 \x03(\v2\x11.certkv.StoreItemR\x05items\"X\n" +
+	"\x05items\x18\x01 \x03(\v2\x11.certkv.StoreItemR\x05items\x129\n" +
+	"\x18unregistered_incarnation\x182 \x01(\x06R\x17unregisteredIncarnation\"X\n" +
 	"\vStoreResult\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.certkv.StoreStatusR\x06status\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"a\n" +

@@ -72,6 +72,7 @@ func (m *StoreBodiesRequest) CloneVT() *StoreBodiesRequest {
 		return (*StoreBodiesRequest)(nil)
 	}
 	r := new(StoreBodiesRequest)
+	r.UnregisteredIncarnation = m.UnregisteredIncarnation
 	if rhs := m.Items; rhs != nil {
 		tmpContainer := make([]*StoreItem, len(rhs))
 		for k, v := range rhs {
@@ -344,6 +345,9 @@ func (this *StoreBodiesRequest) EqualVT(that *StoreBodiesRequest) bool {
 				return false
 			}
 		}
+	}
+	if this.UnregisteredIncarnation != that.UnregisteredIncarnation {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -700,6 +704,14 @@ func (m *StoreBodiesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnregisteredIncarnation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnregisteredIncarnation))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x91
 	}
 	if len(m.Items) > 0 {
 		for iNdEx := len(m.Items) - 1; iNdEx >= 0; iNdEx-- {
@@ -1181,6 +1193,9 @@ func (m *StoreBodiesRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.UnregisteredIncarnation != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1673,6 +1688,16 @@ func (m *StoreBodiesRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnregisteredIncarnation", wireType)
+			}
+			m.UnregisteredIncarnation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnregisteredIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3015,6 +3040,16 @@ func (m *StoreBodiesRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) erro
 				return err
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnregisteredIncarnation", wireType)
+			}
+			m.UnregisteredIncarnation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnregisteredIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -24,6 +24,7 @@ func getReportedGaps(reporter *observedNode, request *wire.HeartbeatRequest) *ro
 	return gaps
 }
 
+// observeGaps takes a nil reporter for the gaps of a process that has ended.
 func (s *Scheduler) observeGaps(reporter *observedNode, gaps *root.RecordGaps, now time.Time) {
 	for index, slot := range s.state.ResolveGaps(gaps) {
 		audit := &s.audits[index]
@@ -31,56 +32,47 @@ func (s *Scheduler) observeGaps(reporter *observedNode, gaps *root.RecordGaps, n
 			audit.gapReportedAt = now
 		}
 		audit.gapEpochs[slot], s.needsScan = s.state.Map.Epoch+1, true
-		if reporter.isStorage() {
+		s.lastGapClockMs = s.GetClockMs(now)
+		if reporter != nil && reporter.isStorage() {
 			audit.hasLostCopy = true
 			s.recordLoss(index, reporter.Id)
 		}
 	}
 }
 
-func (s *Scheduler) planGaps(gaps *root.RecordGaps) []*root.Command {
+// planGaps replicates the open gaps that are only in memory. Its command must precede any that starts an epoch.
+func (s *Scheduler) planGaps() []*root.Command {
+	if s.lastGapClockMs < s.gapsCommittedClockMs {
+		return nil
+	}
+	gaps := &root.RecordGaps{}
+	for index, group := range s.state.Map.PlacementGroups {
+		for slot, nodeID := range group.Members {
+			if s.hasObservedGap(index, slot) && !s.state.HasOpenGap(index, slot) {
+				gaps.Prefixes, gaps.NodeIds = append(gaps.Prefixes, group.Prefix), append(gaps.NodeIds, nodeID)
+			}
+		}
+	}
+	if len(gaps.Prefixes) == 0 {
+		s.gapsCommittedClockMs = s.state.Header.ClockMs // Only a later entry shows that this state was current at a report.
+	}
 	if len(gaps.Prefixes) == 0 || !s.state.Map.HasFeatureLevel(release.FeatureLevel2) {
 		return nil
 	}
 	return []*root.Command{{Kind: &root.Command_RecordGaps{RecordGaps: gaps}}}
 }
 
-// PlanAcknowledgement returns the commands that must commit before a heartbeat that HandleHeartbeat has accepted
-// is answered, because its sender then forgets the damage that it has reported.
-func (s *Scheduler) PlanAcknowledgement(nodeID uint32, request *wire.HeartbeatRequest) []*root.Command {
-	return s.planGaps(getReportedGaps(s.nodesByID[nodeID], request))
-}
-
-// RecordFinalHeartbeat records that a gateway's incarnation has no write left whose failure has not committed.
-func (s *Scheduler) RecordFinalHeartbeat(nodeID uint32, incarnation uint64) {
-	s.nodesByID[nodeID].finishedIncarnation = incarnation
-}
-
-// PlanRegistration returns the commands that register record, for one entry. Unless a gateway's previous process
-// sent a final heartbeat in this term, it may have abandoned a third write in any placement group. An earlier term
-// does not count, because a process can serve puts without a registration while the root group has no leader.
-func (s *Scheduler) PlanRegistration(state *root.State, record *wire.Node, now time.Time) []*root.Command {
-	s.observeState(state, now)
-	commands := []*root.Command{{Kind: &root.Command_RegisterNode{RegisterNode: record}}}
-	node := s.nodesByID[record.Id]
-	if node == nil || node.Role != wire.Role_ROLE_GATEWAY || node.Incarnation == record.Incarnation || node.Incarnation == node.finishedIncarnation {
-		return commands
-	}
-	if node.isRemoved() || s.state.Map.CheckFeatureLevel(record.Release, record.MaxFeatureLevel) != nil {
-		return commands // It is refused, and its repetitions must start no passes.
-	}
-	gaps := root.NewClusterWideGaps()
-	s.observeGaps(node, gaps, now)
-	return append(commands, s.planGaps(gaps)...)
+func (s *Scheduler) hasObservedGap(index, slot int) bool {
+	epoch := s.audits[index].gapEpochs[slot]
+	return epoch > 0 && epoch > s.state.GetRequiredFloor(index, slot)
 }
 
 // listGapMembers returns the members with an open gap. It omits those that are not up, whose return or replacement closes it.
-func (s *Scheduler) listGapMembers(index int) (members []*observedNode) {
+func (s *Scheduler) listGapMembers(index int) (members []membership) {
 	for slot, nodeID := range s.state.Map.PlacementGroups[index].Members {
-		epoch := s.audits[index].gapEpochs[slot]
-		isOpen := epoch > 0 && epoch > s.state.GetRequiredFloor(index, slot) || s.state.HasOpenGap(index, slot)
+		isOpen := s.hasObservedGap(index, slot) || s.state.HasOpenGap(index, slot)
 		if isOpen && s.state.Map.IsUp(nodeID) {
-			members = append(members, s.nodesByID[nodeID])
+			members = append(members, membership{index, slot})
 		}
 	}
 	return members
@@ -103,8 +95,13 @@ func (s *Scheduler) planDamage(now time.Time) []*root.Command {
 		}
 		s.needsScan = s.needsScan || audit.damageInterval < idleScanInterval
 		// A write fails before its member is suspected, and a pass would then scan every reference of that node for nothing.
-		hasBeenHeard := func(member *observedNode) bool { return !member.lastHeardAt.Before(audit.gapReportedAt) }
-		if !audit.hasLostCopy && !slices.ContainsFunc(s.listGapMembers(index), hasBeenHeard) {
+		// A member that has not finished its last pass would restart those of the others without end.
+		isReady := func(member membership) bool {
+			return !s.getMemberNode(member).lastHeardAt.Before(audit.gapReportedAt) && s.state.IsReconciled(index, member.slot)
+		}
+		// While another member is down, the gap stays open: a replacement covers it, and a return shares its scans.
+		isDown := func(nodeID uint32) bool { return !s.state.Map.IsUp(nodeID) }
+		if !audit.hasLostCopy && (slices.ContainsFunc(group.Members, isDown) || !slices.ContainsFunc(s.listGapMembers(index), isReady)) {
 			continue
 		}
 		if postponesRelease || now.Sub(audit.damagedAt) >= audit.damageInterval {

@@ -12,7 +12,10 @@ import (
 
 func TestFailedWriteOutlastsASecondFault(t *testing.T) {
 	for name, injectFault := range map[string]func(*simulation, *simulatedNode){
-		"election": func(s *simulation, _ *simulatedNode) { s.electLeader() },
+		"election": func(s *simulation, _ *simulatedNode) {
+			s.apply(s.scheduler.Plan(s.state, s.now)...)
+			s.electLeader()
+		},
 		"pause of another member": func(s *simulation, other *simulatedNode) {
 			other.isSilent = true
 			s.runFor(2 * suspectTimeout)
@@ -36,8 +39,7 @@ func TestFailedWriteOutlastsASecondFault(t *testing.T) {
 func TestGatewayThatEndsWithoutAFinalHeartbeatDegradesEveryGroup(t *testing.T) {
 	s := newSimulation(t, smallShape)
 	gateway := s.addGateway(200)
-	s.scheduler.HandleHeartbeat(s.state, gateway.record.Id, &wire.HeartbeatRequest{Incarnation: gateway.record.Incarnation}, s.now)
-	s.scheduler.RecordFinalHeartbeat(gateway.record.Id, gateway.record.Incarnation)
+	s.scheduler.HandleHeartbeat(s.state, gateway.record.Id, &wire.HeartbeatRequest{Incarnation: gateway.record.Incarnation, IsFinal: true}, s.now)
 	s.restart(gateway)
 	require.Zero(t, s.getStatus().PlacementGroups.Degraded)
 
@@ -67,4 +69,38 @@ func TestLostCopyPostponesTheReleaseOfPreviousMembersOnce(t *testing.T) {
 	})
 	require.Greater(t, s.state.Progress[0].DamagedEpoch, epoch)
 	require.False(t, s.state.IsDegraded(0))
+}
+
+func TestDamageIsUncommittedUntilItsGapIsReplicated(t *testing.T) {
+	s := newSimulation(t, smallShape)
+	gateway := s.addGateway(200)
+	isUncommitted := func(prefixes ...uint32) bool {
+		request := &wire.HeartbeatRequest{Incarnation: gateway.record.Incarnation, DamagedPrefixes: prefixes}
+		return s.scheduler.HandleHeartbeat(s.state, gateway.record.Id, request, s.now).IsDamageUncommitted
+	}
+	require.True(t, isUncommitted(s.state.Map.PlacementGroups[0].Prefix))
+	for range 3 {
+		s.now = s.now.Add(TickInterval)
+		s.scheduler.Plan(s.state, s.now) // It fails to commit.
+		require.True(t, isUncommitted())
+	}
+	s.runFor(2 * TickInterval)
+	require.False(t, isUncommitted())
+	s.electLeader()
+	require.Equal(t, 1, s.getStatus().PlacementGroups.Degraded)
+}
+
+func TestMemberThatCannotReconcileDoesNotRestartTheOthersPasses(t *testing.T) {
+	s := newSimulation(t, smallShape)
+	gateway, group := s.addGateway(200), s.state.Map.PlacementGroups[7]
+	s.getNode(group.Members[0]).isStalled = true
+	for range 60 {
+		gateway.damagedPrefix, gateway.damagedNodeIDs = []uint32{group.Prefix}, group.Members[:1]
+		s.runFor(time.Second)
+	}
+	require.Equal(t, 2, s.passCounts[group.Prefix])
+	epoch := s.state.Map.Epoch
+	s.getNode(group.Members[0]).isStalled = false
+	s.settle()
+	require.Greater(t, s.state.Progress[7].ReconciledFloors[0], epoch)
 }

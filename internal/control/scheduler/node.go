@@ -143,14 +143,18 @@ func (s *Scheduler) HandleHeartbeat(state *root.State, nodeID uint32, request *w
 	s.needsScan = s.needsScan || wasFull != node.isFull()
 	node.measureRepairRate(now)
 	s.observeGaps(node, getReportedGaps(node, request), now)
-	nonce := node.dateReport(request, now)
+	s.observeGatewayProcesses(node, request, now)
+	response := &wire.HeartbeatResponse{
+		Nonce: node.dateReport(request, now), TermId: uint64(s.startedAt.UnixNano()), IsDamageUncommitted: s.lastGapClockMs >= s.gapsCommittedClockMs,
+	}
 	if !node.isStorage() || s.state.Map.CheckHistory() != nil {
-		return &wire.HeartbeatResponse{Nonce: nonce}
+		return response
 	}
 	for _, report := range request.Reports {
 		s.observeReport(node, report)
 	}
-	return &wire.HeartbeatResponse{Orders: s.listOrders(node), Nonce: nonce}
+	response.Orders = s.listOrders(node)
+	return response
 }
 
 // GetContactTimes returns since when a node of state counts as silent, and its last heartbeat in this term, if any.

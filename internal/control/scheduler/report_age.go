@@ -25,7 +25,7 @@ func (n *observedNode) dateReport(request *wire.HeartbeatRequest, now time.Time)
 	case clock.nonceIssuedAt.IsZero():
 		clock.nonceIssuedAt = now
 	case request.Nonce == uint64(clock.nonceIssuedAt.UnixNano()):
-		clock.completeUntil = clock.nonceIssuedAt.Add(-time.Duration(request.PendingWriteAgeMs) * time.Millisecond)
+		clock.completeUntil = clock.nonceIssuedAt.Add(-time.Duration(max(request.PendingWriteAgeMs, request.Storage.GetFileCheckLagMs())) * time.Millisecond)
 		clock.nonceIssuedAt = now
 	}
 	return uint64(clock.nonceIssuedAt.UnixNano())

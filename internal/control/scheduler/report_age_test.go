@@ -30,8 +30,11 @@ func TestReportAgeIncludesStallsDelaysAndPendingWrites(t *testing.T) {
 	require.GreaterOrEqual(t, *getAge(), admin.Duration(time.Minute))
 
 	request.PendingWriteAgeMs = 7000
-	s.scheduler.HandleHeartbeat(s.state, gateway.record.Id, request, s.now)
+	request.Nonce = s.scheduler.HandleHeartbeat(s.state, gateway.record.Id, request, s.now).Nonce
 	require.Equal(t, admin.Duration(7*time.Second), *getAge())
+	request.Storage = &wire.StorageStats{FileCheckLagMs: 8000}
+	s.scheduler.HandleHeartbeat(s.state, gateway.record.Id, request, s.now)
+	require.Equal(t, admin.Duration(8*time.Second), *getAge())
 
 	s.electLeader()
 	s.sendHeartbeat(gateway)

@@ -55,6 +55,9 @@ type Scheduler struct {
 	audits       []audit
 	auditCursor  float64
 	missingBytes int
+	// The gaps that were observed before gapsCommittedClockMs are in the replicated state.
+	lastGapClockMs, gapsCommittedClockMs int64
+	unregisteredWriters                  map[uint64]unregisteredWriter // by incarnation
 	// passFloor is the floor of the last requested pass over all placement groups.
 	passFloor, completedPassFloor uint64
 
@@ -72,7 +75,7 @@ func New(state *root.State, now time.Time) *Scheduler {
 	s := &Scheduler{
 		state: root.NewState(), startedAt: now, startClockMs: state.Header.ClockMs, startEpoch: state.Map.Epoch,
 		lastPlanAt: now, lastRegistrationAt: now, lastFenceAt: now,
-		nodesByID: map[uint32]*observedNode{}, voterChanges: map[uint32]time.Time{},
+		nodesByID: map[uint32]*observedNode{}, voterChanges: map[uint32]time.Time{}, unregisteredWriters: map[uint64]unregisteredWriter{},
 		history: historyReports{map[uint32]bool{}, map[uint32]*root.Command{}},
 	}
 	// The wall clock only selects the phase, so that frequent elections do not audit the same groups.
@@ -94,7 +97,7 @@ func (s *Scheduler) Plan(state *root.State, now time.Time) []*root.Command {
 	elapsed := now.Sub(s.lastPlanAt)
 	s.lastPlanAt = now
 	s.scheduleAudits(elapsed, now)
-	commands := append(s.planNodeStates(elapsed, now), s.planHistory()...)
+	commands := slices.Concat(s.planGaps(), s.planNodeStates(elapsed, now), s.planHistory())
 	if s.state.Map.CheckHistory() != nil {
 		return commands
 	}

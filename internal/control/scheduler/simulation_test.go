@@ -177,9 +177,6 @@ func (s *simulation) sendHeartbeat(node *simulatedNode) {
 		}
 	}
 	response := s.scheduler.HandleHeartbeat(s.state, node.record.Id, request, s.now)
-	if commands := s.scheduler.PlanAcknowledgement(node.record.Id, request); len(commands) > 0 {
-		s.apply(commands...)
-	}
 	node.orders, node.nonce, node.damagedPrefix, node.damagedNodeIDs = response.Orders, response.Nonce, nil, nil
 }
 

@@ -19,6 +19,9 @@ func (s *Scheduler) BuildStatus(state *root.State, now time.Time) *admin.Status 
 	if err := current.CheckHistory(); err != nil {
 		status.Problems = append(status.Problems, err.Error())
 	}
+	if len(s.unregisteredWriters) > 0 {
+		status.Problems = append(status.Problems, unregisteredWriterProblem)
+	}
 	losses := s.ListLosses(0)
 	status.MissingBodyCount, status.PlacementGroups.Unconfirmed = losses.Missing.Count, losses.UnconfirmedGroupCount
 	previousCounts := s.countPlacementGroups(&status.PlacementGroups)

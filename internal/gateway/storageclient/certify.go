@@ -255,6 +255,7 @@ func selectTargets(scratch []uint32, current *clustermap.Map, members []uint32) 
 func (c *Client) startStores(round *storeRound, current *clustermap.Map, members, holders []uint32) (startedCount int) {
 	targets := selectTargets(make([]uint32, 0, clustermap.CopyCount), current, members)
 	round.timing = roundTiming{startedAt: time.Now(), transferTime: estimateTransferTime(round.upload.Size), pendingNodeIDs: append(round.targetArray[:0], targets...)}
+	round.timing.hasRenewal = len(holders) > 0
 	for _, nodeID := range targets {
 		round.upload.otherUserCount.Add(1)
 		task, size := storeTask{round, nodeID, slices.Contains(holders, nodeID)}, round.upload.Size
@@ -315,6 +316,9 @@ func (c *Client) sendStoreRequest(lane rpc.Lane, nodeID uint32, tasks []storeTas
 	}
 	c.windows.recordRequest(window, byteCount)
 	c.damage.startRequest(request)
+	if c.Maps.Get().Nodes[c.Identity.NodeID].GetIncarnation() != c.Incarnation {
+		request.UnregisteredIncarnation = c.Incarnation
+	}
 	wire.StoreBodies.On(lane).Start(c.Router.Client, c.Maps.Get().GetTarget(nodeID), request, attachments, storeTimeout, func(response *wire.StoreBodiesResponse, err error) {
 		defer c.damage.finishRequest(request)
 		if err == nil && len(response.Results) != len(tasks) {
