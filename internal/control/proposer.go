@@ -102,7 +102,7 @@ func (p *proposer) receiveUntil(deadline time.Time) *proposal {
 	}
 }
 
-func (p *proposer) commitBatch(ctx context.Context, batch []*proposal) {
+func (p *proposer) buildEntry(batch []*proposal) *root.Entry {
 	entry := &root.Entry{ClockMs: p.getClockMs(), BranchId: p.branchID, FeatureLevel: p.getState().Map.GetEntryFeatureLevel()}
 	if entry.FeatureLevel >= release.FeatureLevel2 {
 		entry.UnixMs = time.Now().UnixMilli()
@@ -110,8 +110,17 @@ func (p *proposer) commitBatch(ctx context.Context, batch []*proposal) {
 	for _, queued := range batch {
 		entry.Commands = append(entry.Commands, queued.commands...)
 	}
+	// Storage nodes of format 1 have no history point, so nothing can show that these control disks are the newest.
+	if current := p.getState().Map; current.History == nil && len(current.PlacementGroups) > 0 {
+		pause := &root.UpdateSettings{IsCollectionPaused: new(true)}
+		entry.Commands = append(entry.Commands, &root.Command{Kind: &root.Command_UpdateSettings{UpdateSettings: pause}})
+	}
+	return entry
+}
+
+func (p *proposer) commitBatch(ctx context.Context, batch []*proposal) {
 	var result any
-	data, err := entry.MarshalVT()
+	data, err := p.buildEntry(batch).MarshalVT()
 	if err == nil {
 		result, err = p.replica.ProposeAndWait(ctx, data)
 	}
