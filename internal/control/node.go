@@ -52,6 +52,8 @@ type controlNode struct {
 	tenants             *clustermap.Tenants
 	areTenantsConfirmed atomic.Bool
 	isHistoryVerified   atomic.Bool
+	servingSince        time.Time
+	reportedGatewayIDs  sync.Map // the callers of wire.ReportCommits
 	deltas              deltaCache
 	fallback            fallbackGate
 	requestReports      chan receivedReport
@@ -158,6 +160,7 @@ func (n *controlNode) serve(ctx context.Context, server *rpc.Server) error {
 	}
 	n.Registry.MustRegister(clusterCollector{n})
 	n.registerMethods(server)
+	n.servingSince = time.Now()
 	server.Serve()
 	n.Logger.Info("control node started", "address", n.AdvertiseAddress, "replica_count", len(n.host.ListReplicas()))
 
@@ -193,6 +196,7 @@ func (n *controlNode) registerMethods(server *rpc.Server) {
 	wire.CallAdmin.Handle(server, n.callAdmin)
 	wire.RecordLoss.Handle(server, n.recordLoss)
 	wire.RequestScrub.Handle(server, n.requestScrub)
+	wire.ReportCommits.Handle(server, n.receiveCommits)
 	wire.SummarizeLog.Handle(server, n.summarizeLog)
 	wire.DeclareLost.Handle(server, n.declareLost)
 	wire.ListMemberships.Handle(server, n.listMemberships)

@@ -47,6 +47,8 @@ type fakeCluster struct {
 	onList      func(request *wire.ListKeysRequest) *wire.ListKeysResponse
 	// latestTimeMs is that of every commit response.
 	latestTimeMs int64
+	// commitPosition is that of every commit response with a write.
+	commitPosition *wire.CommitPosition
 	// Every lookup returns leaderValue.
 	leaderValue   []byte
 	offeredValues []string
@@ -146,6 +148,7 @@ func (c *fakeCluster) registerIndex(server *rpc.Server, nodeID uint32) {
 				reply(nil, err)
 				return
 			}
+			response.Position = c.commitPosition
 			response.Results = append(response.Results, &wire.WriteResult{Status: status, Version: 1})
 		}
 		reply(response, nil)

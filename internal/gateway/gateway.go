@@ -94,6 +94,7 @@ func Start(base *node.Base, options Options) (*Gateway, error) {
 	base.Go(func(ctx context.Context) { broadcast.FollowHandovers(ctx, base.Router) })
 	base.Go(cache.RebalanceContinually)
 	base.Go(g.refreshClocksContinually)
+	base.Go(g.index.ReportCommitsContinually)
 	base.Go(func(ctx context.Context) {
 		for pace.Sleep(ctx, tenantSweepInterval) {
 			g.limits.forgetDeletedTenants(g.directory.GetTenants())

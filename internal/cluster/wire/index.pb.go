@@ -225,6 +225,8 @@ type LookupRequest struct {
 	CachedHashPrefixes []uint32 `protobuf:"fixed32,4,rep,packed,name=cached_hash_prefixes,json=cachedHashPrefixes,proto3" json:"cached_hash_prefixes,omitempty"`
 	// For the leader's cache: each is AppendValueID followed by the value.
 	OfferedValues [][]byte `protobuf:"bytes,5,rep,name=offered_values,json=offeredValues,proto3" json:"offered_values,omitempty"`
+	// The newest CommitResponse.position that the caller has received. A leader without that entry refuses all requests.
+	Witnessed     *CommitPosition `protobuf:"bytes,60,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -290,6 +292,13 @@ func (x *LookupRequest) GetCachedHashPrefixes() []uint32 {
 func (x *LookupRequest) GetOfferedValues() [][]byte {
 	if x != nil {
 		return x.OfferedValues
+	}
+	return nil
+}
+
+func (x *LookupRequest) GetWitnessed() *CommitPosition {
+	if x != nil {
+		return x.Witnessed
 	}
 	return nil
 }
@@ -767,6 +776,8 @@ type CommitRequest struct {
 	OfferedValues [][]byte `protobuf:"bytes,4,rep,name=offered_values,json=offeredValues,proto3" json:"offered_values,omitempty"`
 	GroupId       uint32   `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	Writes        []*Write `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
+	// As in LookupRequest.
+	Witnessed     *CommitPosition `protobuf:"bytes,60,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -818,6 +829,13 @@ func (x *CommitRequest) GetGroupId() uint32 {
 func (x *CommitRequest) GetWrites() []*Write {
 	if x != nil {
 		return x.Writes
+	}
+	return nil
+}
+
+func (x *CommitRequest) GetWitnessed() *CommitPosition {
+	if x != nil {
+		return x.Witnessed
 	}
 	return nil
 }
@@ -893,7 +911,9 @@ type CommitResponse struct {
 	// It is 0 while the leader cannot ensure that.
 	ElapsedMs int64 `protobuf:"varint,4,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	// The latest time that may be true, while downtime does not count yet; otherwise 0.
-	LatestTimeMs  int64 `protobuf:"varint,45,opt,name=latest_time_ms,json=latestTimeMs,proto3" json:"latest_time_ms,omitempty"`
+	LatestTimeMs int64 `protobuf:"varint,45,opt,name=latest_time_ms,json=latestTimeMs,proto3" json:"latest_time_ms,omitempty"`
+	// At or after the entries of the writes. It is set from feature level 2 on, if the request has writes.
+	Position      *CommitPosition `protobuf:"bytes,60,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -963,6 +983,13 @@ func (x *CommitResponse) GetLatestTimeMs() int64 {
 	return 0
 }
 
+func (x *CommitResponse) GetPosition() *CommitPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
 // A linearizable scan of the live keys in [start, end), as far as this group owns them without a gap.
 type ListKeysRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -976,7 +1003,9 @@ type ListKeysRequest struct {
 	// Unless it is 0, the caller waits no longer than this.
 	TimeoutMs uint32 `protobuf:"varint,6,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// If set, the response has only matching_head.
-	Hash          []byte `protobuf:"bytes,14,opt,name=hash,proto3" json:"hash,omitempty"`
+	Hash []byte `protobuf:"bytes,14,opt,name=hash,proto3" json:"hash,omitempty"`
+	// As in LookupRequest.
+	Witnessed     *CommitPosition `protobuf:"bytes,60,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1056,6 +1085,13 @@ func (x *ListKeysRequest) GetTimeoutMs() uint32 {
 func (x *ListKeysRequest) GetHash() []byte {
 	if x != nil {
 		return x.Hash
+	}
+	return nil
+}
+
+func (x *ListKeysRequest) GetWitnessed() *CommitPosition {
+	if x != nil {
+		return x.Witnessed
 	}
 	return nil
 }
@@ -1997,7 +2033,7 @@ var File_internal_cluster_wire_index_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\n" +
-	"!internal/cluster/wire/index.proto\x12\x06certkv\x1a#internal/cluster/wire/storage.proto\"\x9e\x02\n" +
+	"!internal/cluster/wire/index.proto\x12\x06certkv\x1a#internal/cluster/wire/witness.proto\x1a#internal/cluster/wire/storage.proto\"\x9e\x02\n" +
 	"\x04Head\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x12\n" +
@@ -2007,13 +2043,14 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\rexpires_at_ms\x18\x06 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
 	"\twitnesses\x18\a \x03(\rR\twitnesses\x12*\n" +
 	"\x11elapsed_expiry_ms\x18\b \x01(\x03R\x0felapsedExpiryMs\x12'\n" +
-	"\x0fattribute_bytes\x18\t \x01(\rR\x0eattributeBytes\"\xc9\x01\n" +
+	"\x0fattribute_bytes\x18\t \x01(\rR\x0eattributeBytes\"\xff\x01\n" +
 	"\rLookupRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x120\n" +
 	"\x14caller_confirms_term\x18\x03 \x01(\bR\x12callerConfirmsTerm\x120\n" +
 	"\x14cached_hash_prefixes\x18\x04 \x03(\aR\x12cachedHashPrefixes\x12%\n" +
-	"\x0eoffered_values\x18\x05 \x03(\fR\rofferedValues\"\xcb\x01\n" +
+	"\x0eoffered_values\x18\x05 \x03(\fR\rofferedValues\x124\n" +
+	"\twitnessed\x18< \x01(\v2\x16.certkv.CommitPositionR\twitnessed\"\xcb\x01\n" +
 	"\x0eLookupResponse\x12\x14\n" +
 	"\x05heads\x18\x01 \x03(\fR\x05heads\x12'\n" +
 	"\x0funowned_indexes\x18\x02 \x03(\rR\x0eunownedIndexes\x12\x17\n" +
@@ -2058,22 +2095,24 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\breceipts\x18\x0e \x03(\v2\x0f.certkv.ReceiptR\breceipts\x12\x1d\n" +
 	"\n" +
 	"is_renewal\x18\x1e \x01(\bR\tisRenewal\x12\x17\n" +
-	"\ais_copy\x18- \x01(\bR\x06isCopy\"x\n" +
+	"\ais_copy\x18- \x01(\bR\x06isCopy\"\xae\x01\n" +
 	"\rCommitRequest\x12%\n" +
 	"\x0eoffered_values\x18\x04 \x03(\fR\rofferedValues\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12%\n" +
-	"\x06writes\x18\x02 \x03(\v2\r.certkv.WriteR\x06writes\"x\n" +
+	"\x06writes\x18\x02 \x03(\v2\r.certkv.WriteR\x06writes\x124\n" +
+	"\twitnessed\x18< \x01(\v2\x16.certkv.CommitPositionR\twitnessed\"x\n" +
 	"\vWriteResult\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.certkv.WriteStatusR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\"\n" +
-	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\"\xba\x01\n" +
+	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\"\xee\x01\n" +
 	"\x0eCommitResponse\x12-\n" +
 	"\aresults\x18\x01 \x03(\v2\x13.certkv.WriteResultR\aresults\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1b\n" +
 	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\x04 \x01(\x03R\telapsedMs\x12$\n" +
-	"\x0elatest_time_ms\x18- \x01(\x03R\flatestTimeMs\"\xc4\x01\n" +
+	"\x0elatest_time_ms\x18- \x01(\x03R\flatestTimeMs\x122\n" +
+	"\bposition\x18< \x01(\v2\x16.certkv.CommitPositionR\bposition\"\xfa\x01\n" +
 	"\x0fListKeysRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -2082,7 +2121,8 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\x0econfirmed_term\x18\x05 \x01(\x04R\rconfirmedTerm\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x06 \x01(\rR\ttimeoutMs\x12\x12\n" +
-	"\x04hash\x18\x0e \x01(\fR\x04hash\"\xa5\x01\n" +
+	"\x04hash\x18\x0e \x01(\fR\x04hash\x124\n" +
+	"\twitnessed\x18< \x01(\v2\x16.certkv.CommitPositionR\twitnessed\"\xa5\x01\n" +
 	"\x10ListKeysResponse\x12\x18\n" +
 	"\aentries\x18\x04 \x01(\fR\aentries\x12\x1d\n" +
 	"\n" +
@@ -2210,25 +2250,30 @@ var file_internal_cluster_wire_index_proto_goTypes = []any{
 	(*ClockReport)(nil),            // 24: certkv.ClockReport
 	(*ClockOffset)(nil),            // 25: certkv.ClockOffset
 	(*ConfirmTimeRequest)(nil),     // 26: certkv.ConfirmTimeRequest
-	(*Receipt)(nil),                // 27: certkv.Receipt
+	(*CommitPosition)(nil),         // 27: certkv.CommitPosition
+	(*Receipt)(nil),                // 28: certkv.Receipt
 }
 var file_internal_cluster_wire_index_proto_depIdxs = []int32{
-	4,  // 0: certkv.GetTermsResponse.replicas:type_name -> certkv.ReplicaTerm
-	6,  // 1: certkv.Write.condition:type_name -> certkv.Condition
-	27, // 2: certkv.Write.receipts:type_name -> certkv.Receipt
-	7,  // 3: certkv.CommitRequest.writes:type_name -> certkv.Write
-	0,  // 4: certkv.WriteResult.status:type_name -> certkv.WriteStatus
-	9,  // 5: certkv.CommitResponse.results:type_name -> certkv.WriteResult
-	13, // 6: certkv.ListKeysResponse.searched_spans:type_name -> certkv.Span
-	13, // 7: certkv.ListReferencesResponse.owned_spans:type_name -> certkv.Span
-	13, // 8: certkv.GetUsageResponse.owned_spans:type_name -> certkv.Span
-	24, // 9: certkv.GetGroupStatsResponse.clock:type_name -> certkv.ClockReport
-	25, // 10: certkv.ClockReport.wrong_clocks:type_name -> certkv.ClockOffset
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	27, // 0: certkv.LookupRequest.witnessed:type_name -> certkv.CommitPosition
+	4,  // 1: certkv.GetTermsResponse.replicas:type_name -> certkv.ReplicaTerm
+	6,  // 2: certkv.Write.condition:type_name -> certkv.Condition
+	28, // 3: certkv.Write.receipts:type_name -> certkv.Receipt
+	7,  // 4: certkv.CommitRequest.writes:type_name -> certkv.Write
+	27, // 5: certkv.CommitRequest.witnessed:type_name -> certkv.CommitPosition
+	0,  // 6: certkv.WriteResult.status:type_name -> certkv.WriteStatus
+	9,  // 7: certkv.CommitResponse.results:type_name -> certkv.WriteResult
+	27, // 8: certkv.CommitResponse.position:type_name -> certkv.CommitPosition
+	27, // 9: certkv.ListKeysRequest.witnessed:type_name -> certkv.CommitPosition
+	13, // 10: certkv.ListKeysResponse.searched_spans:type_name -> certkv.Span
+	13, // 11: certkv.ListReferencesResponse.owned_spans:type_name -> certkv.Span
+	13, // 12: certkv.GetUsageResponse.owned_spans:type_name -> certkv.Span
+	24, // 13: certkv.GetGroupStatsResponse.clock:type_name -> certkv.ClockReport
+	25, // 14: certkv.ClockReport.wrong_clocks:type_name -> certkv.ClockOffset
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_index_proto_init() }
@@ -2236,6 +2281,7 @@ func file_internal_cluster_wire_index_proto_init() {
 	if File_internal_cluster_wire_index_proto != nil {
 		return
 	}
+	file_internal_cluster_wire_witness_proto_init()
 	file_internal_cluster_wire_storage_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

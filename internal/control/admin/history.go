@@ -43,7 +43,7 @@ func (c *call) listRollbacks(groups []api.Group) []string {
 
 func (c *call) listHistoryProblems(groups []api.Group) []string {
 	problems := listIndexRollbacks(groups)
-	if current := c.state.Map; current.CheckHistory() == nil && current.AwaitsConfirmation() {
+	if current := c.state.Map; len(problems) == 0 && current.CheckHistory() == nil && current.AwaitsConfirmation() {
 		return append(problems, "too few storage nodes have confirmed the history of the root group's leader; start the storage nodes")
 	}
 	return problems

@@ -13,7 +13,7 @@ func (s *Service) RaiseEpochFloor(request *wire.RaiseEpochFloorRequest, reply fu
 	}
 	g, _, err := s.getLedGroupUnchecked(request.GroupId)
 	if err == nil {
-		err = g.checkFloor(request.RequiredFloor)
+		err = g.checkEvidence(commitEvidence{request.RequiredFloor, g.witnessed.listUnverified()})
 	}
 	if err != nil {
 		reply(nil, err)

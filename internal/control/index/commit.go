@@ -21,6 +21,7 @@ const (
 
 // Commit serves wire.Commit.
 func (s *Service) Commit(request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) {
+	s.RecordWitnessedCommit(request.GroupId, request.Witnessed)
 	g, _, err := s.getVerifiedGroup(request.GroupId)
 	if err != nil {
 		reply(nil, err)
@@ -56,6 +57,9 @@ func (g *group) buildCommitResponse(outcomes []state.Outcome) *wire.CommitRespon
 	response.TimeMs, response.ElapsedMs = clock.NowMs, g.getReportedElapsedMs(clock)
 	if clock.IsDisputed() && g.hasPendingDowntime() {
 		response.LatestTimeMs = clock.LatestMs
+	}
+	if len(outcomes) > 0 {
+		response.Position = g.getAppliedPosition()
 	}
 	results := make([]wire.WriteResult, len(outcomes))
 	for index, executed := range outcomes {

@@ -20,6 +20,7 @@ type replica interface {
 	ListSuccessors() []uint64
 	IsDisputed() bool
 	CheckIndependence() error
+	ReadEntryTerm(index uint64) (uint64, error)
 }
 
 // group is this node's member of one index group.
@@ -33,10 +34,12 @@ type group struct {
 	clock      leaderClock
 	load       loadSampler
 	sample     keySample
+	witnessed  *witnessedCommits
 }
 
 func newGroup(service *Service, id uint32) *group {
 	g := &group{id: id, service: service, machine: state.NewMachine(service.options.CacheBytes, service.metrics.applyReads)}
+	g.witnessed = newWitnessedCommits()
 	g.committer, g.maintainer = newCommitter(g), newMaintainer(g)
 	return g
 }

@@ -36,7 +36,19 @@ func (s *Service) checkVerification() error {
 	return nil
 }
 
-func (g *group) getRequiredFloor() uint64 { return g.service.options.Maps.Get().GetRequiredFloor(g.id) }
+// commitEvidence is what other nodes know that a group has committed.
+type commitEvidence struct {
+	floor     uint64
+	positions []*wire.CommitPosition
+}
+
+func (g *group) getEvidence() commitEvidence {
+	return commitEvidence{g.service.options.Maps.Get().GetRequiredFloor(g.id), g.witnessed.listUnverified()}
+}
+
+func (g *group) checkEvidence(evidence commitEvidence) error {
+	return cmp.Or(g.checkFloor(evidence.floor), g.checkCommits(evidence.positions))
+}
 
 // checkFloor fails unless the replica has applied requiredFloor, which the group is known to have committed. Each fence
 // makes this check for its predecessor, so a group that has lost entries on all voters never reaches a later floor.
@@ -47,10 +59,10 @@ func (g *group) checkFloor(requiredFloor uint64) error {
 	return nil
 }
 
-// LacksFence reports whether the local replica of an index group has not applied a fence that the group has committed.
+// LacksFence reports whether the local replica of an index group lacks a fence or a witnessed entry that the group has committed.
 func (s *Service) LacksFence(groupID uint32) bool {
 	g := s.getGroup(groupID)
-	return g != nil && g.checkFloor(g.getRequiredFloor()) != nil
+	return g != nil && g.checkEvidence(g.getEvidence()) != nil
 }
 
 // checkOwnership fails between an accepted rollback and its route repair. The group may have lost the release of a span,
@@ -69,12 +81,12 @@ func (g *group) checkOwnership() error {
 
 // detectRollback reports whether the group has lost committed entries. The barrier excludes a deposed leader, which is only behind.
 func (g *group) detectRollback(done func(isRolledBack bool, err error)) {
-	requiredFloor := g.getRequiredFloor()
-	if g.checkFloor(requiredFloor) == nil {
+	evidence := g.getEvidence()
+	if g.checkEvidence(evidence) == nil {
 		done(false, nil)
 		return
 	}
-	g.replica.ReadBarrier(func(err error) { done(g.checkFloor(requiredFloor) != nil, classifyError(err)) })
+	g.replica.ReadBarrier(func(err error) { done(g.checkEvidence(evidence) != nil, classifyError(err)) })
 }
 
 // GetAppliedUnixMs returns the voters' wall clock at the last entry that the local replica of an index group has applied, or 0.

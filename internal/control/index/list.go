@@ -22,6 +22,7 @@ func (s *Service) ListKeys(request *wire.ListKeysRequest, reply func(*wire.ListK
 		reply(nil, rpc.Errorf(rpc.CodeInvalid, "limit is 0, expected at least 1"))
 		return
 	}
+	s.RecordWitnessedCommit(request.GroupId, request.Witnessed)
 	g, status, err := s.getVerifiedGroup(request.GroupId)
 	var clock state.ClockReading
 	if err == nil {

@@ -12,6 +12,7 @@ import (
 // Lookup serves wire.Lookup. If the caller confirms the term and all keys are cached, it replies
 // before it returns.
 func (s *Service) Lookup(request *wire.LookupRequest, reply func(*wire.LookupResponse, error)) {
+	s.RecordWitnessedCommit(request.GroupId, request.Witnessed)
 	g, status, err := s.getVerifiedGroup(request.GroupId)
 	if err == nil {
 		err = checkKeys(request.Keys...)

@@ -9,7 +9,7 @@ import (
 func (s *Service) RepairGroup(request *wire.RepairGroupRequest, reply func(*wire.RepairGroupResponse, error)) {
 	g, _, err := s.getLedGroupUnchecked(request.GroupId)
 	if err == nil {
-		err = g.checkFloor(g.getRequiredFloor()) // request.EpochFloor would erase the evidence of a rollback.
+		err = g.checkEvidence(g.getEvidence()) // request.EpochFloor would erase the evidence of a rollback.
 	}
 	if err != nil {
 		reply(nil, err)

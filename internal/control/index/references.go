@@ -89,9 +89,9 @@ func serveScan[R any](s *Service, groupID uint32, reply func(*R, error), read fu
 		reply(nil, err)
 		return
 	}
-	requiredFloor := g.getRequiredFloor()
+	evidence := g.getEvidence()
 	serveAfterBarrier(g, s.scanWorkers, func(opened *state.Snapshot) (*R, error) {
-		if err := g.checkFloor(requiredFloor); err != nil {
+		if err := g.checkEvidence(evidence); err != nil {
 			return nil, err
 		}
 		return read(opened)

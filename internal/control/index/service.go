@@ -211,7 +211,7 @@ func (s *Service) getLedGroup(groupID uint32) (*group, *consensus.Status, error)
 	if err != nil {
 		return nil, nil, err
 	}
-	return g, status, cmp.Or(s.checkControlHistory(), g.checkFloor(g.getRequiredFloor()), g.checkOwnership())
+	return g, status, cmp.Or(s.checkControlHistory(), g.checkEvidence(g.getEvidence()), g.checkOwnership())
 }
 
 // getLedGroupUnchecked returns a group whose replica on this node is a serving leader, and that status.

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/corvane/certkv/internal/cluster/node"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/nodehealth"
 	"github.com/corvane/certkv/internal/platform/eventloop"
 	"github.com/corvane/certkv/internal/platform/pace"
@@ -18,6 +19,7 @@ type Client struct {
 	health           *nodehealth.Tracker
 	leaders          *leaderTracker
 	clocks           groupClocks
+	positions        commitPositions
 	lookups          *eventloop.Batcher[*Lookup]
 	congested        congestedGroups
 	congestedLookups *eventloop.Batcher[*Lookup]
@@ -30,6 +32,7 @@ func Start(base *node.Base, metrics promauto.Factory) *Client {
 	c := &Client{Base: base, health: nodehealth.NewTracker(), leaders: startLeaderTracker(base)}
 	c.offers.byGroup = map[uint32]groupOffers{}
 	c.clocks.byGroup = map[uint32]groupClock{}
+	c.positions.byGroup = map[uint32]*wire.CommitPosition{}
 	c.lookups = eventloop.NewBatcher(base.Loop, c.startReadRound)
 	c.congestedLookups = eventloop.NewScheduledBatcher(base.Loop, getCongestedRoundTime, c.startReadRound)
 	c.commits = eventloop.NewScheduledBatcher(base.Loop, base.Loop.Pacing.GetCommitTime, c.sendCommits)

@@ -55,12 +55,14 @@ func (c *Client) sendCommitRequest(groupID uint32, items []*Commit) {
 			deadline = item.deadline
 		}
 	}
+	request.Witnessed = c.positions.getPosition(groupID)
 	request.OfferedValues = c.offers.takeOffers(groupID)
 	startLeaderCall(c.leaders, groupID, c.Router.GetLeader(groupID), wire.Commit, request, deadline, func(response *wire.CommitResponse, err error) {
 		if err == nil && len(response.Results) != len(request.Writes) {
 			err = rpc.Errorf(rpc.CodeUnknown, "group %d returned %d results for %d writes", groupID, len(response.Results), len(request.Writes))
 		}
 		c.clocks.record(groupID, response, 0)
+		c.positions.recordPosition(groupID, response.GetPosition())
 		results := response.GetResults()
 		for _, item := range items {
 			if item.err = err; err == nil && item.Write.Key != nil {

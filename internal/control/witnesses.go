@@ -1,0 +1,49 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/corvane/certkv/internal/cluster/release"
+	"github.com/corvane/certkv/internal/cluster/rpc"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/platform/pace"
+)
+
+const (
+	// witnessTimeout is how long after its start a node waits for the first report of a gateway that is up in its map.
+	witnessTimeout = time.Second
+	// catchUpTimeout is how long an index replica that has not caught up can delay the confirmation of the history.
+	catchUpTimeout = 3 * time.Second
+)
+
+func (n *controlNode) receiveCommits(ctx context.Context, call *rpc.Incoming, request *wire.ReportCommitsRequest) (*wire.Empty, error) {
+	for groupID, position := range request.Positions {
+		n.index.RecordWitnessedCommit(groupID, position)
+	}
+	n.reportedGatewayIDs.Store(call.Peer.NodeID, true)
+	pace.Sleep(ctx, time.Duration(request.WaitMs)*time.Millisecond)
+	return &wire.Empty{}, nil
+}
+
+// awaitsGateways reports whether a gateway may still present writes that the node lacked at its start.
+func (n *controlNode) awaitsGateways() bool {
+	current := n.Maps.Get()
+	for nodeID, member := range current.Nodes {
+		if _, hasReported := n.reportedGatewayIDs.Load(nodeID); !hasReported && member.Role == wire.Role_ROLE_GATEWAY && current.IsUp(nodeID) {
+			return current.HasFeatureLevel(release.FeatureLevel2) && time.Since(n.servingSince) < witnessTimeout
+		}
+	}
+	return false
+}
+
+// canConfirmHistory is false after a restart of all control nodes, while a local index replica shows that they may be
+// restored. Storage nodes that acted on the restored root group would contradict the newest disks when those return.
+func (n *controlNode) canConfirmHistory() bool {
+	mayBeRestored := func(groupID uint32) bool {
+		replica := n.host.Replica(groupID)
+		return replica != nil && (replica.Status().IsCaughtUp || time.Since(n.servingSince) < catchUpTimeout) && n.index.LacksWitnessedCommit(groupID)
+	}
+	return n.isHistoryVerified.Load() || !n.awaitsGateways() && !slices.ContainsFunc(n.Maps.Get().ListIndexGroups(), mayBeRestored)
+}
