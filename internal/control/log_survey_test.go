@@ -16,6 +16,8 @@ type surveyedLog struct {
 	checksum    uint32
 	lost        []uint64
 	newVoters   []uint64
+
+	hasEmptySuffix bool
 }
 
 func (l surveyedLog) getTerm(index uint64) uint64 {
@@ -30,6 +32,7 @@ func (l surveyedLog) buildSummary(replicaID uint64, indexes []uint64) *wire.LogS
 		ReplicaId: replicaID, MembershipIndex: 1, Voters: []uint64{1, 2, 3}, LostVoters: l.lost, CommitIndex: l.commitIndex,
 		CommitTerm: l.getTerm(l.commitIndex), LastTerm: l.getTerm(uint64(len(l.terms))), Entries: map[uint64]*wire.EntryFingerprint{},
 	}
+	summary.HasEmptySuffix = l.hasEmptySuffix
 	if l.newVoters != nil {
 		summary.MembershipIndex, summary.Voters = 2, l.newVoters
 	}
@@ -63,16 +66,35 @@ func TestLogSurvey(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			survey := surveyLogs(1, func(replicaIDs, indexes []uint64) (summaries []*wire.LogSummary) {
-				for _, replicaID := range replicaIDs {
-					if log := test.logs[replicaID-1]; log.terms != "" {
-						summaries = append(summaries, log.buildSummary(replicaID, indexes))
-					}
-				}
-				return summaries
-			})
+			survey := surveyTestLogs(test.logs[:]...)
 			require.Equal(t, test.hasOneHistory, survey.hasOneHistory())
 			require.Contains(t, survey.describeHistories(func(replicaIDs ...uint64) string { return fmt.Sprint(replicaIDs) }), test.description)
 		})
+	}
+}
+
+func surveyTestLogs(logs ...surveyedLog) *logSurvey {
+	return surveyLogs(1, func(replicaIDs, indexes []uint64) (summaries []*wire.LogSummary) {
+		for _, replicaID := range replicaIDs {
+			if log := logs[replicaID-1]; log.terms != "" {
+				summaries = append(summaries, log.buildSummary(replicaID, indexes))
+			}
+		}
+		return summaries
+	})
+}
+
+func TestOnlyAReplicaThatDiffersByEmptyEntriesIsReplaced(t *testing.T) {
+	common, intact := surveyedLog{terms: "11", commitIndex: 2, hasEmptySuffix: true}, surveyedLog{terms: "1122", commitIndex: 4}
+	elected := surveyedLog{terms: "113", commitIndex: 2, hasEmptySuffix: true}
+	require.True(t, surveyTestLogs(elected, intact, intact).differsByEmptyEntries(1))
+	for name, logs := range map[string][]surveyedLog{
+		"entries with data": {{terms: "113", commitIndex: 2}, intact, intact},
+		"committed entries": {{terms: "113", commitIndex: 3, hasEmptySuffix: true}, intact, intact},
+		"no majority":       {elected, common, intact},
+		"absent voter":      {elected, {}, intact},
+		"no conflict":       {common, intact, intact},
+	} {
+		require.False(t, surveyTestLogs(logs...).differsByEmptyEntries(1), name)
 	}
 }

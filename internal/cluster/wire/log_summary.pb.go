@@ -143,9 +143,11 @@ type LogSummary struct {
 	// The wall clock of the last applied entry, or 0 if it is unknown.
 	AppliedUnixMs int64 `protobuf:"varint,9,opt,name=applied_unix_ms,json=appliedUnixMs,proto3" json:"applied_unix_ms,omitempty"`
 	// By log index.
-	Entries       map[uint64]*EntryFingerprint `protobuf:"bytes,10,rep,name=entries,proto3" json:"entries,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Entries map[uint64]*EntryFingerprint `protobuf:"bytes,10,rep,name=entries,proto3" json:"entries,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// No entry after commit_index has data.
+	HasEmptySuffix bool `protobuf:"varint,11,opt,name=has_empty_suffix,json=hasEmptySuffix,proto3" json:"has_empty_suffix,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LogSummary) Reset() {
@@ -248,6 +250,13 @@ func (x *LogSummary) GetEntries() map[uint64]*EntryFingerprint {
 	return nil
 }
 
+func (x *LogSummary) GetHasEmptySuffix() bool {
+	if x != nil {
+		return x.HasEmptySuffix
+	}
+	return false
+}
+
 var File_internal_cluster_wire_log_summary_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_log_summary_proto_rawDesc = "" +
@@ -258,7 +267,7 @@ const file_internal_cluster_wire_log_summary_proto_rawDesc = "" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\"B\n" +
 	"\x10EntryFingerprint\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\aR\bchecksum\"\xd2\x03\n" +
+	"\bchecksum\x18\x02 \x01(\aR\bchecksum\"\xfc\x03\n" +
 	"\n" +
 	"LogSummary\x12\x1d\n" +
 	"\n" +
@@ -274,7 +283,8 @@ const file_internal_cluster_wire_log_summary_proto_rawDesc = "" +
 	"\tlast_term\x18\b \x01(\x04R\blastTerm\x12&\n" +
 	"\x0fapplied_unix_ms\x18\t \x01(\x03R\rappliedUnixMs\x129\n" +
 	"\aentries\x18\n" +
-	" \x03(\v2\x1f.certkv.LogSummary.EntriesEntryR\aentries\x1aT\n" +
+	" \x03(\v2\x1f.certkv.LogSummary.EntriesEntryR\aentries\x12(\n" +
+	"\x10has_empty_suffix\x18\v \x01(\bR\x0ehasEmptySuffix\x1aT\n" +
 	"\fEntriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.certkv.EntryFingerprintR\x05value:\x028\x01B1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"

@@ -71,6 +71,7 @@ func (m *LogSummary) CloneVT() *LogSummary {
 	r.CommitIndex = m.CommitIndex
 	r.LastTerm = m.LastTerm
 	r.AppliedUnixMs = m.AppliedUnixMs
+	r.HasEmptySuffix = m.HasEmptySuffix
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -225,6 +226,9 @@ func (this *LogSummary) EqualVT(that *LogSummary) bool {
 			}
 		}
 	}
+	if this.HasEmptySuffix != that.HasEmptySuffix {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -366,6 +370,16 @@ func (m *LogSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasEmptySuffix {
+		i--
+		if m.HasEmptySuffix {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if len(m.Entries) > 0 {
 		for k := range m.Entries {
@@ -573,6 +587,9 @@ func (m *LogSummary) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + l
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.HasEmptySuffix {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1314,6 +1331,26 @@ func (m *LogSummary) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Entries[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasEmptySuffix", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasEmptySuffix = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2072,6 +2109,26 @@ func (m *LogSummary) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Entries[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasEmptySuffix", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasEmptySuffix = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

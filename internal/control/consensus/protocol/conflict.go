@@ -57,6 +57,9 @@ func (n *Node) canOutvoteWitness(conflict Conflict) bool {
 
 // receiveConflict ignores other senders and witnesses than voters, because only voters can be declared lost.
 func (n *Node) receiveConflict(from uint64, conflict Conflict) {
+	if conflict.Witness == n.config.ID { // It found the conflict on another disk.
+		conflict.Index = min(conflict.Index, n.log.HardState.Commit)
+	}
 	membership := n.getNewestMembership()
 	if membership.IsVoter(from) && membership.IsVoter(conflict.Witness) && n.tickCount >= n.resumeEndTick {
 		n.Halt(conflict)
