@@ -57,7 +57,7 @@ var removedSafeguards = []struct {
 	},
 	{
 		"previous floor of a fence", "control/index", "TestGroupWithoutThePublishedFloorRefusesRequestsAndFences",
-		substitution{"control/index/commands.go", "g.checkFloor(request.RequiredFloor)", "g.checkFloor(0)"},
+		substitution{"control/index/commands.go", "commitEvidence{request.RequiredFloor,", "commitEvidence{0,"},
 	},
 	{
 		"suspension after a loss", "control/rangemove", "TestGroupServesNoKeyBetweenALossAndTheRepair",
