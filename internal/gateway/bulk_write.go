@@ -17,6 +17,7 @@ type BulkWrite struct {
 	IsDelete   bool
 	Value      []byte // must not be modified afterwards
 	Attributes Attributes
+	Attempt    ClientAttempt
 	// IsApplied is set once the write is acknowledged.
 	IsApplied bool
 }
@@ -49,12 +50,12 @@ func (o *Operation) WriteMany(writes []BulkWrite) error {
 		write := &writes[index]
 		worker.paceBulkWrite(write)
 		if write.IsDelete {
-			err = worker.Delete(write.Key, WriteOptions{})
+			err = worker.Delete(write.Key, WriteOptions{Attempt: write.Attempt})
 		} else {
 			reservationMutex.Lock()
 			worker.reservation = o.reservation.Split(int64(len(write.Value)))
 			reservationMutex.Unlock()
-			_, err = worker.Put(write.Key, worker.NewUpload(write.Value), write.Attributes, WriteOptions{})
+			_, err = worker.Put(write.Key, worker.NewUpload(write.Value), write.Attributes, WriteOptions{Attempt: write.Attempt})
 		}
 		write.IsApplied = err == nil
 		if write.IsApplied {

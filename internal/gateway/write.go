@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/encoding/attribute"
 	"github.com/corvane/certkv/internal/gateway/apierror"
@@ -46,7 +47,19 @@ type WriteOptions struct {
 	IdempotencyKey []byte
 	// Deadline is a result of IssueDeadline, "none" to get ErrDeadlineRequired, or empty.
 	Deadline []byte
+	// Attempt counts only without an IdempotencyKey.
+	Attempt ClientAttempt
 }
+
+// ClientAttempt is what a client says about its earlier attempts of a write.
+type ClientAttempt int
+
+// The values of ClientAttempt.
+const (
+	AttemptUnmarked ClientAttempt = iota
+	AttemptFirst
+	AttemptRetry
+)
 
 // ConvertExpiry returns an expiry time in Unix seconds, rounded up so that the key is absent from then on.
 // A TTL can end after MaxExpirySeconds, but a restore or an import must be able to put the result again.
@@ -118,9 +131,10 @@ func (o *Operation) identifyWrite(w *pendingWrite, key []byte, options WriteOpti
 	case size > MaxIdempotencyKeySize:
 		return apierror.Invalidf("idempotency_key_too_long", "Idempotency-Key is %d bytes; the limit is %d", size, MaxIdempotencyKeySize)
 	case size == 0:
+		err := o.identifyContent(write, options.Attempt)
 		write.RequestId = make([]byte, requestIDSize)
 		rand.Read(write.RequestId)
-		return nil
+		return err
 	}
 	content, err := write.MarshalVT()
 	if err != nil {
@@ -134,6 +148,17 @@ func (o *Operation) identifyWrite(w *pendingWrite, key []byte, options WriteOpti
 		write.RetentionMs = uint32(getRepeatedCallRetention(write).Milliseconds())
 	}
 	return o.checkUploadDuration(write)
+}
+
+// identifyContent lets the index refuse a retry that would undo a later write. See journal/bug-sdk-retry-applies-twice.md.
+func (o *Operation) identifyContent(write *wire.Write, attempt ClientAttempt) error {
+	if attempt == AttemptUnmarked || !o.gateway.Maps.Get().HasFeatureLevel(release.FeatureLevel2) {
+		return nil
+	}
+	content, err := write.MarshalVT()
+	digest := sha256.Sum256(content)
+	write.ContentId, write.IsClientRetry = digest[:requestIDSize], attempt == AttemptRetry
+	return err
 }
 
 // checkUploadDuration refuses a write that may be a repeat whose first result has expired during its upload.

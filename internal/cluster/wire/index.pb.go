@@ -44,6 +44,8 @@ const (
 	WriteStatus_WRITE_STATUS_SOURCE_ABSENT WriteStatus = 45
 	// Refusal, without a search for a stored result: the tenant holds its share of the group's results.
 	WriteStatus_WRITE_STATUS_TOO_MANY_RESULTS WriteStatus = 46
+	// Refusal of a client's retry: a write with its content_id has committed, and the key has changed since.
+	WriteStatus_WRITE_STATUS_SUPERSEDED WriteStatus = 47
 )
 
 // Enum value maps for WriteStatus.
@@ -60,6 +62,7 @@ var (
 		8:  "WRITE_STATUS_EXPIRY_IN_PAST",
 		45: "WRITE_STATUS_SOURCE_ABSENT",
 		46: "WRITE_STATUS_TOO_MANY_RESULTS",
+		47: "WRITE_STATUS_SUPERSEDED",
 	}
 	WriteStatus_value = map[string]int32{
 		"WRITE_STATUS_COMMITTED":            0,
@@ -73,6 +76,7 @@ var (
 		"WRITE_STATUS_EXPIRY_IN_PAST":       8,
 		"WRITE_STATUS_SOURCE_ABSENT":        45,
 		"WRITE_STATUS_TOO_MANY_RESULTS":     46,
+		"WRITE_STATUS_SUPERSEDED":           47,
 	}
 )
 
@@ -608,7 +612,11 @@ type Write struct {
 	// Gives a live head a new expiry and version. An absent key fails the precondition.
 	IsRenewal bool `protobuf:"varint,30,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
 	// From feature level 2 on. A copy without hash only stores the result WRITE_STATUS_SOURCE_ABSENT.
-	IsCopy        bool `protobuf:"varint,45,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	IsCopy bool `protobuf:"varint,45,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	// From feature level 2 on, for a client that marks its retries but has no Idempotency-Key: 16 bytes that are equal
+	// in equal writes. The index stores the result of the last such write under it.
+	ContentId     []byte `protobuf:"bytes,46,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
+	IsClientRetry bool   `protobuf:"varint,47,opt,name=is_client_retry,json=isClientRetry,proto3" json:"is_client_retry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -765,6 +773,20 @@ func (x *Write) GetIsRenewal() bool {
 func (x *Write) GetIsCopy() bool {
 	if x != nil {
 		return x.IsCopy
+	}
+	return false
+}
+
+func (x *Write) GetContentId() []byte {
+	if x != nil {
+		return x.ContentId
+	}
+	return nil
+}
+
+func (x *Write) GetIsClientRetry() bool {
+	if x != nil {
+		return x.IsClientRetry
 	}
 	return false
 }
@@ -2072,7 +2094,7 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"must_exist\x18\x01 \x01(\bR\tmustExist\x12$\n" +
 	"\x0emust_not_exist\x18\x02 \x01(\bR\fmustNotExist\x12%\n" +
 	"\x0ematch_versions\x18\x03 \x03(\x04R\rmatchVersions\x12)\n" +
-	"\x10exclude_versions\x18\x04 \x03(\x04R\x0fexcludeVersions\"\xbc\x04\n" +
+	"\x10exclude_versions\x18\x04 \x03(\x04R\x0fexcludeVersions\"\x83\x05\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
@@ -2095,7 +2117,10 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\breceipts\x18\x0e \x03(\v2\x0f.certkv.ReceiptR\breceipts\x12\x1d\n" +
 	"\n" +
 	"is_renewal\x18\x1e \x01(\bR\tisRenewal\x12\x17\n" +
-	"\ais_copy\x18- \x01(\bR\x06isCopy\"\xae\x01\n" +
+	"\ais_copy\x18- \x01(\bR\x06isCopy\x12\x1d\n" +
+	"\n" +
+	"content_id\x18. \x01(\fR\tcontentId\x12&\n" +
+	"\x0fis_client_retry\x18/ \x01(\bR\risClientRetry\"\xae\x01\n" +
 	"\rCommitRequest\x12%\n" +
 	"\x0eoffered_values\x18\x04 \x03(\fR\rofferedValues\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12%\n" +
@@ -2194,7 +2219,7 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\toffset_ms\x18\x02 \x01(\x03R\boffsetMs\"H\n" +
 	"\x12ConfirmTimeRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs*\xf6\x02\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs*\x93\x03\n" +
 	"\vWriteStatus\x12\x1a\n" +
 	"\x16WRITE_STATUS_COMMITTED\x10\x00\x12$\n" +
 	" WRITE_STATUS_PRECONDITION_FAILED\x10\x01\x12%\n" +
@@ -2206,7 +2231,8 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\x1eWRITE_STATUS_DEADLINE_EXCEEDED\x10\a\x12\x1f\n" +
 	"\x1bWRITE_STATUS_EXPIRY_IN_PAST\x10\b\x12\x1e\n" +
 	"\x1aWRITE_STATUS_SOURCE_ABSENT\x10-\x12!\n" +
-	"\x1dWRITE_STATUS_TOO_MANY_RESULTS\x10.B1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
+	"\x1dWRITE_STATUS_TOO_MANY_RESULTS\x10.\x12\x1b\n" +
+	"\x17WRITE_STATUS_SUPERSEDED\x10/B1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
 
 var (
 	file_internal_cluster_wire_index_proto_rawDescOnce sync.Once

@@ -42,6 +42,8 @@ type LoggedWrite struct {
 	KeepUntilMs   int64  `protobuf:"varint,13,opt,name=keep_until_ms,json=keepUntilMs,proto3" json:"keep_until_ms,omitempty"`
 	IsRenewal     bool   `protobuf:"varint,30,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
 	IsCopy        bool   `protobuf:"varint,45,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	ContentId     []byte `protobuf:"bytes,46,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
+	IsClientRetry bool   `protobuf:"varint,47,opt,name=is_client_retry,json=isClientRetry,proto3" json:"is_client_retry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,6 +179,20 @@ func (x *LoggedWrite) GetIsRenewal() bool {
 func (x *LoggedWrite) GetIsCopy() bool {
 	if x != nil {
 		return x.IsCopy
+	}
+	return false
+}
+
+func (x *LoggedWrite) GetContentId() []byte {
+	if x != nil {
+		return x.ContentId
+	}
+	return nil
+}
+
+func (x *LoggedWrite) GetIsClientRetry() bool {
+	if x != nil {
+		return x.IsClientRetry
 	}
 	return false
 }
@@ -571,7 +587,7 @@ var File_internal_cluster_wire_index_log_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\n" +
-	"%internal/cluster/wire/index_log.proto\x12\x06certkv\x1a!internal/cluster/wire/index.proto\x1a internal/cluster/wire/move.proto\x1a$internal/cluster/wire/recovery.proto\"\xdd\x03\n" +
+	"%internal/cluster/wire/index_log.proto\x12\x06certkv\x1a!internal/cluster/wire/index.proto\x1a internal/cluster/wire/move.proto\x1a$internal/cluster/wire/recovery.proto\"\xa4\x04\n" +
 	"\vLoggedWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
@@ -591,7 +607,10 @@ const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\rkeep_until_ms\x18\r \x01(\x03R\vkeepUntilMs\x12\x1d\n" +
 	"\n" +
 	"is_renewal\x18\x1e \x01(\bR\tisRenewal\x12\x17\n" +
-	"\ais_copy\x18- \x01(\bR\x06isCopy\"\xc5\x05\n" +
+	"\ais_copy\x18- \x01(\bR\x06isCopy\x12\x1d\n" +
+	"\n" +
+	"content_id\x18. \x01(\fR\tcontentId\x12&\n" +
+	"\x0fis_client_retry\x18/ \x01(\bR\risClientRetry\"\xc5\x05\n" +
 	"\n" +
 	"IndexEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +

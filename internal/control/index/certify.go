@@ -27,6 +27,8 @@ func checkWriteFields(write *wire.Write) error {
 	switch {
 	case len(write.RequestId) != state.RequestIDSize:
 		return rpc.Errorf(rpc.CodeInvalid, "request_id is %d bytes, expected %d", len(write.RequestId), state.RequestIDSize)
+	case len(write.ContentId) != 0 && len(write.ContentId) != state.RequestIDSize:
+		return rpc.Errorf(rpc.CodeInvalid, "content_id is %d bytes, expected 0 or %d", len(write.ContentId), state.RequestIDSize)
 	case len(write.Hash) != 0 && len(write.Hash) != body.HashSize:
 		return rpc.Errorf(rpc.CodeInvalid, "hash is %d bytes, expected 0 or %d", len(write.Hash), body.HashSize)
 	case len(write.ContentType) > maxContentTypeSize:
@@ -57,7 +59,7 @@ type certifier struct {
 func (c *certifier) fillLoggedWrite(logged *wire.LoggedWrite, write *wire.Write) {
 	logged.Key, logged.RequestId, logged.Condition = write.Key, write.RequestId, write.Condition
 	logged.KeepUntilMs, logged.Fingerprint, logged.RetentionMs = write.KeepUntilMs, write.Fingerprint, write.RetentionMs
-	logged.IsCopy = write.IsCopy
+	logged.IsCopy, logged.ContentId, logged.IsClientRetry = write.IsCopy, write.ContentId, write.IsClientRetry
 	if write.DeadlineGroupId == 0 || write.DeadlineGroupId == c.groupID {
 		logged.DeadlineMs = write.DeadlineMs
 	}

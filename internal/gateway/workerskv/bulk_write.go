@@ -77,6 +77,10 @@ func (r *request) writeMany(decode writeDecoder) error {
 	}
 	result := bulkWriteResult{SuccessfulKeyCount: len(writes), UnsuccessfulKeys: []string{}}
 	writes = dropSupersededWrites(writes)
+	attempt := r.getAttempt()
+	for index := range writes {
+		writes[index].Attempt = attempt
+	}
 	// The body's memory is free again, so another request can be read while this one waits for its commits.
 	if err := r.operation.ResizeReservation(countHeldBytes(writes)); err != nil {
 		return err

@@ -3,6 +3,7 @@ package workerskv
 import (
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/tenants"
@@ -168,6 +170,9 @@ func (r *request) renameNamespace(name string) error {
 }
 
 func (r *request) deleteNamespace(name string) error {
+	if r.grant.IsAdmin() && r.getAttempt() == gateway.AttemptRetry {
+		return apierror.NewWriteFailure(true, fmt.Errorf("this retry was not applied, because namespace %q may have been created again; check it, and repeat the call", name))
+	}
 	if err := r.callAdmin(http.MethodDelete, tenantsPath+"/"+url.PathEscape(name), nil, &admin.Tenant{}); err != nil {
 		return err
 	}

@@ -90,6 +90,7 @@ func (r *request) putValue() error {
 	if err != nil {
 		return err
 	}
+	options.Attempt = r.getAttempt()
 	if _, err := r.operation.Put(key, upload, attributes, options); err != nil {
 		return err
 	}
@@ -119,6 +120,7 @@ func (r *request) deleteValue() error {
 	if err := cmp.Or(tenants.CheckWritable(r.grant), keyErr, optionsErr); err != nil {
 		return err
 	}
+	options.Attempt = r.getAttempt()
 	if err := r.operation.Delete(key, options); err != nil {
 		return err
 	}

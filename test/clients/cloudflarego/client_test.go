@@ -68,12 +68,22 @@ func TestUnescapedQuestionMarkReachesNoOtherKey(t *testing.T) {
 }
 
 func TestRetryWithIdempotencyKeyKeepsALaterWrite(t *testing.T) {
+	require.NoError(t, retryAfterLaterWrite(t, option.WithHeader("Idempotency-Key", rand.Text())))
+}
+
+func TestRetryWithoutIdempotencyKeyKeepsALaterWrite(t *testing.T) {
+	require.ErrorContains(t, retryAfterLaterWrite(t), "this retry was not applied")
+}
+
+// retryAfterLaterWrite returns the error of a put whose first response is lost, and requires that the later write stays.
+func retryAfterLaterWrite(t *testing.T, callOptions ...option.RequestOption) error {
+	t.Helper()
 	namespaces, id := createNamespace(t)
-	putValue := func(value string, options ...option.RequestOption) {
+	putValue := func(value string, options ...option.RequestOption) error {
 		_, err := namespaces.Values.Update(t.Context(), id, "key", kv.NamespaceValueUpdateParams{
 			AccountID: account, Value: cloudflare.F[kv.NamespaceValueUpdateParamsValueUnion](shared.UnionString(value)),
 		}, options...)
-		require.NoError(t, err)
+		return err
 	}
 	attemptCount := 0
 	loseFirstResponse := func(request *http.Request, next option.MiddlewareNext) (*http.Response, error) {
@@ -82,10 +92,10 @@ func TestRetryWithIdempotencyKeyKeepsALaterWrite(t *testing.T) {
 			return response, err
 		}
 		require.NoError(t, response.Body.Close())
-		putValue("later")
+		require.NoError(t, putValue("later"))
 		return nil, io.ErrUnexpectedEOF
 	}
-	putValue("earlier", option.WithMaxRetries(1), option.WithHeader("Idempotency-Key", rand.Text()), option.WithMiddleware(loseFirstResponse))
+	putErr := putValue("earlier", append(callOptions, option.WithMaxRetries(1), option.WithMiddleware(loseFirstResponse))...)
 	require.Equal(t, 2, attemptCount)
 	response, err := namespaces.Values.Get(t.Context(), id, "key", kv.NamespaceValueGetParams{AccountID: account})
 	require.NoError(t, err)
@@ -93,6 +103,7 @@ func TestRetryWithIdempotencyKeyKeepsALaterWrite(t *testing.T) {
 	stored, err := io.ReadAll(response.Body)
 	require.NoError(t, err)
 	require.Equal(t, "later", string(stored))
+	return putErr
 }
 
 func TestValueRoundTrip(t *testing.T) {

@@ -1,0 +1,25 @@
+package index
+
+import (
+	"testing"
+	"time"
+
+	"github.com/corvane/certkv/internal/cluster/wire"
+)
+
+func TestSupersededRetryIsRefusedAfterAMove(t *testing.T) {
+	h := newHarness(t)
+	newAttempt := func(isRetry bool) *wire.Write {
+		write := h.newPut("key", "first")
+		write.ContentId, write.IsClientRetry = []byte("0123456789abcdef"), isRetry
+		return write
+	}
+	move := h.beginMove(1, firstGroup, secondGroup, "a", "z")
+	move.copyChunk()
+	h.commitAll([]*wire.Write{newAttempt(false), newAttempt(true), newAttempt(true)})
+	move.finish()
+	h.advanceClock(2 * time.Minute)
+	h.requireStatus(committed, secondGroup, h.newDelete("key"))
+	h.requireStatus(wire.WriteStatus_WRITE_STATUS_SUPERSEDED, secondGroup, newAttempt(true))
+	h.requireStatus(committed, secondGroup, newAttempt(false))
+}
