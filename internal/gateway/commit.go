@@ -24,9 +24,10 @@ var (
 // pendingWrite is the state that one write carries from attempt to attempt.
 type pendingWrite struct {
 	indexclient.Commit
-	certification  storageclient.Certification // has no upload for a write without receipts
-	clientDeadline clientDeadline
-	sourceAbsence  error // a copy's answer to WRITE_STATUS_SOURCE_ABSENT
+	certification      storageclient.Certification // has no upload for a write without receipts
+	clientDeadline     clientDeadline
+	sourceAbsence      error // a copy's answer to WRITE_STATUS_SOURCE_ABSENT
+	firstTimeRequestAt time.Time
 }
 
 // commitWrite certifies and commits w, and retries until it has a final result or the time is used up.
@@ -46,7 +47,7 @@ func (o *Operation) commitWrite(w *pendingWrite) (*wire.WriteResult, error) {
 		if errors.Is(err, storageclient.ErrTooFewCopies) && !w.MayHaveApplied {
 			return nil, err
 		}
-		if !o.waitToRetry(attempt) || o.checkDeadline() != nil {
+		if errors.Is(err, errGroupSilent) || !o.waitToRetry(attempt) || o.checkDeadline() != nil {
 			return nil, apierror.NewWriteFailure(w.MayHaveApplied, err)
 		}
 	}
@@ -57,7 +58,7 @@ func (o *Operation) attemptWrite(w *pendingWrite) (err error) {
 	g := o.gateway
 	defer o.timing.endStage(stageIndex)
 	for !g.routeWrite(w, o.deadline) {
-		if err := g.index.FetchGroupTime(o.task, w.GroupID, o.deadline); err != nil {
+		if err := o.fetchGroupTime(w); err != nil {
 			return err
 		}
 		o.timing.endStage(stageIndex)
