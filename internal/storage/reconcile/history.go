@@ -29,7 +29,8 @@ type historyState struct {
 }
 
 // inventory lists the placement groups of which the node has copies without the map's knowledge. They may be the only
-// copies, if the root group has forgotten a change of members. It is immutable.
+// copies, if the root group has forgotten a change of members, or an index group has lost the entries that replaced
+// their heads. It is immutable.
 type inventory struct {
 	historyStartEpoch uint64
 	prefixLength      uint8
@@ -45,14 +46,24 @@ func (r *Reconciler) GetHistoryPoint() *wire.HistoryPoint {
 	return recorded
 }
 
+// getHistoryStartEpoch returns an epoch that separates current from the maps before the last loss of entries in any
+// group. A loss in an index group keeps the root group's branches, but every loss starts a generation.
+func getHistoryStartEpoch(current *clustermap.Map) uint64 {
+	epoch := wire.GetGeneration(current.Epoch) << wire.GenerationEpochShift
+	if branches := current.History.GetBranches(); len(branches) > 0 {
+		return max(epoch, branches[0].StartEpoch)
+	}
+	return epoch
+}
+
 // updateInventory takes the inventory once per history, and then removes the groups that current assigns to the node.
 func (r *Reconciler) updateInventory(current *clustermap.Map) {
-	if !current.IsTrusted() || !current.PrecedesHistory(r.config.History.GetPoint().GetEpoch()) {
+	if !current.IsTrusted() || r.config.History.GetPoint().GetEpoch() >= getHistoryStartEpoch(current) {
 		r.history.inventory.Store(nil)
 		return
 	}
 	previous := r.history.inventory.Load()
-	next := &inventory{historyStartEpoch: current.History.Branches[0].StartEpoch, prefixLength: current.PrefixLength}
+	next := &inventory{historyStartEpoch: getHistoryStartEpoch(current), prefixLength: current.PrefixLength}
 	if previous.describes(current) {
 		isAssigned := func(prefix body.Prefix) bool { return r.isHolder(current.PlacementGroups[prefix.Value]) }
 		next.unassigned = slices.DeleteFunc(slices.Clone(previous.unassigned), isAssigned)
@@ -67,13 +78,13 @@ func (r *Reconciler) updateInventory(current *clustermap.Map) {
 }
 
 func (i *inventory) describes(current *clustermap.Map) bool {
-	return i != nil && i.prefixLength == current.PrefixLength && !current.PrecedesHistory(i.historyStartEpoch)
+	return i != nil && i.prefixLength == current.PrefixLength && i.historyStartEpoch >= getHistoryStartEpoch(current)
 }
 
 // isInventoryAssigned reports whether the root group knows of all copies that the node kept from an earlier history.
 func (r *Reconciler) isInventoryAssigned(current *clustermap.Map, recorded *wire.HistoryPoint) bool {
 	taken := r.history.inventory.Load()
-	return !current.PrecedesHistory(recorded.GetEpoch()) || taken.describes(current) && len(taken.unassigned) == 0
+	return recorded.GetEpoch() >= getHistoryStartEpoch(current) || taken.describes(current) && len(taken.unassigned) == 0
 }
 
 // recordHistory makes the newest map's point durable. The node deletes, or reports done(F), only after it has returned nil.
