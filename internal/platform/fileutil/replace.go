@@ -35,13 +35,17 @@ func ReplaceFile(path string, content []byte) error {
 
 // writeAndRename does not use renameio, whose temporary name exceeds NAME_MAX if that of path is long.
 func writeAndRename(path string, content []byte, existing fs.FileInfo) error {
-	file, err := os.OpenFile(filepath.Join(filepath.Dir(path), ".certkv-"+rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	mode := fs.FileMode(0o666)
+	if existing != nil {
+		mode = 0o600 // A descriptor that another user opens now would outlast the chmod.
+	}
+	file, err := os.OpenFile(filepath.Join(filepath.Dir(path), ".certkv-"+rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	if existing != nil {
 		owner := existing.Sys().(*syscall.Stat_t)
-		err = cmp.Or(file.Chown(int(owner.Uid), int(owner.Gid)), file.Chmod(existing.Mode()))
+		err = cmp.Or(file.Chown(int(owner.Uid), int(owner.Gid)), copyExtendedAttributes(path, int(file.Fd())), file.Chmod(existing.Mode()))
 	}
 	if err == nil {
 		_, err = file.Write(content)
