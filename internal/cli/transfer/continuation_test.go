@@ -15,6 +15,12 @@ func TestContinuedImportFailsIfADifferenceMayBeALoss(t *testing.T) {
 			clear(gateway.values)
 			return nil
 		},
+		"tenant restored with most keys in the same generation": func(gateway *fakeGateway, _ string) error {
+			gateway.restoreCount++
+			gateway.values["k000"] = "older"
+			delete(gateway.values, "k001")
+			return nil
+		},
 		"client writes and a new generation": func(gateway *fakeGateway, _ string) error {
 			gateway.generation++
 			gateway.values["k000"] = "newer"

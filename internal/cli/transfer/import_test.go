@@ -49,6 +49,7 @@ func TestImportRefusesOnlyMisspelledFields(t *testing.T) {
 	for name, expected := range map[string]string{
 		"expirationTtl": "expiration_ttl", "expiration_tll": "expiration_ttl", "TTL": "expiration_ttl", "experation": "expiration",
 		"expires_at": "expiration", "EXPIRATION": "expiration", "metdata": "metadata", "Content-Type": "content_type", "Base64": "base64",
+		"expiration_seconds": "expiration_ttl", "expiration_date": "expiration", "encoding": "base64",
 	} {
 		_, err := parsePair(fmt.Appendf(nil, format, name), "")
 		require.ErrorContains(t, err, fmt.Sprintf("rename it to %q", expected), name)

@@ -15,11 +15,11 @@ var optionalFields = []struct {
 	maxEditDistance int
 	synonyms        []string
 }{
-	{"expiration_ttl", 2, []string{"ttl", "ttlseconds", "expiresin", "expirettl", "expiresttl", "expiryttl"}},
-	{"expiration", 2, []string{"expire", "expires", "expiry", "expireat", "expiresat", "expirationtime"}},
+	{"expiration_ttl", 2, []string{"ttl", "ttlseconds", "expiresin", "expirettl", "expiresttl", "expiryttl", "expirationseconds"}},
+	{"expiration", 2, []string{"expire", "expires", "expiry", "expireat", "expiresat", "expirationtime", "expirationdate"}},
 	{"metadata", 2, []string{"meta"}},
 	{"content_type", 2, []string{"mimetype"}},
-	{"base64", 1, []string{"b64", "base46", "isbase64", "base64encoded", "isbase64encoded"}},
+	{"base64", 1, []string{"b64", "base46", "isbase64", "base64encoded", "isbase64encoded", "encoding"}},
 	{"hash", 0, nil},
 }
 

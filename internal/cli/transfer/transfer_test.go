@@ -35,6 +35,8 @@ type fakeGateway struct {
 	refusedKey string
 	putCount   atomic.Int64
 	generation uint64
+	// restoreCount raises the version that a read returns.
+	restoreCount int
 }
 
 func startGateway(t *testing.T) (*fakeGateway, *client.Client) {
@@ -87,7 +89,7 @@ func (g *fakeGateway) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 			http.Error(writer, `{"error": {"code": "key_not_found"}}`, http.StatusNotFound)
 			return
 		}
-		writer.Header().Set("ETag", `"1"`)
+		writer.Header().Set("ETag", fmt.Sprintf(`"%d"`, 1+g.restoreCount))
 		writer.Header().Set("Content-Type", "application/octet-stream")
 		writer.Header().Set("X-Content-Hash", body.Sum([]byte(g.values[key])).String())
 		writer.Header().Set("X-Content-Size", fmt.Sprint(len(g.values[key])))
