@@ -73,6 +73,25 @@ func (b *Backup) reportDamage(meter *meter) {
 	}
 }
 
+// checkListing fails if packs have disappeared, or others than knownNames have appeared. A listing is no snapshot, so
+// it can miss both the old and the new pack of a body that a prune moves.
+func (x *bodyIndex) checkListing(ctx context.Context, knownNames map[string]bool) error {
+	objects, err := x.repository.listDocuments(ctx, packsDirectory)
+	if err != nil {
+		return err
+	}
+	isIndexed := make(map[string]bool, len(x.packs))
+	for _, indexed := range x.packs {
+		isIndexed[indexed.Name] = true
+	}
+	for _, object := range objects {
+		if !isIndexed[object.Name] && !knownNames[object.Name] {
+			return fmt.Errorf("object %s was created during the run", object.Name)
+		}
+	}
+	return x.repository.checkPacks(ctx, x.listObjects(true))
+}
+
 // printDamage names the objects that an operation continues without.
 func (x *bodyIndex) printDamage(meter *meter) {
 	if x.retirementErr != nil {

@@ -111,7 +111,7 @@ func TestRestoreReadsTheIntactDuplicate(t *testing.T) {
 	}
 }
 
-func TestDamagedRetirementBlocksOnlyPrunes(t *testing.T) {
+func TestDamagedRetirementBlocksNoRestoreOrBackup(t *testing.T) {
 	f, values := newRestorableFixture(t), map[string]string{"key": "first"}
 	f.createBackup(values)
 	retiredName := f.findStoredCopies("first")[0].name
@@ -121,11 +121,23 @@ func TestDamagedRetirementBlocksOnlyPrunes(t *testing.T) {
 	restored, err := f.restoreValues("")
 	require.NoError(t, err)
 	require.Equal(t, values, restored)
-	_, err = f.repository.Prune(t.Context(), 1)
-	require.ErrorContains(t, err, retirement)
 
 	id := f.createBackup(values).BackupID
 	require.NoError(t, f.repository.store.Delete(t.Context(), retiredName)) // as a paused prune would
+	require.Equal(t, values, f.readValues(id))
+}
+
+func TestPruneReplacesAllPacksAndDeletesADamagedRetirement(t *testing.T) {
+	f, values := newFixture(t), map[string]string{"key": "first"}
+	id := f.createBackup(values).BackupID
+	retiredName := f.findStoredCopies("first")[0].name
+	retirement, err := f.repository.retirePacks(t.Context(), []string{retiredName})
+	require.NoError(t, err)
+	f.damageLastByte(retirement)
+	_, err = f.repository.Prune(t.Context(), 1)
+	require.NoError(t, err)
+	require.NoFileExists(t, filepath.Join(f.directory, retirement))
+	require.NoFileExists(t, filepath.Join(f.directory, retiredName)) // A paused prune may still delete it.
 	require.Equal(t, values, f.readValues(id))
 }
 

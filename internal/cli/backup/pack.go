@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -39,7 +40,7 @@ type pack struct {
 
 // listPacks also returns the names of the retirements, which are lists of packs. It reads those first, because a
 // prune deletes them last. If one is damaged, it returns the results with that error.
-func (r *Repository) listPacks(ctx context.Context) (packs []*pack, retirements []string, err error) {
+func (r *Repository) listPacks(ctx context.Context, ignoredRetirements ...string) (packs []*pack, retirements []string, err error) {
 	objects, err := r.listDocuments(ctx, retirementsDirectory)
 	if err != nil {
 		return nil, nil, err
@@ -47,9 +48,12 @@ func (r *Repository) listPacks(ctx context.Context) (packs []*pack, retirements 
 	isRetired := map[string]bool{}
 	var damage error
 	for _, object := range objects {
+		if slices.Contains(ignoredRetirements, object.Name) {
+			continue
+		}
 		names, err := readDocument[[]string](ctx, r, object.Name)
 		if isDamage(err) {
-			damage = fmt.Errorf("%w; each backup copies all values and each prune fails until you delete that object, while no prune runs", err)
+			damage = fmt.Errorf("%w; each backup copies all values until a prune has rewritten the packs and deleted that object", err)
 		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, nil, err
 		}

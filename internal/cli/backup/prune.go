@@ -32,6 +32,8 @@ type pruneRun struct {
 	isNeeded        map[string]bool
 	neededPackCount int
 	summary         PruneSummary
+	// replacedRetirements is set if one of them is damaged. It may name any pack, so the prune keeps only those that it writes.
+	replacedRetirements []string
 }
 
 // Prune keeps the newest keepCount complete backups of each cluster, and deletes all that they do not need.
@@ -55,7 +57,7 @@ func (r *Repository) Prune(ctx context.Context, keepCount int) (*PruneSummary, e
 	}
 	defer index.close()
 	if index.retirementErr != nil {
-		return nil, index.retirementErr
+		run.replacedRetirements = index.retirements
 	}
 	index.printDamage(meter)
 	for _, backup := range run.kept {
@@ -71,7 +73,7 @@ func (r *Repository) Prune(ctx context.Context, keepCount int) (*PruneSummary, e
 		return nil, err
 	}
 	if count := meter.failureCount.Load(); count > 0 {
-		if err := r.checkPacks(ctx, index.listObjects(true)); err != nil {
+		if err := index.checkListing(ctx, run.isNeeded); err != nil {
 			return nil, fmt.Errorf("%w, probably by another prune: %w", ErrBusy, err)
 		}
 		return nil, fmt.Errorf("nothing was deleted, because the backups to keep have %d missing or damaged values; "+
@@ -122,7 +124,7 @@ func (p *pruneRun) compactPacks(ctx context.Context, index *bodyIndex, meter *me
 			if err == nil {
 				source := index.packs[locations[0].packIndex]
 				neededBytes := sumSizes(locations) + int64(len(locations))*tableEntryBytes + hashBytes
-				if !source.isRetired && neededBytes*100 >= source.Size*minNeededPercent {
+				if !source.isRetired && len(p.replacedRetirements) == 0 && neededBytes*100 >= source.Size*minNeededPercent {
 					p.markPack(source.Name)
 					continue
 				}
@@ -233,7 +235,7 @@ func (p *pruneRun) checkExclusion(ctx context.Context, retirement string) error 
 			return fmt.Errorf("%w: backup %s started during the prune", ErrBusy, id)
 		}
 	}
-	packs, retirements, err := p.listPacks(ctx)
+	packs, retirements, err := p.listPacks(ctx, p.replacedRetirements...)
 	if err != nil {
 		return err
 	}

@@ -39,7 +39,7 @@ func (r *Repository) verifyBackup(ctx context.Context, backup *Backup) (*Summary
 		if _, err := r.readBackup(ctx, backup.ID); err != nil {
 			return nil, err
 		}
-		if err := r.checkPacks(ctx, index.listObjects(true)); err != nil {
+		if err := index.checkListing(ctx, nil); err != nil {
 			return nil, fmt.Errorf("%w, probably by a prune: %w", ErrBusy, err)
 		}
 		if len(backup.Damage) > 0 {
