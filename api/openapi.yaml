@@ -905,7 +905,7 @@ components:
     ContentDigest:
       name: Content-Digest
       in: header
-      description: The put gets 400 unless the value matches the sha-256 member (RFC 9530).
+      description: The put gets 400 unless it has a sha-256, sha-512 or md5 member (RFC 9530), and the value matches each. Repr-Digest, Digest and Content-MD5 are checked likewise.
       schema: {type: string}
     IfMatch:
       name: If-Match

@@ -23,6 +23,8 @@ var errHashUnknown = apierror.Errorf(http.StatusNotFound, "hash_unknown", "the t
 type CopySource struct {
 	Key  []byte
 	Hash body.Hash
+	// IsMetadataOmitted keeps the metadata of Key from being copied.
+	IsMetadataOmitted bool
 }
 
 // Copy puts a value that the tenant stores, usually without moving its bytes. It gets new receipts, because the source's
@@ -34,6 +36,9 @@ func (o *Operation) Copy(key []byte, source CopySource, attributes Attributes, o
 		w.sourceAbsence = apierror.ErrNotFound
 	}
 	sourceDigest := body.Sum(append(source.Hash[:], source.Key...))
+	if source.IsMetadataOmitted {
+		sourceDigest[0] ^= 1
+	}
 	attributes.fillWrite(&w.Write, sourceDigest[:], 0)
 	if err := cmp.Or(o.checkDeadline(), attributes.Validate(), o.identifyWrite(w, key, options)); err != nil {
 		return nil, err
@@ -105,7 +110,7 @@ func (o *Operation) prepareCopy(w *pendingWrite, key []byte, source CopySource) 
 		if write.ContentType == "" {
 			write.ContentType = strings.Clone(head.ContentType)
 		}
-		if len(write.Metadata) == 0 {
+		if len(write.Metadata) == 0 && !source.IsMetadataOmitted {
 			write.Metadata = bytes.Clone(head.Metadata)
 		}
 	}

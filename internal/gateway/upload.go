@@ -28,6 +28,9 @@ func GetUploadTimeout(byteCount int) time.Duration {
 // NewUploadError describes a request that could not be read beyond byteCount bytes of its body. A timeout
 // is not the client's fault if this process was paused, so it gets a status that invites a retry.
 func NewUploadError(byteCount int, cause error) error {
+	if refusal, isRefusal := errors.AsType[*apierror.Error](cause); isRefusal {
+		return refusal
+	}
 	if errors.Is(cause, os.ErrDeadlineExceeded) {
 		return apierror.Errorf(http.StatusServiceUnavailable, "upload_timeout", "the request stalled after %d bytes of its body", byteCount)
 	}

@@ -63,12 +63,11 @@ func checkValueSizes(c client) {
 func checkValuesAreStoredAsSent(c client) {
 	const value = "--b\r\nContent-Disposition: form-data; name=\"ttl\"\r\n\r\n1\r\n--b--\r\n&ttl=1&a=%zz\x00\xff"
 	for _, contentType := range []string{"multipart/form-data; boundary=b", "application/x-www-form-urlencoded", "application/json", "x/" + strings.Repeat("y", 254)} {
-		for _, encoding := range []string{"identity", "gzip"} {
-			require.Nil(c.t, c.putKey("key", value, "Content-Type: "+contentType, "Content-Encoding: "+encoding).requireHead().ExpiresAt)
-			get := c.getKey("key", "Accept-Encoding: gzip, br").requireValue(value)
-			require.Equal(c.t, contentType, get.header.Get("Content-Type"))
-			require.Empty(c.t, get.header.Get("Content-Encoding"))
-		}
+		require.Nil(c.t, c.putKey("key", value, "Content-Type: "+contentType, "Content-Encoding: identity").requireHead().ExpiresAt)
+		c.putKey("key", "other", "Content-Encoding: gzip").requireError(http.StatusBadRequest, "Content-Encoding")
+		get := c.getKey("key", "Accept-Encoding: gzip, br").requireValue(value)
+		require.Equal(c.t, contentType, get.header.Get("Content-Type"))
+		require.Empty(c.t, get.header.Get("Content-Encoding"))
 	}
 }
 

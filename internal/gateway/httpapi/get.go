@@ -127,7 +127,7 @@ func (g *pendingGet) selectRange(head *wire.Head) (selected body.Range, isRange 
 	if !strings.HasPrefix(g.rangeText, "bytes=") || strings.Contains(g.rangeText, ",") || g.ifRange != "" && g.ifRange != string(appendETag(nil, head.Version)) {
 		return body.Range{End: size}, false
 	}
-	first, last, err := fasthttp.ParseByteRange([]byte(g.rangeText), size)
+	first, last, err := fasthttp.ParseByteRange(clampRange(g.rangeText), size)
 	if err != nil || first > last {
 		return body.Range{}, true
 	}

@@ -1,12 +1,10 @@
 package httpapi
 
 import (
-	"bytes"
 	"cmp"
-	"crypto/sha256"
-	"encoding/base64"
 	"net/http"
 	"net/url"
+	"slices"
 
 	"github.com/valyala/fasthttp"
 
@@ -21,20 +19,23 @@ import (
 	"github.com/corvane/certkv/internal/gateway/tenants"
 )
 
+var putHeaders = slices.Concat(copyHeaders, digestHeaders, []string{"X-Content-Hash"})
+
 func servePut(ctx *httpserver.Exchange, operation *gateway.Operation, grant clustermap.Grant, key []byte, query url.Values) error {
 	// Whatever can be refused without the value is refused before it takes memory.
 	attributes, options, err := parsePut(&ctx.Request.Header, grant, key, query)
-	if err != nil {
+	if err := cmp.Or(err, httpio.CheckWriteHeaders(ctx, putHeaders...)); err != nil {
 		return err
 	}
 	if err := operation.CheckQuota(options); err != nil {
 		return err
 	}
+	removeNullMetadata(&attributes)
 	upload, err := operation.ReadValue(ctx.GetBody())
 	if err != nil {
 		return err
 	}
-	if err := checkUpload(&ctx.Request.Header, upload); err != nil {
+	if err := checkUpload(&ctx.Request.Header, operation, upload); err != nil {
 		return err
 	}
 	result, err := operation.Put(key, upload, attributes, options)
@@ -50,8 +51,8 @@ func parsePut(headers *fasthttp.RequestHeader, grant clustermap.Grant, key []byt
 	return attributes, options, cmp.Or(tenants.CheckWritable(grant), gateway.ValidateKey(key), attributesErr, optionsErr)
 }
 
-func checkUpload(headers *fasthttp.RequestHeader, upload *gateway.Upload) error {
-	return cmp.Or(checkContentHash(headers.Peek("X-Content-Hash"), upload.Hash), checkContentDigest(headers, upload.Parts))
+func checkUpload(headers *fasthttp.RequestHeader, operation *gateway.Operation, upload *gateway.Upload) error {
+	return cmp.Or(checkContentHash(headers.Peek("X-Content-Hash"), upload.Hash), checkDigests(headers, operation, upload))
 }
 
 func writePutResult(ctx *httpserver.Exchange, upload *gateway.Upload, result *wire.WriteResult) {
@@ -78,32 +79,21 @@ func parseAttributes(headers *fasthttp.RequestHeader, query url.Values) (gateway
 	return attributes, cmp.Or(ttlErr, expiresErr, attributes.Validate())
 }
 
+// removeNullMetadata reports whether the metadata was null, which means none.
+func removeNullMetadata(attributes *gateway.Attributes) bool {
+	isNull := string(attributes.Metadata) == "null"
+	if isNull {
+		attributes.Metadata = nil
+	}
+	return isNull
+}
+
 func checkContentHash(header []byte, actual body.Hash) error {
 	if len(header) == 0 {
 		return nil
 	}
 	if expected, err := body.ParseHash(string(header)); err != nil || expected != actual {
 		return apierror.Invalidf("hash_mismatch", "X-Content-Hash is %.100q, but the value has hash %s", header, actual)
-	}
-	return nil
-}
-
-// checkContentDigest checks the sha-256 member of an RFC 9530 field, which lets a recipient ignore other algorithms.
-func checkContentDigest(headers *fasthttp.RequestHeader, parts [][]byte) error {
-	for _, line := range headers.PeekAll("Content-Digest") {
-		for member := range bytes.SplitSeq(line, []byte(",")) {
-			algorithm, claimed, _ := bytes.Cut(bytes.TrimSpace(member), []byte("="))
-			if !bytes.EqualFold(algorithm, []byte("sha-256")) {
-				continue
-			}
-			digest := sha256.New()
-			for _, part := range parts {
-				digest.Write(part)
-			}
-			if actual := base64.StdEncoding.EncodeToString(digest.Sum(nil)); string(bytes.Trim(claimed, ":")) != actual {
-				return apierror.Invalidf("hash_mismatch", "Content-Digest is %.100q, but the value has sha-256=:%s:", line, actual)
-			}
-		}
 	}
 	return nil
 }

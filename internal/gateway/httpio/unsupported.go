@@ -1,6 +1,7 @@
 package httpio
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -11,19 +12,26 @@ import (
 // DeadlineHeader carries the deadline of a native write.
 const DeadlineHeader = "X-Write-Deadline"
 
-// writeHeaders restrict a write or add to what it stores. Ignoring one would apply another write than the sender meant.
-var writeHeaders = []string{
-	"If-Match", "If-None-Match", "Idempotency-Key", DeadlineHeader, "X-Content-Hash", "Content-Digest", "Content-Range", "X-Metadata",
-}
+// singleValuedHeaders are not lists, so a second line would be ignored.
+var singleValuedHeaders = []string{"Idempotency-Key", DeadlineHeader, "X-Content-Hash", "X-Metadata"}
 
-// CheckWriteHeaders refuses the writeHeaders that are not in supported.
-func CheckWriteHeaders(ctx *httpserver.Exchange, supported ...string) (err error) {
-	for _, name := range writeHeaders {
-		if err == nil && !slices.Contains(supported, name) {
-			err = RefuseHeader(ctx, name)
+// CheckWriteHeaders refuses an encoded body, and the httpserver.WriteFields that are not in supported or are ambiguous.
+func CheckWriteHeaders(ctx *httpserver.Exchange, supported ...string) error {
+	for _, name := range httpserver.WriteFields {
+		switch values := ctx.Request.Header.PeekAll(name); {
+		case len(values) == 0:
+		case !slices.Contains(supported, name):
+			return RefuseHeader(ctx, name)
+		case slices.Contains(singleValuedHeaders, name) && len(slices.CompactFunc(values, bytes.Equal)) > 1:
+			return apierror.Invalidf("header_unsupported", "the header %s has different values; expected one", name)
 		}
 	}
-	return err
+	for _, encoding := range ctx.Request.Header.PeekAll("Content-Encoding") {
+		if len(encoding) > 0 && !bytes.EqualFold(encoding, []byte("identity")) {
+			return apierror.Invalidf("header_unsupported", "Content-Encoding is %.100q, which is neither decoded nor stored; omit it to store the bytes as they are", encoding)
+		}
+	}
+	return nil
 }
 
 // RefuseHeader fails if the request has the header.
@@ -34,7 +42,7 @@ func RefuseHeader(ctx *httpserver.Exchange, name string) error {
 	return nil
 }
 
-// RefuseOptions fails if the request has a parameter, a fragment or one of writeHeaders.
+// RefuseOptions fails if the request has a parameter, a fragment or one of httpserver.WriteFields.
 func RefuseOptions(ctx *httpserver.Exchange) error {
 	query, err := ParseQuery(ctx)
 	return cmp.Or(err, CheckParameters(query), CheckWriteHeaders(ctx))

@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -47,7 +48,7 @@ func (e *Exchange) openBody() {
 	e.body = bodyReader{exchange: e, length: header.ContentLength()}
 	switch length := e.body.length; {
 	case length > 0 || length == ChunkedLength:
-		e.body.awaitsContinue = e.Request.MayContinue()
+		e.body.awaitsContinue, e.body.err = e.Request.MayContinue(), checkTrailer(header)
 	case length < 0 && mayHaveUnframedBody(header):
 		e.body.length, e.body.err = ChunkedLength, errUnframedBody
 	default:
@@ -125,9 +126,11 @@ func (r *bodyReader) readSized(destination []byte) (int, error) {
 func (r *bodyReader) readChunked(destination []byte) (int, error) {
 	count, err := r.chunks.Read(destination)
 	if err == io.EOF {
-		if trailerErr := new(fasthttp.RequestHeader).ReadTrailer(r.exchange.input.getReader()); trailerErr != nil {
+		var trailer fasthttp.RequestHeader
+		if trailerErr := trailer.ReadTrailer(r.exchange.input.getReader()); trailerErr != nil {
 			return count, fmt.Errorf("read the trailer: %w", trailerErr)
 		}
+		err = cmp.Or(checkTrailer(&trailer), err)
 	}
 	return count, err
 }

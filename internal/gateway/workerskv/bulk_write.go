@@ -31,8 +31,16 @@ type bulkWriteResult struct {
 	UnsuccessfulKeys   []string `json:"unsuccessful_keys"`
 }
 
+// refuseMember keeps a misspelled member, such as an expiry, from being dropped.
+func refuseMember(name string, value jsontext.Value) error {
+	if value.Kind() == 'n' {
+		return nil
+	}
+	return fmt.Errorf("member %.100q is unknown; expected key, value, base64, expiration, expiration_ttl or metadata", name)
+}
+
 func decodePut(decoder *jsontext.Decoder) (gateway.BulkWrite, error) {
-	pair, err := kvjson.DecodePair(decoder, nil)
+	pair, err := kvjson.DecodePair(decoder, refuseMember)
 	if errors.Is(err, kvjson.ErrMetadataTooLong) {
 		err = apierror.Invalidf("metadata_too_long", "%v; the limit is %d", err, gateway.MaxMetadataSize)
 	}
