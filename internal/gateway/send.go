@@ -23,10 +23,7 @@ func (o *Operation) SendParts(output Output, parts [][]byte, onSpilled func()) e
 	rest := o.gateway.spools.NewSpool(o.tenant.ID, buffer.CountBytes(parts), fairshare.Lease{})
 	defer rest.Close()
 	if o.convertSpoolError(spillParts(rest, parts)) != nil {
-		if err := writeParts(output, parts, spool.RetryDelay); err != nil {
-			return err
-		}
-		return output.Flush()
+		return o.sendFromMemory(output, parts)
 	}
 	clear(parts)
 	onSpilled()
@@ -40,6 +37,18 @@ func (o *Operation) SendParts(output Output, parts [][]byte, onSpilled func()) e
 		_, err := output.Write(chunk)
 		return err
 	})
+}
+
+// sendFromMemory gives up only if other requests wait for the memory that a slow client holds.
+func (o *Operation) sendFromMemory(output Output, parts [][]byte) error {
+	for {
+		err := writeParts(output, parts, spool.RetryDelay)
+		if err == nil {
+			return output.Flush()
+		} else if !errors.Is(err, os.ErrDeadlineExceeded) || o.gateway.scheduler.IsMemoryContended() {
+			return err
+		}
+	}
 }
 
 // writeParts removes from parts what it has written.

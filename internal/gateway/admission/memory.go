@@ -48,3 +48,6 @@ func waitForLease(pool *fairshare.Pool, request Request, size int, refusal error
 	}
 	return lease, refusal
 }
+
+// IsMemoryContended reports whether a request waits in ReserveMemory.
+func (s *Scheduler) IsMemoryContended() bool { return s.memory.HasWaiters() }

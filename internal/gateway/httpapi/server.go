@@ -60,12 +60,23 @@ func Run(ctx context.Context, config node.Config, options Options) error {
 	<-ctx.Done()
 	s.isStopping.Store(true)
 	time.Sleep(options.ShutdownDelay)
-	err = httpServer.Shutdown(context.WithoutCancel(ctx))
+	err = stopServing(context.WithoutCancel(ctx), base, httpServer)
 	core.FlushRequestCounts(context.WithoutCancel(ctx))
 	if err == nil {
 		core.SendFinalHeartbeat(context.WithoutCancel(ctx))
 	}
 	return cmp.Or(base.Incarnations.Err(), err)
+}
+
+// stopServing finishes the requests in progress. A superseded process must exit, so it does not wait for slow clients.
+func stopServing(ctx context.Context, base *node.Base, httpServer *httpserver.Server) error {
+	const supersededTimeout = 18 * time.Second
+	if base.Incarnations.Err() == nil {
+		return httpServer.Shutdown(ctx)
+	}
+	ctx, cancel := context.WithTimeout(ctx, supersededTimeout)
+	defer cancel()
+	return httpServer.Shutdown(ctx)
 }
 
 // loadTLSConfig returns nil for plain HTTP.

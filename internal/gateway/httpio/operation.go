@@ -18,7 +18,7 @@ func AdmitRequest(ctx *httpserver.Exchange, operation *gateway.Operation, tenant
 	ctx.SetTenantID(tenant.ID)
 	if len(ctx.Request.Header.Peek(affinity.RequestHeader)) > 0 {
 		if preferred, ok := operation.FindAffinity(tenant); ok {
-			ctx.Response.Header.Set(affinity.ResponseHeader, preferred.String())
+			ctx.AddField(affinity.ResponseHeader, []byte(preferred.String()))
 		}
 	}
 	if ctx.IsGet() || ctx.IsHead() {
@@ -33,6 +33,11 @@ func RecordOutcome(ctx *httpserver.Exchange, operation *gateway.Operation, kind 
 		ctx.Response.Header.Set("Server-Timing", operation.FormatTiming())
 	}
 	outcome := gateway.Outcome{Kind: kind, Status: ctx.Response.StatusCode()}
+	// This gateway may be the one that is cut off. A proxy that selects a gateway per connection would send it each retry.
+	if outcome.Status == http.StatusServiceUnavailable && failure != nil {
+		code := apierror.Classify(failure).Code
+		ctx.ShouldReconnect = code == "unavailable" || code == "body_unavailable"
+	}
 	outcome.ReceivedBytes, outcome.SentBytes = ctx.GetBodySizes()
 	operation.RecordOutcome(outcome, ctx.RequestID[:], failure)
 }

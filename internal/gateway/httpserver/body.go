@@ -33,8 +33,8 @@ type bodyReader struct {
 	chunks         io.Reader
 	frameBody      []byte // the whole body of an operation of a batch
 	awaitsContinue bool
-	deadline       time.Time // zero until the first read, because waiting for memory is not the client's delay
-	renewalOffset  int       // the byteCount from which a read renews the deadline
+	isStarted      bool // The deadline starts at the first read, because waiting for memory is not the client's delay
+	renewalOffset  int  // the byteCount from which a read renews the deadline
 	byteCount      int
 	err            error
 }
@@ -74,18 +74,17 @@ func (r *bodyReader) Read(destination []byte) (count int, err error) {
 		r.byteCount += count
 		return count, nil
 	}
-	if r.err == nil && r.deadline.IsZero() {
-		r.err = r.startReading()
+	if r.err == nil && !r.isStarted {
+		r.isStarted, r.err = true, r.startReading()
 	}
 	if r.err != nil {
 		return 0, r.err
 	}
 	input := &r.exchange.input
 	if r.byteCount >= r.renewalOffset {
-		r.deadline = time.Now().Add(min(gateway.GetUploadTimeout(r.byteCount), maxUploadStall))
+		input.renewDeadline(min(gateway.GetUploadTimeout(r.byteCount), maxUploadStall))
 		r.renewalOffset = r.byteCount + progressBytes
 	}
-	input.deadline = r.deadline
 	if r.chunks != nil {
 		count, r.err = r.readChunked(destination)
 	} else {

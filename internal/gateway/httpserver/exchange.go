@@ -38,6 +38,8 @@ type Exchange struct {
 	StartedAt time.Time
 	// IsTimingRequested is for the handler to set and read.
 	IsTimingRequested bool
+	// ShouldReconnect closes the connection after the response, unless the next request has begun.
+	ShouldReconnect bool
 	// Holder, if set, keeps the response's body valid. It is closed once the response has been sent.
 	Holder interface {
 		SendParts(output gateway.Output, parts [][]byte, onSpilled func()) error
@@ -53,6 +55,7 @@ type Exchange struct {
 	frameID      uint16
 	// These outlast a suspension.
 	isHead, isHTTP11, isLastRequest bool
+	suspendedFields                 []byte
 
 	input input
 	body  bodyReader
@@ -159,7 +162,7 @@ func (e *Exchange) SetTenantID(tenantID uint64) { e.input.connection.SetTenantID
 // readHeader waits only for a request that has begun.
 func (e *Exchange) readHeader() (err error) {
 	e.takeMessages()
-	e.input.deadline = time.Time{}
+	e.input.deadline, e.input.progressTimeout = time.Time{}, 0
 	reader, header := e.input.getReader(), &e.Request.Header
 	if _, err := reader.Peek(1); err != nil {
 		return err
@@ -229,6 +232,7 @@ func (e *Exchange) prepareInlineBody() []byte {
 }
 
 func (e *Exchange) finish() {
+	e.ShouldReconnect = false
 	e.releaseMessages()
 	if e.Holder != nil {
 		e.Holder.Close()

@@ -3,6 +3,7 @@ package httpserver
 import (
 	"bufio"
 	"errors"
+	"os"
 	"sync"
 	"time"
 
@@ -23,12 +24,33 @@ type input struct {
 	reader     *bufio.Reader
 	// deadline ends a read that waits. While it is zero, reads do not wait.
 	deadline time.Time
+	// progressTimeout, unless 0, renews the deadline once the socket has supplied renewalOffset bytes.
+	progressTimeout time.Duration
+	renewalOffset   int64
+}
+
+func (i *input) renewDeadline(progressTimeout time.Duration) {
+	i.deadline, i.progressTimeout = time.Now().Add(progressTimeout), progressTimeout
+	i.renewalOffset = i.connection.GetReceivedByteCount() + progressBytes
+}
+
+// readWithProgress counts the socket's bytes, because a chunked body or a TLS record yields nothing for many reads.
+func (i *input) readWithProgress(destination []byte) (int, error) {
+	for {
+		count, err := i.connection.Read(destination, i.deadline)
+		if i.progressTimeout == 0 || i.connection.GetReceivedByteCount() < i.renewalOffset {
+			return count, err
+		}
+		if i.renewDeadline(i.progressTimeout); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return count, err
+		}
+	}
 }
 
 // Read reads past the buffer.
 func (i *input) Read(destination []byte) (int, error) {
 	if !i.deadline.IsZero() {
-		return i.connection.Read(destination, i.deadline)
+		return i.readWithProgress(destination)
 	}
 	count, err := i.connection.TryRead(destination)
 	switch {

@@ -144,7 +144,7 @@ func leaveConnection(exchange *Exchange, isReusable bool) {
 func (s *Server) sendResponse(exchange *Exchange, headerErr error) (isReusable bool) {
 	// The rest of a body must never be taken for the next request.
 	isConsumed := headerErr == nil && exchange.body.discardRest()
-	isReusable = isConsumed && !exchange.isLastRequest
+	isReusable = isConsumed && !exchange.isLastRequest && (!exchange.ShouldReconnect || exchange.input.countBuffered() > 0)
 	if s.isDraining.Load() {
 		isReusable = false
 		s.drainedCount.Add(1)

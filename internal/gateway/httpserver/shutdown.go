@@ -16,14 +16,12 @@ const (
 	quietPeriod       = time.Second
 	drainTimeout      = 8 * time.Second
 	drainPollInterval = 20 * time.Millisecond
-	shutdownTimeout   = 18 * time.Second
 )
 
 // Shutdown refuses new connections, and closes the open ones without failing a request. HTTP/1.1 can tell a client to
 // leave only in a response: closing an idle connection races with its next request. See journal/gateway-shutdown.md.
+// It waits for a transfer as long as that progresses, or until ctx ends.
 func (s *Server) Shutdown(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, shutdownTimeout)
-	defer cancel()
 	_ = socket.RefuseConnections(s.listener) // Without it, new connections are served until the drain ends.
 	s.isDraining.Store(true)
 	s.waitUntilQuiet(ctx)

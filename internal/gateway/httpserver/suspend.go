@@ -11,7 +11,7 @@ type Continuation interface {
 	FinishRequest(exchange *Exchange)
 }
 
-// Suspend makes the server pass the exchange to continuation when the handler returns. The handler sets no response.
+// Suspend makes the server pass the exchange to continuation when the handler returns. Of the response, only AddField lasts.
 func (e *Exchange) Suspend(continuation Continuation) { e.continuation = continuation }
 
 // IsSuspended reports whether the handler has called Suspend.
@@ -27,6 +27,7 @@ func (e *Exchange) callHandler(headerErr error) (hasResponse bool) {
 	if e.trimRequestHeader(headerErr != nil); !e.IsSuspended() {
 		return true
 	}
+	e.suspendedFields = append(e.suspendedFields[:0], e.fields...)
 	e.releaseMessages()
 	e.continuation.StartWait(e.resume)
 	return false
@@ -39,6 +40,7 @@ func (e *Exchange) runContinuation(task *eventloop.Task) {
 		e.input.connection.Task = task
 	}
 	e.takeMessages()
+	e.fields = append(e.fields, e.suspendedFields...)
 	if continuation.FinishRequest(e); e.IsBatched() {
 		e.batch.completeOperation(e)
 	} else if e.server.finishRequest(e, nil) {

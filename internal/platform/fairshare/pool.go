@@ -173,3 +173,6 @@ func (p *Pool) forgetIfIdle(owner *tenant) {
 		delete(p.tenants, owner.id)
 	}
 }
+
+// HasWaiters reports whether a request of Enqueue is waiting.
+func (p *Pool) HasWaiters() bool { return p.hasWaiters.Load() }

@@ -13,6 +13,15 @@ import (
 // An idle Poller and an idle Acceptor look at their queues this often. An arrival time is up to twice that early.
 const idleCheckInterval = 100 * time.Millisecond
 
+// After maxReadGap without a read, a full socket buffer may have held input back in the sender for as long.
+const maxReadGap = 3 * time.Second
+
+// inputMark states that the input from offset on entered the socket after since.
+type inputMark struct {
+	offset int64
+	since  eventloop.Instant
+}
+
 // inputAge bounds how long a connection's input waited in the kernel, by the last time at which the process saw
 // that there was none. See journal/write-deadlines.md.
 type inputAge struct {
@@ -21,8 +30,12 @@ type inputAge struct {
 
 	lastSince  eventloop.Instant // precedes the arrival of the last bytes that were read
 	lastReadAt eventloop.Instant
-	mayHaveOld bool  // the last read filled its buffer, so the socket may hold more input of that age
-	maxWait    int64 // among the reads of the current request
+	maxWait    int64 // among the reads since the release
+	offset     int64 // the number of bytes read
+	// marks cover the unread input while each read fills its buffer, and so may leave older input behind.
+	marks []inputMark
+	// isHeldBack gives all input the age of marks[0], until a read has emptied the socket.
+	isHeldBack bool
 }
 
 // beginRead returns a time before the arrival of all unread input. polledAt is read before the call.
@@ -31,25 +44,42 @@ func (a *inputAge) beginRead(polledAt eventloop.Instant) eventloop.Instant {
 	if reported := a.reportedSince.Swap(0); reported != 0 {
 		since = min(since, reported)
 	}
-	if a.mayHaveOld {
-		since = min(since, a.lastSince)
+	if len(a.marks) > 0 {
+		since = min(since, a.marks[0].since)
 	}
 	return since
 }
 
-func (a *inputAge) finishRead(since eventloop.Instant, count, capacity int) {
-	a.mayHaveOld = count == capacity
+func (a *inputAge) finishRead(since eventloop.Instant, count, capacity, descriptor int) {
+	unreadSince := max(since, a.lastReadAt)
 	if count > 0 {
 		a.lastSince, a.lastReadAt = since, eventloop.GetInstant()
 		a.maxWait = max(a.maxWait, a.lastReadAt-since)
+	}
+	switch a.offset += int64(count); {
+	case count < capacity:
+		a.marks, a.isHeldBack = nil, false
+	case a.isHeldBack || time.Duration(a.lastReadAt-unreadSince) >= maxReadGap:
+		a.marks, a.isHeldBack = append(a.marks[:0], inputMark{a.offset, since}), true
+	default:
+		if len(a.marks) == 0 {
+			a.marks = append(a.marks, inputMark{a.offset, since})
+		}
+		a.marks = append(a.marks, inputMark{a.offset + int64(countUnreadBytes(descriptor)), a.lastReadAt})
+		for len(a.marks) > 1 && a.marks[1].offset <= a.offset {
+			a.marks = a.marks[1:]
+		}
 	}
 }
 
 // forgetInput keeps the age of input that has been read from passing to the next request.
 func (a *inputAge) forgetInput() {
 	a.reportedSince.Store(0)
-	a.mayHaveOld = false
+	a.marks, a.isHeldBack = nil, false
 }
+
+// GetReceivedByteCount returns the number of bytes that have been read from the socket.
+func (c *PolledConn) GetReceivedByteCount() int64 { return c.age.offset }
 
 // GetArrivalTime returns the earliest time at which the bytes read so far could have been complete, had none of
 // them waited for this process. The longest wait counts, because a full socket buffer also holds back later bytes.

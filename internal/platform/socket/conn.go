@@ -3,6 +3,7 @@ package socket
 import (
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -15,15 +16,18 @@ type Conn struct {
 	raw           syscall.RawConn
 	input, output stream
 	queuedSince   eventloop.Instant // set by an Acceptor
+	stallTimeout  time.Duration
 }
 
 func (c *Conn) Read(destination []byte) (int, error) {
 	return c.input.transferSome(syscall.SYS_RECVFROM, destination, c.raw.Read)
 }
 
-func hasUnreadInput(descriptor int) bool {
+func hasUnreadInput(descriptor int) bool { return countUnreadBytes(descriptor) > 0 }
+
+func countUnreadBytes(descriptor int) int {
 	byteCount, _ := unix.IoctlGetInt(descriptor, unix.SIOCINQ) // 0 after a failure
-	return byteCount > 0
+	return byteCount
 }
 
 func (c *Conn) Write(data []byte) (int, error) { return c.output.writeAll(data, c.raw.Write) }

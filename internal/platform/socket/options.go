@@ -43,7 +43,7 @@ func (s *socketSetup) wrapConnection(connection net.Conn, err error) (net.Conn, 
 	if err != nil {
 		return nil, errors.Join(err, connection.Close())
 	}
-	return &Conn{Conn: connection, raw: raw}, nil
+	return &Conn{Conn: connection, raw: raw, stallTimeout: s.stallTimeout}, nil
 }
 
 type listener struct {

@@ -50,6 +50,10 @@ type PolledConn struct {
 	file   *os.File
 	secure *secureLayer // nil without TLS
 
+	// The kernel closes the socket once the peer has accepted no bytes for the sum of these.
+	stallTimeout, stallExtension time.Duration
+	uncheckedByteCount           int // written since the last update of stallExtension
+
 	tenantID       atomic.Uint64
 	isEvicted      bool        // guarded by the Poller's mutex
 	isWaiting      atomic.Bool // it has file, or waits for the descriptors
@@ -89,7 +93,7 @@ func (c *PolledConn) TryRead(destination []byte) (int, error) {
 func (c *PolledConn) tryReadSocket(destination []byte) (int, error) {
 	since := c.age.beginRead(c.poller.loop.GetPolledAt())
 	count, err := c.stream.transferOnce(syscall.SYS_RECVFROM, c.descriptor, destination)
-	c.age.finishRead(since, count, len(destination))
+	c.age.finishRead(since, count, len(destination), c.descriptor)
 	if count == len(destination) {
 		c.state.Store(stateMayHaveInput)
 	}
@@ -137,7 +141,7 @@ func (c *PolledConn) readSocket(destination []byte, deadline time.Time) (int, er
 	return count, cmp.Or(err, readErr)
 }
 
-// Write writes all of data, which is not empty. Its only timeout is the listener's, for a peer that accepts no bytes.
+// Write writes all of data, which is not empty. Its only timeout is that for a peer that accepts no bytes.
 func (c *PolledConn) Write(data []byte) (int, error) {
 	if c.secure != nil {
 		return c.secure.write(data)
@@ -146,16 +150,26 @@ func (c *PolledConn) Write(data []byte) (int, error) {
 }
 
 func (c *PolledConn) writeSocket(data []byte, deadline time.Time) (int, error) {
-	count, err := c.tryWriteSocket(data)
-	if count == len(data) || err != nil {
-		return count, err
+	total, err := c.tryWriteSocket(data)
+	for total < len(data) && err == nil {
+		var count int
+		checkTime := getNextCheckTime(deadline)
+		count, err = c.waitAndWrite(data[total:], checkTime)
+		if total += count; errors.Is(err, os.ErrDeadlineExceeded) && !checkTime.Equal(deadline) {
+			c.updateStallTimeout()
+			err = nil
+		}
 	}
+	c.recordWrite(total)
+	return total, err
+}
+
+func (c *PolledConn) waitAndWrite(data []byte, deadline time.Time) (int, error) {
 	raw, err := c.prepareToWait(deadline)
 	if err != nil {
-		return count, err
+		return 0, err
 	}
-	remainingCount, err := c.stream.writeAll(data[count:], raw.Write)
-	return count + remainingCount, err
+	return c.stream.writeAll(data, raw.Write)
 }
 
 func (c *PolledConn) prepareToWait(deadline time.Time) (syscall.RawConn, error) {

@@ -49,7 +49,7 @@ func NewPoller(loop *eventloop.Loop, tlsConfig *tls.Config, serve func(*PolledCo
 // Add takes over a connection from Listen, which is closed if it sends nothing before idleDeadline.
 func (p *Poller) Add(accepted net.Conn, idleDeadline time.Time) error {
 	defer accepted.Close() // which removes the socket from the runtime's poller
-	connection := &PolledConn{poller: p, ReadyAt: time.Now(), idleDeadline: idleDeadline}
+	connection := &PolledConn{poller: p, ReadyAt: time.Now(), idleDeadline: idleDeadline, stallTimeout: accepted.(*Conn).stallTimeout}
 	connection.serve = func(task *eventloop.Task) {
 		connection.Task = task
 		p.serve(connection)
@@ -108,7 +108,10 @@ func (c *PolledConn) HandleEvents(events uint32) {
 	p := c.poller
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	c.age.reportedSince.CompareAndSwap(0, p.loop.GetPolledAt())
+	// An owner may have read the event's input already. Its time must not pass to what arrives after the client's next pause.
+	if c.age.reportedSince.CompareAndSwap(0, p.loop.GetPolledAt()) && c.state.Load() != stateIdle && !hasUnreadInput(c.descriptor) {
+		c.age.reportedSince.Store(0)
+	}
 	if events&unix.EPOLLRDHUP != 0 {
 		c.hasHangupEvent.Store(true)
 		if waiter := c.hangupWaiter.Load(); waiter != nil {

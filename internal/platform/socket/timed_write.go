@@ -16,12 +16,15 @@ const (
 )
 
 // WriteUntil is Write that returns os.ErrDeadlineExceeded at deadline. It keeps no reference to data.
-// After that error the caller calls Flush, and may then write the rest.
+// After that error the caller calls WriteUntil or Flush, and may then write the rest.
 func (c *PolledConn) WriteUntil(data []byte, deadline time.Time) (total int, err error) {
 	_ = unix.SetsockoptInt(c.descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes) // The write reports a bad socket.
 	s := c.secure
 	if s == nil {
 		return c.writeSocket(data, deadline)
+	}
+	if err := c.flushUntil(deadline); err != nil {
+		return 0, err
 	}
 	s.mode, s.deadline = waitThenBuffer, deadline
 	for record := range slices.Chunk(data, maxRecordBytes) {
@@ -36,12 +39,17 @@ func (c *PolledConn) WriteUntil(data []byte, deadline time.Time) (total int, err
 }
 
 // Flush waits until the bytes that WriteUntil has counted are written.
-func (c *PolledConn) Flush() (err error) {
+func (c *PolledConn) Flush() error { return c.flushUntil(time.Time{}) }
+
+func (c *PolledConn) flushUntil(deadline time.Time) error {
 	if s := c.secure; s != nil && len(s.unsent) > 0 {
-		_, err = c.writeSocket(s.unsent, time.Time{})
+		if count, err := c.writeSocket(s.unsent, deadline); err != nil {
+			s.unsent = s.unsent[count:]
+			return err
+		}
 		s.unsent = nil
 	}
-	return err
+	return nil
 }
 
 // writeOrBuffer hides a timeout from the TLS library, which would fail all later writes.
