@@ -80,7 +80,7 @@ func startProxy(t *testing.T, name, firstAddress, secondURL string) httpsEndpoin
 	if err != nil {
 		t.Skipf("%v; .ci/run installs it", err)
 	}
-	directory, err := os.MkdirTemp("", "proxy") // That of t.TempDir is too long for a socket.
+	directory, err := os.MkdirTemp("", "proxy") // The workers of nginx cannot enter that of t.TempDir.
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(directory) })
 	require.NoError(t, os.Chmod(directory, 0o711))
@@ -89,7 +89,7 @@ func startProxy(t *testing.T, name, firstAddress, secondURL string) httpsEndpoin
 	require.NoError(t, err)
 	adapted := strings.NewReplacer(
 		"*:443", proxy.address, "10.0.0.21:7400", firstAddress, "10.0.0.22:7400", strings.TrimPrefix(secondURL, "http://"),
-		"/etc/certkv", directory, "/run", directory, "/var/log/nginx", directory,
+		"127.0.0.1:7399", findFreeAddress(t), "/etc/certkv", directory, "/run", directory, "/var/log/nginx", directory,
 		"user haproxy", "", "group haproxy", "", "worker_processes auto", "worker_processes 2",
 	).Replace(string(configuration))
 	path := filepath.Join(directory, name)
