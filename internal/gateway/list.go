@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/base64"
+	"time"
 
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/admission"
@@ -18,6 +19,8 @@ const (
 	maxListEntryBytes     = MaxKeySize + MaxMetadataSize + 192
 	typicalListEntryBytes = 256
 )
+
+var errListTimeout = apierror.Unavailablef("the index did not supply the page within %s", answerTimeout)
 
 // ListQuery selects one page of keys.
 type ListQuery struct {
@@ -76,10 +79,10 @@ func (o *Operation) List(query ListQuery, visit func(wire.ListEntry)) (cursor st
 		return "", err
 	}
 	var lastKey []byte
-	remaining, byteCount := query.Limit, 0
+	remaining, byteCount, pageBytes := query.Limit, 0, o.pageSize+query.Limit*maxListEntryBytes
 	for bytes.Compare(start, end) < 0 {
 		// One key beyond the page shows whether another page exists.
-		response, err := o.listSpan(start, end, remaining+1, query.Limit*maxListEntryBytes)
+		response, err := o.listSpan(start, end, remaining+1, pageBytes)
 		if err != nil {
 			return "", err
 		}
@@ -90,7 +93,12 @@ func (o *Operation) List(query ListQuery, visit func(wire.ListEntry)) (cursor st
 			}
 			byteCount += len(entry)
 			o.PrepareToProcess(byteCount)
-			visit(entry)
+			// Escapes can make an entry six times as large.
+			if visit(entry); o.pageSize > max(int(o.reservation.GetSize()), admission.MaxUnreservedBytes) {
+				if err := o.ResizeReservation(2 * o.pageSize); err != nil {
+					return "", err
+				}
+			}
 			if remaining--; remaining == 0 {
 				lastKey = bytes.Clone(entry.GetKey())
 			}
@@ -108,7 +116,7 @@ func (o *Operation) List(query ListQuery, visit func(wire.ListEntry)) (cursor st
 // GrowPage moves the start of the response to a list of up to limit keys into a recycled buffer, unless it has done so.
 // The buffer counts as reserved only during a call of visit or after one, and is valid until Close.
 func (o *Operation) GrowPage(page []byte, limit int) []byte {
-	if o.page != nil {
+	if o.pageSize = len(page); o.page != nil {
 		return page
 	}
 	o.page = buffer.Get((1 + limit) * typicalListEntryBytes)
@@ -129,12 +137,18 @@ func (o *Operation) listSpan(start, end []byte, limit, pageBytes int) (*wire.Lis
 			return nil, admission.ErrAbandoned
 		}
 		o.releaseEmptyPage()
+		// A call has a minimum timeout, so a page that spans many ranges would never fail by the deadline alone.
+		if time.Now().After(o.deadline) {
+			return nil, errListTimeout
+		}
 		groupID := o.gateway.Maps.Get().FindIndexGroup(start)
 		request := &wire.ListKeysRequest{GroupId: groupID, Start: start, End: end, Limit: uint32(limit)}
 		var response *wire.ListKeysResponse
 		var err error
 		request.ConfirmedTerm, err = o.gateway.index.ConfirmTerm(o.task, groupID, o.deadline)
-		if o.timing.endStage(stageIndex); err == nil {
+		if o.timing.endStage(stageIndex); err == nil && time.Now().After(o.deadline) {
+			return nil, errListTimeout
+		} else if err == nil {
 			if o.reservation.GetSize() < int64(pageBytes) {
 				if err := o.ReserveMemory(pageBytes); err != nil {
 					return nil, err

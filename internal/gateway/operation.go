@@ -52,6 +52,7 @@ type Operation struct {
 	loaded      []*loadedBody
 	download    *Download
 	page        []byte // from buffer.Get
+	pageSize    int    // of the response so far, which may have outgrown page
 	reservation fairshare.Lease
 }
 
@@ -96,7 +97,7 @@ func (o *Operation) Close() {
 	o.releaseBodies()
 	o.reservation.Release()
 	o.requestLease.Release()
-	o.task, o.input, o.adminTokenID = nil, nil, ""
+	o.task, o.input, o.adminTokenID, o.pageSize = nil, nil, "", 0
 	o.cachedValue, o.lookup.Value = bodycache.KeyValue{}, nil
 	o.resetHead()
 	operationPool.Put(o)
