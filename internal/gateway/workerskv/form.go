@@ -42,10 +42,11 @@ func (r *request) readForm(contentType string) (upload *gateway.Upload, metadata
 	source := &io.LimitedReader{R: stream, N: maxFormOverheadBytes}
 	// The reader reports a form that ends inside a part's headers as complete. The blank line ends those
 	// headers, so that the part's content is found truncated.
-	form := multipart.NewReader(io.MultiReader(source, strings.NewReader("\r\n\r\n")), parameters["boundary"])
+	limiter := &lineLimiter{source: io.MultiReader(source, strings.NewReader("\r\n\r\n"))}
+	form := multipart.NewReader(limiter, parameters["boundary"])
 	var fields metadataFields
 	for {
-		part, err := form.NextRawPart()
+		part, err := limiter.readNextPart(form)
 		if err == io.EOF { //nolint:errorlint // A wrapped EOF is a truncated form.
 			break
 		} else if err != nil {
