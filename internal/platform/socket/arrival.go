@@ -97,7 +97,7 @@ type Acceptor struct {
 
 // NewAcceptor takes a listener of Listen. One goroutine may use the result.
 func NewAcceptor(bound net.Listener) *Acceptor {
-	return &Acceptor{listener: bound.(listener), countedAt: 1}
+	return &Acceptor{listener: bound.(listener), countedAt: bound.(listener).openedAt}
 }
 
 // Accept waits for the next connection.

@@ -60,3 +60,17 @@ func TestLateEventDoesNotTurnTheClientsPauseIntoAWait(t *testing.T) {
 	requireInput(t, connection, 100, "second")
 	require.True(t, eventloop.ConvertInstant(connection.age.lastSince).After(pauseTime))
 }
+
+func TestFirstConnectionIsNoOlderThanItsListener(t *testing.T) {
+	start := eventloop.GetInstant()
+	listener, err := Listen("127.0.0.1:0", time.Minute)
+	require.NoError(t, err)
+	defer listener.Close()
+	client, err := Dial(listener.Addr().String(), nil, time.Minute, time.Minute)
+	require.NoError(t, err)
+	defer client.Close()
+	accepted, err := NewAcceptor(listener).Accept()
+	require.NoError(t, err)
+	defer accepted.Close()
+	require.GreaterOrEqual(t, accepted.(*Conn).queuedSince, start)
+}

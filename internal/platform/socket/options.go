@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 15 * time.Second, Interval: 5 * time.Second, Count: 2}
@@ -48,7 +50,8 @@ func (s *socketSetup) wrapConnection(connection net.Conn, err error) (net.Conn, 
 
 type listener struct {
 	*net.TCPListener
-	setup *socketSetup
+	setup    *socketSetup
+	openedAt eventloop.Instant
 }
 
 // Listen returns a listener of *Conn that close when the peer is gone, or accepts no bytes for stallTimeout.
@@ -56,11 +59,12 @@ func Listen(address string, stallTimeout time.Duration) (net.Listener, error) {
 	setup := &socketSetup{stallTimeout: stallTimeout}
 	config := net.ListenConfig{KeepAliveConfig: keepAlive, Control: setup.prepareSocket}
 	config.SetMultipathTCP(false) // multipath sockets lack TCP_USER_TIMEOUT
+	openedAt := eventloop.GetInstant()
 	bound, err := config.Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	return listener{bound.(*net.TCPListener), setup}, nil
+	return listener{bound.(*net.TCPListener), setup, openedAt}, nil
 }
 
 func (l listener) Accept() (net.Conn, error) { return l.setup.wrapConnection(l.TCPListener.Accept()) }
