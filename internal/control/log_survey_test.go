@@ -51,7 +51,7 @@ func TestLogSurvey(t *testing.T) {
 	}{
 		"equal logs":       {[3]surveyedLog{intact, intact, intact}, true, "[1 2 3] ends at index 4"},
 		"lagging minority": {[3]surveyedLog{common, intact, intact}, true, "[2 3 1] ends"},
-		"lagging majority": {[3]surveyedLog{common, common, intact}, false, "ends at index 4"},
+		"lagging majority": {[3]surveyedLog{common, common, intact}, false, "of [3] ends at index 4; the majority [1 2] lacks its last entries"},
 		"two histories":    {[3]surveyedLog{restored, common, intact}, false, "[3] ends at index 4; the history of [1] ends at index 3"},
 		"absent voter":     {[3]surveyedLog{restored, restored, {}}, false, "[3] is unknown"},
 		"equal terms": {

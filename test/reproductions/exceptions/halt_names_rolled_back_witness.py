@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Four of 5 control disks are rolled back while the intact c0 is paused. When it resumes, the index group halts.
 
-To keep the entries from before the rollback, the operator follows the manual: all voters but those of the history
-that ends first are declared lost. Fails if the acknowledged puts from before the rollback are then absent.
+To keep the entries from before the rollback, all voters but those of the history that ends first, which must be
+that of c0, are declared lost. Fails if the acknowledged puts from before the rollback are then absent.
 With CERTKV_OMIT_TRIGGER=1, their rolling restart follows the rollback, so that they have the higher term and win the election.
 """
 import os
