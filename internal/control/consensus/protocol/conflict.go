@@ -41,10 +41,11 @@ func (n *Node) Halt(conflict Conflict) {
 }
 
 // Resume ends the halt for conflict. The caller has found that all voters have one history.
+// The other history may have issued versions, so the next leader starts with a loss entry.
 func (n *Node) Resume(conflict Conflict) {
 	if n.conflict != nil && *n.conflict == conflict {
 		n.config.Logger.Warn("resuming, because the voters have one history again")
-		n.conflict, n.resumeEndTick = nil, n.tickCount+resumeTicks
+		n.conflict, n.resumeEndTick, n.resumedTerm = nil, n.tickCount+resumeTicks, n.getTerm()
 	}
 }
 

@@ -80,6 +80,8 @@ type Node struct {
 	lastHeard   map[uint64]uint64   // tick of the last Raft message from each peer
 
 	resumeEndTick uint64 // reported conflicts are ignored before it
+	// resumedTerm is the term in which a halt ended, or 0 once a later leader has committed a loss entry.
+	resumedTerm uint64
 }
 
 // NewNode starts a replica and its rejoin.

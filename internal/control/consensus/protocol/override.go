@@ -89,7 +89,7 @@ func (n *Node) tickOverride() {
 // the lost voters ends the override.
 func (n *Node) proposeLossEntry() {
 	o := &n.override
-	if len(o.lost) == 0 || !n.IsLeader() || o.lossEntry.Term == n.getTerm() {
+	if !n.needsLossEntry() || !n.IsLeader() || o.lossEntry.Term == n.getTerm() {
 		return
 	}
 	nodeIDs, position := make([]uint32, len(o.lost)), n.getNextPosition()
@@ -101,9 +101,13 @@ func (n *Node) proposeLossEntry() {
 	}
 }
 
+func (n *Node) needsLossEntry() bool { return len(n.override.lost) > 0 || n.resumedTerm != 0 }
+
 func (n *Node) isLossEntryPending() bool {
-	o := &n.override
-	return len(o.lost) > 0 && (o.lossEntry.Term != n.getTerm() || o.lossEntry.Index > n.applied.Index)
+	if entry := n.override.lossEntry; entry.Term == n.getTerm() {
+		return entry.Index > n.applied.Index
+	}
+	return n.needsLossEntry()
 }
 
 // mirrorOwnHeartbeat counts the leader as having answered its own heartbeat.

@@ -169,6 +169,9 @@ func (n *Node) startApply(m *pb.Message) {
 			committed.Membership = new(n.membership)
 		}
 		n.emittedIndex = entry.GetIndex()
+		if len(committed.Data) > 0 && entry.GetTerm() > n.resumedTerm {
+			n.resumedTerm = 0 // A loss entry is the first entry with data of its term.
+		}
 	}
 	n.config.Output.Apply(batch)
 }
