@@ -19,7 +19,7 @@ import (
 	"github.com/corvane/certkv/test/testcluster"
 )
 
-var termPattern = regexp.MustCompile(`(?m)^certkv_\w+_term\{group="(\d+)"\} (\d+)$`)
+var termPattern = regexp.MustCompile(`(?m)^certkv_\w+_term\{group="(\d+)"\} (\S+)$`)
 
 // readTerms returns the highest Raft term of each group.
 func (s *scenario) readTerms() map[string]int {
@@ -28,9 +28,9 @@ func (s *scenario) readTerms() map[string]int {
 		status, metrics := s.sendUnrecorded(http.MethodGet, s.Admin.Endpoints[0]+"/metrics?node="+name, s.Admin.Token, nil)
 		require.Equal(s.t, http.StatusOK, status, "%s", metrics)
 		for _, match := range termPattern.FindAllStringSubmatch(string(metrics), -1) {
-			term, err := strconv.Atoi(match[2])
+			term, err := strconv.ParseFloat(match[2], 64) // From a million on, it has an exponent.
 			require.NoError(s.t, err)
-			terms[match[1]] = max(terms[match[1]], term)
+			terms[match[1]] = max(terms[match[1]], int(term))
 		}
 	}
 	require.Len(s.t, terms, len(s.GetStatus().Groups))

@@ -143,9 +143,15 @@ func TestRevocationIsUnconfirmedWhileCutOffVotersAreBeingReplaced(t *testing.T) 
 		names := s.chooseMajority(status, group, func(available []admin.Group) bool { return len(available) == len(status.Groups)-1 })
 		s.CutOff(testcluster.Symmetric, append(names, r.cutOffGateway)...)
 		s.Admin.Endpoints = s.Admin.Endpoints[:2]
-		for _, name := range names {
-			s.waitUntilNoVoter(name)
-		}
+		s.WaitForStatus("the map replaces the cut-off voters in every group", func(status *admin.Status) error {
+			for _, listed := range status.Groups {
+				// The group without a leader also lists its cut-off replicas.
+				if len(testcluster.Subtract(listed.Voters, names...)) != 5 || listed.ID != group.ID && len(listed.Voters) != 5 {
+					return fmt.Errorf("group %d has voters %v", listed.ID, listed.Voters)
+				}
+			}
+			return nil
+		})
 		code, content := s.sendUnrecorded(http.MethodDelete, r.tokenURL, s.Admin.Token, nil)
 		require.Equal(t, http.StatusGatewayTimeout, code, "%s", content)
 

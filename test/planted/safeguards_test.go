@@ -185,7 +185,7 @@ var removedSafeguards = []struct {
 	},
 	{
 		"verification of the MANIFEST", "control/consensus", "TestEveryDamageOfAManifestIsRefused",
-		substitution{"control/consensus/store.go", "err = verifyCurrentManifest(h.options.FS, path)", ""},
+		substitution{"control/consensus/store.go", "current, err = verifyCurrentManifest(", "current, _ = verifyCurrentManifest("},
 	},
 	{
 		"report of failed table reads", "control/consensus", "TestFailedTableReadReplacesTheLeader",

@@ -24,7 +24,7 @@ def get_health(cluster):
 
 def get_terms(cluster):
     metrics = cluster.admin.send_request("GET", f"/metrics?node={PREFERRED_LEADER}").body.decode()
-    return re.findall(r'certkv_consensus_term\{group="(\d+)"\} (\d+)', metrics)
+    return re.findall(r'certkv_consensus_term\{group="(\d+)"\} (\S+)', metrics)
 
 
 def start_from_backup(cluster):
