@@ -8,4 +8,4 @@ PATH=$PATH:$PWD/.tools/ruff/bin
 command -v ruff >/dev/null || micromamba create --yes --quiet --prefix "$PWD/.tools/ruff" --override-channels --channel conda-forge ruff=0.16
 git ls-files -z '*.sh' .ci/run | xargs -0 shellcheck
 git ls-files -z '*.py' | xargs -0 ruff check --no-cache --select E4,E7,E9,F
-git ls-files -z '*.js' '*.ts' | xargs -0 npx --yes oxlint@1.101.0 --deny-warnings
+git ls-files -z '*.js' '*.mjs' '*.ts' | xargs -0 npx --yes oxlint@1.101.0 --deny-warnings

@@ -23,6 +23,8 @@ const (
 
 var selection = flag.String("scripts", "", `"open" runs the scripts of expected_failures.txt, and "all" every script`)
 
+var releasedCommits = []string{"33f4980", "77eb4b2"}
+
 // exclusiveScripts need an idle machine, or use up a limit of the kernel that all clusters share.
 var exclusiveScripts = []string{
 	"kb28_domain_loss_overloads_control_links", "kb73_reconcile_overloads_control_links",
@@ -98,7 +100,11 @@ func TestScripts(t *testing.T) {
 func buildEnvironment(t *testing.T) []string {
 	moduleDirectory, binary := testcluster.FindModuleDirectory(t), filepath.Join(t.TempDir(), "certkv")
 	require.NoError(t, testcluster.BuildBinary(moduleDirectory, binary))
-	return append(os.Environ(), "CERTKV_CHECKOUT="+moduleDirectory, "CERTKV_BINARY="+binary, "CERTKV_CLOCK_BINARY="+testcluster.BuildClockBinary(t),
+	environment := os.Environ()
+	for _, commit := range releasedCommits {
+		environment = append(environment, "CERTKV_"+strings.ToUpper(commit)+"_BINARY="+testcluster.BuildRelease(t, commit))
+	}
+	return append(environment, "CERTKV_CHECKOUT="+moduleDirectory, "CERTKV_BINARY="+binary, "CERTKV_CLOCK_BINARY="+testcluster.BuildClockBinary(t),
 		"PYTHONPATH="+filepath.Join(moduleDirectory, "test/reproductions"), "PYTHONDONTWRITEBYTECODE=1")
 }
 

@@ -8,7 +8,7 @@ import subprocess
 import time
 
 import cluster as harness
-from cluster import FIRST_INDEX_GROUP, ROOT_GROUP, Cluster, flip_bit, make_values, require_setup, run_scenario, wait_until
+from cluster import FIRST_INDEX_GROUP, ROOT_GROUP, Cluster, make_values, require_setup, run_scenario, wait_until
 
 IS_TRIGGER_OMITTED = os.environ.get("CERTKV_OMIT_TRIGGER") == "1"
 ADDED_NAMES = ["c6", "c7", "c8"]

@@ -4,7 +4,6 @@
 Fails if that gateway accepts the tenant's token 70 s later. With CERTKV_OMIT_TRIGGER=1, there is no partition.
 """
 import os
-import time
 
 from cluster import FIRST_INDEX_GROUP, ROOT_GROUP, Client, Cluster, assert_behavior, require_setup, run_scenario, wait_until
 from partition import enter_private_network, partition_nodes

@@ -2,7 +2,7 @@
 """The control nodes start on older disks at the first start after the upgrade from 0.1.0. The storage nodes have their newest disks.
 
 Fails if a get has a wrong answer or storage nodes delete bodies. With CERTKV_OMIT_TRIGGER=1 the upgrade precedes the later puts.
-CERTKV_PREVIOUS_BINARY must name a build of 33f4980.
+CERTKV_33F4980_BINARY must name a build of 33f4980.
 """
 import os
 import shutil
@@ -15,8 +15,8 @@ BODY_COUNT = 600
 
 
 def check_scenario():
-    previous_binary = shutil.which(os.environ.get("CERTKV_PREVIOUS_BINARY", ""))
-    require_setup(previous_binary, "expected a build of 33f4980 in CERTKV_PREVIOUS_BINARY")
+    previous_binary = shutil.which(os.environ.get("CERTKV_33F4980_BINARY", ""))
+    require_setup(previous_binary, "expected a build of 33f4980 in CERTKV_33F4980_BINARY")
     cluster = Cluster()
     current_binary, cluster.binary = cluster.binary, os.path.abspath(previous_binary)
     with cluster:

@@ -5,7 +5,6 @@ CERTKV_OMIT_TRIGGER=1 flips a bit of that byte in place of the error. The argume
 """
 import hashlib
 import http.server
-import json
 import os
 import subprocess
 import sys

@@ -3,7 +3,7 @@
 Fails if that command exits with 0 while keys of the input are absent. No client deletes a key.
 Case "tenant": the tenant is deleted, purged and restored with --tokens in the same cluster.
 Case "rebuild": the cluster is rebuilt from the backup from which the interrupted import's cluster was also built.
-Case "upgrade": CERTKV_PREVIOUS_BINARY, a build of 77eb4b2, writes the checkpoint, and the cluster is rebuilt once.
+Case "upgrade": CERTKV_77EB4B2_BINARY, a build of 77eb4b2, writes the checkpoint, and the cluster is rebuilt once.
 Case "single": the cluster is rebuilt once. CERTKV_OMIT_TRIGGER=1 selects this case.
 """
 import contextlib
@@ -41,7 +41,7 @@ def check_scenario():
             json.dump([{"key": key, "value": value} for key, value in values.items()], file)
         environment = {"CERTKV_ENDPOINTS": f"http://{cluster.get_address('g0')}", "CERTKV_TOKEN": token, "XDG_CACHE_HOME": directory}
         arguments = ["import", f"{directory}/input.json", "--concurrency", "4", "--json"]
-        process = subprocess.Popen([os.environ["CERTKV_PREVIOUS_BINARY"] if CASE == "upgrade" else cluster.binary, *arguments], env=environment)
+        process = subprocess.Popen([os.environ["CERTKV_77EB4B2_BINARY"] if CASE == "upgrade" else cluster.binary, *arguments], env=environment)
         while process.poll() is None and cluster.client.get_key("key-00300").status != 200:
             time.sleep(0.005)
         process.send_signal(signal.SIGINT)
