@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -45,7 +46,7 @@ func (o *Operation) WriteMany(writes []BulkWrite) error {
 	}
 	var reservationMutex sync.Mutex
 	var appliedCount atomic.Int64
-	var mayHaveApplied atomic.Bool
+	var mayHaveApplied, isAnySuperseded atomic.Bool
 	err := o.runConcurrently(stageStore, len(writes), func(worker *Operation, index int) (err error) {
 		write := &writes[index]
 		worker.paceBulkWrite(write)
@@ -63,8 +64,15 @@ func (o *Operation) WriteMany(writes []BulkWrite) error {
 		} else if apierror.Classify(err).Status == http.StatusGatewayTimeout {
 			mayHaveApplied.Store(true)
 		}
+		if errors.Is(err, errSuperseded) { // Every further retry would stop at the same key.
+			isAnySuperseded.Store(true)
+			return nil
+		}
 		return err
 	})
+	if err == nil && isAnySuperseded.Load() {
+		err = errSuperseded
+	}
 	if err != nil && (appliedCount.Load() > 0 || mayHaveApplied.Load()) {
 		return apierror.Errorf(http.StatusGatewayTimeout, "bulk_incomplete", "%d of %d writes took effect, and the others may or may not have: %v", appliedCount.Load(), len(writes), err)
 	}

@@ -1,20 +1,27 @@
 package api_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
+type sdkResult struct {
+	Values           map[string]string
+	UnsuccessfulKeys []string `json:"unsuccessful_keys"`
+}
+
+func sendAttempt(t *testing.T, expected int, retryCount, method, path, body string) sdkResult {
+	t.Helper()
+	request := newRequest(t, description.AdminToken, method, "/client/v4/accounts/any/storage/kv/namespaces"+path, body)
+	request.Header.Set("X-Stainless-Retry-Count", retryCount)
+	return decodeJSON[struct{ Result sdkResult }](t, requireStatus(t, expected, request)).Result
+}
+
 func TestSDKRetryUndoesNoLaterWrite(t *testing.T) {
-	sendAttempt := func(expected int, retryCount, method, path, body string) map[string]string {
-		t.Helper()
-		request := newRequest(t, description.AdminToken, method, "/client/v4/accounts/any/storage/kv/namespaces"+path, body)
-		request.Header.Set("X-Stainless-Retry-Count", retryCount)
-		type result struct{ Values map[string]string }
-		return decodeJSON[struct{ Result result }](t, requireStatus(t, expected, request)).Result.Values
-	}
-	sendAttempt(200, "0", "POST", "", `{"title": "sdk-retry"}`)
+	sendAttempt(t, 200, "0", "POST", "", `{"title": "sdk-retry"}`)
 	for _, write := range [][3]string{
 		{"PUT", "/sdk-retry/values/key", "single"},
 		{"PUT", "/sdk-retry/bulk", `[{"key": "key", "value": "bulk"}]`},
@@ -22,14 +29,27 @@ func TestSDKRetryUndoesNoLaterWrite(t *testing.T) {
 		{"POST", "/sdk-retry/bulk/delete", `["key"]`},
 	} {
 		for _, retryCount := range []string{"0", "1"} {
-			sendAttempt(200, retryCount, write[0], write[1], write[2])
+			sendAttempt(t, 200, retryCount, write[0], write[1], write[2])
 		}
 		later := "after " + write[0] + write[1]
-		sendAttempt(200, "1", "PUT", "/sdk-retry/values/key", later) // Its first attempt did not arrive.
-		sendAttempt(504, "2", write[0], write[1], write[2])
-		require.Equal(t, later, sendAttempt(200, "1", "POST", "/sdk-retry/bulk/get", `{"keys": ["key"]}`)["key"])
-		sendAttempt(200, "0", write[0], write[1], write[2])
+		sendAttempt(t, 200, "1", "PUT", "/sdk-retry/values/key", later) // Its first attempt did not arrive.
+		sendAttempt(t, 504, "2", write[0], write[1], write[2])
+		require.Equal(t, later, sendAttempt(t, 200, "1", "POST", "/sdk-retry/bulk/get", `{"keys": ["key"]}`).Values["key"])
+		sendAttempt(t, 200, "0", write[0], write[1], write[2])
 	}
-	sendAttempt(504, "1", "DELETE", "/sdk-retry", "")
-	sendAttempt(200, "0", "DELETE", "/sdk-retry", "")
+	sendAttempt(t, 504, "1", "DELETE", "/sdk-retry", "")
+	sendAttempt(t, 200, "0", "DELETE", "/sdk-retry", "")
+}
+
+func TestSupersededKeyDoesNotStopTheRetryOfABulkPut(t *testing.T) {
+	sendAttempt(t, 200, "0", "POST", "", `{"title": "bulk-retry"}`)
+	var pairs []string
+	for index := range 2000 {
+		pairs = append(pairs, fmt.Sprintf(`{"key": "%d", "value": "bulk"}`, index))
+	}
+	sendAttempt(t, 200, "0", "PUT", "/bulk-retry/bulk", "["+pairs[0]+"]")
+	sendAttempt(t, 200, "0", "PUT", "/bulk-retry/values/0", "later")
+	unsuccessfulKeys := sendAttempt(t, 504, "1", "PUT", "/bulk-retry/bulk", "["+strings.Join(pairs, ",")+"]").UnsuccessfulKeys
+	require.Len(t, unsuccessfulKeys, 1)
+	require.Equal(t, "0", unsuccessfulKeys[0])
 }
