@@ -124,7 +124,7 @@ func (r *bodyReader) readSized(destination []byte) (int, error) {
 
 func (r *bodyReader) readChunked(destination []byte) (int, error) {
 	count, err := r.chunks.Read(destination)
-	if err == io.EOF {
+	if errors.Is(err, io.EOF) {
 		var trailer fasthttp.RequestHeader
 		if trailerErr := trailer.ReadTrailer(r.exchange.input.getReader()); trailerErr != nil {
 			return count, fmt.Errorf("read the trailer: %w", trailerErr)
