@@ -7,6 +7,9 @@ TEST_FLAGS ?=
 FIRST_SEED ?= 1
 SEED_COUNT ?= 1000
 JOB_COUNT ?= $(shell getconf _NPROCESSORS_ONLN)
+# By default, each core gets a package and each package a test per core. Many tests run a whole cluster under the race
+# detector, and dozens of those in one process starve each other until their handshakes time out.
+TEST_CONCURRENCY = -p $$((2 + $(JOB_COUNT) / 8)) -parallel 4
 
 GO_BUILD = CGO_ENABLED=0 go build -trimpath -ldflags '-X github.com/corvane/certkv/internal/cluster/release.version=$(VERSION)'
 DIST_NAME = certkv-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
@@ -36,7 +39,7 @@ down:
 
 test:
 	@scripts/require-command.sh "$$(go env CC)" gcc libc6-dev
-	CGO_ENABLED=1 go test -race $(TEST_FLAGS) ./...
+	CGO_ENABLED=1 go test -race $(TEST_CONCURRENCY) $(TEST_FLAGS) ./...
 
 test-peers:
 	go test -C $(PEERS_MODULE) ./...
