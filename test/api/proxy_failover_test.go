@@ -1,6 +1,8 @@
 package api_test
 
 import (
+	"errors"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -26,8 +28,16 @@ func TestGetsReturnTheAffinity(t *testing.T) {
 
 func TestNginxPassesTheRefusalOfAnUpload(t *testing.T) {
 	proxy, value := startProxy(t, "nginx.conf", findFreeAddress(t), description.Gateways[0]), strings.Repeat("v", 1<<20)
-	for range 50 {
-		proxy.call(401, "unknown", "PUT", "/v1/keys/key", value)
+	for attemptCount, responseCount := 0, 0; responseCount < 50; attemptCount++ {
+		require.Less(t, attemptCount, 100)
+		received, err := proxy.startRequest(newRequest(t, "unknown", "PUT", "/v1/keys/key", value))
+		if errors.Is(err, net.ErrClosed) {
+			continue // The client has closed its own connection after an early response, and reports its write instead.
+		}
+		require.NoError(t, err)
+		require.NoError(t, received.Body.Close())
+		require.Equal(t, http.StatusUnauthorized, received.StatusCode)
+		responseCount++
 	}
 }
 
