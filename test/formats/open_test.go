@@ -6,11 +6,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/client"
+	"github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/credentials"
 	"github.com/corvane/certkv/internal/cluster/wire"
@@ -26,6 +28,9 @@ func TestClusterOfEachFormatVersionOpensWhole(t *testing.T) {
 			t.Parallel()
 			c := openFixture(t, path)
 			stop := c.start()
+			if strings.HasPrefix(filepath.Base(path), "version-1") {
+				resumeCollection(t, c)
+			}
 			checkRootState(t, c)
 			for _, tenant := range c.Tenants {
 				checkTokens(t, c, tenant)
@@ -67,6 +72,16 @@ func checkBodies(t *testing.T, f *fixture, options segment.Options) {
 			require.Equal(t, body.Hash(hash), body.Sum(value), key)
 		}
 	}
+}
+
+// resumeCollection is the last step of the upgrade from 0.1.0.
+func resumeCollection(t *testing.T, c *cluster) {
+	operator := c.connectAdmin()
+	settings, err := operator.GetSettings(t.Context())
+	require.NoError(t, err)
+	require.True(t, settings.IsCollectionPaused)
+	_, err = operator.UpdateSettings(t.Context(), admin.UpdateSettingsRequest{IsCollectionPaused: new(false)})
+	require.NoError(t, err)
 }
 
 func checkRootState(t *testing.T, c *cluster) {
