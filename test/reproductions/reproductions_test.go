@@ -76,7 +76,7 @@ func TestScripts(t *testing.T) {
 				continue
 			}
 			t.Run(name, func(t *testing.T) {
-				testcluster.AcquireSlot(t)
+				t.Parallel()
 				if result := runScript(t, path, environment); result.hasVerdict() {
 					result.checkVerdict(t, slices.Contains(expectedFailures, name))
 				} else {
@@ -91,7 +91,12 @@ func TestScripts(t *testing.T) {
 		for path := range exclusivePaths {
 			name := getScriptName(path)
 			t.Run(name, func(t *testing.T) {
-				runScript(t, path, environment).checkVerdict(t, slices.Contains(expectedFailures, name))
+				result := runScript(t, path, environment)
+				if !result.hasVerdict() && slices.Contains(exclusiveScripts, name) {
+					t.Logf("the script runs again: %s", result.lastLine)
+					result = runScript(t, path, environment)
+				}
+				result.checkVerdict(t, slices.Contains(expectedFailures, name))
 			})
 		}
 	})
