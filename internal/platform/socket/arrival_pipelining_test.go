@@ -35,7 +35,8 @@ func TestSocketThatIsNeverEmptyDoesNotAgeNewInput(t *testing.T) {
 		requireInput(t, connection, 1, "a")
 		sendLater("a")
 	}
-	require.True(t, connection.GetArrivalTime().After(firstSendTime))
+	// GetArrivalTime also counts the longest earlier wait, which depends on scheduling.
+	require.True(t, eventloop.ConvertInstant(connection.age.lastSince).After(firstSendTime))
 }
 
 func TestInputBehindALongStallIsOldUntilTheSocketIsEmpty(t *testing.T) {
