@@ -41,6 +41,8 @@ type Options struct {
 	CapacityBytes int64
 	// CacheBytes bounds the small bodies in memory. Zero means DefaultCacheBytes.
 	CacheBytes int64
+
+	testShutdownTimeout time.Duration // replaces shutdownTimeout unless zero
 }
 
 // process connects a Service to its disk, its peers and its background goroutines.
@@ -173,15 +175,15 @@ func (p *process) serve(ctx context.Context) error {
 
 // drainRequests refuses new requests, and waits until the responses to the others are written.
 func (p *process) drainRequests() {
-	drained := make(chan struct{})
+	drained, timeout := make(chan struct{}), cmp.Or(p.options.testShutdownTimeout, shutdownTimeout)
 	go func() {
 		p.requestGate.Lock() // Closing the server ends the requests that outlast the timeout.
 		close(drained)
 	}()
 	select {
 	case <-drained:
-	case <-time.After(shutdownTimeout):
-		p.Logger.Warn("requests were still in progress at shutdown", "timeout", shutdownTimeout)
+	case <-time.After(timeout):
+		p.Logger.Warn("requests were still in progress at shutdown", "timeout", timeout)
 	}
 }
 

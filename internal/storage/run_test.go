@@ -37,6 +37,8 @@ type fakeControl struct {
 	maps      *clustermap.Holder
 	gateway   *rpc.Client
 
+	shutdownTimeout time.Duration // of the nodes that start later
+
 	mutex               sync.Mutex
 	isRegistrationHeld  bool
 	heldEpochFloor      uint64 // the floor of later maps, if it is not 0
@@ -156,7 +158,8 @@ func (f *fakeControl) startProcess(issued *credentials.Node, directory string) *
 	ctx, cancel := context.WithCancel(context.Background())
 	started, result := &runningNode{control: f, id: issued.Identity.NodeID, issued: issued, directory: directory}, make(chan error, 1)
 	go func() {
-		result <- Run(ctx, node.Config{Credentials: issued, ListenAddress: "127.0.0.1:0"}, Options{DataDirectory: started.directory})
+		options := Options{DataDirectory: started.directory, testShutdownTimeout: f.shutdownTimeout}
+		result <- Run(ctx, node.Config{Credentials: issued, ListenAddress: "127.0.0.1:0"}, options)
 	}()
 	started.stop = sync.OnceFunc(func() {
 		cancel()
@@ -315,6 +318,7 @@ func TestRestartedNodeKeepsUnlistedCopiesUntilTheNextFence(t *testing.T) {
 func TestShutdownFinishesRequests(t *testing.T) {
 	t.Parallel()
 	f, value := startFakeControl(t), newBody(1, 8<<20)
+	f.shutdownTimeout = waitTimeout // With the race detector, the replies can take longer than the default.
 	started := f.startServingNodes(1)[0]
 	started.storeBody(value)
 	const requestCount = 8

@@ -16,17 +16,14 @@ import (
 func (e *environment) interruptAfterRelease(t *testing.T) (*wire.MoveRecord, *wire.MoveProgress) {
 	e.preloadKeys(t, 5)
 	e.publishSettings(&wire.Settings{FeatureLevel: release.FeatureLevel2})
-	errStopped, err := errors.New("the root leader has stopped"), ErrCanceled
+	errStopped := errors.New("the root leader has stopped")
 	e.afterCall = func(request any) error {
 		if step, _ := request.(*wire.StepMoveRequest); step.GetPhase() == wire.MovePhase_MOVE_PHASE_RELEASED {
 			return errStopped
 		}
 		return nil
 	}
-	for errors.Is(err, ErrCanceled) { // A slow machine may exceed frozenTimeout.
-		err = e.newMover(Policy{}).MoveSpan(e.ctx, keyspan.ForTenant(tenantID), secondGroup)
-	}
-	require.ErrorIs(t, err, errStopped)
+	require.ErrorIs(t, e.moveSpan(keyspan.ForTenant(tenantID)), errStopped)
 	e.afterCall = nil
 	require.False(t, e.isOwner(t, firstGroup, makeKey(0)) || e.isOwner(t, secondGroup, makeKey(0)))
 	recorded, loadErr := e.newMover(Policy{}).loadDriver(e.ctx)

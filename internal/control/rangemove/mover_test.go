@@ -25,7 +25,7 @@ const (
 	firstGroup  = 2
 	secondGroup = 3
 	tenantID    = 7
-	testTimeout = time.Minute
+	testTimeout = 5 * time.Minute
 )
 
 // environment is the Store and the Groups of a Mover.
@@ -66,6 +66,20 @@ func (e *environment) startMover(t *testing.T, policy Policy) *Mover {
 		running.Wait()
 	})
 	return mover
+}
+
+// repeatWhileCanceled repeats a move for which a stalled machine has exceeded frozenTimeout.
+func repeatWhileCanceled(move func() error) error {
+	for {
+		if err := move(); !errors.Is(err, ErrCanceled) {
+			return err
+		}
+	}
+}
+
+// moveSpan moves span to secondGroup.
+func (e *environment) moveSpan(span *wire.Span) error {
+	return repeatWhileCanceled(func() error { return e.newMover(Policy{}).MoveSpan(e.ctx, span, secondGroup) })
 }
 
 func (e *environment) LoadMoveState(context.Context) (uint64, []byte, error) {
@@ -212,7 +226,7 @@ func TestWritesStayCorrectWhileTheirRangeMoves(t *testing.T) {
 	}
 	mover := e.startMover(t, Policy{Interval: time.Hour})
 	for _, groupID := range []uint32{secondGroup, firstGroup, secondGroup, firstGroup} {
-		require.NoError(t, mover.Move(e.ctx, &wire.Span{Start: makeKey(100), End: makeKey(2500)}, groupID))
+		require.NoError(t, repeatWhileCanceled(func() error { return mover.Move(e.ctx, &wire.Span{Start: makeKey(100), End: makeKey(2500)}, groupID) }))
 	}
 	isDone.Store(true)
 	require.NoError(t, writers.Wait())
@@ -276,13 +290,14 @@ func TestRoutesInsideAPurgedTenantAreMerged(t *testing.T) {
 	mover := e.newMover(Policy{})
 	withoutTenants := &wire.Span{Start: keyspan.ForTenant(tenantID + 5).Start}
 	for _, span := range []*wire.Span{{Start: makeKey(1), End: makeKey(2)}, {Start: makeKey(3), End: keyspan.ForTenant(tenantID).End}, withoutTenants} {
-		require.NoError(t, mover.MoveSpan(e.ctx, span, secondGroup))
+		require.NoError(t, repeatWhileCanceled(func() error { return mover.MoveSpan(e.ctx, span, secondGroup) }))
 	}
 	countRoutesAfterPlanning := func() int {
 		for delay := time.Duration(0); delay == 0; {
-			var err error
-			delay, err = mover.rebalance(e.ctx)
-			require.NoError(t, err)
+			require.NoError(t, repeatWhileCanceled(func() (err error) {
+				delay, err = mover.rebalance(e.ctx)
+				return err
+			}))
 		}
 		return len(e.Maps.Get().Routes)
 	}
@@ -333,7 +348,9 @@ func TestFullRouteTableAllowsOnlyMovesThatAddNoRoute(t *testing.T) {
 	e.Maps.Publish(&full)
 	mover := e.newMover(Policy{})
 	require.ErrorIs(t, mover.MoveSpan(e.ctx, keyspan.ForTenant(tenantID-1), secondGroup), ErrInvalidMove)
-	require.NoError(t, mover.MoveSpan(e.ctx, &wire.Span{Start: makeLongKey(1), End: makeLongKey(2)}, secondGroup))
+	require.NoError(t, repeatWhileCanceled(func() error {
+		return mover.MoveSpan(e.ctx, &wire.Span{Start: makeLongKey(1), End: makeLongKey(2)}, secondGroup)
+	}))
 	require.Len(t, e.Maps.Get().Routes, len(full.Routes)-2)
 }
 

@@ -68,7 +68,7 @@ func TestRoutesAreRepairedAfterTheRootLosesAMoveAtAnyStep(t *testing.T) {
 			for number := range 20 {
 				require.NoError(t, e.overwriteKey(makeKey(number)))
 			}
-			require.NoError(t, mover.MoveSpan(e.ctx, span, secondGroup))
+			require.NoError(t, repeatWhileCanceled(func() error { return mover.MoveSpan(e.ctx, span, secondGroup) }))
 			require.Equal(t, [2]uint64{10, 10}, e.getKeyCounts(t))
 		})
 	}

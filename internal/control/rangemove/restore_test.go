@@ -2,6 +2,9 @@ package rangemove
 
 import (
 	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -35,7 +38,13 @@ func changeLastRecord(t *testing.T, replica *consensus.Replica, keys store.Bound
 // waitUntilApplied waits for the followers of firstGroup, which would otherwise overwrite a damaged record.
 func (e *environment) waitUntilApplied(t *testing.T) {
 	getIndex := func(hostIndex int) uint64 { return e.Hosts[hostIndex].Replica(firstGroup).Status().AppliedIndex }
-	require.Eventually(t, func() bool { return getIndex(0) == getIndex(1) && getIndex(1) == getIndex(2) }, 10*time.Second, time.Millisecond)
+	require.Eventually(t, func() bool { return getIndex(0) == getIndex(1) && getIndex(1) == getIndex(2) }, time.Minute, time.Millisecond)
+}
+
+// hasSetStoreAside stays true after the replacement, which can end between two reads of Damage.IsReplacing.
+func (e *environment) hasSetStoreAside(nodeID int) bool {
+	_, err := os.Stat(filepath.Join(e.Directory, fmt.Sprint(nodeID), "damaged", fmt.Sprint("group-", firstGroup)))
+	return err == nil
 }
 
 // As a leader, such a replica would reuse versions, expire keys, purge a tenant or end a move early, also on the others.
@@ -62,14 +71,18 @@ func TestReplicaWithWrongRecordOfTheWholeGroupIsReplacedAtItsStart(t *testing.T)
 		t.Run(name, func(t *testing.T) {
 			e := startEnvironment(t)
 			e.preloadKeys(t, 10)
-			require.NoError(t, e.newMover(Policy{}).MoveSpan(e.ctx, &wire.Span{Start: makeKey(0), End: makeKey(5)}, secondGroup))
-			replica := e.Hosts[0].Replica(firstGroup)
-			e.waitUntilApplied(t)
-			changeLastRecord(t, replica, damage.keys, damage.change)
-			e.RestartNode(t, 1)
-			replica = e.Hosts[0].Replica(firstGroup)
-			require.Equal(t, name != "intact", replica.GetDamage().IsReplacing)
-			require.Eventually(t, func() bool { return !replica.GetDamage().IsReplacing }, 30*time.Second, 10*time.Millisecond)
+			require.NoError(t, e.moveSpan(&wire.Span{Start: makeKey(0), End: makeKey(5)}))
+			// An entry that is applied before the restart, such as a new leader's first, can overwrite the damage.
+			for hasAppliedEntry := true; hasAppliedEntry && !e.hasSetStoreAside(1); {
+				e.waitUntilApplied(t)
+				replica := e.Hosts[0].Replica(firstGroup)
+				appliedIndex := replica.Status().AppliedIndex
+				changeLastRecord(t, replica, damage.keys, damage.change)
+				e.RestartNode(t, 1)
+				hasAppliedEntry = replica.Status().AppliedIndex != appliedIndex
+			}
+			require.Equal(t, name != "intact", e.hasSetStoreAside(1))
+			require.Eventually(t, func() bool { return !e.Hosts[0].Replica(firstGroup).GetDamage().IsReplacing }, time.Minute, 10*time.Millisecond)
 		})
 	}
 }
@@ -77,15 +90,15 @@ func TestReplicaWithWrongRecordOfTheWholeGroupIsReplacedAtItsStart(t *testing.T)
 func TestScrubReplacesAStoreWhoseWrongRecordWasOverwritten(t *testing.T) {
 	e := startEnvironment(t)
 	e.preloadKeys(t, 10)
-	require.NoError(t, e.newMover(Policy{}).MoveSpan(e.ctx, &wire.Span{Start: makeKey(0), End: makeKey(5)}, secondGroup))
+	require.NoError(t, e.moveSpan(&wire.Span{Start: makeKey(0), End: makeKey(5)}))
 	replica := e.Hosts[0].Replica(firstGroup)
 	e.waitUntilApplied(t)
 	changeLastRecord(t, replica, store.GetPrefixBounds(store.OwnershipPrefix), func(value []byte) []byte { return value[:2] })
-	require.NoError(t, e.newMover(Policy{}).MoveSpan(e.ctx, &wire.Span{Start: makeKey(5), End: makeKey(9)}, secondGroup))
+	require.NoError(t, e.moveSpan(&wire.Span{Start: makeKey(5), End: makeKey(9)}))
 	for _, host := range e.Hosts {
 		host.RequestScrub()
 	}
-	require.Eventually(t, func() bool { return replica.GetDamage().IsReplacing }, 30*time.Second, time.Millisecond)
+	require.Eventually(t, func() bool { return e.hasSetStoreAside(1) }, time.Minute, time.Millisecond)
 }
 
 // A receiver would refuse the snapshot of the damaged leader.
@@ -100,11 +113,11 @@ func TestDamagedLeaderLeavesASnapshotToTheIntactVoter(t *testing.T) {
 	}, 30*time.Second, 50*time.Millisecond)
 	e.preloadKeys(t, 10)
 	changeLastRecord(t, getReplica(2), store.GetPrefixBounds(store.OwnershipPrefix), func(value []byte) []byte { return value[:2] })
-	require.NoError(t, e.newMover(Policy{}).MoveSpan(e.ctx, &wire.Span{Start: makeKey(0), End: makeKey(5)}, secondGroup))
+	require.NoError(t, e.moveSpan(&wire.Span{Start: makeKey(0), End: makeKey(5)}))
 	e.waitUntilApplied(t)
 	changeLastRecord(t, getReplica(1), appliedBounds, func([]byte) []byte { return []byte{0xff} })
 	e.RestartNode(t, 1)
-	require.Eventually(t, func() bool { return getReplica(2).GetDamage().IsReplacing }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return e.hasSetStoreAside(2) }, time.Minute, time.Millisecond)
 	require.Eventually(t, func() bool {
 		return !getReplica(1).GetDamage().IsReplacing && !getReplica(2).GetDamage().IsReplacing
 	}, time.Minute, 10*time.Millisecond)

@@ -1,7 +1,6 @@
 package rangemove
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,10 +33,9 @@ func TestUnusedGroupInAnotherCellGetsKeysOfTheOnlyTenant(t *testing.T) {
 	next.Groups = map[uint32]*wire.Group{firstGroup: {PreferredLeader: 1}, secondGroup: {PreferredLeader: 2}}
 	e.Maps.Publish(&next)
 
-	err := ErrCanceled
-	for errors.Is(err, ErrCanceled) { // A slow machine may exceed frozenTimeout.
-		_, err = e.newMover(Policy{}).rebalance(e.ctx)
-	}
-	require.NoError(t, err)
+	require.NoError(t, repeatWhileCanceled(func() error {
+		_, err := e.newMover(Policy{}).rebalance(e.ctx)
+		return err
+	}))
 	require.Equal(t, [2]uint64{10, 10}, e.getKeyCounts(t))
 }

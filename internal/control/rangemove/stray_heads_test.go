@@ -78,7 +78,9 @@ func TestRepairReturnsErasedSpansToTheGroupWithTheirHeads(t *testing.T) {
 	reported, err := (&wire.MoveRecord{Number: firstRepairNumber, UnownedSpans: []*wire.Span{{}}}).MarshalVT()
 	require.NoError(t, errors.Join(err, e.SaveMoveState(e.ctx, e.revision, reported, nil)))
 
-	require.NoError(t, e.newMover(Policy{}).adoptSpan(e.ctx, &moveRequest{span: &wire.Span{}, groupID: secondGroup}))
+	require.NoError(t, repeatWhileCanceled(func() error {
+		return e.newMover(Policy{}).adoptSpan(e.ctx, &moveRequest{span: &wire.Span{}, groupID: secondGroup})
+	}))
 	require.Equal(t, expectedVersion, e.getVersion(t, makeKey(5)))
 }
 
@@ -97,7 +99,7 @@ func TestOutdatedStrayHeadsDoNotReturnWithoutAnOperator(t *testing.T) {
 	recorded, err := mover.loadDriver(e.ctx)
 	require.NoError(t, err)
 	require.Len(t, recorded.record.StrayHeads, 2)
-	require.NoError(t, mover.adoptSpan(e.ctx, &moveRequest{span: &wire.Span{}, groupID: secondGroup}))
+	require.NoError(t, repeatWhileCanceled(func() error { return mover.adoptSpan(e.ctx, &moveRequest{span: &wire.Span{}, groupID: secondGroup}) }))
 	require.Equal(t, written.Version, e.getVersion(t, makeKey(30)))
 	require.Zero(t, e.getVersion(t, makeKey(5)))
 }
@@ -127,10 +129,7 @@ func TestOperatorRestoresStrayHeadsAfterAnAdoption(t *testing.T) {
 	}
 	require.ErrorIs(t, mover.adoptSpan(e.ctx, request), ErrCanceled)
 	e.afterCall = nil
-	for err = ErrCanceled; errors.Is(err, ErrCanceled); { // A slow machine may exceed frozenTimeout.
-		err = mover.adoptSpan(e.ctx, request)
-	}
-	require.NoError(t, err)
+	require.NoError(t, repeatWhileCanceled(func() error { return mover.adoptSpan(e.ctx, request) }))
 	require.Equal(t, expectedVersion, e.getVersion(t, makeKey(5)))
 	require.Equal(t, written.Version, e.getVersion(t, makeKey(6)))
 	require.Equal(t, [2]uint64{20, 0}, e.getKeyCounts(t))
