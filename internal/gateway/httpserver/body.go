@@ -126,7 +126,7 @@ func (r *bodyReader) readChunked(destination []byte) (int, error) {
 	count, err := r.chunks.Read(destination)
 	if errors.Is(err, io.EOF) {
 		var trailer fasthttp.RequestHeader
-		if trailerErr := trailer.ReadTrailer(r.exchange.input.getReader()); trailerErr != nil {
+		if trailerErr := r.exchange.input.readFields(false, trailer.ReadTrailer); trailerErr != nil {
 			return count, fmt.Errorf("read the trailer: %w", trailerErr)
 		}
 		err = cmp.Or(checkTrailer(&trailer), err)

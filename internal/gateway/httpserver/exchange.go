@@ -2,7 +2,6 @@ package httpserver
 
 import (
 	"bufio"
-	"cmp"
 	"io"
 	"sync"
 	"time"
@@ -168,7 +167,7 @@ func (e *Exchange) readHeader() (err error) {
 		return err
 	}
 	e.input.deadline = e.StartedAt.Add(headerTimeout)
-	err = header.Read(reader)
+	err = e.input.readFields(true, header.Read)
 	e.isHead, e.isHTTP11, e.isLastRequest = header.IsHead(), header.IsHTTP11(), header.ConnectionClose()
 	if err == io.EOF { //nolint:errorlint // A wrapped EOF is a truncated header.
 		e.trimRequestHeader(true)
@@ -177,7 +176,7 @@ func (e *Exchange) readHeader() (err error) {
 		return err
 	}
 	e.parsedByteCount += len(header.Method()) + len(header.RequestURI()) + len(header.RawHeaders())
-	if err := cmp.Or(checkFieldCount(header.RawHeaders(), len(header.PeekTrailerKeys())), e.checkHost(header.Host())); err != nil {
+	if err := e.checkHost(header.Host()); err != nil {
 		return err
 	}
 	e.openBody()

@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 
@@ -26,12 +27,10 @@ func (e *Exchange) readFrame(frame batch.Frame) (err error) {
 	if !bytes.HasPrefix(target, []byte("/")) || !batch.IsOperation(method, e.Target.Path) || bytes.IndexByte(target, ' ') >= 0 {
 		return fmt.Errorf("the start line is %.200q; expected GET, HEAD, PUT or DELETE and the target of a key", startLine)
 	}
-	if err := checkFieldCount(fields, 0); err != nil {
-		return err
-	}
 	e.parsedByteCount += len(frame.Header)
 	header.SetMethodBytes(method)
 	header.SetRequestURIBytes(target)
+	counter := fieldCounter{isActive: true, isPastStartLine: true}
 	for line := range bytes.SplitSeq(fields, lineEnd) {
 		if len(line) == 0 {
 			continue
@@ -40,12 +39,15 @@ func (e *Exchange) readFrame(frame batch.Frame) (err error) {
 		if !isField || len(name) == 0 || bytes.ContainsAny(name, " \t") || hasControl(line) {
 			return fmt.Errorf("the header field %.30q is malformed", name)
 		}
+		if err := cmp.Or(counter.countFields(line), counter.countFields(lineEnd)); err != nil {
+			return err
+		}
 		header.AddBytesKV(name, bytes.Trim(value, " \t"))
 	}
 	if len(frame.Body) > 0 || len(fields) > 0 {
 		header.SetContentLength(len(frame.Body))
 	}
-	return checkFieldCount(nil, len(header.PeekTrailerKeys()))
+	return nil
 }
 
 // getResponseFrame is writeResponse for an operation of a batch. The result is valid until finish.

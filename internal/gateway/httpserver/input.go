@@ -27,6 +27,20 @@ type input struct {
 	// progressTimeout, unless 0, renews the deadline once the socket has supplied renewalOffset bytes.
 	progressTimeout time.Duration
 	renewalOffset   int64
+	fieldCounter    fieldCounter
+}
+
+// readFields calls parse, which reads a header or a trailer, and fails it at the first field above the limit.
+func (i *input) readFields(hasStartLine bool, parse func(*bufio.Reader) error) error {
+	reader := i.getReader()
+	buffered, _ := reader.Peek(reader.Buffered()) // cannot fail
+	i.fieldCounter = fieldCounter{isActive: true, isPastStartLine: !hasStartLine}
+	err := i.fieldCounter.countFields(buffered)
+	if err == nil {
+		err = parse(reader)
+	}
+	i.fieldCounter.isActive = false
+	return err
 }
 
 func (i *input) renewDeadline(progressTimeout time.Duration) {
@@ -50,7 +64,11 @@ func (i *input) readWithProgress(destination []byte) (int, error) {
 // Read reads past the buffer.
 func (i *input) Read(destination []byte) (int, error) {
 	if !i.deadline.IsZero() {
-		return i.readWithProgress(destination)
+		count, err := i.readWithProgress(destination)
+		if err := i.fieldCounter.countFields(destination[:count]); err != nil {
+			return 0, err
+		}
+		return count, err
 	}
 	count, err := i.connection.TryRead(destination)
 	switch {
