@@ -119,11 +119,12 @@ The guess was none on disk. `TestDamagedTableYieldsNoWrongRecord` tried each kin
 
 | damage | result |
 |---|---|
-| A flipped bit, a lost write, a misdirected write of 16 KiB, a truncation | The read fails, or is right. |
+| A flipped bit, a lost write, a truncation | The read fails, or is right. |
+| A misdirected write of 16 KiB | Likewise, but **old values** if both tables have the same block offsets, which that test missed. |
 | The whole file replaced by an older table before its first read | **Old values, without an error.** Pebble's checksums do not name their file, and it compares sizes only at a start. |
 
-Each open of a table now compares its size with the MANIFEST's. Naming the file in its checksums would also catch a table of exactly the same size, but changes the format.
-What remains is that coincidence, a fault of memory or a processor before the checksum is computed, and a bug. A checksum in each head would miss a damaged key and every cache of a gateway,
+Each open of a table now compares its size with the MANIFEST's. Each read is verified against [page checksums in a second file](bug-kb14-stale-table-blocks.md).
+What remains is a fault of memory or a processor before the checksum is computed, and a bug. A checksum in each head would miss a damaged key and every cache of a gateway,
 so the fault model requires memory with ECC instead.
 
 ## The mechanism

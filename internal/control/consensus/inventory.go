@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -136,7 +135,7 @@ func (i *Inventory) readSavedLog(d *directory, storePath string) error {
 	if err != nil {
 		return err
 	}
-	if len(data) < crc32.Size || !bytes.Equal(data, prependChecksum(data[crc32.Size:])) {
+	if !hasValidChecksum(data) {
 		i.IsLogDamaged = true
 		return nil
 	}

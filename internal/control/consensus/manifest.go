@@ -47,6 +47,10 @@ func prependChecksum(data []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(data)), data...)
 }
 
+func hasValidChecksum(data []byte) bool {
+	return len(data) >= crc32.Size && binary.BigEndian.Uint32(data) == crc32.ChecksumIEEE(data[crc32.Size:])
+}
+
 func encodeLength(length int64) []byte {
 	return prependChecksum(binary.BigEndian.AppendUint64(nil, uint64(length)))
 }

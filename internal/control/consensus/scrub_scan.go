@@ -92,7 +92,7 @@ func (s *scrubScan) listTablePaths() (paths []string, err error) {
 }
 
 func (s *scrubScan) verifyTable(path string, work *pace.Work) (byteCount int64, err error) {
-	file, err := s.fs.Open(path)
+	file, err := s.store.tables.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		if paths, listErr := s.listTablePaths(); !slices.Contains(paths, path) {
 			return 0, listErr // A compaction has replaced the table.
@@ -110,7 +110,10 @@ func (s *scrubScan) verifyTable(path string, work *pace.Work) (byteCount int64, 
 	if err != nil {
 		return 0, errors.Join(err, readable.Close())
 	}
-	return readable.Size(), errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+	if err = reader.ValidateBlockChecksums(); err == nil {
+		err = s.store.tables.addMissingChecksums(path, throttledReader{file, work}, readable.Size())
+	}
+	return readable.Size(), errors.Join(err, reader.Close())
 }
 
 // hashRecords opens an iterator per step, because an open one pins memtables and obsolete tables.

@@ -31,6 +31,7 @@ type Store struct {
 	id              uint64
 	path            string
 	options         *pebble.Options
+	tables          checksummedFS
 	compactions     compactionThrottle
 	manifest        atomic.Pointer[syncedManifest]
 	referenceCount  atomic.Int64
@@ -82,7 +83,7 @@ func NewMemoryStore() (*Store, error) {
 func (h *Host) openStore(groupID uint32, storeID uint64, isNew bool) (*Store, error) {
 	path := h.directory.getStorePath(groupID, storeID)
 	logger := h.options.Logger.With("store", path)
-	store := &Store{id: storeID, path: path}
+	store := &Store{id: storeID, path: path, tables: checksummedFS{FS: h.options.FS}}
 	store.referenceCount.Store(1)
 	store.onClose = func(err error) {
 		if store.isDamaged.Load() {
@@ -99,7 +100,7 @@ func (h *Host) openStore(groupID uint32, storeID uint64, isNew bool) (*Store, er
 			logger.Error("store is corrupt", "file", path, "error", err.Error())
 		}
 	}
-	monitor := &tableReadMonitor{FS: h.options.FS, reportDamage: reportDamage}
+	monitor := &tableReadMonitor{FS: &store.tables, reportDamage: reportDamage}
 	options := makePebbleOptions(monitor, logger, h.options.MemTableBytes)
 	options.Cache, options.ErrorIfExists, options.ErrorIfNotExists = h.blockCache.Cache, isNew, !isNew
 	options.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) { reportDamage(info.Path, info.Details) }
@@ -114,6 +115,7 @@ func (h *Host) openStore(groupID uint32, storeID uint64, isNew bool) (*Store, er
 		store.manifest.Store(current) // Pebble writes a new one only if it has a log to replay.
 	}
 	if err == nil {
+		store.tables.removeOrphanedChecksums(path)
 		guard := &manifestGuard{pebbleLogger: pebbleLogger{logger}, closing: h.closing, synced: &store.manifest}
 		store.DB, err = guard.openDatabase(path, options)
 	}
