@@ -674,6 +674,14 @@ paths:
           in: query
           description: Also removes a node that is up and holds data, or that may hold the last copy of a value.
           schema: {type: boolean}
+        - name: node_id
+          in: query
+          description: The id in the credentials of a node that never registered. Without it, such a node gets 404.
+          schema: {type: integer, minimum: 1}
+        - name: cluster_id
+          in: query
+          description: Required with `node_id`. The organization in the subject of the node's certificate.
+          schema: {type: string}
       responses:
         "204":
           description: The node is removed.

@@ -139,6 +139,12 @@ func (c *Client) RemoveNode(ctx context.Context, node string, isForced bool) err
 	return c.remove(ctx, "/nodes/"+url.PathEscape(node)+"?force="+strconv.FormatBool(isForced))
 }
 
+// RemoveUnregisteredNode revokes credentials that were issued, but with which no node has registered.
+// clusterID and nodeID are those of the credentials.
+func (c *Client) RemoveUnregisteredNode(ctx context.Context, node, clusterID string, nodeID uint32) error {
+	return c.remove(ctx, "/nodes/"+url.PathEscape(node)+"?"+url.Values{"cluster_id": {clusterID}, "node_id": {fmt.Sprint(nodeID)}}.Encode())
+}
+
 // SetMaintenance starts or ends maintenance, during which the absence of a node or domain starts no repair.
 func (c *Client) SetMaintenance(ctx context.Context, request MaintenanceRequest) error {
 	return c.send(ctx, route{method: http.MethodPost, path: "/maintenance", isIdempotent: true}, request, nil)

@@ -95,10 +95,14 @@ func newDeclareLostCommand() *cobra.Command {
 	return command
 }
 
+func loadAuthority(call *adminCall, directory string) (*credentials.Authority, error) {
+	files := deployment.Directory(cmp.Or(directory, call.target.GetLocalDirectory(), defaultSecretsDirectory))
+	return credentials.LoadAuthority(files.GetAuthorityPath())
+}
+
 // signLossDeclaration returns no signature if the default directory has no readable authority, because the cluster may need none.
 func signLossDeclaration(call *adminCall, directory string) ([]byte, error) {
-	files := deployment.Directory(cmp.Or(directory, call.target.GetLocalDirectory(), defaultSecretsDirectory))
-	authority, err := credentials.LoadAuthority(files.GetAuthorityPath())
+	authority, err := loadAuthority(call, directory)
 	switch {
 	case err == nil:
 		return authority.SignLossDeclaration(call.config.Token, call.arguments)

@@ -2,11 +2,13 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/cli/display"
 	"github.com/corvane/certkv/internal/cli/localcluster"
@@ -50,6 +52,7 @@ func newMissingCommand() *cobra.Command {
 
 func newNodeCommand() *cobra.Command {
 	var isCancel, isWait, isForced bool
+	var directory string
 	drain := newAdminCommand("drain NAME", "Move all data and replicas off a node", expectArguments(1, 1), func(call *adminCall) error {
 		name := call.arguments[0]
 		err := call.client.SetDraining(call.ctx, name, !isCancel)
@@ -65,13 +68,32 @@ func newNodeCommand() *cobra.Command {
 	drain.Flags().BoolVar(&isWait, "wait", false, "return when the node holds nothing")
 	drain.MarkFlagsMutuallyExclusive("cancel", "wait")
 	remove := newAdminCommand("remove NAME", "Remove a node permanently; its credentials stop working", expectArguments(1, 1), func(call *adminCall) error {
-		if err := call.client.RemoveNode(call.ctx, call.arguments[0], isForced); err != nil {
+		err := call.client.RemoveNode(call.ctx, call.arguments[0], isForced)
+		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == "node_not_found" {
+			err = removeUnregisteredNode(call, directory, err)
+		}
+		if err != nil {
 			return err
 		}
 		return call.confirm(call.target.RecordRemoval(call.arguments[0]), "Removed %s.", call.arguments[0])
 	})
 	remove.Flags().BoolVar(&isForced, "force", false, "remove the node even if it has not been drained or may hold a last copy, and give up its copies")
+	remove.Flags().StringVar(&directory, "dir", "",
+		"directory that certkv init created; needed if the node never registered (default: the local cluster's, or "+defaultSecretsDirectory+")")
 	return newParentCommand("node", "Drain and remove nodes", drain, remove)
+}
+
+// removeUnregisteredNode returns errNotFound unless the authority has issued the name.
+func removeUnregisteredNode(call *adminCall, directory string, errNotFound error) error {
+	authority, err := loadAuthority(call, directory)
+	if err != nil {
+		return fmt.Errorf("%w; if it was issued and never registered, its removal needs --dir: %s", errNotFound, err.Error())
+	}
+	identity, isIssued := authority.FindIdentity(call.arguments[0])
+	if !isIssued {
+		return errNotFound
+	}
+	return call.client.RemoveUnregisteredNode(call.ctx, identity.Name, identity.ClusterID.String(), identity.NodeID)
 }
 
 func newMaintenanceCommand() *cobra.Command {

@@ -141,7 +141,7 @@ func (n *controlNode) openReplicas() (err error) {
 	}
 	n.Incarnations.NotifyReplaced(n.host.ForgetReports)
 	n.index = index.NewService(index.Options{
-		Host: n.host, Maps: n.Maps, Verifier: receipt.NewVerifier(n.Credentials.ReceiptKey, n.Credentials.PreviousReceiptKey),
+		Host: n.host, Maps: n.Maps, Verifier: receipt.NewVerifier(n.Credentials.ListReceiptKeys()...),
 		Logger: n.Logger, Registerer: n.Registry, CacheBytes: cacheBytes / 3,
 		IsHistoryVerified: n.isHistoryVerified.Load,
 		// Scans have a share of their own, so that compactions cannot starve a repair.

@@ -26,7 +26,7 @@ const (
 // checkStorageNodes reports a storage node that sends heartbeats but is of no use to a put, because its address or its
 // key of receipts is wrong. Neither changes during an incarnation, so one that has passed is not called again.
 func (n *controlNode) checkStorageNodes(ctx context.Context) {
-	verifier := receipt.NewVerifier(n.Credentials.ReceiptKey, n.Credentials.PreviousReceiptKey)
+	verifier := receipt.NewVerifier(n.Credentials.ListReceiptKeys()...)
 	passedIncarnations, failureCounts := map[uint32]uint64{}, map[uint64]int{}
 	for pace.Sleep(ctx, storageCheckInterval) {
 		pending := slices.DeleteFunc(n.selectCheckedNodes(n.Maps.Get()), func(member *wire.Node) bool {

@@ -138,7 +138,10 @@ func (d Directory) Issue(nodes []NodeSpec) error {
 
 // Renew replaces the keys and certificates of the named nodes, or of all if names is empty, and returns their count.
 func (d Directory) Renew(names []string) (renewedCount int, err error) {
-	return d.renewNodes(names, func(*credentials.Authority) error { return nil })
+	return d.renewNodes(names, func(authority *credentials.Authority) error {
+		authority.RetireReceiptKeys(names)
+		return nil
+	})
 }
 
 // RotateReceiptKey renews all nodes with a new master key of receipts, and returns their count.

@@ -110,7 +110,7 @@ func TestRotationAcceptsBothReceiptKeysUntilTheNextRenewal(t *testing.T) {
 	}
 	isAccepted := func(storage *credentials.Node) bool {
 		control, signature := loadNode("c0"), receipt.NewSigner(storage.ReceiptKey).Sign(receipt.Claim{})
-		return receipt.NewVerifier(control.ReceiptKey, control.PreviousReceiptKey).Verify(storage.Identity.NodeID, receipt.Claim{}, signature[:])
+		return receipt.NewVerifier(control.ListReceiptKeys()...).Verify(storage.Identity.NodeID, receipt.Claim{}, signature[:])
 	}
 	previous := loadNode("s0")
 	renewedCount, err := directory.RotateReceiptKey()
@@ -119,9 +119,20 @@ func TestRotationAcceptsBothReceiptKeysUntilTheNextRenewal(t *testing.T) {
 	require.True(t, isAccepted(previous))
 	require.True(t, isAccepted(loadNode("s0")))
 
+	// A repetition, or another change of credentials, can precede the restart of the storage nodes.
+	intermediate := loadNode("s0")
+	_, err = directory.Renew([]string{"s0"})
+	require.NoError(t, err)
+	_, err = directory.RotateReceiptKey()
+	require.NoError(t, err)
+	_, err = directory.RotateAuthority(credentials.RotationPrepare)
+	require.NoError(t, err)
+	require.NotEqual(t, intermediate.ReceiptKey, loadNode("s0").ReceiptKey)
+	require.True(t, isAccepted(previous) && isAccepted(intermediate) && isAccepted(loadNode("s0")))
+
 	_, err = directory.Renew([]string{"c0"})
 	require.NoError(t, err)
-	require.False(t, isAccepted(previous))
+	require.False(t, isAccepted(previous) || isAccepted(intermediate))
 	require.True(t, isAccepted(loadNode("s0")))
 	previous.ReceiptKey = receipt.DeriveNodeKey(nil, previous.Identity.NodeID)
 	require.False(t, isAccepted(previous), "an absent previous_receipt_key must not count as an empty key")

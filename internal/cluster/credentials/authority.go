@@ -54,6 +54,8 @@ type Authority struct {
 	Next                *SigningKey `json:"next,omitempty"`
 	PreviousCertificate []byte      `json:"previous_certificate,omitempty"`
 	ReceiptMasterKey    []byte      `json:"receipt_master_key"`
+	// PreviousMasterKeys, oldest first, are those that storage nodes may still sign with.
+	PreviousMasterKeys [][]byte `json:"previous_master_keys,omitempty"`
 	// ControlAddresses are copied into credentials, to tell a starting node where to get the map.
 	ControlAddresses []string   `json:"control_addresses"`
 	Nodes            []Identity `json:"nodes"`
@@ -62,8 +64,6 @@ type Authority struct {
 
 	parsed    *x509.Certificate
 	clusterID ClusterID
-	// previousMasterKey is not saved, so the renewal after a rotation retires it.
-	previousMasterKey []byte
 }
 
 // NewAuthority creates the authority of a new cluster.
@@ -99,10 +99,24 @@ func (a *Authority) parseCertificate() (err error) {
 // Save writes the authority to path atomically, with mode 0600.
 func (a *Authority) Save(path string) error { return writeSecretFile(path, a) }
 
-// RotateReceiptKey draws a new master key. Control nodes that a renews from now on accept the previous key too.
+// RotateReceiptKey draws a new master key. Control nodes accept the previous ones too, until RetireReceiptKeys.
 func (a *Authority) RotateReceiptKey() {
-	a.previousMasterKey, a.ReceiptMasterKey = a.ReceiptMasterKey, make([]byte, receipt.KeySize)
+	if a.ReceiptMasterKey != nil {
+		a.PreviousMasterKeys = append(a.PreviousMasterKeys, a.ReceiptMasterKey)
+	}
+	a.ReceiptMasterKey = make([]byte, receipt.KeySize)
 	rand.Read(a.ReceiptMasterKey)
+}
+
+// RetireReceiptKeys ends a rotation if renewedNames is empty, which means every node, or has a control node.
+func (a *Authority) RetireReceiptKeys(renewedNames []string) {
+	isControl := func(name string) bool {
+		identity, _ := a.FindIdentity(name)
+		return identity.Role == RoleControl
+	}
+	if len(renewedNames) == 0 || slices.ContainsFunc(renewedNames, isControl) {
+		a.PreviousMasterKeys = nil
+	}
 }
 
 // ClusterID returns the id of the authority's cluster.
@@ -133,6 +147,17 @@ func (a *Authority) findNode(name string) int {
 	return slices.IndexFunc(a.Nodes, func(node Identity) bool { return node.Name == name })
 }
 
+// FindIdentity returns the identity that was issued with name.
+func (a *Authority) FindIdentity(name string) (identity Identity, isIssued bool) {
+	index := a.findNode(name)
+	if index < 0 {
+		return Identity{}, false
+	}
+	identity = a.Nodes[index]
+	identity.ClusterID = a.clusterID
+	return identity, true
+}
+
 // advanceCertificateStart returns a start after that of the node's last certificate, so that the new one revokes it even
 // if the clock has gone back. It ignores a start in the future, with which the new certificate would not be valid.
 func (a *Authority) advanceCertificateStart(name string, now time.Time) time.Time {
@@ -149,12 +174,10 @@ func (a *Authority) advanceCertificateStart(name string, now time.Time) time.Tim
 
 // Renew creates a new key and certificate for a node that was issued before. Its identity is unchanged.
 func (a *Authority) Renew(name string) (*Node, error) {
-	index := a.findNode(name)
-	if index < 0 {
+	identity, isIssued := a.FindIdentity(name)
+	if !isIssued {
 		return nil, fmt.Errorf("name %q was never issued", name)
 	}
-	identity := a.Nodes[index]
-	identity.ClusterID = a.clusterID
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, err
@@ -173,7 +196,10 @@ func (a *Authority) Renew(name string) (*Node, error) {
 	}
 	switch identity.Role {
 	case RoleControl:
-		node.ReceiptKey, node.PreviousReceiptKey = a.ReceiptMasterKey, a.previousMasterKey
+		node.ReceiptKey = a.ReceiptMasterKey
+		if keys := a.PreviousMasterKeys; len(keys) > 0 {
+			node.PreviousReceiptKey, node.IntermediateReceiptKeys = keys[0], keys[1:]
+		}
 	case RoleStorage:
 		node.ReceiptKey = receipt.DeriveNodeKey(a.ReceiptMasterKey, identity.NodeID)
 	case RoleGateway:

@@ -20,8 +20,10 @@ type Node struct {
 	// ReceiptKey is the master key on a control node, the node's own key on a storage node, and empty on a gateway.
 	ReceiptKey []byte `json:"receipt_key,omitempty"`
 	// PreviousReceiptKey is the master key that a control node also accepts during a rotation.
-	PreviousReceiptKey []byte   `json:"previous_receipt_key,omitempty"`
-	ControlAddresses   []string `json:"control_addresses"`
+	PreviousReceiptKey []byte `json:"previous_receipt_key,omitempty"`
+	// IntermediateReceiptKeys are the master keys between those two, after a rotation was repeated.
+	IntermediateReceiptKeys [][]byte `json:"intermediate_receipt_keys,omitempty"`
+	ControlAddresses        []string `json:"control_addresses"`
 
 	Identity Identity `json:"-"`
 	// ExpiresAt is when the certificate or the authority that signed it expires, whichever is earlier.
@@ -67,6 +69,11 @@ func (n *Node) parseCertificates() error {
 
 // Save writes the credentials to path atomically, with mode 0600.
 func (n *Node) Save(path string) error { return writeSecretFile(path, n) }
+
+// ListReceiptKeys returns the master keys that a control node accepts.
+func (n *Node) ListReceiptKeys() [][]byte {
+	return append([][]byte{n.ReceiptKey, n.PreviousReceiptKey}, n.IntermediateReceiptKeys...)
+}
 
 // NewTLSConfig returns a configuration, for either side of a connection, that accepts only this cluster's nodes.
 func (n *Node) NewTLSConfig() *tls.Config {

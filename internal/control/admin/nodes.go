@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	api "github.com/corvane/certkv/client/admin"
@@ -75,6 +76,8 @@ func removeNode(c *call) (int, any, error) {
 	node, err := c.findNode(c.PathValue("name"))
 	if err == nil {
 		err = c.proposeRemoval(node)
+	} else if c.URL.Query().Has("node_id") {
+		err = c.proposeUnregisteredRemoval()
 	}
 	for _, recorded := range c.state.Map.Nodes {
 		if recorded.Name == c.PathValue("name") && recorded.State == wire.NodeState_NODE_STATE_REMOVED {
@@ -82,6 +85,22 @@ func removeNode(c *call) (int, any, error) {
 		}
 	}
 	return 0, nil, err
+}
+
+// proposeUnregisteredRemoval takes the identity from the query, because only the authority knows it.
+func (c *call) proposeUnregisteredRemoval() error {
+	query, clusterID := c.URL.Query(), c.credentials.Identity.ClusterID.String()
+	nodeID, err := strconv.ParseUint(query.Get("node_id"), 10, 32)
+	switch {
+	case err != nil || nodeID == 0:
+		return root.Refuse(root.ReasonInvalid, "node_id is %q; expected a positive integer", query.Get("node_id"))
+	case query.Get("cluster_id") != clusterID:
+		return root.Refuse(root.ReasonInvalid, "cluster_id is %q; expected %s, so the authority belongs to another cluster", query.Get("cluster_id"), clusterID)
+	case !c.state.Map.HasFeatureLevel(release.FeatureLevel2):
+		return root.Refuse(root.ReasonConflict, "node %s never registered; upgrade every node before its removal", c.PathValue("name"))
+	}
+	removal := &root.RemoveNode{NodeId: uint32(nodeID), UnregisteredName: c.PathValue("name")}
+	return c.propose(&root.Command{Kind: &root.Command_RemoveNode{RemoveNode: removal}})
 }
 
 func (c *call) proposeRemoval(node *wire.Node) error {

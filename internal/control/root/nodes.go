@@ -117,6 +117,17 @@ func (t *transaction) removeNode(nodeID uint32) error {
 	return nil
 }
 
+// removeUnregisteredNode creates the record by which every node refuses the credentials.
+func (t *transaction) removeUnregisteredNode(command *RemoveNode) error {
+	if current := t.Map.Nodes[command.NodeId]; current != nil {
+		return Refuse(ReasonConflict, "node id %d has registered as %s", command.NodeId, current.Name)
+	}
+	node := t.editNode(command.NodeId)
+	node.Name, node.State = command.UnregisteredName, wire.NodeState_NODE_STATE_REMOVED
+	t.recordGaps(NewClusterWideGaps()) // A gateway serves puts before it has registered.
+	return nil
+}
+
 // recordLoss removes control nodes whose logs may have held committed entries. Other nodes may have
 // maps and tenants from those entries, so every record is issued again under a far higher number.
 func (t *transaction) recordLoss(loss *RecordLoss) error {

@@ -1338,10 +1338,12 @@ func (x *UpdateNodes) GetIsDrainChecked() bool {
 }
 
 type RemoveNode struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The name of a node that has no record, because it never registered. Feature level 2.
+	UnregisteredName string `protobuf:"bytes,90,opt,name=unregistered_name,json=unregisteredName,proto3" json:"unregistered_name,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RemoveNode) Reset() {
@@ -1379,6 +1381,13 @@ func (x *RemoveNode) GetNodeId() uint32 {
 		return x.NodeId
 	}
 	return 0
+}
+
+func (x *RemoveNode) GetUnregisteredName() string {
+	if x != nil {
+		return x.UnregisteredName
+	}
+	return ""
 }
 
 type RecordLoss struct {
@@ -2675,10 +2684,11 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\f_is_drainingB\x14\n" +
 	"\x12_is_in_maintenanceB\n" +
 	"\n" +
-	"\b_cell_id\"%\n" +
+	"\b_cell_id\"R\n" +
 	"\n" +
 	"RemoveNode\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"\x88\x01\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12+\n" +
+	"\x11unregistered_name\x18Z \x01(\tR\x10unregisteredName\"\x88\x01\n" +
 	"\n" +
 	"RecordLoss\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12,\n" +

@@ -7,6 +7,7 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/metering"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
@@ -89,6 +90,9 @@ func (t *transaction) applyCommand(command *Command) error {
 	case *Command_UpdateNodes:
 		return t.updateNodes(kind.UpdateNodes)
 	case *Command_RemoveNode:
+		if kind.RemoveNode.UnregisteredName != "" && t.HasFeatureLevel(release.FeatureLevel2) {
+			return t.removeUnregisteredNode(kind.RemoveNode)
+		}
 		return t.removeNode(kind.RemoveNode.NodeId)
 	case *Command_RecordLoss:
 		return t.recordLoss(kind.RecordLoss)

@@ -53,6 +53,9 @@ func (s *server) serveAdmin(ctx *httpserver.Exchange, operation *gateway.Operati
 	case scrapeTargetsPath:
 		return s.serveScrapeTargets(ctx)
 	}
+	if ctx.IsDelete() && strings.HasPrefix(string(path), "/v1/admin/nodes/") {
+		parameters = append(parameters, "node_id", "cluster_id")
+	}
 	query, err := httpio.ParseQuery(ctx)
 	if err := cmp.Or(err, httpio.CheckParameters(query, parameters...), httpio.CheckWriteHeaders(ctx, cacheHeaders...)); err != nil {
 		return err

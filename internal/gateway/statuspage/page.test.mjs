@@ -42,3 +42,13 @@ test("a removed node has no details", () => {
   evaluate("selectedNodeName = 'g'; session.nodes = [{ name: 'g', state: 'up' }]; renderSelectedNode(); session.nodes = []; renderSelectedNode()");
   assert.equal(evaluate("getElement('node-detail').textContent"), "g is no longer in the cluster.");
 });
+
+test("signing out removes the missing keys from the document", () => {
+  const evaluate = loadPage();
+  evaluate("getElement('missing').lastElementChild = {}; updateChildren = (parent, children) => (parent.children = children)");
+  const getText = () => JSON.stringify(evaluate("getElement('missing')"));
+  evaluate("renderMissingKeys([['shop', 'secret-key', 'hash']])");
+  assert.match(getText(), /secret-key/);
+  evaluate("signOut('')");
+  assert.doesNotMatch(getText(), /secret-key/);
+});

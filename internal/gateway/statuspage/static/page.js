@@ -188,7 +188,11 @@ async function refreshMissingKeys(current, bodyCount) {
     footnotes = [`The keys cannot be listed: ${error.message}`];
   }
   current.isListingKeys = false;
-  if (session === current) renderTable("missing", ["Tenant", "Key", "Hash"], rows, ...footnotes);
+  if (session === current) renderMissingKeys(rows, ...footnotes);
+}
+
+function renderMissingKeys(rows, ...footnotes) {
+  renderTable("missing", ["Tenant", "Key", "Hash"], rows, ...footnotes);
 }
 
 async function fetchAdmin({ token }, path) {
@@ -223,6 +227,7 @@ function showDashboard(isVisible) {
 
 function signOut(message) {
   session = null;
+  renderMissingKeys([]); // The next token may not be allowed to see them.
   showDashboard(false);
   renderHealth("", "");
   getElement("updated").textContent = "";
