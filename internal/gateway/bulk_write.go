@@ -29,7 +29,7 @@ func (w *BulkWrite) Validate() error {
 }
 
 // WriteMany applies valid writes of distinct keys, concurrently and not atomically. The values count against
-// what ReserveMemory reserved. It stops at the first failure, which is a 504 if any write may have taken effect.
+// what ReserveMemory reserved. It stops at the first failure, except a superseded retry, and returns 504 if any write may have taken effect.
 func (o *Operation) WriteMany(writes []BulkWrite) error {
 	o.chargeRequests(len(writes) - 1)
 	if err := o.checkDeadline(); err != nil {
@@ -90,12 +90,18 @@ func (o *Operation) paceBulkWrite(write *BulkWrite) {
 
 // chargeBulkQuota admits the puts among writes as one, so that a quota refuses all of a request or none of it.
 func (o *Operation) chargeBulkQuota(writes []BulkWrite) error {
-	byteCount, hasPut := 0, false
+	byteCount, largestCount, hasPut := 0, 0, false
 	for _, write := range writes {
-		byteCount, hasPut = byteCount+countChargedBytes(write.Key, len(write.Value), write.Attributes), hasPut || !write.IsDelete
+		count := countChargedBytes(write.Key, len(write.Value), write.Attributes)
+		byteCount, largestCount, hasPut = byteCount+count, max(largestCount, count), hasPut || !write.IsDelete
 	}
 	if !hasPut {
 		return nil
+	}
+	// Sent singly, such puts would reach the quota before the last, in any order and whatever they replace.
+	if quotaBytes := o.tenant.QuotaBytes; quotaBytes > 0 && uint64(byteCount-largestCount) >= quotaBytes {
+		return apierror.Errorf(http.StatusForbidden, "quota_exceeded",
+			"the keys, values and metadata of the request have %d bytes, which exceeds the quota_bytes of tenant %s, %d", byteCount, o.tenant.Name, quotaBytes)
 	}
 	err := o.chargeQuota(byteCount)
 	o.tenant.QuotaBytes = 0 // exempts the single puts

@@ -62,6 +62,7 @@ type Gateway struct {
 	requestLogLimit *rate.Limiter
 	tenantRoutes    tenantRouteCache
 	affinityLayout  atomic.Pointer[wire.AffinityLayout]
+	gatewayCount    atomic.Uint64 // in the map
 }
 
 // Start returns a gateway whose background work runs until base is closed.
@@ -94,6 +95,7 @@ func Start(base *node.Base, options Options) (*Gateway, error) {
 	base.Go(func(ctx context.Context) { broadcast.FollowHandovers(ctx, base.Router) })
 	base.Go(cache.RebalanceContinually)
 	base.Go(g.refreshClocksContinually)
+	base.Go(func(ctx context.Context) { base.Maps.Follow(ctx, g.countGateways) })
 	base.Go(g.index.ReportCommitsContinually)
 	base.Go(func(ctx context.Context) {
 		for pace.Sleep(ctx, tenantSweepInterval) {

@@ -8,11 +8,12 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 )
 
 const (
-	// A gateway measures a tenant's usage this many times while it accepts one quota's worth of bytes.
+	// All gateways together accept this fraction of a tenant's quota without measuring its usage.
 	measurementsPerQuota = 100
 	// A measurement outlasts the failover of an index group.
 	quotaMeasurementTimeout = 3 * time.Second
@@ -23,8 +24,8 @@ const (
 type quotaMeter struct {
 	unmeasuredBytes atomic.Uint64
 	measurements    singleflight.Group
-	// wasIncomplete describes the last measurement, and belongs to the next one.
-	wasIncomplete bool
+	// wasIncomplete describes the last measurement.
+	wasIncomplete atomic.Bool
 }
 
 // CheckQuota refuses a put before its upload, if the root group has found the tenant over its quota and a measurement
@@ -51,7 +52,25 @@ func (g *Gateway) tryChargeQuota(tenant clustermap.Account, byteCount int) bool 
 	if tenant.QuotaBytes == 0 || tenant.IsOverQuota {
 		return tenant.QuotaBytes == 0
 	}
-	return g.limits.getTenant(tenant.ID).quota.unmeasuredBytes.Add(uint64(byteCount)) <= tenant.QuotaBytes/measurementsPerQuota
+	meter, allowance := &g.limits.getTenant(tenant.ID).quota, tenant.QuotaBytes/measurementsPerQuota
+	if !meter.wasIncomplete.Load() { // Otherwise, the end of the allowance stops the tenant's puts until its groups answer.
+		allowance /= max(g.gatewayCount.Load(), 1)
+	}
+	return meter.unmeasuredBytes.Add(uint64(byteCount)) <= allowance
+}
+
+// countGateways includes those that count as down, because a partitioned one may serve.
+func (g *Gateway) countGateways(current *clustermap.Map) {
+	if current == nil {
+		return
+	}
+	var count uint64
+	for _, node := range current.Nodes {
+		if node.Role == wire.Role_ROLE_GATEWAY && node.State != wire.NodeState_NODE_STATE_REMOVED {
+			count++
+		}
+	}
+	g.gatewayCount.Store(count)
 }
 
 // chargeQuota admits a put of byteCount bytes, or refuses it with 403 or 503. Concurrent puts share a measurement.
@@ -82,10 +101,10 @@ func (g *Gateway) renewAllowance(tenant clustermap.Account, meter *quotaMeter) e
 		return newQuotaError(tenant)
 	}
 	// One incomplete measurement is tolerated, so that a short outage of one group stops no put to the others.
-	if !usage.IsComplete && (meter.wasIncomplete || tenant.IsOverQuota) {
+	if !usage.IsComplete && (meter.wasIncomplete.Load() || tenant.IsOverQuota) {
 		return newUnreportedUsageError(tenant)
 	}
-	meter.wasIncomplete = !usage.IsComplete
+	meter.wasIncomplete.Store(!usage.IsComplete)
 	meter.unmeasuredBytes.Store(0)
 	return nil
 }

@@ -13,7 +13,10 @@ import (
 	"github.com/corvane/certkv/internal/gateway/apierror"
 )
 
-const testQuotaBytes = 10_000
+const (
+	testQuotaBytes = 10_000
+	bulkQuotaBytes = 200_000
+)
 
 // startQuotaCluster counts 100 bytes of usage for each write, on top of initialBytes.
 func startQuotaCluster(t *testing.T, initialBytes uint64) *fakeCluster {
@@ -29,7 +32,7 @@ func startQuotaCluster(t *testing.T, initialBytes uint64) *fakeCluster {
 
 func (c *fakeCluster) writeBulk(t *testing.T, count int, isDelete bool) error {
 	operation := c.beginOperation(t)
-	operation.tenant.QuotaBytes = testQuotaBytes
+	operation.tenant.QuotaBytes = bulkQuotaBytes
 	require.NoError(t, operation.ReserveMemory(1<<20))
 	writes := make([]BulkWrite, count)
 	for index := range writes {
@@ -45,9 +48,9 @@ func (c *fakeCluster) chargeQuota(t *testing.T, quotaBytes uint64, byteCount int
 }
 
 func TestQuotaRefusesAllOfABulkPutOrNoneOfIt(t *testing.T) {
-	c := startQuotaCluster(t, testQuotaBytes-1)
+	c := startQuotaCluster(t, bulkQuotaBytes-1)
 	require.NoError(t, c.writeBulk(t, 2*maxBulkConcurrency, false))
-	require.Equal(t, "quota_exceeded", apierror.Classify(c.writeBulk(t, 2, false)).Code)
+	require.Equal(t, "quota_exceeded", apierror.Classify(c.writeBulk(t, 20, false)).Code)
 	require.NoError(t, c.writeBulk(t, 2, true))
 }
 
@@ -66,6 +69,24 @@ func TestUsageIsMeasuredOncePerHundredthOfTheQuota(t *testing.T) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	require.InDelta(t, 10, measurementCount, 1)
+}
+
+func TestBulkPutThatExceedsTheWholeQuotaIsRefused(t *testing.T) {
+	c := startQuotaCluster(t, 0)
+	require.Equal(t, "quota_exceeded", apierror.Classify(c.writeBulk(t, bulkQuotaBytes/100, false)).Code)
+	require.NoError(t, c.writeBulk(t, 2, false))
+}
+
+func TestGatewaysShareOneHundredthOfTheQuota(t *testing.T) {
+	c := startQuotaCluster(t, testQuotaBytes)
+	delta := &wire.MapDelta{BaseEpoch: 1, Epoch: 2}
+	for nodeID := range uint32(10) {
+		delta.Nodes = append(delta.Nodes, &wire.Node{Id: 100 + nodeID, Role: wire.Role_ROLE_GATEWAY})
+	}
+	require.NoError(t, c.gateway.Maps.Apply(delta))
+	require.Eventually(t, func() bool { return c.gateway.gatewayCount.Load() == 10 }, time.Minute, time.Millisecond)
+	require.NoError(t, c.chargeQuota(t, testQuotaBytes, testQuotaBytes/1000, time.Minute))
+	require.Equal(t, "quota_exceeded", apierror.Classify(c.chargeQuota(t, testQuotaBytes, 1, time.Minute)).Code)
 }
 
 func TestUnmeasurableUsageRenewsTheAllowanceOnce(t *testing.T) {
