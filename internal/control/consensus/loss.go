@@ -43,3 +43,9 @@ func (r *Replica) RecheckRemoval() {
 	defer r.host.unlock()
 	r.lock().RecheckRemoval()
 }
+
+// IsRemovalConfirmed reports whether this replica's own log, or at least half of the group's voters, has its removal.
+func (r *Replica) IsRemovalConfirmed() bool {
+	defer r.host.unlock()
+	return r.lock().IsRemovalConfirmed()
+}

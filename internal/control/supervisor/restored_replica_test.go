@@ -60,3 +60,45 @@ func TestRestoredVoterRejoinsAfterTheReportOfADiscardedRemoval(t *testing.T) {
 	runHistory(restored, append(startNodes(restored, 2, 3), first...), wire.GroupPhase_GROUP_PHASE_STABLE, ids)
 	require.False(t, first[0].SuperviseGroups(t.Context(), restored.Get(), simulator.Now()).IsRecovering)
 }
+
+func TestMapOfAnEarlierProcessReplacesAReplicaOnlyAfterItsConfirmedRemoval(t *testing.T) {
+	const groupID, earlierIncarnation = 2, 7
+	ids := []uint64{consensus.MakeReplicaID(1, 1), consensus.MakeReplicaID(1, 2), consensus.MakeReplicaID(1, 3)}
+	readdedIDs := []uint64{ids[1], ids[2], consensus.MakeReplicaID(2, 1)}
+	simulator, ownMaps, peerMaps := consensustest.NewSimulator(), clustermap.NewHolder(), clustermap.NewHolder()
+	own := startSupervisor(t, simulator, ownMaps, 1)
+	peers := []*supervisor.Supervisor{startSupervisor(t, simulator, peerMaps, 2), startSupervisor(t, simulator, peerMaps, 3)}
+	publishGroup := func(maps *clustermap.Holder, phase wire.GroupPhase, voters []uint64) {
+		group := &wire.Group{Id: groupID, Phase: phase, ChangedEpoch: 2, Voters: voters, ReplicaIds: voters}
+		nodes := map[uint32]*wire.Node{1: {Id: 1, Incarnation: earlierIncarnation}}
+		maps.Publish(&clustermap.Map{Epoch: maps.Get().Epoch + 1, Nodes: nodes, Groups: map[uint32]*wire.Group{groupID: group}})
+	}
+	runGroup := func() (isRecovering bool) {
+		for range 20 {
+			isRecovering = own.SuperviseGroups(t.Context(), ownMaps.Get(), simulator.Now()).IsRecovering
+			for _, peer := range peers {
+				peer.SuperviseGroups(t.Context(), peerMaps.Get(), simulator.Now())
+			}
+			simulator.RunFor(time.Second)
+		}
+		return isRecovering
+	}
+	publishGroup(ownMaps, wire.GroupPhase_GROUP_PHASE_CREATING, ids)
+	publishGroup(peerMaps, wire.GroupPhase_GROUP_PHASE_CREATING, ids)
+	require.False(t, runGroup())
+
+	publishGroup(ownMaps, wire.GroupPhase_GROUP_PHASE_STABLE, readdedIDs)
+	require.False(t, runGroup(), "the replica was replaced by the map of a discarded history")
+
+	// The node starts on a disk from before its removal.
+	publishGroup(ownMaps, wire.GroupPhase_GROUP_PHASE_CHANGING, ids[1:])
+	publishGroup(peerMaps, wire.GroupPhase_GROUP_PHASE_CHANGING, ids[1:])
+	runGroup()
+	ownMaps = clustermap.NewHolder()
+	own = startSupervisor(t, simulator, ownMaps, 1)
+	publishGroup(ownMaps, wire.GroupPhase_GROUP_PHASE_CREATING, ids)
+	own.SuperviseGroups(t.Context(), ownMaps.Get(), simulator.Now())
+	publishGroup(ownMaps, wire.GroupPhase_GROUP_PHASE_STABLE, readdedIDs)
+	publishGroup(peerMaps, wire.GroupPhase_GROUP_PHASE_CHANGING, readdedIDs)
+	require.False(t, runGroup(), "the removed replica was not replaced")
+}

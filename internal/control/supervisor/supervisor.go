@@ -106,8 +106,8 @@ func (s *Supervisor) SuperviseGroups(ctx context.Context, current *clustermap.Ma
 			replica.SetPreferredSuccessors(leaders)
 		}
 		status := replica.Status()
-		// After an accepted rollback, the removal may belong to the discarded history.
-		if status.IsRemoved && slices.Contains(group.Voters, replica.ID()) && now.Sub(replica.removalCheckedAt) >= removalCheckInterval {
+		// After an accepted rollback, the removal may belong to the discarded history. Or it needs more reports to be confirmed.
+		if status.IsRemoved && root.FindReplica(group.Voters, s.config.NodeID) != 0 && now.Sub(replica.removalCheckedAt) >= removalCheckInterval {
 			replica.removalCheckedAt = now
 			replica.RecheckRemoval()
 		}
@@ -150,7 +150,8 @@ func (s *Supervisor) followAssignment(ctx context.Context, current *clustermap.M
 			return nil
 		}
 		// A map from before this process may belong to a history that the restore of this disk discards.
-		if assignedID == 0 && current.Nodes[s.config.NodeID].GetIncarnation() != s.config.Incarnation {
+		// The replica's successor cannot always wait for a newer map, because the root group may need its vote.
+		if current.Nodes[s.config.NodeID].GetIncarnation() != s.config.Incarnation && (assignedID == 0 || !replica.IsRemovalConfirmed()) {
 			return nil
 		}
 		if err := s.removeReplica(group.Id); err != nil {

@@ -23,6 +23,8 @@ type rejoinState struct {
 	membership Membership          // the newest one known
 	terms      map[uint64]uint64   // the highest term reported by each peer
 	positions  map[uint64]Position // the lowest position reported by each peer at or above the fence
+	// removalReporters are the peers whose membership is newer than this replica's, and lacks it.
+	removalReporters []uint64
 	// replayIndex is the commit index at the start. The membership is not known before it is emitted.
 	replayIndex uint64
 	isActive    bool
@@ -78,6 +80,7 @@ func (n *Node) receiveReport(from uint64, report *Report) {
 	if report.Membership.Index > r.membership.Index {
 		r.membership = report.Membership
 	}
+	n.recordReportedRemoval(from, report.Membership)
 	r.terms[from] = max(r.terms[from], report.Term)
 	isFenced := r.fenceTerm != 0 && report.Term >= r.fenceTerm
 	if previous, ok := r.positions[from]; isFenced && (!ok || previous.IsAtLeast(report.Last)) {
