@@ -18,6 +18,6 @@ Two histories then share a term with a probability of about 2^-19, so the existi
 Random terms hide some double votes from the directed schedules, so `TestRejoinSchedules` also runs each with consecutive terms.
 
 **Cost.** No message delay: both vote requests leave together. A term takes 3 or 4 bytes in a log entry instead of 1.
-The rejoin of the previous release fences only one term, so random terms wait for feature level 2. Until then, its nodes may also fence below an abandoned fence of a new node, which matters only if two of them roll back during one election.
+The rejoin of the previous release fences only one term, so until feature level 2 a candidate [repeats its pre-vote](bug-pre-upgrade-backup-diverges-silently.md). Its nodes may also fence below an abandoned fence of a new node, which matters only if two of them roll back during one election.
 
 **Tests.** `TestTwoStartsOnOneBackupConflict`, `TestSingleVoterUsesNewTermsOnABackup`.

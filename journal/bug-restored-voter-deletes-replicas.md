@@ -23,7 +23,7 @@ Never voting for such a candidate: a voter that has missed a change needs one of
 ## Cost
 
 A restarted node keeps a replica that has left its group until the root group has registered that start. An election that needs a voter which has missed a whole change of the voters can take 3 s longer.
-If the restored voters elect no leader within 3 s, the added node can still win. The group then halts with two histories, until one side is declared lost (`added_node_halts_restored_group`).
+Longer outages needed [a condition on the vote](bug-added-node-halts-restored-group.md).
 
 ## Tests
 

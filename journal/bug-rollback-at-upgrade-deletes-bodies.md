@@ -10,6 +10,9 @@
 
 **Cost.** The upgrade from 0.1.0 has another step: check the data, and resume collection.
 
-**Still open.** The 404s. 0.1.0 saved no epoch outside the control disks, and a body without a reference is also what an ordinary delete leaves.
+**The 404s cannot be fixed.** 0.1.0 saved nothing but bodies outside the control disks. Compare two runs of it: in one, puts are acknowledged and the control disks then go back to before them.
+In the other, the control nodes stop at that earlier time, and the same puts store their bodies and get 503. Every file of every node is equal, modification times included.
+After the second run a get must answer 404, and after the first it must not. Refusing both would stop every upgrade that follows a failed put or an uncollected delete, until the operator confirms
+what the pause of collection already asks them to check.
 
 **Test.** `TestEntryThatStartsTheHistoryOfStoredDataPausesCollection`.

@@ -85,7 +85,7 @@ func (r *Replica) runApplyTask() {
 		items = items[count:]
 	}
 	abandonItems(items)
-	r.enableRandomTerms()
+	r.updateTermMode()
 	if !isStopped && r.machineStore.isDamagedBy(err) {
 		err = r.restartEmpty(err)
 	}

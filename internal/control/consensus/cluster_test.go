@@ -18,6 +18,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/consensus/consensustest"
+	"github.com/corvane/certkv/internal/control/consensus/protocol"
 )
 
 const (
@@ -44,8 +45,8 @@ type cluster struct {
 	configure     func(*consensus.Options)
 	proposalCount atomic.Uint64
 	entryBytes    int
-	// hasConsecutiveTerms applies to the replicas that start afterwards.
-	hasConsecutiveTerms bool
+	// termMode applies to the replicas that start afterwards, unless it is nil.
+	termMode *protocol.TermMode
 }
 
 type testNode struct {
@@ -142,8 +143,8 @@ func (c *cluster) start(nodeID uint32) {
 
 func (c *cluster) startReplica(groupID uint32, replicaID uint64, genesis *consensus.Genesis) error {
 	node, history := c.nodes[consensus.GetReplicaNodeID(replicaID)], c.histories[groupID]
-	host, machine := node.host, &chainMachine{history: history, hasConsecutiveTerms: c.hasConsecutiveTerms}
-	_, err := host.StartReplica(consensus.ReplicaOptions{
+	host, machine := node.host, &chainMachine{history: history, isBelowFeatureLevel2: c.termMode != nil}
+	replica, err := host.StartReplica(consensus.ReplicaOptions{
 		GroupID: groupID, ReplicaID: replicaID, Machine: machine, Peers: listNodeIDs(9), Genesis: genesis,
 		Derived: machine,
 		OnStatusChange: func() {
@@ -156,6 +157,9 @@ func (c *cluster) startReplica(groupID uint32, replicaID uint64, genesis *consen
 	})
 	if err == nil {
 		node.machines[groupID] = machine
+		if c.termMode != nil && *c.termMode == protocol.TermModeConsecutive {
+			replica.SetTermMode(*c.termMode)
+		}
 	}
 	return err
 }

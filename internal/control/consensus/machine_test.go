@@ -25,11 +25,10 @@ func (s chainState) add(data []byte) chainState {
 // chainMachine stores every entry under its ordinal. Restore recomputes the state from all of them,
 // so an entry that a crash or a snapshot skipped or repeated changes the hash.
 type chainMachine struct {
-	history *history
-	pending chainState
-	onClose func()
-	// hasConsecutiveTerms keeps the group below feature level 2.
-	hasConsecutiveTerms bool
+	history              *history
+	pending              chainState
+	onClose              func()
+	isBelowFeatureLevel2 bool
 
 	mutex sync.Mutex
 	store *consensus.Store

@@ -1,6 +1,9 @@
 package consensus
 
-import "github.com/corvane/certkv/internal/cluster/release"
+import (
+	"github.com/corvane/certkv/internal/cluster/release"
+	"github.com/corvane/certkv/internal/control/consensus/protocol"
+)
 
 // FeatureReporter is a StateMachine that records the feature level of its cluster.
 type FeatureReporter interface {
@@ -8,9 +11,12 @@ type FeatureReporter interface {
 	HasFeatureLevel(level uint32) bool
 }
 
-// enableRandomTerms waits for feature level 2, because the rejoin of earlier releases fences only one term.
-func (r *Replica) enableRandomTerms() {
-	if reporter, ok := r.options.Machine.(FeatureReporter); ok && !r.allowsRandomTerms.Load() {
-		r.allowsRandomTerms.Store(reporter.HasFeatureLevel(release.FeatureLevel2))
+func (r *Replica) getTermMode() protocol.TermMode { return protocol.TermMode(r.termMode.Load()) }
+
+// updateTermMode waits for feature level 2, because the rejoin of earlier releases fences only one term.
+func (r *Replica) updateTermMode() {
+	reporter, ok := r.options.Machine.(FeatureReporter)
+	if ok && r.getTermMode() == protocol.TermModePreVote && reporter.HasFeatureLevel(release.FeatureLevel2) {
+		r.termMode.Store(uint32(protocol.TermModeDirect))
 	}
 }

@@ -5,18 +5,22 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/consensus/protocol"
 )
 
-func (m *chainMachine) HasFeatureLevel(uint32) bool { return !m.hasConsecutiveTerms }
+func (m *chainMachine) HasFeatureLevel(uint32) bool { return !m.isBelowFeatureLevel2 }
 
-func (s *schedule) disableRandomTerms() {
-	s.hasConsecutiveTerms = true
+func (s *schedule) setTermMode(mode protocol.TermMode) {
+	if mode == protocol.TermModeDirect {
+		return
+	}
+	s.termMode = &mode
 	for _, nodeID := range s.listRunning() {
-		s.nodes[nodeID].machines[testGroup].hasConsecutiveTerms = true
-		s.getReplica(nodeID).DisableRandomTerms()
+		s.nodes[nodeID].machines[testGroup].isBelowFeatureLevel2 = true
+		s.getReplica(nodeID).SetTermMode(mode)
 	}
 }
 
@@ -51,7 +55,17 @@ func (s *schedule) commitOnDisks(disks []*vfs.MemFS, entryCount int) {
 
 func TestTwoStartsOnOneBackupConflict(t *testing.T) {
 	t.Parallel()
+	requireConflictOfTwoStarts(newSchedule(t, 3, lagNone))
+}
+
+func TestTwoStartsOnABackupBelowFeatureLevel2Conflict(t *testing.T) {
+	t.Parallel()
 	s := newSchedule(t, 3, lagNone)
+	s.setTermMode(protocol.TermModePreVote)
+	requireConflictOfTwoStarts(s)
+}
+
+func requireConflictOfTwoStarts(s *schedule) {
 	firstBackup, secondBackup := s.copyDisks(), s.copyDisks()
 	s.commitOnDisks(firstBackup, 3)
 	shortHistory := s.copyDisk(1)
@@ -75,10 +89,22 @@ func TestSingleVoterUsesNewTermsOnABackup(t *testing.T) {
 	require.Greater(t, len(terms), 1)
 }
 
-func TestTermsAreConsecutiveBelowFeatureLevel2(t *testing.T) {
+// The rejoin of 77eb4b2 fences only the term after the highest one in a quorum.
+func TestCandidateBelowFeatureLevel2IsOneTermAheadOfAQuorum(t *testing.T) {
 	t.Parallel()
 	s := newSchedule(t, 3, lagNone)
-	s.disableRandomTerms()
-	s.commitOnDisks(s.copyDisks(), 1)
-	require.EqualValues(t, 1, s.getTerm(1)%protocol.TermBlockSize)
+	s.setTermMode(protocol.TermModePreVote)
+	s.restartOnDisks(s.copyDisks())
+	s.deliverAll(matchAny)
+	s.campaign(1)
+	var requestedTerm uint64
+	s.deliverAll(func(e *protocol.Envelope) bool {
+		if e.Raft.GetType() == pb.MsgVote && e.Raft.GetTerm() > requestedTerm {
+			requestedTerm = e.Raft.GetTerm()
+			require.GreaterOrEqual(t, max(s.getTerm(2), s.getTerm(3))+1, requestedTerm)
+		}
+		return true
+	})
+	require.Equal(t, uint32(1), s.findLeader(testGroup))
+	require.Greater(t, requestedTerm%protocol.TermBlockSize, uint64(1))
 }

@@ -251,11 +251,9 @@ func TestRejoinSchedules(t *testing.T) {
 				t.Run(fmt.Sprintf("%s/split=%d/lag=%d", test.name, split, lag), func(t *testing.T) {
 					t.Parallel()
 					// Random terms would hide a second vote in one term.
-					for _, hasConsecutiveTerms := range []bool{true, false} {
+					for _, mode := range []protocol.TermMode{protocol.TermModeConsecutive, protocol.TermModePreVote, protocol.TermModeDirect} {
 						s := newSchedule(t, test.voterCount, lag)
-						if hasConsecutiveTerms {
-							s.disableRandomTerms()
-						}
+						s.setTermMode(mode)
 						test.run(s, s.copyDisk(3), split)
 						s.requireProgress()
 					}

@@ -19,7 +19,7 @@ type Replica struct {
 	logger  *slog.Logger
 	status  atomic.Pointer[Status]
 
-	applyTask, readTask, hedgeTask, snapshotTask, scrubTask, archiveTask Task
+	applyTask, readTask, hedgeTask, snapshotTask, scrubTask, archiveTask, voteTask Task
 
 	// Guarded by Host.mutex.
 	node                *protocol.Node
@@ -35,13 +35,14 @@ type Replica struct {
 	incoming            incomingSnapshot
 	scrub               scrubState
 	archive             archiveFiles
+	conditionalVotes    map[uint64]protocol.Envelope // by voter, until voteTask checks them
 
 	// machineStore is the store of the last Restore. It holds one reference. Only the apply task
 	// replaces it, under Host.mutex.
 	machineStore *Store
 	staleStores  []*Store // predecessors of machineStore that a failed Restore may still use
 
-	allowsRandomTerms atomic.Bool
+	termMode atomic.Uint32 // a protocol.TermMode
 }
 
 // GroupID returns the id of the group.

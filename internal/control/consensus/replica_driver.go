@@ -27,6 +27,7 @@ func newReplica(h *Host, options ReplicaOptions) *Replica {
 	r.snapshotTask = h.options.Runtime.NewTask("snapshot", r.runSnapshotTask)
 	r.scrubTask = h.options.Runtime.NewTask("scrub", r.runScrubTask)
 	r.archiveTask = h.options.Runtime.NewTask("archive", r.runArchiveTask)
+	r.voteTask, r.conditionalVotes = h.options.Runtime.NewTask("vote", r.runVoteTask), map[uint64]protocol.Envelope{}
 	r.readTask = h.options.Runtime.NewTask("read", func() {
 		r.lock()
 		h.unlock()
@@ -41,12 +42,12 @@ func newReplica(h *Host, options ReplicaOptions) *Replica {
 
 // startNode starts the protocol, and with it a rejoin. The caller holds Host.mutex.
 func (r *Replica) startNode(recovered protocol.Recovered) {
-	r.enableRandomTerms()
+	r.updateTermMode()
 	node, err := protocol.NewNode(protocol.Config{
 		GroupID: r.GroupID(), ID: r.ID(), Peers: r.options.Peers, IsEager: r.options.IsEager,
 		PreferredSuccessors: r.preferredSuccessors,
 		RetainedLogBytes:    r.host.options.RetainedLogBytes, Logger: r.logger, Output: (*replicaOutput)(r),
-		Random: rand.New(rand.NewPCG(drawRandomID(), drawRandomID())), AllowsRandomTerms: r.allowsRandomTerms.Load,
+		Random: rand.New(rand.NewPCG(drawRandomID(), drawRandomID())), GetTermMode: r.getTermMode,
 	}, recovered)
 	if err != nil {
 		panic(err) // The library fails only on an invalid configuration, which is constant.
@@ -73,6 +74,7 @@ func (r *Replica) receive(e *protocol.Envelope) {
 	case e.Digest != nil:
 		r.scrub.digests.unconfirmedCopies[e.From] = e.Digest.UnconfirmedCopies
 		r.receiveDigest(e.From, e.Digest.Digest)
+	case r.deferConditionalVote(e):
 	default:
 		if e.Poll != nil && e.Poll.NeedsConfirmation {
 			r.scrub.digests.removeReplica(e.From) // The sender no longer has the store that it scanned.
@@ -197,6 +199,7 @@ func (r *Replica) stopTasks() {
 	r.applyTask.Stop()
 	r.readTask.Stop()
 	r.hedgeTask.Stop()
+	r.voteTask.Stop()
 	r.snapshotTask.Stop()
 	r.scrubTask.Stop()
 	r.archiveTask.Stop()

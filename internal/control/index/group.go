@@ -21,6 +21,7 @@ type replica interface {
 	IsDisputed() bool
 	CheckIndependence() error
 	ReadEntryTerm(index uint64) (uint64, error)
+	HasEntry(term, index uint64) (bool, error)
 }
 
 // group is this node's member of one index group.

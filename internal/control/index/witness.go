@@ -67,13 +67,11 @@ func (g *group) checkCommits(positions []*wire.CommitPosition) error {
 	for _, position := range positions {
 		isRequired := position.HistoryStartEpoch >= g.service.options.Maps.Get().Groups[g.id].GetHistoryStartEpoch()
 		if isRequired {
-			appliedIndex := g.machine.GetSummary().AppliedIndex
-			term, err := g.replica.ReadEntryTerm(position.Index)
+			hasEntry, err := g.replica.HasEntry(position.Term, position.Index)
 			if err != nil {
 				return rpc.Errorf(rpc.CodeUnavailable, "read the term of entry %d of group %d: %v", position.Index, g.id, err)
 			}
-			// A salvaged state has no terms of earlier entries.
-			if isSalvaged := term == 0 && position.Index <= appliedIndex; term != position.Term && !isSalvaged {
+			if !hasEntry {
 				return rpc.Errorf(rpc.CodeUnavailable, "group %d lacks entry %d of term %d, which it has committed", g.id, position.Index, position.Term)
 			}
 		}

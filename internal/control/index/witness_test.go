@@ -18,6 +18,11 @@ func (r *testReplica) ReadEntryTerm(index uint64) (uint64, error) {
 	return r.status.Term, nil
 }
 
+func (r *testReplica) HasEntry(term, index uint64) (bool, error) {
+	storedTerm, err := r.ReadEntryTerm(index)
+	return storedTerm == term, err
+}
+
 func commitWitnessedWrite(t *testing.T) *wire.CommitPosition {
 	h := newHarness(t)
 	commitDelete := func() *wire.CommitPosition {

@@ -31,8 +31,7 @@ type Config struct {
 	Random              *rand.Rand // must differ between starts: it supplies the nonces
 	Logger              *slog.Logger
 	Output              Output
-	// AllowsRandomTerms reports whether every voter fences a whole block of terms when it rejoins. It must not block.
-	AllowsRandomTerms func() bool
+	GetTermMode         func() TermMode // must not block
 }
 
 // Recovered is what a replica found on disk. Log contains Applied. The zero value is an empty replica.

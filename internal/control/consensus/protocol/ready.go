@@ -136,6 +136,7 @@ func (n *Node) deliverResponse(e Envelope) {
 	if e.To == n.config.ID {
 		n.step(e.Raft)
 	} else {
+		n.addVoteCondition(e.Raft)
 		n.send(e)
 	}
 }

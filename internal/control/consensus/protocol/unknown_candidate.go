@@ -14,3 +14,21 @@ func (n *Node) isDeferredCandidacy(m *pb.Message) bool {
 	}
 	return n.tickCount-max(n.lastHeard[n.election.lastLeader], n.election.lastLeadingTick) < unknownCandidateTicks
 }
+
+// addVoteCondition puts the commit position into a vote for a candidate from outside the membership. The last entry of a
+// discarded history can have the higher term, so only the candidate can tell whether its log continues this one.
+func (n *Node) addVoteCondition(m *pb.Message) {
+	if isGrantedVote(m) && n.membership.Index != 0 && !n.getNewestMembership().Contains(m.GetTo()) {
+		position := n.GetCommitPosition()
+		m.LogTerm, m.Index = &position.Term, &position.Index
+	}
+}
+
+// GetVoteCondition returns the entry that the recipient's log must contain for the vote in e to count, if there is one.
+func GetVoteCondition(e *Envelope) (position Position, isConditional bool) {
+	return Position{e.Raft.GetLogTerm(), e.Raft.GetIndex()}, isGrantedVote(e.Raft) && e.Raft.GetIndex() != 0
+}
+
+func isGrantedVote(m *pb.Message) bool {
+	return (m.GetType() == pb.MsgPreVoteResp || m.GetType() == pb.MsgVoteResp) && !m.GetReject()
+}
