@@ -33,7 +33,7 @@ func (c *Client) GetCatalog(ctx context.Context) (*Catalog, error) {
 
 // ImportDirectory adds tenants and tokens from a catalog.
 func (c *Client) ImportDirectory(ctx context.Context, directory []byte) error {
-	target := route{method: http.MethodPost, path: "/catalog/directory", isIdempotent: true}
+	target := route{method: http.MethodPost, path: "/catalog/directory"}
 	return c.send(ctx, target, ImportDirectoryRequest{directory}, nil)
 }
 

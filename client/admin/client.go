@@ -18,8 +18,8 @@ const maxResponseBytes = 256 << 20
 
 // Client calls the admin API. It is safe for concurrent use, and returns the errors of package client.
 //
-// It repeats a request that was refused. After an attempt with an unknown outcome it repeats only requests that set
-// a value; those that create or remove something fail with client.ErrOutcomeUnknown.
+// It repeats a request that was refused. After an attempt with an unknown outcome a change fails with
+// client.ErrOutcomeUnknown, because its repetition could undo a later change.
 type Client struct {
 	transport *transport.Transport
 }
@@ -103,7 +103,7 @@ func (c *Client) Reconcile(ctx context.Context) (*ReconcileResult, error) {
 
 // SetDraining starts or cancels moving all data and replicas off a node.
 func (c *Client) SetDraining(ctx context.Context, node string, enabled bool) error {
-	target := route{method: http.MethodPost, path: "/nodes/" + url.PathEscape(node) + "/drain", isIdempotent: true}
+	target := route{method: http.MethodPost, path: "/nodes/" + url.PathEscape(node) + "/drain"}
 	return c.send(ctx, target, DrainRequest{Enabled: enabled}, nil)
 }
 
@@ -147,7 +147,7 @@ func (c *Client) RemoveUnregisteredNode(ctx context.Context, node, clusterID str
 
 // SetMaintenance starts or ends maintenance, during which the absence of a node or domain starts no repair.
 func (c *Client) SetMaintenance(ctx context.Context, request MaintenanceRequest) error {
-	return c.send(ctx, route{method: http.MethodPost, path: "/maintenance", isIdempotent: true}, request, nil)
+	return c.send(ctx, route{method: http.MethodPost, path: "/maintenance"}, request, nil)
 }
 
 // GetSettings returns the cluster's settings.
@@ -157,7 +157,7 @@ func (c *Client) GetSettings(ctx context.Context) (*Settings, error) {
 
 // UpdateSettings changes the settings that request names, and returns all.
 func (c *Client) UpdateSettings(ctx context.Context, request UpdateSettingsRequest) (*Settings, error) {
-	return call[Settings](ctx, c, route{method: http.MethodPatch, path: "/settings", isIdempotent: true}, request)
+	return call[Settings](ctx, c, route{method: http.MethodPatch, path: "/settings"}, request)
 }
 
 // DoublePlacementGroups splits every placement group in two.

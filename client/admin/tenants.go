@@ -25,7 +25,7 @@ func (c *Client) GetTenant(ctx context.Context, name string) (*Tenant, error) {
 
 // UpdateTenant changes the limits that request names.
 func (c *Client) UpdateTenant(ctx context.Context, name string, request UpdateTenantRequest) (*Tenant, error) {
-	return call[Tenant](ctx, c, route{method: http.MethodPatch, path: buildTenantPath(name), isIdempotent: true}, request)
+	return call[Tenant](ctx, c, route{method: http.MethodPatch, path: buildTenantPath(name)}, request)
 }
 
 // DeleteTenant disables a tenant. Its data is purged after the retention period.

@@ -27,6 +27,9 @@ type attemptResult struct {
 }
 
 func (t *Transport) attempt(ctx context.Context, baseURL string, request *Request) attemptResult {
+	if err := t.checkResponsive(ctx, baseURL, request); err != nil {
+		return classifyConnectionFailure(baseURL, err, false)
+	}
 	// net/http repeats some requests by itself on a new connection, so count the connections that carried this one.
 	var connectionCount atomic.Int32
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connectionCount.Add(1) }})
@@ -45,10 +48,14 @@ func (t *Transport) attempt(ctx context.Context, baseURL string, request *Reques
 	if err == nil {
 		return attemptResult{}
 	}
+	return classifyConnectionFailure(baseURL, err, connectionCount.Load() > 0)
+}
+
+func classifyConnectionFailure(baseURL string, err error, mayHaveApplied bool) attemptResult {
 	_, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err)
 	return attemptResult{
 		err:         fmt.Errorf("gateway %s is %w: %w", baseURL, ErrUnavailable, err),
-		isRetryable: !isCertificateError, isGatewayFault: true, mayHaveApplied: connectionCount.Load() > 0,
+		isRetryable: !isCertificateError, isGatewayFault: true, mayHaveApplied: mayHaveApplied,
 	}
 }
 

@@ -12,13 +12,31 @@ import (
 // probeGateway calls onProgress until ctx ends or the gateway falls silent. A refused connection counts as an answer,
 // because a gateway that is stopping still finishes its requests.
 func (t *Transport) probeGateway(ctx context.Context, baseURL string, onProgress func()) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodHead, baseURL+"/healthz", http.NoBody)
-	for err == nil && pace.Sleep(ctx, t.config.StallTimeout/5) {
-		if response, err := t.connections.RoundTrip(request); err == nil {
-			_ = response.Body.Close() // It is empty.
-			onProgress()
-		} else if errors.Is(err, syscall.ECONNREFUSED) {
+	for pace.Sleep(ctx, t.config.StallTimeout/5) {
+		if err := t.sendProbe(ctx, baseURL); err == nil || errors.Is(err, syscall.ECONNREFUSED) {
 			onProgress()
 		}
 	}
+}
+
+func (t *Transport) sendProbe(ctx context.Context, baseURL string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, baseURL+"/healthz", http.NoBody)
+	if err != nil {
+		return err
+	}
+	response, err := t.connections.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	return response.Body.Close()
+}
+
+// checkResponsive keeps a write that cannot be repeated from a silent gateway, if the client has another.
+func (t *Transport) checkResponsive(ctx context.Context, baseURL string, request *Request) error {
+	if request.IsIdempotent || !request.isWrite() || len(t.endpoints) == 1 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, t.config.StallTimeout)
+	defer cancel()
+	return t.sendProbe(ctx, baseURL)
 }
