@@ -83,15 +83,26 @@ func (o *Operation) chargeQuota(byteCount int) error {
 	o.task.Detach()
 	defer o.timing.endStage(stageQueue)
 	meter := &g.limits.getTenant(tenant.ID).quota
+	isOwn, err := o.waitForMeasurement(meter)
+	// Another put's measurement may precede a delete that was acknowledged before this put. The next one cannot.
+	if err != nil && !isOwn && apierror.Classify(err).Status == http.StatusForbidden {
+		_, err = o.waitForMeasurement(meter)
+	}
+	if err == nil {
+		meter.unmeasuredBytes.Add(uint64(byteCount))
+		o.tenant.IsOverQuota = false
+	}
+	return err
+}
+
+// waitForMeasurement joins the measurement in progress, or starts its own.
+func (o *Operation) waitForMeasurement(meter *quotaMeter) (isOwn bool, err error) {
+	g, tenant, caller := o.gateway, o.tenant, new(byte)
 	select {
-	case result := <-meter.measurements.DoChan("", func() (any, error) { return nil, g.renewAllowance(tenant, meter) }):
-		if result.Err == nil {
-			meter.unmeasuredBytes.Add(uint64(byteCount))
-			o.tenant.IsOverQuota = false
-		}
-		return result.Err
+	case result := <-meter.measurements.DoChan("", func() (any, error) { return caller, g.renewAllowance(tenant, meter) }):
+		return result.Val == caller, result.Err
 	case <-time.After(time.Until(o.deadline)):
-		return newUnreportedUsageError(tenant)
+		return false, newUnreportedUsageError(tenant)
 	}
 }
 

@@ -103,3 +103,15 @@ func TestUnmeasurableUsageRenewsTheAllowanceOnce(t *testing.T) {
 	c.mutex.Unlock()
 	require.NoError(t, chargeQuota(time.Minute))
 }
+
+func TestPutIsNotRefusedByAMeasurementFromBeforeItsStart(t *testing.T) {
+	c := startQuotaCluster(t, 0)
+	operation := c.beginOperation(t)
+	meter, release := &c.gateway.limits.getTenant(operation.tenant.ID).quota, make(chan struct{})
+	meter.measurements.DoChan("", func() (any, error) {
+		<-release
+		return nil, newQuotaError(operation.tenant)
+	})
+	defer time.AfterFunc(100*time.Millisecond, func() { close(release) }).Stop()
+	require.NoError(t, c.chargeQuota(t, testQuotaBytes, testQuotaBytes, time.Minute))
+}
