@@ -8,3 +8,4 @@
 - **Rejected.** The cluster id and tenant id miss a loss of entries. Putting only the absent keys undoes deletes.
 - **Cost.** One more request. After a restore, the import needs `--restart`. It also fails if a client changed the last finished key itself.
 - **Test.** `TestContinuedImportFailsIfADifferenceMayBeALoss`.
+- **Limit.** An independent model tester of the tools showed that the import exits with 0 after `restore --overwrite` has reverted some of its keys. That restore is a client whose puts follow the import's, so the result equals that of an import without an interruption, and the keys are named. Only the manual, which promised status 1 after any restore, was corrected.

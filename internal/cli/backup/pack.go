@@ -142,6 +142,7 @@ type uploader struct {
 	table, bodies []byte
 	freeBuffers   chan []byte
 	packs         []objectstore.Object
+	packBytes     atomic.Int64 // of those that were created
 }
 
 func (r *Repository) newUploader(ctx context.Context) *uploader {
@@ -174,10 +175,14 @@ func (u *uploader) flushPack() {
 	table, bodies, id := u.table, u.bodies, generateName()
 	name := fmt.Sprintf("%s/%s/%s-%d", packsDirectory, id[:2], id[2:], int64(len(table))/tableEntryBytes)
 	u.table, u.bodies = nil, nil
-	u.packs = append(u.packs, objectstore.Object{Name: name, Size: int64(len(table)+len(bodies)) + hashBytes})
+	size := int64(len(table)+len(bodies)) + hashBytes
+	u.packs = append(u.packs, objectstore.Object{Name: name, Size: size})
 	u.uploads.Go(func() error {
 		tableHash := body.Sum(table)
 		err := u.repository.createIfAbsent(u.ctx, name, table, tableHash[:], bodies)
+		if err == nil {
+			u.packBytes.Add(size)
+		}
 		u.freeBuffers <- bodies[:0]
 		return err
 	})

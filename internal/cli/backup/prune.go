@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -34,6 +36,10 @@ type pruneRun struct {
 	summary         PruneSummary
 	// replacedRetirements is set if one of them is damaged. It may name any pack, so the prune keeps only those that it writes.
 	replacedRetirements []string
+	// copyBudget bounds the bytes that move out of sparse packs. minSkippedBytes, or 0, is the least that would compact another.
+	copyBudget, minSkippedBytes int64
+	// isFull is set if the compaction has filled the repository, and the run has deleted nothing.
+	isFull bool
 }
 
 // Prune keeps the newest keepCount complete backups of each cluster, and deletes all that they do not need.
@@ -42,44 +48,59 @@ func (r *Repository) Prune(ctx context.Context, keepCount int) (*PruneSummary, e
 	if keepCount < 1 {
 		return nil, fmt.Errorf("keep is %d; expected at least 1", keepCount)
 	}
-	// A backup's record precedes its data, so the later listing of the records has the owner of each of these objects.
-	data, dataErr := r.listDocuments(ctx, dataDirectory)
-	temporary, temporaryErr := r.listDocuments(ctx, objectstore.TemporaryDirectory)
-	run := &pruneRun{Repository: r, isNeeded: map[string]bool{}, summary: PruneSummary{DeletedBackupIDs: []string{}}}
-	if err := cmp.Or(dataErr, temporaryErr, run.selectBackups(ctx, keepCount)); err != nil {
-		return nil, err
+	run := r.newPruneRun(math.MaxInt64)
+	err := run.prune(ctx, keepCount)
+	if run.isFull {
+		return r.pruneInSteps(ctx, keepCount, run.summary)
 	}
-	meter := r.startMeter()
-	defer meter.stop()
-	index, err := r.buildIndex(ctx)
 	if err != nil {
 		return nil, err
 	}
+	return &run.summary, nil
+}
+
+func (r *Repository) newPruneRun(copyBudget int64) *pruneRun {
+	return &pruneRun{Repository: r, isNeeded: map[string]bool{}, summary: PruneSummary{DeletedBackupIDs: []string{}}, copyBudget: copyBudget}
+}
+
+func (p *pruneRun) prune(ctx context.Context, keepCount int) error {
+	// A backup's record precedes its data, so the later listing of the records has the owner of each of these objects.
+	data, dataErr := p.listDocuments(ctx, dataDirectory)
+	temporary, temporaryErr := p.listDocuments(ctx, objectstore.TemporaryDirectory)
+	if err := cmp.Or(dataErr, temporaryErr, p.selectBackups(ctx, keepCount)); err != nil {
+		return err
+	}
+	meter := p.startMeter()
+	defer meter.stop()
+	index, err := p.buildIndex(ctx)
+	if err != nil {
+		return err
+	}
 	defer index.close()
 	if index.retirementErr != nil {
-		run.replacedRetirements = index.retirements
+		p.replacedRetirements = index.retirements
 	}
 	index.printDamage(meter)
-	for _, backup := range run.kept {
-		run.markData(backup)
+	for _, backup := range p.kept {
+		p.markData(backup)
 		if err := cmp.Or(index.markBodies(ctx, backup, meter), index.markDocuments(backup)); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	if err := run.compactPacks(ctx, index, meter); err != nil {
-		return nil, err
+	if err := p.compactPacks(ctx, index, meter); err != nil {
+		return err
 	}
-	if err := index.verifyBodies(ctx, run.listRemainingCopies(ctx, index), meter, discardBody); err != nil {
-		return nil, err
+	if err := index.verifyBodies(ctx, p.listRemainingCopies(ctx, index), meter, discardBody); err != nil {
+		return err
 	}
 	if count := meter.failureCount.Load(); count > 0 {
-		if err := index.checkListing(ctx, run.isNeeded); err != nil {
-			return nil, fmt.Errorf("%w, probably by another prune: %w", ErrBusy, err)
+		if err := index.checkListing(ctx, p.isNeeded); err != nil {
+			return fmt.Errorf("%w, probably by another prune: %w", ErrBusy, err)
 		}
-		return nil, fmt.Errorf("nothing was deleted, because the backups to keep have %d missing or damaged values; "+
+		return fmt.Errorf("nothing was deleted, because the backups to keep have %d missing or damaged values; "+
 			"run `certkv backup verify` on each, make a new backup, and delete those that stay damaged", count)
 	}
-	return &run.summary, run.deleteUnneeded(ctx, index, slices.Concat(data, temporary))
+	return p.deleteUnneeded(ctx, index, slices.Concat(data, temporary))
 }
 
 // selectBackups lets an unfinished backup expire once its cluster has a newer complete one.
@@ -124,7 +145,7 @@ func (p *pruneRun) compactPacks(ctx context.Context, index *bodyIndex, meter *me
 			if err == nil {
 				source := index.packs[locations[0].packIndex]
 				neededBytes := sumSizes(locations) + int64(len(locations))*tableEntryBytes + hashBytes
-				if !source.isRetired && len(p.replacedRetirements) == 0 && neededBytes*100 >= source.Size*minNeededPercent {
+				if !source.isRetired && len(p.replacedRetirements) == 0 && (neededBytes*100 >= source.Size*minNeededPercent || !p.tryChargeCopy(neededBytes)) {
 					p.markPack(source.Name)
 					continue
 				}
@@ -137,9 +158,15 @@ func (p *pruneRun) compactPacks(ctx context.Context, index *bodyIndex, meter *me
 	uploader := p.newUploader(ctx)
 	err := index.verifyBodies(ctx, moved, meter, uploader.addBody)
 	err = cmp.Or(err, uploader.finish())
+	var createdNames []string
 	for _, created := range uploader.packs {
 		p.markPack(created.Name)
-		p.summary.FreedBytes -= created.Size
+		createdNames = append(createdNames, created.Name)
+	}
+	p.summary.FreedBytes -= uploader.packBytes.Load()
+	if p.isFull = errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT); p.isFull {
+		_, retirementErr := p.retirePacks(ctx, createdNames) // The next step then deletes them, and regains their space.
+		return errors.Join(err, retirementErr)
 	}
 	return err
 }

@@ -1,0 +1,8 @@
+# `full_repository_cannot_be_pruned`
+
+- **Found by:** an independent model tester of the clients and tools.
+- **Symptom:** Once backups had filled their filesystem, every backup and prune failed, although three quarters of the repository were unneeded.
+- **Cause:** A prune copied the needed values out of all sparse packs before it deleted anything.
+- **Fix:** If those copies do not fit, it repeats with a budget for them: first none, then one pack's, then twice as much each time. Each step is a whole prune, so the rules for crashes and concurrent backups are unchanged.
+- **Cost:** On a full filesystem, the index is built once per step. A prune still needs space for one pack, and says so.
+- **Test:** `TestPruneCompactsAFullRepositoryInSteps`.
