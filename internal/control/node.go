@@ -184,6 +184,7 @@ func (n *controlNode) serve(ctx context.Context, server *rpc.Server) error {
 }
 
 func (n *controlNode) registerMethods(server *rpc.Server) {
+	server.LimitResponses(rpc.FromStorage) // Maps and reference lists must not displace Raft and lookups.
 	rpctransport.Register(server, n.host)
 	n.index.Register(server)
 	wire.WatchMap.Handle(server, n.watchMap)

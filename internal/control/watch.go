@@ -45,17 +45,33 @@ func (c *deltaCache) getDelta(holder *clustermap.Holder, key deltaKey) ([]byte, 
 		c.epoch, c.encoded = current.Epoch, map[deltaKey][]byte{}
 	}
 	if c.encoded[key] == nil {
-		delta := current.BuildDelta(key.baseEpoch)
-		if !key.hasRoutes {
-			delta.Routes, delta.RoutesEpoch = nil, 0
-		}
-		encoded, err := delta.MarshalVT()
+		encoded, err := buildDelta(current, key).MarshalVT()
 		if err != nil {
 			return nil, err
 		}
 		c.encoded[key] = encoded
 	}
 	return c.encoded[key], nil
+}
+
+func buildDelta(current *clustermap.Map, key deltaKey) *wire.MapDelta {
+	delta := current.BuildDelta(key.baseEpoch)
+	if !key.hasRoutes {
+		delta.Routes, delta.RoutesEpoch = nil, 0
+	}
+	return delta
+}
+
+// encodeDelta omits what a storage node does not need. Every range move would send it the whole table of routes, and the
+// loss of a domain half of all placement groups.
+func (n *controlNode) encodeDelta(peer *credentials.Identity, request *wire.WatchMapRequest) ([]byte, error) {
+	current, key := n.Maps.Get(), deltaKey{request.KnownEpoch, peer.Role != credentials.RoleStorage}
+	if request.Filter == nil || current.Epoch <= key.baseEpoch {
+		return n.deltas.getDelta(n.Maps, key)
+	}
+	delta := buildDelta(current, key)
+	clustermap.FilterDelta(delta, request.Filter, peer.NodeID)
+	return delta.MarshalVT()
 }
 
 // hasRootContact reports whether peer should keep watching this node. A replica that knows a leader
@@ -120,8 +136,7 @@ func (n *controlNode) watchMap(ctx context.Context, call *rpc.Incoming, request 
 	} else if _, err := n.waitForRootBarrier(ctx); err != nil {
 		return nil, err
 	}
-	// Storage nodes know no keys, and every range move would send them the whole table of routes.
-	delta, err := n.deltas.getDelta(n.Maps, deltaKey{request.KnownEpoch, call.Peer.Role != credentials.RoleStorage})
+	delta, err := n.encodeDelta(call.Peer, request)
 	return &wire.WatchMapResponse{Delta: delta, HasRootContact: n.hasRootContact(call.Peer), IsHistoryVerified: n.isHistoryVerified.Load()}, err
 }
 

@@ -184,8 +184,12 @@ func (c *testCluster) FetchBodies(ctx context.Context, nodeID uint32, request *w
 		c.now = c.now.Add(timeout)
 		return nil, nil, errUnreachable
 	}
+	deadline := c.now.Add(timeout)
 	response, attachments, err := source.FetchBodies(ctx, request)
 	defer attachments.Release()
+	if c.now.After(deadline) {
+		return nil, nil, errUnreachable
+	}
 	attachment := slices.Concat(attachments.Bodies...)
 	if source.onFetch != nil {
 		source.onFetch(attachment)
@@ -388,6 +392,7 @@ type memoryStore struct {
 	bodies map[body.Hash][]byte
 	putErr error
 	onStep func(step string)
+	onRead func()
 }
 
 func (m *memoryStore) runStep(step string) {
@@ -414,6 +419,9 @@ func (m *memoryStore) Has(hash body.Hash) bool {
 func (m *memoryStore) Size(hash body.Hash) (int, bool) { return len(m.bodies[hash]), m.Has(hash) }
 
 func (m *memoryStore) Read(hash body.Hash) ([]byte, error) {
+	if m.onRead != nil {
+		m.onRead()
+	}
 	if !m.Has(hash) {
 		return nil, segment.ErrNotFound
 	}

@@ -21,6 +21,8 @@ const (
 	maxMemoryWait       = 2 * time.Second
 	// A repair fetch that waits this long for the limit is deferred, so that it tries another source and does not time out.
 	maxRepairWait = 500 * time.Millisecond
+	// After reading for this long, a repair fetch defers its remaining bodies, so that it does not time out on a slow disk.
+	maxRepairReadDuration = 500 * time.Millisecond
 	// repairReadCostBytes is charged for each body that a repair reads. Small bodies would otherwise take all of a disk's
 	// operations, even at the minimum rate. See journal/repair-rate.md.
 	repairReadCostBytes = 16 << 10
@@ -73,8 +75,14 @@ func (s *Service) FetchBodies(ctx context.Context, request *wire.FetchBodiesRequ
 		return nil, Attachments{}, err
 	}
 	attachments := Attachments{Bodies: make([][]byte, 0, bodyCount), memory: memory, reservedBytes: byteCount}
+	readDeadline := s.config.Runtime.Now().Add(maxRepairReadDuration)
 	for index, size := range sizes {
-		if size >= 0 {
+		switch {
+		case size < 0:
+		case request.IsRepair && len(attachments.Bodies) > 0 && s.config.Runtime.Now().After(readDeadline):
+			sizes[index] = wire.SizeDeferred
+			s.sourceLimiter.Refund(int(size) + repairReadCostBytes)
+		default:
 			sizes[index] = s.attachBody(&attachments, getCacheKey(request, index), request.IsRepair)
 		}
 	}

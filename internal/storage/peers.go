@@ -19,9 +19,7 @@ type peers struct {
 
 // FetchBodies uses the bulk lane, so that repair delays no other call.
 func (p peers) FetchBodies(ctx context.Context, nodeID uint32, request *wire.FetchBodiesRequest, timeout time.Duration) (*wire.FetchBodiesResponse, []byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	return wire.FetchBodies.On(rpc.LaneBulk).Exchange(ctx, p.client, p.maps.Get().GetTarget(nodeID), request, nil)
+	return wire.FetchBodies.On(rpc.LaneBulk).Transfer(ctx, p.client, p.maps.Get().GetTarget(nodeID), request, timeout)
 }
 
 func (p peers) ListReferences(ctx context.Context, nodeIDs []uint32, request *wire.ListReferencesRequest, timeout time.Duration) (reconcile.ReplicaResponse, error) {

@@ -98,3 +98,15 @@ func (h *Holder) Apply(delta *wire.MapDelta) error {
 	}
 	return err
 }
+
+// ApplyTo is Apply for a delta that is valid only for base, as after FilterDelta. It does nothing if base has been replaced.
+func (h *Holder) ApplyTo(base *Map, delta *wire.MapDelta) error {
+	if h.Get() != base {
+		return nil
+	}
+	next, err := base.Apply(delta)
+	if err == nil {
+		h.Publish(next)
+	}
+	return err
+}

@@ -94,6 +94,9 @@ func Start(config Config, role credentials.Role) (*Base, error) {
 	base.Client = rpc.NewClient(base.Loop, config.Credentials, config.SourceIP, base.Incarnations)
 	base.Router = routing.NewRouter(base.Client, base.Maps, config.ControlAddresses)
 	base.Registry = newRegistry(base)
+	if base.Identity.Role == credentials.RoleStorage {
+		base.Router.StorageNodeID = base.Identity.NodeID
+	}
 	base.Router.OnConflict = base.Incarnations.ReportConflict
 	base.ctx, base.cancel = context.WithCancel(context.Background())
 	base.Go(func(ctx context.Context) { base.Router.FollowMap(ctx, config.Logger) })

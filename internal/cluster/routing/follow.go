@@ -25,13 +25,11 @@ const (
 )
 
 // pollControlNodes repeats poll until ctx ends. It stays with a node while that node hears from the root leader.
-func (r *Router) pollControlNodes(ctx context.Context, logger *slog.Logger, pollWait time.Duration, poll func(context.Context, rpc.Target) (hasRootContact bool, err error)) {
+func (r *Router) pollControlNodes(ctx context.Context, logger *slog.Logger, poll func(target rpc.Target, slack time.Duration) (hasRootContact bool, err error)) {
 	target := r.selectNext(r.listControlNodes(r.Maps.Get()), rpc.Target{})
 	slack := firstPollSlack
 	for failureCount := 0; ctx.Err() == nil; {
-		pollCtx, cancel := context.WithTimeout(ctx, pollWait+slack)
-		hasRootContact, err := poll(pollCtx, target)
-		cancel()
+		hasRootContact, err := poll(target, slack)
 		r.lacksRootContact.Store(!hasRootContact)
 		if err == nil {
 			slack, failureCount = pollSlack, 0
@@ -54,8 +52,8 @@ func (r *Router) LacksRootContact() bool { return r.lacksRootContact.Load() }
 // FollowMap keeps r.Maps current until ctx ends.
 func (r *Router) FollowMap(ctx context.Context, logger *slog.Logger) {
 	contact := newContactLog(logger, time.Now())
-	r.pollControlNodes(ctx, logger, mapPollWait, func(ctx context.Context, target rpc.Target) (bool, error) {
-		response, err := r.FetchMap(ctx, target, mapPollWait)
+	r.pollControlNodes(ctx, logger, func(target rpc.Target, slack time.Duration) (bool, error) {
+		response, err := r.fetchMap(ctx, target, mapPollWait, slack)
 		contact.recordPoll(response.GetHasRootContact(), err, time.Now())
 		return response.GetHasRootContact(), err
 	})
@@ -63,16 +61,24 @@ func (r *Router) FollowMap(ctx context.Context, logger *slog.Logger) {
 
 // FetchMap applies the map of target to r.Maps, and waits up to wait for a newer one.
 func (r *Router) FetchMap(ctx context.Context, target rpc.Target, wait time.Duration) (*wire.WatchMapResponse, error) {
+	return r.fetchMap(ctx, target, wait, firstPollSlack)
+}
+
+func (r *Router) fetchMap(ctx context.Context, target rpc.Target, wait, slack time.Duration) (*wire.WatchMapResponse, error) {
 	current := r.Maps.Get()
-	response, err := r.fetchDelta(ctx, target, current.Epoch, wait)
+	response, err := r.fetchDelta(ctx, target, current, wait, slack)
 	if errors.Is(err, clustermap.ErrDiverged) && !current.IsTrusted() {
-		return r.fetchDelta(ctx, target, 0, 0) // The map came from control disks that have since been replaced.
+		return r.fetchDelta(ctx, target, &clustermap.Map{}, 0, slack) // The map came from control disks that have since been replaced.
 	}
 	return response, err
 }
 
-func (r *Router) fetchDelta(ctx context.Context, target rpc.Target, knownEpoch uint64, wait time.Duration) (*wire.WatchMapResponse, error) {
-	response, err := wire.WatchMap.Call(ctx, r.Client, target, &wire.WatchMapRequest{KnownEpoch: knownEpoch, WaitMs: uint32(wait.Milliseconds())})
+func (r *Router) fetchDelta(ctx context.Context, target rpc.Target, known *clustermap.Map, wait, slack time.Duration) (*wire.WatchMapResponse, error) {
+	request := &wire.WatchMapRequest{KnownEpoch: known.Epoch, WaitMs: uint32(wait.Milliseconds())}
+	if r.StorageNodeID != 0 {
+		request.Filter = known.BuildFilter(r.StorageNodeID)
+	}
+	response, _, err := wire.WatchMap.Transfer(ctx, r.Client, target, request, wait+slack)
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +86,12 @@ func (r *Router) fetchDelta(ctx context.Context, target rpc.Target, knownEpoch u
 	if err := delta.UnmarshalVT(response.Delta); err != nil {
 		return nil, err
 	}
-	if err := r.Maps.Apply(delta); err != nil {
+	if request.Filter != nil && delta.BaseEpoch != 0 {
+		err = r.Maps.ApplyTo(known, delta)
+	} else {
+		err = r.Maps.Apply(delta)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return response, nil
@@ -94,18 +105,25 @@ func (r *Router) fetchOverdueMap(ctx context.Context, epoch uint64) {
 	}
 	waitCtx, cancelWait := context.WithTimeout(ctx, overdueMapDelay)
 	defer cancelWait()
-	if _, err := r.Maps.WaitForEpoch(waitCtx, epoch); err != nil {
-		fetchCtx, cancelFetch := context.WithTimeout(ctx, pollSlack)
-		defer cancelFetch()
-		_, _ = r.FetchMap(fetchCtx, r.GetLeader(clustermap.RootGroupID), 0)
+	if _, err := r.Maps.WaitForEpoch(waitCtx, epoch); err == nil || !r.isFetchingOverdueMap.CompareAndSwap(false, true) {
+		return
 	}
+	// A transfer that progresses outlives the heartbeat, so that the next heartbeats neither wait for it nor repeat it.
+	fetchCtx, finishFetch := context.WithTimeout(ctx, pollSlack)
+	go func() {
+		defer finishFetch()
+		defer r.isFetchingOverdueMap.Store(false)
+		_, _ = r.fetchMap(context.WithoutCancel(ctx), r.GetLeader(clustermap.RootGroupID), 0, pollSlack)
+	}()
+	<-fetchCtx.Done()
 }
 
 // FollowTenants keeps tenants current until ctx ends. It calls onContact after every answer of a control node.
 func (r *Router) FollowTenants(ctx context.Context, logger *slog.Logger, tenants *clustermap.Tenants, onContact func()) {
-	r.pollControlNodes(ctx, logger, tenantPollWait, func(ctx context.Context, target rpc.Target) (bool, error) {
+	r.pollControlNodes(ctx, logger, func(target rpc.Target, slack time.Duration) (bool, error) {
 		version, _ := tenants.Watch()
-		response, err := wire.WatchTenants.Call(ctx, r.Client, target, &wire.WatchTenantsRequest{KnownVersion: version, WaitMs: uint32(tenantPollWait.Milliseconds())})
+		request := &wire.WatchTenantsRequest{KnownVersion: version, WaitMs: uint32(tenantPollWait.Milliseconds())}
+		response, _, err := wire.WatchTenants.Transfer(ctx, r.Client, target, request, tenantPollWait+slack)
 		if err == nil && response.Delta != nil {
 			err = tenants.Apply(response.Delta)
 		}

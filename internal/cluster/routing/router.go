@@ -32,9 +32,12 @@ type Router struct {
 	OnConflict func(refusal error)
 	// DrawIndex returns a random index below count.
 	DrawIndex func(count int) int
+	// StorageNodeID is set on a storage node, whose map is current only in the placement groups that concern it.
+	StorageNodeID uint32
 
-	heartbeats       heartbeatSession
-	lacksRootContact atomic.Bool
+	heartbeats           heartbeatSession
+	lacksRootContact     atomic.Bool
+	isFetchingOverdueMap atomic.Bool
 
 	mutex   sync.RWMutex
 	leaders map[uint32]rpc.Target

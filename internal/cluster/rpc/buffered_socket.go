@@ -4,6 +4,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/corvane/certkv/internal/platform/eventloop"
 	"github.com/corvane/certkv/internal/platform/socket"
@@ -39,6 +40,7 @@ type bufferedSocket struct {
 	net.Conn
 	duplex   atomic.Pointer[socket.DuplexConn]
 	isClosed atomic.Bool
+	readAt   atomic.Int64 // the eventloop.Instant of the last input
 	input    pendingBytes
 	sending  pendingBytes // belongs to the caller of flushOutput
 
@@ -72,6 +74,11 @@ func (s *bufferedSocket) hasUnreadInput() bool {
 	return duplex != nil && duplex.HasUnreadInput()
 }
 
+// getIdleDuration returns the time since the last input.
+func (s *bufferedSocket) getIdleDuration() time.Duration {
+	return time.Duration(eventloop.GetInstant() - s.readAt.Load())
+}
+
 func (s *bufferedSocket) Read(destination []byte) (int, error) {
 	duplex := s.duplex.Load()
 	if duplex == nil {
@@ -84,6 +91,7 @@ func (s *bufferedSocket) Read(destination []byte) (int, error) {
 		s.input.acquireBuffer()
 		count, err = duplex.Read(s.input.buffer[:])
 		s.input.data = s.input.buffer[:count]
+		s.readAt.Store(eventloop.GetInstant())
 	}
 	count = copy(destination, s.input.data)
 	s.input.discardBytes(count)

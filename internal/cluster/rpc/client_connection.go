@@ -32,6 +32,8 @@ type clientConnection struct {
 	admission Admission
 	queue     *sendQueue
 	wasUsed   atomic.Bool
+	// newestAnsweredID is the highest call id of a response.
+	newestAnsweredID atomic.Uint32
 
 	mutex      sync.Mutex
 	socket     *secureSocket
@@ -100,6 +102,9 @@ func (c *clientConnection) readResponses(socket *secureSocket) error {
 			return err
 		}
 		attachment.remainingBytes = frame.attachmentSize
+		if !c.hasAnswerAfter(frame.callID) {
+			c.newestAnsweredID.Store(frame.callID)
+		}
 		call, ok := c.takeCall(frame.callID)
 		switch {
 		case !ok:

@@ -19,6 +19,8 @@ const (
 	maxUnflushedBytes = socketBufferSize - 16<<10
 )
 
+type writeFunc = func(*socket.DuplexConn, []byte) (int, error)
+
 // insertion is an attachment that belongs at offset in frameBatch.encoded.
 type insertion struct {
 	offset int
@@ -47,7 +49,7 @@ type frameBatch struct {
 func (b *frameBatch) getEnd() batchPosition { return batchPosition{len(b.encoded), len(b.insertions)} }
 
 // encryptTo buffers the batch in secure, except for expired frames. It blocks only to flush after each maxUnflushedBytes.
-func (b *frameBatch) encryptTo(secure *secureSocket, onExpired func(callID uint32)) (ok bool) {
+func (b *frameBatch) encryptTo(secure *secureSocket, flush writeFunc, onExpired func(callID uint32)) (ok bool) {
 	ok = true
 	freeBytes, position := maxUnflushedBytes, batchPosition{}
 	write := func(data []byte) {
@@ -55,7 +57,7 @@ func (b *frameBatch) encryptTo(secure *secureSocket, onExpired func(callID uint3
 			count, err := secure.Write(data[:min(len(data), freeBytes)])
 			data, freeBytes, ok = data[count:], freeBytes-count, err == nil
 			if ok && freeBytes == 0 {
-				freeBytes, ok = maxUnflushedBytes, secure.raw.flushOutput((*socket.DuplexConn).Write)
+				freeBytes, ok = maxUnflushedBytes, secure.raw.flushOutput(flush)
 			}
 		}
 	}
@@ -113,6 +115,7 @@ type sendQueue struct {
 	flushJob func()
 	writing  frameBatch // belongs to the writer
 	writer   sync.WaitGroup
+	window   *sendWindow // may be nil
 	// onExpired runs on the writer, possibly inside push.
 	onExpired func(callID uint32)
 
@@ -214,8 +217,10 @@ func (q *sendQueue) takeBatch() bool {
 	return q.hasWriter
 }
 
-func (q *sendQueue) encryptBatch() {
-	if !q.writing.encryptTo(q.socket, q.onExpired) {
+func (q *sendQueue) needsWindow() bool { return q.window != nil && q.writing.size > maxUnlimitedBytes }
+
+func (q *sendQueue) encryptBatch(flush writeFunc) {
+	if !q.writing.encryptTo(q.socket, flush, q.onExpired) {
 		q.socket.abort()
 	}
 	q.writing.reset()
@@ -223,8 +228,8 @@ func (q *sendQueue) encryptBatch() {
 
 func (q *sendQueue) writeWithoutBlocking() {
 	for q.takeBatch() {
-		if q.writing.size <= socket.MaxLoopBytes {
-			if q.encryptBatch(); q.socket.raw.flushOutput((*socket.DuplexConn).TryWrite) {
+		if q.writing.size <= socket.MaxLoopBytes && !q.needsWindow() {
+			if q.encryptBatch((*socket.DuplexConn).Write); q.socket.raw.flushOutput((*socket.DuplexConn).TryWrite) {
 				continue
 			}
 		}
@@ -236,7 +241,11 @@ func (q *sendQueue) writeWithoutBlocking() {
 // writeUntilEmpty continues with the current batch. After a failure, the reader ends the connection.
 func (q *sendQueue) writeUntilEmpty() {
 	for hasBatch := true; hasBatch; hasBatch = q.takeBatch() {
-		if q.encryptBatch(); !q.socket.raw.flushOutput((*socket.DuplexConn).Write) {
+		flush := (*socket.DuplexConn).Write
+		if q.needsWindow() {
+			flush = q.window.write
+		}
+		if q.encryptBatch(flush); !q.socket.raw.flushOutput(flush) {
 			q.socket.abort()
 		}
 	}

@@ -48,6 +48,7 @@ type Server struct {
 	logger           *slog.Logger
 	handlers         [256]handler
 	attachmentMemory *semaphore.Weighted
+	window           sendWindow
 	ctx              context.Context // ends at Close
 	cancel           context.CancelFunc
 	running          sync.WaitGroup
@@ -133,6 +134,9 @@ func (s *Server) serveConnection(accepted net.Conn) {
 	}
 	context.AfterFunc(ctx, secure.abort)
 	connection := &serverConnection{secureSocket: secure, server: s, queue: newSendQueue(s.loop), handlerSlots: semaphore.NewWeighted(maxHandlersPerConnection)}
+	if s.window.callers&callersByRole[secure.peer.Role] != 0 {
+		connection.queue.window = &s.window
+	}
 	s.mutex.Lock()
 	s.connections[connection] = struct{}{}
 	s.mutex.Unlock()

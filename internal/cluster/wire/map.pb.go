@@ -1138,8 +1138,10 @@ type WatchMapRequest struct {
 	WaitMs     uint32                 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// Answer at once after a read barrier of the root group, or fail with rpc.CodeNotLeader.
 	IsLinearizable bool `protobuf:"varint,3,opt,name=is_linearizable,json=isLinearizable,proto3" json:"is_linearizable,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set by a storage node. The delta may then omit other nodes' placement groups.
+	Filter        *PlacementFilter `protobuf:"bytes,80,opt,name=filter,proto3" json:"filter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchMapRequest) Reset() {
@@ -1193,6 +1195,67 @@ func (x *WatchMapRequest) GetIsLinearizable() bool {
 	return false
 }
 
+func (x *WatchMapRequest) GetFilter() *PlacementFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+// The placement groups that concern a storage node in its map of known_epoch.
+type PlacementFilter struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	PrefixLength uint32                 `protobuf:"varint,1,opt,name=prefix_length,json=prefixLength,proto3" json:"prefix_length,omitempty"`
+	// body.Prefix.Encode, in ascending order.
+	Prefixes      []uint32 `protobuf:"varint,2,rep,packed,name=prefixes,proto3" json:"prefixes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlacementFilter) Reset() {
+	*x = PlacementFilter{}
+	mi := &file_internal_cluster_wire_map_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlacementFilter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlacementFilter) ProtoMessage() {}
+
+func (x *PlacementFilter) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_map_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlacementFilter.ProtoReflect.Descriptor instead.
+func (*PlacementFilter) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_map_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *PlacementFilter) GetPrefixLength() uint32 {
+	if x != nil {
+		return x.PrefixLength
+	}
+	return 0
+}
+
+func (x *PlacementFilter) GetPrefixes() []uint32 {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
 type WatchMapResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded MapDelta, so that one encoding serves every watcher. Empty if there is nothing newer.
@@ -1207,7 +1270,7 @@ type WatchMapResponse struct {
 
 func (x *WatchMapResponse) Reset() {
 	*x = WatchMapResponse{}
-	mi := &file_internal_cluster_wire_map_proto_msgTypes[12]
+	mi := &file_internal_cluster_wire_map_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1282,7 @@ func (x *WatchMapResponse) String() string {
 func (*WatchMapResponse) ProtoMessage() {}
 
 func (x *WatchMapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_map_proto_msgTypes[12]
+	mi := &file_internal_cluster_wire_map_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1295,7 @@ func (x *WatchMapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMapResponse.ProtoReflect.Descriptor instead.
 func (*WatchMapResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_map_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_wire_map_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WatchMapResponse) GetDelta() []byte {
@@ -1266,7 +1329,7 @@ type DiagnosticsRequest struct {
 
 func (x *DiagnosticsRequest) Reset() {
 	*x = DiagnosticsRequest{}
-	mi := &file_internal_cluster_wire_map_proto_msgTypes[13]
+	mi := &file_internal_cluster_wire_map_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1341,7 @@ func (x *DiagnosticsRequest) String() string {
 func (*DiagnosticsRequest) ProtoMessage() {}
 
 func (x *DiagnosticsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_map_proto_msgTypes[13]
+	mi := &file_internal_cluster_wire_map_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1354,7 @@ func (x *DiagnosticsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnosticsRequest.ProtoReflect.Descriptor instead.
 func (*DiagnosticsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_map_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_wire_map_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DiagnosticsRequest) GetTarget() string {
@@ -1312,7 +1375,7 @@ type DiagnosticsResponse struct {
 
 func (x *DiagnosticsResponse) Reset() {
 	*x = DiagnosticsResponse{}
-	mi := &file_internal_cluster_wire_map_proto_msgTypes[14]
+	mi := &file_internal_cluster_wire_map_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1387,7 @@ func (x *DiagnosticsResponse) String() string {
 func (*DiagnosticsResponse) ProtoMessage() {}
 
 func (x *DiagnosticsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_map_proto_msgTypes[14]
+	mi := &file_internal_cluster_wire_map_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1400,7 @@ func (x *DiagnosticsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnosticsResponse.ProtoReflect.Descriptor instead.
 func (*DiagnosticsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_map_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_wire_map_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DiagnosticsResponse) GetStatus() uint32 {
@@ -1450,12 +1513,16 @@ const file_internal_cluster_wire_map_proto_rawDesc = "" +
 	"\froutes_epoch\x18\t \x01(\x04R\vroutesEpoch\x12,\n" +
 	"\bsettings\x18\n" +
 	" \x01(\v2\x10.certkv.SettingsR\bsettings\x12)\n" +
-	"\ahistory\x18\x0e \x01(\v2\x0f.certkv.HistoryR\ahistory\"t\n" +
+	"\ahistory\x18\x0e \x01(\v2\x0f.certkv.HistoryR\ahistory\"\xa5\x01\n" +
 	"\x0fWatchMapRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x12'\n" +
-	"\x0fis_linearizable\x18\x03 \x01(\bR\x0eisLinearizable\"\x82\x01\n" +
+	"\x0fis_linearizable\x18\x03 \x01(\bR\x0eisLinearizable\x12/\n" +
+	"\x06filter\x18P \x01(\v2\x17.certkv.PlacementFilterR\x06filter\"R\n" +
+	"\x0fPlacementFilter\x12#\n" +
+	"\rprefix_length\x18\x01 \x01(\rR\fprefixLength\x12\x1a\n" +
+	"\bprefixes\x18\x02 \x03(\rR\bprefixes\"\x82\x01\n" +
 	"\x10WatchMapResponse\x12\x14\n" +
 	"\x05delta\x18\x01 \x01(\fR\x05delta\x12(\n" +
 	"\x10has_root_contact\x18\x02 \x01(\bR\x0ehasRootContact\x12.\n" +
@@ -1495,7 +1562,7 @@ func file_internal_cluster_wire_map_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_wire_map_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_cluster_wire_map_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_cluster_wire_map_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_cluster_wire_map_proto_goTypes = []any{
 	(Role)(0),                   // 0: certkv.Role
 	(NodeState)(0),              // 1: certkv.NodeState
@@ -1512,9 +1579,10 @@ var file_internal_cluster_wire_map_proto_goTypes = []any{
 	(*History)(nil),             // 12: certkv.History
 	(*MapDelta)(nil),            // 13: certkv.MapDelta
 	(*WatchMapRequest)(nil),     // 14: certkv.WatchMapRequest
-	(*WatchMapResponse)(nil),    // 15: certkv.WatchMapResponse
-	(*DiagnosticsRequest)(nil),  // 16: certkv.DiagnosticsRequest
-	(*DiagnosticsResponse)(nil), // 17: certkv.DiagnosticsResponse
+	(*PlacementFilter)(nil),     // 15: certkv.PlacementFilter
+	(*WatchMapResponse)(nil),    // 16: certkv.WatchMapResponse
+	(*DiagnosticsRequest)(nil),  // 17: certkv.DiagnosticsRequest
+	(*DiagnosticsResponse)(nil), // 18: certkv.DiagnosticsResponse
 }
 var file_internal_cluster_wire_map_proto_depIdxs = []int32{
 	0,  // 0: certkv.Node.role:type_name -> certkv.Role
@@ -1528,11 +1596,12 @@ var file_internal_cluster_wire_map_proto_depIdxs = []int32{
 	7,  // 8: certkv.MapDelta.routes:type_name -> certkv.Route
 	8,  // 9: certkv.MapDelta.settings:type_name -> certkv.Settings
 	12, // 10: certkv.MapDelta.history:type_name -> certkv.History
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	15, // 11: certkv.WatchMapRequest.filter:type_name -> certkv.PlacementFilter
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_map_proto_init() }
@@ -1546,7 +1615,7 @@ func file_internal_cluster_wire_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_wire_map_proto_rawDesc), len(file_internal_cluster_wire_map_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

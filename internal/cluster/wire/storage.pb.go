@@ -436,7 +436,7 @@ func (x *FetchBodiesRequest) GetCacheTenantIds() []uint64 {
 type FetchBodiesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One per hash: SizeAbsent (-1) if the node has no intact copy, and SizeDeferred (-2) if it has one that
-	// it did not send, because the response reached 32 MiB or the repair limit is exhausted.
+	// it did not send, because the response reached 32 MiB, or a repair exhausted its rate or time.
 	Sizes         []int32 `protobuf:"zigzag32,1,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -102,7 +102,13 @@ func (s *Service) Register(server *rpc.Server) {
 	handle(server, wire.WarmHeads, s.WarmHeads)
 	handle(server, wire.Commit, s.Commit)
 	handle(server, wire.ListKeys, s.ListKeys)
-	handle(server, wire.ListReferences, s.ListReferences)
+	handle(server, wire.ListReferences, func(request *wire.ListReferencesRequest, reply func(*wire.ListReferencesResponse, error)) {
+		if err := server.CheckBacklog(); err != nil {
+			reply(nil, err)
+			return
+		}
+		s.ListReferences(request, reply)
+	})
 	handle(server, wire.RaiseEpochFloor, s.RaiseEpochFloor)
 	handle(server, wire.FindKeys, s.FindKeys)
 	handle(server, wire.PurgeTenant, s.PurgeTenant)

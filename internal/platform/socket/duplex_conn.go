@@ -122,6 +122,15 @@ func (c *DuplexConn) HasUnreadInput() bool {
 	return hasUnreadInput(c.descriptor)
 }
 
+// HasOutputInFlight reports whether an open connection has unsent bytes, or more unacknowledged segments than the one
+// whose acknowledgement the peer may delay.
+func (c *DuplexConn) HasOutputInFlight() bool {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	information, err := unix.GetsockoptTCPInfo(c.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	return err == nil && !c.hasHangupEvent.Load() && (information.Notsent_bytes > 0 || information.Unacked > 1)
+}
+
 // Close fails the current and all later reads and writes.
 func (c *DuplexConn) Close() {
 	c.mutex.Lock()

@@ -38,7 +38,7 @@ type ReplicaResponse struct {
 // ReferenceLister asks replicas what the node must keep.
 type ReferenceLister interface {
 	// ListReferences returns the answer of one of nodeIDs, which it tries in order, from a snapshot that
-	// includes every write committed before the call. nodeIDs is not empty. It returns within timeout.
+	// includes every write committed before the call. nodeIDs is not empty. timeout does not end a response that is arriving.
 	ListReferences(ctx context.Context, nodeIDs []uint32, request *wire.ListReferencesRequest, timeout time.Duration) (ReplicaResponse, error)
 	// ListHoldings likewise returns the answer of one replica of the root group, and its node.
 	ListHoldings(ctx context.Context, nodeIDs []uint32, timeout time.Duration) (*wire.Holdings, uint32, error)
@@ -46,7 +46,7 @@ type ReferenceLister interface {
 
 // BodySource reads other nodes' copies.
 type BodySource interface {
-	// FetchBodies returns a node's response and its unverified attachment, within timeout.
+	// FetchBodies returns a node's response and its unverified attachment. timeout does not end a response that is arriving.
 	FetchBodies(ctx context.Context, nodeID uint32, request *wire.FetchBodiesRequest, timeout time.Duration) (*wire.FetchBodiesResponse, []byte, error)
 }
 

@@ -119,14 +119,17 @@ type fetchResult struct {
 // fetchBodies asks the least loaded of candidates for pending.
 func (r *Reconciler) fetchBodies(ctx context.Context, shared *pull, candidates []uint32, pending []reference) fetchResult {
 	cost := computeCost(pending)
-	sourceID, timeout := r.sources.startFetch(candidates, cost)
+	sourceID, timeout := r.sources.startFetch(r.config.GetMap(), candidates, cost)
+	startedAt := r.config.Runtime.Now()
 	request := &wire.FetchBodiesRequest{Hashes: concatenateHashes(pending), IsRepair: true}
 	response, attachment, err := r.config.Source.FetchBodies(ctx, sourceID, request, timeout)
 	var result fetchResult
 	if err == nil {
 		result, err = r.verifyBodies(pending, response.Sizes, attachment)
 	}
-	r.sources.finishFetch(sourceID, cost, r.config.Runtime.Now(), err == nil)
+	now := r.config.Runtime.Now()
+	r.sources.finishFetch(sourceID, cost, now, err == nil)
+	r.sources.adaptTimeout(sourceID, now.Sub(startedAt), timeout, len(result.bodies) > 0)
 	if err != nil {
 		r.Counters.FailedFetches.Add(1)
 		r.config.Logger.Debug("cannot fetch bodies", "source_node_id", sourceID, "error", err)

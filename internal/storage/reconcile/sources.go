@@ -15,6 +15,8 @@ const (
 	// A fetch may take minFetchTimeout plus the time for the source's in-flight bytes at minSourceRate.
 	minFetchTimeout = 2 * time.Second
 	minSourceRate   = 4 << 20
+	// That time doubles with each fetch that a live source has not answered in it, in case its disk is slower still.
+	maxFetchDoublings = 4
 	// A source that failed counts as unhealthy for this long.
 	sourcePenalty = 10 * time.Second
 )
@@ -65,6 +67,7 @@ type sourceState struct {
 	inflightBytes int
 	lastFetch     uint64 // fetchCount at its last fetch
 	penaltyEnd    time.Time
+	doublingCount int
 }
 
 func (h *sourceHealth) isPenalized(nodeID uint32, now time.Time) bool {
@@ -73,7 +76,7 @@ func (h *sourceHealth) isPenalized(nodeID uint32, now time.Time) bool {
 	return now.Before(h.states[nodeID].penaltyEnd)
 }
 
-func (h *sourceHealth) startFetch(candidates []uint32, byteCount int) (nodeID uint32, timeout time.Duration) {
+func (h *sourceHealth) startFetch(current *clustermap.Map, candidates []uint32, byteCount int) (nodeID uint32, timeout time.Duration) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	nodeID = slices.MinFunc(candidates, func(a, b uint32) int {
@@ -85,8 +88,24 @@ func (h *sourceHealth) startFetch(candidates []uint32, byteCount int) (nodeID ui
 	h.fetchCount++
 	state := h.states[nodeID]
 	state.inflightBytes, state.lastFetch = state.inflightBytes+byteCount, h.fetchCount
+	if !current.IsUp(nodeID) {
+		state.doublingCount = 0
+	}
 	h.states[nodeID] = state
-	return nodeID, minFetchTimeout + time.Duration(state.inflightBytes)*time.Second/minSourceRate
+	return nodeID, (minFetchTimeout + time.Duration(state.inflightBytes)*time.Second/minSourceRate) << state.doublingCount
+}
+
+// adaptTimeout follows a fetch that took elapsed of its timeout.
+func (h *sourceHealth) adaptTimeout(nodeID uint32, elapsed, timeout time.Duration, hasBodies bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	state := h.states[nodeID]
+	if !hasBodies && elapsed >= timeout {
+		state.doublingCount = min(state.doublingCount+1, maxFetchDoublings)
+	} else if hasBodies && elapsed < timeout/4 {
+		state.doublingCount = max(state.doublingCount-1, 0)
+	}
+	h.states[nodeID] = state
 }
 
 func (h *sourceHealth) finishFetch(nodeID uint32, byteCount int, now time.Time, hasSucceeded bool) {

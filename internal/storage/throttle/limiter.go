@@ -52,6 +52,13 @@ func (l *Limiter) TryWait(ctx context.Context, byteCount int, timeout time.Durat
 	}
 }
 
+// Refund returns admitted bytes that were not used.
+func (l *Limiter) Refund(byteCount int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.debtBytes -= float64(byteCount)
+}
+
 // tryAdmit returns 0 if it admitted byteCount bytes, and otherwise the time until the next attempt.
 func (l *Limiter) tryAdmit(now time.Time, byteCount int) time.Duration {
 	rate := l.GetBytesPerSecond() * l.Governor.UpdateShare(now, true)
