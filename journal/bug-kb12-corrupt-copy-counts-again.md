@@ -7,5 +7,4 @@
 - **Fix.** The store creates an empty `<file id>.damaged` file, and a start verifies the copies of each marked file. The pause between scrubs also continues across restarts, which could postpone a scrub without end.
 - **Rejected.** Invalidating the footer, which writes to a file that may be failing, and does not cover large bodies.
 - **Cost.** One directory fsync per damaged file, and one read of it at the next start.
-- **Open.** A filesystem that cannot create the marker forgets the finding, until the next read or scrub.
 - **Test.** `TestCorruptCopyDoesNotCountAfterAPowerLoss`, `TestRestartsDoNotPostponeTheScrub`, `TestUnreadableCopyCountsAfterARestartOnlyIfItIsReadable`.

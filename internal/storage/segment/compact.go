@@ -138,11 +138,23 @@ func (s *Store) compactSegment(fileID uint32, entries []entry, throttle func(byt
 				return err
 			}
 		}
-		if err := s.runWrite(func() error { return s.readRun(run, s.relocateCopies) }); err != nil {
+		if err := s.runWrite(func() error { return s.relocateRun(run) }); err != nil {
 			return err
 		}
 	}
 	return s.runWrite(func() error { return s.removeSegment(fileID) })
+}
+
+// relocateRun makes room on a full filesystem in the segment of run.
+func (s *Store) relocateRun(run []entry) error {
+	err := s.readRun(run, s.relocateCopies)
+	if !errors.Is(err, ErrFull) {
+		return err
+	}
+	if punchErr := s.punchGarbage(run[0].fileID); punchErr != nil {
+		return fmt.Errorf("%w; punch holes: %w", err, punchErr)
+	}
+	return s.readRun(run, s.relocateCopies)
 }
 
 func (s *Store) relocateCopies(copies []loadedCopy) error {
@@ -168,6 +180,10 @@ func (s *Store) removeSegment(fileID uint32) error {
 	}
 	if err := s.removeDataFile(formatSegmentName(fileID), fileID); err != nil {
 		return err
+	}
+	// A segment with holes must not reappear without its marker.
+	if s.mayBeUnsealed(fileID) && s.syncDirectory() == nil {
+		s.clearUnsealed(fileID)
 	}
 	s.files.evictFile(fileID)
 	s.mutex.Lock()

@@ -17,8 +17,9 @@ const damageMarkerSuffix = ".damaged"
 
 // damageMarkers has the ids of the data files that have a marker. Its mutex precedes Store.mutex.
 type damageMarkers struct {
-	mutex   sync.Mutex
-	fileIDs map[uint32]bool
+	mutex      sync.Mutex
+	fileIDs    map[uint32]bool
+	spareRange fileRange // in the name of the spare marker
 }
 
 func formatDamageMarkerName(fileID uint32) string {
@@ -35,6 +36,8 @@ func (s *Store) createDamageMarker(fileID uint32, cause error) {
 	if err == nil {
 		s.markers.fileIDs[fileID] = true
 		err = errors.Join(file.Close(), s.syncDirectory())
+	} else {
+		err = s.renameSpareMarker(s.markers.spareRange.extend(fileID))
 	}
 	if err != nil {
 		s.options.Logger.Debug("cannot create a damage marker", "file_id", fileID, "error", err)
@@ -59,15 +62,22 @@ func (s *Store) verifyMarkedFiles(names []string) error {
 			s.markers.fileIDs[uint32(number)] = true
 		}
 	}
-	if len(s.markers.fileIDs) == 0 {
+	s.loadSpareMarker(names)
+	if len(s.markers.fileIDs) == 0 && s.markers.spareRange == (fileRange{}) {
 		return nil
 	}
-	isDamaged := map[uint32]bool{}
-	entries := s.collectEntries(func(fileID uint32) bool { return s.markers.fileIDs[fileID] })
+	isDamaged, unmarked := map[uint32]bool{}, fileRange{}
+	entries := s.collectEntries(func(fileID uint32) bool { return s.markers.fileIDs[fileID] || s.markers.spareRange.contains(fileID) })
 	err := s.scrubEntries(entries, func(result ScrubResult) error {
 		isDamaged[result.Cursor] = isDamaged[result.Cursor] || result.Corrupt
+		if result.Corrupt && !s.markers.fileIDs[result.Cursor] {
+			unmarked = unmarked.extend(result.Cursor)
+		}
 		return nil
 	})
+	if err == nil {
+		_ = s.renameSpareMarker(unmarked) // A wider range only costs the next start more reads.
+	}
 	for _, fileID := range slices.Sorted(maps.Keys(s.markers.fileIDs)) {
 		if err == nil && !isDamaged[fileID] {
 			err = s.removeDamageMarker(fileID)

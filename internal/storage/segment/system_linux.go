@@ -45,6 +45,10 @@ func cacheExtentMap(file vfs.File) bool {
 	return errno == 0
 }
 
+func punchHole(file vfs.File, offset, length int64) error {
+	return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+}
+
 func adviseHugePages(memory []byte, enabled bool) {
 	advice := unix.MADV_NOHUGEPAGE
 	if enabled {

@@ -2,10 +2,16 @@
 
 package segment
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 func enableDirectIO(vfs.File) bool { return false }
 
 func prepareAsyncReads(vfs.File) bool { return false }
+
+func punchHole(vfs.File, int64, int64) error { return errors.ErrUnsupported }
 
 func adviseHugePages([]byte, bool) {}
