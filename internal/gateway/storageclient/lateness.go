@@ -38,11 +38,14 @@ type latenessTracker struct {
 	counts map[uint32]*wire.StoreCounts
 	// meanDelay is a moving average of the time to a first receipt, without the transfer.
 	meanDelay time.Duration
-	minDelay  time.Duration
+	// minDelay is the shortest time to a first receipt in the previous and the current period, and periodMinDelay in the latter.
+	minDelay, periodMinDelay time.Duration
+	isolatedRoundCount       int // in the current period
+	lastFirstReceiptAt       time.Time
 }
 
 func newLatenessTracker() *latenessTracker {
-	return &latenessTracker{rounds: map[*roundTiming]struct{}{}, counts: map[uint32]*wire.StoreCounts{}, minDelay: storeTimeout}
+	return &latenessTracker{rounds: map[*roundTiming]struct{}{}, counts: map[uint32]*wire.StoreCounts{}, minDelay: storeTimeout, periodMinDelay: storeTimeout}
 }
 
 func (t *latenessTracker) recordAnswer(round *roundTiming, nodeID uint32, isStored bool, now time.Time) {
@@ -57,8 +60,9 @@ func (t *latenessTracker) recordAnswer(round *roundTiming, nodeID uint32, isStor
 		round.firstReceiptAt = now
 		t.meanDelay += (max(now.Sub(round.startedAt)-round.transferTime, 0) - t.meanDelay) / meanRoundCount
 		if !round.hasRenewal {
-			t.minDelay = min(t.minDelay, now.Sub(round.startedAt)) // transferTime is only an upper estimate.
+			t.updateMinDelay(round, now)
 		}
+		t.lastFirstReceiptAt = now
 		t.rounds[round] = struct{}{}
 	}
 	if isStored {
@@ -66,6 +70,19 @@ func (t *latenessTracker) recordAnswer(round *roundTiming, nodeID uint32, isStor
 	}
 	if len(round.pendingNodeIDs) == 0 {
 		delete(t.rounds, round)
+	}
+}
+
+// updateMinDelay lets the baseline follow disks that have become slower. A period ends after meanRoundCount rounds that
+// overlapped no other, so the queues of a lasting overload do not become the baseline.
+func (t *latenessTracker) updateMinDelay(round *roundTiming, now time.Time) {
+	t.periodMinDelay = min(t.periodMinDelay, now.Sub(round.startedAt)) // transferTime is only an upper estimate.
+	t.minDelay = min(t.minDelay, t.periodMinDelay)
+	if !round.startedAt.Before(t.lastFirstReceiptAt) {
+		t.isolatedRoundCount++
+	}
+	if t.isolatedRoundCount == meanRoundCount {
+		t.minDelay, t.periodMinDelay, t.isolatedRoundCount = t.periodMinDelay, storeTimeout, 0
 	}
 }
 
