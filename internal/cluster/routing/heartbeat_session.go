@@ -7,8 +7,12 @@ import (
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
-// damageReport has a nodeID of 0 if a storage node reports on itself.
-type damageReport struct{ prefix, nodeID uint32 }
+// damageReport has a nodeID of 0 if a storage node reports on itself. With writerIncarnation, it names an unregistered
+// process of the gateway nodeID instead of a prefix.
+type damageReport struct {
+	prefix, nodeID    uint32
+	writerIncarnation uint64
+}
 
 // heartbeatSession is what a node remembers of the root leader's responses. The leader answers before it has
 // committed the reported damage, so the node keeps that for a successor.
@@ -26,6 +30,13 @@ func (s *heartbeatSession) fillRequest(request *wire.HeartbeatRequest) {
 	request.Nonce = s.nonce
 	for report, termID := range s.termIDs {
 		if termID == s.termID && !request.IsFinal {
+			continue
+		}
+		if report.writerIncarnation != 0 {
+			if request.RepeatedWriters == nil {
+				request.RepeatedWriters = map[uint64]uint32{}
+			}
+			request.RepeatedWriters[report.writerIncarnation] = report.nodeID
 			continue
 		}
 		request.DamagedPrefixes = append(request.DamagedPrefixes, report.prefix)
@@ -48,6 +59,11 @@ func (s *heartbeatSession) recordResponse(request *wire.HeartbeatRequest, respon
 			report.nodeID = request.DamagedNodeIds[index]
 		}
 		s.termIDs[report] = s.termID
+	}
+	for _, writers := range []map[uint64]uint32{request.UnregisteredWriters, request.RepeatedWriters} {
+		for incarnation, nodeID := range writers {
+			s.termIDs[damageReport{nodeID: nodeID, writerIncarnation: incarnation}] = s.termID
+		}
 	}
 	if !response.IsDamageUncommitted {
 		maps.DeleteFunc(s.termIDs, func(_ damageReport, termID uint64) bool { return termID == s.termID })

@@ -29,3 +29,21 @@ func TestUncommittedDamageIsRepeatedOnceToEachNewLeader(t *testing.T) {
 	require.Empty(t, exchangeHeartbeat(3, false))
 	require.Empty(t, exchangeHeartbeat(3, false))
 }
+
+func TestUnregisteredWriterIsRepeatedToEachNewLeaderUntilItIsResolved(t *testing.T) {
+	var session heartbeatSession
+	exchangeHeartbeat := func(termID uint64, isUncommitted bool) map[uint64]uint32 {
+		request := &wire.HeartbeatRequest{}
+		session.fillRequest(request)
+		session.recordResponse(request, &wire.HeartbeatResponse{TermId: termID, IsDamageUncommitted: isUncommitted})
+		require.Empty(t, request.DamagedPrefixes)
+		return request.RepeatedWriters
+	}
+	report := &wire.HeartbeatRequest{UnregisteredWriters: map[uint64]uint32{7: 200}}
+	session.recordResponse(report, &wire.HeartbeatResponse{TermId: 1, IsDamageUncommitted: true})
+	require.Empty(t, exchangeHeartbeat(2, false))
+	require.Equal(t, report.UnregisteredWriters, exchangeHeartbeat(2, true))
+	require.Empty(t, exchangeHeartbeat(2, false))
+	require.Empty(t, exchangeHeartbeat(3, false))
+	require.Empty(t, exchangeHeartbeat(3, false))
+}

@@ -590,8 +590,10 @@ type HeartbeatRequest struct {
 	Nonce uint64 `protobuf:"fixed64,53,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The gateway's node id for each StoreBodiesRequest.unregistered_incarnation since the last delivered heartbeat.
 	UnregisteredWriters map[uint64]uint32 `protobuf:"bytes,54,rep,name=unregistered_writers,json=unregisteredWriters,proto3" json:"unregistered_writers,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The unregistered_writers that an earlier root leader had not resolved.
+	RepeatedWriters map[uint64]uint32 `protobuf:"bytes,80,rep,name=repeated_writers,json=repeatedWriters,proto3" json:"repeated_writers,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -732,6 +734,13 @@ func (x *HeartbeatRequest) GetNonce() uint64 {
 func (x *HeartbeatRequest) GetUnregisteredWriters() map[uint64]uint32 {
 	if x != nil {
 		return x.UnregisteredWriters
+	}
+	return nil
+}
+
+func (x *HeartbeatRequest) GetRepeatedWriters() map[uint64]uint32 {
+	if x != nil {
+		return x.RepeatedWriters
 	}
 	return nil
 }
@@ -1297,7 +1306,7 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\fControlStats\x12/\n" +
 	"\n" +
 	"led_groups\x18\x01 \x03(\v2\x10.certkv.LedGroupR\tledGroups\x12#\n" +
-	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\xdb\x06\n" +
+	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\xf9\a\n" +
 	"\x10HeartbeatRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12.\n" +
 	"\astorage\x18\x02 \x01(\v2\x14.certkv.StorageStatsR\astorage\x12.\n" +
@@ -1314,8 +1323,12 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\bis_final\x183 \x01(\bR\aisFinal\x12/\n" +
 	"\x14pending_write_age_ms\x184 \x01(\rR\x11pendingWriteAgeMs\x12\x14\n" +
 	"\x05nonce\x185 \x01(\x06R\x05nonce\x12d\n" +
-	"\x14unregistered_writers\x186 \x03(\v21.certkv.HeartbeatRequest.UnregisteredWritersEntryR\x13unregisteredWriters\x1aF\n" +
+	"\x14unregistered_writers\x186 \x03(\v21.certkv.HeartbeatRequest.UnregisteredWritersEntryR\x13unregisteredWriters\x12X\n" +
+	"\x10repeated_writers\x18P \x03(\v2-.certkv.HeartbeatRequest.RepeatedWritersEntryR\x0frepeatedWriters\x1aF\n" +
 	"\x18UnregisteredWritersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aB\n" +
+	"\x14RepeatedWritersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"h\n" +
 	"\vStoreCounts\x12\x17\n" +
@@ -1371,7 +1384,7 @@ func file_internal_cluster_wire_root_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_wire_root_proto_rawDescData
 }
 
-var file_internal_cluster_wire_root_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_cluster_wire_root_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_cluster_wire_root_proto_goTypes = []any{
 	(*RegisterRequest)(nil),    // 0: certkv.RegisterRequest
 	(*RegisterResponse)(nil),   // 1: certkv.RegisterResponse
@@ -1389,27 +1402,29 @@ var file_internal_cluster_wire_root_proto_goTypes = []any{
 	(*AdminResponse)(nil),      // 13: certkv.AdminResponse
 	(*DeclareLostRequest)(nil), // 14: certkv.DeclareLostRequest
 	nil,                        // 15: certkv.HeartbeatRequest.UnregisteredWritersEntry
-	(*HistoryPoint)(nil),       // 16: certkv.HistoryPoint
+	nil,                        // 16: certkv.HeartbeatRequest.RepeatedWritersEntry
+	(*HistoryPoint)(nil),       // 17: certkv.HistoryPoint
 }
 var file_internal_cluster_wire_root_proto_depIdxs = []int32{
-	16, // 0: certkv.RegisterRequest.history_point:type_name -> certkv.HistoryPoint
+	17, // 0: certkv.RegisterRequest.history_point:type_name -> certkv.HistoryPoint
 	5,  // 1: certkv.ControlStats.led_groups:type_name -> certkv.LedGroup
 	3,  // 2: certkv.HeartbeatRequest.storage:type_name -> certkv.StorageStats
 	4,  // 3: certkv.HeartbeatRequest.gateway:type_name -> certkv.GatewayStats
 	2,  // 4: certkv.HeartbeatRequest.reports:type_name -> certkv.ReconcileReport
 	6,  // 5: certkv.HeartbeatRequest.control:type_name -> certkv.ControlStats
-	16, // 6: certkv.HeartbeatRequest.history_point:type_name -> certkv.HistoryPoint
+	17, // 6: certkv.HeartbeatRequest.history_point:type_name -> certkv.HistoryPoint
 	8,  // 7: certkv.HeartbeatRequest.store_counts:type_name -> certkv.StoreCounts
-	16, // 8: certkv.HeartbeatRequest.inventory_point:type_name -> certkv.HistoryPoint
+	17, // 8: certkv.HeartbeatRequest.inventory_point:type_name -> certkv.HistoryPoint
 	15, // 9: certkv.HeartbeatRequest.unregistered_writers:type_name -> certkv.HeartbeatRequest.UnregisteredWritersEntry
-	9,  // 10: certkv.HeartbeatResponse.orders:type_name -> certkv.ReconcileOrder
-	12, // 11: certkv.AdminRequest.deadline:type_name -> certkv.ProcessTime
-	12, // 12: certkv.AdminResponse.time:type_name -> certkv.ProcessTime
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	16, // 10: certkv.HeartbeatRequest.repeated_writers:type_name -> certkv.HeartbeatRequest.RepeatedWritersEntry
+	9,  // 11: certkv.HeartbeatResponse.orders:type_name -> certkv.ReconcileOrder
+	12, // 12: certkv.AdminRequest.deadline:type_name -> certkv.ProcessTime
+	12, // 13: certkv.AdminResponse.time:type_name -> certkv.ProcessTime
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_root_proto_init() }
@@ -1424,7 +1439,7 @@ func file_internal_cluster_wire_root_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_wire_root_proto_rawDesc), len(file_internal_cluster_wire_root_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

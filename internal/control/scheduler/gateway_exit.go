@@ -58,6 +58,10 @@ func (s *Scheduler) observeGatewayProcesses(reporter *observedNode, request *wir
 	if request.IsFinal {
 		reporter.finishedIncarnation = request.Incarnation
 	}
+	// This term cannot tell when these last wrote, so they count as idle unless it has a report of its own.
+	for incarnation, nodeID := range request.RepeatedWriters {
+		s.unregisteredWriters[incarnation] = unregisteredWriter{nodeID, s.unregisteredWriters[incarnation].reportedAt}
+	}
 	for incarnation, nodeID := range request.UnregisteredWriters {
 		s.unregisteredWriters[incarnation] = unregisteredWriter{nodeID, now}
 	}

@@ -147,6 +147,8 @@ func (s *Scheduler) HandleHeartbeat(state *root.State, nodeID uint32, request *w
 	response := &wire.HeartbeatResponse{
 		Nonce: node.dateReport(request, now), TermId: uint64(s.startedAt.UnixNano()), IsDamageUncommitted: s.lastGapClockMs >= s.gapsCommittedClockMs,
 	}
+	// An unregistered writer is only in this term's memory until it has registered or ended.
+	response.IsDamageUncommitted = response.IsDamageUncommitted || node.isStorage() && len(s.unregisteredWriters) > 0
 	if !node.isStorage() || s.state.Map.CheckHistory() != nil {
 		return response
 	}
