@@ -16,6 +16,8 @@ tags:
 paths:
   /v1/keys/{key}:
     parameters:
+      - $ref: "#/components/parameters/TenantID"
+      - $ref: "#/components/parameters/ServerTiming"
       - name: key
         in: path
         required: true
@@ -119,6 +121,8 @@ paths:
   /v1/key:
     description: The same operations, also for the keys "." and "..", which URL parsers rewrite in a path.
     parameters:
+      - $ref: "#/components/parameters/TenantID"
+      - $ref: "#/components/parameters/ServerTiming"
       - {name: key, in: query, required: true, schema: {$ref: "#/components/schemas/Key"}}
     get:
       operationId: getValueByQuery
@@ -216,6 +220,9 @@ paths:
         default: {$ref: "#/components/responses/Error"}
 
   /v1/keys:
+    parameters:
+      - $ref: "#/components/parameters/TenantID"
+      - $ref: "#/components/parameters/ServerTiming"
     delete:
       operationId: deletePrefix
       summary: Delete one page of the keys with a prefix
@@ -281,6 +288,9 @@ paths:
         default: {$ref: "#/components/responses/Error"}
 
   /v1/batch:
+    parameters:
+      - $ref: "#/components/parameters/TenantID"
+      - $ref: "#/components/parameters/ServerTiming"
     post:
       operationId: sendBatch
       summary: Send up to 128 independent gets, heads, puts and deletes
@@ -303,6 +313,9 @@ paths:
         default: {$ref: "#/components/responses/Error"}
 
   /v1/usage:
+    parameters:
+      - $ref: "#/components/parameters/TenantID"
+      - $ref: "#/components/parameters/ServerTiming"
     get:
       operationId: getUsage
       summary: Get the tenant's usage and limits
@@ -350,10 +363,7 @@ paths:
       tags: [admin]
       security: [{adminToken: []}]
       parameters:
-        - name: node
-          in: query
-          description: A control or storage node. The default is this gateway.
-          schema: {type: string}
+        - $ref: "#/components/parameters/DiagnosticsNode"
       responses:
         "200":
           description: The text exposition format.
@@ -361,6 +371,30 @@ paths:
             text/plain:
               schema: {type: string}
         default: {$ref: "#/components/responses/Error"}
+
+  /debug/pprof/{profile}:
+    get:
+      operationId: getProfile
+      summary: Get a profile of Go's net/http/pprof, which also defines the other parameters
+      tags: [admin]
+      security: [{adminToken: []}]
+      parameters:
+        - {name: profile, in: path, required: true, schema: {type: string}}
+        - $ref: "#/components/parameters/DiagnosticsNode"
+      responses:
+        "200":
+          description: The profile.
+        default: {$ref: "#/components/responses/Error"}
+
+  /status:
+    get:
+      operationId: getStatusPage
+      summary: Get the status page, which asks for a token
+      tags: [health]
+      security: []
+      responses:
+        "200":
+          description: An HTML document.
 
   /v1/admin/status:
     get:
@@ -886,6 +920,21 @@ components:
     adminToken: {type: http, scheme: bearer, description: "For metrics, the status and the scrape targets, a monitoring token is enough."}
 
   parameters:
+    TenantID:
+      name: X-Tenant-Id
+      in: header
+      description: With an admin token, the id of the tenant to act for.
+      schema: {type: string}
+    ServerTiming:
+      name: X-Server-Timing
+      in: header
+      description: With 1, the response has the milliseconds of each stage in Server-Timing.
+      schema: {type: string}
+    DiagnosticsNode:
+      name: node
+      in: query
+      description: A control or storage node. The default is this gateway.
+      schema: {type: string}
     FromKey: {name: from_key, in: query, description: The key to copy. It excludes from_hash., schema: {type: string}}
     FromHash: {name: from_hash, in: query, description: The hash of a value of the tenant., schema: {type: string}}
     Name: {name: name, in: path, required: true, schema: {type: string}}
@@ -955,7 +1004,7 @@ components:
     IdempotencyKey:
       name: Idempotency-Key
       in: header
-      description: A write repeated with it within 60 s takes effect once and gets the first result.
+      description: A write repeated with it within 60 s, or longer for a large put, takes effect once and gets the first result.
       schema: {type: string, maxLength: 256}
 
   headers:

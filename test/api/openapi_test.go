@@ -111,7 +111,7 @@ func (c *specificationChecker) checkKeys(token string) {
 }
 
 func (c *specificationChecker) checkCluster() {
-	for _, path := range []string{"/healthz", "/readyz", "/metrics?node=storage-0"} {
+	for _, path := range []string{"/healthz", "/readyz", "/metrics?node=storage-0", "/status", "/debug/pprof/heap?node=storage-0"} {
 		c.check(200, description.AdminToken, "GET", path, "")
 	}
 	for _, path := range []string{"/status", "/missing", "/locate?tenant=openapi&key=a", "/scrape-targets", "/settings", "/usage", "/usage?limit=1", "/ranges"} {
