@@ -34,11 +34,21 @@ func TestSDKRetryUndoesNoLaterWrite(t *testing.T) {
 		later := "after " + write[0] + write[1]
 		sendAttempt(t, 200, "1", "PUT", "/sdk-retry/values/key", later) // Its first attempt did not arrive.
 		sendAttempt(t, 504, "2", write[0], write[1], write[2])
+		sendAttempt(t, 504, "0", write[0], write[1], write[2]) // It may be the delayed first attempt of the retry.
 		require.Equal(t, later, sendAttempt(t, 200, "1", "POST", "/sdk-retry/bulk/get", `{"keys": ["key"]}`).Values["key"])
 		sendAttempt(t, 200, "0", write[0], write[1], write[2])
 	}
 	sendAttempt(t, 504, "1", "DELETE", "/sdk-retry", "")
 	sendAttempt(t, 200, "0", "DELETE", "/sdk-retry", "")
+}
+
+func TestSDKRetryChangesNoNamespace(t *testing.T) {
+	sendAttempt(t, 200, "0", "POST", "", `{"title": "rename-retry"}`)
+	sendAttempt(t, 200, "0", "PUT", "/rename-retry", `{"title": "rename-retry first"}`)
+	sendAttempt(t, 200, "0", "PUT", "/rename-retry", `{"title": "rename-retry later"}`)
+	sendAttempt(t, 504, "1", "PUT", "/rename-retry", `{"title": "rename-retry first"}`)
+	sendAttempt(t, 200, "0", "DELETE", "/rename-retry", "")
+	sendAttempt(t, 504, "1", "POST", "", `{"title": "rename-retry"}`)
 }
 
 func TestSupersededKeyDoesNotStopTheRetryOfABulkPut(t *testing.T) {

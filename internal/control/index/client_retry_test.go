@@ -21,5 +21,10 @@ func TestSupersededRetryIsRefusedAfterAMove(t *testing.T) {
 	h.advanceClock(2 * time.Minute)
 	h.requireStatus(committed, secondGroup, h.newDelete("key"))
 	h.requireStatus(wire.WriteStatus_WRITE_STATUS_SUPERSEDED, secondGroup, newAttempt(true))
+	for range 2 { // Each committed retry may have a delayed first attempt.
+		delayed := newAttempt(false)
+		h.requireStatus(wire.WriteStatus_WRITE_STATUS_SUPERSEDED, secondGroup, delayed)
+		h.requireStatus(wire.WriteStatus_WRITE_STATUS_SUPERSEDED, secondGroup, delayed) // as its gateway may send it again
+	}
 	h.requireStatus(committed, secondGroup, newAttempt(false))
 }

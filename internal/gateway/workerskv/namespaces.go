@@ -3,7 +3,7 @@ package workerskv
 import (
 	"cmp"
 	"encoding/json"
-	"fmt"
+	"errors"
 	"net/http"
 	"net/url"
 	"slices"
@@ -170,9 +170,6 @@ func (r *request) renameNamespace(name string) error {
 }
 
 func (r *request) deleteNamespace(name string) error {
-	if r.grant.IsAdmin() && r.getAttempt() == gateway.AttemptRetry {
-		return apierror.NewWriteFailure(true, fmt.Errorf("this retry was not applied, because namespace %q may have been created again; check it, and repeat the call", name))
-	}
 	if err := r.callAdmin(http.MethodDelete, tenantsPath+"/"+url.PathEscape(name), nil, &admin.Tenant{}); err != nil {
 		return err
 	}
@@ -185,6 +182,9 @@ func (r *request) deleteNamespace(name string) error {
 func (r *request) callAdmin(method, target string, content []byte, result any) error {
 	if err := tenants.CheckAdmin(r.grant); err != nil {
 		return err
+	}
+	if r.getAttempt() == gateway.AttemptRetry {
+		return apierror.NewWriteFailure(true, errors.New("this retry was not applied, because it could undo a later change; check the namespace, and repeat the call"))
 	}
 	forwarded := &wire.AdminRequest{Method: method, Target: target, Body: content, Token: string(r.token)}
 	response, err := r.operation.CallAdmin(forwarded)

@@ -88,11 +88,11 @@ func (m *Machine) applyWrites(entry *wire.IndexEntry) ([]Outcome, error) {
 			outcomes[position] = Outcome{Status: wire.WriteStatus_WRITE_STATUS_NOT_OWNED}
 			continue
 		}
-		if m.isRetrySuperseded(write, previous) {
+		if m.isAttemptSuperseded(write, previous) {
 			outcomes[position] = Outcome{Status: wire.WriteStatus_WRITE_STATUS_SUPERSEDED}
-			continue
+		} else {
+			outcomes[position] = m.executeWrite(entry, write, previous)
 		}
-		outcomes[position] = m.executeWrite(entry, write, previous)
 		m.storeContentResult(write, len(entry.Writes)+position, outcomes[position])
 		m.storeResult(write, position, outcomes[position])
 	}
@@ -202,7 +202,7 @@ func (m *Machine) isExpiryIndexed(prefix byte, key []byte, expiryMs int64) bool 
 // ones agree with each other.
 func (m *Machine) readWritten(entry *wire.IndexEntry, position int) (store.HeadSummary, error) {
 	write := entry.Writes[position]
-	if write.Condition == nil && !write.IsRenewal && !write.IsClientRetry {
+	if write.Condition == nil && !write.IsRenewal && !m.mayRepeatCommit(write) {
 		return m.readReplaced(entry, position, write.Key, write.Head)
 	}
 	head, err := m.readHead(write.Key)
