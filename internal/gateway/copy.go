@@ -23,8 +23,6 @@ var errHashUnknown = apierror.Errorf(http.StatusNotFound, "hash_unknown", "the t
 type CopySource struct {
 	Key  []byte
 	Hash body.Hash
-	// IsMetadataOmitted keeps the metadata of Key from being copied.
-	IsMetadataOmitted bool
 }
 
 // Copy puts a value that the tenant stores, usually without moving its bytes. It gets new receipts, because the source's
@@ -36,9 +34,6 @@ func (o *Operation) Copy(key []byte, source CopySource, attributes Attributes, o
 		w.sourceAbsence = apierror.ErrNotFound
 	}
 	sourceDigest := body.Sum(append(source.Hash[:], source.Key...))
-	if source.IsMetadataOmitted {
-		sourceDigest[0] ^= 1
-	}
 	attributes.fillWrite(&w.Write, sourceDigest[:], 0)
 	if err := cmp.Or(o.checkDeadline(), attributes.Validate(), o.identifyWrite(w, key, options)); err != nil {
 		return nil, err
@@ -106,11 +101,12 @@ func (o *Operation) prepareCopy(w *pendingWrite, key []byte, source CopySource) 
 	if bytes.Equal(source.Key, key) { // It would otherwise undo a write that commits after findSource.
 		write.Condition = restrictToVersion(write.Condition, head.Version)
 	}
+	isMetadataOmitted := removeNullMetadata(write)
 	if source.Key != nil {
 		if write.ContentType == "" {
 			write.ContentType = strings.Clone(head.ContentType)
 		}
-		if len(write.Metadata) == 0 && !source.IsMetadataOmitted {
+		if len(write.Metadata) == 0 && !isMetadataOmitted {
 			write.Metadata = bytes.Clone(head.Metadata)
 		}
 	}

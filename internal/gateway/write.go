@@ -41,6 +41,16 @@ func (a *Attributes) fillWrite(write *wire.Write, hash []byte, size int) {
 	write.TtlMs, write.ExpiresAtMs = a.TTLSeconds*1000, a.ExpiresAt*1000
 }
 
+// removeNullMetadata reports whether the metadata was null, which means none. It follows identifyWrite, so that
+// the fingerprint equals that of release 77eb4b2.
+func removeNullMetadata(write *wire.Write) bool {
+	isNull := string(write.Metadata) == "null"
+	if isNull {
+		write.Metadata = nil
+	}
+	return isNull
+}
+
 // WriteOptions apply to puts and deletes.
 type WriteOptions struct {
 	Condition      *wire.Condition
@@ -76,6 +86,9 @@ func (o *Operation) Put(key []byte, upload *Upload, attributes Attributes, optio
 	attributes.fillWrite(&w.Write, upload.Hash[:], upload.Size)
 	if err := cmp.Or(o.checkDeadline(), attributes.Validate(), o.identifyWrite(w, key, options)); err != nil {
 		return nil, err
+	}
+	if removeNullMetadata(&w.Write) {
+		attributes.Metadata = nil
 	}
 	if err := o.chargeQuota(countChargedBytes(key, upload.Size, attributes)); err != nil {
 		return o.findStoredResult(w, err) // The first request may have taken effect before the quota was reached.

@@ -47,6 +47,37 @@ func TestPutsRefuseInputThatTheyWouldDrop(t *testing.T) {
 	require.Equal(t, "kept", string(n.callNative(t, 200, "GET", "/key", "").body))
 }
 
+func TestWritesWithoutABodyRefuseATrailer(t *testing.T) {
+	n := createNamespace(t)
+	n.callNative(t, 200, "PUT", "/key", "kept")
+	sendWrite := func(requestLine, rest string) int {
+		connection, err := net.Dial("tcp", strings.TrimPrefix(description.Gateways[0], "http://"))
+		require.NoError(t, err)
+		return sendRawRequest(t, connection, n.Token, requestLine+" HTTP/1.1", rest)
+	}
+	const chunked = "Transfer-Encoding: chunked\r\n\r\n0\r\n"
+	for _, path := range []string{"/v1/keys/key", "/client/v4/accounts/a/storage/kv/namespaces/" + n.Name + "/values/key"} {
+		for _, method := range []string{"PUT ", "DELETE "} {
+			for _, rest := range []string{"Trailer: If-Match\r\n\r\n", "Trailer: If-Match\r\nContent-Length: 0\r\n\r\n", chunked + "If-Match: \"999\"\r\n\r\n"} {
+				assert.Equal(t, 400, sendWrite(method+path, rest), "%s%s %q", method, path, rest)
+			}
+		}
+	}
+	require.Equal(t, "kept", string(n.callNative(t, 200, "GET", "/key", "").body))
+	require.Equal(t, 204, sendWrite("DELETE /v1/keys/key", chunked+"\r\n"))
+}
+
+func TestKeyWithAnUnescapedFinalQuestionMarkIsRefused(t *testing.T) {
+	n := createNamespace(t)
+	n.callNative(t, 200, "PUT", "/key", "kept")
+	for _, method := range []string{"PUT", "GET", "DELETE"} {
+		n.callNative(t, 400, method, "/key?", "")
+		n.call(t, 400, method, "/values/key?", "")
+	}
+	n.callNative(t, 200, "GET", "?", "")
+	require.Equal(t, "kept", string(n.callNative(t, 200, "GET", "/key", "").body))
+}
+
 func TestBulkPutRefusesAnUnknownMember(t *testing.T) {
 	n := createNamespace(t)
 	require.Contains(t, string(n.call(t, 400, "PUT", "/bulk", `[{"key":"key","value":"v","expirationTtl":60}]`).body), "expirationTtl")
@@ -88,13 +119,15 @@ func TestRangeMayExceed64Bits(t *testing.T) {
 func TestProxiesRefuseAPutOfUnknownLength(t *testing.T) {
 	runWithEachProxy(t, findFreeAddress(t), description.Gateways[0], func(t *testing.T, proxy httpsEndpoint) {
 		n := createNamespace(t)
-		sendPut := func(rest string) int {
+		sendPut := func(version, rest string) int {
 			connection, err := tls.Dial("tcp", proxy.address, proxy.client.Transport.(*http.Transport).TLSClientConfig)
 			require.NoError(t, err)
-			return sendRawRequest(t, connection, n.Token, "PUT /v1/keys/key HTTP/1.0", rest)
+			return sendRawRequest(t, connection, n.Token, "PUT /v1/keys/key "+version, rest)
 		}
-		require.Equal(t, 200, sendPut("Content-Length: 4\r\n\r\nkept"))
-		require.Equal(t, 400, sendPut("\r\nother"))
+		require.Equal(t, 200, sendPut("HTTP/1.0", "Content-Length: 4\r\n\r\nkept"))
+		for _, version := range []string{"HTTP/1.0", "HTTP/1.00", "HTTP/1.0 "} {
+			assert.Equal(t, 400, sendPut(version, "\r\nother"), "version=%q", version)
+		}
 		require.Equal(t, "kept", string(n.callNative(t, 200, "GET", "/key", "").body))
 	})
 }

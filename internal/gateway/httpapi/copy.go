@@ -36,7 +36,6 @@ func serveWriteWithoutValue(ctx *httpserver.Exchange, operation *gateway.Operati
 	}
 	var result *wire.WriteResult
 	if ctx.IsPost() {
-		source.IsMetadataOmitted = removeNullMetadata(&attributes)
 		result, err = operation.Copy(key, source, attributes, options)
 	} else {
 		result, err = operation.RenewExpiry(key, attributes, options)

@@ -6,8 +6,6 @@ import (
 	"net/url"
 	"strconv"
 
-	"github.com/valyala/fasthttp"
-
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
@@ -101,7 +99,7 @@ func (r *tenantRequest) runOperation(ctx *httpserver.Exchange, grant clustermap.
 	case usagePath:
 		return serveUsage(ctx, operation, grant.Tenant)
 	}
-	key, err := parseKey(&ctx.Request.Header, path, query)
+	key, err := parseKey(ctx, path, query)
 	if err != nil {
 		return err
 	}
@@ -135,11 +133,11 @@ func serveKeys(ctx *httpserver.Exchange, operation *gateway.Operation, grant clu
 }
 
 // parseKey takes keyQueryPath or a path with keyPathPrefix.
-func parseKey(header *fasthttp.RequestHeader, path []byte, query url.Values) ([]byte, error) {
+func parseKey(ctx *httpserver.Exchange, path []byte, query url.Values) ([]byte, error) {
 	names := []string{"key", "ttl", "expires_at", "from_key", "from_hash"}
-	if header.IsDelete() {
+	if ctx.IsDelete() {
 		names = names[:1]
-	} else if !header.IsPost() {
+	} else if !ctx.IsPost() {
 		names = names[:3]
 	}
 	if string(path) == keyQueryPath {
@@ -148,7 +146,7 @@ func parseKey(header *fasthttp.RequestHeader, path []byte, query url.Values) ([]
 	if err := httpio.CheckParameters(query, names[1:]...); err != nil {
 		return nil, err
 	}
-	return httpio.DecodeKey(path[len(keyPathPrefix):])
+	return httpio.DecodeKey(ctx, path[len(keyPathPrefix):])
 }
 
 func serveUsage(ctx *httpserver.Exchange, operation *gateway.Operation, tenant clustermap.Account) error {

@@ -30,7 +30,6 @@ func servePut(ctx *httpserver.Exchange, operation *gateway.Operation, grant clus
 	if err := operation.CheckQuota(options); err != nil {
 		return err
 	}
-	removeNullMetadata(&attributes)
 	upload, err := operation.ReadValue(ctx.GetBody())
 	if err != nil {
 		return err
@@ -64,7 +63,7 @@ func writePutResult(ctx *httpserver.Exchange, upload *gateway.Upload, result *wi
 
 func serveDelete(ctx *httpserver.Exchange, operation *gateway.Operation, grant clustermap.Grant, key []byte) error {
 	options, err := parseWriteOptions(&ctx.Request.Header)
-	if err := cmp.Or(tenants.CheckWritable(grant), err, httpio.CheckWriteHeaders(ctx, optionHeaders...)); err != nil {
+	if err := cmp.Or(tenants.CheckWritable(grant), err, httpio.CheckWriteHeaders(ctx, optionHeaders...), httpio.CheckTrailer(ctx)); err != nil {
 		return err
 	}
 	ctx.SetStatusCode(http.StatusNoContent)
@@ -77,15 +76,6 @@ func parseAttributes(headers *fasthttp.RequestHeader, query url.Values) (gateway
 	metadata := attribute.DecodeMetadata(headers.Peek("X-Metadata"))
 	attributes := gateway.Attributes{ContentType: string(headers.ContentType()), Metadata: metadata, TTLSeconds: ttl, ExpiresAt: expiresAt}
 	return attributes, cmp.Or(ttlErr, expiresErr, attributes.Validate())
-}
-
-// removeNullMetadata reports whether the metadata was null, which means none.
-func removeNullMetadata(attributes *gateway.Attributes) bool {
-	isNull := string(attributes.Metadata) == "null"
-	if isNull {
-		attributes.Metadata = nil
-	}
-	return isNull
 }
 
 func checkContentHash(header []byte, actual body.Hash) error {

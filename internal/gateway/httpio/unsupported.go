@@ -31,7 +31,17 @@ func CheckWriteHeaders(ctx *httpserver.Exchange, supported ...string) error {
 			return apierror.Invalidf("header_unsupported", "Content-Encoding is %.100q, which is neither decoded nor stored; omit it to store the bytes as they are", encoding)
 		}
 	}
-	return nil
+	return ctx.CheckTrailerAnnouncement()
+}
+
+// CheckTrailer is for a write that ignores its body. It reads a chunked one, at whose end a condition may follow.
+func CheckTrailer(ctx *httpserver.Exchange) error {
+	const maxIgnoredBodyBytes = 8 << 10
+	if ctx.Request.Header.ContentLength() != httpserver.ChunkedLength {
+		return nil
+	}
+	_, err := ReadBody(ctx, maxIgnoredBodyBytes)
+	return err
 }
 
 // RefuseHeader fails if the request has the header.

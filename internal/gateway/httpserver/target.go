@@ -12,6 +12,8 @@ import (
 type Target struct {
 	Host, Path, Query []byte
 	HasFragment       bool
+	// HasEmptyQuery is set if a ? follows the path, and nothing follows that.
+	HasEmptyQuery bool
 }
 
 func (m *messages) checkHost(host []byte) error {
@@ -30,13 +32,14 @@ func parseTarget(host, target []byte) (Target, error) {
 		return Target{}, fmt.Errorf("the request target %.200q contains a control character", target)
 	}
 	target, _, hasFragment := bytes.Cut(target, []byte("#"))
+	path, query, hasQuery := bytes.Cut(target, []byte("?"))
+	hasEmptyQuery := hasQuery && len(query) == 0
 	if !bytes.HasPrefix(target, []byte("/")) {
 		absolute := new(fasthttp.URI)
 		err := absolute.Parse(host, target)
-		return Target{absolute.Host(), absolute.PathOriginal(), absolute.QueryString(), hasFragment}, err
+		return Target{absolute.Host(), absolute.PathOriginal(), absolute.QueryString(), hasFragment, hasEmptyQuery}, err
 	}
-	path, query, _ := bytes.Cut(target, []byte("?"))
-	return Target{host, path[:len(path):len(path)], query, hasFragment}, nil
+	return Target{host, path[:len(path):len(path)], query, hasFragment, hasEmptyQuery}, nil
 }
 
 // hasControl does not count a tab.

@@ -14,6 +14,9 @@ var WriteFields = []string{
 	"Content-Digest", "Repr-Digest", "Digest", "Content-MD5", "Content-Range", "X-Metadata",
 }
 
+// CheckTrailerAnnouncement also covers a request without a body, which is what nginx makes of an empty chunked one.
+func (e *Exchange) CheckTrailerAnnouncement() error { return checkTrailer(&e.Request.Header) }
+
 // checkTrailer refuses WriteFields in a trailer. A header's announcement counts too, because a proxy may drop the trailer.
 func checkTrailer(header *fasthttp.RequestHeader) error {
 	for _, actual := range header.PeekTrailerKeys() {

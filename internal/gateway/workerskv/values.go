@@ -15,7 +15,7 @@ import (
 )
 
 func (r *request) decodeKey() ([]byte, error) {
-	key, keyErr := httpio.DecodeKey(r.route.encodedKey)
+	key, keyErr := httpio.DecodeKey(r.Exchange, r.route.encodedKey)
 	query, queryErr := httpio.ParseQuery(r.Exchange)
 	names := []string{"expiration", "expiration_ttl"}
 	if r.IsDelete() {
@@ -117,7 +117,7 @@ func newAttributes(ttlSeconds, expiresAt int64) gateway.Attributes {
 func (r *request) deleteValue() error {
 	key, keyErr := r.decodeKey()
 	options, optionsErr := httpio.ParseWriteOptions(&r.Request.Header)
-	if err := cmp.Or(tenants.CheckWritable(r.grant), keyErr, optionsErr); err != nil {
+	if err := cmp.Or(tenants.CheckWritable(r.grant), keyErr, optionsErr, httpio.CheckTrailer(r.Exchange)); err != nil {
 		return err
 	}
 	options.Attempt = r.getAttempt()
