@@ -12,6 +12,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/bodycache"
+	"github.com/corvane/certkv/internal/gateway/storageclient"
 	"github.com/corvane/certkv/internal/platform/fairshare"
 )
 
@@ -25,6 +26,8 @@ const (
 	// is more than a socket buffer accepts at once.
 	slowWriteTimeout = 100 * time.Millisecond
 	slowByteCount    = 4 << 20
+	// A range that fits the window is fetched again only for a slow client, so most such downloads end before their hold starts.
+	singleWindowHoldDelay = slowWriteTimeout / 2
 )
 
 // Output is the connection to which a Download is written. *socket.PolledConn implements it.
@@ -40,8 +43,9 @@ type Download struct {
 	operation *Operation
 	head      *wire.Head
 	remaining body.Range
-	tree      body.Tree // nil until the first fetch has finished
-	window    []piece   // consecutive, from remaining.Start on
+	tree      body.Tree           // nil until the first fetch has finished
+	window    []piece             // consecutive, from remaining.Start on
+	hold      *storageclient.Hold // nil if isPrepaid, because that request can start again
 
 	isWide      bool
 	windowLease fairshare.Lease
@@ -65,13 +69,29 @@ func (o *Operation) openDownload(head *wire.Head, selected body.Range, isPrepaid
 		}
 	}
 	d := &Download{operation: o, head: head, remaining: selected, isPrepaid: isPrepaid, isWide: isPrepaid}
-	o.download = d
+	if o.download = d; !isPrepaid {
+		d.startHold()
+	}
 	defer o.timing.endStage(stageFetch)
 	if _, err := d.peekBytes(); err != nil {
 		return nil, err
 	}
 	o.gateway.metrics.countCacheLookup(d.window[0].loaded == nil)
 	return d, nil
+}
+
+func (d *Download) startHold() {
+	var delay time.Duration
+	if d.Len() <= maxWindowBytes {
+		delay = singleWindowHoldDelay
+	}
+	d.hold = d.operation.gateway.storage.StartHold(body.Hash(d.head.Hash), delay)
+}
+
+func (d *Download) close() {
+	if d.releaseWindow(); d.hold != nil {
+		d.hold.Release()
+	}
 }
 
 // Len returns the number of bytes that have not been written.

@@ -54,6 +54,8 @@ type fakeCluster struct {
 	offeredValues []string
 	// onChunks, unless nil, may change or fail the answer to a FetchChunks request.
 	onChunks func(answer *chunksAnswer) error
+	// heldCounts has the number of HoldBody requests with a duration, and releasedCounts of those without, by node id.
+	heldCounts, releasedCounts [7]int
 	// brokenNodes fail every store, and silentNodes never answer a fetch.
 	brokenNodes, silentNodes map[uint32]bool
 	refusesAbsentRenewals    bool
@@ -85,6 +87,7 @@ func startFakeCluster(t *testing.T, configure func(*fakeCluster)) *fakeCluster {
 		c.registerIndex(server, nodeID)
 		c.registerStorage(server, nodeID)
 		c.registerChunks(server, nodeID)
+		c.registerHolds(server, nodeID)
 		server.Serve()
 		t.Cleanup(server.Close)
 		delta.Nodes = append(delta.Nodes, &wire.Node{Id: nodeID, Name: issued.Identity.Name, Domain: issued.Identity.Domain, Address: server.Address()})

@@ -148,7 +148,7 @@ func (o *Operation) releaseBodies() {
 		o.page = nil
 	}
 	if o.download != nil {
-		o.download.releaseWindow()
+		o.download.close()
 		o.download = nil
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/credentials"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/storage/segment"
@@ -70,4 +71,18 @@ func (s *Service) attachChunks(attachments *Attachments, chunks segment.Chunks, 
 	attachments.addBody(chunks.Data, chunks.Pooled)
 	s.recordFetch(attachments, false, startTime)
 	return &wire.FetchChunksResponse{IsFound: true, Tree: chunks.Tree}
+}
+
+// holdBody runs inline, so that a release cannot overtake its hold.
+func (p *process) holdBody(_ *credentials.Identity, request *wire.HoldBodyRequest, reply func(*wire.Empty, error)) {
+	hash, err := body.HashFromBytes(request.Hash)
+	if err != nil {
+		reply(nil, rpc.Errorf(rpc.CodeInvalid, "%v", err))
+		return
+	}
+	if p.requestGate.TryRLock() { // Otherwise the node is starting or stopping, and the next renewal counts.
+		defer p.finishRequest()
+		p.service.pins.Hold(hash, request.DownloadId, time.Duration(request.DurationMs)*time.Millisecond)
+	}
+	reply(&wire.Empty{}, nil)
 }

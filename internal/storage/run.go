@@ -247,6 +247,7 @@ func (p *process) registerHandlers(server *rpc.Server) {
 		return response, err
 	})
 	wire.FetchChunks.AddFastPath(server, admitAsync(p, p.startFetchChunks))
+	wire.HoldBody.HandleInline(server, p.holdBody)
 	wire.SignEmptyClaim.Handle(server, func(context.Context, *rpc.Incoming, *wire.Empty) (*wire.Receipt, error) {
 		signature := p.service.signer.Sign(receipt.Claim{})
 		return &wire.Receipt{NodeId: p.Identity.NodeID, Signature: signature[:]}, nil

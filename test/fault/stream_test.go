@@ -32,26 +32,30 @@ func (s *scenario) putStreamedValue() (value []byte, holders []string) {
 	return value, s.waitForBodyFiles(value, 3)
 }
 
-func (s *scenario) waitForBodyFiles(value []byte, expectedCount int) (holders []string) {
+func (s *scenario) findHolders(value []byte, expectedCount int) (holders []string, err error) {
 	pattern := fmt.Sprintf("*-%s-*.body", body.Sum(value))
-	s.WaitUntil("the body has the expected copies", func(context.Context) error {
-		holders = nil
-		for _, name := range s.ListNodes(testcluster.Storage) {
-			if paths, _ := filepath.Glob(filepath.Join(s.GetNode(name).DataDirectory, pattern)); len(paths) > 0 {
-				holders = append(holders, name)
-			}
+	for _, name := range s.ListNodes(testcluster.Storage) {
+		if paths, _ := filepath.Glob(filepath.Join(s.GetNode(name).DataDirectory, pattern)); len(paths) > 0 {
+			holders = append(holders, name)
 		}
-		if len(holders) != expectedCount {
-			return fmt.Errorf("its holders are %v, expected %d", holders, expectedCount)
-		}
-		return nil
+	}
+	if len(holders) != expectedCount {
+		return nil, fmt.Errorf("its holders are %v, expected %d", holders, expectedCount)
+	}
+	return holders, nil
+}
+
+func (s *scenario) waitForBodyFiles(value []byte, expectedCount int) (holders []string) {
+	s.WaitUntil("the body has the expected copies", func(context.Context) (err error) {
+		holders, err = s.findHolders(value, expectedCount)
+		return err
 	})
 	return holders
 }
 
 // downloadAcrossFault calls injectFault while each gateway streams the value through both APIs. It requires that
-// every response is a prefix of value, and complete if isComplete.
-func (s *scenario) downloadAcrossFault(value []byte, isComplete bool, injectFault func()) {
+// every response is the whole value.
+func (s *scenario) downloadAcrossFault(value []byte, injectFault func()) {
 	transport := &http.Transport{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 		connection, err := new(net.Dialer).DialContext(ctx, network, address)
 		if err != nil {
@@ -82,7 +86,7 @@ func (s *scenario) downloadAcrossFault(value []byte, isComplete bool, injectFaul
 	for _, result := range results {
 		received := <-result
 		require.True(s.t, bytes.HasPrefix(value, received), "%d bytes differ from the value", len(received))
-		require.Equal(s.t, isComplete, len(received) == len(value), "received %d bytes", len(received))
+		require.Equal(s.t, len(value), len(received))
 	}
 }
 
@@ -101,12 +105,12 @@ func TestDownloadResumesFromAnotherCopy(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.startLoad()
 		value, holders := s.putStreamedValue()
-		s.downloadAcrossFault(value, true, func() { s.KillNodes(holders[:2]...) })
+		s.downloadAcrossFault(value, func() { s.KillNodes(holders[:2]...) })
 		s.StartNodes(holders[:2]...)
 		s.waitForRecovery()
 
 		value, holders = s.putStreamedValue()
-		s.downloadAcrossFault(value, true, func() {
+		s.downloadAcrossFault(value, func() {
 			for _, name := range holders[1:] {
 				s.FlipBits(name, s.random, history.MaxValueSize, 4<<10) // in every chunk, and in the subtree hashes
 			}
@@ -114,14 +118,19 @@ func TestDownloadResumesFromAnotherCopy(t *testing.T) {
 	})
 }
 
-func TestDownloadOfACollectedBodyEndsEarly(t *testing.T) {
+func TestBodyIsCollectedOnlyAfterItsDownloads(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.startLoad()
 		value, _ := s.putStreamedValue()
-		s.downloadAcrossFault(value, false, func() {
+		s.downloadAcrossFault(value, func() {
 			s.putStreamedValue()
 			s.Reconcile()
-			s.waitForBodyFiles(value, 0)
+			s.Reconcile()
+		})
+		s.WaitUntil("the body is collected", func(context.Context) error {
+			s.Reconcile()
+			_, err := s.findHolders(value, 0)
+			return err
 		})
 	})
 }

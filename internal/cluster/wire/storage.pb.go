@@ -700,6 +700,68 @@ func (x *FetchChunksResponse) GetTree() []byte {
 	return nil
 }
 
+// Keeps a body from being deleted while a gateway streams it. The node holds this only in memory.
+type HoldBodyRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Hash       []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	DownloadId uint64                 `protobuf:"fixed64,2,opt,name=download_id,json=downloadId,proto3" json:"download_id,omitempty"`
+	// Replaces the download's previous duration, so 0 releases the body.
+	DurationMs    uint32 `protobuf:"varint,3,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldBodyRequest) Reset() {
+	*x = HoldBodyRequest{}
+	mi := &file_internal_cluster_wire_storage_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldBodyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldBodyRequest) ProtoMessage() {}
+
+func (x *HoldBodyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_storage_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldBodyRequest.ProtoReflect.Descriptor instead.
+func (*HoldBodyRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_storage_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *HoldBodyRequest) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *HoldBodyRequest) GetDownloadId() uint64 {
+	if x != nil {
+		return x.DownloadId
+	}
+	return 0
+}
+
+func (x *HoldBodyRequest) GetDurationMs() uint32 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
 var File_internal_cluster_wire_storage_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_storage_proto_rawDesc = "" +
@@ -744,7 +806,13 @@ const file_internal_cluster_wire_storage_proto_rawDesc = "" +
 	"needs_tree\x18\x04 \x01(\bR\tneedsTree\"D\n" +
 	"\x13FetchChunksResponse\x12\x19\n" +
 	"\bis_found\x18\x01 \x01(\bR\aisFound\x12\x12\n" +
-	"\x04tree\x18\x02 \x01(\fR\x04tree*\x8d\x01\n" +
+	"\x04tree\x18\x02 \x01(\fR\x04tree\"g\n" +
+	"\x0fHoldBodyRequest\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x1f\n" +
+	"\vdownload_id\x18\x02 \x01(\x06R\n" +
+	"downloadId\x12\x1f\n" +
+	"\vduration_ms\x18\x03 \x01(\rR\n" +
+	"durationMs*\x8d\x01\n" +
 	"\vStoreStatus\x12\x17\n" +
 	"\x13STORE_STATUS_STORED\x10\x00\x12\x1c\n" +
 	"\x18STORE_STATUS_STALE_EPOCH\x10\x01\x12\x17\n" +
@@ -765,7 +833,7 @@ func file_internal_cluster_wire_storage_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_wire_storage_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_wire_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_cluster_wire_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_cluster_wire_storage_proto_goTypes = []any{
 	(StoreStatus)(0),            // 0: certkv.StoreStatus
 	(*Receipt)(nil),             // 1: certkv.Receipt
@@ -779,6 +847,7 @@ var file_internal_cluster_wire_storage_proto_goTypes = []any{
 	(*VerifyBodyResponse)(nil),  // 9: certkv.VerifyBodyResponse
 	(*FetchChunksRequest)(nil),  // 10: certkv.FetchChunksRequest
 	(*FetchChunksResponse)(nil), // 11: certkv.FetchChunksResponse
+	(*HoldBodyRequest)(nil),     // 12: certkv.HoldBodyRequest
 }
 var file_internal_cluster_wire_storage_proto_depIdxs = []int32{
 	2, // 0: certkv.StoreBodiesRequest.items:type_name -> certkv.StoreItem
@@ -802,7 +871,7 @@ func file_internal_cluster_wire_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_wire_storage_proto_rawDesc), len(file_internal_cluster_wire_storage_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

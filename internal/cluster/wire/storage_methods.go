@@ -8,6 +8,7 @@ var (
 	FetchBodies = rpc.NewMethod[FetchBodiesRequest, FetchBodiesResponse](71, "FetchBodies", rpc.LaneData, rpc.FromGateway|rpc.FromStorage)
 	VerifyBody  = rpc.NewMethod[VerifyBodyRequest, VerifyBodyResponse](72, "VerifyBody", rpc.LaneData, rpc.FromAny)
 	FetchChunks = rpc.NewMethod[FetchChunksRequest, FetchChunksResponse](73, "FetchChunks", rpc.LaneBulk, rpc.FromGateway)
+	HoldBody    = rpc.NewMethod[HoldBodyRequest, Empty](165, "HoldBody", rpc.LaneData, rpc.FromGateway)
 	// SignEmptyClaim shows which key the node has. The zero receipt.Claim certifies no put.
 	SignEmptyClaim = rpc.NewMethod[Empty, Receipt](78, "SignEmptyClaim", rpc.LaneControl, rpc.FromControl)
 )

@@ -35,6 +35,7 @@ type shard struct {
 	pins       []bodyPin
 	isSorted   bool
 	mergeCount int
+	holds      holdSet
 }
 
 // bodyPin applies to all hashes of its shard for which getKey returns key.
@@ -104,7 +105,7 @@ func (t *Table) RaiseAll(epoch uint64) {
 	}
 }
 
-// DeleteUnpinned passes to deleteBodies, in batches, the hashes that are not pinned at minEpoch or later.
+// DeleteUnpinned passes to deleteBodies, in batches, the hashes that are neither held nor pinned at minEpoch or later.
 // deleteBodies runs under the lock that Raise takes, and its error ends the call. hashes should be sorted.
 func (t *Table) DeleteUnpinned(hashes []body.Hash, minEpoch uint64, deleteBodies func([]body.Hash) error) error {
 	for len(hashes) > 0 {
@@ -125,7 +126,7 @@ func (s *shard) deleteUnpinned(hashes []body.Hash, minEpoch uint64, deleteBodies
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, hash := range hashes {
-		if s.getEpoch(&hash) < minEpoch {
+		if s.getEpoch(&hash) < minEpoch && !s.holds.contains(hash) {
 			unpinned = append(unpinned, hash)
 		}
 	}
