@@ -16,7 +16,7 @@ var (
 	errNotCertified   = errors.New("the put has no receipts and no stored result")
 	errMapsDiffer     = errors.New("the index leader's cluster map differs from the gateway's; check that both reach the root leader")
 	errCommitTooLate  = errors.New("the index group did not commit before the deadline; check the load and disks of its voters")
-	errSuperseded     = apierror.NewWriteFailure(true, errors.New("this attempt was not applied, because an equal write has committed and the key has changed since"))
+	errSuperseded     = apierror.NewWriteFailure(true, errors.New("this retry was not applied, because an equal write has committed and the key has changed since"))
 	errTooManyResults = errors.New("the results of the tenant's recent writes fill its share of the index group's memory; lower its write rate")
 	errRangeMoving    = fmt.Errorf("%w; if that lasts, see `certkv status`", indexclient.ErrNotOwned)
 )
