@@ -32,6 +32,7 @@ type partRun struct {
 	recent   *recentHashes
 	uploader *uploader
 	meter    *meter
+	window   pipeline.Window
 
 	// isRequested has the listed hashes whose get is in progress.
 	isRequested map[body.Hash]bool
@@ -172,7 +173,9 @@ func (p *partRun) prepareFetch(ctx context.Context, key *scannedKey) pipeline.Jo
 	}
 	p.isRequested[key.Hash] = true
 	p.meter.waitForRate(ctx, 1, key.Size)
-	return pipeline.Job[*scannedKey]{SizeBytes: getRequestWeight(key.Size), Run: func() (*scannedKey, error) { return key, key.fetchValue(ctx) }}
+	return pipeline.Job[*scannedKey]{SizeBytes: getRequestWeight(key.Size), Run: func() (*scannedKey, error) {
+		return key, p.window.SendRequest(ctx, key.Size, func() error { return key.fetchValue(ctx) })
+	}}
 }
 
 // fetchValue replaces the head if the key has changed since the listing.
