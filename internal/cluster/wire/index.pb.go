@@ -791,6 +791,59 @@ func (x *Write) GetIsClientRetry() bool {
 	return false
 }
 
+// A sample of a gateway's wall clock.
+type GatewayClock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	UnixMs        int64                  `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GatewayClock) Reset() {
+	*x = GatewayClock{}
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GatewayClock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GatewayClock) ProtoMessage() {}
+
+func (x *GatewayClock) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
+func (*GatewayClock) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *GatewayClock) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *GatewayClock) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
 // An empty request is answered at once, and reports the time.
 type CommitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -798,6 +851,8 @@ type CommitRequest struct {
 	OfferedValues [][]byte `protobuf:"bytes,4,rep,name=offered_values,json=offeredValues,proto3" json:"offered_values,omitempty"`
 	GroupId       uint32   `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	Writes        []*Write `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
+	// Set on a gateway's periodic empty requests, from feature level 2 on.
+	GatewayClock *GatewayClock `protobuf:"bytes,85,opt,name=gateway_clock,json=gatewayClock,proto3" json:"gateway_clock,omitempty"`
 	// As in LookupRequest.
 	Witnessed     *CommitPosition `protobuf:"bytes,60,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -806,7 +861,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[7]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +873,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[7]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +886,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CommitRequest) GetOfferedValues() [][]byte {
@@ -855,6 +910,13 @@ func (x *CommitRequest) GetWrites() []*Write {
 	return nil
 }
 
+func (x *CommitRequest) GetGatewayClock() *GatewayClock {
+	if x != nil {
+		return x.GatewayClock
+	}
+	return nil
+}
+
 func (x *CommitRequest) GetWitnessed() *CommitPosition {
 	if x != nil {
 		return x.Witnessed
@@ -873,7 +935,7 @@ type WriteResult struct {
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[8]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +947,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[8]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +960,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WriteResult) GetStatus() WriteStatus {
@@ -942,7 +1004,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[9]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1016,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[9]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1029,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CommitResponse) GetResults() []*WriteResult {
@@ -1034,7 +1096,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[10]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1108,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[10]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1121,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListKeysRequest) GetGroupId() uint32 {
@@ -1135,7 +1197,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[11]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1209,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[11]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1222,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListKeysResponse) GetEntries() []byte {
@@ -1202,7 +1264,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[12]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1276,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[12]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1289,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Span) GetStart() []byte {
@@ -1260,7 +1322,7 @@ type ListReferencesRequest struct {
 
 func (x *ListReferencesRequest) Reset() {
 	*x = ListReferencesRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[13]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1334,7 @@ func (x *ListReferencesRequest) String() string {
 func (*ListReferencesRequest) ProtoMessage() {}
 
 func (x *ListReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[13]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1347,7 @@ func (x *ListReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReferencesRequest.ProtoReflect.Descriptor instead.
 func (*ListReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListReferencesRequest) GetGroupId() uint32 {
@@ -1331,7 +1393,7 @@ type ListReferencesResponse struct {
 
 func (x *ListReferencesResponse) Reset() {
 	*x = ListReferencesResponse{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[14]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1405,7 @@ func (x *ListReferencesResponse) String() string {
 func (*ListReferencesResponse) ProtoMessage() {}
 
 func (x *ListReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[14]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1418,7 @@ func (x *ListReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReferencesResponse.ProtoReflect.Descriptor instead.
 func (*ListReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListReferencesResponse) GetReferences() [][]byte {
@@ -1399,7 +1461,7 @@ type RaiseEpochFloorRequest struct {
 
 func (x *RaiseEpochFloorRequest) Reset() {
 	*x = RaiseEpochFloorRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[15]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1473,7 @@ func (x *RaiseEpochFloorRequest) String() string {
 func (*RaiseEpochFloorRequest) ProtoMessage() {}
 
 func (x *RaiseEpochFloorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[15]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1486,7 @@ func (x *RaiseEpochFloorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseEpochFloorRequest.ProtoReflect.Descriptor instead.
 func (*RaiseEpochFloorRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RaiseEpochFloorRequest) GetGroupId() uint32 {
@@ -1460,7 +1522,7 @@ type FindKeysRequest struct {
 
 func (x *FindKeysRequest) Reset() {
 	*x = FindKeysRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[16]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1534,7 @@ func (x *FindKeysRequest) String() string {
 func (*FindKeysRequest) ProtoMessage() {}
 
 func (x *FindKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[16]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1547,7 @@ func (x *FindKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindKeysRequest.ProtoReflect.Descriptor instead.
 func (*FindKeysRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FindKeysRequest) GetGroupId() uint32 {
@@ -1519,7 +1581,7 @@ type FindKeysResponse struct {
 
 func (x *FindKeysResponse) Reset() {
 	*x = FindKeysResponse{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[17]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1593,7 @@ func (x *FindKeysResponse) String() string {
 func (*FindKeysResponse) ProtoMessage() {}
 
 func (x *FindKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[17]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1606,7 @@ func (x *FindKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindKeysResponse.ProtoReflect.Descriptor instead.
 func (*FindKeysResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FindKeysResponse) GetKeys() [][]byte {
@@ -1572,7 +1634,7 @@ type PurgeTenantRequest struct {
 
 func (x *PurgeTenantRequest) Reset() {
 	*x = PurgeTenantRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[18]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1646,7 @@ func (x *PurgeTenantRequest) String() string {
 func (*PurgeTenantRequest) ProtoMessage() {}
 
 func (x *PurgeTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[18]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1659,7 @@ func (x *PurgeTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeTenantRequest.ProtoReflect.Descriptor instead.
 func (*PurgeTenantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PurgeTenantRequest) GetGroupId() uint32 {
@@ -1624,7 +1686,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[19]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1698,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[19]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1711,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetUsageRequest) GetGroupId() uint32 {
@@ -1681,7 +1743,7 @@ type GetUsageResponse struct {
 
 func (x *GetUsageResponse) Reset() {
 	*x = GetUsageResponse{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[20]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1755,7 @@ func (x *GetUsageResponse) String() string {
 func (*GetUsageResponse) ProtoMessage() {}
 
 func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[20]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1768,7 @@ func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetUsageResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetUsageResponse) GetKeyCounts() []uint64 {
@@ -1746,7 +1808,7 @@ type GetGroupStatsRequest struct {
 
 func (x *GetGroupStatsRequest) Reset() {
 	*x = GetGroupStatsRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[21]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1820,7 @@ func (x *GetGroupStatsRequest) String() string {
 func (*GetGroupStatsRequest) ProtoMessage() {}
 
 func (x *GetGroupStatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[21]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1833,7 @@ func (x *GetGroupStatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupStatsRequest.ProtoReflect.Descriptor instead.
 func (*GetGroupStatsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetGroupStatsRequest) GetGroupId() uint32 {
@@ -1800,7 +1862,7 @@ type GetGroupStatsResponse struct {
 
 func (x *GetGroupStatsResponse) Reset() {
 	*x = GetGroupStatsResponse{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[22]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +1874,7 @@ func (x *GetGroupStatsResponse) String() string {
 func (*GetGroupStatsResponse) ProtoMessage() {}
 
 func (x *GetGroupStatsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[22]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +1887,7 @@ func (x *GetGroupStatsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupStatsResponse.ProtoReflect.Descriptor instead.
 func (*GetGroupStatsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetGroupStatsResponse) GetKeyCount() uint64 {
@@ -1896,7 +1958,7 @@ type ClockReport struct {
 
 func (x *ClockReport) Reset() {
 	*x = ClockReport{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[23]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +1970,7 @@ func (x *ClockReport) String() string {
 func (*ClockReport) ProtoMessage() {}
 
 func (x *ClockReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[23]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +1983,7 @@ func (x *ClockReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockReport.ProtoReflect.Descriptor instead.
 func (*ClockReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ClockReport) GetStepMs() int64 {
@@ -1956,7 +2018,7 @@ type ClockOffset struct {
 
 func (x *ClockOffset) Reset() {
 	*x = ClockOffset{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[24]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2030,7 @@ func (x *ClockOffset) String() string {
 func (*ClockOffset) ProtoMessage() {}
 
 func (x *ClockOffset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[24]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2043,7 @@ func (x *ClockOffset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockOffset.ProtoReflect.Descriptor instead.
 func (*ClockOffset) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ClockOffset) GetNodeId() uint32 {
@@ -2009,7 +2071,7 @@ type ConfirmTimeRequest struct {
 
 func (x *ConfirmTimeRequest) Reset() {
 	*x = ConfirmTimeRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[25]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2083,7 @@ func (x *ConfirmTimeRequest) String() string {
 func (*ConfirmTimeRequest) ProtoMessage() {}
 
 func (x *ConfirmTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[25]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2096,7 @@ func (x *ConfirmTimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTimeRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmTimeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ConfirmTimeRequest) GetGroupId() uint32 {
@@ -2120,11 +2182,15 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\ais_copy\x18- \x01(\bR\x06isCopy\x12\x1d\n" +
 	"\n" +
 	"content_id\x18. \x01(\fR\tcontentId\x12&\n" +
-	"\x0fis_client_retry\x18/ \x01(\bR\risClientRetry\"\xae\x01\n" +
+	"\x0fis_client_retry\x18/ \x01(\bR\risClientRetry\"@\n" +
+	"\fGatewayClock\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x17\n" +
+	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"\xe9\x01\n" +
 	"\rCommitRequest\x12%\n" +
 	"\x0eoffered_values\x18\x04 \x03(\fR\rofferedValues\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12%\n" +
-	"\x06writes\x18\x02 \x03(\v2\r.certkv.WriteR\x06writes\x124\n" +
+	"\x06writes\x18\x02 \x03(\v2\r.certkv.WriteR\x06writes\x129\n" +
+	"\rgateway_clock\x18U \x01(\v2\x14.certkv.GatewayClockR\fgatewayClock\x124\n" +
 	"\twitnessed\x18< \x01(\v2\x16.certkv.CommitPositionR\twitnessed\"x\n" +
 	"\vWriteResult\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.certkv.WriteStatusR\x06status\x12\x18\n" +
@@ -2247,7 +2313,7 @@ func file_internal_cluster_wire_index_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_wire_index_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_cluster_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_cluster_wire_index_proto_goTypes = []any{
 	(WriteStatus)(0),               // 0: certkv.WriteStatus
 	(*Head)(nil),                   // 1: certkv.Head
@@ -2257,49 +2323,51 @@ var file_internal_cluster_wire_index_proto_goTypes = []any{
 	(*GetTermsResponse)(nil),       // 5: certkv.GetTermsResponse
 	(*Condition)(nil),              // 6: certkv.Condition
 	(*Write)(nil),                  // 7: certkv.Write
-	(*CommitRequest)(nil),          // 8: certkv.CommitRequest
-	(*WriteResult)(nil),            // 9: certkv.WriteResult
-	(*CommitResponse)(nil),         // 10: certkv.CommitResponse
-	(*ListKeysRequest)(nil),        // 11: certkv.ListKeysRequest
-	(*ListKeysResponse)(nil),       // 12: certkv.ListKeysResponse
-	(*Span)(nil),                   // 13: certkv.Span
-	(*ListReferencesRequest)(nil),  // 14: certkv.ListReferencesRequest
-	(*ListReferencesResponse)(nil), // 15: certkv.ListReferencesResponse
-	(*RaiseEpochFloorRequest)(nil), // 16: certkv.RaiseEpochFloorRequest
-	(*FindKeysRequest)(nil),        // 17: certkv.FindKeysRequest
-	(*FindKeysResponse)(nil),       // 18: certkv.FindKeysResponse
-	(*PurgeTenantRequest)(nil),     // 19: certkv.PurgeTenantRequest
-	(*GetUsageRequest)(nil),        // 20: certkv.GetUsageRequest
-	(*GetUsageResponse)(nil),       // 21: certkv.GetUsageResponse
-	(*GetGroupStatsRequest)(nil),   // 22: certkv.GetGroupStatsRequest
-	(*GetGroupStatsResponse)(nil),  // 23: certkv.GetGroupStatsResponse
-	(*ClockReport)(nil),            // 24: certkv.ClockReport
-	(*ClockOffset)(nil),            // 25: certkv.ClockOffset
-	(*ConfirmTimeRequest)(nil),     // 26: certkv.ConfirmTimeRequest
-	(*CommitPosition)(nil),         // 27: certkv.CommitPosition
-	(*Receipt)(nil),                // 28: certkv.Receipt
+	(*GatewayClock)(nil),           // 8: certkv.GatewayClock
+	(*CommitRequest)(nil),          // 9: certkv.CommitRequest
+	(*WriteResult)(nil),            // 10: certkv.WriteResult
+	(*CommitResponse)(nil),         // 11: certkv.CommitResponse
+	(*ListKeysRequest)(nil),        // 12: certkv.ListKeysRequest
+	(*ListKeysResponse)(nil),       // 13: certkv.ListKeysResponse
+	(*Span)(nil),                   // 14: certkv.Span
+	(*ListReferencesRequest)(nil),  // 15: certkv.ListReferencesRequest
+	(*ListReferencesResponse)(nil), // 16: certkv.ListReferencesResponse
+	(*RaiseEpochFloorRequest)(nil), // 17: certkv.RaiseEpochFloorRequest
+	(*FindKeysRequest)(nil),        // 18: certkv.FindKeysRequest
+	(*FindKeysResponse)(nil),       // 19: certkv.FindKeysResponse
+	(*PurgeTenantRequest)(nil),     // 20: certkv.PurgeTenantRequest
+	(*GetUsageRequest)(nil),        // 21: certkv.GetUsageRequest
+	(*GetUsageResponse)(nil),       // 22: certkv.GetUsageResponse
+	(*GetGroupStatsRequest)(nil),   // 23: certkv.GetGroupStatsRequest
+	(*GetGroupStatsResponse)(nil),  // 24: certkv.GetGroupStatsResponse
+	(*ClockReport)(nil),            // 25: certkv.ClockReport
+	(*ClockOffset)(nil),            // 26: certkv.ClockOffset
+	(*ConfirmTimeRequest)(nil),     // 27: certkv.ConfirmTimeRequest
+	(*CommitPosition)(nil),         // 28: certkv.CommitPosition
+	(*Receipt)(nil),                // 29: certkv.Receipt
 }
 var file_internal_cluster_wire_index_proto_depIdxs = []int32{
-	27, // 0: certkv.LookupRequest.witnessed:type_name -> certkv.CommitPosition
+	28, // 0: certkv.LookupRequest.witnessed:type_name -> certkv.CommitPosition
 	4,  // 1: certkv.GetTermsResponse.replicas:type_name -> certkv.ReplicaTerm
 	6,  // 2: certkv.Write.condition:type_name -> certkv.Condition
-	28, // 3: certkv.Write.receipts:type_name -> certkv.Receipt
+	29, // 3: certkv.Write.receipts:type_name -> certkv.Receipt
 	7,  // 4: certkv.CommitRequest.writes:type_name -> certkv.Write
-	27, // 5: certkv.CommitRequest.witnessed:type_name -> certkv.CommitPosition
-	0,  // 6: certkv.WriteResult.status:type_name -> certkv.WriteStatus
-	9,  // 7: certkv.CommitResponse.results:type_name -> certkv.WriteResult
-	27, // 8: certkv.CommitResponse.position:type_name -> certkv.CommitPosition
-	27, // 9: certkv.ListKeysRequest.witnessed:type_name -> certkv.CommitPosition
-	13, // 10: certkv.ListKeysResponse.searched_spans:type_name -> certkv.Span
-	13, // 11: certkv.ListReferencesResponse.owned_spans:type_name -> certkv.Span
-	13, // 12: certkv.GetUsageResponse.owned_spans:type_name -> certkv.Span
-	24, // 13: certkv.GetGroupStatsResponse.clock:type_name -> certkv.ClockReport
-	25, // 14: certkv.ClockReport.wrong_clocks:type_name -> certkv.ClockOffset
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	8,  // 5: certkv.CommitRequest.gateway_clock:type_name -> certkv.GatewayClock
+	28, // 6: certkv.CommitRequest.witnessed:type_name -> certkv.CommitPosition
+	0,  // 7: certkv.WriteResult.status:type_name -> certkv.WriteStatus
+	10, // 8: certkv.CommitResponse.results:type_name -> certkv.WriteResult
+	28, // 9: certkv.CommitResponse.position:type_name -> certkv.CommitPosition
+	28, // 10: certkv.ListKeysRequest.witnessed:type_name -> certkv.CommitPosition
+	14, // 11: certkv.ListKeysResponse.searched_spans:type_name -> certkv.Span
+	14, // 12: certkv.ListReferencesResponse.owned_spans:type_name -> certkv.Span
+	14, // 13: certkv.GetUsageResponse.owned_spans:type_name -> certkv.Span
+	25, // 14: certkv.GetGroupStatsResponse.clock:type_name -> certkv.ClockReport
+	26, // 15: certkv.ClockReport.wrong_clocks:type_name -> certkv.ClockOffset
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_index_proto_init() }
@@ -2315,7 +2383,7 @@ func file_internal_cluster_wire_index_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_wire_index_proto_rawDesc), len(file_internal_cluster_wire_index_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -204,7 +204,7 @@ type IndexEntry struct {
 	TimeMs int64 `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// The leader's reading of the group's elapsed time. It is 0 in format 1.
 	ElapsedMs int64 `protobuf:"varint,20,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
-	// The latest time that may be true, if that is far from time_ms.
+	// The latest time that may be true, if that is far from time_ms or a write has a TTL.
 	LatestTimeMs int64 `protobuf:"varint,21,opt,name=latest_time_ms,json=latestTimeMs,proto3" json:"latest_time_ms,omitempty"`
 	// Set if it has changed.
 	AcceptedClock *AcceptedClock `protobuf:"bytes,22,opt,name=accepted_clock,json=acceptedClock,proto3" json:"accepted_clock,omitempty"`

@@ -54,7 +54,7 @@ func (c *call) listClockProblems(groupIDs []uint32, stats []*wire.GetGroupStatsR
 	}
 	if earliest != nil {
 		problems = append(problems, fmt.Sprintf("the time of groups %v stepped by %s, through downtime or a change of clocks: "+
-			"keys that expire within the step get 503 until it counts in %s; correct the clocks, or if they are right, "+
+			"keys that expire within the step may get 503 until it counts in %s, unless the gateways' clocks contradict it; correct the clocks, or if they are right, "+
 			"wait or run `certkv group confirm-time`", pendingIDs, roundStep(earliest.StepMs), roundToSeconds(earliest.RemainingMs)))
 	}
 	for _, nodeID := range slices.Sorted(maps.Keys(offsetsMs)) {

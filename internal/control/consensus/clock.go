@@ -34,11 +34,12 @@ type clockSamples struct {
 	samples map[uint32]clockSample
 }
 
-// clockSample was taken at most maxProbeRoundTrip before receivedAt. Its extrapolation therefore never
+// clockSample was taken at most roundTrip before receivedAt. Its extrapolation therefore never
 // runs ahead of the peer's clock, and lags by no more than that.
 type clockSample struct {
 	unixMillis int64
 	receivedAt time.Time
+	roundTrip  time.Duration
 }
 
 func newClockSamples(now time.Time) *clockSamples {
@@ -75,7 +76,7 @@ func (c *clockSamples) consumeProbeAnswer(e *protocol.Envelope, unixMillis int64
 	if roundTrip := now.Sub(c.startedAt) - time.Duration(context-c.probeBase); roundTrip >= 0 && roundTrip <= maxProbeRoundTrip {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		c.samples[GetReplicaNodeID(e.From)] = clockSample{unixMillis, now}
+		c.samples[GetReplicaNodeID(e.From)] = clockSample{unixMillis, now, roundTrip}
 	}
 	return true
 }
@@ -104,13 +105,17 @@ func (r *Replica) ReadVoterClocks() map[uint32]int64 {
 }
 
 // getMedianTime returns the two medians of the fresh samples of voters, if they are a majority.
-func (h *Host) getMedianTime(voters []uint64) (lowerMillis, upperMillis int64, ok bool) {
+// With includesLag, each sample counts as the latest time that its clock can show.
+func (h *Host) getMedianTime(voters []uint64, includesLag bool) (lowerMillis, upperMillis int64, ok bool) {
 	var storage [7]int64
 	times := storage[:0]
 	h.clocks.mutex.Lock()
 	now := h.options.Runtime.Now()
 	for _, id := range voters {
 		if unixMillis, ok := h.readNodeClock(GetReplicaNodeID(id), now); ok {
+			if includesLag {
+				unixMillis += h.clocks.samples[GetReplicaNodeID(id)].roundTrip.Milliseconds()
+			}
 			times = append(times, unixMillis)
 		}
 	}
@@ -126,10 +131,21 @@ func (h *Host) getMedianTime(voters []uint64) (lowerMillis, upperMillis int64, o
 // only for an even number of samples, and enclose a correct clock unless most of the sampled ones are wrong.
 // ok is false without fresh samples from a quorum, which only a leader collects.
 func (r *Replica) MedianTime() (lowerMillis, upperMillis int64, ok bool) {
+	return r.computeMedianTime(false)
+}
+
+// GetMedianLagMs returns by how much the lower result of MedianTime may be behind, through the delay of its samples.
+func (r *Replica) GetMedianLagMs() int64 {
+	earliestMs, _, _ := r.computeMedianTime(false)
+	latestMs, _, _ := r.computeMedianTime(true)
+	return min(max(latestMs-earliestMs, 0), maxProbeRoundTrip.Milliseconds())
+}
+
+func (r *Replica) computeMedianTime(includesLag bool) (lowerMillis, upperMillis int64, ok bool) {
 	membership := &r.Status().Membership
-	lowerMillis, upperMillis, ok = r.host.getMedianTime(membership.Voters)
+	lowerMillis, upperMillis, ok = r.host.getMedianTime(membership.Voters, includesLag)
 	if ok && len(membership.Outgoing) > 0 {
-		outgoingLower, outgoingUpper, hasOutgoing := r.host.getMedianTime(membership.Outgoing)
+		outgoingLower, outgoingUpper, hasOutgoing := r.host.getMedianTime(membership.Outgoing, includesLag)
 		return min(lowerMillis, outgoingLower), max(upperMillis, outgoingUpper), hasOutgoing
 	}
 	return lowerMillis, upperMillis, ok

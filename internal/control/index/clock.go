@@ -1,12 +1,22 @@
 package index
 
 import (
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/state"
+)
+
+const (
+	// maxJitterMs is how far a synchronized leader follows the median away from its anchor. A sample lags by up to 1 s.
+	maxJitterMs = 1500
+	// maxSamplingTime, with that lag, keeps the error of the first anchor below maxJitterMs.
+	maxSamplingTime = 400 * time.Millisecond
+	// The anchor follows the drift of the clocks by 1 ms per driftPeriodMs.
+	driftPeriodMs = 1000
 )
 
 // leaderClock continues the group's elapsed time and accepted clock with this node's monotonic clock, for one term.
@@ -20,6 +30,8 @@ type leaderClock struct {
 	accepted *wire.AcceptedClock
 	// isSynchronized reports that accepted has matched the voters' clocks in this term, so a step is not downtime.
 	isSynchronized bool
+	// The anchor is the offset of that match. Steps are measured from it, so that small ones cannot add up.
+	anchorOffsetMs, anchorElapsedMs int64
 }
 
 // clockOrigin is a reading of this node's monotonic and wall clocks at its start.
@@ -45,6 +57,7 @@ func (g *group) readClock() (state.ClockReading, error) {
 // updateClock is readClock for a caller that holds g.clock.mutex.
 func (g *group) updateClock() (state.ClockReading, error) {
 	// The samples are read first, so that a pause of the process cannot put the accepted clock ahead.
+	sampledAt := g.service.options.Runtime.Now()
 	lowerMs, upperMs, hasSamples := g.replica.MedianTime()
 	status, err := g.checkLeadership()
 	c, current, now := &g.clock, g.machine.GetSummary(), g.service.options.Runtime.Now()
@@ -55,9 +68,9 @@ func (g *group) updateClock() (state.ClockReading, error) {
 	elapsedMs := c.startElapsedMs + now.Sub(c.startedAt).Milliseconds()
 	if c.term != status.Term || elapsedMs < committedMs {
 		c.term, c.startedAt, c.startElapsedMs, elapsedMs = status.Term, now, committedMs, committedMs
-		c.accepted, c.isSynchronized = current.AcceptedClock.CloneVT(), false
+		c.accepted, c.isSynchronized, c.anchorElapsedMs = current.AcceptedClock.CloneVT(), false, committedMs
 	}
-	if !hasSamples {
+	if !hasSamples || !c.isSynchronized && now.Sub(sampledAt) > maxSamplingTime {
 		return state.ClockReading{ElapsedMs: elapsedMs},
 			rpc.Errorf(rpc.CodeUnavailable, "leader of group %d has no recent clock samples from a quorum", g.id)
 	}
@@ -69,6 +82,13 @@ func (g *group) updateClock() (state.ClockReading, error) {
 	}
 	c.followMedian(lowerMs, upperMs, elapsedMs, g.service.clockOrigin.getStepMs(now))
 	acceptedMs := elapsedMs + c.accepted.OffsetMs
+	isDisputed := !isWithin(lowerMs-acceptedMs, state.MaxClockSkewMs) || !isWithin(upperMs-acceptedMs, state.MaxClockSkewMs)
+	if isDisputed && !c.accepted.PendingStep.GetMayBeDowntime() {
+		// The monotonic clock and most gateways agree on the time, so the voters' clocks are the wrong ones.
+		if nearCount, farCount := g.service.gatewayClocks.countNear(now, acceptedMs, state.MaxClockSkewMs); nearCount > farCount {
+			lowerMs, upperMs = acceptedMs, acceptedMs
+		}
+	}
 	nowMs := min(acceptedMs, upperMs, max(lowerMs, acceptedMs-state.MaxClockSkewMs))
 	return state.ClockReading{NowMs: nowMs, LatestMs: max(acceptedMs, upperMs, current.TimeMs), ElapsedMs: elapsedMs}, nil
 }
@@ -81,23 +101,45 @@ func (c *leaderClock) followMedian(lowerMs, upperMs, elapsedMs, localStepMs int6
 	if isSplit { // Only the part on which both halves agree is a step.
 		stepMs = min(max(acceptedMs, lowerMs), upperMs) - acceptedMs
 	}
-	isCorrection := stepMs < 0 && c.isSmallStep(stepMs+accepted.LastStepMs)
+	c.followDrift(elapsedMs)
+	isImmediate := c.isImmediateStep(stepMs)
+	isCorrection := stepMs < 0 && accepted.LastStepMs > 0 && c.isSmallStep(stepMs+accepted.LastStepMs)
 	switch {
-	case c.isSmallStep(stepMs) || isCorrection:
-		if !c.isSmallStep(stepMs) {
+	case isImmediate || isCorrection:
+		accepted.OffsetMs += stepMs
+		if !isImmediate {
 			accepted.LastStepMs = 0
 		}
-		accepted.OffsetMs += stepMs
+		if !isImmediate || !c.isSynchronized {
+			c.anchorOffsetMs = accepted.OffsetMs
+		}
 		accepted.PendingStep, c.isSynchronized = nil, c.isSynchronized || !isSplit
 	case accepted.PendingStep != nil && c.isSmallStep(stepMs-accepted.PendingStep.SizeMs):
 		accepted.PendingStep.SizeMs = stepMs
 	default:
 		followsJump := accepted.PendingStep.GetSizeMs() > 0 && !accepted.PendingStep.MayBeDowntime
 		// This node may have seen the step before it became the leader. Downtime and earlier steps make the sizes differ.
-		isWitnessed := !isWithin(localStepMs, state.MaxImmediateStepMs)
+		// A smaller local step, such as a correction at boot, explains no more than a change of leader accepts at once.
+		isWitnessed := !isWithin(localStepMs, state.MaxFailoverStepMs)
 		mayBeDowntime := stepMs > 0 && !c.isSynchronized && !followsJump && !isWitnessed
 		accepted.PendingStep = &wire.ClockStep{SizeMs: stepMs, StartElapsedMs: elapsedMs, MayBeDowntime: mayBeDowntime}
 	}
+}
+
+func (c *leaderClock) followDrift(elapsedMs int64) {
+	limitMs := (elapsedMs - c.anchorElapsedMs) / driftPeriodMs
+	c.anchorOffsetMs += min(max(c.accepted.OffsetMs-c.anchorOffsetMs, -limitMs), limitMs)
+	c.anchorElapsedMs += limitMs * driftPeriodMs
+}
+
+func (c *leaderClock) isImmediateStep(stepMs int64) bool {
+	if c.isSynchronized {
+		return isWithin(c.accepted.OffsetMs+stepMs-c.anchorOffsetMs, maxJitterMs)
+	}
+	// The time without a leader must not hide a jump that the previous leader saw.
+	pending := c.accepted.PendingStep
+	continuesJump := pending.GetSizeMs() > maxJitterMs && !pending.MayBeDowntime && stepMs > max(maxJitterMs, pending.SizeMs-maxJitterMs)
+	return c.isSmallStep(stepMs) && !continuesJump
 }
 
 func (c *leaderClock) isSmallStep(stepMs int64) bool {
@@ -110,10 +152,16 @@ func isWithin(differenceMs, limitMs int64) bool { return max(differenceMs, -diff
 func (g *group) stampEntry(entry *wire.IndexEntry) error {
 	g.clock.mutex.Lock()
 	defer g.clock.mutex.Unlock()
+	var lagMs int64
+	if slices.ContainsFunc(entry.Writes, func(write *wire.LoggedWrite) bool { return write.TtlMs != 0 }) {
+		lagMs = g.replica.GetMedianLagMs() // A TTL that counted from a lagging time would end early once the delay ends.
+	}
 	clock, err := g.updateClock()
 	entry.TimeMs, entry.ElapsedMs = clock.NowMs, clock.ElapsedMs
 	if clock.IsDisputed() {
-		entry.LatestTimeMs = clock.LatestMs
+		entry.LatestTimeMs = clock.LatestMs + lagMs
+	} else if lagMs > 0 {
+		entry.LatestTimeMs = clock.NowMs + lagMs
 	}
 	if err == nil && g.clock.differsFrom(g.machine.GetSummary().AcceptedClock) {
 		entry.AcceptedClock = g.clock.accepted.CloneVT()

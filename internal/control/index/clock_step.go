@@ -14,6 +14,8 @@ const (
 	// A pending step counts once it has lasted stepDelayMs, or downtimeDelayMs if downtime explains it.
 	stepDelayMs     = 600_000
 	downtimeDelayMs = 30_000
+	// The delay of a step that gateways contradict restarts this often, so a new leader has time to hear them too.
+	delayRestartMs = 10_000
 	// maxIdleMs bounds the elapsed time that is not committed, which a change of leader loses.
 	maxIdleMs = 5000
 	// maxConfirmationErrorMs is how far an operator's statement of the time may be from the voters' clocks.
@@ -29,7 +31,11 @@ func (g *group) maintainClock() {
 	current := g.machine.GetSummary()
 	// A group without a range or a head has no key to protect, and may have been created under wrong clocks.
 	isUnused := len(current.Ownership.Spans) == 0 && current.KeyCount == 0 && state.IsSettled(current.Ownership.Move)
-	if err == nil && g.clock.accepted.PendingStep != nil && (isUnused || clock.ElapsedMs >= g.getStepDeadlineMs(clock)) {
+	switch step := g.clock.accepted.GetPendingStep(); {
+	case err != nil || step == nil:
+	case !isUnused && clock.ElapsedMs-step.StartElapsedMs >= delayRestartMs && g.isStepContradicted(clock):
+		step.StartElapsedMs = clock.ElapsedMs
+	case isUnused || clock.ElapsedMs >= g.getStepDeadlineMs(clock):
 		g.acceptStep()
 	}
 	isDue := clock.ElapsedMs-current.GetElapsedMs() >= maxIdleMs || err == nil && g.clock.differsFrom(current.AcceptedClock)
@@ -37,6 +43,15 @@ func (g *group) maintainClock() {
 	if isDue {
 		g.propose(&wire.IndexEntry{}, func(any, error) {})
 	}
+}
+
+// isStepContradicted reports that half of the gateways' clocks show less than half of the pending step.
+// It requires g.clock.mutex.
+func (g *group) isStepContradicted(clock state.ClockReading) bool {
+	accepted := g.clock.accepted
+	toleranceMs := max(accepted.PendingStep.SizeMs, -accepted.PendingStep.SizeMs) / 2
+	nearCount, farCount := g.service.gatewayClocks.countNear(g.service.options.Runtime.Now(), clock.ElapsedMs+accepted.OffsetMs, toleranceMs)
+	return nearCount > 0 && nearCount >= farCount
 }
 
 // getStepDeadlineMs returns the elapsed time at which the pending step counts. It requires g.clock.mutex.
@@ -68,6 +83,7 @@ func (g *group) isStepDowntime(clock state.ClockReading) bool {
 func (g *group) acceptStep() {
 	stepMs := g.clock.accepted.PendingStep.SizeMs
 	g.clock.accepted = &wire.AcceptedClock{OffsetMs: g.clock.accepted.OffsetMs + stepMs, LastStepMs: stepMs}
+	g.clock.anchorOffsetMs = g.clock.accepted.OffsetMs
 	g.service.options.Logger.Info("accepted a step of the median clock", "group_id", g.id, "step_ms", stepMs)
 }
 
@@ -114,7 +130,7 @@ func (g *group) reportClocks() *wire.ClockReport {
 		return nil
 	}
 	report, step, isDowntime := &wire.ClockReport{}, g.clock.accepted.PendingStep, g.isStepDowntime(clock)
-	if step != nil && (!isDowntime || g.maintainer.hasUndecidedKey.Load()) {
+	if !isWithin(step.GetSizeMs(), state.MaxClockSkewMs) && (!isDowntime || g.maintainer.hasUndecidedKey.Load() || g.isStepContradicted(clock)) {
 		report.StepMs, report.RemainingMs = step.SizeMs, max(0, g.getStepDeadlineMs(clock)-clock.ElapsedMs)
 	}
 	expectedMs := clock.ElapsedMs + g.clock.accepted.OffsetMs

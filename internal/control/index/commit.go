@@ -22,6 +22,9 @@ const (
 // Commit serves wire.Commit.
 func (s *Service) Commit(request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) {
 	s.RecordWitnessedCommit(request.GroupId, request.Witnessed)
+	if request.GatewayClock != nil {
+		s.gatewayClocks.recordSample(request.GatewayClock, s.options.Runtime.Now())
+	}
 	g, _, err := s.getVerifiedGroup(request.GroupId)
 	if err != nil {
 		reply(nil, err)

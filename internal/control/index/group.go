@@ -16,6 +16,7 @@ type replica interface {
 	Propose(data []byte, done func(result any, err error))
 	ReadBarrier(done func(err error))
 	MedianTime() (lowerMillis, upperMillis int64, ok bool)
+	GetMedianLagMs() int64
 	ReadVoterClocks() map[uint32]int64
 	ListSuccessors() []uint64
 	IsDisputed() bool

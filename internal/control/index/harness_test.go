@@ -97,6 +97,7 @@ type testReplica struct {
 	status      consensus.Status
 	clockOffset time.Duration
 	clockSpread time.Duration // between the two medians
+	sampleLag   time.Duration
 	// minorityClockOffset is that of the voter whose clock is no median.
 	minorityClockOffset time.Duration
 	independenceErr     error
@@ -118,9 +119,11 @@ func (r *testReplica) ListSuccessors() []uint64 {
 }
 
 func (r *testReplica) MedianTime() (lowerMillis, upperMillis int64, ok bool) {
-	lower := r.runtime.now.Add(r.clockOffset)
+	lower := r.runtime.now.Add(r.clockOffset - r.sampleLag)
 	return lower.UnixMilli(), lower.Add(r.clockSpread).UnixMilli(), true
 }
+
+func (r *testReplica) GetMedianLagMs() int64 { return r.sampleLag.Milliseconds() }
 
 func (r *testReplica) ReadVoterClocks() map[uint32]int64 {
 	lowerMs, upperMs, _ := r.MedianTime()

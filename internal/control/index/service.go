@@ -56,10 +56,11 @@ type Options struct {
 
 // Service serves the index groups of one control node.
 type Service struct {
-	clockOrigin clockOrigin
-	values      *valueCache
-	options     Options
-	metrics     *metrics
+	clockOrigin   clockOrigin
+	gatewayClocks gatewayClocks
+	values        *valueCache
+	options       Options
+	metrics       *metrics
 	// Separate pools keep slow requests from delaying fast ones.
 	lookupWorkers, commitWorkers, listWorkers, standbyWorkers, scanWorkers *workerPool
 	standbyThrottle                                                        *pace.Throttle
@@ -91,6 +92,7 @@ func NewService(options Options) *Service {
 		scanWorkers:     newWorkerPool(options.Runtime, "index scan", max(1, options.CoreCount/coresPerScanWorker), true),
 		sharedLists:     newSharedLists(options.Runtime),
 	}
+	service.gatewayClocks.byNodeID = map[uint32]gatewaySample{}
 	service.groups.Store(&map[uint32]*group{})
 	return service
 }

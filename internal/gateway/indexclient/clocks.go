@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/platform/eventloop"
@@ -18,6 +19,8 @@ const (
 	sampleRefreshTimeout = 2 * time.Second
 	// ClockRefreshInterval separates the calls of RefreshClocks.
 	ClockRefreshInterval = 250 * time.Millisecond
+	// maxUnreportedStepMs is the step of this process's wall clock above which the groups get a sample at once.
+	maxUnreportedStepMs = 500
 )
 
 // groupClock is a group's elapsed time, as last reported.
@@ -29,6 +32,21 @@ type groupClock struct {
 type groupClocks struct {
 	mutex   sync.Mutex
 	byGroup map[uint32]groupClock
+	// The monotonic and wall clocks when every group was last sent the latter.
+	reportedAt     time.Time
+	reportedUnixMs int64
+}
+
+// startReport reports whether every group needs a sample of the wall clock, which shows unixMs at the instant now.
+func (c *groupClocks) startReport(now time.Time, unixMs int64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	age := now.Sub(c.reportedAt)
+	if stepMs := unixMs - c.reportedUnixMs - age.Milliseconds(); age < sampleRefreshAge && max(stepMs, -stepMs) <= maxUnreportedStepMs {
+		return false
+	}
+	c.reportedAt, c.reportedUnixMs = now, unixMs
+	return true
 }
 
 type timedResponse interface {
@@ -67,12 +85,19 @@ func (c *Client) FetchTimeRange(task *eventloop.Task, groupID uint32, deadline t
 	return response.GetTimeMs(), response.GetLatestTimeMs(), err
 }
 
-// RefreshClocks requests a sample from each index group that has not answered recently. It does not block.
+// RefreshClocks requests a sample from each index group that has not answered recently, and regularly sends all of
+// them this process's wall clock. It does not block.
 func (c *Client) RefreshClocks() {
-	now := time.Now()
-	for groupID := range c.Maps.Get().Groups {
-		if groupID != clustermap.RootGroupID && now.Sub(c.clocks.getSample(groupID).receivedAt) >= sampleRefreshAge {
-			startLeaderCall(c.leaders, groupID, c.Router.GetLeader(groupID), wire.Commit, &wire.CommitRequest{GroupId: groupID}, now.Add(sampleRefreshTimeout),
+	now, current := time.Now(), c.Maps.Get()
+	var wallClock *wire.GatewayClock
+	if current.HasFeatureLevel(release.FeatureLevel2) {
+		wallClock = &wire.GatewayClock{NodeId: c.Identity.NodeID, UnixMs: now.UnixMilli()}
+	}
+	isReportDue := wallClock != nil && c.clocks.startReport(now, wallClock.UnixMs)
+	for groupID := range current.Groups {
+		if groupID != clustermap.RootGroupID && (isReportDue || now.Sub(c.clocks.getSample(groupID).receivedAt) >= sampleRefreshAge) {
+			request := &wire.CommitRequest{GroupId: groupID, GatewayClock: wallClock}
+			startLeaderCall(c.leaders, groupID, c.Router.GetLeader(groupID), wire.Commit, request, now.Add(sampleRefreshTimeout),
 				func(response *wire.CommitResponse, _ error) { c.clocks.record(groupID, response, 0) })
 		}
 	}

@@ -25,3 +25,17 @@ func TestOldSampleIsNotExtrapolated(t *testing.T) {
 		require.False(t, ok)
 	})
 }
+
+func TestWallClockIsReportedRegularlyAndAfterAStep(t *testing.T) {
+	var clocks groupClocks
+	start := time.Now()
+	startReport := func(age, step time.Duration) bool {
+		return clocks.startReport(start.Add(age), start.Add(age+step).UnixMilli())
+	}
+	require.True(t, startReport(0, 0))
+	require.False(t, startReport(sampleRefreshAge-time.Second, 0))
+	require.True(t, startReport(sampleRefreshAge, 0))
+	require.True(t, startReport(sampleRefreshAge+time.Second, time.Second))
+	require.False(t, startReport(sampleRefreshAge+2*time.Second, time.Second))
+	require.True(t, startReport(sampleRefreshAge+3*time.Second, 0))
+}

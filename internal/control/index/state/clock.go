@@ -8,8 +8,8 @@ import (
 const (
 	// MaxClockSkewMs is the uncertainty of the time that expiry tolerates.
 	MaxClockSkewMs = 1000
-	// A step of the median clock against elapsed time counts at once up to MaxImmediateStepMs. A new leader allows
-	// MaxFailoverStepMs forward, because elapsed time stood still without a leader.
+	// For a new leader, a step of the median clock against elapsed time counts at once up to MaxImmediateStepMs,
+	// and MaxFailoverStepMs forward, because elapsed time stood still without a leader.
 	MaxImmediateStepMs = 5000
 	MaxFailoverStepMs  = 60_000
 )

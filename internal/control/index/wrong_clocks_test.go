@@ -1,0 +1,127 @@
+package index
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/release"
+	"github.com/corvane/certkv/internal/cluster/wire"
+)
+
+const gatewayReportInterval = 5 * time.Second
+
+// advanceWithGateways lets one gateway per offset report its clock for duration.
+func (h *harness) advanceWithGateways(duration time.Duration, offsets ...time.Duration) {
+	for end := h.runtime.now.Add(duration); h.runtime.now.Before(end); h.advanceClock(gatewayReportInterval) {
+		for index, offset := range offsets {
+			sample := &wire.GatewayClock{NodeId: uint32(index), UnixMs: h.runtime.now.Add(offset).UnixMilli()}
+			call(h, h.service.Commit, &wire.CommitRequest{GroupId: firstGroup, GatewayClock: sample})
+		}
+	}
+}
+
+func TestWrongClocksAtAStartDoNotCountWhileGatewaysContradictThem(t *testing.T) {
+	h := newHarness(t)
+	h.commitAll([]*wire.Write{h.newExpiringPut("key", time.Hour)})
+	h.replicas[firstGroup].clockOffset, h.replicas[firstGroup].minorityClockOffset = day, day
+	for range 2 {
+		h.startTerm(firstGroup)
+		h.advanceClock(2 * gatewayReportInterval)
+		h.advanceWithGateways(stepDelay, 0, day)
+		h.requireUndecided("key")
+		h.advanceClock(gatewayClockLifetime - gatewayReportInterval)
+	}
+	h.setClocks(firstGroup, 0)
+	require.NotNil(t, h.getHead(firstGroup, "key"))
+}
+
+func TestDowntimeCountsUnlessHalfOfTheGatewaysContradictIt(t *testing.T) {
+	for _, offsets := range [][]time.Duration{{day}, {day - time.Hour}, {-day}, {day, day, 0}} {
+		h := newHarness(t)
+		h.commitAll([]*wire.Write{h.newExpiringPut("key", time.Hour)})
+		h.startTerm(firstGroup)
+		h.replicas[firstGroup].clockOffset, h.replicas[firstGroup].minorityClockOffset = day, day
+		h.advanceWithGateways(downtimeDelayMs*time.Millisecond+gatewayReportInterval, offsets...)
+		require.Zero(t, h.getKeyCount(firstGroup), "offsets=%v", offsets)
+	}
+}
+
+func TestContradictedStepCountsOnceTheGatewaysAreSilent(t *testing.T) {
+	h := newHarness(t)
+	h.commitAll([]*wire.Write{h.newExpiringPut("key", time.Hour)})
+	h.replicas[firstGroup].clockOffset = day
+	h.advanceWithGateways(2*stepDelay, 0)
+	require.NotNil(t, h.getHead(firstGroup, "key"))
+	h.advanceClock(gatewayClockLifetime + stepDelay)
+	require.Zero(t, h.getKeyCount(firstGroup))
+}
+
+func TestWrongClocksHaveNoEffectWhileGatewaysConfirmTheTime(t *testing.T) {
+	for _, clocks := range []struct{ offset, spread time.Duration }{{day, 0}, {-day, 0}, {4 * time.Second, 0}, {0, day}, {-day, day}} {
+		h := newHarness(t)
+		h.publishMap(func(next *clustermap.Map) { next.Settings = &wire.Settings{FeatureLevel: release.FeatureLevel2} })
+		h.commitAll([]*wire.Write{h.newExpiringPut("before", time.Hour), h.newPut("live", "")})
+		h.replicas[firstGroup].clockOffset, h.replicas[firstGroup].clockSpread = clocks.offset, clocks.spread
+		h.advanceWithGateways(2*stepDelay, 0)
+
+		expectedMs := h.runtime.now.Add(time.Minute).UnixMilli()
+		require.Equal(t, expectedMs, h.requireStatus(committed, firstGroup, h.newExpiringPut("new", time.Minute)).ExpiresAtMs, "clocks=%v", clocks)
+		h.requireStatus(committed, firstGroup, h.newAbsolutePut("live", time.Minute))
+		h.advanceWithGateways(time.Minute-gatewayReportInterval, 0)
+		h.advanceClock(gatewayReportInterval - time.Millisecond)
+		require.Equal(t, []string{"before", "live", "new"}, h.listNames("", 10))
+		h.advanceClock(time.Millisecond)
+		require.Equal(t, []string{"before"}, h.listNames("", 10))
+		require.NotEmpty(t, h.getClockReport().WrongClocks)
+	}
+}
+
+func TestSmallStepsDoNotAddUp(t *testing.T) {
+	for _, step := range []time.Duration{time.Second, 4 * time.Second} {
+		h := newHarness(t)
+		h.commitAll([]*wire.Write{h.newExpiringPut("key", time.Minute)})
+		expiryTime := h.runtime.now.Add(time.Minute)
+		for count := range 10 {
+			h.setClocks(firstGroup, time.Duration(count+1)*step)
+		}
+		h.startTerm(firstGroup)
+		h.advanceClock(expiryTime.Sub(h.runtime.now) - maxJitterMs*time.Millisecond)
+		h.requireUndecided("key")
+		h.replicas[firstGroup].clockOffset = 0
+		require.NotNil(t, h.getHead(firstGroup, "key"), "step=%s", step)
+	}
+}
+
+func TestDriftAndLaggingSamplesAreNoStep(t *testing.T) {
+	h := newHarness(t)
+	for count := range 4000 {
+		h.setClocks(firstGroup, time.Duration(count-count%2*1000)*time.Millisecond) // 500 ppm
+		require.Zero(t, h.getClockReport().StepMs, "count=%d", count)
+	}
+}
+
+func TestCorrectionAtBootDoesNotDelayTheAcceptanceOfDowntime(t *testing.T) {
+	h := newHarness(t)
+	h.commitAll([]*wire.Write{h.newExpiringPut("key", time.Hour)})
+	h.startTerm(firstGroup)
+	h.service.clockOrigin.unixMs -= 20_000
+	h.replicas[firstGroup].minorityClockOffset = day
+	h.setClocks(firstGroup, day)
+	h.advanceClock(downtimeDelayMs * time.Millisecond)
+	require.Zero(t, h.getKeyCount(firstGroup))
+}
+
+func TestLaggingSamplesShortenNoTTL(t *testing.T) {
+	h := newHarness(t)
+	h.replicas[firstGroup].sampleLag = 700 * time.Millisecond
+	h.advanceClock(3 * time.Second)
+	h.commitAll([]*wire.Write{h.newExpiringPut("key", 4*time.Second)})
+	h.replicas[firstGroup].sampleLag = 0
+	h.advanceClock(4*time.Second - time.Millisecond)
+	require.NotNil(t, h.getHead(firstGroup, "key"))
+	h.advanceClock(time.Millisecond)
+	require.Nil(t, h.getHead(firstGroup, "key"))
+}
