@@ -31,7 +31,26 @@ func OpenExclusive(path string) (*os.File, error) {
 	return file, err
 }
 
+// openLocked repeats if the previous holder renamed or removed the file between the open and the lock.
 func openLocked(path string, operation int) (*os.File, error) {
+	for {
+		file, err := openAndLock(path, operation)
+		if err != nil {
+			return nil, err
+		}
+		locked, lockedErr := file.Stat()
+		named, err := os.Stat(path)
+		if err = cmp.Or(lockedErr, err); err == nil && os.SameFile(locked, named) {
+			return file, nil
+		}
+		_ = file.Close()
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return nil, err
+		}
+	}
+}
+
+func openAndLock(path string, operation int) (*os.File, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
