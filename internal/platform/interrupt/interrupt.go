@@ -1,4 +1,4 @@
-// Package interrupt cancels a command on SIGINT or SIGTERM.
+// Package interrupt cancels a command on SIGINT, SIGTERM or SIGHUP.
 package interrupt
 
 import (
@@ -15,16 +15,24 @@ import (
 // handlerDelay is the time for a signal handler to finish in a build with cgo, where nothing can wait for it.
 const handlerDelay = 50 * time.Millisecond
 
-var signals = []os.Signal{os.Interrupt, syscall.SIGTERM}
+var signals = listSignals()
+
+func listSignals() []os.Signal {
+	if signal.Ignored(syscall.SIGHUP) { // as under nohup
+		return []os.Signal{os.Interrupt, syscall.SIGTERM}
+	}
+	return []os.Signal{os.Interrupt, syscall.SIGTERM, syscall.SIGHUP}
+}
 
 type receivedSignalsKey struct{}
 
-// NewContext returns a context that the first signal cancels. A second one ends the process at once.
+// NewContext returns a context that the first signal cancels. A second one, except SIGHUP, ends the process at once.
 func NewContext(parent context.Context) context.Context {
 	ctx, stop := signal.NotifyContext(parent, signals...)
 	received := make(chan os.Signal, 1)
 	signal.Notify(received, signals...)
 	context.AfterFunc(ctx, func() {
+		signal.Ignore(syscall.SIGHUP) // A terminal that closes sends it twice: through the shell and through the kernel.
 		stop()
 		signal.Stop(received)
 	})
