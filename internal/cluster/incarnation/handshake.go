@@ -133,14 +133,14 @@ func (r *Registry) handleRefusal(server *credentials.Identity, reply *wire.Greet
 }
 
 // admitControlPeer saves the peer's incarnation before it can rejoin through this node, so that a restart of this
-// node does not readmit its predecessor.
+// node does not readmit its predecessor. It also saves this node's own, whose generation the next start must not reuse.
 func (r *Registry) admitControlPeer(peer *credentials.Identity, greeting *wire.Greeting) error {
 	if err := r.options.Maps.Get().Authorize(*peer); err != nil {
 		return err
 	}
 	r.mergeIncarnations(greeting.ControlNodes...)
-	incarnation := greeting.Sender.GetId()
-	if err := r.Authorize(peer, incarnation); err != nil || (*r.saved.Load())[peer.NodeID].GetId() == incarnation {
+	incarnation, saved := greeting.Sender.GetId(), *r.saved.Load()
+	if err := r.Authorize(peer, incarnation); err != nil || saved[r.self.NodeId] == r.self && saved[peer.NodeID].GetId() == incarnation {
 		return err
 	}
 	return r.SaveVector()

@@ -1,14 +1,19 @@
 package incarnation
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/corvane/certkv/internal/cluster/credentials"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
+
+// minCopyDomainCount is the number of voters that must start before a group of 3, the smallest, has a leader.
+const minCopyDomainCount = 3
 
 // ErrOtherCopy refuses a process without ending it.
 var ErrOtherCopy = errors.New("belongs to another copy of the cluster")
@@ -55,35 +60,45 @@ func (r *Registry) sharesMostAddresses(claimedNodes []*wire.Incarnation) bool {
 	return 2*movedCount < len(claimedNodes)
 }
 
+// countDomains counts a node that the map lacks as a failure domain of its own.
+func (r *Registry) countDomains(incarnations []*wire.Incarnation) int {
+	nodes, domains := r.options.Maps.Get().Nodes, map[string]bool{}
+	for _, incarnation := range incarnations {
+		domains[cmp.Or(nodes[incarnation.NodeId].GetDomain(), fmt.Sprint("node ", incarnation.NodeId))] = true
+	}
+	return len(domains)
+}
+
 // checkSameCluster refuses a client whose vector contradicts control processes that are running, or past starts of
 // several nodes. A copy of a cluster has the credentials and logs of its original, so only this distinguishes it from
 // a cluster that has moved.
 func (r *Registry) checkSameCluster(client *credentials.Identity, claimedNodes []*wire.Incarnation) error {
 	knownNodes, conflicts := r.getVector(), make(chan error, len(claimedNodes))
+	moved := slices.DeleteFunc(slices.Clone(claimedNodes), func(claimed *wire.Incarnation) bool { return !hasMoved(knownNodes[claimed.NodeId], claimed) })
+	// Processes in fewer domains have no history of their own. Those that have ended then disqualify no client: if one
+	// outranks a running process, that takes a higher generation.
+	mayBeCopy := r.countDomains(moved) >= min(minCopyDomainCount, r.countDomains(claimedNodes)/2+1)
 	var probes sync.WaitGroup
-	forkCount := 0
-	for _, claimed := range claimedNodes {
+	var forked []*wire.Incarnation
+	for _, claimed := range moved {
 		known := knownNodes[claimed.NodeId]
-		if !hasMoved(known, claimed) {
-			continue
-		}
 		if hasForked(known, claimed) {
-			forkCount++
+			forked = append(forked, claimed)
 		}
 		if claimed.NodeId == client.NodeID {
 			continue
 		}
 		probes.Go(func() {
-			if (isNewer(claimed, known) || r.isRunning(claimed)) && (known == r.self || r.isRunning(known)) {
+			if (mayBeCopy && isNewer(claimed, known) || r.isRunning(claimed)) && (known == r.self || r.isRunning(known)) {
 				conflicts <- fmt.Errorf("node %s %w: it has control node %d at %s, which is running at %s",
 					client.Name, ErrOtherCopy, known.NodeId, claimed.Address, known.Address)
 			}
 		})
 	}
 	probes.Wait()
-	if forkCount > 1 && client.Role == credentials.RoleControl {
+	if mayBeCopy && r.countDomains(forked) > 1 && client.Role == credentials.RoleControl {
 		return fmt.Errorf("node %s %w: %d control nodes have run at other addresses in it; "+
-			"to join this one, start it on an empty directory", client.Name, ErrOtherCopy, forkCount)
+			"to join this one, start it on an empty directory", client.Name, ErrOtherCopy, len(forked))
 	}
 	// Another role's vector is not merged. A single conflict in it is a replaced process, since a copy needs a majority.
 	if len(conflicts) > 1 || len(conflicts) == 1 && client.Role == credentials.RoleControl {

@@ -165,6 +165,9 @@ func (r *Registry) GetVersion() uint64 { return r.version.Load() }
 // GetVersionLock implements rpc.Admission.
 func (r *Registry) GetVersionLock() sync.Locker { return r.mutex.RLocker() }
 
+// GetControlAddress returns the address of a control node's newest known process, or "".
+func (r *Registry) GetControlAddress(nodeID uint32) string { return r.getVector()[nodeID].GetAddress() }
+
 // Authorize implements rpc.Admission.
 func (r *Registry) Authorize(peer *credentials.Identity, incarnation uint64) error {
 	current := r.options.Maps.Get()
@@ -205,7 +208,9 @@ func (r *Registry) isConfirmed() bool {
 // explainSuccessor distinguishes a replacement of this process from a start that it has forgotten, or that only a
 // minority admitted. Both outcomes are safe, because a new incarnation rejoins.
 func (r *Registry) explainSuccessor(successor *wire.Incarnation) error {
-	if hasMoved(r.self, successor) && r.wasConfirmed() && !r.isConfirmed() {
+	// A directory that this process has replaced can reach any generation by restarts, but keeps its AddressGeneration.
+	isRestartedPredecessor := successor.AddressGeneration <= r.self.AddressGeneration && successor.Generation > successor.AddressGeneration
+	if hasMoved(r.self, successor) && !isRestartedPredecessor && r.wasConfirmed() && !r.isConfirmed() {
 		return newSupersededError(r.options.Identity.Name, r.self.Id, successor.Address)
 	}
 	return fmt.Errorf("%w: generation %d at %s", ErrOutdated, successor.Generation, successor.Address)

@@ -92,6 +92,7 @@ func Start(config Config, role credentials.Role) (*Base, error) {
 	}
 	base.Incarnation = base.Incarnations.GetID()
 	base.Client = rpc.NewClient(base.Loop, config.Credentials, config.SourceIP, base.Incarnations)
+	base.Client.GetControlAddress = base.Incarnations.GetControlAddress
 	base.Router = routing.NewRouter(base.Client, base.Maps, config.ControlAddresses)
 	base.Registry = newRegistry(base)
 	if base.Identity.Role == credentials.RoleStorage {

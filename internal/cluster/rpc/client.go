@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,6 +33,9 @@ type connectionKey struct {
 
 // Client keeps one connection per peer and lane, and dials on demand.
 type Client struct {
+	// GetControlAddress, if set before the first call, returns the address of a control node's newest process, or "".
+	GetControlAddress func(nodeID uint32) string
+
 	loop      *eventloop.Loop
 	sourceIP  net.IP
 	tlsConfig *tls.Config
@@ -106,18 +110,31 @@ func (c *Client) getConnection(target Target, lane Lane) *clientConnection {
 	return connection
 }
 
-// dial falls back to the address at which a control node was last seen, such as a seed. A new address enters
-// the map through the root group, so otherwise a cluster could not start after most control nodes had moved.
+// dial falls back to the address of a control node's newest process, and to the one at which it was last seen, such as a
+// seed. A new address enters the map through the root group, whose quorum may need the node that has moved.
 func (c *Client) dial(target Target) (*secureSocket, error) {
 	secure, err := c.dialAddress(target)
-	if address, ok := c.controlAddresses.Load(target.NodeID); err != nil && ok && address != target.Address {
-		secure, fallbackErr := c.dialAddress(Target{Address: address.(string), NodeID: target.NodeID})
-		if fallbackErr != nil {
-			return nil, fmt.Errorf("%w; at %s: %w", err, address, fallbackErr)
-		}
+	if err == nil {
 		return secure, nil
 	}
-	return secure, err
+	var addresses []string
+	if c.GetControlAddress != nil {
+		addresses = append(addresses, c.GetControlAddress(target.NodeID))
+	}
+	if address, ok := c.controlAddresses.Load(target.NodeID); ok {
+		addresses = append(addresses, address.(string))
+	}
+	for _, address := range slices.Compact(addresses) {
+		if address == "" || address == target.Address {
+			continue
+		}
+		secure, fallbackErr := c.dialAddress(Target{Address: address, NodeID: target.NodeID})
+		if fallbackErr == nil {
+			return secure, nil
+		}
+		err = fmt.Errorf("%w; at %s: %w", err, address, fallbackErr)
+	}
+	return nil, err
 }
 
 func (c *Client) dialAddress(target Target) (*secureSocket, error) {
