@@ -9,6 +9,7 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/credentials"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/admin"
@@ -61,18 +62,36 @@ func (n *controlNode) registerNode(ctx context.Context, call *rpc.Incoming, requ
 		Address: request.Address, Incarnation: request.Incarnation, CapacityBytes: request.CapacityBytes, CertificateStart: peer.CertificateStart,
 		Release: request.Release, MaxFeatureLevel: request.MaxFeatureLevel,
 	}
-	if err := n.checkIncumbent(ctx, leader, record); err != nil {
-		return nil, err
-	}
-	check := &root.CheckHistory{NodeId: peer.NodeID, NodeName: peer.Name, Point: request.HistoryPoint, HasBodies: request.HasBodies}
-	if err := leader.proposer.propose(ctx, registrationLinger, leader.PlanRegistration(check, record)...); err != nil {
-		return nil, convertRefusal(err)
-	}
 	registered := leader.GetState().Map.Nodes[peer.NodeID]
-	if registered.GetIncarnation() != request.Incarnation {
+	if !root.IsRegistrationOutdated(registered, request.Incarnation, request.ReplacedEpoch) {
+		err = n.proposeRegistration(ctx, leader, request, record)
+		registered = leader.GetState().Map.Nodes[peer.NodeID]
+	}
+	switch {
+	case root.IsRegistrationOutdated(registered, request.Incarnation, request.ReplacedEpoch):
+		return &wire.RegisterResponse{RegisteredEpoch: registered.RegisteredEpoch, IsOutdated: true}, nil
+	case err != nil:
+		return nil, err
+	case registered.GetIncarnation() != request.Incarnation:
 		return nil, rpc.Errorf(rpc.CodeUnknown, "node %s has since registered incarnation %x", peer.Name, registered.GetIncarnation())
 	}
 	return &wire.RegisterResponse{RegisteredEpoch: registered.RegisteredEpoch}, nil
+}
+
+func (n *controlNode) proposeRegistration(ctx context.Context, current *leader, request *wire.RegisterRequest, record *wire.Node) error {
+	if err := n.checkIncumbent(ctx, current, record); err != nil {
+		return err
+	}
+	check := &root.CheckHistory{NodeId: record.Id, NodeName: record.Name, Point: request.HistoryPoint, HasBodies: request.HasBodies}
+	commands := current.PlanRegistration(check, record)
+	if register := commands[len(commands)-1]; current.GetState().Map.HasFeatureLevel(release.FeatureLevel2) {
+		register.ReplacedEpoch, register.DirectoryEpoch = request.ReplacedEpoch, request.DirectoryEpoch
+	}
+	err := current.proposer.propose(ctx, registrationLinger, commands...)
+	if refusal, ok := errors.AsType[*root.RefusalError](err); ok && refusal.Reason == root.ReasonConflict {
+		return rpc.Errorf(rpc.CodeConflict, "%s", refusal.Message)
+	}
+	return convertRefusal(err)
 }
 
 func (n *controlNode) receiveHeartbeat(_ context.Context, call *rpc.Incoming, request *wire.HeartbeatRequest) (*wire.HeartbeatResponse, error) {

@@ -21,6 +21,7 @@ func (p *process) register(ctx context.Context) error {
 	stats := p.stats.Load()
 	request := p.NewRegistration(uint64(stats.CapacityBytes))
 	request.HistoryPoint, request.HasBodies = p.service.Reconciler.GetHistoryPoint(), stats.BodyCount > 0
+	request.DirectoryEpoch = p.service.Reconciler.GetSavedEpoch()
 	registered, err := p.Router.Register(ctx, request)
 	if err == nil {
 		p.service.PinAll(registered)

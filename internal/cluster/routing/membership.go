@@ -23,12 +23,17 @@ const (
 func (r *Router) Register(ctx context.Context, request *wire.RegisterRequest) (*clustermap.Map, error) {
 	request = request.CloneVT()
 	request.HistoryPoint = cmp.Or(request.HistoryPoint, r.Maps.Get().GetTrustedPoint())
-	response, err := CallLeader(ctx, r, clustermap.RootGroupID, wire.Register, request, registerAttemptTimeout)
-	if err != nil {
-		if rpc.Classify(err).Code == rpc.CodeConflict {
-			r.OnConflict(err)
+	// Only a running process can name the current registration, so a delayed request cannot replace its successor.
+	response := &wire.RegisterResponse{IsOutdated: true}
+	for response.IsOutdated {
+		request.ReplacedEpoch = &response.RegisteredEpoch
+		var err error
+		if response, err = CallLeader(ctx, r, clustermap.RootGroupID, wire.Register, request, registerAttemptTimeout); err != nil {
+			if rpc.Classify(err).Code == rpc.CodeConflict {
+				r.OnConflict(err)
+			}
+			return nil, err
 		}
-		return nil, err
 	}
 	r.fetchOverdueMap(ctx, response.RegisteredEpoch)
 	return r.Maps.WaitForEpoch(ctx, response.RegisteredEpoch)

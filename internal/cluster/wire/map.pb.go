@@ -243,7 +243,9 @@ type Node struct {
 	Release         string `protobuf:"bytes,30,opt,name=release,proto3" json:"release,omitempty"`
 	MaxFeatureLevel uint32 `protobuf:"varint,31,opt,name=max_feature_level,json=maxFeatureLevel,proto3" json:"max_feature_level,omitempty"`
 	// The cell of a control node, from 1 on, or 0 until it has one.
-	CellId        uint32 `protobuf:"varint,32,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	CellId uint32 `protobuf:"varint,32,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	// From feature level 2 on: the root group's clock when the storage node last registered an old directory at a new address, or 0.
+	RestoredMs    int64  `protobuf:"varint,70,opt,name=restored_ms,json=restoredMs,proto3" json:"restored_ms,omitempty"`
 	ModifiedEpoch uint64 `protobuf:"varint,15,opt,name=modified_epoch,json=modifiedEpoch,proto3" json:"modified_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -401,6 +403,13 @@ func (x *Node) GetMaxFeatureLevel() uint32 {
 func (x *Node) GetCellId() uint32 {
 	if x != nil {
 		return x.CellId
+	}
+	return 0
+}
+
+func (x *Node) GetRestoredMs() int64 {
+	if x != nil {
+		return x.RestoredMs
 	}
 	return 0
 }
@@ -1429,7 +1438,7 @@ var File_internal_cluster_wire_map_proto protoreflect.FileDescriptor
 const file_internal_cluster_wire_map_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/cluster/wire/map.proto\x12\x06certkv\"\a\n" +
-	"\x05Empty\"\x8d\x05\n" +
+	"\x05Empty\"\xae\x05\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -1451,7 +1460,9 @@ const file_internal_cluster_wire_map_proto_rawDesc = "" +
 	"mountPoint\x12\x18\n" +
 	"\arelease\x18\x1e \x01(\tR\arelease\x12*\n" +
 	"\x11max_feature_level\x18\x1f \x01(\rR\x0fmaxFeatureLevel\x12\x17\n" +
-	"\acell_id\x18  \x01(\rR\x06cellId\x12%\n" +
+	"\acell_id\x18  \x01(\rR\x06cellId\x12\x1f\n" +
+	"\vrestored_ms\x18F \x01(\x03R\n" +
+	"restoredMs\x12%\n" +
 	"\x0emodified_epoch\x18\x0f \x01(\x04R\rmodifiedEpoch\"\xb9\x01\n" +
 	"\x0ePlacementGroup\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\rR\x06prefix\x12\x18\n" +

@@ -60,6 +60,7 @@ func (m *Node) CloneVT() *Node {
 	r.Release = m.Release
 	r.MaxFeatureLevel = m.MaxFeatureLevel
 	r.CellId = m.CellId
+	r.RestoredMs = m.RestoredMs
 	r.ModifiedEpoch = m.ModifiedEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -498,6 +499,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.CellId != that.CellId {
+		return false
+	}
+	if this.RestoredMs != that.RestoredMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1079,6 +1083,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RestoredMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoredMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.CellId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CellId))
@@ -2240,6 +2251,9 @@ func (m *Node) SizeVT() (n int) {
 	if m.CellId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CellId))
 	}
+	if m.RestoredMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoredMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3121,6 +3135,25 @@ func (m *Node) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CellId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredMs", wireType)
+			}
+			m.RestoredMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoredMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6183,6 +6216,25 @@ func (m *Node) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CellId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredMs", wireType)
+			}
+			m.RestoredMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoredMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -34,8 +34,12 @@ type RegisterRequest struct {
 	HasBodies       bool          `protobuf:"varint,14,opt,name=has_bodies,json=hasBodies,proto3" json:"has_bodies,omitempty"`
 	Release         string        `protobuf:"bytes,30,opt,name=release,proto3" json:"release,omitempty"`
 	MaxFeatureLevel uint32        `protobuf:"varint,31,opt,name=max_feature_level,json=maxFeatureLevel,proto3" json:"max_feature_level,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The newest Node.registered_epoch of this node that the sender knows. Absent in releases of feature level 1.
+	ReplacedEpoch *uint64 `protobuf:"varint,70,opt,name=replaced_epoch,json=replacedEpoch,proto3,oneof" json:"replaced_epoch,omitempty"`
+	// The epoch of the history point in a storage node's directory, or 0.
+	DirectoryEpoch uint64 `protobuf:"varint,71,opt,name=directory_epoch,json=directoryEpoch,proto3" json:"directory_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RegisterRequest) Reset() {
@@ -124,11 +128,27 @@ func (x *RegisterRequest) GetMaxFeatureLevel() uint32 {
 	return 0
 }
 
+func (x *RegisterRequest) GetReplacedEpoch() uint64 {
+	if x != nil && x.ReplacedEpoch != nil {
+		return *x.ReplacedEpoch
+	}
+	return 0
+}
+
+func (x *RegisterRequest) GetDirectoryEpoch() uint64 {
+	if x != nil {
+		return x.DirectoryEpoch
+	}
+	return 0
+}
+
 type RegisterResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	RegisteredEpoch uint64                 `protobuf:"varint,1,opt,name=registered_epoch,json=registeredEpoch,proto3" json:"registered_epoch,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Nothing was registered, because registered_epoch exceeds the request's replaced_epoch.
+	IsOutdated    bool `protobuf:"varint,70,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegisterResponse) Reset() {
@@ -166,6 +186,13 @@ func (x *RegisterResponse) GetRegisteredEpoch() uint64 {
 		return x.RegisteredEpoch
 	}
 	return 0
+}
+
+func (x *RegisterResponse) GetIsOutdated() bool {
+	if x != nil {
+		return x.IsOutdated
+	}
+	return false
 }
 
 type ReconcileReport struct {
@@ -1255,7 +1282,7 @@ var File_internal_cluster_wire_root_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\n" +
-	" internal/cluster/wire/root.proto\x12\x06certkv\x1a\x1finternal/cluster/wire/map.proto\"\xb5\x02\n" +
+	" internal/cluster/wire/root.proto\x12\x06certkv\x1a\x1finternal/cluster/wire/map.proto\"\x9d\x03\n" +
 	"\x0fRegisterRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -1267,9 +1294,14 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\n" +
 	"has_bodies\x18\x0e \x01(\bR\thasBodies\x12\x18\n" +
 	"\arelease\x18\x1e \x01(\tR\arelease\x12*\n" +
-	"\x11max_feature_level\x18\x1f \x01(\rR\x0fmaxFeatureLevel\"=\n" +
+	"\x11max_feature_level\x18\x1f \x01(\rR\x0fmaxFeatureLevel\x12*\n" +
+	"\x0ereplaced_epoch\x18F \x01(\x04H\x00R\rreplacedEpoch\x88\x01\x01\x12'\n" +
+	"\x0fdirectory_epoch\x18G \x01(\x04R\x0edirectoryEpochB\x11\n" +
+	"\x0f_replaced_epoch\"^\n" +
 	"\x10RegisterResponse\x12)\n" +
-	"\x10registered_epoch\x18\x01 \x01(\x04R\x0fregisteredEpoch\"\xe3\x01\n" +
+	"\x10registered_epoch\x18\x01 \x01(\x04R\x0fregisteredEpoch\x12\x1f\n" +
+	"\vis_outdated\x18F \x01(\bR\n" +
+	"isOutdated\"\xe3\x01\n" +
 	"\x0fReconcileReport\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\rR\x06prefix\x12\x1f\n" +
 	"\vepoch_floor\x18\x02 \x01(\x04R\n" +
@@ -1433,6 +1465,7 @@ func file_internal_cluster_wire_root_proto_init() {
 		return
 	}
 	file_internal_cluster_wire_map_proto_init()
+	file_internal_cluster_wire_root_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -35,6 +35,11 @@ func (m *RegisterRequest) CloneVT() *RegisterRequest {
 	r.HasBodies = m.HasBodies
 	r.Release = m.Release
 	r.MaxFeatureLevel = m.MaxFeatureLevel
+	r.DirectoryEpoch = m.DirectoryEpoch
+	if rhs := m.ReplacedEpoch; rhs != nil {
+		tmpVal := *rhs
+		r.ReplacedEpoch = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -52,6 +57,7 @@ func (m *RegisterResponse) CloneVT() *RegisterResponse {
 	}
 	r := new(RegisterResponse)
 	r.RegisteredEpoch = m.RegisteredEpoch
+	r.IsOutdated = m.IsOutdated
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -452,6 +458,12 @@ func (this *RegisterRequest) EqualVT(that *RegisterRequest) bool {
 	if this.MaxFeatureLevel != that.MaxFeatureLevel {
 		return false
 	}
+	if p, q := this.ReplacedEpoch, that.ReplacedEpoch; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.DirectoryEpoch != that.DirectoryEpoch {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -469,6 +481,9 @@ func (this *RegisterResponse) EqualVT(that *RegisterResponse) bool {
 		return false
 	}
 	if this.RegisteredEpoch != that.RegisteredEpoch {
+		return false
+	}
+	if this.IsOutdated != that.IsOutdated {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1048,6 +1063,20 @@ func (m *RegisterRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DirectoryEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectoryEpoch))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.ReplacedEpoch != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ReplacedEpoch))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.MaxFeatureLevel != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxFeatureLevel))
 		i--
@@ -1141,6 +1170,18 @@ func (m *RegisterResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsOutdated {
+		i--
+		if m.IsOutdated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.RegisteredEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RegisteredEpoch))
@@ -2234,6 +2275,12 @@ func (m *RegisterRequest) SizeVT() (n int) {
 	if m.MaxFeatureLevel != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxFeatureLevel))
 	}
+	if m.ReplacedEpoch != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ReplacedEpoch))
+	}
+	if m.DirectoryEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DirectoryEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2246,6 +2293,9 @@ func (m *RegisterResponse) SizeVT() (n int) {
 	_ = l
 	if m.RegisteredEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RegisteredEpoch))
+	}
+	if m.IsOutdated {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2893,6 +2943,45 @@ func (m *RegisterRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedEpoch", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplacedEpoch = &v
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryEpoch", wireType)
+			}
+			m.DirectoryEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectoryEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2971,6 +3060,26 @@ func (m *RegisterResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOutdated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOutdated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6014,6 +6123,45 @@ func (m *RegisterRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedEpoch", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplacedEpoch = &v
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryEpoch", wireType)
+			}
+			m.DirectoryEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectoryEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6092,6 +6240,26 @@ func (m *RegisterResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error 
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOutdated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOutdated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -418,6 +418,9 @@ type Command struct {
 	DeadlineMs int64 `protobuf:"varint,45,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	// From feature level 2 on, for a command that creates, updates or restores a tenant.
 	RequiresUniqueTitle bool `protobuf:"varint,46,opt,name=requires_unique_title,json=requiresUniqueTitle,proto3" json:"requires_unique_title,omitempty"`
+	// From feature level 2 on, for register_node: the fields of certkv.RegisterRequest.
+	ReplacedEpoch  *uint64 `protobuf:"varint,70,opt,name=replaced_epoch,json=replacedEpoch,proto3,oneof" json:"replaced_epoch,omitempty"`
+	DirectoryEpoch uint64  `protobuf:"varint,71,opt,name=directory_epoch,json=directoryEpoch,proto3" json:"directory_epoch,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Initialize
@@ -506,6 +509,20 @@ func (x *Command) GetRequiresUniqueTitle() bool {
 		return x.RequiresUniqueTitle
 	}
 	return false
+}
+
+func (x *Command) GetReplacedEpoch() uint64 {
+	if x != nil && x.ReplacedEpoch != nil {
+		return *x.ReplacedEpoch
+	}
+	return 0
+}
+
+func (x *Command) GetDirectoryEpoch() uint64 {
+	if x != nil {
+		return x.DirectoryEpoch
+	}
+	return 0
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -2600,13 +2617,15 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\tbranch_id\x18\n" +
 	" \x01(\x06R\bbranchId\x12#\n" +
 	"\rfeature_level\x18\v \x01(\rR\ffeatureLevel\x12\x17\n" +
-	"\aunix_ms\x18< \x01(\x03R\x06unixMs\"\xd4\x10\n" +
+	"\aunix_ms\x18< \x01(\x03R\x06unixMs\"\xbc\x11\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x1f\n" +
 	"\vdeadline_ms\x18- \x01(\x03R\n" +
 	"deadlineMs\x122\n" +
-	"\x15requires_unique_title\x18. \x01(\bR\x13requiresUniqueTitle\x129\n" +
+	"\x15requires_unique_title\x18. \x01(\bR\x13requiresUniqueTitle\x12*\n" +
+	"\x0ereplaced_epoch\x18F \x01(\x04H\x01R\rreplacedEpoch\x88\x01\x01\x12'\n" +
+	"\x0fdirectory_epoch\x18G \x01(\x04R\x0edirectoryEpoch\x129\n" +
 	"\n" +
 	"initialize\x18\x02 \x01(\v2\x17.certkv.root.InitializeH\x00R\n" +
 	"initialize\x123\n" +
@@ -2652,7 +2671,8 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\n" +
 	"add_holder\x18* \x01(\v2\x16.certkv.root.AddHolderH\x00R\taddHolder\x12+\n" +
 	"\x10raise_generation\x182 \x01(\x04H\x00R\x0fraiseGenerationB\x06\n" +
-	"\x04kind\"\xc5\x01\n" +
+	"\x04kindB\x11\n" +
+	"\x0f_replaced_epoch\"\xc5\x01\n" +
 	"\rRequestResult\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\"\n" +

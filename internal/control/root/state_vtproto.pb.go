@@ -154,6 +154,11 @@ func (m *Command) CloneVT() *Command {
 	r.RequestId = m.RequestId
 	r.DeadlineMs = m.DeadlineMs
 	r.RequiresUniqueTitle = m.RequiresUniqueTitle
+	r.DirectoryEpoch = m.DirectoryEpoch
+	if rhs := m.ReplacedEpoch; rhs != nil {
+		tmpVal := *rhs
+		r.ReplacedEpoch = &tmpVal
+	}
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isCommand_Kind }).CloneVT()
 	}
@@ -1280,6 +1285,12 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if this.RequiresUniqueTitle != that.RequiresUniqueTitle {
+		return false
+	}
+	if p, q := this.ReplacedEpoch, that.ReplacedEpoch; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.DirectoryEpoch != that.DirectoryEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3243,6 +3254,20 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.DirectoryEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectoryEpoch))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.ReplacedEpoch != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ReplacedEpoch))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.RequiresUniqueTitle {
 		i--
@@ -5766,6 +5791,12 @@ func (m *Command) SizeVT() (n int) {
 	}
 	if m.RequiresUniqueTitle {
 		n += 3
+	}
+	if m.ReplacedEpoch != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ReplacedEpoch))
+	}
+	if m.DirectoryEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DirectoryEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9150,6 +9181,45 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Kind = &Command_RecordGaps{RecordGaps: v}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedEpoch", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplacedEpoch = &v
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryEpoch", wireType)
+			}
+			m.DirectoryEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectoryEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 84:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AddRequestCounts", wireType)
@@ -15456,6 +15526,45 @@ func (m *Command) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				m.Kind = &Command_RecordGaps{RecordGaps: v}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedEpoch", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplacedEpoch = &v
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryEpoch", wireType)
+			}
+			m.DirectoryEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectoryEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 84:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AddRequestCounts", wireType)

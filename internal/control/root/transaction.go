@@ -84,7 +84,7 @@ func (t *transaction) applyCommand(command *Command) error {
 	case *Command_Initialize:
 		return t.initialize(kind.Initialize)
 	case *Command_RegisterNode:
-		return t.registerNode(kind.RegisterNode)
+		return t.applyRegistration(command)
 	case *Command_SetNodeState:
 		return t.setNodeState(kind.SetNodeState)
 	case *Command_UpdateNodes:

@@ -46,6 +46,9 @@ func (r *Reconciler) GetHistoryPoint() *wire.HistoryPoint {
 	return recorded
 }
 
+// GetSavedEpoch returns the epoch of the point in the node's directory, or 0.
+func (r *Reconciler) GetSavedEpoch() uint64 { return r.config.History.GetPoint().GetEpoch() }
+
 // getHistoryStartEpoch returns an epoch that separates current from the maps before the last loss of entries in any
 // group. A loss in an index group keeps the root group's branches, but every loss starts a generation.
 func getHistoryStartEpoch(current *clustermap.Map) uint64 {

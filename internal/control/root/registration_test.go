@@ -1,0 +1,48 @@
+package root
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOutdatedRegistrationInTheSameEntryIsRefused(t *testing.T) {
+	f := newFixture(t)
+	replacedEpoch := f.getState().Map.Nodes[11].RegisteredEpoch
+	newCommand := func(incarnation uint64) *Command {
+		return &Command{Kind: newRegistration(11, incarnation), ReplacedEpoch: &replacedEpoch}
+	}
+	results := f.applyEntry(newCommand(3), newCommand(2), newCommand(3))
+	require.NoError(t, results[0])
+	require.ErrorContains(t, results[1], "replaced_epoch")
+	require.NoError(t, results[2], "a repetition succeeds")
+	require.EqualValues(t, 3, f.getState().Map.Nodes[11].Incarnation)
+}
+
+func TestOldDirectoriesJoinAtNewAddressesInOneDomainAtATime(t *testing.T) {
+	f := newFixture(t)
+	for _, nodeID := range []uint32{11, 12, 13} {
+		f.register(nodeID, 2)
+	}
+	floor, incarnation := f.fence(), uint64(2)
+	f.reportDone(f.getPlacementGroup(0).Prefix, floor, 11, 12, 13)
+	registerNode := func(nodeID uint32, address string, directoryEpoch uint64) error {
+		incarnation++
+		registration := newRegistration(nodeID, incarnation)
+		registration.RegisterNode.Address = address
+		return f.applyEntry(&Command{Kind: registration, DirectoryEpoch: directoryEpoch})[0]
+	}
+	require.NoError(t, registerNode(11, "copy", floor-1))
+	require.ErrorContains(t, registerNode(12, "copy", floor-1), "copy of the cluster")
+	require.ErrorContains(t, registerNode(14, "copy", 1), "copy of the cluster", "it is no member, and missed its registration")
+
+	require.NoError(t, registerNode(11, "original", floor-1), "the same domain")
+	require.NoError(t, registerNode(12, "", floor-1), "an old directory at the same address")
+	require.NoError(t, registerNode(12, "moved", floor), "a current directory")
+	require.NoError(t, registerNode(12, "moved again", floor), "a current directory whose last process saved nothing")
+	require.NoError(t, registerNode(12, "empty", 0), "an empty directory")
+
+	require.Error(t, registerNode(13, "restored", floor-1))
+	f.clockMs += restoreExclusionPeriod.Milliseconds() + 1
+	require.NoError(t, registerNode(13, "restored", floor-1))
+}
