@@ -50,6 +50,9 @@ func (p *pollResponder) admitFence(nodeID uint32, nonce uint64) bool {
 }
 
 func (n *Node) receivePoll(from uint64, poll Poll) {
+	if poll.NeedsConfirmation {
+		n.recordEmptyVoter(from)
+	}
 	// An empty replica may have been removed from the group, and then must not stand in a quorum.
 	if n.rejoin.poll.NeedsConfirmation {
 		return

@@ -25,6 +25,8 @@ type rejoinState struct {
 	positions  map[uint64]Position // the lowest position reported by each peer at or above the fence
 	// removalReporters are the peers whose membership is newer than this replica's, and lacks it.
 	removalReporters []uint64
+	// emptyVoters is nil unless this replica began empty. See empty_voters.go.
+	emptyVoters map[uint64]bool
 	// replayIndex is the commit index at the start. The membership is not known before it is emitted.
 	replayIndex uint64
 	isActive    bool
@@ -36,6 +38,9 @@ func (n *Node) beginRejoin() {
 		poll:  Poll{Nonce: n.config.Random.Uint64(), NeedsConfirmation: n.membership.Index == 0},
 		terms: map[uint64]uint64{}, positions: map[uint64]Position{},
 		membership: n.membership, replayIndex: n.log.HardState.Commit,
+	}
+	if n.membership.Index == 0 {
+		n.rejoin.emptyVoters = map[uint64]bool{}
 	}
 	n.sendPolls()
 }
@@ -81,6 +86,9 @@ func (n *Node) receiveReport(from uint64, report *Report) {
 		r.membership = report.Membership
 	}
 	n.recordReportedRemoval(from, report.Membership)
+	if !n.admitReport(from, report) {
+		return
+	}
 	r.terms[from] = max(r.terms[from], report.Term)
 	isFenced := r.fenceTerm != 0 && report.Term >= r.fenceTerm
 	if previous, ok := r.positions[from]; isFenced && (!ok || previous.IsAtLeast(report.Last)) {
@@ -97,11 +105,12 @@ func (n *Node) receiveConfirmation(confirmation Confirmation) {
 // isConfirmedByAllVoters stands in for a leader's confirmation, without which three voters could not
 // recover from one empty disk and a restart of the others. A majority durably knows of any removal
 // that has completed, so the newest report of all other voters would exclude a removed replica.
+// Another empty voter has nothing to report, and would wait for this one.
 func (n *Node) isConfirmedByAllVoters() bool {
 	membership := n.getNewestMembership()
-	return membership.Contains(n.config.ID) && !slices.ContainsFunc(membership.ListVoters(), func(id uint64) bool {
+	return membership.Contains(n.config.ID) && n.hasRejoinQuorumAtTerm(0) && !slices.ContainsFunc(membership.ListVoters(), func(id uint64) bool {
 		_, hasReported := n.rejoin.terms[id]
-		return !hasReported && id != n.config.ID && !n.override.isLost(id)
+		return !hasReported && id != n.config.ID && !n.override.isLost(id) && !n.rejoin.emptyVoters[id]
 	})
 }
 
