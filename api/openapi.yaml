@@ -1192,6 +1192,7 @@ components:
         reads_per_second: {type: number}
         writes_per_second: {type: number}
         is_rolled_back: {type: boolean, description: "The index group has lost committed entries, and refuses requests."}
+        is_creating: {type: boolean, description: "The index group owns no keys, because not all of its voters have started it."}
     PlacementGroups:
       type: object
       required: [total, degraded, unwritable, moving, unconfirmed]

@@ -79,7 +79,7 @@ func (s *Status) listCriticalReasons() reasonList {
 	reasons.addIf(s.IsStale, "the root group has no leader, so repair and admin changes wait, and what nodes report is unknown")
 	var leaderlessIDs []uint32
 	for _, group := range s.Groups {
-		if group.Leader == "" && (group.Kind != GroupRoot || !s.IsStale) {
+		if group.Leader == "" && !group.IsCreating && (group.Kind != GroupRoot || !s.IsStale) {
 			leaderlessIDs = append(leaderlessIDs, group.ID)
 		}
 	}
@@ -97,6 +97,9 @@ func (s *Status) listDegradedReasons() (reasons reasonList) {
 		{NodeUnknown, "in an unknown state"},
 	} {
 		reasons.addNodes(s.Nodes, state.predicate, func(node Node) bool { return node.State == state.name })
+	}
+	for _, group := range s.Groups {
+		reasons.addIf(group.IsCreating, "group %d is being created, and waits for all of its voters %v", group.ID, group.Voters)
 	}
 	if groups := s.PlacementGroups; s.IsKnown(FieldPlacementGroups) {
 		reasons.addIf(groups.Total == 0, "the first placement waits for storage nodes")

@@ -108,13 +108,19 @@ func (c *call) proposeRemoval(node *wire.Node) error {
 	if node.Id == c.gatewayID {
 		return &httpError{http.StatusServiceUnavailable, "unavailable", fmt.Sprintf("gateway %s cannot remove itself; send the request to another gateway", node.Name)}
 	}
-	if c.URL.Query().Get("force") != "true" {
+	isForced := c.URL.Query().Get("force") == "true"
+	if !isForced {
 		if err := c.waitUntilRemovable(node); err != nil {
 			return err
 		}
 	}
 	if err := c.checkGroupsHaveLeaders(node); err != nil {
 		return err
+	}
+	if !isForced {
+		if err := c.replaceNeededVoter(node); err != nil {
+			return err
+		}
 	}
 	return c.propose(&root.Command{Kind: &root.Command_RemoveNode{RemoveNode: &root.RemoveNode{NodeId: node.Id}}})
 }

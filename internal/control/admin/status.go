@@ -44,6 +44,7 @@ func (c *call) buildStatus() *api.Status {
 	status.Problems = append(status.Problems, c.listRouteProblems()...)
 	status.Problems = append(status.Problems, listSuspensions(groupIDs, stats)...)
 	status.Problems = append(status.Problems, listVoterProblems(status)...)
+	status.Problems = append(status.Problems, listAwaitedVoters(status)...)
 	status.Health = status.AssessHealth()
 	return status
 }
@@ -92,7 +93,10 @@ func getGroupKind(groupID uint32) string {
 }
 
 func (c *call) describeGroup(groupID uint32, voters []uint64) api.Group {
-	return api.Group{ID: groupID, Kind: getGroupKind(groupID), Voters: c.listNodeNames(root.ListReplicaNodes(voters))}
+	return api.Group{
+		ID: groupID, Kind: getGroupKind(groupID), Voters: c.listNodeNames(root.ListReplicaNodes(voters)),
+		IsCreating: c.state.Map.Groups[groupID].GetPhase() == wire.GroupPhase_GROUP_PHASE_CREATING,
+	}
 }
 
 // fetchGroupStats returns nil for each group whose leader did not answer.

@@ -156,7 +156,7 @@ func (r *Replica) load(stored *logRecord) (store *Store, recovered protocol.Reco
 			r.scrub.dueTick, r.scrub.hasUnrecordedCopies = 0, true
 		}
 		store, recovered, err = h.recoverStore(stored)
-	case stored == nil && r.options.Genesis != nil:
+	case r.options.Genesis != nil && (stored == nil || stored.replicaID != 0): // A damaged store leaves no replica id.
 		store, recovered, err = h.createGenesis(r.GroupID(), r.ID(), r.options.Genesis)
 	default:
 		store, err = h.createStore(r.GroupID())

@@ -60,7 +60,7 @@ type ReplicaOptions struct {
 	Peers []uint32
 
 	// Genesis creates the group on a running cluster, and is ignored if the directory has ever held
-	// a replica of the group. Every voter of the new group passes the same value. The caller must
+	// this replica. Every voter of the new group passes the same value. The caller must
 	// record durably that creation has completed (the group has had a leader) before it stores
 	// anything in the group, and must pass nil from then on, judged by a linearizable read.
 	Genesis *Genesis

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/consensus"
 )
@@ -44,6 +45,9 @@ func (t *transaction) setVoters(command *SetVoters) error {
 	if err != nil {
 		return err
 	}
+	if group.Phase == wire.GroupPhase_GROUP_PHASE_CREATING && !group.IsUnconfirmed && t.HasFeatureLevel(release.FeatureLevel2) {
+		return t.restartCreation(command)
+	}
 	if group.Phase == wire.GroupPhase_GROUP_PHASE_CREATING || group.IsUnconfirmed {
 		return Refuse(ReasonConflict, "group %d is still being created, or has not confirmed its voters", group.Id)
 	}
@@ -57,6 +61,16 @@ func (t *transaction) setVoters(command *SetVoters) error {
 		return err
 	}
 	t.assignVoters(group.Id, command.NodeIds, wire.GroupPhase_GROUP_PHASE_CHANGING)
+	return nil
+}
+
+// restartCreation replaces every replica of a group that stores nothing yet, and may have no leader to change its voters.
+func (t *transaction) restartCreation(command *SetVoters) error {
+	if err := t.checkVoters(command.NodeIds); err != nil {
+		return err
+	}
+	t.editGroup(command.GroupId).ReplicaIds = nil
+	t.assignVoters(command.GroupId, command.NodeIds, wire.GroupPhase_GROUP_PHASE_CREATING)
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
 )
@@ -123,7 +124,8 @@ func (s *Scheduler) planGroups(now time.Time) []*root.Command {
 	for _, group := range slices.DeleteFunc(groups, (*wire.Group).GetIsUnconfirmed) {
 		voters := root.ListReplicaNodes(group.Voters)
 		planned := voters
-		if group.Phase == wire.GroupPhase_GROUP_PHASE_CHANGING || group.Phase == wire.GroupPhase_GROUP_PHASE_STABLE && changeCount < changeLimit {
+		if group.Phase == wire.GroupPhase_GROUP_PHASE_CHANGING || group.Phase == wire.GroupPhase_GROUP_PHASE_STABLE && changeCount < changeLimit ||
+			s.needsNewCreation(group) {
 			planned = plan.repairVoters(group, voters)
 		}
 		if changeCount == 0 && group.Phase == wire.GroupPhase_GROUP_PHASE_STABLE && slices.Equal(planned, voters) {
@@ -137,6 +139,14 @@ func (s *Scheduler) planGroups(now time.Time) []*root.Command {
 		}
 	}
 	return commands
+}
+
+// needsNewCreation waits for the confirmation of the history, because a restored root group may have forgotten that the
+// creation ended.
+func (s *Scheduler) needsNewCreation(group *wire.Group) bool {
+	current := s.state.Map
+	return group.Phase == wire.GroupPhase_GROUP_PHASE_CREATING && current.HasFeatureLevel(release.FeatureLevel2) && !current.AwaitsConfirmation() &&
+		slices.ContainsFunc(root.ListReplicaNodes(group.Voters), func(nodeID uint32) bool { return s.nodesByID[nodeID].isLost() })
 }
 
 // getVoterChangeLimit allows about one snapshot per control node. It leaves half of the index groups stable, which
