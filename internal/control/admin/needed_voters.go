@@ -38,7 +38,7 @@ func (c *call) replaceNeededVoter(node *wire.Node) error {
 	}
 }
 
-// needsVoterUntilReplaced is false if no successor is up, because only the removal then takes node out of group.
+// needsVoterUntilReplaced is false if no successor is up or joining, because only the removal then takes node out of group.
 func needsVoterUntilReplaced(current *clustermap.Map, group *wire.Group, node *wire.Node) bool {
 	voters := root.ListReplicaNodes(group.Voters)
 	if group.Phase == wire.GroupPhase_GROUP_PHASE_CHANGING {
@@ -58,8 +58,9 @@ func needsVoterUntilReplaced(current *clustermap.Map, group *wire.Group, node *w
 	}
 	rejoinQuorum := (len(voters) + 1) / 2
 	return upCount <= rejoinQuorum && slices.ContainsFunc(slices.Collect(maps.Values(current.Nodes)), func(successor *wire.Node) bool {
-		return successor.Role == wire.Role_ROLE_CONTROL && successor.Id != node.Id && current.IsUp(successor.Id) &&
-			!successor.IsDraining && !successor.IsInMaintenance && !otherDomains[successor.Domain]
+		isJoining := root.FindReplica(group.Voters, successor.Id) != 0 && successor.State != wire.NodeState_NODE_STATE_REMOVED
+		isCandidate := successor.Role == wire.Role_ROLE_CONTROL && current.IsUp(successor.Id) && !successor.IsDraining && !successor.IsInMaintenance
+		return (isJoining || isCandidate) && successor.Id != node.Id && !otherDomains[successor.Domain]
 	})
 }
 
