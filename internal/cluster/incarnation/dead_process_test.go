@@ -19,6 +19,7 @@ import (
 // memoryCluster runs registries without sockets. Node id is in domain id % domainCount.
 type memoryCluster struct {
 	t       *testing.T
+	now     time.Time
 	maps    *clustermap.Holder
 	running map[string]*Registry // by address
 	// The sign of idStep decides between two incarnations of one generation.
@@ -76,7 +77,7 @@ func (c *memoryCluster) startProcess(nodeID uint32, address string, source *Regi
 	node := c.maps.Get().Nodes[nodeID]
 	registry, err := Open(Options{
 		Identity: credentials.Identity{NodeID: nodeID, Name: node.Name, Role: credentials.RoleControl, Domain: node.Domain},
-		Address:  address, ID: c.lastID, File: file, Maps: c.maps,
+		Address:  address, ID: c.lastID, File: file, Now: func() time.Time { return c.now }, Maps: c.maps,
 		Probe: func(target rpc.Target) ([]byte, error) {
 			if peer := c.running[target.Address]; peer != nil {
 				return peer.BuildGreeting(), nil
@@ -153,7 +154,8 @@ func TestDeadProcessesOfThreeDomainsAreACopy(t *testing.T) {
 func TestDeadPredecessorDoesNotStopReplacement(t *testing.T) {
 	runWithBothIDOrders(t, 5, 5, func(c *memoryCluster, nodes map[uint32]*Registry) {
 		replacement := c.replaceAfterRestarts(nodes[1], nodes[4], nodes[5])
-		replacement.heartbeatAt.Store(new(time.Now().Add(-confirmationTimeout)))
+		replacement.RecordHeartbeat()
+		c.now = c.now.Add(confirmationTimeout)
 		require.Error(t, runHandshake(replacement, nodes[4]))
 		require.ErrorIs(t, replacement.Err(), ErrOutdated)
 	})
@@ -179,5 +181,31 @@ func TestAdmittedGenerationIsNotReused(t *testing.T) {
 		restarted := c.restartProcess(nodes[1], nodes[1].self.Address)
 		require.NoError(t, runHandshake(restarted, nodes[2]))
 		require.Equal(t, restarted.self.Generation+1, c.restartProcess(restarted, "new-1").self.Generation)
+	})
+}
+
+func TestReplacedHalfOfControlNodesExitsWithoutLeader(t *testing.T) {
+	runWithBothIDOrders(t, 6, 6, func(c *memoryCluster, nodes map[uint32]*Registry) {
+		shared, successors := nodes[6], map[uint32]*Registry{}
+		for _, id := range []uint32{1, 2, 3} {
+			successors[id] = c.joinPeer(c.restartProcess(nodes[id], fmt.Sprint("new-", id)), shared)
+		}
+		for id := range successors {
+			c.running[nodes[id].self.Address] = nodes[id]
+		}
+		replaced := nodes[1]
+		requireRefused := func(server *Registry) error {
+			require.ErrorIs(t, runHandshake(replaced, server), ErrOtherCopy)
+			return replaced.Err()
+		}
+		shared.RecordHeartbeat()
+		require.NoError(t, requireRefused(shared), "it may be the original, and in an election")
+
+		c.now = c.now.Add(leaderlessExitDelay)
+		require.NoError(t, requireRefused(shared), "the server has no leader either")
+		successors[3].RecordHeartbeat()
+		require.NoError(t, requireRefused(successors[3]), "the server may belong to a copy")
+		shared.RecordHeartbeat()
+		requireConflict(t, requireRefused(shared), "another copy of the cluster")
 	})
 }

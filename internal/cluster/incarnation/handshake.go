@@ -65,6 +65,7 @@ func (r *Registry) checkClient(client *credentials.Identity, greeting, reply *wi
 				// Processes that were replaced together are too few for a copy, so they must exit.
 				return cmp.Or(r.checkIncumbent(client, greeting, reply), err)
 			}
+			reply.IsFinalWithoutLeader = r.isReplacedInWorkingCluster(client, greeting)
 			return err
 		}
 	}
@@ -79,6 +80,13 @@ func (r *Registry) checkClient(client *credentials.Identity, greeting, reply *wi
 		return r.Authorize(client, greeting.Sender.Id)
 	}
 	return r.admitControlPeer(client, greeting)
+}
+
+// isReplacedInWorkingCluster reports whether the client takes this node for a member of its own cluster, while this node
+// has a root leader and knows a running process with the client's identity.
+func (r *Registry) isReplacedInWorkingCluster(client *credentials.Identity, greeting *wire.Greeting) bool {
+	return r.isControlPair(client) && r.isConfirmed() && newVector(greeting.ControlNodes)[r.self.NodeId].GetAddress() == r.self.Address &&
+		r.checkIncumbent(client, greeting, &wire.Greeting{}) != nil
 }
 
 // checkIncumbent refuses a control node whose known process is running at another address.
@@ -118,7 +126,7 @@ func (r *Registry) handleRefusal(server *credentials.Identity, reply *wire.Greet
 	case server.Role != credentials.RoleControl: // It has not checked that both belong to one copy of the cluster.
 	case server.NodeID == r.self.NodeId: // Other nodes decide between two processes of this one.
 	case reply.Incumbent == nil:
-		if reply.IsRefusalFinal {
+		if reply.IsRefusalFinal || reply.IsFinalWithoutLeader && r.getLeaderlessDuration() >= leaderlessExitDelay {
 			r.end(rpc.Errorf(rpc.CodeConflict, "%v", err))
 		}
 	case !reply.IsRefusalFinal:

@@ -33,6 +33,9 @@ var ErrOutdated = errors.New("a peer knows a newer incarnation of this node")
 // confirmationTimeout is 1.5 heartbeat intervals.
 const confirmationTimeout = 1500 * time.Millisecond
 
+// leaderlessExitDelay outlasts an election or a restart in a cluster that still has a quorum.
+const leaderlessExitDelay = time.Minute
+
 // Options configures a Registry.
 type Options struct {
 	Identity credentials.Identity
@@ -57,6 +60,7 @@ type Registry struct {
 	self        *wire.Incarnation
 	probes      singleflight.Group
 	retired     retiredSet
+	openedAt    time.Time
 	heartbeatAt atomic.Pointer[time.Time]
 	// lifetime ends when the process has lost its identity.
 	lifetime context.Context
@@ -103,6 +107,7 @@ func Open(options Options) (*Registry, error) {
 	}
 	nodeID := options.Identity.NodeID
 	r := &Registry{options: options, self: &wire.Incarnation{NodeId: nodeID, Id: cmp.Or(options.ID, rand.Uint64()), Address: options.Address}}
+	r.openedAt = options.Now()
 	saved, err := r.loadVector()
 	if err != nil {
 		return nil, err
@@ -203,6 +208,10 @@ func (r *Registry) wasConfirmed() bool { return r.heartbeatAt.Load() != nil }
 
 func (r *Registry) isConfirmed() bool {
 	return r.wasConfirmed() && r.options.Now().Sub(*r.heartbeatAt.Load()) < confirmationTimeout
+}
+
+func (r *Registry) getLeaderlessDuration() time.Duration {
+	return r.options.Now().Sub(*cmp.Or(r.heartbeatAt.Load(), &r.openedAt))
 }
 
 // explainSuccessor distinguishes a replacement of this process from a start that it has forgotten, or that only a

@@ -112,9 +112,11 @@ type Greeting struct {
 	// The client must exit.
 	IsRefusalFinal bool `protobuf:"varint,4,opt,name=is_refusal_final,json=isRefusalFinal,proto3" json:"is_refusal_final,omitempty"`
 	// The incarnation that holds the client's identity, if that is the reason for the refusal.
-	Incumbent     *Incarnation `protobuf:"bytes,5,opt,name=incumbent,proto3" json:"incumbent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Incumbent *Incarnation `protobuf:"bytes,5,opt,name=incumbent,proto3" json:"incumbent,omitempty"`
+	// The client may belong to the original of a copied cluster, so it must exit only if it finds no root leader.
+	IsFinalWithoutLeader bool `protobuf:"varint,70,opt,name=is_final_without_leader,json=isFinalWithoutLeader,proto3" json:"is_final_without_leader,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Greeting) Reset() {
@@ -182,6 +184,13 @@ func (x *Greeting) GetIncumbent() *Incarnation {
 	return nil
 }
 
+func (x *Greeting) GetIsFinalWithoutLeader() bool {
+	if x != nil {
+		return x.IsFinalWithoutLeader
+	}
+	return false
+}
+
 var File_internal_cluster_wire_incarnation_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_incarnation_proto_rawDesc = "" +
@@ -194,13 +203,14 @@ const file_internal_cluster_wire_incarnation_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12-\n" +
-	"\x12address_generation\x18\x05 \x01(\x04R\x11addressGeneration\"\xe8\x01\n" +
+	"\x12address_generation\x18\x05 \x01(\x04R\x11addressGeneration\"\x9f\x02\n" +
 	"\bGreeting\x12+\n" +
 	"\x06sender\x18\x01 \x01(\v2\x13.certkv.IncarnationR\x06sender\x128\n" +
 	"\rcontrol_nodes\x18\x02 \x03(\v2\x13.certkv.IncarnationR\fcontrolNodes\x12\x18\n" +
 	"\arefusal\x18\x03 \x01(\tR\arefusal\x12(\n" +
 	"\x10is_refusal_final\x18\x04 \x01(\bR\x0eisRefusalFinal\x121\n" +
-	"\tincumbent\x18\x05 \x01(\v2\x13.certkv.IncarnationR\tincumbentB1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
+	"\tincumbent\x18\x05 \x01(\v2\x13.certkv.IncarnationR\tincumbent\x125\n" +
+	"\x17is_final_without_leader\x18F \x01(\bR\x14isFinalWithoutLeaderB1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
 
 var (
 	file_internal_cluster_wire_incarnation_proto_rawDescOnce sync.Once

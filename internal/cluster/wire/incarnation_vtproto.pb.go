@@ -51,6 +51,7 @@ func (m *Greeting) CloneVT() *Greeting {
 	r.Refusal = m.Refusal
 	r.IsRefusalFinal = m.IsRefusalFinal
 	r.Incumbent = m.Incumbent.CloneVT()
+	r.IsFinalWithoutLeader = m.IsFinalWithoutLeader
 	if rhs := m.ControlNodes; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
@@ -133,6 +134,9 @@ func (this *Greeting) EqualVT(that *Greeting) bool {
 		return false
 	}
 	if !this.Incumbent.EqualVT(that.Incumbent) {
+		return false
+	}
+	if this.IsFinalWithoutLeader != that.IsFinalWithoutLeader {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -235,6 +239,18 @@ func (m *Greeting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsFinalWithoutLeader {
+		i--
+		if m.IsFinalWithoutLeader {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Incumbent != nil {
 		size, err := m.Incumbent.MarshalToSizedBufferVT(dAtA[:i])
@@ -340,6 +356,9 @@ func (m *Greeting) SizeVT() (n int) {
 	if m.Incumbent != nil {
 		l = m.Incumbent.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsFinalWithoutLeader {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -698,6 +717,26 @@ func (m *Greeting) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFinalWithoutLeader", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFinalWithoutLeader = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1081,6 +1120,26 @@ func (m *Greeting) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFinalWithoutLeader", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFinalWithoutLeader = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
