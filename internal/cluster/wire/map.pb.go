@@ -245,10 +245,12 @@ type Node struct {
 	// The cell of a control node, from 1 on, or 0 until it has one.
 	CellId uint32 `protobuf:"varint,32,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
 	// From feature level 2 on: the root group's clock when the storage node last registered an old directory at a new address, or 0.
-	RestoredMs    int64  `protobuf:"varint,70,opt,name=restored_ms,json=restoredMs,proto3" json:"restored_ms,omitempty"`
-	ModifiedEpoch uint64 `protobuf:"varint,15,opt,name=modified_epoch,json=modifiedEpoch,proto3" json:"modified_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RestoredMs int64 `protobuf:"varint,70,opt,name=restored_ms,json=restoredMs,proto3" json:"restored_ms,omitempty"`
+	// From feature level 2 on: an epoch that the storage node's directory had reached before a change of its state, or 0.
+	DirectoryEpoch uint64 `protobuf:"varint,71,opt,name=directory_epoch,json=directoryEpoch,proto3" json:"directory_epoch,omitempty"`
+	ModifiedEpoch  uint64 `protobuf:"varint,15,opt,name=modified_epoch,json=modifiedEpoch,proto3" json:"modified_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -410,6 +412,13 @@ func (x *Node) GetCellId() uint32 {
 func (x *Node) GetRestoredMs() int64 {
 	if x != nil {
 		return x.RestoredMs
+	}
+	return 0
+}
+
+func (x *Node) GetDirectoryEpoch() uint64 {
+	if x != nil {
+		return x.DirectoryEpoch
 	}
 	return 0
 }
@@ -1438,7 +1447,7 @@ var File_internal_cluster_wire_map_proto protoreflect.FileDescriptor
 const file_internal_cluster_wire_map_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/cluster/wire/map.proto\x12\x06certkv\"\a\n" +
-	"\x05Empty\"\xae\x05\n" +
+	"\x05Empty\"\xd7\x05\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -1462,7 +1471,8 @@ const file_internal_cluster_wire_map_proto_rawDesc = "" +
 	"\x11max_feature_level\x18\x1f \x01(\rR\x0fmaxFeatureLevel\x12\x17\n" +
 	"\acell_id\x18  \x01(\rR\x06cellId\x12\x1f\n" +
 	"\vrestored_ms\x18F \x01(\x03R\n" +
-	"restoredMs\x12%\n" +
+	"restoredMs\x12'\n" +
+	"\x0fdirectory_epoch\x18G \x01(\x04R\x0edirectoryEpoch\x12%\n" +
 	"\x0emodified_epoch\x18\x0f \x01(\x04R\rmodifiedEpoch\"\xb9\x01\n" +
 	"\x0ePlacementGroup\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\rR\x06prefix\x12\x18\n" +

@@ -61,6 +61,7 @@ func (m *Node) CloneVT() *Node {
 	r.MaxFeatureLevel = m.MaxFeatureLevel
 	r.CellId = m.CellId
 	r.RestoredMs = m.RestoredMs
+	r.DirectoryEpoch = m.DirectoryEpoch
 	r.ModifiedEpoch = m.ModifiedEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -502,6 +503,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.RestoredMs != that.RestoredMs {
+		return false
+	}
+	if this.DirectoryEpoch != that.DirectoryEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1083,6 +1087,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DirectoryEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectoryEpoch))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.RestoredMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoredMs))
@@ -2254,6 +2265,9 @@ func (m *Node) SizeVT() (n int) {
 	if m.RestoredMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoredMs))
 	}
+	if m.DirectoryEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DirectoryEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3154,6 +3168,25 @@ func (m *Node) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RestoredMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryEpoch", wireType)
+			}
+			m.DirectoryEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectoryEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6235,6 +6268,25 @@ func (m *Node) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RestoredMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryEpoch", wireType)
+			}
+			m.DirectoryEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectoryEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -114,6 +114,7 @@ func (m *StorageStats) CloneVT() *StorageStats {
 	r.RepairedBodies = m.RepairedBodies
 	r.RepairedBytes = m.RepairedBytes
 	r.FileCheckLagMs = m.FileCheckLagMs
+	r.DirectoryEpoch = m.DirectoryEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -570,6 +571,9 @@ func (this *StorageStats) EqualVT(that *StorageStats) bool {
 		return false
 	}
 	if this.FileCheckLagMs != that.FileCheckLagMs {
+		return false
+	}
+	if this.DirectoryEpoch != that.DirectoryEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1305,6 +1309,13 @@ func (m *StorageStats) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DirectoryEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectoryEpoch))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.FileCheckLagMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FileCheckLagMs))
@@ -2369,6 +2380,9 @@ func (m *StorageStats) SizeVT() (n int) {
 	}
 	if m.FileCheckLagMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FileCheckLagMs))
+	}
+	if m.DirectoryEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DirectoryEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3572,6 +3586,25 @@ func (m *StorageStats) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FileCheckLagMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryEpoch", wireType)
+			}
+			m.DirectoryEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectoryEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6749,6 +6782,25 @@ func (m *StorageStats) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FileCheckLagMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryEpoch", wireType)
+			}
+			m.DirectoryEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectoryEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,6 +1,7 @@
 package root
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -66,6 +67,7 @@ func (t *transaction) setNodeState(command *SetNodeState) error {
 	}
 	node := t.editNode(command.NodeId)
 	node.State, node.StateChangedMs = command.State, t.Header.ClockMs
+	node.DirectoryEpoch = cmp.Or(command.DirectoryEpoch, node.DirectoryEpoch)
 	if node.State == wire.NodeState_NODE_STATE_UP && node.Role == wire.Role_ROLE_STORAGE {
 		node.ReturnedEpoch = t.requestFence()
 	}

@@ -45,13 +45,13 @@ func (t *transaction) isRestoredAtNewAddress(current, request *wire.Node, direct
 	if directoryEpoch == 0 || current == nil || current.State == wire.NodeState_NODE_STATE_REMOVED || current.Address == request.Address {
 		return false
 	}
-	var reportedFloor uint64
+	reachedEpoch := current.DirectoryEpoch
 	for index, group := range t.Map.PlacementGroups {
 		if slot := slices.Index(group.Members, current.Id); slot >= 0 {
-			reportedFloor = max(reportedFloor, t.Progress[index].ReconciledFloors[slot])
+			reachedEpoch = max(reachedEpoch, t.Progress[index].ReconciledFloors[slot])
 		}
 	}
-	return directoryEpoch < cmp.Or(reportedFloor, current.RegisteredEpoch)
+	return directoryEpoch < cmp.Or(reachedEpoch, current.RegisteredEpoch)
 }
 
 func (t *transaction) findRestoredNodeOutside(domain string) *wire.Node {

@@ -1218,12 +1218,14 @@ func (x *Initialize) GetStorageNodeCount() uint32 {
 }
 
 type SetNodeState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	State         wire.NodeState         `protobuf:"varint,3,opt,name=state,proto3,enum=certkv.NodeState" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	NodeId      uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	State       wire.NodeState         `protobuf:"varint,3,opt,name=state,proto3,enum=certkv.NodeState" json:"state,omitempty"`
+	// From feature level 2 on: that of the node's last heartbeat, or 0.
+	DirectoryEpoch uint64 `protobuf:"varint,70,opt,name=directory_epoch,json=directoryEpoch,proto3" json:"directory_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SetNodeState) Reset() {
@@ -1275,6 +1277,13 @@ func (x *SetNodeState) GetState() wire.NodeState {
 		return x.State
 	}
 	return wire.NodeState(0)
+}
+
+func (x *SetNodeState) GetDirectoryEpoch() uint64 {
+	if x != nil {
+		return x.DirectoryEpoch
+	}
+	return 0
 }
 
 type UpdateNodes struct {
@@ -2689,11 +2698,12 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\vadmin_token\x18\x02 \x01(\v2\r.certkv.TokenR\n" +
 	"adminToken\x122\n" +
 	"\x15placement_group_count\x18\x03 \x01(\rR\x13placementGroupCount\x12,\n" +
-	"\x12storage_node_count\x18\x04 \x01(\rR\x10storageNodeCount\"r\n" +
+	"\x12storage_node_count\x18\x04 \x01(\rR\x10storageNodeCount\"\x9b\x01\n" +
 	"\fSetNodeState\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12'\n" +
-	"\x05state\x18\x03 \x01(\x0e2\x11.certkv.NodeStateR\x05state\"\xf9\x01\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x11.certkv.NodeStateR\x05state\x12'\n" +
+	"\x0fdirectory_epoch\x18F \x01(\x04R\x0edirectoryEpoch\"\xf9\x01\n" +
 	"\vUpdateNodes\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12$\n" +
 	"\vis_draining\x18\x02 \x01(\bH\x00R\n" +

@@ -528,6 +528,7 @@ func (m *SetNodeState) CloneVT() *SetNodeState {
 	r.NodeId = m.NodeId
 	r.Incarnation = m.Incarnation
 	r.State = m.State
+	r.DirectoryEpoch = m.DirectoryEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2189,6 +2190,9 @@ func (this *SetNodeState) EqualVT(that *SetNodeState) bool {
 		return false
 	}
 	if this.State != that.State {
+		return false
+	}
+	if this.DirectoryEpoch != that.DirectoryEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4298,6 +4302,13 @@ func (m *SetNodeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DirectoryEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectoryEpoch))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.State != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.State))
 		i--
@@ -6326,6 +6337,9 @@ func (m *SetNodeState) SizeVT() (n int) {
 	}
 	if m.State != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.State))
+	}
+	if m.DirectoryEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DirectoryEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9800,6 +9814,25 @@ func (m *SetNodeState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.State |= wirepb.NodeState(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryEpoch", wireType)
+			}
+			m.DirectoryEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectoryEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -16145,6 +16178,25 @@ func (m *SetNodeState) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.State |= wirepb.NodeState(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryEpoch", wireType)
+			}
+			m.DirectoryEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectoryEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
