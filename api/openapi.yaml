@@ -706,7 +706,7 @@ paths:
       parameters:
         - name: force
           in: query
-          description: Also removes a node that is up and holds data, or that may hold the last copy of a value.
+          description: Also removes a node that is up and holds data, that may hold the last copy of a value, or whose successor as a voter has yet to join.
           schema: {type: boolean}
         - name: node_id
           in: query
