@@ -8,7 +8,10 @@ import (
 )
 
 const (
+	// The wait before a chunk is sent again doubles, and starts at twice the time of the previous chunk. On a slow link,
+	// duplicates would otherwise delay each chunk more than the last, until the transfer times out.
 	chunkRetryTicks      = 10
+	maxChunkRetryTicks   = 100
 	snapshotTimeoutTicks = 300 // without progress, on either side
 	// snapshotStallTicks without progress end a transfer whose receiver is silent, or whose sender no longer leads.
 	snapshotStallTicks = 50
@@ -23,6 +26,7 @@ type outgoingSnapshot struct {
 	chunk       protocol.Chunk // the last one read
 	needsChunk  bool
 	idleTicks   int
+	retryTicks  int // the idleTicks from which the chunk is sent again
 	isFinished  bool
 	isDelivered bool
 
@@ -122,7 +126,7 @@ func (r *Replica) receiveChunkReply(reply *protocol.ChunkReply) {
 		r.finishOutgoingSnapshot(!reply.IsRejected)
 	default:
 		s.chunk.Sequence++
-		s.needsChunk, s.idleTicks = true, 0
+		s.needsChunk, s.idleTicks, s.retryTicks = true, 0, min(2*s.idleTicks, maxChunkRetryTicks)
 		r.snapshotTask.Schedule(0)
 	}
 }
@@ -147,7 +151,8 @@ func (r *Replica) tickSnapshots() {
 	}
 	if s.idleTicks >= snapshotTimeoutTicks || s.idleTicks >= snapshotStallTicks && (!r.node.IsLeader() || !r.node.IsResponsive(s.to)) {
 		r.finishOutgoingSnapshot(false)
-	} else {
+	} else if s.idleTicks >= s.retryTicks {
+		s.retryTicks = s.idleTicks + min(s.idleTicks, maxChunkRetryTicks)
 		r.sendChunk()
 	}
 }
