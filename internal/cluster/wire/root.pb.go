@@ -852,7 +852,9 @@ type ReconcileOrder struct {
 	// Copies are missing, as opposed to a periodic audit.
 	IsRepair bool `protobuf:"varint,3,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
 	// The other members may have the same order, so the node offers to share its scans with them.
-	IsShared      bool `protobuf:"varint,4,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
+	IsShared bool `protobuf:"varint,4,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
+	// The node is a previous member. It only deletes unreferenced copies, once per min_epoch_floor, and reports nothing.
+	IsCollection  bool `protobuf:"varint,80,opt,name=is_collection,json=isCollection,proto3" json:"is_collection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -911,6 +913,13 @@ func (x *ReconcileOrder) GetIsRepair() bool {
 func (x *ReconcileOrder) GetIsShared() bool {
 	if x != nil {
 		return x.IsShared
+	}
+	return false
+}
+
+func (x *ReconcileOrder) GetIsCollection() bool {
+	if x != nil {
+		return x.IsCollection
 	}
 	return false
 }
@@ -1377,12 +1386,13 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1d\n" +
 	"\n" +
 	"late_count\x18\x02 \x01(\rR\tlateCount\x12!\n" +
-	"\ftimely_count\x18\x03 \x01(\rR\vtimelyCount\"\x8a\x01\n" +
+	"\ftimely_count\x18\x03 \x01(\rR\vtimelyCount\"\xaf\x01\n" +
 	"\x0eReconcileOrder\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\rR\x06prefix\x12&\n" +
 	"\x0fmin_epoch_floor\x18\x02 \x01(\x04R\rminEpochFloor\x12\x1b\n" +
 	"\tis_repair\x18\x03 \x01(\bR\bisRepair\x12\x1b\n" +
-	"\tis_shared\x18\x04 \x01(\bR\bisShared\"\xe8\x01\n" +
+	"\tis_shared\x18\x04 \x01(\bR\bisShared\x12#\n" +
+	"\ris_collection\x18P \x01(\bR\fisCollection\"\xe8\x01\n" +
 	"\x11HeartbeatResponse\x12.\n" +
 	"\x06orders\x18\x01 \x03(\v2\x16.certkv.ReconcileOrderR\x06orders\x12#\n" +
 	"\rmust_register\x18\x02 \x01(\bR\fmustRegister\x12\x1b\n" +

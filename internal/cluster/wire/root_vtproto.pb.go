@@ -290,6 +290,7 @@ func (m *ReconcileOrder) CloneVT() *ReconcileOrder {
 	r.MinEpochFloor = m.MinEpochFloor
 	r.IsRepair = m.IsRepair
 	r.IsShared = m.IsShared
+	r.IsCollection = m.IsCollection
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -853,6 +854,9 @@ func (this *ReconcileOrder) EqualVT(that *ReconcileOrder) bool {
 		return false
 	}
 	if this.IsShared != that.IsShared {
+		return false
+	}
+	if this.IsCollection != that.IsCollection {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1865,6 +1869,18 @@ func (m *ReconcileOrder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsCollection {
+		i--
+		if m.IsCollection {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.IsShared {
 		i--
 		if m.IsShared {
@@ -2581,6 +2597,9 @@ func (m *ReconcileOrder) SizeVT() (n int) {
 	}
 	if m.IsShared {
 		n += 2
+	}
+	if m.IsCollection {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4992,6 +5011,26 @@ func (m *ReconcileOrder) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsShared = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCollection", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCollection = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8192,6 +8231,26 @@ func (m *ReconcileOrder) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsShared = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCollection", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCollection = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

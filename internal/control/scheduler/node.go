@@ -41,6 +41,7 @@ type observedNode struct {
 	returnedAt, stableAt time.Time
 
 	memberships     []membership
+	previousIndexes []int              // of the placement groups of which it is a previous member
 	completedFloors map[int]passResult // by placement group index, for the current incarnation
 	auditFloor      uint64
 	auditedAt       time.Time

@@ -79,6 +79,12 @@ func (s *Scheduler) listOrders(node *observedNode) []*wire.ReconcileOrder {
 		}
 		ranked = append(ranked, rankedOrder{order, rank})
 	}
+	// A move can last long, and wait for the very space that the garbage of its previous members takes.
+	for _, index := range node.previousIndexes {
+		if group, floor := s.state.Map.PlacementGroups[index], max(node.auditFloor, s.passFloor); floor > group.ChangedEpoch {
+			ranked = append(ranked, rankedOrder{&wire.ReconcileOrder{Prefix: group.Prefix, MinEpochFloor: floor, IsCollection: true}, math.MaxInt})
+		}
+	}
 	slices.SortStableFunc(ranked, func(a, b rankedOrder) int { return cmp.Compare(a.rank, b.rank) })
 	orders := make([]*wire.ReconcileOrder, min(len(ranked), maxOrders))
 	for index := range orders {

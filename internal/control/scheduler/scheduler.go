@@ -185,12 +185,16 @@ func (s *Scheduler) indexNodes(now time.Time) {
 
 func (s *Scheduler) indexMemberships() {
 	for _, node := range s.nodes {
-		node.memberships = node.memberships[:0]
+		node.memberships, node.previousIndexes = node.memberships[:0], node.previousIndexes[:0]
 	}
 	for index, group := range s.state.Map.PlacementGroups {
 		for slot, nodeID := range group.Members {
 			node := s.nodesByID[nodeID]
 			node.memberships = append(node.memberships, membership{index, slot})
+		}
+		for _, nodeID := range group.PreviousMembers {
+			node := s.nodesByID[nodeID]
+			node.previousIndexes = append(node.previousIndexes, index)
 		}
 	}
 }

@@ -16,7 +16,7 @@ var errCollectionPaused = errors.New("collection is paused")
 
 // pass is one reconciliation of one placement group.
 type pass struct {
-	order *order // its prefix is constant; the rest is guarded by Reconciler.mutex
+	order *order // its prefix and isCollection are constant; the rest is guarded by Reconciler.mutex
 	// failureCount is that of the order when the pass started.
 	failureCount int
 	// minSharedFloor is the result of getMinSharedFloor.
@@ -46,7 +46,7 @@ func (r *Reconciler) runPasses(ctx context.Context, passes []*pass, epochFloor u
 	query := listQuery{epochFloor, combineSharedFloors(passes)}
 	lists, answered := r.listReferences(ctx, passes, query, nil)
 	for index, current := range passes {
-		current.missing = r.selectAbsent(lists[index].references)
+		current.missing = r.selectMissing(current, lists[index].references)
 		weight += int64(len(lists[index].references))*referenceWeight + sumSizes(current.missing)
 	}
 	// The first list suffices for pulls, so repair does not wait for the second. That is read while it can be shared.
@@ -63,7 +63,7 @@ func (r *Reconciler) runPasses(ctx context.Context, passes []*pass, epochFloor u
 	for index, gained := range gainedLists {
 		current := passes[index]
 		current.isComplete = lists[index].isComplete
-		if absent := r.selectAbsent(gained); len(absent) > 0 {
+		if absent := r.selectMissing(current, gained); len(absent) > 0 {
 			current.missing, _ = mergeReferences(current.missing, absent)
 			extended = append(extended, current)
 		}
@@ -99,6 +99,14 @@ func (r *Reconciler) runPasses(ctx context.Context, passes []*pass, epochFloor u
 // selectUnfinished returns the passes that still lack a body.
 func selectUnfinished(passes []*pass) []*pass {
 	return slices.DeleteFunc(slices.Clone(passes), func(current *pass) bool { return len(current.missing) == 0 })
+}
+
+// selectMissing returns the references that current must pull. A previous member pulls none.
+func (r *Reconciler) selectMissing(current *pass, references []reference) []reference {
+	if current.order.isCollection {
+		return nil
+	}
+	return r.selectAbsent(references)
 }
 
 func (r *Reconciler) selectAbsent(references []reference) (absent []reference) {

@@ -45,11 +45,13 @@ type order struct {
 	minEpochFloor uint64
 	isRepair      bool
 	isShared      bool
+	isCollection  bool
 	receiveTime   time.Time
 	retryTime     time.Time
 	failureCount  int    // consecutive passes that were not done
 	attemptFloor  uint64 // the floor of the last pass
 	hasPulled     bool   // a pass below minEpochFloor left nothing to pull
+	isCollected   bool   // a collection is done
 	isReporting   bool   // done, but the root group has not received the report
 }
 
@@ -99,8 +101,8 @@ func (r *Reconciler) replaceOrders(received []*wire.ReconcileOrder) {
 			continue
 		}
 		next := previous[prefix]
-		if next == nil || next.minEpochFloor != message.MinEpochFloor {
-			next = &order{prefix: prefix, minEpochFloor: message.MinEpochFloor, receiveTime: now}
+		if next == nil || next.minEpochFloor != message.MinEpochFloor || next.isCollection != message.IsCollection {
+			next = &order{prefix: prefix, minEpochFloor: message.MinEpochFloor, isCollection: message.IsCollection, receiveTime: now}
 		}
 		next.isRepair, next.isShared = message.IsRepair, message.IsShared
 		if next.isReporting && r.outbox.findReport(message.Prefix) < 0 {
@@ -132,7 +134,7 @@ func (o *order) getFenceWait(current *clustermap.Map) time.Duration {
 
 func (o *order) isDue(now time.Time, current *clustermap.Map) bool {
 	switch {
-	case o.isReporting:
+	case o.isReporting, o.isCollected, o.isCollection && current.EpochFloor < o.minEpochFloor:
 		return false
 	case current.EpochFloor >= o.minEpochFloor:
 		return o.attemptFloor < o.minEpochFloor || !now.Before(o.retryTime)
@@ -162,7 +164,7 @@ func (r *Reconciler) ClaimBatch() *Batch {
 			break
 		}
 		// An order for another prefix length waits for the next map or is replaced by the next heartbeat.
-		if candidate.prefix.Length == current.PrefixLength && r.isMember(current, candidate.prefix.FirstHash()) &&
+		if candidate.prefix.Length == current.PrefixLength && r.hasOrderedRole(current, candidate) &&
 			candidate.isDue(now, current) && r.tryClaim(candidate.prefix) {
 			passes = append(passes, &pass{
 				order: candidate, failureCount: candidate.failureCount, epochFloor: current.EpochFloor,
@@ -207,6 +209,13 @@ func (r *Reconciler) isMember(current *clustermap.Map, hash body.Hash) bool {
 	return slices.Contains(current.FindPlacementGroup(hash).GetMembers(), r.config.NodeID)
 }
 
+func (r *Reconciler) hasOrderedRole(current *clustermap.Map, candidate *order) bool {
+	if candidate.isCollection {
+		return slices.Contains(current.FindPlacementGroup(candidate.prefix.FirstHash()).GetPreviousMembers(), r.config.NodeID)
+	}
+	return r.isMember(current, candidate.prefix.FirstHash())
+}
+
 func overlapsAny(prefixes []body.Prefix, prefix body.Prefix) bool {
 	return slices.ContainsFunc(prefixes, func(other body.Prefix) bool {
 		return other.Contains(prefix.FirstHash()) || prefix.Contains(other.FirstHash())
@@ -226,9 +235,14 @@ func (r *Reconciler) releaseClaim(prefix body.Prefix) {
 }
 
 func (r *Reconciler) recordPass(finished *pass) {
-	r.outbox.addReport(finished.buildReport())
-	r.Counters.MissingBodies.Add(int64(len(finished.missing)))
 	progress := finished.order
+	// A report of a collection would claim every body, for a node that may be a member again by then.
+	if progress.isCollection {
+		progress.isCollected = finished.isComplete
+	} else {
+		r.outbox.addReport(finished.buildReport())
+	}
+	r.Counters.MissingBodies.Add(int64(len(finished.missing)))
 	progress.attemptFloor = finished.epochFloor
 	if finished.isComplete && len(finished.missing) == 0 {
 		r.Counters.DonePasses.Add(1)
