@@ -55,6 +55,11 @@ type Backup struct {
 func (b *Backup) isComplete() bool       { return len(b.UnfinishedParts) == 0 }
 func (b *Backup) getRecordName() string  { return path.Join(backupsDirectory, b.ID) }
 func (b *Backup) getCatalogName() string { return path.Join(dataDirectory, b.ID, "catalog") }
+
+// getSecondCatalogName names a copy, because no key can be restored without the catalog. Backups of 77eb4b2 have none.
+func (b *Backup) getSecondCatalogName() string {
+	return path.Join(dataDirectory, b.ID, "second-catalog")
+}
 func (b *Backup) getManifestName(part int) string {
 	return path.Join(dataDirectory, b.ID, fmt.Sprint("manifest-", part))
 }

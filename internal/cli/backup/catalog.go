@@ -3,7 +3,9 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -23,13 +25,22 @@ func (r *Repository) saveCatalog(ctx context.Context, cluster Cluster, backup *B
 	if err := r.createDocument(ctx, backup.getCatalogName(), current); err != nil {
 		return nil, err
 	}
-	_, directory, err := r.readCatalog(ctx, backup)
+	saved, directory, err := r.readCatalog(ctx, backup)
+	if err == nil {
+		err = r.createDocument(ctx, backup.getSecondCatalogName(), saved)
+	}
 	slices.SortFunc(directory.GetTenants(), func(a, b *wire.Tenant) int { return cmp.Compare(a.Id, b.Id) })
 	return directory.GetTenants(), err
 }
 
 func (r *Repository) readCatalog(ctx context.Context, backup *Backup) (*admin.Catalog, *wire.TenantDelta, error) {
-	return decodeCatalog(readDocument[*admin.Catalog](ctx, r, backup.getCatalogName()))
+	catalog, err := readDocument[*admin.Catalog](ctx, r, backup.getCatalogName())
+	if isDamage(err) || errors.Is(err, fs.ErrNotExist) {
+		if second, secondErr := readDocument[*admin.Catalog](ctx, r, backup.getSecondCatalogName()); secondErr == nil {
+			catalog, err = second, nil
+		}
+	}
+	return decodeCatalog(catalog, err)
 }
 
 func decodeCatalog(catalog *admin.Catalog, err error) (*admin.Catalog, *wire.TenantDelta, error) {
@@ -119,6 +130,10 @@ func (r *restoreRun) restoreCatalog(ctx context.Context, backup *Backup) (map[ui
 	}
 	if err != nil {
 		return nil, err
+	}
+	r.tenantNames = map[uint64]string{}
+	for _, tenant := range directory.Tenants {
+		r.tenantNames[tenant.Id] = tenant.Name
 	}
 	if _, targetIDs, err = options.matchTenants(ctx, cluster, directory.Tenants); err == nil && len(targetIDs) < len(directory.Tenants) {
 		err = fmt.Errorf("%d tenants were deleted during the restore", len(directory.Tenants)-len(targetIDs))

@@ -127,7 +127,7 @@ func (p *pruneRun) selectBackups(ctx context.Context, keepCount int) error {
 }
 
 func (p *pruneRun) markData(backup *Backup) {
-	p.isNeeded[backup.getCatalogName()] = true
+	p.isNeeded[backup.getCatalogName()], p.isNeeded[backup.getSecondCatalogName()] = true, true
 	for part := 1; part <= backup.PartCount; part++ {
 		p.isNeeded[backup.getManifestName(part)] = true
 	}

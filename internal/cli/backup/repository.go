@@ -136,7 +136,7 @@ func (r *Repository) createIfAbsent(ctx context.Context, name string, pieces ...
 	return nil
 }
 
-var objectNamePattern = regexp.MustCompile(`^(backups/\d+-[a-z2-7]{10}|data/\d+-[a-z2-7]{10}/(catalog|manifest-\d+)|` +
+var objectNamePattern = regexp.MustCompile(`^(backups/\d+-[a-z2-7]{10}|data/\d+-[a-z2-7]{10}/(catalog|second-catalog|manifest-\d+)|` +
 	`packs/[a-z2-7]{2}/[a-z2-7]{24,}-\d+|retirements/[a-z2-7]{26,}|temporary/[A-Z2-7]{26,})$`)
 
 // listDocuments omits what a prune must not delete: other programs' files, and another repository inside directory.

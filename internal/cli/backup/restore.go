@@ -63,13 +63,14 @@ type RestoreSummary struct {
 
 type restoreRun struct {
 	RestoreOptions
-	repository *Repository
-	cluster    Cluster
-	targetIDs  map[uint64]uint64
-	index      *bodyIndex
-	lost       lostBodies
-	meter      *meter
-	summary    RestoreSummary
+	repository  *Repository
+	cluster     Cluster
+	targetIDs   map[uint64]uint64
+	index       *bodyIndex
+	tenantNames map[uint64]string // in the cluster, by saved id
+	lost        lostBodies
+	meter       *meter
+	summary     RestoreSummary
 }
 
 type plannedPut struct {
@@ -206,6 +207,7 @@ func (r *restoreRun) planTenant(ctx context.Context, heads []head, listing clien
 	tenant := r.cluster.selectTenant(r.targetIDs[heads[0].TenantID])
 	getNext, stop := iter.Pull2(listEntries(ctx, tenant, listing, r.meter))
 	defer stop()
+	var equal []*plannedPut
 	current, err, hasCurrent := getNext()
 	for _, saved := range heads {
 		for err == nil && hasCurrent && current.Key < saved.Key {
@@ -217,14 +219,16 @@ func (r *restoreRun) planTenant(ctx context.Context, heads []head, listing clien
 		case current.Key != saved.Key:
 			puts = append(puts, &plannedPut{head: saved, tenant: tenant})
 		case isEqual && !r.lost.mayContain(current.Hash):
-			r.summary.UnchangedCount++
+			equal = append(equal, &plannedPut{head: saved, tenant: tenant, replacedVersion: new(current.Version)})
 		case isEqual || r.IsOverwrite:
 			puts = append(puts, &plannedPut{head: saved, tenant: tenant, replacedVersion: new(current.Version)})
 		default:
 			r.summary.KeptCount++
 		}
 	}
-	return puts, nil
+	unreadable, err := r.selectUnreadable(ctx, equal)
+	r.summary.UnchangedCount += int64(len(equal) - len(unreadable))
+	return append(puts, unreadable...), err
 }
 
 func hasSameContent(saved head, entry *client.Entry) bool {
