@@ -38,6 +38,7 @@ type pruneRun struct {
 	replacedRetirements []string
 	// copyBudget bounds the bytes that move out of sparse packs. minSkippedBytes, or 0, is the least that would compact another.
 	copyBudget, minSkippedBytes int64
+	isSkipped                   map[int]bool // by pack index
 	// isFull is set if the compaction has filled the repository, and the run has deleted nothing.
 	isFull bool
 }
@@ -60,7 +61,7 @@ func (r *Repository) Prune(ctx context.Context, keepCount int) (*PruneSummary, e
 }
 
 func (r *Repository) newPruneRun(copyBudget int64) *pruneRun {
-	return &pruneRun{Repository: r, isNeeded: map[string]bool{}, summary: PruneSummary{DeletedBackupIDs: []string{}}, copyBudget: copyBudget}
+	return &pruneRun{Repository: r, isNeeded: map[string]bool{}, isSkipped: map[int]bool{}, summary: PruneSummary{DeletedBackupIDs: []string{}}, copyBudget: copyBudget}
 }
 
 func (p *pruneRun) prune(ctx context.Context, keepCount int) error {
@@ -88,6 +89,9 @@ func (p *pruneRun) prune(ctx context.Context, keepCount int) error {
 		}
 	}
 	if err := p.compactPacks(ctx, index, meter); err != nil {
+		return err
+	}
+	if err := p.verifySkippedPacks(ctx, index, meter); err != nil {
 		return err
 	}
 	if err := index.verifyBodies(ctx, p.listRemainingCopies(ctx, index), meter, discardBody); err != nil {
@@ -145,7 +149,7 @@ func (p *pruneRun) compactPacks(ctx context.Context, index *bodyIndex, meter *me
 			if err == nil {
 				source := index.packs[locations[0].packIndex]
 				neededBytes := sumSizes(locations) + int64(len(locations))*tableEntryBytes + hashBytes
-				if !source.isRetired && len(p.replacedRetirements) == 0 && (neededBytes*100 >= source.Size*minNeededPercent || !p.tryChargeCopy(neededBytes)) {
+				if !source.isRetired && len(p.replacedRetirements) == 0 && (neededBytes*100 >= source.Size*minNeededPercent || !p.tryChargeCopy(locations[0].packIndex, neededBytes)) {
 					p.markPack(source.Name)
 					continue
 				}

@@ -67,3 +67,17 @@ func TestPruneCompactsAFullRepositoryInSteps(t *testing.T) {
 	require.Greater(t, summary.FreedBytes, int64(packCount*valueBytes))
 	require.Equal(t, kept, f.readValues(last.BackupID))
 }
+
+func TestPruneOfAFullRepositoryDeletesNothingIfAKeptValueIsDamaged(t *testing.T) {
+	t.Parallel()
+	f, padding := newFixture(t), strings.Repeat(" ", 1000)
+	f.createBackup(map[string]string{"intact": "intact value", "replaced": "first" + padding})
+	f.createBackup(map[string]string{"damaged": "damaged value", "replaced": "second" + padding})
+	f.createBackup(map[string]string{"intact": "intact value", "damaged": "damaged value"})
+	damaged := f.findStoredCopies("damaged value")[0]
+	_, err := (&Repository{damaged, f.repository.options}).pruneInSteps(t.Context(), 1, PruneSummary{})
+	require.ErrorContains(t, err, "nothing was deleted")
+	backups, err := f.repository.List(t.Context())
+	require.NoError(t, err)
+	require.Len(t, backups, 3)
+}
