@@ -93,6 +93,13 @@ func (t *transaction) updateNodes(command *UpdateNodes) error {
 	return nil
 }
 
+func (t *transaction) applyRemoval(command *RemoveNode) error {
+	if command.UnregisteredName != "" && t.HasFeatureLevel(release.FeatureLevel2) {
+		return t.removeUnregisteredNode(command)
+	}
+	return t.removeNode(command.NodeId)
+}
+
 // removeNode declares the node's copies lost. It stays a member until the scheduler has replaced it.
 func (t *transaction) removeNode(nodeID uint32) error {
 	node, err := t.getNode(nodeID)

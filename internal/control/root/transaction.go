@@ -7,7 +7,6 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/metering"
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
@@ -90,10 +89,7 @@ func (t *transaction) applyCommand(command *Command) error {
 	case *Command_UpdateNodes:
 		return t.updateNodes(kind.UpdateNodes)
 	case *Command_RemoveNode:
-		if kind.RemoveNode.UnregisteredName != "" && t.HasFeatureLevel(release.FeatureLevel2) {
-			return t.removeUnregisteredNode(kind.RemoveNode)
-		}
-		return t.removeNode(kind.RemoveNode.NodeId)
+		return t.applyRemoval(kind.RemoveNode)
 	case *Command_RecordLoss:
 		return t.recordLoss(kind.RecordLoss)
 	case *Command_RaiseGeneration:
