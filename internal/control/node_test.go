@@ -207,6 +207,10 @@ func TestClusterContinuesAfterAMajorityIsDeclaredLost(t *testing.T) {
 		response, err := wire.WatchTenants.Call(c.newContext(), c.gateway.Client, c.gateway.Maps.Get().GetTarget(3), &wire.WatchTenantsRequest{IsLinearizable: true})
 		return err == nil && len(response.Delta.Tenants) == 1
 	})
+	c.waitUntil(func() bool { // The survivor must have joined every group.
+		response, err := wire.GetTerms.Call(c.newContext(), c.gateway.Client, c.gateway.Maps.Get().GetTarget(3), &wire.Empty{})
+		return err == nil && len(response.Replicas) == len(c.gateway.Maps.Get().Groups)
+	})
 	const preview, confirmed = `{"nodes": ["control-0", "control-1"]}`, `{"nodes": ["control-0", "control-1"], "confirm": true}`
 	c.requireStatus(http.StatusConflict, http.MethodPost, "/groups/declare-lost", confirmed)
 	c.wipe(c.members[0])

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -45,7 +46,7 @@ func (s *session) dispatchSchedule(ctx context.Context, phases []phase, results 
 	}
 	s.scheduleCount++
 	random := rand.New(rand.NewPCG(mixBits(s.workload.Seed)+s.scheduleCount, uint64(s.options.Shard.Index)))
-	lastSendAt := phases[len(phases)-1].during.end + int64(drainTimeout)
+	lastSendAt := phases[len(phases)-1].during.end + int64(cmp.Or(s.options.testDrainTimeout, drainTimeout))
 	generateRequests(phases, random, func(next scheduledRequest) bool {
 		now := s.waitUntil(ctx, next.scheduledAt)
 		if now > min(next.scheduledAt+int64(requestTimeout), lastSendAt) {

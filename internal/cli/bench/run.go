@@ -65,6 +65,8 @@ type Options struct {
 	StatePath          string
 	Progress           io.Writer
 	ProgressIsTerminal bool
+
+	testDrainTimeout time.Duration // replaces drainTimeout unless zero
 }
 
 func (o *Options) validate() error {

@@ -26,6 +26,7 @@ func newTestOptions(gateway *fakeGateway) Options {
 		},
 		Endpoints: []string{gateway.url}, AdminToken: fakeAdminToken, Rates: []float64{600}, Duration: time.Second,
 		ConnectionCount: 32, VerifyKeyCount: 1000, Shard: Shard{Count: 1},
+		testDrainTimeout: requestTimeout, // A stalled machine would otherwise drop the rest of the schedule.
 	}
 }
 

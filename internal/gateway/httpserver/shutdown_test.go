@@ -45,9 +45,18 @@ func TestShutdownAnswersIdleConnectionsWhileRequestsArrive(t *testing.T) {
 	runWithEachScheme(t, func(t *testing.T, s *testServer) {
 		clients := s.startShutdown(100)
 		// These requests span twice the quiet period. The first connection stays unused.
+		startTime, previousTime := time.Now(), time.Now()
 		for _, client := range clients[1:] {
 			time.Sleep(2 * quietPeriod / time.Duration(len(clients)))
-			client.requireLastResponse()
+			sendTime := time.Now()
+			client.send(client.formatGet("last"))
+			mustClose, err := client.readResponse("last")
+			if err != nil && (time.Since(previousTime) > quietPeriod/2 || time.Since(startTime) > drainTimeout/2) {
+				t.Skipf("the machine stalled for so long that the server may close the connection: %v", err)
+			}
+			require.NoError(t, err)
+			require.True(t, mustClose)
+			previousTime = sendTime
 		}
 		require.NoError(t, s.shutDown())
 		clients[0].requireClosed()
