@@ -6,4 +6,4 @@
 - **Fix:** A timed write first sends that rest. The response continues from memory unless other requests wait for memory.
 - **Failed attempts:** None.
 - **Cost** (not benchmarked): The response holds its reservation for longer.
-- **Test:** `TestTimedWriteContinuesARecordAfterATimeout`. `send_without_spool_test.go` also passed without the fix.
+- **Test:** `TestTimedWriteContinuesARecordAfterATimeout`, `TestSlowClientGetsTheWholeResponseWithoutATemporaryDirectory`.

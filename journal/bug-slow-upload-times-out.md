@@ -6,4 +6,4 @@
 - **Fix:** The socket's bytes renew the deadline too.
 - **Failed attempts:** None.
 - **Cost** (not benchmarked): A stall inside a TLS record is noticed up to one timeout later.
-- **Test:** `TestSteadyUploadMayTakeLongForOneTLSRecord`. The test of a chunk also passed without the fix; the script covers that case.
+- **Test:** `TestSteadyUploadMayTakeLongForOneTLSRecord`, `TestSteadyUploadMayTakeLongForOneChunk`.

@@ -13,7 +13,7 @@ func TestSlowClientGetsTheWholeResponseWithoutATemporaryDirectory(t *testing.T) 
 	t.Setenv("TMPDIR", directory)
 	c, content := startFakeCluster(t, func(*fakeCluster) {}), makeRandomValue(1<<20)
 	require.NoError(t, os.Remove(directory))
-	var output recordingOutput
+	output := recordingOutput{isSlow: true}
 	output.beforeWrite = func(bool) { output.isSlow = len(output.received) < len(content)*9/10 }
 	require.NoError(t, c.beginOperation(t).SendParts(&output, [][]byte{content}, func() {}))
 	require.True(t, bytes.Equal(content, output.received))

@@ -77,7 +77,7 @@ func newTestServerWithTLS(t *testing.T, tlsConfig *tls.Config) *testServer {
 func (s *testServer) ServeRequest(exchange *Exchange) {
 	s.handledCount.Add(1)
 	source, _ := exchange.GetBody()
-	content, err := io.ReadAll(source)
+	content, err := io.ReadAll(bufio.NewReaderSize(source, 64<<10)) // A gateway reads as much at once.
 	if err != nil {
 		s.ServeError(exchange, err)
 		return

@@ -49,6 +49,8 @@ func TestInputBehindALongStallIsOldUntilTheSocketIsEmpty(t *testing.T) {
 		sendLater("a")
 	}
 	require.True(t, connection.GetArrivalTime().Before(stallTime))
+	// A release resets the longest wait, so the next request depends on this alone.
+	require.True(t, eventloop.ConvertInstant(connection.age.lastSince).Before(stallTime))
 	requireInput(t, connection, 100, "aa")
 	require.False(t, connection.age.isHeldBack)
 }
