@@ -5,11 +5,12 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/corvane/certkv/internal/platform/eventloop/eventlooptest"
 )
@@ -39,7 +40,7 @@ func TestHandshakesShareTheirSlotsAndASilentPeerHoldsNone(t *testing.T) {
 		return config, nil
 	}
 	poller := NewPoller(eventlooptest.StartLoop(t), config, func(*PolledConn) {})
-	poller.handshakeSlots = semaphore.NewWeighted(1)
+	poller.handshakeSlots = &handshakeSlots{freeCount: 1}
 	_, err := addClient(t, poller).Write([]byte{22}) // the first byte of a handshake record
 	require.NoError(t, err)
 	var handshakes errgroup.Group
@@ -48,4 +49,25 @@ func TestHandshakesShareTheirSlotsAndASilentPeerHoldsNone(t *testing.T) {
 	}
 	require.NoError(t, handshakes.Wait())
 	require.Zero(t, overlapCount.Load())
+}
+
+func TestAnsweredAndThenNewestHandshakesGetASlotFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slots, granted := &handshakeSlots{}, make(chan string, 4)
+		expectedExtensions := map[string]time.Duration{"old": 3 * time.Second, "new": time.Second}
+		for _, name := range []string{"expired", "old", "answered", "new"} {
+			go func() {
+				slot := handshakeSlot{slots: slots, isAnswered: name == "answered"}
+				if slot.acquire(time.Now().Add(3500*time.Millisecond)) == nil {
+					granted <- name
+					assert.Equal(t, expectedExtensions[name], slot.recordAnswer()+slot.recordAnswer())
+				}
+			}()
+			time.Sleep(time.Second)
+		}
+		slots.release()
+		synctest.Wait()
+		require.Equal(t, 1, slots.freeCount)
+		require.Equal(t, []string{"answered", "new", "old"}, []string{<-granted, <-granted, <-granted})
+	})
 }

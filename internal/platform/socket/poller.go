@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"github.com/corvane/certkv/internal/platform/eventloop"
@@ -27,7 +26,7 @@ type Poller struct {
 	waitingCount, grantedCount atomic.Int64
 	getDescriptorCount         func() int
 	shortages                  chan struct{}
-	handshakeSlots             *semaphore.Weighted
+	handshakeSlots             *handshakeSlots
 
 	mutex        sync.Mutex
 	connections  map[*PolledConn]struct{}

@@ -38,8 +38,7 @@ func newSecureLayer(connection *PolledConn, config *tls.Config) *secureLayer {
 // runHandshake releases or closes the connection, which the caller owns.
 func (s *secureLayer) runHandshake(task *eventloop.Task) {
 	s.connection.Task = task
-	deadline := s.connection.idleDeadline
-	s.mode, s.deadline = waitForSocket, deadline
+	s.mode, s.deadline = waitForSocket, s.connection.idleDeadline
 	s.slot.slots = s.connection.poller.handshakeSlots
 	task.Detach()
 	err := s.tls.Handshake()
@@ -47,7 +46,7 @@ func (s *secureLayer) runHandshake(task *eventloop.Task) {
 	if s.slot.slots = nil; err != nil {
 		s.connection.Close()
 	} else {
-		s.connection.Release(deadline)
+		s.connection.Release(s.deadline)
 	}
 }
 
@@ -112,7 +111,7 @@ func (t *transport) Write(data []byte) (int, error) {
 		return t.writeOrBuffer(data)
 	}
 	if t.mode == waitForSocket {
-		t.slot.release() // A handshake's costly steps each follow a read.
+		t.deadline = t.deadline.Add(t.slot.recordAnswer()) // A handshake's costly steps each follow a read.
 		return t.connection.writeSocket(data, t.deadline)
 	}
 	count, err := t.connection.tryWriteSocket(data)
