@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,12 +16,19 @@ import (
 	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/platform/interrupt"
+	"github.com/corvane/certkv/internal/platform/logwriter"
 )
+
+// logFlushTimeout lets a node exit although nobody reads its standard error.
+const logFlushTimeout = 5 * time.Second
 
 func main() {
 	ctx := interrupt.NewContext(context.Background())
-	if err := newRootCommand(os.Args[1:]).ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "certkv:", display.Escape(strings.Replace(err.Error(), context.Canceled.Error(), "interrupted", 1)))
+	if command, err := newRootCommand(os.Args[1:]).ExecuteContextC(ctx); err != nil {
+		fmt.Fprintln(command.ErrOrStderr(), "certkv:", display.Escape(strings.Replace(err.Error(), context.Canceled.Error(), "interrupted", 1)))
+		if log, ok := command.ErrOrStderr().(*logwriter.Writer); ok {
+			log.Flush(logFlushTimeout)
+		}
 		os.Exit(getExitStatus(err))
 	}
 }

@@ -77,7 +77,8 @@ func newRoleCommand(role credentials.Role, summary, defaultListenAddress string,
 		Use: string(role), Short: summary, Args: cobra.NoArgs,
 		Long: summary + ". It logs JSON to standard error, and shuts down gracefully on SIGTERM or Ctrl-C.",
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			signal.Ignore(syscall.SIGHUP) // Operators send it to reload a certificate, which a gateway does by itself.
+			command.SetErr(logwriter.New(command.ErrOrStderr())) // also for the error with which it exits
+			signal.Ignore(syscall.SIGHUP)                        // Operators send it to reload a certificate, which a gateway does by itself.
 			for _, address := range config.ControlAddresses {
 				if err := deployment.ValidateAddress(address); err != nil {
 					return fmt.Errorf("--control: %w", err)
@@ -86,7 +87,7 @@ func newRoleCommand(role credentials.Role, summary, defaultListenAddress string,
 			if config.Credentials, err = credentials.LoadNode(credentialsPath); err != nil {
 				return fmt.Errorf("--credentials: %w", err)
 			}
-			handler := slog.NewJSONHandler(logwriter.New(command.ErrOrStderr()), &slog.HandlerOptions{Level: logLevel})
+			handler := slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel})
 			config.Logger = slog.New(handler).With("node", config.Credentials.Identity.Name)
 			config.Logger.Info("starting", "role", role, "listen", config.ListenAddress, "version", release.GetVersion())
 			tuning.ShortenTimeSlice()

@@ -41,6 +41,15 @@ func (w *Writer) Write(record []byte) (int, error) {
 	return len(record), nil
 }
 
+// Flush waits until the queue is written, or for timeout.
+func (w *Writer) Flush(timeout time.Duration) {
+	flushed, _ := w.queueRecord(nil)
+	select {
+	case <-flushed:
+	case <-time.After(timeout):
+	}
+}
+
 func (w *Writer) queueRecord(record []byte) (flushed <-chan struct{}, deadline time.Time) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
