@@ -20,9 +20,12 @@ type BulkItem struct {
 }
 
 // GetMany reads each key linearizably, but not all at one instant. It reserves memory for the values and
-// for a response of the same size, or minReservation if that is more.
+// for a response of the same size, or minReservation if that is more. That is set only when a request starts
+// again, whose keys have been charged to the rate limit.
 func (o *Operation) GetMany(keys [][]byte, maxBytes, minReservation int) ([]BulkItem, error) {
-	o.chargeRequests(len(keys) - 1)
+	if minReservation == 0 {
+		o.chargeRequests(len(keys) - 1)
+	}
 	if err := o.waitForShare(admission.SizedWork, admission.Cost(len(keys))*admission.ReadCost); err != nil {
 		return nil, err
 	}
