@@ -16,6 +16,8 @@ const maxLookupsPerRequest = 1024
 // ErrNotOwned reports a key for which its group cannot answer now.
 var ErrNotOwned = errors.New("the key's range is moving between index groups, or its group's clocks disagree on its expiry")
 
+var errTermUnconfirmed = errors.New("no quorum confirmed the leader's term before the deadline")
+
 // Lookup is one linearizable read of a head.
 type Lookup struct {
 	IndexKey []byte // nil to confirm only the term
@@ -105,6 +107,26 @@ func (c *Client) sendWithBarrier(batch *lookupBatch) {
 	request := &wire.LookupRequest{GroupId: batch.groupID, Keys: batch.request.Keys, CachedHashPrefixes: batch.request.CachedHashPrefixes}
 	request.Witnessed = batch.request.Witnessed
 	startLeaderCall(c.leaders, batch.groupID, batch.leader, wire.Lookup, request, batch.deadline, batch.finish)
+}
+
+// repeatWithBarrier fails the lookups whose deadline has passed, because a second minLeaderCallTimeout would make
+// their replies late.
+func (b *lookupBatch) repeatWithBarrier() {
+	now := time.Now()
+	if now.Before(b.deadline) {
+		b.client.sendWithBarrier(b)
+		return
+	}
+	var expired []*Lookup
+	for _, item := range b.lookups {
+		if item.NeedsBarrier = true; now.Before(item.deadline) {
+			b.client.lookups.Add(item)
+		} else {
+			expired = append(expired, item)
+		}
+	}
+	b.lookups = expired
+	b.finish(nil, errTermUnconfirmed)
 }
 
 // finish delivers a response that is known to be linearizable, or a failure.

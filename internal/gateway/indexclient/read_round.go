@@ -127,7 +127,7 @@ func (r *readRound) update(change func()) {
 		batch.finish(batch.response, nil)
 	}
 	for _, batch := range refuted {
-		r.client.sendWithBarrier(batch.lookupBatch)
+		batch.repeatWithBarrier()
 	}
 }
 
