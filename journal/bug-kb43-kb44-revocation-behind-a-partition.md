@@ -10,7 +10,8 @@
 Take the set S of nodes that the gateway reaches, directly or through others, and two runs that are equal until S is cut off.
 In run A, all other nodes have crashed. In run B, they continue and commit the revocation. No message enters S in either run, so the gateway acts alike in both.
 
-- **KB43.** S has the majority of the index groups, and not of the root group. In run A, only the root group lacks a majority, and tenant requests must continue without a time limit. So the gateway serves the token in run B.
+- **KB43.** S has a majority of every index group, and not of the root group. In run A, only the root group lacks a majority, and tenant requests must continue without a time limit. So the gateway serves the token in run B.
+  An independent model reviewer noted that this proves nothing for an S with only half of the index groups. Refusing there is possible, but the loss of the root group and one index group would then stop every tenant after 60 s, so it was not done.
 - **KB44.** S has no majority. In run A, the status must work for an admin token that one control node vouches for, because the operator needs it to recover. So the gateway shows it in run B.
 
 ## Options that were weighed, and not built

@@ -70,8 +70,9 @@ func (e *environment) startMover(t *testing.T, policy Policy) *Mover {
 
 // repeatWhileCanceled repeats a move for which a stalled machine has exceeded frozenTimeout.
 func repeatWhileCanceled(move func() error) error {
-	for {
-		if err := move(); !errors.Is(err, ErrCanceled) {
+	const maxAttemptCount = 5
+	for attempt := 1; ; attempt++ {
+		if err := move(); !errors.Is(err, ErrCanceled) || attempt == maxAttemptCount {
 			return err
 		}
 	}

@@ -35,8 +35,8 @@ func TestSocketThatIsNeverEmptyDoesNotAgeNewInput(t *testing.T) {
 		requireInput(t, connection, 1, "a")
 		sendLater("a")
 	}
-	// GetArrivalTime also counts the longest earlier wait, which depends on scheduling.
-	require.True(t, eventloop.ConvertInstant(connection.age.lastSince).After(firstSendTime))
+	connection.age.maxWait = 0 // as at a request's end; the longest earlier wait depends on scheduling
+	require.True(t, connection.GetArrivalTime().After(firstSendTime))
 }
 
 func TestInputBehindALongStallIsOldUntilTheSocketIsEmpty(t *testing.T) {
