@@ -78,7 +78,7 @@ var defects = []defect{
 	},
 	{
 		name: "collection without pins", scenario: "TestCollectionKeepsPinnedBodies", expected: lostBody,
-		substitutions: []substitution{{"storage/pin/table.go", "if s.getEpoch(&hash) < minEpoch {", "if true {"}},
+		substitutions: []substitution{{"storage/pin/table.go", "if s.getEpoch(&hash) < minEpoch && ", "if "}},
 	},
 	{
 		name: "commit below the epoch floor", scenario: "TestCollectionBetweenStoreAndCommit", expected: lostBody,

@@ -85,7 +85,7 @@ var removedSafeguards = []struct {
 	},
 	{
 		"pins of puts in flight", "storage", "TestCollectionKeepsCommittedCopy",
-		substitution{"storage/pin/table.go", "if s.getEpoch(&hash) < minEpoch {", "if true {"},
+		substitution{"storage/pin/table.go", "if s.getEpoch(&hash) < minEpoch && ", "if "},
 	},
 	{
 		"pins after a restart", "storage", "TestRestartedNodeKeepsUnlistedCopiesUntilTheNextFence",
