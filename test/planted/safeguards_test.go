@@ -161,7 +161,7 @@ var removedSafeguards = []struct {
 	},
 	{
 		"delay of clock steps", "control/index", "TestDisputedTimeRefusesOnlyTheRequestsThatDependOnIt",
-		substitution{"control/index/clock.go", "case c.isSmallStep(stepMs) || isCorrection:", "case stepMs != 0 || isCorrection:"},
+		substitution{"control/index/clock.go", "case isImmediate || isCorrection:", "case stepMs != 0 || isImmediate || isCorrection:"},
 	},
 	{
 		"retention by elapsed time", "control/index", "TestWrongClocksChangeNeitherRetentionNorTTL",
@@ -193,7 +193,7 @@ var removedSafeguards = []struct {
 	},
 	{
 		"scrub of table files", "control/consensus", "TestScrubReplacesOnlyTheDamagedReplica",
-		substitution{"control/consensus/scrub_scan.go", "reader.ValidateBlockChecksums(), ", ""},
+		substitution{"control/consensus/scrub_scan.go", "err = reader.ValidateBlockChecksums(); ", ""},
 	},
 	{
 		"majority of digests", "control/consensus", "TestNoReplicaIsReplacedWithoutAMajorityOfDigests",
