@@ -17,7 +17,6 @@ A restarted root leader now withholds the confirmation while one of its node's i
 **Cost.** About 15 bytes per batch of requests, and one call per gateway and control node every 10 s. Throughput was not measured.
 A control node that starts while a gateway is unreachable, but not yet down, serves up to 1 s later.
 
-**Still open.** The positions are in memory, because a gateway has no disk. A rollback that loses no fence stays undetected if the acknowledging gateways restart too.
-A change of the root group that raises no epoch has no witness.
+The positions are in memory, because a gateway has no disk. So [storage nodes became witnesses too](bug-kb4-rollback-with-gateway-restart.md).
 
 **Tests.** `TestGroupWithoutAWitnessedEntryRefusesRequestsUntilTheLossIsAccepted`, `TestLookupNamesThePositionOfTheLastWrite`, `TestReportedCommitThatAGroupLacksIsARollback`, and the reproduction `short_rollback_through_other_gateway`.

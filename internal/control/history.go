@@ -19,12 +19,12 @@ const (
 // verifyHistory sets isHistoryVerified once storage nodes have confirmed a map that this process is registered in. The
 // word of a verified peer suffices too, so that a node can restart while the root group has no majority. After a restore
 // or a repeated initialization of all control nodes there is no such peer. See journal/control-history.md.
-// It also waits for the gateways, which alone know of the writes since the last fence.
+// It also waits for the witnesses, which alone know of the writes since the last fence.
 func (n *controlNode) verifyHistory(ctx context.Context) {
 	for ctx.Err() == nil {
 		current := n.Maps.Get()
 		if current.IsTrusted() && current.Nodes[n.Identity.NodeID].GetIncarnation() == n.Incarnation || n.followVerifiedPeer(ctx, current) {
-			for n.awaitsGateways() {
+			for n.awaitsWitnesses() {
 				if !pace.Sleep(ctx, verificationRetryDelay) {
 					return
 				}

@@ -48,6 +48,8 @@ type controlNode struct {
 	admin    *admin.Server
 	replicas *replicaSet
 
+	witnesses *storageWitnesses
+
 	// tenants, like Base.Maps, has the newest state from the local root replica or from any peer.
 	tenants             *clustermap.Tenants
 	areTenantsConfirmed atomic.Bool
@@ -106,6 +108,7 @@ func runReplicas(ctx context.Context, base *node.Base, options Options) error {
 	n := &controlNode{
 		Base: base, options: options, tenants: clustermap.NewTenants(), rootChanged: node.NewSignal(),
 		admin: admin.NewServer(base.Router, base.Credentials, base.Logger), requestReports: make(chan receivedReport),
+		witnesses: newStorageWitnesses(base),
 	}
 	server, err := base.Listen()
 	if err != nil {
@@ -143,7 +146,7 @@ func (n *controlNode) openReplicas() (err error) {
 	n.index = index.NewService(index.Options{
 		Host: n.host, Maps: n.Maps, Verifier: receipt.NewVerifier(n.Credentials.ListReceiptKeys()...),
 		Logger: n.Logger, Registerer: n.Registry, CacheBytes: cacheBytes / 3,
-		IsHistoryVerified: n.isHistoryVerified.Load,
+		IsHistoryVerified: n.isHistoryVerified.Load, RecordCommit: n.witnesses.recordCommit,
 		// Scans have a share of their own, so that compactions cannot starve a repair.
 		Throttle: pace.NewThrottle(runtime.GOMAXPROCS(0)),
 		SendWarmHeads: func(nodeID uint32, request *wire.LookupRequest) {
@@ -171,6 +174,8 @@ func (n *controlNode) serve(ctx context.Context, server *rpc.Server) error {
 	}
 	tasks.Go(func() { n.monitorIntegrity(ctx) })
 	tasks.Go(func() { n.checkStorageNodes(ctx) })
+	tasks.Go(func() { n.followWitnesses(ctx) })
+	tasks.Go(func() { n.announceGenerations(ctx) })
 	tasks.Go(func() { n.commitRequestReports(ctx) })
 	tasks.Go(func() { n.logBlockedRejoins(ctx) })
 	tasks.Go(func() { n.replicas.surveyConflicts(ctx) })

@@ -8,7 +8,6 @@ import (
 	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
-	"github.com/corvane/certkv/internal/platform/pace"
 )
 
 const (
@@ -18,13 +17,15 @@ const (
 	catchUpTimeout = 3 * time.Second
 )
 
-func (n *controlNode) receiveCommits(ctx context.Context, call *rpc.Incoming, request *wire.ReportCommitsRequest) (*wire.Empty, error) {
+func (n *controlNode) receiveCommits(ctx context.Context, call *rpc.Incoming, request *wire.ReportCommitsRequest) (*wire.MapEpoch, error) {
 	for groupID, position := range request.Positions {
 		n.index.RecordWitnessedCommit(groupID, position)
 	}
 	n.reportedGatewayIDs.Store(call.Peer.NodeID, true)
-	pace.Sleep(ctx, time.Duration(request.WaitMs)*time.Millisecond)
-	return &wire.Empty{}, nil
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(request.WaitMs)*time.Millisecond)
+	defer cancel()
+	current, _ := n.Maps.WaitForEpoch(ctx, wire.GetGenerationStart(request.MapEpoch)+1<<wire.GenerationEpochShift)
+	return &wire.MapEpoch{Epoch: current.Epoch}, nil
 }
 
 // awaitsGateways reports whether a gateway may still present writes that the node lacked at its start.
@@ -38,6 +39,10 @@ func (n *controlNode) awaitsGateways() bool {
 	return false
 }
 
+func (n *controlNode) awaitsWitnesses() bool {
+	return n.witnesses.awaitsPositions() || n.awaitsGateways()
+}
+
 // canConfirmHistory is false after a restart of all control nodes, while a local index replica shows that they may be
 // restored. Storage nodes that acted on the restored root group would contradict the newest disks when those return.
 func (n *controlNode) canConfirmHistory() bool {
@@ -45,5 +50,5 @@ func (n *controlNode) canConfirmHistory() bool {
 		replica := n.host.Replica(groupID)
 		return replica != nil && (replica.Status().IsCaughtUp || time.Since(n.servingSince) < catchUpTimeout) && n.index.LacksWitnessedCommit(groupID)
 	}
-	return n.isHistoryVerified.Load() || !n.awaitsGateways() && !slices.ContainsFunc(n.Maps.Get().ListIndexGroups(), mayBeRestored)
+	return n.isHistoryVerified.Load() || !n.awaitsWitnesses() && !slices.ContainsFunc(n.Maps.Get().ListIndexGroups(), mayBeRestored)
 }

@@ -248,6 +248,10 @@ func (p *process) registerHandlers(server *rpc.Server) {
 	})
 	wire.FetchChunks.AddFastPath(server, admitAsync(p, p.startFetchChunks))
 	wire.HoldBody.HandleInline(server, p.holdBody)
+	p.serveAsWitness(server)
+	wire.AnnounceEpoch.Handle(server, func(ctx context.Context, call *rpc.Incoming, request *wire.MapEpoch) (*wire.Empty, error) {
+		return &wire.Empty{}, p.Router.FetchLaterGeneration(ctx, call.Peer.NodeID, request.Epoch)
+	})
 	wire.SignEmptyClaim.Handle(server, func(context.Context, *rpc.Incoming, *wire.Empty) (*wire.Receipt, error) {
 		signature := p.service.signer.Sign(receipt.Claim{})
 		return &wire.Receipt{NodeId: p.Identity.NodeID, Signature: signature[:]}, nil

@@ -14,3 +14,6 @@ func GetGeneration(epoch uint64) uint64 { return epoch >> GenerationEpochShift }
 
 // IsRepairPending reports whether the record calls for a route repair: it is unfinished, and names no span.
 func (x *MoveRecord) IsRepairPending() bool { return x.Number != 0 && x.Span == nil && !x.IsFinished }
+
+// GetGenerationStart returns the first epoch of the generation of epoch.
+func GetGenerationStart(epoch uint64) uint64 { return GetGeneration(epoch) << GenerationEpochShift }

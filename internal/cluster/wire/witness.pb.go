@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// An entry that an index group has committed. A gateway that has acknowledged writes up to it is its witness.
+// An entry that an index group has committed. Its witnesses are a gateway that has acknowledged writes up to it, and storage nodes.
 type CommitPosition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -88,7 +88,9 @@ type ReportCommitsRequest struct {
 	// The gateway's newest position of each index group, by group id.
 	Positions map[uint32]*CommitPosition `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The node delays its response, so that the gateway notices its restart at once.
-	WaitMs        uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	WaitMs uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// The epoch of the gateway's map. A node with a later generation responds at once.
+	MapEpoch      uint64 `protobuf:"varint,75,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,6 +139,112 @@ func (x *ReportCommitsRequest) GetWaitMs() uint32 {
 	return 0
 }
 
+func (x *ReportCommitsRequest) GetMapEpoch() uint64 {
+	if x != nil {
+		return x.MapEpoch
+	}
+	return 0
+}
+
+type MapEpoch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,75,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MapEpoch) Reset() {
+	*x = MapEpoch{}
+	mi := &file_internal_cluster_wire_witness_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MapEpoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MapEpoch) ProtoMessage() {}
+
+func (x *MapEpoch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_witness_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MapEpoch.ProtoReflect.Descriptor instead.
+func (*MapEpoch) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_witness_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MapEpoch) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+// Positions that a storage node keeps as a witness.
+type WitnessedCommits struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By group id.
+	Positions map[uint32]*CommitPosition `protobuf:"bytes,75,rep,name=positions,proto3" json:"positions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The sender's. The receiver ignores a process that its map lacks, which may belong to a copy of the cluster.
+	Incarnation   uint64 `protobuf:"fixed64,76,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessedCommits) Reset() {
+	*x = WitnessedCommits{}
+	mi := &file_internal_cluster_wire_witness_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessedCommits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessedCommits) ProtoMessage() {}
+
+func (x *WitnessedCommits) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_witness_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessedCommits.ProtoReflect.Descriptor instead.
+func (*WitnessedCommits) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_witness_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *WitnessedCommits) GetPositions() map[uint32]*CommitPosition {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *WitnessedCommits) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 var File_internal_cluster_wire_witness_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_witness_proto_rawDesc = "" +
@@ -145,10 +253,19 @@ const file_internal_cluster_wire_witness_proto_rawDesc = "" +
 	"\x0eCommitPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12.\n" +
-	"\x13history_start_epoch\x18\x03 \x01(\x04R\x11historyStartEpoch\"\xd0\x01\n" +
+	"\x13history_start_epoch\x18\x03 \x01(\x04R\x11historyStartEpoch\"\xed\x01\n" +
 	"\x14ReportCommitsRequest\x12I\n" +
 	"\tpositions\x18\x01 \x03(\v2+.certkv.ReportCommitsRequest.PositionsEntryR\tpositions\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x1aT\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x12\x1b\n" +
+	"\tmap_epoch\x18K \x01(\x04R\bmapEpoch\x1aT\n" +
+	"\x0ePositionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12,\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.certkv.CommitPositionR\x05value:\x028\x01\" \n" +
+	"\bMapEpoch\x12\x14\n" +
+	"\x05epoch\x18K \x01(\x04R\x05epoch\"\xd1\x01\n" +
+	"\x10WitnessedCommits\x12E\n" +
+	"\tpositions\x18K \x03(\v2'.certkv.WitnessedCommits.PositionsEntryR\tpositions\x12 \n" +
+	"\vincarnation\x18L \x01(\x06R\vincarnation\x1aT\n" +
 	"\x0ePositionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.certkv.CommitPositionR\x05value:\x028\x01B1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
@@ -165,20 +282,25 @@ func file_internal_cluster_wire_witness_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_wire_witness_proto_rawDescData
 }
 
-var file_internal_cluster_wire_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_cluster_wire_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_cluster_wire_witness_proto_goTypes = []any{
 	(*CommitPosition)(nil),       // 0: certkv.CommitPosition
 	(*ReportCommitsRequest)(nil), // 1: certkv.ReportCommitsRequest
-	nil,                          // 2: certkv.ReportCommitsRequest.PositionsEntry
+	(*MapEpoch)(nil),             // 2: certkv.MapEpoch
+	(*WitnessedCommits)(nil),     // 3: certkv.WitnessedCommits
+	nil,                          // 4: certkv.ReportCommitsRequest.PositionsEntry
+	nil,                          // 5: certkv.WitnessedCommits.PositionsEntry
 }
 var file_internal_cluster_wire_witness_proto_depIdxs = []int32{
-	2, // 0: certkv.ReportCommitsRequest.positions:type_name -> certkv.ReportCommitsRequest.PositionsEntry
-	0, // 1: certkv.ReportCommitsRequest.PositionsEntry.value:type_name -> certkv.CommitPosition
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 0: certkv.ReportCommitsRequest.positions:type_name -> certkv.ReportCommitsRequest.PositionsEntry
+	5, // 1: certkv.WitnessedCommits.positions:type_name -> certkv.WitnessedCommits.PositionsEntry
+	0, // 2: certkv.ReportCommitsRequest.PositionsEntry.value:type_name -> certkv.CommitPosition
+	0, // 3: certkv.WitnessedCommits.PositionsEntry.value:type_name -> certkv.CommitPosition
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_witness_proto_init() }
@@ -192,7 +314,7 @@ func file_internal_cluster_wire_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_wire_witness_proto_rawDesc), len(file_internal_cluster_wire_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

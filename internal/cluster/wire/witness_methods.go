@@ -1,6 +1,24 @@
 package wire
 
-import "github.com/corvane/certkv/internal/cluster/rpc"
+import (
+	"cmp"
+
+	"github.com/corvane/certkv/internal/cluster/rpc"
+)
 
 // ReportCommits is served by every control node from feature level 2 on.
-var ReportCommits = rpc.NewMethod[ReportCommitsRequest, Empty](161, "ReportCommits", rpc.LaneControl, rpc.FromGateway)
+var ReportCommits = rpc.NewMethod[ReportCommitsRequest, MapEpoch](161, "ReportCommits", rpc.LaneControl, rpc.FromGateway)
+
+// These are served by every storage node from feature level 2 on.
+var (
+	RecordCommits = rpc.NewMethod[WitnessedCommits, Empty](175, "RecordCommits", rpc.LaneControl, rpc.FromControl)
+	ListCommits   = rpc.NewMethod[Empty, WitnessedCommits](176, "ListCommits", rpc.LaneControl, rpc.FromControl)
+	// AnnounceEpoch makes the node fetch the caller's map, if that has a later generation.
+	AnnounceEpoch = rpc.NewMethod[MapEpoch, Empty](177, "AnnounceEpoch", rpc.LaneControl, rpc.FromControl)
+)
+
+// IsAfter reports whether the position supersedes other. Either may be nil.
+func (x *CommitPosition) IsAfter(other *CommitPosition) bool {
+	return cmp.Or(cmp.Compare(x.GetHistoryStartEpoch(), other.GetHistoryStartEpoch()),
+		cmp.Compare(x.GetTerm(), other.GetTerm()), cmp.Compare(x.GetIndex(), other.GetIndex())) > 0
+}

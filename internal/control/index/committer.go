@@ -147,7 +147,13 @@ func (b *entryBatch) proposeEntry() {
 	g.load.recordWrites(keys)
 	g.attachPreviousHeads(entry, keys, true)
 	g.service.metrics.writeEntries.Inc()
-	g.propose(entry, b.finish)
+	g.propose(entry, func(result any, err error) {
+		if err != nil || writeCount == 0 {
+			b.finish(result, err)
+			return
+		}
+		g.recordCommit(func() { b.finish(result, nil) })
+	})
 }
 
 func (b *entryBatch) finish(result any, err error) {

@@ -43,6 +43,8 @@ type Options struct {
 	Registerer prometheus.Registerer
 	// IsHistoryVerified reports whether the node is known not to run on the disks of an older control layer.
 	IsHistoryVerified func() bool
+	// RecordCommit saves position outside the control nodes without blocking, and then calls done.
+	RecordCommit func(groupID uint32, position *wire.CommitPosition, done func())
 	// Throttle slows scans and the warming of caches.
 	Throttle *pace.Throttle
 	// SendWarmHeads sends wire.WarmHeads without blocking.

@@ -10,7 +10,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
-// witnessedCommits holds, by term, the highest position that a gateway has reported. Unlike a fence, it reveals a
+// witnessedCommits holds, by term, the highest position that a witness has reported. Unlike a fence, it reveals a
 // rollback that loses a single write.
 type witnessedCommits struct {
 	mutex           sync.Mutex
@@ -36,7 +36,7 @@ func (s *Service) RecordWitnessedCommit(groupID uint32, position *wire.CommitPos
 	}
 }
 
-// LacksWitnessedCommit reports whether the local replica of a group lacks an entry that a gateway has reported.
+// LacksWitnessedCommit reports whether the local replica of a group lacks an entry that a witness has reported.
 func (s *Service) LacksWitnessedCommit(groupID uint32) bool {
 	g := s.getGroup(groupID)
 	return g != nil && g.checkCommits(g.witnessed.listUnverified()) != nil
@@ -78,6 +78,17 @@ func (g *group) checkCommits(positions []*wire.CommitPosition) error {
 		g.witnessed.resolvePosition(position, isRequired)
 	}
 	return nil
+}
+
+// recordCommit calls done once the witnesses have the applied position.
+func (g *group) recordCommit(done func()) {
+	if record := g.service.options.RecordCommit; record != nil {
+		if position := g.getAppliedPosition(); position != nil {
+			record(g.id, position, done)
+			return
+		}
+	}
+	done()
 }
 
 // getAppliedPosition returns nil below feature level 2, and on a replica that has lost its state.

@@ -2,6 +2,7 @@ package index
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -59,4 +60,22 @@ func TestGroupWithoutAWitnessedEntryRefusesRequestsUntilTheLossIsAccepted(t *tes
 			h.putKeys("key")
 		})
 	}
+}
+
+func TestWriteIsAcknowledgedAfterTheWitnessesHaveItsPosition(t *testing.T) {
+	h := newHarness(t)
+	h.publishMap(func(next *clustermap.Map) { next.Settings = &wire.Settings{FeatureLevel: release.FeatureLevel2} })
+	var recorded *wire.CommitPosition
+	var finishRecord func()
+	h.service.options.RecordCommit = func(_ uint32, position *wire.CommitPosition, done func()) { recorded, finishRecord = position, done }
+	var response *wire.CommitResponse
+	h.service.Commit(&wire.CommitRequest{GroupId: firstGroup, Writes: []*wire.Write{h.newDelete("key")}}, func(received *wire.CommitResponse, err error) {
+		require.NoError(t, err)
+		response = received
+	})
+	h.advanceClock(time.Second)
+	require.Nil(t, response)
+	finishRecord()
+	require.EqualValues(t, len(h.replicas[firstGroup].log), recorded.Index)
+	require.True(t, recorded.EqualVT(response.Position))
 }

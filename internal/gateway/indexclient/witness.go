@@ -1,7 +1,6 @@
 package indexclient
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"sync"
@@ -39,15 +38,13 @@ func (p *commitPositions) copyPositions() map[uint32]*wire.CommitPosition {
 func (p *commitPositions) recordPosition(groupID uint32, next *wire.CommitPosition) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	last := p.byGroup[groupID]
-	if cmp.Or(cmp.Compare(next.GetHistoryStartEpoch(), last.GetHistoryStartEpoch()),
-		cmp.Compare(next.GetTerm(), last.GetTerm()), cmp.Compare(next.GetIndex(), last.GetIndex())) > 0 {
+	if next.IsAfter(p.byGroup[groupID]) {
 		p.byGroup[groupID] = next
 	}
 }
 
 // ReportCommitsContinually keeps one report pending at each control node. A node that restarts on an old disk thus
-// learns of this gateway's writes before it serves another gateway.
+// learns of this gateway's writes before it serves another gateway. The response announces a declared loss.
 func (c *Client) ReportCommitsContinually(ctx context.Context) {
 	var pendingNodeIDs sync.Map
 	for pace.Sleep(ctx, commitReportRetryDelay) {
@@ -55,14 +52,19 @@ func (c *Client) ReportCommitsContinually(ctx context.Context) {
 		if !current.HasFeatureLevel(release.FeatureLevel2) {
 			continue
 		}
-		request := &wire.ReportCommitsRequest{Positions: c.positions.copyPositions(), WaitMs: uint32(commitReportWait.Milliseconds())}
+		request := &wire.ReportCommitsRequest{Positions: c.positions.copyPositions(), WaitMs: uint32(commitReportWait.Milliseconds()), MapEpoch: current.Epoch}
 		for nodeID, member := range current.Nodes {
 			if member.Role != wire.Role_ROLE_CONTROL || member.State == wire.NodeState_NODE_STATE_REMOVED {
 				continue
 			}
 			if _, isPending := pendingNodeIDs.LoadOrStore(nodeID, true); !isPending {
 				wire.ReportCommits.Start(c.Router.Client, current.GetTarget(nodeID), request, nil, commitReportWait+time.Second,
-					func(*wire.Empty, error) { pendingNodeIDs.Delete(nodeID) })
+					func(response *wire.MapEpoch, _ error) {
+						go func() {
+							defer pendingNodeIDs.Delete(nodeID)
+							_ = c.Router.FetchLaterGeneration(ctx, nodeID, response.GetEpoch()) // The next report repeats it.
+						}()
+					})
 			}
 		}
 	}

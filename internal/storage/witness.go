@@ -1,0 +1,65 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/corvane/certkv/internal/cluster/node"
+	"github.com/corvane/certkv/internal/cluster/rpc"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/platform/fileutil"
+	"github.com/corvane/certkv/internal/platform/pace"
+	"github.com/corvane/certkv/internal/storage/commitfile"
+)
+
+const (
+	// commitSyncInterval bounds the positions that a power loss erases. No write waits for a sync.
+	commitSyncInterval = 200 * time.Millisecond
+	// commitSaveTimeout bounds the requests that wait for a stalled disk.
+	commitSaveTimeout = time.Second
+)
+
+// serveAsWitness keeps the log positions by which restarted control nodes detect a rollback. A node that cannot
+// open the file still serves bodies, because each group has other witnesses.
+func (p *process) serveAsWitness(server *rpc.Server) {
+	file, err := commitfile.Open(vfs.Default, p.options.DataDirectory)
+	if err != nil {
+		p.Logger.Warn("cannot witness the commits of index groups until the next start", "error", err)
+		return
+	}
+	syncSignal := node.NewSignal()
+	wire.RecordCommits.Handle(server, func(ctx context.Context, call *rpc.Incoming, request *wire.WitnessedCommits) (*wire.Empty, error) {
+		if registered := p.Maps.Get().Nodes[call.Peer.NodeID].GetIncarnation(); request.Incarnation != registered {
+			return nil, rpc.Errorf(rpc.CodeUnavailable, "node %s has incarnation %x, but the map has %x", call.Peer.Name, request.Incarnation, registered)
+		}
+		ctx, cancel := context.WithTimeout(ctx, commitSaveTimeout)
+		defer cancel()
+		defer syncSignal.Notify()
+		for groupID, position := range request.Positions {
+			if err := file.SavePosition(ctx, groupID, position); err != nil {
+				return nil, rpc.Errorf(rpc.CodeUnavailable, "save the position of group %d: %v", groupID, err)
+			}
+		}
+		return &wire.Empty{}, nil
+	})
+	wire.ListCommits.Handle(server, func(context.Context, *rpc.Incoming, *wire.Empty) (*wire.WitnessedCommits, error) {
+		return &wire.WitnessedCommits{Positions: file.GetPositions(), Incarnation: p.Incarnation}, nil
+	})
+	p.Go(func(ctx context.Context) {
+		p.logSyncFailure(fileutil.SyncDirectory(p.options.DataDirectory))
+		syncSignal.NewWorker(func(ctx context.Context) {
+			p.logSyncFailure(file.Sync())
+			pace.Sleep(ctx, commitSyncInterval)
+		})(ctx)
+		p.logSyncFailure(errors.Join(file.Sync(), file.Close()))
+	})
+}
+
+func (p *process) logSyncFailure(err error) {
+	if err != nil {
+		p.service.logFailure("cannot sync the witnessed commits", err)
+	}
+}
