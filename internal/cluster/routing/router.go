@@ -120,11 +120,16 @@ func (r *Router) selectNext(candidates []rpc.Target, previous rpc.Target) rpc.Ta
 }
 
 // CallLeader repeats an idempotent call until the group's leader answers it, a node refuses it with
-// rpc.CodeInvalid or rpc.CodeConflict, or ctx ends. It returns the last failure.
+// rpc.CodeInvalid or rpc.CodeConflict, or ctx ends. It returns the last failure. It passes over skippedNodeIDs.
 func CallLeader[Q, R any, PQ rpc.Message[Q], PR rpc.Message[R]](ctx context.Context, router *Router, groupID uint32,
-	method rpc.Method[Q, R, PQ, PR], request PQ, attemptTimeout time.Duration,
+	method rpc.Method[Q, R, PQ, PR], request PQ, attemptTimeout time.Duration, skippedNodeIDs ...uint32,
 ) (PR, error) {
 	for attempt, target := 0, router.GetLeader(groupID); ; attempt++ {
+		for range skippedNodeIDs {
+			if slices.Contains(skippedNodeIDs, target.NodeID) {
+				target, _ = router.selectAfterFailure(groupID, target, &rpc.Error{})
+			}
+		}
 		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
 		response, err := method.Call(attemptCtx, router.Client, target, request)
 		cancel()

@@ -148,7 +148,8 @@ func hasLeader(groups []api.Group, groupID uint32) bool {
 }
 
 // applyLoss pauses collection before any index group can forget a reference. A group that still has a
-// leader needs no declaration: it replaces its removed voters by consensus.
+// leader needs no declaration: it replaces its removed voters by consensus. An attempt at each lost node
+// would outlast the request, if they are silent.
 func (c *call) applyLoss(nodeIDs []uint32, affected []api.AffectedGroup) error {
 	buildRequest := func(groupID uint32) *wire.DeclareLostRequest {
 		return &wire.DeclareLostRequest{GroupId: groupID, NodeIds: nodeIDs}
@@ -159,12 +160,12 @@ func (c *call) applyLoss(nodeIDs []uint32, affected []api.AffectedGroup) error {
 		if group.ID != clustermap.RootGroupID {
 			groupIDs = append(groupIDs, group.ID)
 		} else if c.leader == nil {
-			if _, err := broadcast.Call(c.Context(), c.router, rootOnly, wire.DeclareLost, declareTimeout, buildRequest); err != nil {
+			if _, err := broadcast.Call(c.Context(), c.router, rootOnly, wire.DeclareLost, declareTimeout, buildRequest, nodeIDs...); err != nil {
 				return err
 			}
 		}
 	}
-	if _, err := broadcast.Call(c.Context(), c.router, rootOnly, wire.RecordLoss, declareTimeout, buildRequest); err != nil {
+	if _, err := broadcast.Call(c.Context(), c.router, rootOnly, wire.RecordLoss, declareTimeout, buildRequest, nodeIDs...); err != nil {
 		return err
 	}
 	for index, stats := range c.fetchGroupStats(groupIDs) {
@@ -172,6 +173,6 @@ func (c *call) applyLoss(nodeIDs []uint32, affected []api.AffectedGroup) error {
 			leaderless = append(leaderless, groupIDs[index])
 		}
 	}
-	_, err := broadcast.Call(c.Context(), c.router, leaderless, wire.DeclareLost, declareTimeout, buildRequest)
+	_, err := broadcast.Call(c.Context(), c.router, leaderless, wire.DeclareLost, declareTimeout, buildRequest, nodeIDs...)
 	return err
 }
