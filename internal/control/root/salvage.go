@@ -11,13 +11,20 @@ import (
 	"github.com/corvane/certkv/internal/control/consensus/salvage"
 )
 
-var tenantSpan = salvage.GetKindSpan(kindTenant, kindTenant)
+var (
+	tenantSpan = salvage.GetKindSpan(kindTenant, kindTenant)
+	totalsSpan = salvage.GetKindSpan(kindRequestTotals, kindLastReport)
+	resultSpan = salvage.GetKindSpan(kindRequestResult, kindRequestResult)
+)
 
 // Salvager is the salvage.Machine of the root group.
 type Salvager struct {
 	*Machine
 	database *pebble.DB
 	unknown  *salvage.UnknownKeys
+	// hasMap is set once every record that the commands of the map read was known, apart from the request results.
+	// From then on every entry is applied, so the map is current although its keys count as unknown.
+	hasMap bool
 }
 
 // NewSalvager returns a Salvager. Its state is valid after CompleteState.
@@ -25,9 +32,17 @@ func NewSalvager() *Salvager { return &Salvager{Machine: NewMachine(func(*State)
 
 func (s *Salvager) isComplete() bool { return len(s.unknown.GetSpans()) == 0 }
 
+func (s *Salvager) lacksMapRecord() bool {
+	return s.unknown.Contains(makeKey(kindHeader, 0)) || s.unknown.Contains(makeKey(kindRoutes, 0)) ||
+		s.unknown.GetSpans().Overlaps(salvage.GetKindSpan(kindNode, kindPlacementGroup))
+}
+
 // LoadState implements salvage.Machine.
 func (s *Salvager) LoadState(database *pebble.DB, unknown *salvage.UnknownKeys) error {
-	if s.database, s.unknown = database, unknown; !s.isComplete() {
+	s.database, s.unknown = database, unknown
+	s.hasMap = s.hasMap || !s.lacksMapRecord() && !unknown.Contains(makeKey(kindMoves, 0)) &&
+		!unknown.GetSpans().Overlaps(salvage.GetKindSpan(kindProgress, kindProgress))
+	if !s.hasMap {
 		return nil
 	}
 	return s.Restore(&consensus.Store{DB: database})
@@ -35,22 +50,28 @@ func (s *Salvager) LoadState(database *pebble.DB, unknown *salvage.UnknownKeys) 
 
 // ReplayEntry implements salvage.Machine.
 func (s *Salvager) ReplayEntry(batch *pebble.Batch, logged consensus.Entry, commitBatch func() error) error {
-	if s.isComplete() {
-		if _, err := s.Apply(batch, logged); err != nil {
-			return err
-		}
-		return s.Commit(commitBatch)
-	}
 	entry, err := decodeEntry(logged)
 	if err != nil {
 		return err
 	}
+	isExact := s.isComplete()
+	if s.hasMap {
+		if _, err := s.Apply(batch, logged); err != nil {
+			return err
+		}
+		if err := s.Commit(commitBatch); err != nil || isExact {
+			return err
+		}
+	}
 	s.unknown.AddSpan(getRecordSpan(kindHeader, 0))
 	if entry.FeatureLevel >= release.FeatureLevel2 { // Any entry may remove expired results.
-		s.unknown.AddSpan(salvage.GetKindSpan(kindRequestResult, kindRequestResult))
+		s.unknown.AddSpan(resultSpan)
 	}
 	for _, command := range entry.Commands {
-		s.unknown.AddSpan(getWrittenSpan(command))
+		s.unknown.AddSpan(s.getWrittenSpan(command))
+		if changed := command.GetSetTenantState(); changed.GetState() == wire.TenantState_TENANT_STATE_PURGED {
+			s.unknown.AddSpan(getRecordSpan(kindRequestTotals, changed.TenantId))
+		}
 	}
 	return nil
 }
@@ -59,8 +80,8 @@ func getRecordSpan(kind byte, id uint64) *wire.Span {
 	return &wire.Span{Start: makeKey(kind, id), End: append(makeKey(kind, id), 0)}
 }
 
-// getWrittenSpan bounds the records, besides the header and the results, that command may change.
-func getWrittenSpan(command *Command) *wire.Span {
+// getWrittenSpan bounds the records, besides the header, the results and a purged tenant's totals, that command may change.
+func (s *Salvager) getWrittenSpan(command *Command) *wire.Span {
 	switch kind := command.Kind.(type) {
 	case *Command_AdvanceEpoch, *Command_PublishFloor, *Command_UpdateSettings, *Command_CheckHistory, *Command_ConfirmHistory:
 		return getRecordSpan(kindHeader, 0)
@@ -72,17 +93,37 @@ func getWrittenSpan(command *Command) *wire.Span {
 		return salvage.GetKindSpan(kindPlacementGroup, kindProgress)
 	case *Command_UpdateTenant:
 		return getRecordSpan(kindTenant, kind.UpdateTenant.TenantId)
-	case *Command_CreateTenant, *Command_SetTenantState, *Command_AddToken, *Command_RevokeToken:
+	case *Command_SetTenantState:
+		return getRecordSpan(kindTenant, kind.SetTenantState.TenantId)
+	case *Command_AddToken:
+		return getTokenSpan(kind.AddToken.TenantId)
+	case *Command_RevokeToken:
+		return getTokenSpan(kind.RevokeToken.TenantId)
+	case *Command_CreateTenant:
+		// An unreadable tenant may have had the name, so the replay does not prove the creation.
+		if created := s.applied.Tenants.FindByName(kind.CreateTenant.Name); s.hasMap && created != nil {
+			return getRecordSpan(kindTenant, created.Id)
+		}
 		return tenantSpan
+	case *Command_AddRequestCounts:
+		return totalsSpan
+	case *Command_Initialize, *Command_RecordLoss:
+		return &wire.Span{Start: []byte{kindHeader}}
 	}
-	return &wire.Span{Start: []byte{kindHeader}}
+	return salvage.GetKindSpan(kindHeader, kindMoves)
 }
 
-// CompleteState implements salvage.Machine. It can do without tenants, and without progress, which reconciliation restores.
+func getTokenSpan(tenantID uint64) *wire.Span {
+	if tenantID == 0 {
+		return getRecordSpan(kindHeader, 0)
+	}
+	return getRecordSpan(kindTenant, tenantID)
+}
+
+// CompleteState implements salvage.Machine. It can do without tenants, totals and results, and without progress, which reconciliation restores.
 func (s *Salvager) CompleteState() (losses []string, err error) {
 	spans := s.unknown.GetSpans()
-	if s.unknown.Contains(makeKey(kindHeader, 0)) || s.unknown.Contains(makeKey(kindRoutes, 0)) ||
-		spans.Overlaps(salvage.GetKindSpan(kindNode, kindPlacementGroup)) {
+	if !s.hasMap && s.lacksMapRecord() {
 		return nil, fmt.Errorf("the cluster map is incomplete: no replica holds the database keys %v", spans)
 	}
 	if err := s.Restore(&consensus.Store{DB: s.database}); err != nil {
@@ -109,6 +150,12 @@ func (s *Salvager) CompleteState() (losses []string, err error) {
 	}
 	for _, span := range spans.Clip(tenantSpan) {
 		losses = append(losses, fmt.Sprintf("no replica can read the tenants from database key %x up to %x", span.Start, span.End))
+	}
+	if spans.Overlaps(totalsSpan) {
+		losses = append(losses, "request totals are unreadable: those of some tenants may restart at 0, or count a report twice")
+	}
+	if spans.Overlaps(resultSpan) {
+		losses = append(losses, "results of admin requests are unreadable: a change that was repeated may take effect again")
 	}
 	return losses, batch.Commit(pebble.NoSync)
 }

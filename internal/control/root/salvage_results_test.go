@@ -12,7 +12,7 @@ import (
 
 func TestSkippedEntryMakesRequestResultsUnknown(t *testing.T) {
 	salvager, unknown := NewSalvager(), &salvage.UnknownKeys{}
-	unknown.AddSpan(getRecordSpan(kindTenant, 7))
+	unknown.AddSpan(getRecordSpan(kindNode, 7))
 	require.NoError(t, salvager.LoadState(nil, unknown))
 	require.NoError(t, salvager.ReplayEntry(nil, consensus.Entry{Data: mustMarshal(&Entry{FeatureLevel: release.FeatureLevel2})}, nil))
 	require.True(t, unknown.Contains(makeKey(kindRequestResult, 1)))

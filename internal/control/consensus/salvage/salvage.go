@@ -22,6 +22,8 @@ import (
 // termIncrement exceeds the terms that replicas can reach after their directories were copied.
 const termIncrement = protocol.TermBlockSize << 20
 
+const unreadableAppliedReason = "its applied index is unreadable"
+
 // genesisPosition is where the log of every group starts, with an empty state.
 var genesisPosition = protocol.Position{Term: 1, Index: 1}
 
@@ -105,6 +107,13 @@ func RebuildGroup(ctx context.Context, options Options) (result *Result, err err
 		}
 	}
 	log := tree.buildLog(newest)
+	if store := result.findLastResort(log); store != nil {
+		loss := fmt.Sprintf("no store has a readable applied index, and %s may lack the latest changes: older values and deleted keys may return", store.Path)
+		if err := result.addRollback(loss, options.Overrides); err != nil {
+			return result, err
+		}
+		store.Applied, store.SkipReason, log = tree.newest, "", tree.buildLog(tree.newest)
+	}
 	if err := result.selectStores(tree, log, options.Overrides); err != nil {
 		return result, err
 	}
@@ -166,9 +175,9 @@ func inspectStore(path string, overrides Overrides) (store *Store, err error) {
 			}
 		case string(current.key) > consensus.AppliedKey:
 		case current.kind == kindGap:
-			store.SkipReason = "its applied index is unreadable"
+			store.SkipReason = unreadableAppliedReason
 		case string(current.key) == consensus.AppliedKey:
-			store.SkipReason = "its applied index is unreadable"
+			store.SkipReason = unreadableAppliedReason
 			if applied, err := consensus.DecodeApplied(current.value); err == nil {
 				store.Applied, store.SkipReason = applied, ""
 			}
@@ -177,10 +186,24 @@ func inspectStore(path string, overrides Overrides) (store *Store, err error) {
 	return store, nil
 }
 
+// findLastResort returns a store whose applied index is unreadable, if there is no other source. Replaying an entry that
+// it already has could undo a later one, so it must count as being at the end of the log.
+func (r *Result) findLastResort(log protocol.Log) *Store {
+	index := slices.IndexFunc(r.Stores, func(store *Store) bool { return store.SkipReason == unreadableAppliedReason })
+	if index < 0 || startsAtGenesis(log) || slices.ContainsFunc(r.Stores, func(store *Store) bool { return store.SkipReason == "" }) {
+		return nil
+	}
+	return r.Stores[index]
+}
+
+func startsAtGenesis(log protocol.Log) bool {
+	return log.Base == genesisPosition && len(log.Entries) > 0
+}
+
 // selectStores skips the stores that log does not lead through, and checks that log ends at the newest known entry.
 func (r *Result) selectStores(tree *logTree, log protocol.Log, overrides Overrides) error {
 	slices.SortStableFunc(r.Stores, func(a, b *Store) int { return cmp.Compare(a.Applied.Index, b.Applied.Index) })
-	hasSource := log.Base == genesisPosition && len(log.Entries) > 0
+	hasSource := startsAtGenesis(log)
 	for _, store := range r.Stores {
 		switch {
 		case store.SkipReason != "":

@@ -297,3 +297,16 @@ func TestStoreFromAfterARebuildDoesNotContradictTheLog(t *testing.T) {
 	_, unknownCount := f.rebuildAndCheck(f.makeOptions(true, []string{before, after}, f.getFragment(lastIndex-1, lastIndex)))
 	require.Zero(t, unknownCount)
 }
+
+func TestStoreWithoutAnAppliedIndexIsUsedAfterAcceptanceOfARollback(t *testing.T) {
+	f := newFixture(t, 1)
+	storePath, tablePaths := f.writeStore(lastIndex)
+	f.flipBit(tablePaths[len(tablePaths)-1], 0.001)
+	options := f.makeOptions(false, []string{storePath}, f.getFragment(8, lastIndex))
+	_, err := RebuildGroup(t.Context(), options)
+	require.ErrorContains(t, err, "--accept-rollback")
+	options.AcceptsRollback = true
+	result, unknownCount := f.rebuildAndCheck(options)
+	require.Contains(t, result.Losses[0], "no store has a readable applied index")
+	require.Less(t, unknownCount, keyCount/2)
+}

@@ -1,0 +1,76 @@
+"""The control nodes crash, and one block of tenant records is damaged on every voter. The map's blocks and the logs are intact.
+
+`control salvage` must lose only those tenants (O41). CERTKV_OMIT_TRIGGER=1 stops the nodes with SIGTERM instead.
+"""
+import glob
+import os
+import shutil
+import subprocess
+
+from cluster import ROOT_GROUP, Cluster, SetupError, assert_behavior, flip_bit, map_parallel, require_setup, run_scenario, wait_until
+
+IS_TRIGGER_OMITTED = os.environ.get("CERTKV_OMIT_TRIGGER") == "1"
+TENANT_COUNT = 1500
+MAX_RESTART_COUNT = 20
+
+
+def has_first_log_file(cluster, name):
+    return os.path.exists(f"{cluster.get_data_directory(name)}/replicas/log/{1:016x}.log")
+
+
+def truncate_logs(cluster):
+    """Restarts the voters until their logs no longer start at the first entry, as in any older cluster."""
+    for _ in range(MAX_RESTART_COUNT):
+        cluster.restart_nodes(*cluster.control_names)
+        cluster.client.load_value("marker", "value")
+        if not any(has_first_log_file(cluster, name) for name in cluster.control_names):
+            return cluster.require_healthy()
+    raise SetupError(f"a voter has its first log file after {MAX_RESTART_COUNT} restarts")
+
+
+def damage_largest_tables(cluster, fraction):
+    for name in cluster.control_names:
+        path = max(glob.glob(f"{cluster.get_data_directory(name)}/replicas/state/{ROOT_GROUP}-*/*.sst"), key=os.path.getsize)
+        flip_bit(path, int(os.path.getsize(path) * fraction))
+
+
+def salvage_root_group(cluster, *flags):
+    """Returns whether the command succeeded, and its output."""
+    shutil.rmtree(f"{cluster.directory}/salvaged", ignore_errors=True)
+    result = subprocess.run([cluster.binary, "control", "salvage", "--group", str(ROOT_GROUP), "--credentials", cluster.get_credentials_path("c0"),
+                             "--output", "salvaged", *flags, *[f"data/{name}" for name in cluster.control_names]],
+                            cwd=cluster.directory, capture_output=True, text=True, errors="replace")
+    return result.returncode == 0, result.stdout + result.stderr
+
+
+def install_salvage(cluster, *flags):
+    for name in cluster.control_names:
+        cluster.run_command("control", "install-salvage", "--credentials", cluster.get_credentials_path(name),
+                            "--data-dir", cluster.get_data_directory(name), *flags, "salvaged")
+    cluster.start_nodes(*cluster.control_names)
+
+
+def run_salvage():
+    with Cluster() as cluster:
+        truncate_logs(cluster)
+        tenants = map_parallel(lambda index: cluster.create_tenant(f"tenant-{index}"), range(TENANT_COUNT), 16)
+        cluster.restart_nodes(*cluster.control_names)  # It flushes the tenant records to a table.
+        cluster.require_healthy()
+        (cluster.stop_nodes if IS_TRIGGER_OMITTED else cluster.kill_nodes)(*cluster.control_names)
+        damage_largest_tables(cluster, 0.3)
+        cluster.start_nodes(*cluster.control_names)
+        require_setup(wait_until(lambda: all(glob.glob(f"{cluster.get_data_directory(name)}/replicas/damaged/group-{ROOT_GROUP}")
+                                             for name in cluster.control_names), 60), "a voter did not set its root store aside in 60 s")
+        cluster.stop_nodes(*cluster.control_names)
+        has_succeeded, output = salvage_root_group(cluster, "--accept-rollback", "--ignore-manifests")
+        assert_behavior(has_succeeded, f"salvage with --accept-rollback and --ignore-manifests failed: {output[output.find('certkv:'):]}")
+        install_salvage(cluster, "--accept-loss")
+
+        def count_served_tenants():
+            return sum(map_parallel(lambda tenant: tenant.get_key("absent").status == 404, tenants[:100]))
+
+        assert_behavior(wait_until(lambda: count_served_tenants() >= 80, 60), "under 80 of 100 tenants are served 60 s after the salvage")
+        return f"served_tenant_count={count_served_tenants()} of 100"
+
+
+run_scenario(run_salvage)

@@ -1,0 +1,67 @@
+"""One bit of the first block of an index group's newest table is flipped on every voter. All other blocks and the logs are intact.
+
+`control salvage` must recover the readable keys (O41). CERTKV_OMIT_TRIGGER=1 flips a bit in a block of heads instead.
+"""
+import json
+import os
+import subprocess
+
+from cluster import FIRST_INDEX_GROUP, Cluster, assert_behavior, flip_bit, make_values, require_setup, run_scenario, wait_until
+
+IS_TRIGGER_OMITTED = os.environ.get("CERTKV_OMIT_TRIGGER") == "1"
+FIRST_BLOCK_OFFSET = 20
+MAX_RESTART_COUNT = 20
+
+
+def has_first_log_file(cluster, name):
+    return os.path.exists(f"{cluster.get_data_directory(name)}/replicas/log/{1:016x}.log")
+
+
+def truncate_logs(cluster):
+    """Restarts the voters until their logs no longer start at the first entry, as in any older cluster."""
+    for _ in range(MAX_RESTART_COUNT):
+        cluster.restart_nodes(*cluster.control_names)
+        cluster.client.load_value("marker", "value")
+        if not any(has_first_log_file(cluster, name) for name in cluster.control_names):
+            return
+    require_setup(False, f"a voter has its first log file after {MAX_RESTART_COUNT} restarts")
+
+
+def accept_rollback_and_read(cluster):
+    if any("accept-rollback" in problem for problem in cluster.get_status().get("problems") or []):
+        cluster.run_command("group", "accept-rollback", "--yes", check=False)
+    return cluster.client.get_key("absent").status == 404
+
+
+def run_salvage():
+    with Cluster() as cluster:
+        cluster.run_command("settings", "--repair-delay", "10m")
+        truncate_logs(cluster)
+        values = make_values("key", 3000)
+        cluster.client.load_values(values)
+        cluster.require_healthy()
+        cluster.stop_nodes(*cluster.control_names)
+        for name in cluster.control_names:
+            paths = cluster.find_index_files(name, "*.sst")
+            largest_path = max(paths, key=os.path.getsize)
+            if IS_TRIGGER_OMITTED:
+                flip_bit(largest_path, os.path.getsize(largest_path) // 4)
+            else:
+                flip_bit(paths[-1], FIRST_BLOCK_OFFSET)
+        result = subprocess.run([cluster.binary, "control", "salvage", "--group", str(FIRST_INDEX_GROUP), "--credentials", cluster.get_credentials_path("c0"),
+                                 "--output", "salvaged", "--accept-rollback", "--ignore-manifests", *map(cluster.get_data_directory, cluster.control_names)],
+                                cwd=cluster.directory, capture_output=True, text=True)
+        output = (result.stdout + result.stderr).replace(cluster.directory + "/", "")
+        assert_behavior(result.returncode == 0, f"salvage recovered 0 of {len(values)} keys, with --accept-rollback and --ignore-manifests: {output}")
+        for name in cluster.control_names:
+            cluster.run_command("control", "install-salvage", "--credentials", cluster.get_credentials_path(name),
+                                "--data-dir", cluster.get_data_directory(name), "--accept-loss", "salvaged")
+        cluster.start_nodes(*cluster.control_names)
+        wait_until(lambda: accept_rollback_and_read(cluster), 60)
+        lost_keys = {json.loads(line)["key"] for line in cluster.read_file("salvaged/lost-keys.jsonl").splitlines()}
+        assert_behavior(len(lost_keys) < len(values) // 2, f"salvage lost {len(lost_keys)} of {len(values)} keys")
+        cluster.client.assert_readable({key: None if key in lost_keys else value for key, value in values.items()}, "after the salvage", 60)
+        return f"lost_key_count={len(lost_keys)}"
+
+
+run_scenario(run_salvage)
