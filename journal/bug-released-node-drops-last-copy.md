@@ -24,9 +24,7 @@ Using the groups' `HistoryStartEpoch`: the creation of a group sets it too, so o
 
 After a loss, or a restore that raises the generation, a storage node lists its unassigned placement groups once before it deletes or reports done. A pending drop waits for another pass of the members. If the placement group has a missing body, that lasts until its key is overwritten or deleted.
 
-## Not changed
-
-The check before a node's removal (`mayHaveUnassignedCopies`) still waits for an inventory only after a loss in the root group. Extending it would make every later removal of a dead node depend on all placement groups, also in a restored cluster.
+The check before a removal had [the same gap](bug-released-node-removed-with-last-copy.md).
 
 ## Test
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
 )
 
@@ -21,9 +22,11 @@ type RemovalCheck struct {
 // are pending. See journal/missing-bodies.md.
 func (s *Scheduler) CheckRemoval(state *root.State, nodeID uint32, now time.Time) (check RemovalCheck) {
 	s.observeState(state, now)
-	mayHoldAnyGroup := s.mayHaveUnassignedCopies(nodeID)
+	mayHoldAnyGroup, mayHoldLostHeads := s.mayHaveUnassignedCopies(nodeID), s.lacksInventoryOfGeneration(nodeID)
 	for index, group := range s.state.Map.PlacementGroups {
-		if !mayHoldAnyGroup && !clustermap.IsHolder(group, nodeID) {
+		// Once the operator has checked the data and resumed collection, only known missing bodies matter.
+		isUnchecked := s.state.Map.Settings.GetIsCollectionPaused() || len(s.audits[index].shortfalls) > 0
+		if !mayHoldAnyGroup && (!mayHoldLostHeads || !isUnchecked) && !clustermap.IsHolder(group, nodeID) {
 			continue
 		}
 		var candidates []membership
@@ -57,6 +60,13 @@ func (s *Scheduler) mayHaveUnassignedCopies(nodeID uint32) bool {
 		return false
 	}
 	return !node.isUp() || current.PrecedesHistory(node.inventoryPoint.GetEpoch()) || !current.Extends(node.inventoryPoint)
+}
+
+// lacksInventoryOfGeneration reports whether the node may have kept released copies that an index group needs again
+// after a loss of entries, without having reported them.
+func (s *Scheduler) lacksInventoryOfGeneration(nodeID uint32) bool {
+	node := s.nodesByID[nodeID]
+	return node != nil && node.isStorage() && node.inventoryPoint.GetEpoch() < wire.GetGenerationStart(s.state.Map.Epoch)
 }
 
 // getConfirmationFloor returns the lowest floor of a pass that started in this term, after the member's last known

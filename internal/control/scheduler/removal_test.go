@@ -119,3 +119,15 @@ func TestRegistrationAfterAcceptedRollbackReportsNoGroups(t *testing.T) {
 	require.Equal(t, RemovalCheck{PendingCount: len(s.state.Map.PlacementGroups)}, s.checkRemoval(nodeID))
 	s.runUntilRemovable(nodeID)
 }
+
+func TestStoppedNodeMayHoldAnyGroupAfterALossInAnIndexGroup(t *testing.T) {
+	s := newSimulation(t, smallShape)
+	s.state, _ = s.state.Apply(&root.Entry{BranchId: 1})
+	nodeID, groupCount := s.state.Map.PlacementGroups[0].Members[0], len(s.state.Map.PlacementGroups)
+	s.stopNode(nodeID)
+	s.apply(root.NewLossCommand(nil))
+	require.Equal(t, RemovalCheck{PendingCount: groupCount}, s.checkRemoval(nodeID))
+	s.apply(&root.Command{Kind: &root.Command_UpdateSettings{UpdateSettings: &root.UpdateSettings{IsCollectionPaused: new(false)}}})
+	require.Less(t, s.checkRemoval(nodeID).PendingCount, groupCount)
+	s.runUntilRemovable(nodeID)
+}
