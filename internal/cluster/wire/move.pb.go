@@ -931,8 +931,10 @@ type MoveRecord struct {
 	KeepsStrayHeads bool          `protobuf:"varint,41,opt,name=keeps_stray_heads,json=keepsStrayHeads,proto3" json:"keeps_stray_heads,omitempty"`
 	// A move that the repair replaced before its routes were saved.
 	InterruptedMove *MoveRecord `protobuf:"bytes,42,opt,name=interrupted_move,json=interruptedMove,proto3" json:"interrupted_move,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The source has canceled the move, so it may have accepted writes that the target's copy lacks.
+	IsCanceled    bool `protobuf:"varint,75,opt,name=is_canceled,json=isCanceled,proto3" json:"is_canceled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MoveRecord) Reset() {
@@ -1040,6 +1042,13 @@ func (x *MoveRecord) GetInterruptedMove() *MoveRecord {
 		return x.InterruptedMove
 	}
 	return nil
+}
+
+func (x *MoveRecord) GetIsCanceled() bool {
+	if x != nil {
+		return x.IsCanceled
+	}
+	return false
 }
 
 // The heads that a group stores without owning them.
@@ -1165,7 +1174,7 @@ const file_internal_cluster_wire_move_proto_rawDesc = "" +
 	"\x04span\x18\x01 \x01(\v2\f.certkv.SpanR\x04span\x12\x1b\n" +
 	"\tkey_count\x18\x02 \x01(\x04R\bkeyCount\x12\x1d\n" +
 	"\n" +
-	"load_share\x18\x03 \x01(\x01R\tloadShare\"\xcf\x03\n" +
+	"load_share\x18\x03 \x01(\x01R\tloadShare\"\xf0\x03\n" +
 	"\n" +
 	"MoveRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12 \n" +
@@ -1180,7 +1189,9 @@ const file_internal_cluster_wire_move_proto_rawDesc = "" +
 	"\vstray_heads\x18( \x03(\v2\x12.certkv.StrayHeadsR\n" +
 	"strayHeads\x12*\n" +
 	"\x11keeps_stray_heads\x18) \x01(\bR\x0fkeepsStrayHeads\x12=\n" +
-	"\x10interrupted_move\x18* \x01(\v2\x12.certkv.MoveRecordR\x0finterruptedMove\"K\n" +
+	"\x10interrupted_move\x18* \x01(\v2\x12.certkv.MoveRecordR\x0finterruptedMove\x12\x1f\n" +
+	"\vis_canceled\x18K \x01(\bR\n" +
+	"isCanceled\"K\n" +
 	"\n" +
 	"StrayHeads\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\"\n" +

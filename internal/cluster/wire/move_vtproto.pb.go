@@ -299,6 +299,7 @@ func (m *MoveRecord) CloneVT() *MoveRecord {
 	r.IsWithoutLoss = m.IsWithoutLoss
 	r.KeepsStrayHeads = m.KeepsStrayHeads
 	r.InterruptedMove = m.InterruptedMove.CloneVT()
+	r.IsCanceled = m.IsCanceled
 	if rhs := m.UnownedSpans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -751,6 +752,9 @@ func (this *MoveRecord) EqualVT(that *MoveRecord) bool {
 		return false
 	}
 	if !this.InterruptedMove.EqualVT(that.InterruptedMove) {
+		return false
+	}
+	if this.IsCanceled != that.IsCanceled {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1547,6 +1551,18 @@ func (m *MoveRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsCanceled {
+		i--
+		if m.IsCanceled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.InterruptedMove != nil {
 		size, err := m.InterruptedMove.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2031,6 +2047,9 @@ func (m *MoveRecord) SizeVT() (n int) {
 	if m.InterruptedMove != nil {
 		l = m.InterruptedMove.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsCanceled {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4262,6 +4281,26 @@ func (m *MoveRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 75:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCanceled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCanceled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6586,6 +6625,26 @@ func (m *MoveRecord) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 75:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCanceled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCanceled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -50,7 +50,7 @@ func (d *driver) finishMove(ctx context.Context) error {
 		err = d.completeMove(ctx, source.Handover)
 	} else {
 		outcome = ErrCanceled
-		err = d.waitForPhase(ctx, d.record.TargetGroupId, wire.MovePhase_MOVE_PHASE_DISCARDING, wire.MovePhase_MOVE_PHASE_DISCARDED)
+		err = d.discardCopy(ctx)
 	}
 	if err != nil {
 		return err
@@ -180,6 +180,17 @@ func (d *driver) completeMove(ctx context.Context, handover *wire.Handover) erro
 		d.options.Logger.Info("routed a moved range", "move_number", d.record.Number, "frozen_ms", time.Since(d.frozenAt).Milliseconds())
 	}
 	return d.waitForPhase(ctx, d.record.SourceGroupId, wire.MovePhase_MOVE_PHASE_RELEASED, wire.MovePhase_MOVE_PHASE_PURGED)
+}
+
+// discardCopy first records the cancellation, which a salvage of the source can lose while the target is down.
+func (d *driver) discardCopy(ctx context.Context) error {
+	if !d.record.IsCanceled && d.options.Maps.Get().HasFeatureLevel(release.FeatureLevel2) {
+		d.record.IsCanceled = true
+		if err := d.saveRecord(ctx, nil); err != nil {
+			return err
+		}
+	}
+	return d.waitForPhase(ctx, d.record.TargetGroupId, wire.MovePhase_MOVE_PHASE_DISCARDING, wire.MovePhase_MOVE_PHASE_DISCARDED)
 }
 
 func (d *driver) waitForPhase(ctx context.Context, groupID uint32, requested, expected wire.MovePhase) error {

@@ -39,7 +39,7 @@ func FinishHandover(ctx context.Context, groups Groups, request *wire.FinishHand
 // routeInterruptedMove precedes a repair's seals, after which a released span would have to wait for every group.
 func (d *driver) routeInterruptedMove(ctx context.Context) error {
 	move := d.record.InterruptedMove
-	if move == nil {
+	if move == nil || move.IsCanceled {
 		return nil
 	}
 	settleCtx, cancel := d.options.Clock.WithTimeout(ctx, repairCallTimeout)

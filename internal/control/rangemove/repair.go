@@ -37,6 +37,12 @@ type claim struct {
 	assigned keyspan.Set
 	// strayHeads is the extent of the group's heads in the spans that no group claims.
 	strayHeads keyspan.Set
+	// isMoveCanceled is set if the root group has recorded the cancellation of the group's last move.
+	isMoveCanceled bool
+}
+
+func (c *claim) hasImported() bool {
+	return c.Progress.GetPhase() == wire.MovePhase_MOVE_PHASE_IMPORTED
 }
 
 // repairRoutes rebuilds the routes from what the groups own, after any of them or the root group has lost entries.
@@ -60,7 +66,11 @@ func (d *driver) repairRoutes(ctx context.Context, adoption *moveRequest) error 
 func (d *driver) sealGroups(ctx context.Context) ([]*claim, error) {
 	generationStart := d.record.Number >> wire.GenerationNumberShift << wire.GenerationNumberShift
 	number := max(d.record.Number+numberIncrement, generationStart|uint64(uint32(d.options.Clock.Now().Unix()))<<numberTimeShift)
+	interrupted := d.record.InterruptedMove
 	d.record = &wire.MoveRecord{Number: number, UnownedSpans: d.record.UnownedSpans, StrayHeads: d.record.StrayHeads, IsWithoutLoss: d.record.IsWithoutLoss}
+	if interrupted.GetIsCanceled() {
+		d.record.InterruptedMove = interrupted
+	}
 	if err := d.saveRecord(ctx, nil); err != nil {
 		return nil, err
 	}
@@ -78,6 +88,7 @@ func (d *driver) sealGroups(ctx context.Context) ([]*claim, error) {
 	// If an operator has resumed collection during this repair, a suspension may stem from a later loss.
 	isLossRecorded := !d.record.IsWithoutLoss && d.options.Maps.Get().Settings.GetIsCollectionPaused()
 	for _, group := range claims {
+		group.isMoveCanceled = interrupted.GetIsCanceled() && interrupted.Number == group.Progress.GetNumber()
 		if !isLossRecorded && group.Recovery.IsSuspended { // The assignment would end the suspension, with the loss unrecorded.
 			return nil, errors.Join(fmt.Errorf("group %d has lost log entries", group.groupID), d.startGeneration(ctx))
 		}
@@ -106,7 +117,8 @@ func (d *driver) callGroups(ctx context.Context, claims []*claim, getAssignment 
 //
 // Each group's state was true at the time of its last move, and a key has one owner at a time, so the claim with the
 // higher move number is the later one. Within one move, an active target precedes the source, and the source
-// precedes a target that has only imported the span.
+// precedes a target that has only imported the span. The copy of a canceled move yields to every claim, because a
+// salvaged source may have no move number.
 func resolveClaims(claims []*claim) (unowned keyspan.Set) {
 	ranks := map[wire.MovePhase]int{wire.MovePhase_MOVE_PHASE_ACTIVE: -1, wire.MovePhase_MOVE_PHASE_IMPORTED: 1}
 	slices.SortStableFunc(claims, func(a, b *claim) int {
@@ -115,10 +127,15 @@ func resolveClaims(claims []*claim) (unowned keyspan.Set) {
 	var owned keyspan.Set
 	for _, group := range claims {
 		claimed := keyspan.Set(group.Spans)
-		if group.Progress.GetPhase() == wire.MovePhase_MOVE_PHASE_IMPORTED {
+		if group.hasImported() && !group.isMoveCanceled {
 			claimed = claimed.Add(group.Progress.Span)
 		}
 		group.assigned, owned = claimed.Subtract(owned), owned.Union(claimed)
+	}
+	for _, group := range claims {
+		if group.hasImported() {
+			group.assigned, owned = group.assigned.Union(keyspan.Set{group.Progress.Span}.Subtract(owned)), owned.Add(group.Progress.Span)
+		}
 	}
 	return owned.Complement()
 }
