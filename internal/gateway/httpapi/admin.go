@@ -28,6 +28,9 @@ const (
 
 var monitoringPaths = []string{"/metrics", "/v1/admin/status", scrapeTargetsPath}
 
+// leaderlessPaths are those that a control node answers without a leader, after it has checked the token itself.
+var leaderlessPaths = []string{"/v1/admin/status", "/v1/admin/groups/declare-lost"}
+
 // authenticateAdmin also accepts a monitoring token on the paths that it opens.
 func authenticateAdmin(ctx *httpserver.Exchange, operation *gateway.Operation) error {
 	grant, err := operation.AuthenticateOperator(httpio.GetBearerToken(ctx))
@@ -38,7 +41,13 @@ func authenticateAdmin(ctx *httpserver.Exchange, operation *gateway.Operation) e
 }
 
 func (s *server) serveAdmin(ctx *httpserver.Exchange, operation *gateway.Operation, path []byte) error {
-	if err := authenticateAdmin(ctx, operation); err != nil {
+	var finishDelegation func()
+	if slices.Contains(leaderlessPaths, string(path)) {
+		finishDelegation = operation.DelegateAuthentication(httpio.GetBearerToken(ctx))
+	}
+	if finishDelegation != nil {
+		defer finishDelegation()
+	} else if err := authenticateAdmin(ctx, operation); err != nil {
 		return err
 	}
 	parameters, cacheHeaders := []string{"force"}, []string{"If-None-Match"}

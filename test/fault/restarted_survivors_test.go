@@ -1,0 +1,33 @@
+package fault
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/test/testcluster"
+)
+
+// The survivors cannot rejoin, so the restarted gateway gets no tenant directory.
+func TestDeclareLostWorksAfterEverySurvivorHasRestarted(t *testing.T) {
+	s := &scenario{t: t, Cluster: testcluster.Start(t, func(options *testcluster.Options) {
+		options.DomainCount, options.ControlNodeCount, options.StorageNodeCount, options.GatewayCount = 3, 3, 3, 1
+	})}
+	s.putUnrecorded("key", "value")
+	restarted := []string{"control-0", "control-1", "gateway-0"}
+	s.KillNodes(append(restarted, "control-2")...)
+	s.StartNodes(restarted...)
+	s.WaitUntil("an invalid token is refused", func(context.Context) error {
+		status, body := s.sendUnrecorded(http.MethodGet, s.Admin.Endpoints[0]+"/v1/admin/status", "invalid", nil)
+		require.NotEqual(t, http.StatusOK, status)
+		if status != http.StatusUnauthorized {
+			return fmt.Errorf("status %d: %s", status, body)
+		}
+		return nil
+	})
+	s.declareLost("control-2")
+	s.requireUnrecordedValue("key", "value")
+}
