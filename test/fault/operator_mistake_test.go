@@ -80,10 +80,11 @@ func TestStatusNamesAWrongAddressAndAWrongReceiptKey(t *testing.T) {
 		restartNodes("storage-0")
 		s.waitForRecovery()
 
-		for range 2 { // The second rotation retires the key that the storage nodes still use.
-			_, err := deployment.Directory(s.GetDirectory()).RotateReceiptKey()
-			require.NoError(t, err)
-		}
+		files := deployment.Directory(s.GetDirectory())
+		_, err := files.RotateReceiptKey()
+		require.NoError(t, err)
+		_, err = files.Renew(s.ListNodes(testcluster.Control)) // This retires the key that the storage nodes still use.
+		require.NoError(t, err)
 		restartNodes(s.ListNodes(testcluster.Control)...)
 		s.waitForProblemText("signs receipts with a key that this node lacks")
 		restartNodes(s.ListNodes(testcluster.Storage)...)
