@@ -29,6 +29,7 @@ type Node struct {
 	// ExpiresAt is when the certificate or the authority that signed it expires, whichever is earlier.
 	ExpiresAt   time.Time `json:"-"`
 	issuedAt    time.Time
+	loadedAt    time.Time
 	authorities []*x509.Certificate
 }
 
@@ -62,7 +63,7 @@ func (n *Node) parseCertificates() error {
 		n.authorities = append(n.authorities, other)
 	}
 	n.ExpiresAt = slices.MinFunc([]time.Time{certificate.NotAfter, authority.NotAfter}, time.Time.Compare)
-	n.issuedAt = certificate.NotBefore.Add(clockAllowance)
+	n.issuedAt, n.loadedAt = certificate.NotBefore.Add(clockAllowance), time.Now()
 	n.Identity, err = ParseIdentity(certificate)
 	return err
 }
@@ -88,7 +89,15 @@ func (n *Node) NewTLSConfig() *tls.Config {
 		ClientCAs:    roots,
 		ClientAuth:   tls.RequireAndVerifyClientCert,
 		ServerName:   serverName,
-		// A clock from before this node's certificate was issued is wrong, and would refuse every peer.
-		Time: func() time.Time { return slices.MaxFunc([]time.Time{time.Now(), n.issuedAt}, time.Time.Compare) },
+		Time:         func() time.Time { return n.chooseVerificationTime(time.Now(), time.Since(n.loadedAt)) },
 	}
+}
+
+// chooseVerificationTime corrects a wall clock that is outside this node's own certificate, and so would refuse every peer.
+// Past its end, the time of the load plus the monotonic age decides, by which a certificate still expires.
+func (n *Node) chooseVerificationTime(wallTime time.Time, age time.Duration) time.Time {
+	if continued := n.loadedAt.Round(0).Add(age); wallTime.After(n.ExpiresAt) && continued.After(n.issuedAt) && continued.Before(wallTime) {
+		wallTime = continued
+	}
+	return slices.MaxFunc([]time.Time{wallTime, n.issuedAt}, time.Time.Compare)
 }
