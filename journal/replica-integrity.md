@@ -139,5 +139,5 @@ Its receiver counts toward no majority of digests and no deletion until a furthe
 
 ## Limits of the scrub
 
-- **A replica has a damaged file.** It is replaced at its start, at the first failed read or by the next scrub. The fault lasts until then. Tables that a store lost under 0.1.0 count as wrong records, and the upgrade starts a scrub.
+- **A replica has a damaged file.** It is replaced at its start, at the first failed read or by the next scrub. The fault lasts until then. Tables that a store lost under 0.1.0 count as wrong records, and a group serves after the upgrade only once a scrub has confirmed its leader.
 - **A replica has a wrong record with a valid checksum.** The next scrub, within 6 hours, replaces it. So does its next start, before which it is not used, if the record is the root group's or describes a whole index group. Without a majority of equal digests, as when another of 3 voters needs a snapshot, none is replaced, and the status is unhealthy. A leader whose digest conflicts with one voter's and matches no other's answers 503, except for the status. If that replica leads before the scrub, reads of the record's key may be wrong, and so may the outcome of its conditional writes and renewals, which the other replicas decide by themselves. If every other voter in turn needs its snapshot while no second digest is available, the record reaches all of them; the scrub still finds a lost head or reference, so no body is deleted, and the group answers 503 until a salvage. If a majority has equal heads, only its references or usage are wrong, and no consistent replica contradicts it, the group computes them again, with 503 for about three scans of its store.

@@ -36,8 +36,13 @@ func (s *Store) writeFindings(findings digestFindings) error {
 	return s.flushMemtables(ctx.Done())
 }
 
-// IsDisputed reports that the replica's state differs from a voter's, and that no independent voter confirms it.
-// Either state may be the wrong one. It takes no lock.
+// needsSecondDigest reports a conflict, or a store of release 0.1.0, which may have lost tables without a trace.
+func (f digestFindings) needsSecondDigest() bool {
+	return len(f.conflicts) > 0 || slices.Contains(f.unconfirmedCopies, unrecordedCopies)
+}
+
+// IsDisputed reports that the replica's state differs from a voter's or has never been scrubbed since release 0.1.0,
+// and that no independent voter confirms it. It takes no lock.
 func (r *Replica) IsDisputed() bool { return r.scrub.isDisputed.Load() }
 
 // CheckIndependence fails while the replica's state is a copy of another's that no scrub has confirmed. Such a replica
@@ -61,7 +66,7 @@ func (r *Replica) restoreFindings() {
 	for _, id := range saved.conflicts {
 		s.digests.isConflicting[id] = id != r.ID()
 	}
-	s.isDisputed.Store(len(saved.conflicts) > 0)
+	s.isDisputed.Store(digestFindings{saved.conflicts, s.digests.unconfirmedCopies[r.ID()]}.needsSecondDigest())
 	s.isUnconfirmed.Store(s.isReplacing || slices.Contains(saved.unconfirmedCopies, r.ID()))
 	if !saved.equals(digestFindings{}) {
 		s.dueTick = 0
@@ -77,7 +82,7 @@ func (r *Replica) getFindings() digestFindings {
 // publishFindings follows a change of the digest table or of the voters. The caller holds Host.mutex.
 func (r *Replica) publishFindings() {
 	findings, voters := r.getFindings(), r.Status().Membership.ListVoters()
-	r.scrub.isDisputed.Store(len(findings.conflicts) > 0 && !r.scrub.digests.isConfirmedAfter(0, voters))
+	r.scrub.isDisputed.Store(findings.needsSecondDigest() && !r.scrub.digests.isConfirmedAfter(0, voters))
 	r.scrub.isUnconfirmed.Store(r.scrub.isReplacing || r.store != r.machineStore || slices.Contains(findings.unconfirmedCopies, r.ID()))
 	if !findings.equals(r.machineStore.savedFindings) {
 		r.snapshotTask.Schedule(0)

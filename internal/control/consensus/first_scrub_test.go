@@ -27,3 +27,21 @@ func TestStoresWithoutLengthFilesAreScrubbedAtStart(t *testing.T) {
 	require.Equal(t, []uint32{1}, c.listReplacedNodes())
 	c.requireIntactStores()
 }
+
+func TestStoreWithoutLengthFilesIsDisputedUntilAVoterConfirmsIt(t *testing.T) {
+	t.Parallel()
+	c, simulator := newScrubCluster(t, 3, nil)
+	c.overwriteRecord(1)
+	checked := c.histories[testGroup]
+	c.histories[testGroup] = newHistory() // Node 1 is about to restore the wrong record.
+	c.restartWithoutLengthFiles(1)
+	c.histories[testGroup] = checked
+	for _, nodeID := range []uint32{2, 3} {
+		c.restartWithoutLengthFiles(nodeID)
+		require.True(t, c.getReplica(nodeID).IsDisputed(), "node_id=%d", nodeID)
+	}
+	require.True(t, simulator.RunUntil(scrubDuration, func() bool { return !c.getReplica(1).IsDisputed() }))
+	require.True(t, c.getReplica(1).GetDamage().IsReplacing)
+	simulator.RunFor(scrubDuration)
+	c.requireIntactStores()
+}

@@ -30,6 +30,7 @@ type scrubState struct {
 	// Guarded by Host.mutex.
 	tickCount      uint64
 	dueTick        uint64     // when this replica, if it leads, starts the next scrub
+	retryTicks     uint64     // the interval after a scrub that a responsive voter has not finished
 	scannedIndex   uint64     // the entry of the scan in progress, or 0
 	pending        *scrubScan // waits for the scrub task
 	digests        digestTable
@@ -75,7 +76,7 @@ func (r *Replica) tickScrub() {
 	r.scheduleConfirmation()
 	r.tickRebuild()
 	if s.tickCount >= s.dueTick && s.scannedIndex == 0 && !s.snapshotGate.isWaiting && r.outgoing == nil {
-		r.proposeScrub(scrubEntry)
+		r.proposeDueScrub()
 	}
 	if s.tickCount%scrubRepeatTicks == 0 {
 		r.sendDigest()
@@ -89,9 +90,33 @@ func (r *Replica) scheduleConfirmation() {
 	s.canConfirmCopy = r.node.IsLeader() && r.outgoing == nil && s.digests.canConfirmCopy(filterVoters(voters, r.node.IsResponsive), voters)
 	if s.canConfirmCopy && !couldConfirm {
 		s.dueTick = 0
-	} else if s.canConfirmCopy && s.scannedIndex == 0 {
-		s.scheduleRetry()
+	} else if s.canConfirmCopy || r.IsDisputed() {
+		r.scheduleRetry()
 	}
+}
+
+// proposeDueScrub supersedes the scans of slower voters, so it gives them twice as long for the next.
+func (r *Replica) proposeDueScrub() {
+	s, entry := &r.scrub, scrubEntry
+	if r.IsDisputed() {
+		entry = urgentScrubEntry // The group refuses requests meanwhile.
+	}
+	if !r.proposeScrub(entry) {
+		return
+	}
+	if r.hasLateVoter() {
+		s.retryTicks = min(2*max(s.retryTicks, scrubRetryTicks), scrubIntervalTicks)
+	} else {
+		s.retryTicks = 0
+	}
+}
+
+// hasLateVoter reports a responsive voter that has no digest for this replica's last scan.
+func (r *Replica) hasLateVoter() bool {
+	digests := &r.scrub.digests
+	return slices.ContainsFunc(r.Status().Membership.ListVoters(), func(id uint64) bool {
+		return r.node.IsResponsive(id) && digests.latest[id].Index < digests.getOwnDigest().Index
+	})
 }
 
 func (r *Replica) proposeScrub(entry string) (isAppended bool) {
@@ -168,7 +193,7 @@ func (r *Replica) completeScan(scan *scrubScan, err error) {
 	}
 	r.scrub.scannedIndex = 0
 	if isResourceShortage(err) {
-		r.scrub.scheduleRetry()
+		r.scheduleRetry()
 		return
 	}
 	r.host.metrics.scrubs.Inc()
@@ -176,7 +201,16 @@ func (r *Replica) completeScan(scan *scrubScan, err error) {
 	r.sendDigest()
 }
 
-func (s *scrubState) scheduleRetry() { s.dueTick = min(s.dueTick, s.tickCount+scrubRetryTicks) }
+// scheduleRetry has no effect during a scan, so the interval counts from its end.
+func (r *Replica) scheduleRetry() {
+	s, intervalTicks := &r.scrub, uint64(scrubRetryTicks)
+	if s.retryTicks != 0 && r.hasLateVoter() {
+		intervalTicks = s.retryTicks
+	}
+	if s.scannedIndex == 0 {
+		s.dueTick = min(s.dueTick, s.tickCount+intervalTicks)
+	}
+}
 
 // resetScrub discards what the replica knows about its previous store. The caller holds Host.mutex.
 func (r *Replica) resetScrub() {
@@ -209,7 +243,7 @@ func (r *Replica) receiveDigest(from uint64, digest protocol.Digest) {
 	digests.addDigest(from, digest, voters)
 	r.publishFindings()
 	if digest.IsUnreadable && digest.Index >= digests.getOwnDigest().Index || len(digests.listConflicts(voters)) > 0 {
-		r.scrub.scheduleRetry()
+		r.scheduleRetry()
 	}
 	if digests.shouldReplaceStore(voters) && !r.machineStore.isDamaged.Swap(true) {
 		own := digests.getOwnDigest()

@@ -24,7 +24,7 @@ func (s *Service) checkControlHistory() error {
 func (s *Service) getVerifiedGroup(groupID uint32) (*group, *consensus.Status, error) {
 	g, status, err := s.getLedGroup(groupID)
 	if err == nil && g.replica.IsDisputed() {
-		err = rpc.Errorf(rpc.CodeUnavailable, "the replicas of group %d differ, and no second voter confirms the leader's", groupID)
+		err = rpc.Errorf(rpc.CodeUnavailable, "the replicas of group %d differ or await their first scrub, and no second voter confirms the leader's", groupID)
 	}
 	return g, status, cmp.Or(err, s.checkVerification())
 }
