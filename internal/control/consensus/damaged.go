@@ -18,7 +18,9 @@ import (
 
 const (
 	// savedLogName is the file, in a damaged store, with the replica's log. It also marks the store as damaged.
-	savedLogName        = "raft-log"
+	savedLogName = "raft-log"
+	// failedReadName is the empty file in a store of which a read has failed.
+	failedReadName      = "failed-read"
 	damagedFlushTimeout = 5 * time.Second
 )
 
@@ -79,6 +81,20 @@ func (d *directory) pruneDamagedStores(groupID uint32) error {
 
 func (d *directory) isMarkedDamaged(groupID uint32, storeID uint64) bool {
 	_, err := d.fs.Stat(d.fs.PathJoin(d.getStorePath(groupID, storeID), savedLogName))
+	return err == nil
+}
+
+// markFailedRead precedes the return of the error, at which Pebble may panic. Every start would repeat that compaction.
+func (d *directory) markFailedRead(groupID uint32, storeID uint64) error {
+	file, err := d.fs.Create(d.fs.PathJoin(d.getStorePath(groupID, storeID), failedReadName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+func (d *directory) hasFailedRead(groupID uint32, storeID uint64) bool {
+	_, err := d.fs.Stat(d.fs.PathJoin(d.getStorePath(groupID, storeID), failedReadName))
 	return err == nil
 }
 

@@ -187,7 +187,7 @@ func (r *Replica) load(stored *logRecord) (store *Store, recovered protocol.Reco
 // recoverStore opens a store and checks it against its log. It may return a store with an error.
 func (h *Host) recoverStore(stored *logRecord) (*Store, protocol.Recovered, error) {
 	recovered := protocol.Recovered{Log: stored.log}
-	if h.directory.isMarkedDamaged(stored.groupID, stored.storeID) {
+	if h.directory.isMarkedDamaged(stored.groupID, stored.storeID) || h.directory.hasFailedRead(stored.groupID, stored.storeID) {
 		return nil, recovered, errStoreDamaged
 	}
 	store, err := h.openStore(stored.groupID, stored.storeID, false)

@@ -97,7 +97,7 @@ func (h *Host) openStore(groupID uint32, storeID uint64, isNew bool) (*Store, er
 	}
 	reportDamage := func(path string, err error) {
 		if !store.isDamaged.Swap(true) {
-			logger.Error("store is corrupt", "file", path, "error", err.Error())
+			logger.Error("store is corrupt", "file", path, "error", errors.Join(err, h.directory.markFailedRead(groupID, storeID)).Error())
 		}
 	}
 	monitor := &tableReadMonitor{FS: &store.tables, reportDamage: reportDamage}

@@ -187,3 +187,17 @@ func TestChecksumFilesFollowTheirTables(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 }
+
+func TestStoreWithAFailedReadIsNotRecoveredAfterACrash(t *testing.T) {
+	f := newTableFixture(t)
+	f.ingestTable()
+	path, _ := f.readNewestTable()
+	f.overwriteRange(path, []byte("damage"), 12<<10)
+	require.NotZero(t, f.countFailedReads())
+	f.store.isDamaged.Store(false) // A crash loses this flag.
+	f.reopenStore(func() {
+		store, _, err := f.host.recoverStore(&logRecord{kind: recordCheckpoint, groupID: 2, storeID: f.store.id})
+		require.Nil(t, store)
+		require.ErrorIs(t, err, errStoreDamaged)
+	})
+}

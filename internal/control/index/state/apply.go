@@ -271,13 +271,13 @@ func (m *Machine) replaceHead(key []byte, previous store.HeadSummary, head []byt
 	m.recordUsageChange(key, previous, next)
 }
 
-// updateSecondaryIndexes never sets a key that exists. That permits SingleDelete, which cancels out
-// with its Set at the first flush or compaction, and leaves no tombstone.
+// updateSecondaryIndexes never sets a key that exists, because release 77eb4b2 removes these keys by SingleDelete.
+// Pebble panics if a read fails while a compaction drops one. See journal/bug-kb32-compaction-panic.md.
 func (m *Machine) updateSecondaryIndexes(key []byte, previous, next store.HeadSummary) {
 	if !bytes.Equal(previous.Hash, next.Hash) {
 		if previous.Exists() {
 			m.keyBuffer = store.AppendReferenceKey(m.keyBuffer[:0], previous.Hash, key)
-			m.writes.Add(pebble.InternalKeyKindSingleDelete, m.keyBuffer, nil)
+			m.writes.Add(pebble.InternalKeyKindDelete, m.keyBuffer, nil)
 		}
 		if next.Exists() {
 			m.keyBuffer = binary.BigEndian.AppendUint32(store.AppendReferenceKey(m.keyBuffer[:0], next.Hash, key), next.Size)
@@ -292,7 +292,7 @@ func (m *Machine) updateSecondaryIndexes(key []byte, previous, next store.HeadSu
 func (m *Machine) updateExpiryIndex(prefix byte, key []byte, previousMs, nextMs int64) {
 	if previousMs != nextMs && previousMs != 0 {
 		m.keyBuffer = store.AppendExpiryKey(m.keyBuffer[:0], prefix, previousMs, key)
-		m.writes.Add(pebble.InternalKeyKindSingleDelete, m.keyBuffer, nil)
+		m.writes.Add(pebble.InternalKeyKindDelete, m.keyBuffer, nil)
 	}
 	if previousMs != nextMs && nextMs != 0 {
 		m.keyBuffer = store.AppendExpiryKey(m.keyBuffer[:0], prefix, nextMs, key)

@@ -59,21 +59,16 @@ func (s *SortedWrites) MoveTo(batch *pebble.Batch) {
 	}
 }
 
-// moveRun omits a Set that the next write of its key replaces. A SingleDelete cancels exactly one Set, so it is
-// omitted with that Set.
+// moveRun omits a Set that the next write of its key replaces.
 func (s *SortedWrites) moveRun(batch *pebble.Batch, handles []uint64) {
 	slices.SortFunc(handles, func(a, b uint64) int { return cmp.Or(bytes.Compare(s.getKey(a), s.getKey(b)), cmp.Compare(a, b)) })
-	for index := 0; index < len(handles); index++ {
+	for index := range handles {
 		write, key := s.getWrite(handles[index]), s.getKey(handles[index])
 		switch later := handles[index+1:]; {
 		case write.kind == pebble.InternalKeyKindDelete:
 			_ = batch.Delete(key, nil)
-		case write.kind == pebble.InternalKeyKindSingleDelete:
-			_ = batch.SingleDelete(key, nil)
 		case len(later) == 0 || !bytes.Equal(key, s.getKey(later[0])):
 			_ = batch.Set(key, s.data[write.offset+len(key):][:write.valueLength], nil)
-		case s.getWrite(later[0]).kind == pebble.InternalKeyKindSingleDelete:
-			index++
 		}
 	}
 }

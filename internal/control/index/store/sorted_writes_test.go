@@ -9,15 +9,15 @@ import (
 )
 
 func TestSortedWritesKeepTheOrderOfOneKeyAndOmitReplacedValues(t *testing.T) {
-	const set, remove, removeSingle = pebble.InternalKeyKindSet, pebble.InternalKeyKindDelete, pebble.InternalKeyKindSingleDelete
+	const set, remove = pebble.InternalKeyKindSet, pebble.InternalKeyKindDelete
 	var writes SortedWrites
 	for number, write := range []struct {
 		kind pebble.InternalKeyKind
 		key  string
 	}{
-		{set, "refs-b"}, {set, "head-b"}, {removeSingle, "refs-b"}, {set, "head-a"}, {set, "head-b"},
-		{set, "refs-b"}, {remove, "head-a"}, {set, "head"}, {removeSingle, "refs-a"}, {set, "head-a"},
-		{removeSingle, "refs-c"}, {set, "refs-c"}, {removeSingle, "refs-c"},
+		{set, "refs-b"}, {set, "head-b"}, {remove, "refs-b"}, {set, "head-a"}, {set, "head-b"},
+		{set, "refs-b"}, {remove, "head-a"}, {set, "head"}, {remove, "refs-a"}, {set, "head-a"},
+		{remove, "refs-c"}, {set, "refs-c"}, {remove, "refs-c"},
 	} {
 		writes.Add(write.kind, []byte(write.key), fmt.Append(nil, number))
 	}
@@ -32,7 +32,7 @@ func TestSortedWritesKeepTheOrderOfOneKeyAndOmitReplacedValues(t *testing.T) {
 		actual = append(actual, fmt.Sprintf("%s %s=%s", kind, key, value))
 	}
 	require.Equal(t, []string{
-		"SET head=7", "DEL head-a=", "SET head-a=9", "SET head-b=4", "SINGLEDEL refs-a=", "SET refs-b=5",
-		"SINGLEDEL refs-c=",
+		"SET head=7", "DEL head-a=", "SET head-a=9", "SET head-b=4", "DEL refs-a=", "DEL refs-b=", "SET refs-b=5",
+		"DEL refs-c=", "DEL refs-c=",
 	}, actual)
 }
