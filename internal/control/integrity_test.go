@@ -3,6 +3,7 @@ package control
 import (
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -69,8 +70,15 @@ func TestDisputedRootLeaderAnswersOnlyTheStatus(t *testing.T) {
 	c.waitUntil(passesReadBarrier) // The replica has applied the tenant.
 	c.stop(c.members[0])
 	removeTenantRecords(t, c.members[0], false)
+	nodeID := c.members[0].config.Credentials.Identity.NodeID
+	stoppedIncarnation := c.gateway.Maps.Get().Nodes[nodeID].GetIncarnation()
 	c.start(c.members[0])
 	c.waitUntil(passesReadBarrier) // The replica has rejoined.
+	// A disputed leader refuses registrations, and a node sends no heartbeat before its own has been answered.
+	c.waitUntil(func() bool { return c.gateway.Maps.Get().Nodes[nodeID].GetIncarnation() != stoppedIncarnation })
+	c.waitForStatus(func(status api.Status) bool {
+		return !slices.ContainsFunc(c.members, func(member *testMember) bool { return findNode(status, member.getName()).ReportAge == nil })
+	})
 	c.stop(c.members[2])
 	current := c.gateway.Maps.Get()
 	c.waitForStatus(func(status api.Status) bool {
