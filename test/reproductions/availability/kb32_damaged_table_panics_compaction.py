@@ -9,7 +9,7 @@ import pathlib
 
 from cluster import Cluster, assert_behavior, flip_bit, make_values, require_setup, run_scenario
 
-NODE_NAME, KEY_COUNT, MAX_ROUND_COUNT = "c2", 1000, 40
+NODE_NAME, KEY_COUNT, MAX_ROUND_COUNT = "c2", 1000, 100
 
 
 def damage_reference(cluster, hashes):
