@@ -26,7 +26,9 @@ func (c *call) replaceNeededVoter(node *wire.Node) error {
 			return nil
 		}
 		if !current.Nodes[node.Id].IsDraining {
-			if _, _, err := c.updateNodes(&root.UpdateNodes{NodeIds: []uint32{node.Id}, IsDraining: new(true)}); err != nil {
+			// A later attempt skips the drain, so it must not take the removal's request id from c.propose.
+			drain := &root.Command_UpdateNodes{UpdateNodes: &root.UpdateNodes{NodeIds: []uint32{node.Id}, IsDraining: new(true)}}
+			if err := c.leader.Propose(c.Context(), &root.Command{RequestId: c.deriveID("drain id"), Kind: drain}); err != nil {
 				return err
 			}
 		}

@@ -1,13 +1,16 @@
 package admin
 
 import (
+	"context"
 	"fmt"
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/root"
 )
 
 func TestVoterIsNeededOnlyIfARestartWouldWaitAndASuccessorExists(t *testing.T) {
@@ -33,4 +36,26 @@ func TestVoterIsNeededOnlyIfARestartWouldWaitAndASuccessorExists(t *testing.T) {
 		current.Nodes[2].State, current.Nodes[successorID].State = test.secondState, test.successorState
 		require.Equal(t, test.isNeeded, needsVoterUntilReplaced(current, test.group, current.Nodes[1]), name)
 	}
+}
+
+func TestRemovalAppliesAfterAnEarlierAttemptHasDrained(t *testing.T) {
+	c := newLocalCluster(t)
+	current := c.state.Map
+	current.Nodes, current.Groups = map[uint32]*wire.Node{}, map[uint32]*wire.Group{clustermap.RootGroupID: {Voters: []uint64{1, 2, 3}}}
+	for id := uint32(1); id <= 4; id++ {
+		current.Nodes[id] = &wire.Node{Id: id, Role: wire.Role_ROLE_CONTROL, Domain: fmt.Sprint(id), State: wire.NodeState_NODE_STATE_UP}
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	newAttempt := func() *call {
+		return &call{Request: new(http.Request).WithContext(ctx), state: c.state, leader: c, seed: make([]byte, seedSize)}
+	}
+	require.ErrorContains(t, newAttempt().replaceNeededVoter(current.Nodes[1]), "is being drained")
+	require.True(t, c.state.Map.Nodes[1].IsDraining)
+
+	c.state.Map.Groups[clustermap.RootGroupID].Voters = []uint64{2, 3, 4}
+	second := newAttempt()
+	require.NoError(t, second.replaceNeededVoter(current.Nodes[1]))
+	require.NoError(t, second.propose(&root.Command{Kind: &root.Command_RemoveNode{RemoveNode: &root.RemoveNode{NodeId: 1}}}))
+	require.Equal(t, wire.NodeState_NODE_STATE_REMOVED, c.state.Map.Nodes[1].State)
 }
