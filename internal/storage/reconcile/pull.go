@@ -99,6 +99,12 @@ func (r *Reconciler) pullChunk(ctx context.Context, shared *pull, pending []refe
 		if err := r.storeBodies(result.bodies); err != nil {
 			return err
 		}
+		// The sizes of a restore are only estimates.
+		if excessBytes := result.byteCount - int(sumSizes(pending)-sumSizes(result.remaining)); excessBytes > 0 {
+			if err := r.config.Throttle(ctx, excessBytes); err != nil {
+				return err
+			}
+		}
 		pending = result.remaining
 		if !result.hasDeferred {
 			exhaustedSources = append(exhaustedSources, result.sourceID)
@@ -112,6 +118,7 @@ func (r *Reconciler) pullChunk(ctx context.Context, shared *pull, pending []refe
 type fetchResult struct {
 	sourceID    uint32
 	bodies      []segment.Body // verified
+	byteCount   int            // of bodies
 	remaining   []reference
 	hasDeferred bool // the source has some of remaining, and should be asked again
 }
@@ -157,6 +164,7 @@ func (r *Reconciler) verifyBodies(pending []reference, sizes []int32, attachment
 			attachment = attachment[size:]
 			if body.Verify(data, pending[index].hash) == nil {
 				result.bodies = append(result.bodies, segment.Body{Hash: pending[index].hash, Data: data})
+				result.byteCount += len(data)
 				continue
 			}
 			r.Counters.RejectedCorruptions.Add(1)
