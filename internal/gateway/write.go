@@ -69,6 +69,8 @@ const (
 	AttemptUnmarked ClientAttempt = iota
 	AttemptFirst
 	AttemptRetry
+	// AttemptRetryAfterAnswer is a retry whose first attempt this gateway has answered.
+	AttemptRetryAfterAnswer
 )
 
 // ConvertExpiry returns an expiry time in Unix seconds, rounded up so that the key is absent from then on.
@@ -170,7 +172,8 @@ func (o *Operation) identifyContent(write *wire.Write, attempt ClientAttempt) er
 	}
 	content, err := write.MarshalVT()
 	digest := sha256.Sum256(content)
-	write.ContentId, write.IsClientRetry = digest[:requestIDSize], attempt == AttemptRetry
+	write.ContentId, write.IsClientRetry = digest[:requestIDSize], attempt >= AttemptRetry
+	write.IsFirstAttemptAnswered = attempt == AttemptRetryAfterAnswer
 	return err
 }
 

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -40,6 +41,23 @@ func TestSDKRetryUndoesNoLaterWrite(t *testing.T) {
 	}
 	sendAttempt(t, 504, "1", "DELETE", "/sdk-retry", "")
 	sendAttempt(t, 200, "0", "DELETE", "/sdk-retry", "")
+}
+
+func TestRetryOfAnAnsweredAttemptRefusesNoLaterCall(t *testing.T) {
+	n := createNamespace(t)
+	path := "/" + n.Name + "/values/key"
+	requireStatus(t, 200, newRequest(t, description.AdminToken, "PATCH", "/v1/admin/tenants/"+n.Name, `{"requests_per_second": 1}`))
+	repeatDeleteUntil := func(expected int, retryCount string) {
+		require.Eventually(t, func() bool {
+			request := newRequest(t, n.Token, "DELETE", "/client/v4/accounts/any/storage/kv/namespaces"+path, "", "X-Stainless-Retry-Count", retryCount)
+			received, err := http.DefaultClient.Do(request)
+			return err == nil && received.Body.Close() == nil && received.StatusCode == expected
+		}, waitTimeout, pollInterval)
+	}
+	repeatDeleteUntil(429, "0")
+	repeatDeleteUntil(200, "1")
+	sendAttempt(t, 200, "0", "PUT", path, "later")
+	sendAttempt(t, 200, "0", "DELETE", path, "")
 }
 
 func TestSDKRetryChangesNoNamespace(t *testing.T) {

@@ -617,8 +617,10 @@ type Write struct {
 	// in equal writes. The index stores the result of the last such write under it.
 	ContentId     []byte `protobuf:"bytes,46,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
 	IsClientRetry bool   `protobuf:"varint,47,opt,name=is_client_retry,json=isClientRetry,proto3" json:"is_client_retry,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A gateway has answered the first attempt of this retry, which therefore cannot arrive later.
+	IsFirstAttemptAnswered bool `protobuf:"varint,65,opt,name=is_first_attempt_answered,json=isFirstAttemptAnswered,proto3" json:"is_first_attempt_answered,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Write) Reset() {
@@ -787,6 +789,13 @@ func (x *Write) GetContentId() []byte {
 func (x *Write) GetIsClientRetry() bool {
 	if x != nil {
 		return x.IsClientRetry
+	}
+	return false
+}
+
+func (x *Write) GetIsFirstAttemptAnswered() bool {
+	if x != nil {
+		return x.IsFirstAttemptAnswered
 	}
 	return false
 }
@@ -2156,7 +2165,7 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"must_exist\x18\x01 \x01(\bR\tmustExist\x12$\n" +
 	"\x0emust_not_exist\x18\x02 \x01(\bR\fmustNotExist\x12%\n" +
 	"\x0ematch_versions\x18\x03 \x03(\x04R\rmatchVersions\x12)\n" +
-	"\x10exclude_versions\x18\x04 \x03(\x04R\x0fexcludeVersions\"\x83\x05\n" +
+	"\x10exclude_versions\x18\x04 \x03(\x04R\x0fexcludeVersions\"\xbe\x05\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
@@ -2182,7 +2191,8 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\ais_copy\x18- \x01(\bR\x06isCopy\x12\x1d\n" +
 	"\n" +
 	"content_id\x18. \x01(\fR\tcontentId\x12&\n" +
-	"\x0fis_client_retry\x18/ \x01(\bR\risClientRetry\"@\n" +
+	"\x0fis_client_retry\x18/ \x01(\bR\risClientRetry\x129\n" +
+	"\x19is_first_attempt_answered\x18A \x01(\bR\x16isFirstAttemptAnswered\"@\n" +
 	"\fGatewayClock\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"\xe9\x01\n" +

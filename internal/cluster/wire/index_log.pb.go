@@ -37,15 +37,16 @@ type LoggedWrite struct {
 	ExpiresAtMs int64  `protobuf:"varint,9,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
 	Epoch       uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The number of distinct failure domains with a valid receipt.
-	DomainCount   uint32 `protobuf:"varint,11,opt,name=domain_count,json=domainCount,proto3" json:"domain_count,omitempty"`
-	IsMapBehind   bool   `protobuf:"varint,12,opt,name=is_map_behind,json=isMapBehind,proto3" json:"is_map_behind,omitempty"`
-	KeepUntilMs   int64  `protobuf:"varint,13,opt,name=keep_until_ms,json=keepUntilMs,proto3" json:"keep_until_ms,omitempty"`
-	IsRenewal     bool   `protobuf:"varint,30,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
-	IsCopy        bool   `protobuf:"varint,45,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
-	ContentId     []byte `protobuf:"bytes,46,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
-	IsClientRetry bool   `protobuf:"varint,47,opt,name=is_client_retry,json=isClientRetry,proto3" json:"is_client_retry,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DomainCount            uint32 `protobuf:"varint,11,opt,name=domain_count,json=domainCount,proto3" json:"domain_count,omitempty"`
+	IsMapBehind            bool   `protobuf:"varint,12,opt,name=is_map_behind,json=isMapBehind,proto3" json:"is_map_behind,omitempty"`
+	KeepUntilMs            int64  `protobuf:"varint,13,opt,name=keep_until_ms,json=keepUntilMs,proto3" json:"keep_until_ms,omitempty"`
+	IsRenewal              bool   `protobuf:"varint,30,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	IsCopy                 bool   `protobuf:"varint,45,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	ContentId              []byte `protobuf:"bytes,46,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
+	IsClientRetry          bool   `protobuf:"varint,47,opt,name=is_client_retry,json=isClientRetry,proto3" json:"is_client_retry,omitempty"`
+	IsFirstAttemptAnswered bool   `protobuf:"varint,65,opt,name=is_first_attempt_answered,json=isFirstAttemptAnswered,proto3" json:"is_first_attempt_answered,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *LoggedWrite) Reset() {
@@ -193,6 +194,13 @@ func (x *LoggedWrite) GetContentId() []byte {
 func (x *LoggedWrite) GetIsClientRetry() bool {
 	if x != nil {
 		return x.IsClientRetry
+	}
+	return false
+}
+
+func (x *LoggedWrite) GetIsFirstAttemptAnswered() bool {
+	if x != nil {
+		return x.IsFirstAttemptAnswered
 	}
 	return false
 }
@@ -587,7 +595,7 @@ var File_internal_cluster_wire_index_log_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\n" +
-	"%internal/cluster/wire/index_log.proto\x12\x06certkv\x1a!internal/cluster/wire/index.proto\x1a internal/cluster/wire/move.proto\x1a$internal/cluster/wire/recovery.proto\"\xa4\x04\n" +
+	"%internal/cluster/wire/index_log.proto\x12\x06certkv\x1a!internal/cluster/wire/index.proto\x1a internal/cluster/wire/move.proto\x1a$internal/cluster/wire/recovery.proto\"\xdf\x04\n" +
 	"\vLoggedWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
@@ -610,7 +618,8 @@ const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\ais_copy\x18- \x01(\bR\x06isCopy\x12\x1d\n" +
 	"\n" +
 	"content_id\x18. \x01(\fR\tcontentId\x12&\n" +
-	"\x0fis_client_retry\x18/ \x01(\bR\risClientRetry\"\xc5\x05\n" +
+	"\x0fis_client_retry\x18/ \x01(\bR\risClientRetry\x129\n" +
+	"\x19is_first_attempt_answered\x18A \x01(\bR\x16isFirstAttemptAnswered\"\xc5\x05\n" +
 	"\n" +
 	"IndexEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +

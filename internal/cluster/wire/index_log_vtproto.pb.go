@@ -39,6 +39,7 @@ func (m *LoggedWrite) CloneVT() *LoggedWrite {
 	r.IsRenewal = m.IsRenewal
 	r.IsCopy = m.IsCopy
 	r.IsClientRetry = m.IsClientRetry
+	r.IsFirstAttemptAnswered = m.IsFirstAttemptAnswered
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -255,6 +256,9 @@ func (this *LoggedWrite) EqualVT(that *LoggedWrite) bool {
 		return false
 	}
 	if this.IsClientRetry != that.IsClientRetry {
+		return false
+	}
+	if this.IsFirstAttemptAnswered != that.IsFirstAttemptAnswered {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -504,6 +508,18 @@ func (m *LoggedWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsFirstAttemptAnswered {
+		i--
+		if m.IsFirstAttemptAnswered {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.IsClientRetry {
 		i--
@@ -1097,6 +1113,9 @@ func (m *LoggedWrite) SizeVT() (n int) {
 	if m.IsClientRetry {
 		n += 3
 	}
+	if m.IsFirstAttemptAnswered {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1678,6 +1697,26 @@ func (m *LoggedWrite) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsClientRetry = bool(v != 0)
+		case 65:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFirstAttemptAnswered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFirstAttemptAnswered = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3111,6 +3150,26 @@ func (m *LoggedWrite) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsClientRetry = bool(v != 0)
+		case 65:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFirstAttemptAnswered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFirstAttemptAnswered = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

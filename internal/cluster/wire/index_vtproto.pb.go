@@ -237,6 +237,7 @@ func (m *Write) CloneVT() *Write {
 	r.IsRenewal = m.IsRenewal
 	r.IsCopy = m.IsCopy
 	r.IsClientRetry = m.IsClientRetry
+	r.IsFirstAttemptAnswered = m.IsFirstAttemptAnswered
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1140,6 +1141,9 @@ func (this *Write) EqualVT(that *Write) bool {
 		return false
 	}
 	if this.IsClientRetry != that.IsClientRetry {
+		return false
+	}
+	if this.IsFirstAttemptAnswered != that.IsFirstAttemptAnswered {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2339,6 +2343,18 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsFirstAttemptAnswered {
+		i--
+		if m.IsFirstAttemptAnswered {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.IsClientRetry {
 		i--
@@ -3973,6 +3989,9 @@ func (m *Write) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsClientRetry {
+		n += 3
+	}
+	if m.IsFirstAttemptAnswered {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6358,6 +6377,26 @@ func (m *Write) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsClientRetry = bool(v != 0)
+		case 65:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFirstAttemptAnswered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFirstAttemptAnswered = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11431,6 +11470,26 @@ func (m *Write) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsClientRetry = bool(v != 0)
+		case 65:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFirstAttemptAnswered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFirstAttemptAnswered = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -28,3 +28,30 @@ func TestSupersededRetryIsRefusedAfterAMove(t *testing.T) {
 	}
 	h.requireStatus(committed, secondGroup, newAttempt(false))
 }
+
+func TestRetriesRefuseFewLaterCallsAndOnlyForALimitedTime(t *testing.T) {
+	h := newHarness(t)
+	newAttempt := func(isRetry bool) *wire.Write {
+		write := h.newDelete("key")
+		write.ContentId, write.IsClientRetry = []byte("0123456789abcdef"), isRetry
+		return write
+	}
+	requireRefusals := func(count int) {
+		h.commitAll([]*wire.Write{h.newPut("key", "later")})
+		for range count {
+			h.requireStatus(wire.WriteStatus_WRITE_STATUS_SUPERSEDED, firstGroup, newAttempt(false))
+		}
+		h.requireStatus(committed, firstGroup, newAttempt(false))
+	}
+	for range 5 {
+		h.requireStatus(committed, firstGroup, newAttempt(true))
+	}
+	requireRefusals(2)
+
+	h.requireStatus(committed, firstGroup, newAttempt(true))
+	for range 2 {
+		h.advanceClock(80 * time.Second)
+		h.requireStatus(committed, firstGroup, newAttempt(false))
+	}
+	requireRefusals(0)
+}

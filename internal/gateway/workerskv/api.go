@@ -20,9 +20,10 @@ const PathPrefix = "/client/v4/"
 // request is an authenticated request. On the routes of a namespace's keys, it is also admitted.
 type request struct {
 	*httpserver.Exchange
-	route route
-	token []byte
-	grant clustermap.Grant
+	route   route
+	token   []byte
+	grant   clustermap.Grant
+	attempt gateway.ClientAttempt
 
 	tenant    clustermap.Account
 	operation *gateway.Operation
@@ -35,6 +36,7 @@ func Serve(ctx *httpserver.Exchange, operation *gateway.Operation, path []byte) 
 	r := request{Exchange: ctx, operation: operation}
 	err := r.serve(path)
 	if err != nil {
+		r.recordFailure(err)
 		writeFailure(ctx, err, r.partialResult)
 	}
 	if r.route.isKeyRoute() && !ctx.IsSuspended() {
@@ -47,6 +49,7 @@ func (r *request) serve(path []byte) (err error) {
 		return err
 	}
 	r.token = getToken(r.Exchange)
+	r.attempt = r.identifyAttempt()
 	if r.grant, err = r.operation.Authenticate(r.token); err != nil {
 		return err
 	}

@@ -85,7 +85,7 @@ func (r *request) writeMany(decode writeDecoder) error {
 	}
 	result := bulkWriteResult{SuccessfulKeyCount: len(writes), UnsuccessfulKeys: []string{}}
 	writes = dropSupersededWrites(writes)
-	attempt := r.getAttempt()
+	attempt := r.attempt
 	for index := range writes {
 		writes[index].Attempt = attempt
 	}

@@ -183,7 +183,7 @@ func (r *request) callAdmin(method, target string, content []byte, result any) e
 	if err := tenants.CheckAdmin(r.grant); err != nil {
 		return err
 	}
-	if r.getAttempt() == gateway.AttemptRetry {
+	if r.attempt >= gateway.AttemptRetry {
 		return apierror.NewWriteFailure(true, errors.New("this retry was not applied, because it could undo a later change; check the namespace, and repeat the call"))
 	}
 	forwarded := &wire.AdminRequest{Method: method, Target: target, Body: content, Token: string(r.token)}

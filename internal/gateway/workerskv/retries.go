@@ -1,14 +1,83 @@
 package workerskv
 
-import "github.com/corvane/certkv/internal/gateway"
+import (
+	"hash/maphash"
+	"net/http"
+	"sync"
+	"time"
 
-// getAttempt reads the header in which Cloudflare's SDKs count their retries.
-func (r *request) getAttempt() gateway.ClientAttempt {
-	switch string(r.Request.Header.Peek("X-Stainless-Retry-Count")) {
-	case "":
+	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/apierror"
+)
+
+// maxRetryDelay exceeds the SDKs' longest delay of 8 s.
+const maxRetryDelay = 10 * time.Second
+
+// answeredCalls has the calls whose first attempt this process has answered with 429 or 503, until their retry.
+var answeredCalls = callTable{seed: maphash.MakeSeed()}
+
+// callTable counts calls by a hash of their request. A collision forgets a call, which is safe.
+type callTable struct {
+	seed  maphash.Seed
+	mutex sync.Mutex
+	slots [1 << 16]callSlot
+}
+
+type callSlot struct {
+	hash      uint64
+	count     int
+	expiresAt time.Time
+}
+
+func (t *callTable) addCall(hash uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	slot, now := &t.slots[hash%uint64(len(t.slots))], time.Now()
+	if slot.hash != hash || now.After(slot.expiresAt) {
+		slot.count = 0
+	}
+	*slot = callSlot{hash, slot.count + 1, now.Add(maxRetryDelay)}
+}
+
+func (t *callTable) takeCall(hash uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	slot := &t.slots[hash%uint64(len(t.slots))]
+	isFound := slot.hash == hash && slot.count > 0 && time.Now().Before(slot.expiresAt)
+	if isFound {
+		slot.count--
+	}
+	return isFound
+}
+
+// hashCall omits the body, which a refused request has not read.
+func (r *request) hashCall() uint64 {
+	type call struct {
+		token, method, target string
+		length                int
+	}
+	return maphash.Comparable(answeredCalls.seed, call{string(r.token), string(r.Method()), string(r.RequestURI()), r.Request.Header.ContentLength()})
+}
+
+// identifyAttempt reads the header in which Cloudflare's SDKs count their retries.
+func (r *request) identifyAttempt() gateway.ClientAttempt {
+	switch retryCount := string(r.Request.Header.Peek("X-Stainless-Retry-Count")); {
+	case retryCount == "" || r.getKind() != gateway.KindWrite:
 		return gateway.AttemptUnmarked
-	case "0":
+	case retryCount == "0":
 		return gateway.AttemptFirst
+	case answeredCalls.takeCall(r.hashCall()):
+		return gateway.AttemptRetryAfterAnswer
 	}
 	return gateway.AttemptRetry
+}
+
+// recordFailure keeps the retry after an ordinary 429 or 503 from counting as one whose first attempt is delayed.
+func (r *request) recordFailure(err error) {
+	if r.attempt != gateway.AttemptFirst && r.attempt != gateway.AttemptRetryAfterAnswer {
+		return
+	}
+	if status := apierror.Classify(err).Status; status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
+		answeredCalls.addCall(r.hashCall())
+	}
 }

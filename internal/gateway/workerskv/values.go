@@ -90,7 +90,7 @@ func (r *request) putValue() error {
 	if err != nil {
 		return err
 	}
-	options.Attempt = r.getAttempt()
+	options.Attempt = r.attempt
 	if _, err := r.operation.Put(key, upload, attributes, options); err != nil {
 		return err
 	}
@@ -120,7 +120,7 @@ func (r *request) deleteValue() error {
 	if err := cmp.Or(tenants.CheckWritable(r.grant), keyErr, optionsErr, httpio.CheckTrailer(r.Exchange)); err != nil {
 		return err
 	}
-	options.Attempt = r.getAttempt()
+	options.Attempt = r.attempt
 	if err := r.operation.Delete(key, options); err != nil {
 		return err
 	}

@@ -93,7 +93,7 @@ func (m *Machine) applyWrites(entry *wire.IndexEntry) ([]Outcome, error) {
 		} else {
 			outcomes[position] = m.executeWrite(entry, write, previous)
 		}
-		m.storeContentResult(write, len(entry.Writes)+position, outcomes[position])
+		m.storeContentResults(write, len(entry.Writes)+2*position, outcomes[position])
 		m.storeResult(write, position, outcomes[position])
 	}
 	return outcomes, nil

@@ -10,15 +10,21 @@ const (
 	contentRetentionMs = 150_000
 	// maxTieBreakMs bounds what a flood of equal writes adds to that. Beyond it, a retry may be refused needlessly.
 	maxTieBreakMs = 1000
+	// maxPendingCount bounds the calls that fail after retries whose first attempts were lost, and not delayed.
+	maxPendingCount = 2
 )
 
-// findContentResult returns the result of the last commit with the content of write. In it, fingerprint counts the first
-// attempts that may still arrive: one more with each committed retry, and one less with each refused first attempt.
-func (m *Machine) findContentResult(write *wire.LoggedWrite) storedResult {
-	if len(write.ContentId) == 0 {
-		return storedResult{}
-	}
-	if stored, ok := m.results.find(requestID(write.ContentId), m.next.GetElapsedMs()); ok {
+// getPendingID returns the id of a result whose Version counts the first attempts with the content of write that may
+// still arrive. It ends contentRetentionMs after the last retry that raised it.
+func getPendingID(write *wire.LoggedWrite) requestID {
+	id := requestID(write.ContentId)
+	id[0] ^= 1
+	return id
+}
+
+// findUnexpired returns the zero result if there is none.
+func (m *Machine) findUnexpired(id requestID) storedResult {
+	if stored, ok := m.results.find(id, m.next.GetElapsedMs()); ok {
 		return stored
 	}
 	return storedResult{}
@@ -26,37 +32,42 @@ func (m *Machine) findContentResult(write *wire.LoggedWrite) storedResult {
 
 // mayRepeatCommit reports whether another attempt of the client's call may have committed.
 func (m *Machine) mayRepeatCommit(write *wire.LoggedWrite) bool {
-	stored := m.findContentResult(write)
-	return stored.keepUntilMs != 0 && (write.IsClientRetry || stored.fingerprint > 0)
+	return len(write.ContentId) != 0 && (write.IsClientRetry || m.findUnexpired(getPendingID(write)).Version > 0)
 }
 
 // isAttemptSuperseded reports whether write may repeat one that has committed, and would undo a later change.
 func (m *Machine) isAttemptSuperseded(write *wire.LoggedWrite, previous store.HeadSummary) bool {
+	if !m.mayRepeatCommit(write) {
+		return false
+	}
+	stored, ok := m.results.find(requestID(write.ContentId), m.next.GetElapsedMs())
 	if store.IsExpired(previous.ExpiresAtMs, m.next.TimeMs) {
 		previous.Version = 0
 	}
-	return m.mayRepeatCommit(write) && m.findContentResult(write).Version != previous.Version
+	return ok && stored.Version != previous.Version
 }
 
-// storeContentResult takes a position that no write of the entry has.
-func (m *Machine) storeContentResult(write *wire.LoggedWrite, position int, executed Outcome) {
+// storeContentResults takes two positions, from position on, that no write of the entry has.
+func (m *Machine) storeContentResults(write *wire.LoggedWrite, position int, executed Outcome) {
 	if len(write.ContentId) == 0 {
 		return
 	}
-	previous := m.findContentResult(write)
-	pendingCount := previous.fingerprint
+	pendingID := getPendingID(write)
 	switch {
+	case executed.Status == wire.WriteStatus_WRITE_STATUS_COMMITTED:
+		m.replaceResult(write, requestID(write.ContentId), position, executed, contentRetentionMs)
+		if write.IsClientRetry && !write.IsFirstAttemptAnswered {
+			m.replaceResult(write, pendingID, position+1, Outcome{Version: min(m.findUnexpired(pendingID).Version+1, maxPendingCount)}, contentRetentionMs)
+		}
 	case executed.Status == wire.WriteStatus_WRITE_STATUS_SUPERSEDED && !write.IsClientRetry:
 		// If this was a new call, its outcome is now unknown, and so covers the delayed attempt.
-		executed, pendingCount = previous.Outcome, pendingCount-1
-	case executed.Status != wire.WriteStatus_WRITE_STATUS_COMMITTED:
-		return
-	case write.IsClientRetry:
-		pendingCount++
+		m.replaceResult(write, pendingID, position+1, Outcome{Version: m.findUnexpired(pendingID).Version - 1}, 0)
 	}
+}
+
+// replaceResult keeps outcome for retentionMs, and for at least as long as the previous result with id.
+func (m *Machine) replaceResult(write *wire.LoggedWrite, id requestID, position int, outcome Outcome, retentionMs uint32) {
 	// Of two results with one id, that with the later keepUntilMs counts.
-	keepUntilMs := min(previous.keepUntilMs+1, m.next.GetElapsedMs()+contentRetentionMs+maxTieBreakMs)
-	m.storeResult(&wire.LoggedWrite{
-		Key: write.Key, RequestId: write.ContentId, Fingerprint: pendingCount, RetentionMs: contentRetentionMs, KeepUntilMs: keepUntilMs,
-	}, position, executed)
+	keepUntilMs := min(m.findUnexpired(id).keepUntilMs+1, m.next.GetElapsedMs()+contentRetentionMs+maxTieBreakMs)
+	m.storeResult(&wire.LoggedWrite{Key: write.Key, RequestId: id[:], RetentionMs: retentionMs, KeepUntilMs: keepUntilMs}, position, outcome)
 }
