@@ -1,9 +1,8 @@
-# `stalled_download_blocks_gateway_restart`
+# `stalled_download_blocks_gateway_restart` (open)
 
 - **Found by:** An independent model tester.
-- **Symptom:** After SIGTERM, a client that had stopped reading kept a gateway from exiting for 10 minutes, while it refused connections.
+- **Symptom:** After SIGTERM, a client that has stopped reading keeps a gateway from exiting for up to 10 minutes, while it refuses connections.
 - **Cause:** The stop waits for every transfer, and the [stall timeout](bug-steady-download-reset.md) grows with what the client may have buffered.
-- **Fix:** A stopping gateway ends a connection whose pending output has not been acknowledged further for 45 s. It checks that itself, because the kernel applies a lowered `TCP_USER_TIMEOUT` only at its next window probe.
-- **Failed attempts:** None. A closer estimate of the buffer was rejected: an automatically tuned one holds megabytes, which still gives 10 minutes.
-- **Cost** (not benchmarked): At a stop, a client that needs over 45 s to reopen its window (below 3 KiB/s with the default buffer) must resume its download.
-- **Test:** `TestShutdownAbortsAStalledDownload`, `TestAbortStalledKeepsIdleAndProgressingConnections`.
+- **Failed attempt:** A stopping gateway ended connections whose output had not been acknowledged further for 45 s, and then exited after 46 s. An independent model tester showed with `stop_ends_steady_download` that this truncated 6 and 9 of 12 downloads that were read steadily at 5 KiB/s. It was undone, because a failed request is worse than a late restart.
+- **Why no timeout fits:** A large receive buffer reopens its window only after hundreds of KiB are read. Until then, a slow reader and a stopped one send the same packets. A proxy's buffers also hide a reader, so the window's size is no bound. Nor can a successor start meanwhile, because one identity has one process.
+- **Tests:** The script, which is expected to fail, and `stop_ends_steady_download`, which passes.

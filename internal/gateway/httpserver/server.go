@@ -46,15 +46,14 @@ type Server struct {
 	poller   *socket.Poller
 	stopped  chan struct{} // no more connections are accepted
 
-	shutdownStallTimeout time.Duration
-	isDraining           atomic.Bool
+	isDraining atomic.Bool
 	// drainedCount counts the responses that closed their connection because of isDraining.
 	drainedCount atomic.Int64
 }
 
 // Start serves a listener of socket.Listen until Shutdown. It serves HTTPS unless tlsConfig is nil.
 func Start(loop *eventloop.Loop, listener net.Listener, tlsConfig *tls.Config, handler Handler, logger *slog.Logger) *Server {
-	s := &Server{loop: loop, handler: handler, listener: listener, logger: logger, stopped: make(chan struct{}), shutdownStallTimeout: shutdownStallTimeout}
+	s := &Server{loop: loop, handler: handler, listener: listener, logger: logger, stopped: make(chan struct{})}
 	go socket.GrowDescriptorTable(maxConnections)
 	s.poller = socket.NewPoller(loop, tlsConfig, s.serveConnection)
 	go s.acceptConnections()

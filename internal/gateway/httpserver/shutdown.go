@@ -16,9 +16,6 @@ const (
 	quietPeriod       = time.Second
 	drainTimeout      = 8 * time.Second
 	drainPollInterval = 20 * time.Millisecond
-	// shutdownStallTimeout lets a client that reads 3 KiB/s reopen a receive window of the default size.
-	shutdownStallTimeout = 45 * time.Second
-	stallCheckInterval   = time.Second
 )
 
 // Shutdown refuses new connections, and closes the open ones without failing a request. HTTP/1.1 can tell a client to
@@ -27,9 +24,6 @@ const (
 func (s *Server) Shutdown(ctx context.Context) error {
 	_ = socket.RefuseConnections(s.listener) // Without it, new connections are served until the drain ends.
 	s.isDraining.Store(true)
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go s.abortStalledTransfers(ctx)
 	s.waitUntilQuiet(ctx)
 	acceptCtx, cancelAccept := context.WithTimeout(ctx, acceptTimeout)
 	defer cancelAccept()
@@ -40,13 +34,6 @@ func (s *Server) Shutdown(ctx context.Context) error {
 		}
 	}
 	return err
-}
-
-// abortStalledTransfers overrides the stall timeout of up to 10 minutes, during which no successor could start.
-func (s *Server) abortStalledTransfers(ctx context.Context) {
-	for pace.Sleep(ctx, stallCheckInterval) {
-		s.poller.AbortStalled(time.Now(), s.shutdownStallTimeout)
-	}
 }
 
 // waitUntilQuiet counts a stalled request as activity, because its client then turns to its idle connections.

@@ -1,8 +1,6 @@
 package httpserver
 
 import (
-	"context"
-	"sync"
 	"testing"
 	"time"
 
@@ -60,19 +58,5 @@ func TestShutdownAnswersIdleConnectionsWhileRequestsArrive(t *testing.T) {
 		}
 		require.NoError(t, s.shutDown())
 		clients[0].requireClosed()
-	})
-}
-
-func TestShutdownAbortsAStalledDownload(t *testing.T) {
-	runWithEachScheme(t, func(t *testing.T, s *testServer) {
-		s.shutdownStallTimeout = 0
-		client := s.connect()
-		client.send(client.formatGet(largeKey))
-		_, err := client.reader.Peek(1)
-		require.NoError(t, err)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		s.shutDown = sync.OnceValue(func() error { return s.Shutdown(ctx) })
-		require.NoError(t, s.shutDown())
 	})
 }

@@ -54,10 +54,6 @@ type PolledConn struct {
 	stallTimeout, stallExtension time.Duration
 	uncheckedByteCount           int // written since the last update of stallExtension
 
-	// These are guarded by the Poller's mutex, and set by AbortStalled.
-	ackedByteCount uint64
-	progressedAt   time.Time
-
 	tenantID       atomic.Uint64
 	isEvicted      bool        // guarded by the Poller's mutex
 	isWaiting      atomic.Bool // it has file, or waits for the descriptors

@@ -51,20 +51,3 @@ func getNextCheckTime(deadline time.Time) time.Time {
 	}
 	return cmp.Or(deadline, checkTime)
 }
-
-// AbortStalled ends the connections whose pending output has made no progress in the calls of the last timeout.
-// Lowering TCP_USER_TIMEOUT would take effect only at the next window probe, up to 2 minutes later.
-func (p *Poller) AbortStalled(now time.Time, timeout time.Duration) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for c := range p.connections {
-		information, err := unix.GetsockoptTCPInfo(c.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-		switch {
-		case err != nil:
-		case c.progressedAt.IsZero() || information.Bytes_acked != c.ackedByteCount || information.Notsent_bytes+information.Unacked == 0:
-			c.ackedByteCount, c.progressedAt = information.Bytes_acked, now
-		case now.Sub(c.progressedAt) >= timeout:
-			_ = unix.Shutdown(c.descriptor, unix.SHUT_RDWR) // fails only if the peer has reset it
-		}
-	}
-}

@@ -3,7 +3,6 @@ package socket
 import (
 	"crypto/tls"
 	"io"
-	"net"
 	"os"
 	"testing"
 	"time"
@@ -35,34 +34,6 @@ func TestStallExtensionIsBoundedAndEndsForASilentPeer(t *testing.T) {
 	require.Equal(t, maxStallExtension, getStallExtension(&information, time.Minute))
 	information.Unacked, information.Retransmits = 1, 1
 	require.Zero(t, getStallExtension(&information, time.Minute))
-}
-
-func TestAbortStalledKeepsIdleAndProgressingConnections(t *testing.T) {
-	client, poller := connectPolled(t, nil, time.Time{})
-	require.NoError(t, client.(*Conn).Conn.(*net.TCPConn).SetReadBuffer(256<<10))
-	_, err := client.Write([]byte{1})
-	require.NoError(t, err)
-	connection, now := poller.takeConnection(t), time.Now()
-	defer connection.Close()
-	checkAfterTimeout := func() {
-		now = now.Add(time.Hour)
-		poller.AbortStalled(now, time.Hour)
-	}
-	checkAfterTimeout()
-	checkAfterTimeout()
-	var writer errgroup.Group
-	writer.Go(func() error {
-		_, err := connection.Write(make([]byte, 16<<20))
-		return err
-	})
-	for range 3 {
-		_, err = io.CopyN(io.Discard, client, 4<<20) // more than the receive buffer
-		require.NoError(t, err)
-		checkAfterTimeout()
-	}
-	_, err = io.CopyN(io.Discard, client, 4<<20)
-	require.NoError(t, err)
-	require.NoError(t, writer.Wait())
 }
 
 func TestTimedWriteContinuesARecordAfterATimeout(t *testing.T) {
