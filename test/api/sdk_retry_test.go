@@ -45,19 +45,24 @@ func TestSDKRetryUndoesNoLaterWrite(t *testing.T) {
 
 func TestRetryOfAnAnsweredAttemptRefusesNoLaterCall(t *testing.T) {
 	n := createNamespace(t)
-	path := "/" + n.Name + "/values/key"
-	requireStatus(t, 200, newRequest(t, description.AdminToken, "PATCH", "/v1/admin/tenants/"+n.Name, `{"requests_per_second": 1}`))
-	repeatDeleteUntil := func(expected int, retryCount string) {
+	callAdmin(t, 200, "PATCH", "/tenants/"+n.Name, `{"requests_per_second": 1}`)
+	// repeatAttempt returns the first status that is 429 if isLimited, and otherwise the first other one.
+	repeatAttempt := func(isLimited bool, method, retryCount string) (status int) {
+		target := "/client/v4/accounts/any/storage/kv/namespaces/" + n.Name + "/values/key"
 		require.Eventually(t, func() bool {
-			request := newRequest(t, n.Token, "DELETE", "/client/v4/accounts/any/storage/kv/namespaces"+path, "", "X-Stainless-Retry-Count", retryCount)
-			received, err := http.DefaultClient.Do(request)
-			return err == nil && received.Body.Close() == nil && received.StatusCode == expected
+			received, err := http.DefaultClient.Do(newRequest(t, n.Token, method, target, "", "X-Stainless-Retry-Count", retryCount))
+			if err != nil {
+				return false
+			}
+			status = received.StatusCode
+			return received.Body.Close() == nil && (status == http.StatusTooManyRequests) == isLimited
 		}, waitTimeout, pollInterval)
+		return status
 	}
-	repeatDeleteUntil(429, "0")
-	repeatDeleteUntil(200, "1")
-	sendAttempt(t, 200, "0", "PUT", path, "later")
-	sendAttempt(t, 200, "0", "DELETE", path, "")
+	repeatAttempt(true, "DELETE", "0")
+	require.Equal(t, 200, repeatAttempt(false, "DELETE", "1"))
+	require.Equal(t, 200, repeatAttempt(false, "PUT", "0"))
+	require.Equal(t, 200, repeatAttempt(false, "DELETE", "0"))
 }
 
 func TestSDKRetryChangesNoNamespace(t *testing.T) {
