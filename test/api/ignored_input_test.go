@@ -72,6 +72,7 @@ func TestKeyWithAnUnescapedFinalQuestionMarkIsRefused(t *testing.T) {
 	n.callNative(t, 200, "PUT", "/key", "kept")
 	for _, method := range []string{"PUT", "GET", "DELETE"} {
 		n.callNative(t, 400, method, "/key?", "")
+		n.callNative(t, 400, method, "/key?&", "")
 		n.call(t, 400, method, "/values/key?", "")
 	}
 	n.callNative(t, 200, "GET", "?", "")

@@ -12,7 +12,7 @@ import (
 type Target struct {
 	Host, Path, Query []byte
 	HasFragment       bool
-	// HasEmptyQuery is set if a ? follows the path, and nothing follows that.
+	// HasEmptyQuery is set if a ? follows the path, and no parameter follows that.
 	HasEmptyQuery bool
 }
 
@@ -33,7 +33,7 @@ func parseTarget(host, target []byte) (Target, error) {
 	}
 	target, _, hasFragment := bytes.Cut(target, []byte("#"))
 	path, query, hasQuery := bytes.Cut(target, []byte("?"))
-	hasEmptyQuery := hasQuery && len(query) == 0
+	hasEmptyQuery := hasQuery && len(bytes.Trim(query, "&")) == 0
 	if !bytes.HasPrefix(target, []byte("/")) {
 		absolute := new(fasthttp.URI)
 		err := absolute.Parse(host, target)
