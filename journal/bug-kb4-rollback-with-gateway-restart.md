@@ -23,7 +23,6 @@ A restarted control node serves up to 2 s later while two witnesses are silent b
 **Remaining.** A rollback that loses no fence is missed while the witnesses and the gateway are all down, or if they were during the lost writes. The first witness that returns reports it.
 A change of the root group that raises no epoch has no witness.
 
-**KB13** did not reproduce. `init` refuses fewer than 3 domains, so a single voter needs `declare-lost`. In `kb13_single_voter_rollback` the group then grows, and that voter's disk returns to its time alone.
-The growth raises the epoch, so the storage nodes contradict that disk, and every key stays readable.
+`KB13` had [a cause of its own](bug-kb13-single-voter-rollback.md).
 
 **Tests.** `TestStorageNodesWitnessWritesAcrossARestart`, `TestWriteIsAcknowledgedAfterTheWitnessesHaveItsPosition` and `TestFileKeepsTheLatestPositionOfEachIntactRecord`.

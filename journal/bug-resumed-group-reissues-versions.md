@@ -12,5 +12,7 @@ A replica resumes only after two agreeing comparisons, so that a voter that has 
 **Cost.** Each resumption takes 0.5 s longer, starts a generation and pauses collection.
 
 **Remaining.** The need for the entry is volatile. A voter that restarts between its resumption and the commit, or never heard of the halt, omits the entry if it leads next.
+The [storage nodes' positions](bug-kb4-rollback-with-gateway-restart.md) then report the rollback, whose acceptance starts a generation: the script also passed on a build without the entry.
+So versions repeat only if those witnesses are down too. Saving the need was not built, because a stale record would suspend a healthy group at a later restart.
 
 **Test.** `TestHaltNamesBothHistoriesAndEndsWithTheNewestDisks`. The script now also restarts the gateway, which otherwise witnesses the rollback.

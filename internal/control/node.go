@@ -137,6 +137,9 @@ func (n *controlNode) openReplicas() (err error) {
 	options.ScrubThrottle = pace.NewThrottle(runtime.GOMAXPROCS(0))
 	options.Transport = rpctransport.New(n.Client, func(nodeID uint32) (string, bool) {
 		address := n.Maps.Get().Nodes[nodeID].GetAddress()
+		if address == "" { // The map of an old disk lacks the voters that were added since.
+			address = n.Incarnations.GetControlAddress(nodeID)
+		}
 		return address, address != ""
 	})
 	if n.host, err = consensus.Open(options); err != nil {

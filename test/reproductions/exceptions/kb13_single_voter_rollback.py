@@ -1,8 +1,7 @@
 """After `declare-lost` has left c0 as the only voter, two control nodes are added, and the disk of c0 is rolled back to that time.
 
-Fails on a wrong answer, or unless every key becomes readable. CERTKV_VARIANT=all also restarts every other node.
+Fails on a wrong answer, or unless every key becomes readable. The second round also restarts every other node.
 """
-import os
 import time
 
 from cluster import Cluster, make_values, require_setup, run_scenario, wait_until
@@ -42,4 +41,4 @@ def run_round(restarts_all):
         return f"{restarts_all=}: every key is readable"
 
 
-run_scenario(lambda: run_round(os.environ.get("CERTKV_VARIANT") == "all"))
+run_scenario(lambda: [run_round(restarts_all) for restarts_all in (False, True)])

@@ -26,7 +26,7 @@ def put_value(cluster, value):
     deadline = time.monotonic() + 30
     while (response := cluster.client.put_key("key", value)).status != 200:
         require_setup(time.monotonic() < deadline, f"{value=} was refused for 30 s: {get_health(cluster)}")
-        if "accept-rollback" in str(get_health(cluster)):  # The snapshots can also lack a fence.
+        if "accept-rollback" in str(get_health(cluster)):  # The storage nodes witness the lost puts.
             cluster.run_command("group", "accept-rollback", "--yes", check=False)
         time.sleep(0.2)
     return response.headers["ETag"]

@@ -183,6 +183,7 @@ func (n *Node) Receive(e *Envelope) {
 	if n.isStopped || n.override.isLost(e.From) || n.pendingResponseCount > maxPendingResponses {
 		return
 	}
+	n.recordSender(e.From)
 	previousRole, previousTerm := n.role, n.getTerm()
 	switch {
 	case e.Raft != nil:

@@ -27,6 +27,8 @@ type rejoinState struct {
 	removalReporters []uint64
 	// emptyVoters is nil unless this replica began empty. See empty_voters.go.
 	emptyVoters map[uint64]bool
+	// senderNodeIDs are polled besides the known peers. See sole_voter.go.
+	senderNodeIDs []uint32
 	// replayIndex is the commit index at the start. The membership is not known before it is emitted.
 	replayIndex uint64
 	isActive    bool
@@ -65,7 +67,7 @@ func (n *Node) tickRejoin() {
 }
 
 func (n *Node) sendPolls() {
-	nodeIDs := slices.Clone(n.config.Peers)
+	nodeIDs := slices.Concat(n.config.Peers, n.rejoin.senderNodeIDs)
 	for _, id := range n.getNewestMembership().ListVoters() {
 		nodeIDs = append(nodeIDs, GetReplicaNodeID(id))
 	}
@@ -116,7 +118,7 @@ func (n *Node) isConfirmedByAllVoters() bool {
 
 func (n *Node) advanceRejoin() {
 	r := &n.rejoin
-	if r.isCaughtUp || n.emittedIndex < r.replayIndex || n.isRemoved() {
+	if r.isCaughtUp || n.emittedIndex < r.replayIndex || n.isRemoved() || n.awaitsForgottenVoters() {
 		return
 	}
 	if r.poll.NeedsConfirmation && !n.isConfirmedByAllVoters() {
