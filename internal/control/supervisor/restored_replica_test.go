@@ -102,3 +102,20 @@ func TestMapOfAnEarlierProcessReplacesAReplicaOnlyAfterItsConfirmedRemoval(t *te
 	publishGroup(peerMaps, wire.GroupPhase_GROUP_PHASE_CHANGING, readdedIDs)
 	require.False(t, runGroup(), "the removed replica was not replaced")
 }
+
+func TestMapOfAnEarlierProcessReplacesAnEmptyReplica(t *testing.T) {
+	const groupID, earlierIncarnation = 2, 7
+	simulator, maps := consensustest.NewSimulator(), clustermap.NewHolder()
+	running := startSupervisor(t, simulator, maps, 1)
+	// The creation stands for the peers of the new replica: only that replica can lead.
+	for index, phase := range []wire.GroupPhase{wire.GroupPhase_GROUP_PHASE_STABLE, wire.GroupPhase_GROUP_PHASE_CREATING} {
+		voters := []uint64{consensus.MakeReplicaID(uint32(index+1), 1)}
+		maps.Publish(&clustermap.Map{
+			Epoch: uint64(index + 1), Nodes: map[uint32]*wire.Node{1: {Id: 1, Incarnation: earlierIncarnation}},
+			Groups: map[uint32]*wire.Group{groupID: {Id: groupID, Phase: phase, Voters: voters, ReplicaIds: voters}},
+		})
+		running.SuperviseGroups(t.Context(), maps.Get(), simulator.Now())
+		simulator.RunFor(5 * time.Second)
+	}
+	require.Len(t, running.SuperviseGroups(t.Context(), maps.Get(), simulator.Now()).LedGroups, 1)
+}

@@ -151,7 +151,8 @@ func (s *Supervisor) followAssignment(ctx context.Context, current *clustermap.M
 		}
 		// A map from before this process may belong to a history that the restore of this disk discards.
 		// The replica's successor cannot always wait for a newer map, because the root group may need its vote.
-		if current.Nodes[s.config.NodeID].GetIncarnation() != s.config.Incarnation && (assignedID == 0 || !replica.IsRemovalConfirmed()) {
+		isReplaceable := assignedID != 0 && (replica.Status().Membership.Index == 0 || replica.IsRemovalConfirmed())
+		if current.Nodes[s.config.NodeID].GetIncarnation() != s.config.Incarnation && !isReplaceable {
 			return nil
 		}
 		if err := s.removeReplica(group.Id); err != nil {
