@@ -22,6 +22,7 @@ func runClockScenario(t *testing.T, script func(s *scenario, controlNodes []stri
 	testcluster.RequireFullSuite(t)
 	executable := testcluster.BuildClockBinary(t)
 	runScenario(t, func(s *scenario) {
+		s.options.HasSharedClock = false
 		s.EnableClockOffsets(executable)
 		s.waitForRecovery()
 		script(s, s.ListNodes(testcluster.Control))

@@ -149,15 +149,14 @@ func TestRollingRestartFailsNoRequest(t *testing.T) {
 	})
 }
 
-// requireNoFailedAttempt checks the attempts that began at start or later. It accepts the documented truncation of a value that was removed during its get.
+// requireNoFailedAttempt checks the attempts that began at start or later.
 func (s *scenario) requireNoFailedAttempt(start time.Duration) {
 	s.t.Helper()
 	var failures []string
-	recorded := s.recorder.GetHistory()
-	for _, operation := range recorded.Operations {
+	for _, operation := range s.recorder.GetHistory().Operations {
 		for _, attempt := range operation.Attempts {
 			isFailed := attempt.Outcome == history.OutcomeRejected || attempt.Outcome == history.OutcomeUnknown
-			if attempt.Call >= start && isFailed && !recorded.IsTruncatedByRemoval(operation, attempt) {
+			if attempt.Call >= start && isFailed {
 				failures = append(failures, operation.String())
 			}
 		}

@@ -55,6 +55,7 @@ func runScenario(t *testing.T, script func(*scenario), edits ...func(*testcluste
 func runScenarioWithDriver(t *testing.T, driver history.Driver, script func(*scenario), edits ...func(*testcluster.Options)) {
 	testcluster.RunIsolated(t, func() {
 		s := &scenario{Cluster: testcluster.Start(t, edits...), t: t, options: history.GetDefaultOptions(), random: rand.New(rand.NewPCG(*seed, 0))}
+		s.options.HasSharedClock = true
 		ctx, cancel := context.WithTimeout(t.Context(), testcluster.RecoveryTimeout)
 		defer cancel()
 		var err error

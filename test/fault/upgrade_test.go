@@ -38,6 +38,7 @@ func TestUpgradeFromThePreviousReleaseRolls(t *testing.T) {
 }
 
 func (s *scenario) upgradeNodes(binary string, roles []credentials.Role) {
+	s.options.HasSharedClock = false // A leader of 77eb4b2 shortens a TTL by the lag of its clock samples.
 	workload := history.NewWorkload(s.recorder, *seed)
 	workload.HasNativeTasks = true
 	s.background.Go(func() { workload.Run(s.backgroundContext, tasksPerSecond) })

@@ -173,7 +173,7 @@ func (a *analysis) findSurvivingPut(key *keyHistory, start, end time.Duration) *
 		return nil
 	}
 	for _, removal := range key.removals {
-		earliestEffect := removal.call + max(0, removal.getTTL()-a.options.ClockTolerance)
+		earliestEffect := removal.call + max(0, removal.getTTL()-a.options.getEarlyExpiryTolerance())
 		if earliestEffect <= end && removal.end >= latest.call {
 			return nil
 		}

@@ -43,6 +43,8 @@ const (
 type Options struct {
 	// ClockTolerance is how far from its due time a value may expire.
 	ClockTolerance time.Duration
+	// HasSharedClock states that all nodes read one correct clock. An expiry may then be early only by maxRoundingError.
+	HasSharedClock bool
 	// MaxReplyTime bounds each attempt, including its transfer. 0 disables the check, for runs in
 	// which gateways themselves are paused or cut off from the client.
 	MaxReplyTime time.Duration
@@ -65,7 +67,16 @@ func GetDefaultOptions() Options {
 const (
 	maxExamples   = 3
 	maxReplyDelay = 10 * time.Second
+	// maxRoundingError covers the truncation of clock samples and timestamps to milliseconds.
+	maxRoundingError = 10 * time.Millisecond
 )
+
+func (o Options) getEarlyExpiryTolerance() time.Duration {
+	if o.HasSharedClock {
+		return maxRoundingError
+	}
+	return o.ClockTolerance
+}
 
 // Verdict is the result for one promise.
 type Verdict struct {

@@ -264,6 +264,18 @@ func TestCheckCatchesPlantedViolations(t *testing.T) {
 	}
 }
 
+func TestSharedClockPermitsNoEarlyExpiry(t *testing.T) {
+	recorded := buildHistory(func(b *builder) {
+		b.putKey("k", "a", 1).TTLSeconds = 5
+		b.now += 4950 * time.Millisecond
+		b.getAbsentKey("k")
+	})
+	options := GetDefaultOptions()
+	require.Empty(t, Check(recorded, options).ListViolations())
+	options.HasSharedClock = true
+	require.Contains(t, Check(recorded, options).ListViolations(), PromiseExpiry)
+}
+
 func TestCheckFailsClusterThatRefusesEverything(t *testing.T) {
 	b := new(builder)
 	b.add(makePut("k", "a"), rejectedReply)

@@ -94,7 +94,7 @@ func (a *analysis) checkExpiry(verdict *Verdict) {
 	// The API states expiry in whole seconds, so a server may round a deadline up.
 	lateTolerance := a.options.ClockTolerance + time.Second
 	for _, operations := range a.renewedKeys {
-		checkRenewals(verdict, operations, a.options.ClockTolerance, lateTolerance)
+		checkRenewals(verdict, operations, a.options.getEarlyExpiryTolerance(), lateTolerance)
 	}
 	for observed := range a.iterateObservations {
 		put := observed.key.puts[observed.hash]
