@@ -94,6 +94,9 @@ func TestScrubReplacesOnlyTheDamagedReplica(t *testing.T) {
 		"table_truncated": func(c *cluster, id uint32) { truncateFile(c.t, c.nodes[id].disk, c.compactStore(id), 50) },
 		"table_missing":   func(c *cluster, id uint32) { require.NoError(c.t, c.nodes[id].disk.Remove(c.compactStore(id))) },
 		"cached_block_bit": func(c *cluster, id uint32) {
+			// Opening a table verifies the pages of its footer and index, so the first block must lie in an earlier page.
+			c.commit(testGroup, 300)
+			c.requireConvergence(testGroup, c.listRunning()...)
 			path := c.compactStore(id)
 			_, err := scanChain(c.getDatabase(id))
 			require.NoError(c.t, err)
