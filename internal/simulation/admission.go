@@ -17,8 +17,6 @@ type admission struct {
 	connections map[*controlProcess]*connection
 	// senders has the incarnations of each node whose messages this process accepted, oldest first.
 	senders map[uint32][]uint64
-	// isTakenForCopy reports that a peer has refused this process as part of another copy of the cluster.
-	isTakenForCopy bool
 }
 
 type connection struct {
@@ -101,7 +99,6 @@ func (c *controlProcess) openConnection(server *controlProcess) *connection {
 	defer server.checkIdentity()
 	version := c.registry.GetVersion()
 	reply, _, serverErr := server.registry.AdmitClient(c.node.getControlIdentity(), c.registry.BuildGreeting())
-	c.isTakenForCopy = c.isTakenForCopy || errors.Is(serverErr, incarnation.ErrOtherCopy)
 	if _, err := c.registry.AdmitServer(server.node.getControlIdentity(), reply); err == nil && serverErr == nil {
 		c.connections[server] = &connection{sentVersion: version, mergedVersion: version}
 	}

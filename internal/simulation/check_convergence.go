@@ -26,7 +26,6 @@ func (w *world) checkConvergence() (hasConverged bool) {
 	w.healAll()
 	w.faults.clockOffset, w.faults.commitStallRate, w.faults.commitReplyLossRate = 0, 0, 0
 	w.RunFor(settleTime)
-	w.stopSupposedCopies()
 	if !w.resolveDigestConflict() {
 		return false
 	}

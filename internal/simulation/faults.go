@@ -37,7 +37,9 @@ type faultState struct {
 	clockJumpCount   int
 	wrongClockDomain string
 	clockOffset      time.Duration
-	wasClockAhead    bool
+
+	wasClockAhead, wasClockSlightlyAhead bool
+
 	// faultyDisks are in one domain, and have not all caught up or been replaced.
 	faultyDisks []*node
 	// corruptedNodeIDs have had a corrupt store at some time.
@@ -102,6 +104,7 @@ func (w *world) drawTaskDelay(nodeID uint32, name string) time.Duration {
 func (w *world) readWallClock(n *node) time.Time {
 	if w.faults.hasClockJumps || n.domain == w.faults.wrongClockDomain {
 		w.faults.wasClockAhead = w.faults.wasClockAhead || w.faults.clockOffset > 0
+		w.faults.wasClockSlightlyAhead = w.faults.wasClockSlightlyAhead || w.faults.clockOffset > 0 && w.faults.clockOffset < maxClockOffset
 		return w.Now().Add(w.faults.clockOffset)
 	}
 	return w.Now()

@@ -3,7 +3,6 @@ package simulation
 import (
 	"slices"
 
-	"github.com/corvane/certkv/internal/cluster/incarnation"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
@@ -57,18 +56,4 @@ func (w *world) stopRefusedProcess(refused *node, cause error) {
 		w.nodes[first.id-1] = first.duplicate
 	}
 	refused.isRetired, first.duplicate = true, nil
-}
-
-// stopSupposedCopies acts as the operator for replaced processes of half or more of the control nodes, which are a copy of the
-// cluster. They are refused, but a copy does not exit. See journal/incarnations.md.
-func (w *world) stopSupposedCopies() {
-	for _, first := range w.listNodes(wire.Role_ROLE_CONTROL) {
-		replaced := first
-		if w.oracle.root.Map.Nodes[first.id].GetAddress() == first.getAddress() {
-			replaced = first.duplicate
-		}
-		if w.faults.duplicateCount > 1 && first.duplicate != nil && replaced.process != nil && replaced.process.control.isTakenForCopy {
-			w.stopRefusedProcess(replaced, incarnation.ErrOtherCopy)
-		}
-	}
 }

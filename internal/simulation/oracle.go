@@ -156,7 +156,8 @@ func (w *world) observeVersion(put *operation, version uint64, expiresAtMs int64
 	}
 	if put.version == 0 && expiresAtMs != 0 {
 		put.expiryTime = time.UnixMilli(expiresAtMs).Sub(w.startTime)
-		if w.faults.wasClockAhead && put.ttl != 0 { // expires_at may count from that clock, and then the TTL ends first.
+		// If expires_at counts from a clock that was ahead, the TTL ends first. Only a large offset is visible in its value.
+		if put.ttl != 0 && (w.faults.wasClockSlightlyAhead || w.faults.wasClockAhead && put.expiryTime > put.arrivalTime+maxClockOffset/2) {
 			put.expiryTime = min(put.expiryTime, (put.arrivalTime + put.ttl).Truncate(time.Millisecond))
 		}
 	}
