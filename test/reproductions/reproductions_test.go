@@ -116,6 +116,9 @@ func buildEnvironment(t *testing.T) []string {
 type scriptResult struct{ output, lastLine string }
 
 func runScript(t *testing.T, path string, environment []string) scriptResult {
+	if strings.Contains(readText(t, path), "a loop device") {
+		testcluster.RequireLoopDevices(t)
+	}
 	output, err := testcluster.RunIsolatedCommand(environment, "timeout", "--kill-after=1m", scriptTimeout, "python3", path)
 	if err != nil {
 		require.ErrorAs(t, err, new(*exec.ExitError))

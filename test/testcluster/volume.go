@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -74,9 +75,7 @@ func (c *Cluster) GrowDisk(name string) {
 // the test if loop devices are unavailable, as they are to any user but root.
 func (c *Cluster) MoveToLoopVolumes(names ...string) {
 	requireIsolatedTools(c.t, "mkfs.ext4", "mount")
-	if err := unix.Access("/dev/loop-control", unix.R_OK|unix.W_OK); err != nil {
-		c.t.Skipf("needs loop devices: /dev/loop-control: %v", err)
-	}
+	RequireLoopDevices(c.t)
 	c.moveToVolumes(names, func(name, directory string) {
 		image := filepath.Join(c.makeScratchDirectory(name), "ext4.image")
 		runCommand(c.t, "mkfs.ext4", "-q", "-E", "lazy_itable_init=1,lazy_journal_init=1,nodiscard", image, fmt.Sprintf("%dk", volumeBytes>>10))
@@ -138,4 +137,11 @@ func controlLoopVolume(mountPoint string, request uint, argument int) error {
 		return fmt.Errorf("%s is on device %d:%d, expected the mount point of a loop device", mountPoint, unix.Major(own.Dev), unix.Minor(own.Dev))
 	}
 	return unix.IoctlSetPointerInt(int(directory.Fd()), request, argument)
+}
+
+// RequireLoopDevices skips the test on a machine without them.
+func RequireLoopDevices(t testing.TB) {
+	if err := unix.Access("/dev/loop-control", unix.R_OK|unix.W_OK); err != nil {
+		t.Skipf("needs loop devices: /dev/loop-control: %v", err)
+	}
 }
