@@ -209,3 +209,18 @@ func TestReplacedHalfOfControlNodesExitsWithoutLeader(t *testing.T) {
 		requireConflict(t, requireRefused(shared), "another copy of the cluster")
 	})
 }
+
+func TestTwoDomainsAreRestoredAtNewAddressesInTurn(t *testing.T) {
+	for range 30 {
+		c, nodes := newMemoryCluster(t, 3, 3, 0) // The ids are random.
+		peer := nodes[3]
+		first := c.joinPeer(c.restartProcess(nodes[1], nodes[1].self.Address), peer)
+		require.NoError(t, runHandshake(nodes[2], first))
+		second := c.joinPeer(c.restartProcess(nodes[2], nodes[2].self.Address), peer)
+
+		c.stopProcess(first)
+		c.joinPeer(c.startProcess(1, "new-1", nodes[1]), peer)
+		c.stopProcess(second)
+		c.joinPeer(c.startProcess(2, "new-2", nodes[2]), peer)
+	}
+}

@@ -124,12 +124,23 @@ func Open(options Options) (*Registry, error) {
 		if previous := saved[nodeID]; previous.GetAddress() == options.Address {
 			r.self.AddressGeneration = previous.GetAddressGeneration()
 		}
+		r.self.Id = cmp.Or(options.ID, drawControlID(r.self))
 		known = append(known, r.self)
 	}
 	r.saved.Store(&saved)
 	r.vector.Store(new(newVector(known)))
 	r.lifetime, r.end = context.WithCancelCause(context.Background())
 	return r, nil
+}
+
+// drawControlID makes the first process at an address lose the tie with a restart at the previous one. A restored
+// directory then takes a higher generation, and leaves no fork that would count against a later restore.
+func drawControlID(self *wire.Incarnation) uint64 {
+	const restartBit = 1 << 63
+	if self.AddressGeneration == self.Generation {
+		return rand.Uint64() &^ restartBit
+	}
+	return rand.Uint64() | restartBit
 }
 
 // NewInUseError returns the refusal of a process whose identity a live process at address holds.
