@@ -28,7 +28,7 @@ var releasedCommits = []string{"33f4980", "77eb4b2"}
 // exclusiveScripts need an idle machine, or use up a limit of the kernel that all clusters share.
 var exclusiveScripts = []string{
 	"kb28_domain_loss_overloads_control_links", "kb73_reconcile_overloads_control_links",
-	"pipelining_expires_requests", "result_table_blocks_other_tenants",
+	"kb30_starved_gateway_fails_late", "pipelining_expires_requests", "result_table_blocks_other_tenants",
 }
 
 func getScriptName(path string) string { return strings.TrimSuffix(filepath.Base(path), ".py") }
