@@ -163,6 +163,7 @@ func (m *ClockStep) CloneVT() *ClockStep {
 	r.SizeMs = m.SizeMs
 	r.StartElapsedMs = m.StartElapsedMs
 	r.MayBeDowntime = m.MayBeDowntime
+	r.IsContradicted = m.IsContradicted
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -422,6 +423,9 @@ func (this *ClockStep) EqualVT(that *ClockStep) bool {
 		return false
 	}
 	if this.MayBeDowntime != that.MayBeDowntime {
+		return false
+	}
+	if this.IsContradicted != that.IsContradicted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -915,6 +919,18 @@ func (m *ClockStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsContradicted {
+		i--
+		if m.IsContradicted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.MayBeDowntime {
 		i--
 		if m.MayBeDowntime {
@@ -1230,6 +1246,9 @@ func (m *ClockStep) SizeVT() (n int) {
 	}
 	if m.MayBeDowntime {
 		n += 2
+	}
+	if m.IsContradicted {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2505,6 +2524,26 @@ func (m *ClockStep) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.MayBeDowntime = bool(v != 0)
+		case 85:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsContradicted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsContradicted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3956,6 +3995,26 @@ func (m *ClockStep) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.MayBeDowntime = bool(v != 0)
+		case 85:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsContradicted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsContradicted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -80,10 +80,11 @@ func (g *group) updateClock() (state.ClockReading, error) {
 			c.accepted.OffsetMs = min(current.TimeMs, upperMs) - elapsedMs
 		}
 	}
+	c.continueJump(lowerMs, upperMs, elapsedMs)
 	c.followMedian(lowerMs, upperMs, elapsedMs, g.service.clockOrigin.getStepMs(now))
 	acceptedMs := elapsedMs + c.accepted.OffsetMs
 	isDisputed := !isWithin(lowerMs-acceptedMs, state.MaxClockSkewMs) || !isWithin(upperMs-acceptedMs, state.MaxClockSkewMs)
-	if isDisputed && !c.accepted.PendingStep.GetMayBeDowntime() {
+	if isDisputed && c.isSynchronized { // Otherwise the accepted clock may have missed an outage.
 		// The monotonic clock and most gateways agree on the time, so the voters' clocks are the wrong ones.
 		if nearCount, farCount := g.service.gatewayClocks.countNear(now, acceptedMs, state.MaxClockSkewMs); nearCount > farCount {
 			lowerMs, upperMs = acceptedMs, acceptedMs
@@ -91,6 +92,35 @@ func (g *group) updateClock() (state.ClockReading, error) {
 	}
 	nowMs := min(acceptedMs, upperMs, max(lowerMs, acceptedMs-state.MaxClockSkewMs))
 	return state.ClockReading{NowMs: nowMs, LatestMs: max(acceptedMs, upperMs, current.TimeMs), ElapsedMs: elapsedMs}, nil
+}
+
+// continueJump synchronizes a new leader whose voters still show the jump that its predecessor saw. What they show
+// beyond it is the time without a leader, which must neither join the jump nor hide it.
+func (c *leaderClock) continueJump(lowerMs, upperMs, elapsedMs int64) {
+	pending := c.accepted.PendingStep
+	if c.isSynchronized || pending.GetMayBeDowntime() || isWithin(pending.GetSizeMs(), maxJitterMs) {
+		return
+	}
+	jumpedMs, spreadMs := lowerMs, upperMs-lowerMs
+	if spreadMs > state.MaxClockSkewMs {
+		if !c.doesJumpExplain(spreadMs) {
+			return
+		}
+		if pending.SizeMs > 0 {
+			jumpedMs = upperMs
+		}
+	}
+	stepMs := jumpedMs - elapsedMs - c.accepted.OffsetMs
+	if outageMs := stepMs - pending.SizeMs; !isWithin(stepMs, maxJitterMs) && outageMs >= -maxJitterMs && outageMs <= state.MaxFailoverStepMs {
+		c.accepted.OffsetMs += outageMs
+		c.anchorOffsetMs, c.isSynchronized = c.accepted.OffsetMs, true
+	}
+}
+
+// doesJumpExplain reports whether two medians differ because only one of them has the pending jump.
+func (c *leaderClock) doesJumpExplain(spreadMs int64) bool {
+	pending := c.accepted.PendingStep
+	return pending != nil && !pending.MayBeDowntime && isWithin(spreadMs-max(pending.SizeMs, -pending.SizeMs), maxJitterMs)
 }
 
 // followMedian accepts a small step of the median clock, and records a large one as pending.
@@ -113,16 +143,24 @@ func (c *leaderClock) followMedian(lowerMs, upperMs, elapsedMs, localStepMs int6
 		if !isImmediate || !c.isSynchronized {
 			c.anchorOffsetMs = accepted.OffsetMs
 		}
-		accepted.PendingStep, c.isSynchronized = nil, c.isSynchronized || !isSplit
+		c.isSynchronized = c.isSynchronized || !isSplit
+		if !isSplit || !c.doesJumpExplain(upperMs-lowerMs) {
+			accepted.PendingStep = nil
+		} else if elapsedMs-accepted.PendingStep.StartElapsedMs >= downtimeDelayMs/2 {
+			// The next leader must know the jump when a voter returns, but it must not count while only half show it.
+			accepted.PendingStep.StartElapsedMs = elapsedMs
+		}
 	case accepted.PendingStep != nil && c.isSmallStep(stepMs-accepted.PendingStep.SizeMs):
 		accepted.PendingStep.SizeMs = stepMs
 	default:
-		followsJump := accepted.PendingStep.GetSizeMs() > 0 && !accepted.PendingStep.MayBeDowntime
+		followsJump := accepted.PendingStep.GetSizeMs() > state.MaxImmediateStepMs && !accepted.PendingStep.MayBeDowntime
 		// This node may have seen the step before it became the leader. Downtime and earlier steps make the sizes differ.
 		// A smaller local step, such as a correction at boot, explains no more than a change of leader accepts at once.
 		isWitnessed := !isWithin(localStepMs, state.MaxFailoverStepMs)
 		mayBeDowntime := stepMs > 0 && !c.isSynchronized && !followsJump && !isWitnessed
-		accepted.PendingStep = &wire.ClockStep{SizeMs: stepMs, StartElapsedMs: elapsedMs, MayBeDowntime: mayBeDowntime}
+		accepted.PendingStep = &wire.ClockStep{
+			SizeMs: stepMs, StartElapsedMs: elapsedMs, MayBeDowntime: mayBeDowntime, IsContradicted: accepted.PendingStep.GetIsContradicted(),
+		}
 	}
 }
 
@@ -136,10 +174,7 @@ func (c *leaderClock) isImmediateStep(stepMs int64) bool {
 	if c.isSynchronized {
 		return isWithin(c.accepted.OffsetMs+stepMs-c.anchorOffsetMs, maxJitterMs)
 	}
-	// The time without a leader must not hide a jump that the previous leader saw.
-	pending := c.accepted.PendingStep
-	continuesJump := pending.GetSizeMs() > maxJitterMs && !pending.MayBeDowntime && stepMs > max(maxJitterMs, pending.SizeMs-maxJitterMs)
-	return c.isSmallStep(stepMs) && !continuesJump
+	return c.isSmallStep(stepMs)
 }
 
 func (c *leaderClock) isSmallStep(stepMs int64) bool {
@@ -174,5 +209,5 @@ func (c *leaderClock) differsFrom(committed *wire.AcceptedClock) bool {
 	step, committedStep := c.accepted.PendingStep, committed.GetPendingStep()
 	return committed == nil || !isWithin(c.accepted.OffsetMs-committed.OffsetMs, state.MaxClockSkewMs) ||
 		!isWithin(step.GetSizeMs()-committedStep.GetSizeMs(), state.MaxClockSkewMs) ||
-		step.GetStartElapsedMs() != committedStep.GetStartElapsedMs()
+		step.GetStartElapsedMs() != committedStep.GetStartElapsedMs() || step.GetIsContradicted() != committedStep.GetIsContradicted()
 }

@@ -11,11 +11,9 @@ import (
 )
 
 const (
-	// A pending step counts once it has lasted stepDelayMs, or downtimeDelayMs if downtime explains it.
+	// A pending step counts once it has lasted stepDelayMs, or downtimeDelayMs if it is small or downtime explains it.
 	stepDelayMs     = 600_000
 	downtimeDelayMs = 30_000
-	// The delay of a step that gateways contradict restarts this often, so a new leader has time to hear them too.
-	delayRestartMs = 10_000
 	// maxIdleMs bounds the elapsed time that is not committed, which a change of leader loses.
 	maxIdleMs = 5000
 	// maxConfirmationErrorMs is how far an operator's statement of the time may be from the voters' clocks.
@@ -31,12 +29,14 @@ func (g *group) maintainClock() {
 	current := g.machine.GetSummary()
 	// A group without a range or a head has no key to protect, and may have been created under wrong clocks.
 	isUnused := len(current.Ownership.Spans) == 0 && current.KeyCount == 0 && state.IsSettled(current.Ownership.Move)
-	switch step := g.clock.accepted.GetPendingStep(); {
-	case err != nil || step == nil:
-	case !isUnused && clock.ElapsedMs-step.StartElapsedMs >= delayRestartMs && g.isStepContradicted(clock):
-		step.StartElapsedMs = clock.ElapsedMs
-	case isUnused || clock.ElapsedMs >= g.getStepDeadlineMs(clock):
-		g.acceptStep()
+	if step := g.clock.accepted.GetPendingStep(); err == nil && step != nil {
+		isContradicted := g.isStepContradicted(clock)
+		if step.IsContradicted && !isContradicted {
+			step.StartElapsedMs = clock.ElapsedMs
+		}
+		if step.IsContradicted = isContradicted; isUnused || !isContradicted && clock.ElapsedMs >= g.getStepDeadlineMs(clock) {
+			g.acceptStep()
+		}
 	}
 	isDue := clock.ElapsedMs-current.GetElapsedMs() >= maxIdleMs || err == nil && g.clock.differsFrom(current.AcceptedClock)
 	g.clock.mutex.Unlock()
@@ -46,18 +46,21 @@ func (g *group) maintainClock() {
 }
 
 // isStepContradicted reports that half of the gateways' clocks show less than half of the pending step.
-// It requires g.clock.mutex.
+// Without samples, the last result holds. It requires g.clock.mutex.
 func (g *group) isStepContradicted(clock state.ClockReading) bool {
 	accepted := g.clock.accepted
 	toleranceMs := max(accepted.PendingStep.SizeMs, -accepted.PendingStep.SizeMs) / 2
 	nearCount, farCount := g.service.gatewayClocks.countNear(g.service.options.Runtime.Now(), clock.ElapsedMs+accepted.OffsetMs, toleranceMs)
-	return nearCount > 0 && nearCount >= farCount
+	if nearCount+farCount == 0 {
+		return accepted.PendingStep.IsContradicted
+	}
+	return nearCount >= farCount
 }
 
 // getStepDeadlineMs returns the elapsed time at which the pending step counts. It requires g.clock.mutex.
 func (g *group) getStepDeadlineMs(clock state.ClockReading) int64 {
 	step := g.clock.accepted.PendingStep
-	if g.isStepDowntime(clock) {
+	if g.isStepDowntime(clock) || isWithin(step.SizeMs, state.MaxImmediateStepMs) {
 		return step.StartElapsedMs + downtimeDelayMs
 	}
 	// After a wrong step back, new TTLs would end early by its size. So it must also last that long.

@@ -49,13 +49,17 @@ func TestDowntimeCountsUnlessHalfOfTheGatewaysContradictIt(t *testing.T) {
 	}
 }
 
-func TestContradictedStepCountsOnceTheGatewaysAreSilent(t *testing.T) {
+func TestContradictionLastsUntilAGatewayWithdrawsIt(t *testing.T) {
 	h := newHarness(t)
 	h.commitAll([]*wire.Write{h.newExpiringPut("key", time.Hour)})
 	h.replicas[firstGroup].clockOffset = day
 	h.advanceWithGateways(2*stepDelay, 0)
 	require.NotNil(t, h.getHead(firstGroup, "key"))
 	h.advanceClock(gatewayClockLifetime + stepDelay)
+	h.startTerm(firstGroup)
+	h.advanceClock(stepDelay)
+	h.requireUndecided("key")
+	h.advanceWithGateways(stepDelay+gatewayReportInterval, day)
 	require.Zero(t, h.getKeyCount(firstGroup))
 }
 
@@ -124,4 +128,81 @@ func TestLaggingSamplesShortenNoTTL(t *testing.T) {
 	require.NotNil(t, h.getHead(firstGroup, "key"))
 	h.advanceClock(time.Millisecond)
 	require.Nil(t, h.getHead(firstGroup, "key"))
+}
+
+// stopLeader leaves the group without a leader for duration.
+func (h *harness) stopLeader(duration time.Duration) {
+	h.replicas[firstGroup].status.IsServingLeader = false
+	h.advanceClock(duration)
+	h.replicas[firstGroup].status.IsServingLeader = true
+	h.startTerm(firstGroup)
+	h.service.getGroup(firstGroup).maintainer.task.Schedule(0)
+}
+
+func TestGatewayDoesNotSettleSplitClocksAfterAnOutage(t *testing.T) {
+	const lag = 30 * time.Second
+	h := newHarness(t)
+	h.commitAll([]*wire.Write{h.newExpiringPut("old", lag-time.Second)})
+	h.stopLeader(lag + time.Second)
+	h.replicas[firstGroup].clockOffset, h.replicas[firstGroup].clockSpread = -lag, lag
+	h.advanceWithGateways(gatewayReportInterval, -lag)
+	h.requireUndecided("old")
+	expectedMs := h.runtime.now.Add(time.Minute).UnixMilli()
+	require.Equal(t, expectedMs, h.requireStatus(committed, firstGroup, h.newExpiringPut("new", time.Minute)).ExpiresAtMs)
+}
+
+func TestOutageDoesNotJoinAPendingJump(t *testing.T) {
+	for _, step := range []time.Duration{2 * time.Second, day, -day} {
+		h := newHarness(t)
+		h.commitAll([]*wire.Write{h.newExpiringPut("key", time.Hour)})
+		h.setClocks(firstGroup, step)
+		h.stopLeader(40 * time.Second)
+		h.advanceWithGateways(gatewayReportInterval, 0)
+		require.Equal(t, step.Milliseconds(), h.getClockReport().StepMs)
+		require.NotNil(t, h.getHead(firstGroup, "key"), "step=%s", step)
+	}
+}
+
+func TestSmallPendingJumpDoesNotDelayTheAcceptanceOfDowntime(t *testing.T) {
+	h := newHarness(t)
+	h.commitAll([]*wire.Write{h.newExpiringPut("key", time.Minute)})
+	h.setClocks(firstGroup, 2*time.Second)
+	h.stopLeader(time.Hour)
+	h.advanceClock(downtimeDelayMs*time.Millisecond + 2*maintenanceInterval)
+	require.Zero(t, h.getKeyCount(firstGroup))
+}
+
+func TestJumpStaysPendingIfANewLeaderFirstHearsOnlyOneWrongClock(t *testing.T) {
+	const step = 40 * time.Second
+	h := newHarness(t)
+	replica := h.replicas[firstGroup]
+	h.commitAll([]*wire.Write{h.newExpiringPut("key", step)})
+	h.setClocks(firstGroup, step)
+	h.stopLeader(2 * time.Second)
+	replica.clockOffset, replica.clockSpread = 0, step
+	h.advanceWithGateways(gatewayReportInterval, 0)
+	replica.clockOffset, replica.clockSpread = step, 0
+	h.startTerm(firstGroup)
+	h.advanceWithGateways(gatewayReportInterval, 0)
+	require.NotNil(t, h.getHead(firstGroup, "key"))
+}
+
+func TestJumpDoesNotCountWhileOnlyHalfOfTheClocksShowIt(t *testing.T) {
+	h := newHarness(t)
+	h.commitAll([]*wire.Write{h.newExpiringPut("key", time.Hour)})
+	h.setClocks(firstGroup, day)
+	h.replicas[firstGroup].clockOffset, h.replicas[firstGroup].clockSpread = 0, day
+	for range 2 * stepDelayMs / 1000 {
+		h.advanceClock(time.Second)
+		h.requireUndecided("key")
+	}
+}
+
+func TestSmallStepCountsSoonUnlessGatewaysContradictIt(t *testing.T) {
+	for gatewayOffset, expectedStepMs := range map[time.Duration]int64{0: 4000, 4 * time.Second: 0} {
+		h := newHarness(t)
+		h.replicas[firstGroup].clockOffset = 4 * time.Second
+		h.advanceWithGateways(downtimeDelayMs*time.Millisecond+gatewayReportInterval, gatewayOffset)
+		require.Equal(t, expectedStepMs, h.getClockReport().StepMs)
+	}
 }
