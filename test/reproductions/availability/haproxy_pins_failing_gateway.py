@@ -4,50 +4,18 @@
 Fails if `certkv put` through HAProxy fails 12 s later, although it succeeds with both gateways as endpoints.
 With CERTKV_OMIT_TRIGGER=1 the configuration lacks its `use-server` line. Needs haproxy, openssl, unshare, ip and nft.
 """
-import contextlib
 import os
-import re
-import shutil
-import socket
 import subprocess
 import sys
 import time
 
 from cluster import (BASE_PORT, CLUSTER_PORT_COUNT, Client, Cluster, assert_behavior, enable_private_loopback, get_unshare_command, require_setup,
                      run_scenario, wait_until)
+from shipped_haproxy import run_haproxy
 
 HAS_TRIGGER = os.environ.get("CERTKV_OMIT_TRIGGER") != "1"
 NAMESPACE_FLAG = "--in-network-namespace"
 PROXY_PORT = BASE_PORT + CLUSTER_PORT_COUNT
-
-
-@contextlib.contextmanager
-def run_haproxy(cluster):
-    """Yields the path of the proxy's certificate. Only addresses, paths, the user and the connection limit are replaced."""
-    directory = cluster.directory
-    require_setup(shutil.which("haproxy") and shutil.which("openssl"), "expected haproxy and openssl in PATH")
-    subprocess.run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-keyout", f"{directory}/key.pem", "-out", f"{directory}/certificate.pem",
-                    "-subj", "/CN=localhost", "-addext", "subjectAltName=IP:127.0.0.1", "-days", "2"], check=True, capture_output=True)
-    cluster.write_file("proxy.pem", cluster.read_file("certificate.pem") + cluster.read_file("key.pem"))
-    with open(os.path.join(os.environ["CERTKV_CHECKOUT"], "deploy", "haproxy.cfg")) as file:
-        text = re.sub(r"(?m)^ +(user|group) .*$", "", file.read())
-    if not HAS_TRIGGER:
-        text = re.sub(r"(?m)^ +use-server .*$", "", text)
-    replacements = {"10.0.0.21:7400": cluster.get_address("g0"), "10.0.0.22:7400": cluster.get_address("g1"), "*:443": f"127.0.0.1:{PROXY_PORT}",
-                    "/etc/certkv/": f"{directory}/", "\nglobal\n": "\nglobal\n    maxconn 400\n"}
-    cluster.write_file("haproxy.cfg", re.sub("|".join(map(re.escape, replacements)), lambda match: replacements[match[0]], text))
-    process = subprocess.Popen(["haproxy", "-db", "-q", "-f", f"{directory}/haproxy.cfg"])
-
-    def is_listening():
-        with socket.socket() as probe:
-            return probe.connect_ex(("127.0.0.1", PROXY_PORT)) == 0
-
-    try:
-        require_setup(wait_until(is_listening, 10), f"haproxy does not listen on port={PROXY_PORT} after 10 s")
-        yield f"{directory}/certificate.pem"
-    finally:
-        process.kill()
-        process.wait(30)
 
 
 def find_preferred_gateway(client):
@@ -66,7 +34,7 @@ def check_scenario():
     if NAMESPACE_FLAG not in sys.argv:
         os.execvp("unshare", [*get_unshare_command(), sys.executable, "-B", *sys.argv, NAMESPACE_FLAG])
     enable_private_loopback()
-    with Cluster(gateway_count=2, has_distinct_addresses=True) as cluster, run_haproxy(cluster) as certificate_path:
+    with Cluster(gateway_count=2, has_distinct_addresses=True) as cluster, run_haproxy(cluster, PROXY_PORT, HAS_TRIGGER) as certificate_path:
         clients = [Client(BASE_PORT + index, cluster.client.token) for index in range(2)]
         require_setup(wait_until(lambda: all([find_preferred_gateway(client) for client in clients]), 25), "the tenant prefers no single gateway after 25 s")
         preferred_name = find_preferred_gateway(cluster.client)
