@@ -27,6 +27,7 @@ The first fix listed the headers that each route refuses, and the next audit fou
 
 | input | reason |
 |---|---|
+| A `?` with nothing after it, on the native API | Clients append one for an empty set of parameters, so it cannot be told from the end of a key. |
 | Unknown fields of a bulk put of Workers KV | Wrangler warns about such fields and sends them, so files that work with Cloudflare would fail. `certkv import` refuses them. |
 | `Content-MD5`, other algorithms of `Content-Digest`, and `If-Unmodified-Since` | HTTP lets a server ignore them; a key has no modification time. |
 

@@ -71,11 +71,10 @@ func TestKeyWithAnUnescapedFinalQuestionMarkIsRefused(t *testing.T) {
 	n := createNamespace(t)
 	n.callNative(t, 200, "PUT", "/key", "kept")
 	for _, method := range []string{"PUT", "GET", "DELETE"} {
-		n.callNative(t, 400, method, "/key?", "")
-		n.callNative(t, 400, method, "/key?&", "")
+		n.call(t, 400, method, "/values/key?&", "")
 		n.call(t, 400, method, "/values/key?", "")
 	}
-	n.callNative(t, 200, "GET", "?", "")
+	n.callNative(t, 200, "GET", "/key?", "")
 	require.Equal(t, "kept", string(n.callNative(t, 200, "GET", "/key", "").body))
 }
 

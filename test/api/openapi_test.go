@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strings"
 	"testing"
 	"time"
 
@@ -51,7 +50,7 @@ func loadSpecification(t *testing.T) *specificationChecker {
 func (c *specificationChecker) check(expected int, token, method, target, content string, headers ...string) response {
 	t := c.t
 	t.Helper()
-	request := newRequest(t, token, method, strings.TrimSuffix(target, "?"), content, headers...)
+	request := newRequest(t, token, method, target, content, headers...)
 	route, parameters, err := c.router.FindRoute(request)
 	require.NoError(t, err, "%s %s", method, target)
 	options := &openapi3filter.Options{AuthenticationFunc: openapi3filter.NoopAuthenticationFunc, IncludeResponseStatus: true, SkipSettingDefaults: true}

@@ -146,7 +146,7 @@ func parseKey(ctx *httpserver.Exchange, path []byte, query url.Values) ([]byte, 
 	if err := httpio.CheckParameters(query, names[1:]...); err != nil {
 		return nil, err
 	}
-	return httpio.DecodeKey(ctx, path[len(keyPathPrefix):])
+	return httpio.DecodeKey(path[len(keyPathPrefix):])
 }
 
 func serveUsage(ctx *httpserver.Exchange, operation *gateway.Operation, tenant clustermap.Account) error {

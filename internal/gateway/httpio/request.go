@@ -24,10 +24,7 @@ func GetBearerToken(ctx *httpserver.Exchange) []byte {
 }
 
 // DecodeKey percent-decodes the part of the request's path that is a key, exactly once.
-func DecodeKey(ctx *httpserver.Exchange, encoded []byte) ([]byte, error) {
-	if ctx.Target.HasEmptyQuery {
-		return nil, apierror.Invalidf("key_invalid", "key %.200q is followed by ? without a parameter; omit it, or write it as %%3F if it ends the key", encoded)
-	}
+func DecodeKey(encoded []byte) ([]byte, error) {
 	if bytes.IndexByte(encoded, '%') < 0 {
 		return encoded, nil
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
 	"github.com/corvane/certkv/internal/gateway/tenants"
@@ -15,7 +16,10 @@ import (
 )
 
 func (r *request) decodeKey() ([]byte, error) {
-	key, keyErr := httpio.DecodeKey(r.Exchange, r.route.encodedKey)
+	if r.Target.HasEmptyQuery { // cloudflare-go does not escape the key "a?".
+		return nil, apierror.Invalidf("key_invalid", "key %.200q is followed by ? without a parameter; omit it, or write it as %%3F if it ends the key", r.route.encodedKey)
+	}
+	key, keyErr := httpio.DecodeKey(r.route.encodedKey)
 	query, queryErr := httpio.ParseQuery(r.Exchange)
 	names := []string{"expiration", "expiration_ttl"}
 	if r.IsDelete() {
