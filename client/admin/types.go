@@ -302,7 +302,8 @@ type MaintenanceRequest struct {
 type DeclareLostRequest struct {
 	Nodes   []string `json:"nodes"` // control nodes that will never return
 	Confirm bool     `json:"confirm"`
-	// Signature is required with Confirm while the root group has no leader. `certkv group declare-lost` makes it with the authority's key.
+	// Signature is required with Confirm while the root group has no leader, and always once all voters have restarted without a quorum.
+	// `certkv group declare-lost` makes it with the authority's key.
 	Signature []byte `json:"signature,omitempty"`
 }
 

@@ -76,7 +76,7 @@ func newDeclareLostCommand() *cobra.Command {
 			return err
 		}
 		if !isConfirmed {
-			if err := show(call, display.AddDeclaredLost)(call.client.DeclareLost(call.ctx, admin.DeclareLostRequest{Nodes: call.arguments})); err != nil {
+			if err := show(call, display.AddDeclaredLost)(call.client.DeclareLost(call.ctx, admin.DeclareLostRequest{Nodes: call.arguments, Signature: signature})); err != nil {
 				return err
 			}
 			if !askForConfirmation(call, "declare these nodes lost") {

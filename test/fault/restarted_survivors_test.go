@@ -20,10 +20,10 @@ func TestDeclareLostWorksAfterEverySurvivorHasRestarted(t *testing.T) {
 	restarted := []string{"control-0", "control-1", "gateway-0"}
 	s.KillNodes(append(restarted, "control-2")...)
 	s.StartNodes(restarted...)
-	s.WaitUntil("an invalid token is refused", func(context.Context) error {
-		status, body := s.sendUnrecorded(http.MethodGet, s.Admin.Endpoints[0]+"/v1/admin/status", "invalid", nil)
+	s.WaitUntil("the token alone is refused, because it may be revoked", func(context.Context) error {
+		status, body := s.sendUnrecorded(http.MethodPost, s.Admin.Endpoints[0]+"/v1/admin/groups/declare-lost", s.Admin.Token, []byte(`{"nodes": ["control-2"]}`))
 		require.NotEqual(t, http.StatusOK, status)
-		if status != http.StatusUnauthorized {
+		if status != http.StatusServiceUnavailable {
 			return fmt.Errorf("status %d: %s", status, body)
 		}
 		return nil

@@ -28,8 +28,16 @@ const (
 
 var monitoringPaths = []string{"/metrics", "/v1/admin/status", scrapeTargetsPath}
 
-// leaderlessPaths are those that a control node answers without a leader, after it has checked the token itself.
-var leaderlessPaths = []string{"/v1/admin/status", "/v1/admin/groups/declare-lost"}
+// checkDelegatedDeclaration accepts the authority's signature in place of a confirmed token. The replica that checks the
+// token has not rejoined, and may lack its revocation.
+func (s *server) checkDelegatedDeclaration(ctx *httpserver.Exchange, operation *gateway.Operation, content []byte) error {
+	var request admin.DeclareLostRequest
+	if json.Unmarshal(content, &request) == nil &&
+		s.gateway.Credentials.VerifyLossDeclaration(string(httpio.GetBearerToken(ctx)), request.Nodes, request.Signature) {
+		return nil
+	}
+	return authenticateAdmin(ctx, operation)
+}
 
 // authenticateAdmin also accepts a monitoring token on the paths that it opens.
 func authenticateAdmin(ctx *httpserver.Exchange, operation *gateway.Operation) error {
@@ -42,7 +50,7 @@ func authenticateAdmin(ctx *httpserver.Exchange, operation *gateway.Operation) e
 
 func (s *server) serveAdmin(ctx *httpserver.Exchange, operation *gateway.Operation, path []byte) error {
 	var finishDelegation func()
-	if slices.Contains(leaderlessPaths, string(path)) {
+	if string(path) == "/v1/admin/groups/declare-lost" {
 		finishDelegation = operation.DelegateAuthentication(httpio.GetBearerToken(ctx))
 	}
 	if finishDelegation != nil {
@@ -75,6 +83,9 @@ func (s *server) serveAdmin(ctx *httpserver.Exchange, operation *gateway.Operati
 		}
 	}
 	content, err := httpio.ReadBody(ctx, maxAdminBodyBytes)
+	if err == nil && finishDelegation != nil {
+		err = s.checkDelegatedDeclaration(ctx, operation, content)
+	}
 	if err != nil {
 		return err
 	}

@@ -6,7 +6,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 )
 
-// maxDelegatedCount bounds the load that requests with unchecked tokens put on the control nodes.
+// maxDelegatedCount bounds the requests whose bodies are read before any authentication.
 const maxDelegatedCount = 16
 
 // DelegateAuthentication returns nil unless the check of token is left to the control node that answers the request.
