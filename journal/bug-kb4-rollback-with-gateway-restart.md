@@ -18,7 +18,7 @@ Each side ignores a process that its map lacks, so a copy of the cluster cannot 
 - Positions in heartbeats: they are a second old, and reach only the root leader.
 
 **Cost.** One round trip to the storage nodes per log entry with writes, and 3 calls. Throughput was not measured. If two witnesses hang, writes wait 500 ms once.
-A restarted control node serves up to 2 s later while two witnesses are silent but not yet down.
+A restarted control node serves up to 2 s later while two witnesses are silent.
 
 **Remaining.** A rollback that loses no fence is missed while the witnesses and the gateway are all down, or if they were during the lost writes. The first witness that returns reports it.
 A change of the root group that raises no epoch has no witness.

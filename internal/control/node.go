@@ -108,8 +108,10 @@ func runReplicas(ctx context.Context, base *node.Base, options Options) error {
 	n := &controlNode{
 		Base: base, options: options, tenants: clustermap.NewTenants(), rootChanged: node.NewSignal(),
 		admin: admin.NewServer(base.Router, base.Credentials, base.Logger), requestReports: make(chan receivedReport),
-		witnesses: newStorageWitnesses(base),
 	}
+	n.witnesses = newStorageWitnesses(base, func(groupID uint32, position *wire.CommitPosition) bool {
+		return n.index.VerifyCommit(groupID, position)
+	})
 	server, err := base.Listen()
 	if err != nil {
 		return err

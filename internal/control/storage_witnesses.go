@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/node"
 	"github.com/corvane/certkv/internal/cluster/release"
+	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/platform/pace"
 )
@@ -28,13 +30,15 @@ const (
 // gateway's, that evidence of a rollback outlives a restart. Witnesses that fail cost the evidence, and no request.
 type storageWitnesses struct {
 	*node.Base
+	// verifyCommit reports whether the local replica has a position, and otherwise makes it refuse requests.
+	verifyCommit    func(groupID uint32, position *wire.CommitPosition) bool
 	failingNodeIDs  sync.Map // the witnesses whose last RecordCommits failed
 	hasPositions    atomic.Bool
 	getReadDeadline func() time.Time // counts from its first call
 }
 
-func newStorageWitnesses(base *node.Base) *storageWitnesses {
-	return &storageWitnesses{Base: base, getReadDeadline: sync.OnceValue(func() time.Time { return time.Now().Add(witnessReadTimeout) })}
+func newStorageWitnesses(base *node.Base, verifyCommit func(uint32, *wire.CommitPosition) bool) *storageWitnesses {
+	return &storageWitnesses{Base: base, verifyCommit: verifyCommit, getReadDeadline: sync.OnceValue(func() time.Time { return time.Now().Add(witnessReadTimeout) })}
 }
 
 // listWitnesses returns the members of one placement group that are up. A change of them causes a fence, which
@@ -50,7 +54,6 @@ func listWitnesses(current *clustermap.Map, groupID uint32) []uint32 {
 // recordCommit calls done once a quorum has saved position, or every witness has answered or is failing. It does not block.
 func (w *storageWitnesses) recordCommit(groupID uint32, position *wire.CommitPosition, done func()) {
 	current := w.Maps.Get()
-	request := &wire.WitnessedCommits{Positions: map[uint32]*wire.CommitPosition{groupID: position}, Incarnation: w.Incarnation}
 	nodeIDs, awaitedCount := listWitnesses(current, groupID), 0
 	results := make(chan error, len(nodeIDs))
 	for _, nodeID := range nodeIDs {
@@ -58,7 +61,7 @@ func (w *storageWitnesses) recordCommit(groupID uint32, position *wire.CommitPos
 		if !isFailing {
 			awaitedCount++
 		}
-		wire.RecordCommits.Start(w.Client, current.GetTarget(nodeID), request, nil, witnessCallTimeout, func(_ *wire.Empty, err error) {
+		w.sendPosition(current.GetTarget(nodeID), groupID, position, nil, func(err error) {
 			if err != nil {
 				w.failingNodeIDs.Store(nodeID, true)
 			} else if isFailing {
@@ -79,6 +82,28 @@ func (w *storageWitnesses) recordCommit(groupID uint32, position *wire.CommitPos
 	}()
 }
 
+// sendPosition repeats its call once, if the witness has a position of another term that the local replica has too.
+func (w *storageWitnesses) sendPosition(target rpc.Target, groupID uint32, position, verified *wire.CommitPosition, done func(error)) {
+	request := &wire.WitnessedCommits{Positions: map[uint32]*wire.CommitPosition{groupID: position}, Incarnation: w.Incarnation}
+	if verified != nil {
+		request.VerifiedPositions = map[uint32]*wire.CommitPosition{groupID: verified}
+	}
+	wire.RecordCommits.Start(w.Client, target, request, nil, witnessCallTimeout, func(response *wire.WitnessedCommits, err error) {
+		stored := response.GetPositions()[groupID]
+		if stored == nil {
+			done(err)
+			return
+		}
+		go func() { // The verification may read the disk.
+			if w.verifyCommit(groupID, stored) && verified == nil {
+				w.sendPosition(target, groupID, position, stored, done)
+			} else {
+				done(fmt.Errorf("witness %d keeps entry %d of term %d", target.NodeID, stored.Index, stored.Term))
+			}
+		}()
+	})
+}
+
 // awaitsPositions reports whether the witnesses may still show that the node has started on an old disk.
 func (w *storageWitnesses) awaitsPositions() bool {
 	return !w.hasPositions.Load() && w.Maps.Get().HasFeatureLevel(release.FeatureLevel2) && time.Now().Before(w.getReadDeadline())
@@ -96,9 +121,9 @@ func (w *storageWitnesses) readPositions(ctx context.Context, groupIDs []uint32,
 		}
 	}
 	lacksQuorum := func(groupID uint32) bool {
-		nodeIDs := listWitnesses(current, groupID)
-		requiredCount := min(witnessQuorum, len(nodeIDs))
-		return len(slices.DeleteFunc(nodeIDs, func(nodeID uint32) bool { return !hasAnswered[nodeID].Load() })) < requiredCount
+		// A witness that is not up may be starting, so it does not lower the quorum.
+		answered := slices.DeleteFunc(listWitnesses(current, groupID), func(nodeID uint32) bool { return !hasAnswered[nodeID].Load() })
+		return len(current.PlacementGroups) > 0 && len(answered) < witnessQuorum
 	}
 	checkQuorums := func() {
 		if !slices.ContainsFunc(groupIDs, lacksQuorum) {

@@ -7,11 +7,13 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	api "github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/credentials"
 	"github.com/corvane/certkv/internal/cluster/node"
 	"github.com/corvane/certkv/internal/cluster/release"
@@ -53,11 +55,18 @@ func TestStorageNodesWitnessWritesAcrossARestart(t *testing.T) {
 	}
 	c.waitUntil(func() bool { return len(c.gateway.Maps.Get().PlacementGroups) > 0 })
 	write := &wire.Write{Key: wire.AppendIndexKey(nil, 1, []byte("key")), RequestId: make([]byte, state.RequestIDSize)}
-	c.waitUntil(func() bool {
-		request := &wire.CommitRequest{GroupId: groupID, Writes: []*wire.Write{write}}
-		response, err := routing.CallLeader(c.newContext(), c.gateway.Router, groupID, wire.Commit, request, testTimeout)
-		return err == nil && response.Position != nil && readPosition() != nil
-	})
+	writeUntilNewTerm := func() {
+		previousTerm := readPosition().GetTerm()
+		c.waitUntil(func() bool {
+			request := &wire.CommitRequest{GroupId: groupID, Writes: []*wire.Write{write}}
+			_, err := routing.CallLeader(c.newContext(), c.gateway.Router, groupID, wire.Commit, request, testTimeout)
+			return err == nil && readPosition().GetTerm() > previousTerm
+		})
+	}
+	writeUntilNewTerm()
+	c.stop(c.members[0])
+	c.start(c.members[0])
+	writeUntilNewTerm()
 
 	// To the control nodes, a later position is equivalent to their own rollback.
 	stops[0]()
@@ -65,7 +74,8 @@ func TestStorageNodesWitnessWritesAcrossARestart(t *testing.T) {
 	position.Index += 1 << 20
 	file, err := commitfile.Open(vfs.Default, directories[0])
 	require.NoError(t, err)
-	require.NoError(t, file.SavePosition(t.Context(), groupID, position))
+	_, err = file.SavePosition(t.Context(), groupID, position, nil)
+	require.NoError(t, err)
 	require.NoError(t, file.Close())
 	c.runStorageNode(configs[0], directories[0])
 	hasRollback := func(status api.Status) bool {
@@ -108,4 +118,14 @@ func TestLaterGenerationIsAnnouncedToSilentStorageNodesAndToGateways(t *testing.
 	response, err := wire.ReportCommits.Call(c.newContext(), c.gateway.Client, earlier.GetTarget(c.members[0].config.Credentials.Identity.NodeID), request)
 	require.NoError(t, err)
 	require.NotZero(t, wire.GetGeneration(response.Epoch))
+}
+
+func TestWitnessesThatAreNotUpAreAwaited(t *testing.T) {
+	maps := clustermap.NewHolder()
+	maps.Publish(&clustermap.Map{
+		Epoch: 1, Settings: &wire.Settings{FeatureLevel: release.FeatureLevel2}, PlacementGroups: []*wire.PlacementGroup{{Members: []uint32{4, 5, 6}}},
+	})
+	witnesses := &storageWitnesses{Base: &node.Base{Maps: maps}, getReadDeadline: func() time.Time { return time.Now().Add(time.Hour) }}
+	witnesses.readPositions(t.Context(), []uint32{2}, nil)
+	require.True(t, witnesses.awaitsPositions())
 }

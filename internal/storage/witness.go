@@ -31,19 +31,24 @@ func (p *process) serveAsWitness(server *rpc.Server) {
 		return
 	}
 	syncSignal := node.NewSignal()
-	wire.RecordCommits.Handle(server, func(ctx context.Context, call *rpc.Incoming, request *wire.WitnessedCommits) (*wire.Empty, error) {
+	wire.RecordCommits.Handle(server, func(ctx context.Context, call *rpc.Incoming, request *wire.WitnessedCommits) (*wire.WitnessedCommits, error) {
 		if registered := p.Maps.Get().Nodes[call.Peer.NodeID].GetIncarnation(); request.Incarnation != registered {
 			return nil, rpc.Errorf(rpc.CodeUnavailable, "node %s has incarnation %x, but the map has %x", call.Peer.Name, request.Incarnation, registered)
 		}
 		ctx, cancel := context.WithTimeout(ctx, commitSaveTimeout)
 		defer cancel()
 		defer syncSignal.Notify()
+		response := &wire.WitnessedCommits{Positions: map[uint32]*wire.CommitPosition{}}
 		for groupID, position := range request.Positions {
-			if err := file.SavePosition(ctx, groupID, position); err != nil {
+			unverified, err := file.SavePosition(ctx, groupID, position, request.VerifiedPositions[groupID])
+			if err != nil {
 				return nil, rpc.Errorf(rpc.CodeUnavailable, "save the position of group %d: %v", groupID, err)
 			}
+			if unverified != nil {
+				response.Positions[groupID] = unverified
+			}
 		}
-		return &wire.Empty{}, nil
+		return response, nil
 	})
 	wire.ListCommits.Handle(server, func(context.Context, *rpc.Incoming, *wire.Empty) (*wire.WitnessedCommits, error) {
 		return &wire.WitnessedCommits{Positions: file.GetPositions(), Incarnation: p.Incarnation}, nil

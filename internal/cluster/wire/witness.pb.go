@@ -196,9 +196,11 @@ type WitnessedCommits struct {
 	// By group id.
 	Positions map[uint32]*CommitPosition `protobuf:"bytes,75,rep,name=positions,proto3" json:"positions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The sender's. The receiver ignores a process that its map lacks, which may belong to a copy of the cluster.
-	Incarnation   uint64 `protobuf:"fixed64,76,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Incarnation uint64 `protobuf:"fixed64,76,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// In RecordCommits, by group id: the witness's position of another term, which the sender's log contains.
+	VerifiedPositions map[uint32]*CommitPosition `protobuf:"bytes,77,rep,name=verified_positions,json=verifiedPositions,proto3" json:"verified_positions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WitnessedCommits) Reset() {
@@ -245,6 +247,13 @@ func (x *WitnessedCommits) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *WitnessedCommits) GetVerifiedPositions() map[uint32]*CommitPosition {
+	if x != nil {
+		return x.VerifiedPositions
+	}
+	return nil
+}
+
 var File_internal_cluster_wire_witness_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_witness_proto_rawDesc = "" +
@@ -262,11 +271,15 @@ const file_internal_cluster_wire_witness_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.certkv.CommitPositionR\x05value:\x028\x01\" \n" +
 	"\bMapEpoch\x12\x14\n" +
-	"\x05epoch\x18K \x01(\x04R\x05epoch\"\xd1\x01\n" +
+	"\x05epoch\x18K \x01(\x04R\x05epoch\"\x8f\x03\n" +
 	"\x10WitnessedCommits\x12E\n" +
 	"\tpositions\x18K \x03(\v2'.certkv.WitnessedCommits.PositionsEntryR\tpositions\x12 \n" +
-	"\vincarnation\x18L \x01(\x06R\vincarnation\x1aT\n" +
+	"\vincarnation\x18L \x01(\x06R\vincarnation\x12^\n" +
+	"\x12verified_positions\x18M \x03(\v2/.certkv.WitnessedCommits.VerifiedPositionsEntryR\x11verifiedPositions\x1aT\n" +
 	"\x0ePositionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12,\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.certkv.CommitPositionR\x05value:\x028\x01\x1a\\\n" +
+	"\x16VerifiedPositionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.certkv.CommitPositionR\x05value:\x028\x01B1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
 
@@ -282,7 +295,7 @@ func file_internal_cluster_wire_witness_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_wire_witness_proto_rawDescData
 }
 
-var file_internal_cluster_wire_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_cluster_wire_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_cluster_wire_witness_proto_goTypes = []any{
 	(*CommitPosition)(nil),       // 0: certkv.CommitPosition
 	(*ReportCommitsRequest)(nil), // 1: certkv.ReportCommitsRequest
@@ -290,17 +303,20 @@ var file_internal_cluster_wire_witness_proto_goTypes = []any{
 	(*WitnessedCommits)(nil),     // 3: certkv.WitnessedCommits
 	nil,                          // 4: certkv.ReportCommitsRequest.PositionsEntry
 	nil,                          // 5: certkv.WitnessedCommits.PositionsEntry
+	nil,                          // 6: certkv.WitnessedCommits.VerifiedPositionsEntry
 }
 var file_internal_cluster_wire_witness_proto_depIdxs = []int32{
 	4, // 0: certkv.ReportCommitsRequest.positions:type_name -> certkv.ReportCommitsRequest.PositionsEntry
 	5, // 1: certkv.WitnessedCommits.positions:type_name -> certkv.WitnessedCommits.PositionsEntry
-	0, // 2: certkv.ReportCommitsRequest.PositionsEntry.value:type_name -> certkv.CommitPosition
-	0, // 3: certkv.WitnessedCommits.PositionsEntry.value:type_name -> certkv.CommitPosition
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 2: certkv.WitnessedCommits.verified_positions:type_name -> certkv.WitnessedCommits.VerifiedPositionsEntry
+	0, // 3: certkv.ReportCommitsRequest.PositionsEntry.value:type_name -> certkv.CommitPosition
+	0, // 4: certkv.WitnessedCommits.PositionsEntry.value:type_name -> certkv.CommitPosition
+	0, // 5: certkv.WitnessedCommits.VerifiedPositionsEntry.value:type_name -> certkv.CommitPosition
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_witness_proto_init() }
@@ -314,7 +330,7 @@ func file_internal_cluster_wire_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_wire_witness_proto_rawDesc), len(file_internal_cluster_wire_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,7 +11,8 @@ var ReportCommits = rpc.NewMethod[ReportCommitsRequest, MapEpoch](161, "ReportCo
 
 // These are served by every storage node from feature level 2 on.
 var (
-	RecordCommits = rpc.NewMethod[WitnessedCommits, Empty](175, "RecordCommits", rpc.LaneControl, rpc.FromControl)
+	// RecordCommits returns the positions that the caller must verify before it can replace them.
+	RecordCommits = rpc.NewMethod[WitnessedCommits, WitnessedCommits](175, "RecordCommits", rpc.LaneControl, rpc.FromControl)
 	ListCommits   = rpc.NewMethod[Empty, WitnessedCommits](176, "ListCommits", rpc.LaneControl, rpc.FromControl)
 	// AnnounceEpoch makes the node fetch the caller's map, if that has a later generation.
 	AnnounceEpoch = rpc.NewMethod[MapEpoch, Empty](177, "AnnounceEpoch", rpc.LaneControl, rpc.FromControl)

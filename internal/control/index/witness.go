@@ -36,6 +36,13 @@ func (s *Service) RecordWitnessedCommit(groupID uint32, position *wire.CommitPos
 	}
 }
 
+// VerifyCommit is RecordWitnessedCommit, and reports whether the local replica has position or need not have it.
+func (s *Service) VerifyCommit(groupID uint32, position *wire.CommitPosition) bool {
+	s.RecordWitnessedCommit(groupID, position)
+	g := s.getGroup(groupID)
+	return g != nil && g.checkCommits([]*wire.CommitPosition{position}) == nil
+}
+
 // LacksWitnessedCommit reports whether the local replica of a group lacks an entry that a witness has reported.
 func (s *Service) LacksWitnessedCommit(groupID uint32) bool {
 	g := s.getGroup(groupID)

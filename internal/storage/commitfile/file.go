@@ -64,15 +64,25 @@ func Open(filesystem vfs.FS, directory string) (*File, error) {
 // GetPositions returns an immutable map by group id. It does not wait for the disk.
 func (f *File) GetPositions() map[uint32]*wire.CommitPosition { return *f.positions.Load() }
 
-// SavePosition returns nil once position, or a later one, outlives the process. Only Sync makes it outlive a power loss.
-func (f *File) SavePosition(ctx context.Context, groupID uint32, position *wire.CommitPosition) error {
+// SavePosition makes position, or a later one, outlive the process. Only Sync makes it outlive a power loss.
+// It saves nothing, and returns the stored position, if that has another term and is not verified: a leader that
+// lacks it would erase the evidence of its own rollback.
+func (f *File) SavePosition(ctx context.Context, groupID uint32, position, verified *wire.CommitPosition) (unverified *wire.CommitPosition, err error) {
 	if err := f.writeLock.Acquire(ctx, 1); err != nil {
-		return err
+		return nil, err
 	}
 	defer f.writeLock.Release(1)
-	if !position.IsAfter(f.GetPositions()[groupID]) {
-		return nil
+	stored := f.GetPositions()[groupID]
+	if stored != nil && stored.HistoryStartEpoch >= position.HistoryStartEpoch && stored.Term != position.Term && !stored.EqualVT(verified) {
+		return stored, nil
 	}
+	if !position.IsAfter(stored) {
+		return nil, nil
+	}
+	return nil, f.writePosition(groupID, position)
+}
+
+func (f *File) writePosition(groupID uint32, position *wire.CommitPosition) error {
 	if !slices.Contains(f.groupIDs, groupID) {
 		f.groupIDs = append(f.groupIDs, groupID)
 	}

@@ -11,6 +11,27 @@ import (
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
+func savePosition(t *testing.T, file *File, groupID uint32, position, verified *wire.CommitPosition) *wire.CommitPosition {
+	unverified, err := file.SavePosition(t.Context(), groupID, position, verified)
+	require.NoError(t, err)
+	return unverified
+}
+
+func TestPositionOfAnotherTermIsReplacedOnlyAfterItsVerification(t *testing.T) {
+	file, err := Open(vfs.Default, t.TempDir())
+	require.NoError(t, err)
+	defer file.Close()
+	first, lost, restored := &wire.CommitPosition{Term: 3, Index: 8}, &wire.CommitPosition{Term: 3, Index: 9}, &wire.CommitPosition{Term: 4, Index: 7}
+	require.Nil(t, savePosition(t, file, 2, first, nil))
+	require.Nil(t, savePosition(t, file, 2, lost, nil))
+	for _, verified := range []*wire.CommitPosition{nil, first} {
+		require.True(t, lost.EqualVT(savePosition(t, file, 2, restored, verified)))
+		require.True(t, lost.EqualVT(file.GetPositions()[2]))
+	}
+	require.Nil(t, savePosition(t, file, 2, restored, lost))
+	require.True(t, restored.EqualVT(file.GetPositions()[2]))
+}
+
 func TestFileKeepsTheLatestPositionOfEachIntactRecord(t *testing.T) {
 	directory := t.TempDir()
 	openFile := func() *File {
@@ -25,9 +46,9 @@ func TestFileKeepsTheLatestPositionOfEachIntactRecord(t *testing.T) {
 	earlier, later := &wire.CommitPosition{Term: 9, Index: 9, HistoryStartEpoch: 1}, &wire.CommitPosition{Term: 3, Index: 4, HistoryStartEpoch: 2}
 	file := openFile()
 	for _, position := range []*wire.CommitPosition{earlier, later, earlier} {
-		require.NoError(t, file.SavePosition(t.Context(), 2, position))
+		savePosition(t, file, 2, position, nil)
 	}
-	require.NoError(t, file.SavePosition(t.Context(), 3, earlier))
+	savePosition(t, file, 3, earlier, nil)
 	file = openFile()
 	requirePosition(file, 2, later)
 	requirePosition(file, 3, earlier)
@@ -39,7 +60,7 @@ func TestFileKeepsTheLatestPositionOfEachIntactRecord(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, append(content, 1), 0o600))
 	file = openFile()
 	requirePosition(file, 2, nil)
-	require.NoError(t, file.SavePosition(t.Context(), 2, earlier))
+	savePosition(t, file, 2, earlier, nil)
 	file = openFile()
 	requirePosition(file, 2, earlier)
 	requirePosition(file, 3, earlier)
