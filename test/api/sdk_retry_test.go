@@ -43,14 +43,15 @@ func TestSDKRetryUndoesNoLaterWrite(t *testing.T) {
 	sendAttempt(t, 200, "0", "DELETE", "/sdk-retry", "")
 }
 
-func TestRetryOfAnAnsweredAttemptRefusesNoLaterCall(t *testing.T) {
+// startLimitedClient returns a function that repeats an attempt of a rate-limited tenant. That returns the first status
+// that is 429 if isLimited, and otherwise the first other one.
+func startLimitedClient(t *testing.T) func(isLimited bool, method, value, retryCount string) int {
 	n := createNamespace(t)
 	callAdmin(t, 200, "PATCH", "/tenants/"+n.Name, `{"requests_per_second": 1}`)
-	// repeatAttempt returns the first status that is 429 if isLimited, and otherwise the first other one.
-	repeatAttempt := func(isLimited bool, method, retryCount string) (status int) {
-		target := "/client/v4/accounts/any/storage/kv/namespaces/" + n.Name + "/values/key"
+	target := "/client/v4/accounts/any/storage/kv/namespaces/" + n.Name + "/values/key"
+	return func(isLimited bool, method, value, retryCount string) (status int) {
 		require.Eventually(t, func() bool {
-			received, err := http.DefaultClient.Do(newRequest(t, n.Token, method, target, "", "X-Stainless-Retry-Count", retryCount))
+			received, err := http.DefaultClient.Do(newRequest(t, n.Token, method, target, value, "X-Stainless-Retry-Count", retryCount))
 			if err != nil {
 				return false
 			}
@@ -59,10 +60,22 @@ func TestRetryOfAnAnsweredAttemptRefusesNoLaterCall(t *testing.T) {
 		}, waitTimeout, pollInterval)
 		return status
 	}
-	repeatAttempt(true, "DELETE", "0")
-	require.Equal(t, 200, repeatAttempt(false, "DELETE", "1"))
-	require.Equal(t, 200, repeatAttempt(false, "PUT", "0"))
-	require.Equal(t, 200, repeatAttempt(false, "DELETE", "0"))
+}
+
+func TestRetryOfAnAnsweredAttemptRefusesNoLaterCall(t *testing.T) {
+	repeatAttempt := startLimitedClient(t)
+	repeatAttempt(true, "DELETE", "", "0")
+	require.Equal(t, 200, repeatAttempt(false, "DELETE", "", "1"))
+	require.Equal(t, 200, repeatAttempt(false, "PUT", "", "0"))
+	require.Equal(t, 200, repeatAttempt(false, "DELETE", "", "0"))
+}
+
+func TestRefusedCallDoesNotUnprotectOneWithAnotherValue(t *testing.T) {
+	repeatAttempt := startLimitedClient(t)
+	repeatAttempt(true, "PUT", "other", "0")
+	require.Equal(t, 200, repeatAttempt(false, "PUT", "first", "1"))
+	require.Equal(t, 200, repeatAttempt(false, "PUT", "later", "0"))
+	require.Equal(t, 504, repeatAttempt(false, "PUT", "first", "0"))
 }
 
 func TestSDKRetryChangesNoNamespace(t *testing.T) {

@@ -43,6 +43,16 @@ type bodyReader struct {
 // A client that expects 100-continue gets it at the first read.
 func (e *Exchange) GetBody() (io.Reader, int) { return &e.body, e.body.length }
 
+// PeekBody precedes the first read, and reports false unless the whole body is in the buffer. It does not wait.
+func (e *Exchange) PeekBody() (content []byte, ok bool) {
+	length := e.body.length
+	if length <= 0 || e.input.countBuffered() < length {
+		return nil, length == 0
+	}
+	content, err := e.input.getReader().Peek(length)
+	return content, err == nil
+}
+
 func (e *Exchange) openBody() {
 	header := &e.Request.Header
 	e.body = bodyReader{exchange: e, length: header.ContentLength()}

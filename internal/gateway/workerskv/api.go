@@ -20,10 +20,11 @@ const PathPrefix = "/client/v4/"
 // request is an authenticated request. On the routes of a namespace's keys, it is also admitted.
 type request struct {
 	*httpserver.Exchange
-	route   route
-	token   []byte
-	grant   clustermap.Grant
-	attempt gateway.ClientAttempt
+	route    route
+	token    []byte
+	grant    clustermap.Grant
+	attempt  gateway.ClientAttempt
+	callHash uint64
 
 	tenant    clustermap.Account
 	operation *gateway.Operation

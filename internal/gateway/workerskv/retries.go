@@ -50,23 +50,33 @@ func (t *callTable) takeCall(hash uint64) bool {
 	return isFound
 }
 
-// hashCall omits the body, which a refused request has not read.
+// hashCall returns 0 if the body has not arrived with the header. A refusal does not wait for it, and without it the
+// retry of another call could match.
 func (r *request) hashCall() uint64 {
-	type call struct {
-		token, method, target string
-		length                int
+	content, ok := r.PeekBody()
+	if !ok {
+		return 0
 	}
-	return maphash.Comparable(answeredCalls.seed, call{string(r.token), string(r.Method()), string(r.RequestURI()), r.Request.Header.ContentLength()})
+	header := &r.Request.Header
+	var hashes [7]uint64
+	for index, part := range [len(hashes)][]byte{
+		r.token, r.Method(), r.RequestURI(), header.ContentType(), header.Peek("If-Match"), header.Peek("If-None-Match"), content,
+	} {
+		hashes[index] = maphash.Bytes(answeredCalls.seed, part)
+	}
+	return maphash.Comparable(answeredCalls.seed, hashes)
 }
 
-// identifyAttempt reads the header in which Cloudflare's SDKs count their retries.
+// identifyAttempt reads the header in which Cloudflare's SDKs count their retries, and sets callHash.
 func (r *request) identifyAttempt() gateway.ClientAttempt {
-	switch retryCount := string(r.Request.Header.Peek("X-Stainless-Retry-Count")); {
-	case retryCount == "" || r.getKind() != gateway.KindWrite:
+	retryCount := string(r.Request.Header.Peek("X-Stainless-Retry-Count"))
+	if retryCount == "" || r.getKind() != gateway.KindWrite {
 		return gateway.AttemptUnmarked
+	}
+	switch r.callHash = r.hashCall(); {
 	case retryCount == "0":
 		return gateway.AttemptFirst
-	case answeredCalls.takeCall(r.hashCall()):
+	case answeredCalls.takeCall(r.callHash):
 		return gateway.AttemptRetryAfterAnswer
 	}
 	return gateway.AttemptRetry
@@ -74,10 +84,10 @@ func (r *request) identifyAttempt() gateway.ClientAttempt {
 
 // recordFailure keeps the retry after an ordinary 429 or 503 from counting as one whose first attempt is delayed.
 func (r *request) recordFailure(err error) {
-	if r.attempt != gateway.AttemptFirst && r.attempt != gateway.AttemptRetryAfterAnswer {
+	if r.callHash == 0 || r.attempt != gateway.AttemptFirst && r.attempt != gateway.AttemptRetryAfterAnswer {
 		return
 	}
 	if status := apierror.Classify(err).Status; status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
-		answeredCalls.addCall(r.hashCall())
+		answeredCalls.addCall(r.callHash)
 	}
 }
