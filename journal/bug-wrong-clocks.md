@@ -35,7 +35,7 @@ An independent model tester of the change found these.
 Likewise, a step of all running nodes' clocks equals the correction of clocks that were behind. Until it counts, a TTL reports a late `expires_at`, and a write that could replace a live value with an expired one gets 503.
 Downtime also counts if no gateway reports within its 30 s.
 `new_group_accepts_refuted_step` is open, with no attempt yet: a group without keys takes the voters' time, and a move tolerates 5 s between groups.
-A step of up to 60 s during an election still counts at once, because no clock of the new leader measures the time without a leader.
+`short_clock_step_counts_at_election` is open too, with no attempt yet: a new leader accepts up to 60 s before it has heard a gateway. Waiting for one would delay expiry at every election.
 The simulation's gateways send no clocks, so its check that no expiry precedes `expires_at` keeps its exception (KB66).
 
 ## Cost

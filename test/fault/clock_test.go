@@ -133,10 +133,18 @@ func TestConfirmedClockStepAndItsCorrection(t *testing.T) {
 		s.waitForClockProblem("groups [2 3 4] stepped by " + day.String())
 		require.ErrorContains(t, confirmTime(0), "the median clock")
 		require.Equal(t, http.StatusOK, s.fetchKeyStatus(http.MethodGet, "before"))
+		s.SetClockOffset(day, s.ListNodes()...)
+		s.WaitUntil("the key's expiry is in doubt", func(context.Context) error {
+			if status := s.fetchKeyStatus(http.MethodGet, "before"); status != http.StatusServiceUnavailable {
+				require.Equal(t, http.StatusOK, status)
+				return fmt.Errorf("status is %d", status)
+			}
+			return nil
+		})
 		require.NoError(t, confirmTime(day))
 		require.Equal(t, http.StatusNotFound, s.fetchKeyStatus(http.MethodGet, "before"))
 
-		s.SetClockOffset(0, controlNodes...)
+		s.SetClockOffset(0, s.ListNodes()...)
 		s.startLoad()
 		s.requirePunctualTTL()
 		require.Equal(t, http.StatusOK, s.fetchKeyStatus(http.MethodPut, fmt.Sprint("after?expires_at=", time.Now().Unix()+3600)))
