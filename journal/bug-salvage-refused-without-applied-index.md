@@ -6,7 +6,7 @@
 
 **Cause.** The block has the applied index, without which a store was skipped.
 
-**Fix.** If there is no other source, `--accept-rollback` takes one such store as being at the end of the log. That is exact after a clean stop. After a crash the store lacks the last entries, which the reported loss says.
+**Fix.** If there is no other source, `--accept-rollback` takes one such store as being at the end of the log. The store may lack the last entries, after a crash or on a follower, which the reported loss says.
 
 **Rejected on paper.** Replaying from the start of the log: the counters share that block, so every key in the log would be lost.
 Dropping the newest table to reach an earlier applied index: a compaction may have merged it with older ones.

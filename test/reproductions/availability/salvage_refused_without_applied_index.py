@@ -6,31 +6,11 @@ import json
 import os
 import subprocess
 
-from cluster import FIRST_INDEX_GROUP, Cluster, assert_behavior, flip_bit, make_values, require_setup, run_scenario, wait_until
+from cluster import FIRST_INDEX_GROUP, Cluster, assert_behavior, flip_bit, make_values, run_scenario, wait_until
+from salvage_steps import accept_rollback_and_read, truncate_logs
 
 IS_TRIGGER_OMITTED = os.environ.get("CERTKV_OMIT_TRIGGER") == "1"
 FIRST_BLOCK_OFFSET = 20
-MAX_RESTART_COUNT = 20
-
-
-def has_first_log_file(cluster, name):
-    return os.path.exists(f"{cluster.get_data_directory(name)}/replicas/log/{1:016x}.log")
-
-
-def truncate_logs(cluster):
-    """Restarts the voters until their logs no longer start at the first entry, as in any older cluster."""
-    for _ in range(MAX_RESTART_COUNT):
-        cluster.restart_nodes(*cluster.control_names)
-        cluster.client.load_value("marker", "value")
-        if not any(has_first_log_file(cluster, name) for name in cluster.control_names):
-            return
-    require_setup(False, f"a voter has its first log file after {MAX_RESTART_COUNT} restarts")
-
-
-def accept_rollback_and_read(cluster):
-    if any("accept-rollback" in problem for problem in cluster.get_status().get("problems") or []):
-        cluster.run_command("group", "accept-rollback", "--yes", check=False)
-    return cluster.client.get_key("absent").status == 404
 
 
 def run_salvage():

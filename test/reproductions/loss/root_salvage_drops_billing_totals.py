@@ -2,52 +2,13 @@
 
 `control salvage` must keep the totals (T33) or report their loss (O41). CERTKV_OMIT_TRIGGER=1 salvages undamaged stores.
 """
-import glob
 import os
-import shutil
-import subprocess
 
-from cluster import ROOT_GROUP, Cluster, SetupError, assert_behavior, flip_bit, map_parallel, require_setup, run_scenario, wait_until
+from cluster import Cluster, SetupError, assert_behavior, map_parallel, require_setup, run_scenario, wait_until
+from salvage_steps import damage_largest_tables, install_salvage, salvage_root_group, truncate_logs
 
 IS_TRIGGER_OMITTED = os.environ.get("CERTKV_OMIT_TRIGGER") == "1"
 TENANT_COUNT = 1500
-MAX_RESTART_COUNT = 20
-
-
-def has_first_log_file(cluster, name):
-    return os.path.exists(f"{cluster.get_data_directory(name)}/replicas/log/{1:016x}.log")
-
-
-def truncate_logs(cluster):
-    """Restarts the voters until their logs no longer start at the first entry, as in any older cluster."""
-    for _ in range(MAX_RESTART_COUNT):
-        cluster.restart_nodes(*cluster.control_names)
-        cluster.client.load_value("marker", "value")
-        if not any(has_first_log_file(cluster, name) for name in cluster.control_names):
-            return cluster.require_healthy()
-    raise SetupError(f"a voter has its first log file after {MAX_RESTART_COUNT} restarts")
-
-
-def damage_largest_tables(cluster, fraction):
-    for name in cluster.control_names:
-        path = max(glob.glob(f"{cluster.get_data_directory(name)}/replicas/state/{ROOT_GROUP}-*/*.sst"), key=os.path.getsize)
-        flip_bit(path, int(os.path.getsize(path) * fraction))
-
-
-def salvage_root_group(cluster, *flags):
-    """Returns whether the command succeeded, and its output."""
-    shutil.rmtree(f"{cluster.directory}/salvaged", ignore_errors=True)
-    result = subprocess.run([cluster.binary, "control", "salvage", "--group", str(ROOT_GROUP), "--credentials", cluster.get_credentials_path("c0"),
-                             "--output", "salvaged", *flags, *[f"data/{name}" for name in cluster.control_names]],
-                            cwd=cluster.directory, capture_output=True, text=True, errors="replace")
-    return result.returncode == 0, result.stdout + result.stderr
-
-
-def install_salvage(cluster, *flags):
-    for name in cluster.control_names:
-        cluster.run_command("control", "install-salvage", "--credentials", cluster.get_credentials_path(name),
-                            "--data-dir", cluster.get_data_directory(name), *flags, "salvaged")
-    cluster.start_nodes(*cluster.control_names)
 
 
 def count_billed_tenants(cluster):

@@ -75,6 +75,7 @@ type Store struct {
 	tables        []table
 	lacksManifest bool
 	membership    protocol.Membership // empty if it is unreadable
+	ownLog        *logTree            // that of the store's node
 }
 
 // Result describes a salvaged group.
@@ -91,15 +92,17 @@ func RebuildGroup(ctx context.Context, options Options) (result *Result, err err
 	tree := &logTree{links: map[protocol.Position]logLink{}}
 	newest := genesisPosition
 	for _, inventory := range options.Inventories {
+		ownLog := &logTree{links: map[protocol.Position]logLink{}}
 		for _, fragment := range inventory.LogFragments {
 			tree.addFragment(fragment)
+			ownLog.addFragment(fragment)
 		}
 		for _, path := range inventory.StorePaths {
 			store, err := inspectStore(path, options.Overrides)
 			if err != nil {
 				return result, fmt.Errorf("store %s: %w", path, err)
 			}
-			result.Stores = append(result.Stores, store)
+			store.ownLog, result.Stores = ownLog, append(result.Stores, store)
 			tree.addFragment(protocol.Log{Base: store.Applied})
 			if store.Applied.IsAtLeast(newest) {
 				newest = store.Applied
@@ -186,14 +189,17 @@ func inspectStore(path string, overrides Overrides) (store *Store, err error) {
 	return store, nil
 }
 
-// findLastResort returns a store whose applied index is unreadable, if there is no other source. Replaying an entry that
-// it already has could undo a later one, so it must count as being at the end of the log.
+// findLastResort returns, if there is no other source, the store with an unreadable applied index whose node was furthest
+// along. Replaying an entry that it already has could undo a later one, so it must count as being at the end of the log.
 func (r *Result) findLastResort(log protocol.Log) *Store {
-	index := slices.IndexFunc(r.Stores, func(store *Store) bool { return store.SkipReason == unreadableAppliedReason })
-	if index < 0 || startsAtGenesis(log) || slices.ContainsFunc(r.Stores, func(store *Store) bool { return store.SkipReason == "" }) {
+	candidates := slices.DeleteFunc(slices.Clone(r.Stores), func(store *Store) bool { return store.SkipReason != unreadableAppliedReason })
+	if len(candidates) == 0 || startsAtGenesis(log) || slices.ContainsFunc(r.Stores, func(store *Store) bool { return store.SkipReason == "" }) {
 		return nil
 	}
-	return r.Stores[index]
+	return slices.MaxFunc(candidates, func(a, b *Store) int {
+		return cmp.Or(cmp.Compare(a.ownLog.maxCommitIndex, b.ownLog.maxCommitIndex),
+			cmp.Compare(a.ownLog.newest.Term, b.ownLog.newest.Term), cmp.Compare(a.ownLog.newest.Index, b.ownLog.newest.Index))
+	})
 }
 
 func startsAtGenesis(log protocol.Log) bool {

@@ -310,3 +310,18 @@ func TestStoreWithoutAnAppliedIndexIsUsedAfterAcceptanceOfARollback(t *testing.T
 	require.Contains(t, result.Losses[0], "no store has a readable applied index")
 	require.Less(t, unknownCount, keyCount/2)
 }
+
+func TestLastResortIsTheStoreOfTheNewestLog(t *testing.T) {
+	f := newFixture(t, 1)
+	options := f.makeOptions(false, nil)
+	options.Inventories, options.AcceptsRollback = nil, true
+	for _, appliedIndex := range []uint64{8, lastIndex, 9} {
+		storePath, tablePaths := f.writeStore(appliedIndex)
+		f.flipBit(tablePaths[len(tablePaths)-1], 0.001)
+		options.Inventories = append(options.Inventories, &consensus.Inventory{
+			StorePaths: []string{storePath}, LogFragments: []protocol.Log{f.getFragment(6, appliedIndex)}, ReplicaID: 1,
+		})
+	}
+	_, unknownCount := f.rebuildAndCheck(options)
+	require.Less(t, unknownCount, keyCount/2)
+}
