@@ -20,7 +20,9 @@ import (
 )
 
 // fixturePaths has the archives of every frozen format version. None may ever be changed or dropped.
-var fixturePaths = []string{"testdata/version-1.tar.gz", "testdata/version-1-purged.tar.gz", "testdata/version-2.tar.gz"}
+var fixturePaths = []string{
+	"testdata/version-1.tar.gz", "testdata/version-1-purged.tar.gz", "testdata/version-2.tar.gz", "testdata/version-2-level-2.tar.gz",
+}
 
 func TestClusterOfEachFormatVersionOpensWhole(t *testing.T) {
 	for _, path := range fixturePaths {
