@@ -17,7 +17,7 @@ Each side ignores a process that its map lacks, so a copy of the cluster cannot 
 - Refusing writes without witnesses: deletes would then need storage nodes, and an index leader that is cut off from three of them would stop its group.
 - Positions in heartbeats: they are a second old, and reach only the root leader.
 
-**Cost.** One round trip to the storage nodes per log entry with writes, and 3 calls. Throughput was not measured. If two witnesses hang, writes wait 500 ms once.
+**Cost.** One round trip to the storage nodes per log entry with writes, and 3 calls. [All fixes together](cost-of-fixes.md) cost about 12% of the operations per CPU-second on `writes`. If two witnesses hang, writes wait 500 ms once.
 A restarted control node serves up to 2 s later while two witnesses are silent.
 
 **Remaining.** A rollback that loses no fence is missed while the witnesses and the gateway are all down, or if they were during the lost writes. The first witness that returns reports it.

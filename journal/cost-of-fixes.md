@@ -1,12 +1,17 @@
 # What the fixes after 77eb4b2 cost
 
-`certkv bench --workload workloads/mixed.json --rate 20000 --duration 10s` on a new default local cluster, with the servers on 8 cores of an otherwise idle
-machine with 32 AMD EPYC vCPUs, and the generator on 16 others. The commits alternated, three runs each. No request failed.
+`certkv bench --workload workloads/NAME.json --rate RATE --duration 10s` on a new default local cluster, with the servers on 8 cores of an otherwise idle
+machine with 32 AMD EPYC vCPUs, and the generator on 16 others. The commits alternated, three runs each. No small get or put failed.
 
-| commit | operations per CPU-second | p99 of small gets, ms | p99 of small puts, ms |
-|---|---|---|---|
-| 77eb4b2 | 5,126; 5,924; 4,985 | 7.1; 5.9; 8.2 | 39; 38; 59 |
-| 4a71a03 | 4,945; 5,309; 5,322 | 7.5; 6.7; 6.7 | 48; 45; 39 |
+| workload and rate | commit | operations per CPU-second | p99 of small gets, ms | p99 of small puts, ms |
+|---|---|---|---|---|
+| `writes`, 8,000/s | 77eb4b2 | 4,712; 5,483; 6,073 | 5.5; 5.3; 5.0 | 38; 38; 37 |
+| | 08a68ce | 4,248; 4,810; 4,813 | 5.4; 5.2; 5.3 | 39; 38; 38 |
+| `mixed`, 20,000/s | 77eb4b2 | 6,516; 7,126; 5,662 | 5.6; 5.3; 9.1 | 44; 37; 57 |
+| | 08a68ce | 5,834; 6,679; 6,406 | 6.2; 5.4; 5.6 | 160; 46; 38 |
 
-The ranges overlap, and that of 77eb4b2 spans 19%, so these runs show no cost and cannot exclude one of several percent.
-`writes` has no figure: it followed `mixed` in each run, and did not finish within the run's limit of 80 s on either commit.
+On `writes`, the new commit served fewer operations per CPU-second in each pair of runs, by 10 to 21%, and its median is 12% lower. The likeliest cause is the
+[call to three storage nodes](bug-kb4-rollback-with-gateway-restart.md) for each log entry; the fixes were not timed apart. Latency did not change at this rate.
+On `mixed`, the ranges overlap. One run had a put p99 of 160 ms, which is unexplained. The highest sustainable rates were not measured.
+
+An earlier comparison on `mixed`, before those calls existed (4a71a03), gave 4,945 to 5,322 operations per CPU-second against 4,985 to 5,924.
