@@ -34,6 +34,9 @@ var (
 // are guarded by mutex, which is held while the hooks run.
 type fakeCluster struct {
 	gateway *Gateway
+	// With withholdsMap, the test applies firstMap itself.
+	firstMap     *wire.MapDelta
+	withholdsMap bool
 
 	mutex       sync.Mutex
 	terms       map[uint32]uint64
@@ -97,7 +100,9 @@ func startFakeCluster(t *testing.T, configure func(*fakeCluster)) *fakeCluster {
 	base, err := node.Start(node.Config{Credentials: issued, ListenAddress: "127.0.0.1:0", ControlAddresses: []string{delta.Nodes[0].Address}, Logger: logger}, credentials.RoleGateway)
 	require.NoError(t, err)
 	t.Cleanup(base.Close)
-	require.NoError(t, base.Maps.Apply(delta))
+	if c.firstMap = delta; !c.withholdsMap {
+		require.NoError(t, base.Maps.Apply(delta))
+	}
 	c.gateway, err = Start(base, Options{})
 	require.NoError(t, err)
 	base.Router.ReportFailure(testGroupID, base.Router.GetLeader(testGroupID), rpc.NewNotLeaderError(testGroupID, 2))

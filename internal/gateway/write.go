@@ -136,6 +136,12 @@ func (o *Operation) identifyWrite(w *pendingWrite, key []byte, options WriteOpti
 	if err := ValidateKey(key); err != nil {
 		return err
 	}
+	// Tokens can arrive before the first map, whose feature level selects the guards against a repeated write.
+	for attempt := 0; o.gateway.Maps.Get().Epoch == 0; attempt++ {
+		if !o.waitToRetry(attempt) {
+			return apierror.Unavailablef("the gateway has no cluster map yet")
+		}
+	}
 	write := &w.Write
 	write.Key, write.Condition = wire.AppendIndexKey(make([]byte, 0, wire.TenantIDSize+len(key)), o.tenant.ID, key), options.Condition
 	if w.clientDeadline, err = o.gateway.parseClientDeadline(options.Deadline, write.Key); err != nil {
