@@ -52,6 +52,21 @@ Both remain. `.ci/run` runs neither `make fault-test` nor `make simulate`, which
 Of ten fault tests that ran with the stricter checker, nine passed. `TestFullLoadCausesNoElection` saw an election on 3 shared cores at a load average of about 400, as in KB69; its history was correct.
 The skips for missing tools are unchanged.
 
+Tests that failed only sometimes:
+
+| test | cause | state |
+|---|---|---|
+| `TestWritesStayCorrectWhileTheirRangeMoves` and its neighbors | A stall of 1 s cancels a move, as designed. | They repeat a canceled move up to 5 times. |
+| `TestReplicaWithWrongRecordOfTheWholeGroupIsReplacedAtItsStart` | From reading: a later entry overwrote the planted damage, or the replacement ended before the check. | It plants the damage again, and looks for the store that was set aside. |
+| `TestShutdownFinishesRequests`, the tests of `bench` | A stall exceeded a timeout of the product. | The tests lengthen that timeout. |
+| `TestSocketThatIsNeverEmptyDoesNotAgeNewInput` | It included the longest earlier wait. | It resets that wait. |
+| `TestShutdownAnswersIdleConnectionsWhileRequestsArrive` | A stall of 1 s is the quiet period that closes connections. | It skips if it has measured such a stall. |
+| `TestFullDisks` | Each background `reconcile` met a fault, or was canceled at the end. | It also requires one under load after the faults. |
+| The planted defect "one node omits references, and one list suffices" | Caught in 1 of 4 runs. From reading, shared scans ask one fixed replica, which depends on the leaders and need not be the defective node. | **Open**; it fails `make fault-test`. |
+| Three tests of `rpc`, one of `storage` | A pause of the whole process for 4 s exceeds the connections' stall timeout. | Open; they passed with pauses of 1.5 s. |
+
+Several were found by pausing the test processes at random, for up to 1.5 s and up to 4 s.
+
 ## Open bugs that had no script
 
 - **KB33:** `kb33_wrong_replica_stops_group` changes an entry in one follower's log, stops another voter and starts a scrub. All gets then get 503. It passes without the change, and with all voters running.

@@ -135,6 +135,8 @@ func TestFullDisks(t *testing.T) {
 		for _, name := range storage {
 			s.GrowDisk(name)
 		}
+		s.waitForRecovery()
+		s.Reconcile() // Each pass under load may otherwise meet a fault, or be canceled with the load.
 		s.requireFullRepair()
 	}, disableValueCaches)
 }
