@@ -459,6 +459,8 @@ type ClockStep struct {
 	MayBeDowntime bool `protobuf:"varint,3,opt,name=may_be_downtime,json=mayBeDowntime,proto3" json:"may_be_downtime,omitempty"`
 	// The last gateways that a leader heard contradicted it. From feature level 2 on.
 	IsContradicted bool `protobuf:"varint,85,opt,name=is_contradicted,json=isContradicted,proto3" json:"is_contradicted,omitempty"`
+	// It was contradicted, and a correction during an outage explains the voters' clocks too. From feature level 2 on.
+	MayBeCorrected bool `protobuf:"varint,86,opt,name=may_be_corrected,json=mayBeCorrected,proto3" json:"may_be_corrected,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -517,6 +519,13 @@ func (x *ClockStep) GetMayBeDowntime() bool {
 func (x *ClockStep) GetIsContradicted() bool {
 	if x != nil {
 		return x.IsContradicted
+	}
+	return false
+}
+
+func (x *ClockStep) GetMayBeCorrected() bool {
+	if x != nil {
+		return x.MayBeCorrected
 	}
 	return false
 }
@@ -656,12 +665,13 @@ const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\toffset_ms\x18\x01 \x01(\x03R\boffsetMs\x124\n" +
 	"\fpending_step\x18\x02 \x01(\v2\x11.certkv.ClockStepR\vpendingStep\x12 \n" +
 	"\flast_step_ms\x18\x03 \x01(\x03R\n" +
-	"lastStepMs\"\x9f\x01\n" +
+	"lastStepMs\"\xc9\x01\n" +
 	"\tClockStep\x12\x17\n" +
 	"\asize_ms\x18\x01 \x01(\x03R\x06sizeMs\x12(\n" +
 	"\x10start_elapsed_ms\x18\x02 \x01(\x03R\x0estartElapsedMs\x12&\n" +
 	"\x0fmay_be_downtime\x18\x03 \x01(\bR\rmayBeDowntime\x12'\n" +
-	"\x0fis_contradicted\x18U \x01(\bR\x0eisContradicted\"\xd8\x01\n" +
+	"\x0fis_contradicted\x18U \x01(\bR\x0eisContradicted\x12(\n" +
+	"\x10may_be_corrected\x18V \x01(\bR\x0emayBeCorrected\"\xd8\x01\n" +
 	"\tOwnership\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.certkv.SpanR\x05spans\x12(\n" +

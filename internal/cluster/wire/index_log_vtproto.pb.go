@@ -164,6 +164,7 @@ func (m *ClockStep) CloneVT() *ClockStep {
 	r.StartElapsedMs = m.StartElapsedMs
 	r.MayBeDowntime = m.MayBeDowntime
 	r.IsContradicted = m.IsContradicted
+	r.MayBeCorrected = m.MayBeCorrected
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -426,6 +427,9 @@ func (this *ClockStep) EqualVT(that *ClockStep) bool {
 		return false
 	}
 	if this.IsContradicted != that.IsContradicted {
+		return false
+	}
+	if this.MayBeCorrected != that.MayBeCorrected {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -919,6 +923,18 @@ func (m *ClockStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayBeCorrected {
+		i--
+		if m.MayBeCorrected {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.IsContradicted {
 		i--
 		if m.IsContradicted {
@@ -1248,6 +1264,9 @@ func (m *ClockStep) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsContradicted {
+		n += 3
+	}
+	if m.MayBeCorrected {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2544,6 +2563,26 @@ func (m *ClockStep) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsContradicted = bool(v != 0)
+		case 86:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeCorrected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeCorrected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4015,6 +4054,26 @@ func (m *ClockStep) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsContradicted = bool(v != 0)
+		case 86:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeCorrected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeCorrected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,10 +1,12 @@
 package index
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/state"
@@ -17,6 +19,8 @@ const (
 	maxSamplingTime = 400 * time.Millisecond
 	// The anchor follows the drift of the clocks by 1 ms per driftPeriodMs.
 	driftPeriodMs = 1000
+	// unboundedTimeMs is later than every expiry.
+	unboundedTimeMs = math.MaxInt64 - 1
 )
 
 // leaderClock continues the group's elapsed time and accepted clock with this node's monotonic clock, for one term.
@@ -30,6 +34,8 @@ type leaderClock struct {
 	accepted *wire.AcceptedClock
 	// isSynchronized reports that accepted has matched the voters' clocks in this term, so a step is not downtime.
 	isSynchronized bool
+	// hasOwnStepBack reports a pending step back that this term recorded, whose size may include an outage.
+	hasOwnStepBack bool
 	// The anchor is the offset of that match. Steps are measured from it, so that small ones cannot add up.
 	anchorOffsetMs, anchorElapsedMs int64
 }
@@ -51,7 +57,22 @@ func (o clockOrigin) getStepMs(now time.Time) int64 {
 func (g *group) readClock() (state.ClockReading, error) {
 	g.clock.mutex.Lock()
 	defer g.clock.mutex.Unlock()
-	return g.updateClock()
+	clock, err := g.updateClock()
+	if err == nil && g.isAwaitingGatewayClocks() {
+		clock.LatestMs = unboundedTimeMs
+	}
+	return clock, err
+}
+
+// isAwaitingGatewayClocks reports a new leader whose voters are behind, and which cannot know yet how long the group
+// had no leader. It requires g.clock.mutex.
+func (g *group) isAwaitingGatewayClocks() bool {
+	if g.clock.accepted.PendingStep.GetSizeMs() >= 0 {
+		return false
+	}
+	now := g.service.options.Runtime.Now()
+	return now.Sub(g.clock.startedAt) < gatewayClockLifetime && len(g.service.gatewayClocks.readTimesMs(now)) == 0 &&
+		g.service.options.Maps.Get().HasFeatureLevel(release.FeatureLevel2)
 }
 
 // updateClock is readClock for a caller that holds g.clock.mutex.
@@ -68,7 +89,7 @@ func (g *group) updateClock() (state.ClockReading, error) {
 	elapsedMs := c.startElapsedMs + now.Sub(c.startedAt).Milliseconds()
 	if c.term != status.Term || elapsedMs < committedMs {
 		c.term, c.startedAt, c.startElapsedMs, elapsedMs = status.Term, now, committedMs, committedMs
-		c.accepted, c.isSynchronized, c.anchorElapsedMs = current.AcceptedClock.CloneVT(), false, committedMs
+		c.accepted, c.isSynchronized, c.hasOwnStepBack, c.anchorElapsedMs = current.AcceptedClock.CloneVT(), false, false, committedMs
 	}
 	if !hasSamples || !c.isSynchronized && now.Sub(sampledAt) > maxSamplingTime {
 		return state.ClockReading{ElapsedMs: elapsedMs},
@@ -91,14 +112,18 @@ func (g *group) updateClock() (state.ClockReading, error) {
 		}
 	}
 	nowMs := min(acceptedMs, upperMs, max(lowerMs, acceptedMs-state.MaxClockSkewMs))
-	return state.ClockReading{NowMs: nowMs, LatestMs: max(acceptedMs, upperMs, current.TimeMs), ElapsedMs: elapsedMs}, nil
+	latestMs := max(acceptedMs, upperMs, current.TimeMs)
+	if upperMs < acceptedMs-state.MaxClockSkewMs { // Only the gateways can show an outage that the accepted clock has missed.
+		latestMs = max(latestMs, g.service.gatewayClocks.getMedianMs(now))
+	}
+	return state.ClockReading{NowMs: nowMs, LatestMs: latestMs, ElapsedMs: elapsedMs}, nil
 }
 
 // continueJump synchronizes a new leader whose voters still show the jump that its predecessor saw. What they show
 // beyond it is the time without a leader, which must neither join the jump nor hide it.
 func (c *leaderClock) continueJump(lowerMs, upperMs, elapsedMs int64) {
 	pending := c.accepted.PendingStep
-	if c.isSynchronized || pending.GetMayBeDowntime() || isWithin(pending.GetSizeMs(), maxJitterMs) {
+	if c.isSynchronized || c.hasOwnStepBack || pending.GetMayBeDowntime() || isWithin(pending.GetSizeMs(), maxJitterMs) {
 		return
 	}
 	jumpedMs, spreadMs := lowerMs, upperMs-lowerMs
@@ -112,6 +137,13 @@ func (c *leaderClock) continueJump(lowerMs, upperMs, elapsedMs int64) {
 	}
 	stepMs := jumpedMs - elapsedMs - c.accepted.OffsetMs
 	if outageMs := stepMs - pending.SizeMs; !isWithin(stepMs, maxJitterMs) && outageMs >= -maxJitterMs && outageMs <= state.MaxFailoverStepMs {
+		if stepMs > 0 && stepMs <= state.MaxFailoverStepMs { // Corrected clocks show the same after an outage of stepMs.
+			if pending.IsContradicted {
+				pending.MayBeCorrected = true // The gateways decide, by keeping or withdrawing their contradiction.
+			} else if pending.SizeMs < 0 {
+				return // The shorter outage expires no key early.
+			}
+		}
 		c.accepted.OffsetMs += outageMs
 		c.anchorOffsetMs, c.isSynchronized = c.accepted.OffsetMs, true
 	}
@@ -158,6 +190,7 @@ func (c *leaderClock) followMedian(lowerMs, upperMs, elapsedMs, localStepMs int6
 		// A smaller local step, such as a correction at boot, explains no more than a change of leader accepts at once.
 		isWitnessed := !isWithin(localStepMs, state.MaxFailoverStepMs)
 		mayBeDowntime := stepMs > 0 && !c.isSynchronized && !followsJump && !isWitnessed
+		c.hasOwnStepBack = stepMs < 0
 		accepted.PendingStep = &wire.ClockStep{
 			SizeMs: stepMs, StartElapsedMs: elapsedMs, MayBeDowntime: mayBeDowntime, IsContradicted: accepted.PendingStep.GetIsContradicted(),
 		}

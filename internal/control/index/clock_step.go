@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// A pending step counts once it has lasted stepDelayMs, or downtimeDelayMs if it is small or downtime explains it.
+	// A pending step counts once it has lasted stepDelayMs, or downtimeDelayMs if it is small, or downtime or a correction explains it.
 	stepDelayMs     = 600_000
 	downtimeDelayMs = 30_000
 	// maxIdleMs bounds the elapsed time that is not committed, which a change of leader loses.
@@ -45,11 +45,12 @@ func (g *group) maintainClock() {
 	}
 }
 
-// isStepContradicted reports that half of the gateways' clocks show less than half of the pending step.
-// Without samples, the last result holds. It requires g.clock.mutex.
+// isStepContradicted reports that half of the gateways' clocks show less than half of the pending step, or lack
+// more of it than a change of leader accepts. Without samples, the last result holds. It requires g.clock.mutex.
 func (g *group) isStepContradicted(clock state.ClockReading) bool {
 	accepted := g.clock.accepted
-	toleranceMs := max(accepted.PendingStep.SizeMs, -accepted.PendingStep.SizeMs) / 2
+	sizeMs := max(accepted.PendingStep.SizeMs, -accepted.PendingStep.SizeMs)
+	toleranceMs := max(sizeMs/2, sizeMs-state.MaxFailoverStepMs)
 	nearCount, farCount := g.service.gatewayClocks.countNear(g.service.options.Runtime.Now(), clock.ElapsedMs+accepted.OffsetMs, toleranceMs)
 	if nearCount+farCount == 0 {
 		return accepted.PendingStep.IsContradicted
@@ -60,7 +61,7 @@ func (g *group) isStepContradicted(clock state.ClockReading) bool {
 // getStepDeadlineMs returns the elapsed time at which the pending step counts. It requires g.clock.mutex.
 func (g *group) getStepDeadlineMs(clock state.ClockReading) int64 {
 	step := g.clock.accepted.PendingStep
-	if g.isStepDowntime(clock) || isWithin(step.SizeMs, state.MaxImmediateStepMs) {
+	if g.isStepDowntime(clock) || step.MayBeCorrected || isWithin(step.SizeMs, state.MaxImmediateStepMs) {
 		return step.StartElapsedMs + downtimeDelayMs
 	}
 	// After a wrong step back, new TTLs would end early by its size. So it must also last that long.

@@ -2,6 +2,7 @@ package index
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -29,15 +30,35 @@ func (c *gatewayClocks) recordSample(sample *wire.GatewayClock, now time.Time) {
 	c.byNodeID[sample.NodeId] = gatewaySample{sample.UnixMs, now}
 }
 
-// countNear returns how many clocks are within toleranceMs of timeMs at the instant now, and how many are not.
-func (c *gatewayClocks) countNear(now time.Time, timeMs, toleranceMs int64) (nearCount, farCount int) {
+// readTimesMs returns what each clock shows at the instant now.
+func (c *gatewayClocks) readTimesMs(now time.Time) []int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	maps.DeleteFunc(c.byNodeID, func(_ uint32, sample gatewaySample) bool { return now.Sub(sample.receivedAt) > gatewayClockLifetime })
+	timesMs := make([]int64, 0, len(c.byNodeID))
 	for _, sample := range c.byNodeID {
-		if isWithin(sample.unixMs+now.Sub(sample.receivedAt).Milliseconds()-timeMs, toleranceMs) {
+		timesMs = append(timesMs, sample.unixMs+now.Sub(sample.receivedAt).Milliseconds())
+	}
+	return timesMs
+}
+
+// countNear returns how many clocks are within toleranceMs of timeMs at the instant now, and how many are not.
+func (c *gatewayClocks) countNear(now time.Time, timeMs, toleranceMs int64) (nearCount, farCount int) {
+	timesMs := c.readTimesMs(now)
+	for _, gatewayMs := range timesMs {
+		if isWithin(gatewayMs-timeMs, toleranceMs) {
 			nearCount++
 		}
 	}
-	return nearCount, len(c.byNodeID) - nearCount
+	return nearCount, len(timesMs) - nearCount
+}
+
+// getMedianMs returns the upper median of the clocks at the instant now, or 0 without samples.
+func (c *gatewayClocks) getMedianMs(now time.Time) int64 {
+	timesMs := c.readTimesMs(now)
+	if len(timesMs) == 0 {
+		return 0
+	}
+	slices.Sort(timesMs)
+	return timesMs[len(timesMs)/2]
 }

@@ -39,7 +39,7 @@ func TestWrongClocksAtAStartDoNotCountWhileGatewaysContradictThem(t *testing.T) 
 }
 
 func TestDowntimeCountsUnlessHalfOfTheGatewaysContradictIt(t *testing.T) {
-	for _, offsets := range [][]time.Duration{{day}, {day - time.Hour}, {-day}, {day, day, 0}} {
+	for _, offsets := range [][]time.Duration{{day}, {day - 55*time.Second}, {-day}, {day, day, 0}} {
 		h := newHarness(t)
 		h.commitAll([]*wire.Write{h.newExpiringPut("key", time.Hour)})
 		h.startTerm(firstGroup)
@@ -205,4 +205,80 @@ func TestSmallStepCountsSoonUnlessGatewaysContradictIt(t *testing.T) {
 		h.advanceWithGateways(downtimeDelayMs*time.Millisecond+gatewayReportInterval, gatewayOffset)
 		require.Equal(t, expectedStepMs, h.getClockReport().StepMs)
 	}
+}
+
+func TestCorrectionDuringAnOutageEndsAPendingJump(t *testing.T) {
+	for step, outage := range map[time.Duration]time.Duration{-40 * time.Second: 5 * time.Second, 10 * time.Second: 12 * time.Second} {
+		for _, isCorrected := range []bool{true, false} {
+			h := newHarness(t)
+			h.setClocks(firstGroup, step)
+			h.advanceWithGateways(gatewayReportInterval, 0)
+			expectedStepMs, actualOutage := step.Milliseconds(), outage-step // The voters show the same time in both cases.
+			if isCorrected {
+				h.replicas[firstGroup].clockOffset, expectedStepMs, actualOutage = 0, 0, outage
+			}
+			h.stopLeader(actualOutage)
+			h.advanceWithGateways(gatewayReportInterval, 0)
+			h.startTerm(firstGroup)
+			h.advanceWithGateways(downtimeDelayMs*time.Millisecond, 0)
+			require.Equal(t, expectedStepMs, h.getClockReport().StepMs, "step=%s isCorrected=%t", step, isCorrected)
+		}
+	}
+}
+
+func TestCorrectionDuringAnOutageEndsAnUncontradictedStepBack(t *testing.T) {
+	h := newHarness(t)
+	h.setClocks(firstGroup, -40*time.Second)
+	h.replicas[firstGroup].clockOffset = 0
+	h.stopLeader(5 * time.Second)
+	require.Zero(t, h.getClockReport().StepMs)
+}
+
+func TestClocksBehindAfterAnOutageServeNoExpiredKey(t *testing.T) {
+	h := newHarness(t)
+	h.commitAll([]*wire.Write{h.newExpiringPut("expired", 30*time.Second), h.newExpiringPut("live", time.Hour)})
+	h.stopLeader(40 * time.Second)
+	h.replicas[firstGroup].clockOffset = -time.Hour
+	h.advanceWithGateways(gatewayReportInterval, 0, 0, day)
+	h.requireUndecided("expired")
+	require.NotNil(t, h.getHead(firstGroup, "live"))
+	h.startTerm(firstGroup)
+	h.advanceWithGateways(gatewayReportInterval, 0, 0, day)
+	h.requireUndecided("expired")
+}
+
+func TestClocksBehindServeNoExpiringKeyUntilGatewaysCouldReport(t *testing.T) {
+	h := newHarness(t)
+	h.publishMap(func(next *clustermap.Map) { next.Settings = &wire.Settings{FeatureLevel: release.FeatureLevel2} })
+	h.commitAll([]*wire.Write{h.newExpiringPut("key", time.Hour), h.newPut("permanent", "")})
+	h.stopLeader(time.Minute)
+	h.replicas[firstGroup].clockOffset = -time.Hour
+	h.requireUndecided("key")
+	require.NotNil(t, h.getHead(firstGroup, "permanent"))
+	h.advanceClock(gatewayClockLifetime)
+	require.NotNil(t, h.getHead(firstGroup, "key"))
+}
+
+func TestCorrectionOfClocksThatStartedBehindCountsAtOnce(t *testing.T) {
+	h := newHarness(t)
+	h.commitAll([]*wire.Write{h.newExpiringPut("key", 30*time.Second)})
+	h.stopLeader(40 * time.Second)
+	h.replicas[firstGroup].clockOffset = -time.Hour
+	h.advanceWithGateways(gatewayReportInterval, 0)
+	h.setClocks(firstGroup, 0)
+	require.Zero(t, h.getClockReport().StepMs)
+	require.Nil(t, h.getHead(firstGroup, "key"))
+}
+
+func TestLongOutageDoesNotHideClocksThatAreAhead(t *testing.T) {
+	h := newHarness(t)
+	h.commitAll([]*wire.Write{h.newExpiringPut("key", 2*time.Hour)})
+	h.stopLeader(90 * time.Minute)
+	h.replicas[firstGroup].clockOffset, h.replicas[firstGroup].minorityClockOffset = time.Hour, time.Hour
+	h.advanceWithGateways(stepDelay+gatewayReportInterval, 0)
+	h.requireUndecided("key")
+	h.setClocks(firstGroup, 0)
+	h.advanceWithGateways(stepDelay+2*gatewayReportInterval, 0)
+	require.Zero(t, h.getClockReport().StepMs)
+	require.NotNil(t, h.getHead(firstGroup, "key"))
 }
