@@ -61,7 +61,8 @@ Tests that failed only sometimes:
 | `TestShutdownFinishesRequests`, the tests of `bench` | A stall exceeded a timeout of the product. | The tests lengthen that timeout. |
 | `TestSocketThatIsNeverEmptyDoesNotAgeNewInput` | It included the longest earlier wait. | It resets that wait. |
 | `TestShutdownAnswersIdleConnectionsWhileRequestsArrive` | A stall of 1 s is the quiet period that closes connections. | It skips if it has measured such a stall. |
-| `TestFullDisks` | Each background `reconcile` met a fault, or was canceled at the end. | It also requires one under load after the faults. |
+| `TestFullDisks` | Each background `reconcile` met a fault, or was canceled at the end. | It also requires one under load after the faults. An independent model reviewer found that as strict, and noted that a smaller race remains. |
+| `TestOneVoterDownAndOneWrongClock` | The node with the wrong clock became leader between a put with a TTL of 3 s and its get, which waited 3.6 s and rightly got 404. | **Open**; seen once. |
 | The planted defect "one node omits references, and one list suffices" | Caught in 1 of 4 runs. From reading, shared scans ask one fixed replica, which depends on the leaders and need not be the defective node. | **Open**; it fails `make fault-test`. |
 | Three tests of `rpc`, one of `storage` | A pause of the whole process for 4 s exceeds the connections' stall timeout. | Open; they passed with pauses of 1.5 s. |
 
