@@ -3,8 +3,9 @@
 - **Found by:** the design of [quotas](quotas.md), as its bound.
 - **Symptom:** Each gateway accepted 1% of the quota unmeasured, so 60 gateways allowed 60% (calculated). One bulk put stored 10 MB under a quota of 1 MiB.
 - **Cause:** The allowance ignored the number of gateways, and a bulk put was admitted whole while the usage was below the quota.
-- **Fix:** The gateways in the map divide the 1%. A bulk put is refused if it reaches the quota without its largest value: sent singly, its puts would get 403 too.
-- **What remains:** The puts in progress, of which a bulk put can be almost one quota, and 1% per gateway while an index group does not answer. Dividing that allowance too would end puts to the other groups sooner.
+- **Fix:** The gateways in the map divide the 1%.
+- **What remains:** The puts in progress, of which a bulk put can be 100 MiB, and 1% per gateway while an index group does not answer. Dividing that allowance too would end puts to the other groups sooner.
+- **Failed attempt:** A bulk put was refused if it alone exceeded the quota. The script passed, but a tenant with no usage got 403, against the promises that a bulk put is one put and that no put below the quota is refused. Three other reproductions relied on that, so it was undone.
 - **Rejected** by reasoning: Refusing a bulk put that exceeds the remaining quota. It would refuse a tenant at 60% that writes its keys again, unless each of 10,000 keys is looked up first, and no put below the quota may get 403.
 - **Cost:** With N gateways, N times as many measurements per byte. Concurrent puts share one, and tenants without a quota make none.
-- **Tests:** `TestGatewaysShareOneHundredthOfTheQuota`, `TestBulkPutThatExceedsTheWholeQuotaIsRefused`. `TestQuotaRefusesAllOfABulkPutOrNoneOfIt` put ten quotas in one request, and now has a larger quota.
+- **Test:** `TestGatewaysShareOneHundredthOfTheQuota`.

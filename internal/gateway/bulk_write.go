@@ -90,18 +90,12 @@ func (o *Operation) paceBulkWrite(write *BulkWrite) {
 
 // chargeBulkQuota admits the puts among writes as one, so that a quota refuses all of a request or none of it.
 func (o *Operation) chargeBulkQuota(writes []BulkWrite) error {
-	byteCount, largestCount, hasPut := 0, 0, false
+	byteCount, hasPut := 0, false
 	for _, write := range writes {
-		count := countChargedBytes(write.Key, len(write.Value), write.Attributes)
-		byteCount, largestCount, hasPut = byteCount+count, max(largestCount, count), hasPut || !write.IsDelete
+		byteCount, hasPut = byteCount+countChargedBytes(write.Key, len(write.Value), write.Attributes), hasPut || !write.IsDelete
 	}
 	if !hasPut {
 		return nil
-	}
-	// Sent singly, such puts would reach the quota before the last, in any order and whatever they replace.
-	if quotaBytes := o.tenant.QuotaBytes; quotaBytes > 0 && uint64(byteCount-largestCount) >= quotaBytes {
-		return apierror.Errorf(http.StatusForbidden, "quota_exceeded",
-			"the keys, values and metadata of the request have %d bytes, which exceeds the quota_bytes of tenant %s, %d", byteCount, o.tenant.Name, quotaBytes)
 	}
 	err := o.chargeQuota(byteCount)
 	o.tenant.QuotaBytes = 0 // exempts the single puts
