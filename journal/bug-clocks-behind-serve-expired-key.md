@@ -13,3 +13,6 @@
 
 `clocks_behind_hide_outage` is open, with no attempt yet: clocks that are behind by less than the outage show a shorter outage, which counts.
 To refuse that, a gateway that is ahead would have to block the acceptance of downtime, also at an election.
+
+`first_condition_after_outage_sees_expired_key` is open too: the wait for a gateway's sample covers only reads, because `stampEntry` does not call `readClock`.
+An independent model tester of this fix found it. The unbounded time cannot enter a log entry, so such writes need a refusal of their own.

@@ -5,7 +5,7 @@ Found by audits and the simulation, and shown on real processes by independent m
 
 | symptom | cause | fix |
 |---|---|---|
-| Control nodes started 2 hours ahead, and keys were removed after 30 s. Any other step counted after 10 minutes. | The voters' clocks were the only evidence. | Gateways send their wall clock to each leader every 5 s, and at once after a step. A step does not count while half of them show less than half of it, or lack over 60 s of it. |
+| Control nodes started 2 hours ahead, and keys were removed after 30 s. Any other step counted after 10 minutes. | The voters' clocks were the only evidence. | Gateways send their wall clock to each leader every 5 s, and at once after a step. A step does not count while half of them show less than half of it. |
 | Three steps of 4 s ended a TTL 12 s early. | Each step of up to 5 s counted at once. | A leader follows the median only within 1.5 s of an anchor, which drifts by 1 ms per second. A larger step is pending, also across an election. |
 | A TTL of 60 s reported an expiry a day later, and an overwrite with `expires_at` got 503 (against G30). | The leader could not tell which time was true. | If most gateways are within 1 s of the time that its monotonic clock continues, it uses that time alone. |
 | After downtime, expired keys got 503 for 10 minutes. | Any local step above 5 s, such as a correction at boot, made the downtime a jump. | That takes a step above 60 s, which a new leader would not accept at once anyway. |
@@ -42,7 +42,7 @@ The simulation's gateways send no clocks, so its check that no expiry precedes `
 
 One empty request per gateway and index group every 5 s, also under load, from feature level 2 on.
 After a real step of 1.5 to 5 s on all machines, keys get 503 for that long before their expiry, for 30 s.
-If half of the gateways' clocks are behind by over 60 s, or by about a real downtime, keys that expired in it get 503 until those clocks are corrected or the time is confirmed.
+If half of the gateways' clocks are behind by about a real downtime, keys that expired in it get 503 until those clocks are corrected or the time is confirmed.
 
 ## Tests
 

@@ -105,6 +105,7 @@ func TestScripts(t *testing.T) {
 func buildEnvironment(t *testing.T) []string {
 	moduleDirectory, binary := testcluster.FindModuleDirectory(t), filepath.Join(t.TempDir(), "certkv")
 	require.NoError(t, testcluster.BuildBinary(moduleDirectory, binary))
+	require.NoError(t, os.Chmod(filepath.Dir(filepath.Dir(binary)), 0o755)) // One script runs it as another user.
 	environment := os.Environ()
 	for _, commit := range releasedCommits {
 		environment = append(environment, "CERTKV_"+strings.ToUpper(commit)+"_BINARY="+testcluster.BuildRelease(t, commit))

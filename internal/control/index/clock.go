@@ -34,8 +34,6 @@ type leaderClock struct {
 	accepted *wire.AcceptedClock
 	// isSynchronized reports that accepted has matched the voters' clocks in this term, so a step is not downtime.
 	isSynchronized bool
-	// hasOwnStepBack reports a pending step back that this term recorded, whose size may include an outage.
-	hasOwnStepBack bool
 	// The anchor is the offset of that match. Steps are measured from it, so that small ones cannot add up.
 	anchorOffsetMs, anchorElapsedMs int64
 }
@@ -89,7 +87,7 @@ func (g *group) updateClock() (state.ClockReading, error) {
 	elapsedMs := c.startElapsedMs + now.Sub(c.startedAt).Milliseconds()
 	if c.term != status.Term || elapsedMs < committedMs {
 		c.term, c.startedAt, c.startElapsedMs, elapsedMs = status.Term, now, committedMs, committedMs
-		c.accepted, c.isSynchronized, c.hasOwnStepBack, c.anchorElapsedMs = current.AcceptedClock.CloneVT(), false, false, committedMs
+		c.accepted, c.isSynchronized, c.anchorElapsedMs = current.AcceptedClock.CloneVT(), false, committedMs
 	}
 	if !hasSamples || !c.isSynchronized && now.Sub(sampledAt) > maxSamplingTime {
 		return state.ClockReading{ElapsedMs: elapsedMs},
@@ -123,7 +121,7 @@ func (g *group) updateClock() (state.ClockReading, error) {
 // beyond it is the time without a leader, which must neither join the jump nor hide it.
 func (c *leaderClock) continueJump(lowerMs, upperMs, elapsedMs int64) {
 	pending := c.accepted.PendingStep
-	if c.isSynchronized || c.hasOwnStepBack || pending.GetMayBeDowntime() || isWithin(pending.GetSizeMs(), maxJitterMs) {
+	if c.isSynchronized || pending.GetMayBeDowntime() || isWithin(pending.GetSizeMs(), maxJitterMs) {
 		return
 	}
 	jumpedMs, spreadMs := lowerMs, upperMs-lowerMs
@@ -190,7 +188,6 @@ func (c *leaderClock) followMedian(lowerMs, upperMs, elapsedMs, localStepMs int6
 		// A smaller local step, such as a correction at boot, explains no more than a change of leader accepts at once.
 		isWitnessed := !isWithin(localStepMs, state.MaxFailoverStepMs)
 		mayBeDowntime := stepMs > 0 && !c.isSynchronized && !followsJump && !isWitnessed
-		c.hasOwnStepBack = stepMs < 0
 		accepted.PendingStep = &wire.ClockStep{
 			SizeMs: stepMs, StartElapsedMs: elapsedMs, MayBeDowntime: mayBeDowntime, IsContradicted: accepted.PendingStep.GetIsContradicted(),
 		}

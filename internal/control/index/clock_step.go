@@ -45,12 +45,11 @@ func (g *group) maintainClock() {
 	}
 }
 
-// isStepContradicted reports that half of the gateways' clocks show less than half of the pending step, or lack
-// more of it than a change of leader accepts. Without samples, the last result holds. It requires g.clock.mutex.
+// isStepContradicted reports that half of the gateways' clocks show less than half of the pending step.
+// Without samples, the last result holds. It requires g.clock.mutex.
 func (g *group) isStepContradicted(clock state.ClockReading) bool {
 	accepted := g.clock.accepted
-	sizeMs := max(accepted.PendingStep.SizeMs, -accepted.PendingStep.SizeMs)
-	toleranceMs := max(sizeMs/2, sizeMs-state.MaxFailoverStepMs)
+	toleranceMs := max(accepted.PendingStep.SizeMs, -accepted.PendingStep.SizeMs) / 2
 	nearCount, farCount := g.service.gatewayClocks.countNear(g.service.options.Runtime.Now(), clock.ElapsedMs+accepted.OffsetMs, toleranceMs)
 	if nearCount+farCount == 0 {
 		return accepted.PendingStep.IsContradicted
