@@ -64,6 +64,7 @@ Tests that failed only sometimes:
 | `TestFullDisks` | Each background `reconcile` met a fault, or was canceled at the end. | It also requires one under load after the faults. An independent model reviewer found that as strict, and noted that a smaller race remains. |
 | `TestOneVoterDownAndOneWrongClock` | The node with the wrong clock became leader between a put with a TTL of 3 s and its get, which waited 3.6 s and rightly got 404. | **Open**; seen once. |
 | The planted defect "one node omits references, and one list suffices" | Caught in 1 of 4 runs. From reading, shared scans ask one fixed replica, which depends on the leaders and need not be the defective node. | **Open**; it fails `make fault-test`. |
+| `halt_lists_one_history` | The two voters whose disks it keeps were stopped before they had the last 7 entries (index 55 instead of 62), so `declare-lost` lost those puts. | **Open**; 1 of 4 runs. |
 | Three tests of `rpc`, one of `storage` | A pause of the whole process for 4 s exceeds the connections' stall timeout. | Open; they passed with pauses of 1.5 s. |
 
 Several were found by pausing the test processes at random, for up to 1.5 s and up to 4 s.

@@ -5,7 +5,6 @@ Fails if a key that expired in the downtime still gets 503 from the right gatewa
 With CERTKV_OMIT_TRIGGER=1, both gateways have right clocks.
 """
 import os
-import time
 
 from cluster import Cluster, assert_behavior, require_setup, run_scenario, wait_until
 
