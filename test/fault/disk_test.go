@@ -1,6 +1,8 @@
 package fault
 
 import (
+	"context"
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -116,7 +118,7 @@ func TestFullDisks(t *testing.T) {
 		control, storage := s.FindBusiestGroup(admin.GroupRoot).Leader, s.ListNodes(testcluster.Storage)
 		s.MoveToMemoryVolumes(append(storage, control)...)
 		s.startLoad()
-		s.startCollection()
+		reconcileCount := s.startCollection()
 
 		// A control node cannot work without its log and may exit, so it is restarted.
 		s.FillDisk(control)
@@ -136,7 +138,15 @@ func TestFullDisks(t *testing.T) {
 			s.GrowDisk(name)
 		}
 		s.waitForRecovery()
-		s.Reconcile() // Each pass under load may otherwise meet a fault, or be canceled with the load.
+		// Each background call may otherwise meet a fault, or be canceled with the load.
+		previousCount := reconcileCount.Load()
+		s.Reconcile()
+		s.WaitUntil("a background reconcile succeeds after the faults", func(context.Context) error {
+			if reconcileCount.Load() == previousCount {
+				return fmt.Errorf("reconcileCount is still %d", previousCount)
+			}
+			return nil
+		})
 		s.requireFullRepair()
 	}, disableValueCaches)
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -103,29 +104,31 @@ func (s *scenario) stopBackground() {
 }
 
 // startRepeatedCall calls the admin API until stopBackground, and fails the test if no call succeeded.
-func (s *scenario) startRepeatedCall(target string, makeInput func() any) {
-	client := s.Admin
+// It returns the running count of successful calls.
+func (s *scenario) startRepeatedCall(target string, makeInput func() any) *atomic.Int64 {
+	client, successCount := s.Admin, &atomic.Int64{}
 	s.background.Go(func() {
-		successCount, lastErr := 0, error(nil)
+		var lastErr error
 		for s.backgroundContext.Err() == nil {
 			ctx, cancel := context.WithTimeout(s.backgroundContext, 30*time.Second)
 			if err := client.Call(ctx, http.MethodPost, target, makeInput(), nil); err == nil {
-				successCount++
+				successCount.Add(1)
 			} else if s.backgroundContext.Err() == nil {
 				lastErr = err
 			}
 			cancel()
 			time.Sleep(100 * time.Millisecond)
 		}
-		s.t.Logf("%s succeeded %d times; last error: %v", target, successCount, lastErr)
-		if successCount == 0 && !s.t.Skipped() {
+		s.t.Logf("%s succeeded %d times; last error: %v", target, successCount.Load(), lastErr)
+		if successCount.Load() == 0 && !s.t.Skipped() {
 			s.t.Errorf("%s never succeeded", target)
 		}
 	})
+	return successCount
 }
 
-func (s *scenario) startCollection() {
-	s.startRepeatedCall("/v1/admin/reconcile", func() any { return nil })
+func (s *scenario) startCollection() *atomic.Int64 {
+	return s.startRepeatedCall("/v1/admin/reconcile", func() any { return nil })
 }
 
 // makeValue returns a value that neither the workload nor an earlier call has made.

@@ -12,14 +12,23 @@ var omitReferences = substitution{
 		"references = references[:0]\n}\nresponse.References = append",
 }
 
+// preferDamagedNode makes shared scans ask node 1 first. Otherwise the ids and leaders decide whether any scan does.
+var preferDamagedNode = substitution{
+	"storage/reconcile/replicas.go", "	for _, group := range current.Groups {",
+	"if nodeID == 1 {\nreturn -1\n}\nfor _, group := range current.Groups {",
+}
+
 var defects = []defect{
 	{
 		name: "one node omits references", scenario: "TestCollectionWithLongPauses",
-		substitutions: []substitution{omitReferences},
+		substitutions: []substitution{omitReferences, preferDamagedNode},
 	},
 	{
 		name: "one node omits references, and one list suffices", scenario: "TestCollectionWithLongPauses", expected: lostBody,
-		substitutions: []substitution{omitReferences, {"storage/reconcile/list.go", "		if list.isComplete {\n			indexes,", "if false && list.isComplete {\nindexes,"}},
+		substitutions: []substitution{
+			omitReferences, preferDamagedNode,
+			{"storage/reconcile/list.go", "		if list.isComplete {\n			indexes,", "if false && list.isComplete {\nindexes,"},
+		},
 	},
 	{
 		name: "stale read from the head cache", scenario: "TestKillEverything", expected: []history.Promise{history.PromiseLinearizable},

@@ -2,7 +2,8 @@
 """All 5 control nodes start on a backup by mistake. Four then return to their newest disks, and c0 keeps the restored one.
 
 The fault needs both starts from the backup to reach the same Raft terms, as about half do. So the mistaken start is
-repeated until they do. Fails if an acknowledged put is absent or a deleted key is readable; a halted group passes.
+repeated until they do, or until the starts have shown that terms do not repeat.
+Fails if an acknowledged put is absent or a deleted key is readable; a halted group passes.
 With CERTKV_OMIT_TRIGGER=1, c0 gets a new copy of the same backup, on which it has not run.
 """
 import os
@@ -24,7 +25,9 @@ def get_health(cluster):
 
 def get_terms(cluster):
     metrics = cluster.admin.send_request("GET", f"/metrics?node={PREFERRED_LEADER}").body.decode()
-    return re.findall(r'certkv_consensus_term\{group="(\d+)"\} (\S+)', metrics)
+    terms = {int(group): float(term) for group, term in re.findall(r'certkv_consensus_term\{group="(\d+)"\} (\S+)', metrics)}
+    require_setup(FIRST_INDEX_GROUP in terms, f"node={PREFERRED_LEADER} reports no term: {metrics[:200]}")
+    return terms
 
 
 def start_from_backup(cluster):
@@ -57,11 +60,15 @@ def check_scenario():
         for name in names:
             cluster.save_data_directory(name, "newest")
 
+        index_terms = {expected_terms[FIRST_INDEX_GROUP]}
         for start_count in range(1, MAX_START_COUNT + 1):
             terms = start_from_backup(cluster)
+            index_terms.add(terms[FIRST_INDEX_GROUP])
             if terms == expected_terms:
                 break
-        # Random terms are almost never equal. Without equal ones the answers must be right too.
+        # A pass without equal terms counts only if they are random. Two of those may collide by chance.
+        require_setup(terms == expected_terms or len(index_terms) >= MAX_START_COUNT,
+                      f"{index_terms=} repeat, but no start reached {expected_terms=}")
         require_setup(wait_until(lambda: "accept-rollback" in str(get_health(cluster)), 30), "the status reported no rollback in 30 s")
         time.sleep(27)  # The operator's reaction time. An idle index group commits an entry every 5 s.
 
