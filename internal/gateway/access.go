@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"time"
+
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/gateway/tenants"
 )
@@ -18,7 +20,23 @@ func (o *Operation) Authenticate(token []byte) (clustermap.Grant, error) {
 	if grant.IsAdmin() {
 		o.adminTokenID = grant.TokenID
 	}
+	o.token, o.tokenDeadline = append(o.token[:0], token...), o.deadline
 	return grant, err
+}
+
+// confirmGrant repeats Authenticate if bytes of the request have arrived since. A slow body may outlast its token or tenant.
+func (o *Operation) confirmGrant() error {
+	if len(o.token) == 0 || o.tokenDeadline.Equal(o.deadline) {
+		return nil
+	}
+	grant, err := o.gateway.directory.Authenticate(o.task, o.token, time.Now(), o.deadline)
+	if err == nil && grant.IsAdmin() && o.tenant.ID != 0 {
+		_, err = o.FindTenantByID(o.tenant.ID)
+	}
+	if err == nil {
+		o.tokenDeadline = o.deadline
+	}
+	return err
 }
 
 // SharedGrant is the authentication of a batch, made once all of it has arrived.

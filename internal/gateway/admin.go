@@ -34,13 +34,13 @@ func isResumable(request *wire.AdminRequest) bool {
 
 // CallAdmin forwards a request of the admin API to the root leader. No attempt of a change starts after the deadline.
 func (o *Operation) CallAdmin(request *wire.AdminRequest) (*wire.AdminResponse, error) {
+	if err := o.checkDeadline(); err != nil {
+		return nil, err
+	}
 	o.task.Detach()
 	// The root group derives new ids and tokens from the seed, which makes every request repeatable.
 	request.Seed = make([]byte, adminSeedSize)
 	rand.Read(request.Seed)
-	if err := o.checkDeadline(); err != nil {
-		return nil, err
-	}
 	call, deadline, mayHaveApplied := o.gateway.Router.NewAdminCall(), o.deadline, false
 	call.WorkTimeout = workTimeouts[request.Target]
 	for {

@@ -23,6 +23,9 @@ type BulkItem struct {
 // for a response of the same size, or minReservation if that is more. That is set only when a request starts
 // again, whose keys have been charged to the rate limit.
 func (o *Operation) GetMany(keys [][]byte, maxBytes, minReservation int) ([]BulkItem, error) {
+	if err := o.confirmGrant(); err != nil {
+		return nil, err
+	}
 	if minReservation == 0 {
 		o.chargeRequests(len(keys) - 1)
 	}

@@ -42,6 +42,9 @@ type Operation struct {
 	deadline time.Time
 	timing   timing
 
+	token         []byte    // that Authenticate checked
+	tokenDeadline time.Time // the deadline at the last check of token
+
 	tenant       clustermap.Account
 	adminTokenID string // empty for a tenant's own token
 	requestLease fairshare.Lease
@@ -75,6 +78,7 @@ func (o *Operation) updateDeadline() {
 }
 
 // checkDeadline refuses a request whose client may have given up. A write may have been repeated and overwritten since.
+// It also calls confirmGrant, which may wait.
 func (o *Operation) checkDeadline() error {
 	o.updateDeadline()
 	if excess := time.Since(o.deadline); excess >= 0 {
@@ -82,7 +86,7 @@ func (o *Operation) checkDeadline() error {
 			"the request did not take effect: it waited up to %s in the gateway; the limit is %s",
 			(answerTimeout + excess).Round(time.Millisecond), answerTimeout)
 	}
-	return nil
+	return o.confirmGrant()
 }
 
 // PrepareToProcess precedes a pass over byteCount bytes, which must not hold up other requests.
@@ -98,6 +102,7 @@ func (o *Operation) Close() {
 	o.reservation.Release()
 	o.requestLease.Release()
 	o.task, o.input, o.adminTokenID, o.pageSize = nil, nil, "", 0
+	o.token = o.token[:0]
 	o.cachedValue, o.lookup.Value = bodycache.KeyValue{}, nil
 	o.resetHead()
 	operationPool.Put(o)
