@@ -61,7 +61,7 @@ groups:
         expr: certkv_storage_disk_failed == 1
         labels: {severity: critical}
         annotations:
-          summary: "A write or fsync failed on {{ $labels.instance }}, which stores nothing more."
+          summary: "Reads, writes or fsyncs fail on {{ $labels.instance }}, which is out of service."
           action: "Replace the disk and start the node with an empty data directory."
       - alert: CertkvDiskFilling
         expr: certkv_storage_disk_bytes / (certkv_storage_disk_bytes + certkv_storage_free_bytes) > 0.8

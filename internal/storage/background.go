@@ -35,6 +35,7 @@ func (p *process) listBackgroundTasks() []func(context.Context) {
 		p.followMap,
 		p.checkFiles,
 		p.probeWrites,
+		func(ctx context.Context) { p.readWatchdog.probeReads(ctx, p.store) },
 		p.restoreSignal.NewWorker(func(ctx context.Context) { reconciler.RunRestores(ctx) }),
 		p.dropSignal.NewWorker(reconciler.RunDrops),
 		p.compactionSignal.NewWorker(p.compactSegments),

@@ -54,6 +54,7 @@ func (p *process) sendHeartbeats(ctx context.Context) {
 func (p *process) refreshStats() *segment.Stats {
 	stats := p.store.Stats()
 	p.checkWrites(&stats)
+	p.checkReads(&stats)
 	p.stats.Store(&stats)
 	return &stats
 }

@@ -59,7 +59,7 @@ func (p *process) registerMetrics() {
 	}
 	register("background_share", "Fraction of their configured rates at which repair, compaction and scrubbing run.", nil,
 		func() float64 { return service.governor.UpdateShare(time.Now(), false) })
-	register("disk_failed", "1 if a failed write or fsync has taken the disk out of service.", nil, func() float64 {
+	register("disk_failed", "1 if failed reads, writes or fsyncs have taken the disk out of service.", nil, func() float64 {
 		if p.stats.Load().Failure != nil {
 			return 1
 		}

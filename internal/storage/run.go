@@ -55,6 +55,7 @@ type process struct {
 	stats         atomic.Pointer[segment.Stats]
 	scrubbedBytes atomic.Int64
 	watchdog      writeWatchdog
+	readWatchdog  readWatchdog
 	unregistered  unregisteredWriters
 	// filesCheckedAt is the start of the last complete check of the data files.
 	filesCheckedAt atomic.Pointer[time.Time]

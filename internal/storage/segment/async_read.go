@@ -65,7 +65,9 @@ func (s *Store) startDirectRead(stored entry, start, end int64, done func(extent
 	}
 	offset := alignDown(start)
 	target, pooled := getAlignedBuffer(alignUp(end) - offset)
+	s.reads.startedCount.Add(1)
 	finish := func(count int) {
+		s.reads.finishedCount.Add(1) // After a failure, the caller reads again.
 		finishOperation()
 		if file.releaseInBackground(); int64(count) >= end-offset {
 			done(target[start-offset:end-offset], pooled)

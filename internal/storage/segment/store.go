@@ -47,6 +47,7 @@ type Store struct {
 	treeBuilds    treeBuilds
 	markers       damageMarkers
 	writes        writeMonitor
+	reads         readMonitor
 
 	compactionMutex sync.Mutex
 	writeBarrier    sync.RWMutex // shared by whatever changes the directory, exclusive in Close
