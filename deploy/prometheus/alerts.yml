@@ -1,5 +1,6 @@
 # Only the root leader exports the cluster-wide metrics. max() keeps an alert's identity when the leader changes.
 # Without that leader, the expression after `or` takes over, from the metrics of the other nodes.
+# A root replica that knows no leader exports its own view of the placement groups, and min() ignores one that is cut off.
 groups:
   - name: certkv-data
     rules:
@@ -18,21 +19,21 @@ groups:
           summary: "The cluster reports {{ $value }} problems."
           action: "certkv status names the cause and the remedy of each."
       - alert: CertkvBodiesUnconfirmed
-        expr: max(certkv_cluster_unconfirmed_placement_groups) > 0
+        expr: (max(certkv_cluster_unconfirmed_placement_groups and certkv_root_is_leader == 1) or min(certkv_cluster_unconfirmed_placement_groups)) > 0
         for: 5m
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} placement groups have no confirmed copy of some bodies, which may be missing."
           action: "certkv missing names the nodes that do not answer. Check their disks and their network to the other storage nodes."
       - alert: CertkvPlacementGroupsUnwritable
-        expr: max(certkv_cluster_unwritable_placement_groups) > 0
+        expr: (max(certkv_cluster_unwritable_placement_groups and certkv_root_is_leader == 1) or min(certkv_cluster_unwritable_placement_groups)) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} placement groups have fewer than 2 writable members, so some puts fail."
           action: "Bring back or add storage nodes, or free disk space."
       - alert: CertkvPlacementGroupsDegraded
-        expr: max(certkv_cluster_degraded_placement_groups) > 0
+        expr: (max(certkv_cluster_degraded_placement_groups and certkv_root_is_leader == 1) or min(certkv_cluster_degraded_placement_groups)) > 0
         for: 30m
         labels: {severity: warning}
         annotations:
@@ -71,7 +72,7 @@ groups:
           summary: "{{ $labels.instance }} is {{ $value | humanizePercentage }} full."
           action: "Add storage nodes: repair after the loss of a domain needs free space."
       - alert: CertkvCollectionPaused
-        expr: max(certkv_cluster_is_collection_paused) == 1
+        expr: (max(certkv_cluster_is_collection_paused and certkv_root_is_leader == 1) or min(certkv_cluster_is_collection_paused)) == 1
         for: 6h
         labels: {severity: warning}
         annotations:
@@ -85,7 +86,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "No control node reports leading the root group. Repair waits, and the state of bodies and placement groups is unknown."
+          summary: "No control node reports leading the root group. Repair waits, and missing bodies are not counted."
           action: "Bring back a majority of the root group's voters, and check that Prometheus can scrape the control nodes."
       - alert: CertkvGroupsLeaderless
         expr: (max(certkv_cluster_leaderless_groups) or count(max by (group) (certkv_consensus_is_leader) == 0)) > 0

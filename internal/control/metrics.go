@@ -13,6 +13,7 @@ import (
 )
 
 // clusterCollector exports its node's disk usage, and the state of the whole cluster while that node leads the root group.
+// A root replica that knows no leader exports the placement groups of its stale status.
 type clusterCollector struct{ node *controlNode }
 
 // Describe declares nothing, because the metrics exist only on the leader.
@@ -26,23 +27,31 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 		export("control_free_bytes", "Free space on the filesystem of the data directory.", float64(usage.AvailBytes), nil)
 		export("control_filesystem_bytes", "Size of the filesystem of the data directory.", float64(usage.TotalBytes), nil)
 	}
+	exportPlacement := func(status *adminapi.Status, state *root.State) {
+		export("cluster_placement_groups", "Placement groups.", float64(status.PlacementGroups.Total), nil)
+		export("cluster_degraded_placement_groups", "Placement groups with a member that is not up or not reconciled.", float64(status.PlacementGroups.Degraded), nil)
+		export("cluster_unwritable_placement_groups", "Placement groups with fewer than 2 writable members.", float64(status.PlacementGroups.Unwritable), nil)
+		export("cluster_unconfirmed_placement_groups", "Placement groups in which a loss can be neither confirmed nor excluded.", float64(status.PlacementGroups.Unconfirmed), nil)
+		export("cluster_is_collection_paused", "1 while garbage collection is paused.", convertBool(state.Map.Settings.GetIsCollectionPaused()), nil)
+	}
 	leader, err := c.node.getLeader()
 	export("root_is_leader", "1 if this node leads the root group.", convertBool(err == nil), nil)
 	if err != nil {
+		if replica := c.node.root.Load(); replica != nil && replica.Status().LeaderNode == 0 {
+			if state := replica.machine.GetState(); state.Map.Epoch > 0 {
+				exportPlacement(c.node.admin.BuildStaleStatus(context.Background(), state), state)
+			}
+		}
 		return
 	}
 	status := c.node.admin.BuildStatus(context.Background(), leader)
+	exportPlacement(status, leader.GetState())
 	leaderlessCount := callScheduler(leader, func(s *scheduler.Scheduler, _ *root.State, _ time.Time) int { return s.CountLeaderlessGroups() })
 	export("cluster_epoch_floor", "The published epoch floor. It stops rising while an index group is unavailable.", float64(status.EpochFloor), nil)
 	export("cluster_problems", "Problems that the cluster and its nodes report in the status.", float64(len(status.ListReportedProblems())), nil)
 	export("cluster_leaderless_groups", "Raft groups that no live node reports leading.", float64(leaderlessCount), nil)
-	export("cluster_placement_groups", "Placement groups.", float64(status.PlacementGroups.Total), nil)
-	export("cluster_degraded_placement_groups", "Placement groups with a member that is not up or not reconciled.", float64(status.PlacementGroups.Degraded), nil)
-	export("cluster_unwritable_placement_groups", "Placement groups with fewer than 2 writable members.", float64(status.PlacementGroups.Unwritable), nil)
-	export("cluster_unconfirmed_placement_groups", "Placement groups in which a loss can be neither confirmed nor excluded.", float64(status.PlacementGroups.Unconfirmed), nil)
 	export("cluster_missing_bodies", "Referenced bodies that no reachable node holds.", float64(status.MissingBodyCount), nil)
 	export("cluster_repair_backlog_bytes", "Bytes that running passes have yet to copy.", float64(status.Repair.BacklogBytes), nil)
-	export("cluster_is_collection_paused", "1 while garbage collection is paused.", convertBool(leader.GetState().Map.Settings.GetIsCollectionPaused()), nil)
 
 	counts, maxFill := map[[2]string]int{}, 0.0
 	for _, member := range status.Nodes {

@@ -13,6 +13,8 @@ func TestAlertsHaveAnAlternativeWithoutTheRootLeader(t *testing.T) {
 	require.NoError(t, err)
 	for alert, metric := range map[string]string{
 		"CertkvProblemsReported": "certkv_node_problems", "CertkvGroupsLeaderless": "certkv_consensus_is_leader", "CertkvNodesDown": "up",
+		"CertkvPlacementGroupsDegraded": "certkv_cluster_degraded_placement_groups", "CertkvPlacementGroupsUnwritable": "certkv_cluster_unwritable_placement_groups",
+		"CertkvBodiesUnconfirmed": "certkv_cluster_unconfirmed_placement_groups",
 	} {
 		require.Regexp(t, `alert: `+alert+`\n +expr: .* or .*\(`+metric+`\b`, string(rules))
 	}

@@ -7,12 +7,19 @@ import (
 
 	api "github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/control/root"
 )
 
 // BuildStatus returns the answer to GET /status, so that the metrics count the same problems.
 func (s *Server) BuildStatus(ctx context.Context, leader Leader) *api.Status {
 	c := &call{Request: new(http.Request).WithContext(ctx), router: s.router, state: leader.GetState(), leader: leader}
 	return c.buildStatus()
+}
+
+// BuildStaleStatus is BuildStatus on a replica that knows no root leader. It lacks the Raft groups and the settings.
+func (s *Server) BuildStaleStatus(ctx context.Context, state *root.State) *api.Status {
+	c := &call{Request: new(http.Request).WithContext(ctx), router: s.router, state: state}
+	return c.buildStaleStatus()
 }
 
 // listVoterProblems names the groups that the loss of one domain would stop. A removed node is no voter.

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"net/http"
@@ -17,6 +18,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/control/scheduler"
+	"github.com/corvane/certkv/internal/platform/pace"
 )
 
 const groupStatsTimeout = 900 * time.Millisecond
@@ -49,32 +51,63 @@ func (c *call) buildStatus() *api.Status {
 	return status
 }
 
-// buildStaleStatus has no heartbeats. It probes the control nodes, and knows the state of no other node.
+// buildStaleStatus has no heartbeats. It probes the control and storage nodes, and knows the state of no gateway.
 func (c *call) buildStaleStatus() *api.Status {
-	now := time.Now()
-	status := scheduler.New(c.state, now).BuildStatus(c.state, now)
-	status.IsStale, status.UnknownFields = true, append(status.UnknownFields, api.FieldPlacementGroups)
-	status.Problems = append(status.Problems, c.router.Problems.ListMessages()...) // No heartbeat can carry them.
-	var controlIDs []uint32
-	for nodeID, node := range c.state.Map.Nodes {
-		if node.Role == wire.Role_ROLE_CONTROL && node.State != wire.NodeState_NODE_STATE_REMOVED {
-			controlIDs = append(controlIDs, nodeID)
-		}
+	controlIDs := c.listNodeIDs(wire.Role_ROLE_CONTROL)
+	var answeringNames []string
+	var probe sync.WaitGroup
+	probe.Go(func() { answeringNames = c.listNodeNames(c.router.ProbeNodes(c.Context(), controlIDs)) })
+	state, now := c.suspectSilentStorageNodes(), time.Now()
+	probe.Wait()
+	status := scheduler.New(state, now).BuildStatus(state, now)
+	// The counts lack the faults that only heartbeats report, so they cannot show that no group is degraded.
+	if status.IsStale = true; status.PlacementGroups.Degraded == 0 {
+		status.UnknownFields = append(status.UnknownFields, api.FieldPlacementGroups)
 	}
-	answeringNames := c.listNodeNames(c.router.ProbeNodes(c.Context(), controlIDs))
+	status.Problems = append(status.Problems, c.router.Problems.ListMessages()...) // No heartbeat can carry them.
 	for index := range status.Nodes {
 		switch node := &status.Nodes[index]; {
 		case slices.Contains(answeringNames, node.Name):
 			node.State = api.NodeUp
 		case node.Role == string(credentials.RoleControl):
 			node.State = api.NodeSuspect
-		default:
+		case node.Role != string(credentials.RoleStorage) || node.State != api.NodeSuspect && node.State != api.NodeDead:
 			node.State = api.NodeUnknown
 		}
 	}
 	status.Problems = append(status.Problems, fmt.Sprintf("%d of %d control nodes answer; %s",
 		len(answeringNames), len(controlIDs), routing.LeaderlessRemedy))
 	return status
+}
+
+func (c *call) listNodeIDs(role wire.Role) (nodeIDs []uint32) {
+	for nodeID, node := range c.state.Map.Nodes {
+		if node.Role == role && node.State != wire.NodeState_NODE_STATE_REMOVED {
+			nodeIDs = append(nodeIDs, nodeID)
+		}
+	}
+	return nodeIDs
+}
+
+// suspectSilentStorageNodes returns a copy of the state in which no storage node is up unless it answers.
+func (c *call) suspectSilentStorageNodes() *root.State {
+	state, probed := *c.state, *c.state.Map
+	state.Map, probed.Nodes = &probed, maps.Clone(probed.Nodes)
+	var mutex sync.Mutex
+	_ = pace.CallAll(c.Context(), pace.SystemRuntime{}, groupStatsTimeout, c.listNodeIDs(wire.Role_ROLE_STORAGE), func(ctx context.Context, nodeID uint32) error {
+		if !c.state.Map.IsUp(nodeID) {
+			return nil
+		}
+		_, err := wire.ProbeNodes.Call(ctx, c.router.Client, c.state.Map.GetTarget(nodeID), &wire.NodeList{})
+		if err != nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			probed.Nodes[nodeID] = probed.Nodes[nodeID].CloneVT()
+			probed.Nodes[nodeID].State = wire.NodeState_NODE_STATE_SUSPECT
+		}
+		return err
+	})
+	return &state
 }
 
 func (c *call) listNodeNames(nodeIDs []uint32) []string {
