@@ -7,5 +7,5 @@
 - **Fix.** While writes queue for 25 ms even at the fastest member, a gateway reports only the nodes with under a quarter of the highest throughput. In the script, the mean time to the first receipt was 57 to 299 ms.
 - **Rejected.** Judging by throughput always, which never finds a node with a high latency in an idle cluster.
 - **Cost.** Under overload, a node with a high latency and a normal throughput stays up.
-- **Open.** Puts beyond the bandwidth can still get 503, and a node that has recovered still waits up to 10 minutes.
+- **Open.** Puts beyond the bandwidth can still get 503.
 - **Test.** `TestLaggingNodeIsLateUnlessItKeepsUpWithAnOverloadedCluster`.

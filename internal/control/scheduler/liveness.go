@@ -70,6 +70,9 @@ func (s *Scheduler) selectState(node *observedNode, isDomainSilent bool, now tim
 	if isDomainSilent {
 		delay *= silentDomainFactor
 	}
+	if isSlow {
+		delay -= node.exclusion.priorDuration
+	}
 	if !node.IsInMaintenance && s.GetClockMs(now)-node.StateChangedMs >= delay.Milliseconds() {
 		return wire.NodeState_NODE_STATE_DEAD
 	}

@@ -12,11 +12,14 @@ const (
 	minLateWriteCount = 3
 	// For this long after a node's return, the counts may describe the time before it.
 	returnGracePeriod = 2 * time.Second
-	// Only writes show whether a node is still slow. So its exclusion ends, and the next one is longer.
+	// Only writes show whether a node is still slow. So its exclusion ends after its penalty, or maxExclusionDuration.
+	// The penalty grows with each exclusion, until the node has served for as long.
 	minExclusionDuration = 5 * time.Second
-	maxExclusionDuration = 10 * time.Minute
+	maxExclusionDuration = 20 * time.Second
+	maxSlownessPenalty   = 10 * time.Minute
 	exclusionFactor      = 4
 	// A slow node still has its copies, so its first two exclusions rebuild none, whatever the repair delay.
+	// The later ones add up to that delay.
 	minSlowRepairDelay = 30 * time.Second
 	// Exclusions end for one domain in this interval. A put needs 2 of 3 members, so that domain delays none.
 	readmissionInterval = 4 * time.Second
@@ -29,8 +32,10 @@ const (
 // exclusion keeps a slow storage node suspect although it sends heartbeats.
 type exclusion struct {
 	isActive bool
-	duration time.Duration
+	penalty  time.Duration
 	endsAt   time.Time
+	// priorDuration is the sum of the ended exclusions that count toward the repair delay.
+	priorDuration time.Duration
 }
 
 func (n *observedNode) listProblems() []string {
@@ -57,10 +62,13 @@ func (s *Scheduler) startExclusions(now time.Time) {
 		switch {
 		case lateCount+timelyCount == 0 || !node.isStorage() || !node.isIncluded() || now.Sub(node.returnedAt) < returnGracePeriod:
 		case lateCount >= minLateWriteCount && lateCount > timelyCount && s.canExclude(node):
-			e.duration = min(max(exclusionFactor*e.duration, minExclusionDuration), maxExclusionDuration)
-			e.isActive, e.endsAt = true, now.Add(e.duration)
-		case lateCount == 0 && now.Sub(e.endsAt) > e.duration:
-			e.duration = 0 // It has served for as long as it was excluded.
+			if e.penalty > maxExclusionDuration {
+				e.priorDuration += maxExclusionDuration
+			}
+			e.penalty = min(max(exclusionFactor*e.penalty, minExclusionDuration), maxSlownessPenalty)
+			e.isActive, e.endsAt = true, now.Add(min(e.penalty, maxExclusionDuration))
+		case lateCount == 0 && now.Sub(e.endsAt) > e.penalty:
+			e.penalty, e.priorDuration = 0, 0
 		}
 	}
 }
@@ -87,7 +95,7 @@ func (s *Scheduler) endExclusions(now time.Time) {
 		}
 		switch {
 		case !node.exclusion.isActive:
-		case node.exclusion.duration == minExclusionDuration && now.Sub(node.lastHeardAt) >= minExclusionDuration:
+		case node.exclusion.penalty == minExclusionDuration && now.Sub(node.lastHeardAt) >= minExclusionDuration:
 			node.exclusion = exclusion{} // The node is silent, not slow.
 		case !s.canExclude(node):
 			node.exclusion.isActive, node.exclusion.endsAt = false, now

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -39,14 +40,17 @@ func TestSlowDomainsAreExcludedAndReadmittedOneAtATime(t *testing.T) {
 	upDuration := time.Duration(0)
 	for range 10 * time.Minute / TickInterval {
 		s.tick()
-		require.LessOrEqual(t, s.countUpNodes(slow), 1)
-		upDuration += time.Duration(s.countUpNodes(slow)) * TickInterval
+		// A node without placement groups gets no writes, and so delays none.
+		members := slices.DeleteFunc(slices.Clone(slow), func(node *simulatedNode) bool { return len(s.listGroups(node)) == 0 })
+		gateway.storeCounts = buildLateCounts(members)
+		require.LessOrEqual(t, s.countUpNodes(members), 1)
+		upDuration += time.Duration(s.countUpNodes(members)) * TickInterval
 	}
 	require.Less(t, upDuration, 30*time.Second)
 	require.Empty(t, s.listGroups(slow[0]))
 
 	gateway.storeCounts = nil
-	s.runUntil(maxExclusionDuration, func() bool { return s.countUpNodes(slow) == 2 })
+	s.runUntil(2*maxExclusionDuration, func() bool { return s.countUpNodes(slow) == 2 })
 }
 
 func TestOneGatewayDoesNotOutvoteTheOthers(t *testing.T) {
@@ -67,4 +71,26 @@ func TestExclusionsLeaveTwoDomains(t *testing.T) {
 	nodes[5].isSilent = true
 	s.runFor(3 * time.Second)
 	require.Equal(t, 2, s.countUpNodes(nodes[:5]))
+}
+
+func TestRecoveredNodeIsReadmittedSoonAfterAnyNumberOfExclusions(t *testing.T) {
+	for _, slowDuration := range []time.Duration{40 * time.Second, 3 * time.Minute, 10 * time.Minute} {
+		s := newSimulation(t, smallShape)
+		slow := s.listStorage()[:1]
+		gateway := s.addGateway(200, buildLateCounts(slow)...)
+		s.runFor(slowDuration)
+		s.runUntil(time.Minute, func() bool { return s.countUpNodes(slow) == 0 })
+		gateway.storeCounts = nil
+		s.runUntil(25*time.Second, func() bool { return s.countUpNodes(slow) == 1 })
+	}
+}
+
+func TestExclusionsAddUpToALongRepairDelay(t *testing.T) {
+	s := newSimulation(t, smallShape)
+	s.state.Map.Settings.RepairDelayMs = uint64((5 * time.Minute).Milliseconds())
+	slow := s.listStorage()[:1]
+	s.addGateway(200, buildLateCounts(slow)...)
+	s.runFor(5 * time.Minute)
+	require.NotEmpty(t, s.listGroups(slow[0]))
+	s.runUntil(2*time.Minute, func() bool { return len(s.listGroups(slow[0])) == 0 })
 }
