@@ -95,7 +95,7 @@ func TestNodeWhoseReadsStallIsFailedUntilOneIsTimely(t *testing.T) {
 		go func() { _, _ = w.Read(w.bodies[0].Hash) }()
 		reported, _ := w.sampleFaults(10)
 		require.ErrorIs(t, reported, errReadsHang)
-		w.sampleFaults(30)
+		_, _ = w.sampleFaults(30)
 		for range 200 {
 			_, failure := w.sampleFaults(1)
 			require.ErrorIs(t, failure, errReadsHang)
