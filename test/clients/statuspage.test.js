@@ -169,3 +169,35 @@ test("600 nodes fit on one screen, and names and keys stay text", async (context
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
   await saveScreenshot(page, "600-nodes-narrow");
 });
+
+/** Signs in while the status reports one missing body, whose keys getKeys returns. */
+async function signInWithMissingBody(page, getKeys) {
+  const status = { ...(await callAdmin("GET", "/status")), missing_body_count: 1 };
+  await page.route("**/v1/admin/status", (route) => route.fulfill({ json: status }));
+  await page.route("**/v1/admin/missing", (route) => route.fulfill({ json: { keys: getKeys().map((key) => ({ tenant: "shop", key, hash: "ab" })) } }));
+  await signIn(page, adminToken);
+  await page.getByRole("cell", { name: getKeys()[0] }).waitFor();
+}
+
+test("signing out leaves nothing of the cluster in the document", async (context) => {
+  const page = await openPage(context);
+  const emptyDashboard = await page.locator("#dashboard").innerHTML();
+  for (let count = 0; count < 2; count++) {
+    await signInWithMissingBody(page, () => ["secret-key"]);
+    await page.getByRole("button", { name: "storage-0:" }).click();
+    await page.getByText(/^storage-0: storage, /).waitFor();
+    await page.getByRole("button", { name: "Sign out" }).click();
+    assert.equal(await page.locator("#dashboard").innerHTML(), emptyDashboard);
+  }
+});
+
+test("the missing keys are listed again while the number of bodies stays the same", async (context) => {
+  const page = await openPage(context);
+  await page.clock.install();
+  let keys = ["first-key"];
+  await signInWithMissingBody(page, () => keys);
+  keys = ["second-key"];
+  await page.clock.fastForward("01:00:00");
+  await page.getByRole("cell", { name: "second-key" }).waitFor();
+  assert.equal(await page.getByRole("cell", { name: "first-key" }).count(), 0);
+});

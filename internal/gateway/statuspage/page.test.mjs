@@ -6,11 +6,11 @@ import { createContext, runInContext } from "node:vm";
 /** Loads the page's script with plain objects as elements, and returns a function that evaluates code in it. */
 function loadPage() {
   const createElement = () => ({
-    dataset: {}, children: [], classList: { toggle() {} }, addEventListener() {},
+    dataset: {}, children: [], classList: { toggle() {} }, addEventListener() {}, cloneNode() {},
     append(...children) { this.children.push(...children); },
   });
   const elements = {};
-  const context = createContext({ document: { createElement, getElementById: (id) => (elements[id] ??= createElement()) }, setInterval() {} });
+  const context = createContext({ document: { createElement, body: createElement(), getElementById: (id) => (elements[id] ??= createElement()) }, setInterval() {} });
   runInContext(readFileSync(new URL("static/page.js", import.meta.url), "utf8"), context);
   runInContext("session = { nodes: [] }", context);
   return (code) => runInContext(code, context);
@@ -41,14 +41,4 @@ test("a removed node has no details", () => {
   const evaluate = loadPage();
   evaluate("selectedNodeName = 'g'; session.nodes = [{ name: 'g', state: 'up' }]; renderSelectedNode(); session.nodes = []; renderSelectedNode()");
   assert.equal(evaluate("getElement('node-detail').textContent"), "g is no longer in the cluster.");
-});
-
-test("signing out removes the missing keys from the document", () => {
-  const evaluate = loadPage();
-  evaluate("getElement('missing').lastElementChild = {}; updateChildren = (parent, children) => (parent.children = children)");
-  const getText = () => JSON.stringify(evaluate("getElement('missing')"));
-  evaluate("renderMissingKeys([['shop', 'secret-key', 'hash']])");
-  assert.match(getText(), /secret-key/);
-  evaluate("signOut('')");
-  assert.doesNotMatch(getText(), /secret-key/);
 });

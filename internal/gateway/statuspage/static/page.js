@@ -4,6 +4,8 @@ const POLL_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 15000;
 /** A status is shown as current for this long, whether or not the next request has ended. */
 const MAX_STATUS_AGE_MS = 5000;
+const MISSING_KEYS_INTERVAL_MS = 60_000;
+const MISSING_KEYS_PAUSE_FACTOR = 10;
 const UNKNOWN = "unknown";
 const ROLES = ["storage", "control", "gateway"];
 const HEALTH_STYLES = { healthy: ["good", "Healthy"], degraded: ["warning", "Degraded"], critical: ["critical", "Critical"] };
@@ -16,6 +18,7 @@ const formatSmallRate = new Intl.NumberFormat("en", { maximumSignificantDigits: 
 const formatRate = (perSecond) => (perSecond < 10 ? formatSmallRate : formatCount)(Math.round(perSecond * 100) / 100);
 
 /** The signed-in state: the token, and the time, health level and nodes of the last status. */
+const emptyDashboard = getElement("dashboard").cloneNode(true);
 let session = null;
 let selectedNodeName = null;
 
@@ -173,9 +176,10 @@ function renderStatus(status) {
   ]));
 }
 
-/** Finding the keys is a scan, so it is repeated only when the number of missing bodies changes. */
+/** Finding the keys is a scan, so it is repeated only when the number of missing bodies changes, or after a pause that grows with its duration. */
 async function refreshMissingKeys(current, bodyCount) {
-  if (bodyCount === current.missingBodyCount || current.isListingKeys) return;
+  const startedAt = performance.now();
+  if ((bodyCount === current.missingBodyCount && startedAt < current.missingKeysExpireAt) || current.isListingKeys) return;
   Object.assign(current, { missingBodyCount: bodyCount, isListingKeys: true });
   let rows = [];
   let footnotes = [];
@@ -188,6 +192,7 @@ async function refreshMissingKeys(current, bodyCount) {
     footnotes = [`The keys cannot be listed: ${error.message}`];
   }
   current.isListingKeys = false;
+  current.missingKeysExpireAt = startedAt + Math.max(MISSING_KEYS_INTERVAL_MS, MISSING_KEYS_PAUSE_FACTOR * (performance.now() - startedAt));
   if (session === current) renderMissingKeys(rows, ...footnotes);
 }
 
@@ -226,8 +231,8 @@ function showDashboard(isVisible) {
 }
 
 function signOut(message) {
-  session = null;
-  renderMissingKeys([]); // The next token may not be allowed to see them.
+  session = selectedNodeName = null;
+  getElement("dashboard").replaceWith(emptyDashboard.cloneNode(true)); // The next user may not be allowed to see its content.
   showDashboard(false);
   renderHealth("", "");
   getElement("updated").textContent = "";
@@ -262,7 +267,7 @@ getElement("sign-in").addEventListener("submit", (event) => {
 setInterval(checkStatusAge, 250);
 getElement("sign-out").addEventListener("click", () => signOut(""));
 for (const type of ["mouseover", "focusin", "click"]) {
-  getElement("domains").addEventListener(type, ({ target }) => {
+  document.body.addEventListener(type, ({ target }) => {
     selectedNodeName = target.dataset.name ?? selectedNodeName;
     renderSelectedNode();
   });
