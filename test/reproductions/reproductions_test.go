@@ -28,6 +28,7 @@ var releasedCommits = []string{"33f4980", "77eb4b2"}
 // exclusiveScripts need an idle machine, or use up a limit of the kernel that all clusters share.
 var exclusiveScripts = []string{
 	"kb28_domain_loss_overloads_control_links", "kb73_reconcile_overloads_control_links",
+	"node_loss_under_load", "domain_loss_under_load",
 	"kb30_starved_gateway_fails_late", "pipelining_expires_requests", "result_table_blocks_other_tenants",
 }
 
