@@ -7,12 +7,6 @@
 - **Fix:** While the voters are behind the accepted clock and the gateways do not confirm it, the latest possible time includes the gateways' median. That gives 503 and removes no key.
   That alone failed 2 of 3 runs, because a get came before the first sample. So such a leader reads no key with an expiry until it has heard a gateway, for at most 15 s.
 - **Cost:** If half of the gateways are ahead at the same time, more keys get 503, and a new TTL reports a late `expires_at`.
-- **Tests:** `TestClocksBehindAfterAnOutageServeNoExpiredKey` and `TestClocksBehindServeNoExpiringKeyUntilGatewaysCouldReport`.
+- **Test:** `TestClocksBehindAfterAnOutageServeNoExpiredKey`.
 
-## What remains
-
-`clocks_behind_hide_outage` is open, with no attempt yet: clocks that are behind by less than the outage show a shorter outage, which counts.
-To refuse that, a gateway that is ahead would have to block the acceptance of downtime, also at an election.
-
-`first_condition_after_outage_sees_expired_key` is open too: the wait for a gateway's sample covers only reads, because `stampEntry` does not call `readClock`.
-An independent model tester of this fix found it. The unbounded time cannot enter a log entry, so such writes need a refusal of their own.
+That fix missed `clocks_behind_hide_outage` and `first_condition_after_outage_sees_expired_key`. [One rule for outages](clock-outages.md) replaced it.

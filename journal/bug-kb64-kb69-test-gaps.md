@@ -62,7 +62,7 @@ Tests that failed only sometimes:
 | `TestSocketThatIsNeverEmptyDoesNotAgeNewInput` | It included the longest earlier wait. | It resets that wait. |
 | `TestShutdownAnswersIdleConnectionsWhileRequestsArrive` | A stall of 1 s is the quiet period that closes connections. | It skips if it has measured such a stall. |
 | `TestFullDisks` | Each background `reconcile` met a fault, or was canceled at the end. | It also requires one under load after the faults, and keeps the load until a background call has succeeded too. |
-| `TestOneVoterDownAndOneWrongClock` | The node with the wrong clock became leader between a put with a TTL of 3 s and its get, which waited 3.6 s and rightly got 404. | **Open**; seen once. |
+| `TestOneVoterDownAndOneWrongClock` | The node with the wrong clock became leader between a put with a TTL of 3 s and its get, which waited 3.6 s and rightly got 404. | A fault of the product: a new leader could not decide between two voters. [Fixed](clock-outages.md). |
 | The planted defect "one node omits references, and one list suffices" | Caught in 1 of 4 runs. From reading, shared scans ask one fixed replica, which depends on the leaders and need not be the defective node. | A second substitution makes them ask that node first, also in the variant that must pass. |
 | `halt_lists_one_history` | The two voters whose disks it keeps were stopped before they had the last 7 entries (index 55 instead of 62), so `declare-lost` lost those puts. | It waits until both have applied the last entry. |
 | `old_disk_diverges_silently` | Since terms are random, it passed whether or not two starts reached equal terms, and also without any term in the metrics. | It requires equal terms, or at least 8 different ones in 9 starts. |

@@ -33,9 +33,7 @@ An independent model tester of the change found these.
 
 `all_clocks_wrong_count_as_downtime` has no fix. If every node starts with the same wrong clock, all inputs equal those after real downtime, which must expire the keys without an operator (G43).
 Likewise, a step of all running nodes' clocks equals the correction of clocks that were behind. Until it counts, a TTL reports a late `expires_at`, and a write that could replace a live value with an expired one gets 503.
-Downtime also counts if no gateway reports within its 30 s.
-`new_group_accepts_refuted_step` is open, with no attempt yet: a group without keys takes the voters' time, and a move tolerates 5 s between groups.
-`short_clock_step_counts_at_election` is open too, with no attempt yet: a new leader accepts up to 60 s before it has heard a gateway. Waiting for one would delay expiry at every election.
+[clock-outages.md](clock-outages.md) has the rule for a new leader, which replaced the assumption that no gateway means consent.
 The simulation's gateways send no clocks, so its check that no expiry precedes `expires_at` keeps its exception (KB66).
 
 ## Cost

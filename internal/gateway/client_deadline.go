@@ -63,6 +63,7 @@ func (g *Gateway) IssueDeadline(tenantID uint64) []byte {
 // refreshClocksContinually lets IssueDeadline cover the groups that no request has used recently.
 func (g *Gateway) refreshClocksContinually(ctx context.Context) {
 	for pace.Sleep(ctx, indexclient.ClockRefreshInterval) {
+		g.index.ReportWallClock() // A gateway that is not ready may still serve.
 		if g.CheckReadiness() == nil {
 			g.index.RefreshClocks()
 		}

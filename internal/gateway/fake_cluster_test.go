@@ -48,6 +48,8 @@ type fakeCluster struct {
 	onWrite     func(write *wire.Write) (wire.WriteStatus, error)
 	onUsage     func() (valueBytes uint64, err error)
 	onList      func(request *wire.ListKeysRequest) *wire.ListKeysResponse
+	// clockReportCounts has the number of wall-clock samples, by node id.
+	clockReportCounts [4]int
 	// latestTimeMs is that of every commit response.
 	latestTimeMs int64
 	// commitPosition is that of every commit response with a write.
@@ -143,6 +145,9 @@ func (c *fakeCluster) registerIndex(server *rpc.Server, nodeID uint32) {
 	wire.Commit.HandleInline(server, func(_ *credentials.Identity, request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
+		if request.GatewayClock != nil {
+			c.clockReportCounts[nodeID]++
+		}
 		if nodeID != controlIDs[0] {
 			reply(nil, rpc.NewNotLeaderError(testGroupID, controlIDs[0]))
 			return

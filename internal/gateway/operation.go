@@ -122,6 +122,7 @@ func (o *Operation) waitToRetry(attempt int) bool {
 		return false
 	}
 	o.gateway.metrics.retries.Inc()
+	o.gateway.index.RequestWallClockReport()
 	o.task.Sleep(delay)
 	o.timing.endStage(stageRetry)
 	return true

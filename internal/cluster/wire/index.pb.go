@@ -860,7 +860,7 @@ type CommitRequest struct {
 	OfferedValues [][]byte `protobuf:"bytes,4,rep,name=offered_values,json=offeredValues,proto3" json:"offered_values,omitempty"`
 	GroupId       uint32   `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	Writes        []*Write `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
-	// Set on a gateway's periodic empty requests, from feature level 2 on.
+	// Set on a gateway's periodic empty requests to every replica, from feature level 2 on.
 	GatewayClock *GatewayClock `protobuf:"bytes,85,opt,name=gateway_clock,json=gatewayClock,proto3" json:"gateway_clock,omitempty"`
 	// As in LookupRequest.
 	Witnessed     *CommitPosition `protobuf:"bytes,60,opt,name=witnessed,proto3" json:"witnessed,omitempty"`

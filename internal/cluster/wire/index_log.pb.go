@@ -394,7 +394,13 @@ type AcceptedClock struct {
 	OffsetMs    int64                  `protobuf:"varint,1,opt,name=offset_ms,json=offsetMs,proto3" json:"offset_ms,omitempty"`
 	PendingStep *ClockStep             `protobuf:"bytes,2,opt,name=pending_step,json=pendingStep,proto3" json:"pending_step,omitempty"`
 	// The last step that was accepted after it was pending.
-	LastStepMs    int64 `protobuf:"varint,3,opt,name=last_step_ms,json=lastStepMs,proto3" json:"last_step_ms,omitempty"`
+	LastStepMs int64 `protobuf:"varint,3,opt,name=last_step_ms,json=lastStepMs,proto3" json:"last_step_ms,omitempty"`
+	// A leader has heard a gateway's clock, so no outage or step counts without one. These fields need feature level 2.
+	HasGatewayClocks bool `protobuf:"varint,91,opt,name=has_gateway_clocks,json=hasGatewayClocks,proto3" json:"has_gateway_clocks,omitempty"`
+	// The gateways contradict the voters on the length of the last outage.
+	IsContradicted bool `protobuf:"varint,92,opt,name=is_contradicted,json=isContradicted,proto3" json:"is_contradicted,omitempty"`
+	// The voters and gateways whose clocks were wrong when a synchronized leader last heard them, sorted.
+	WrongNodeIds  []uint32 `protobuf:"varint,93,rep,packed,name=wrong_node_ids,json=wrongNodeIds,proto3" json:"wrong_node_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -450,6 +456,27 @@ func (x *AcceptedClock) GetLastStepMs() int64 {
 	return 0
 }
 
+func (x *AcceptedClock) GetHasGatewayClocks() bool {
+	if x != nil {
+		return x.HasGatewayClocks
+	}
+	return false
+}
+
+func (x *AcceptedClock) GetIsContradicted() bool {
+	if x != nil {
+		return x.IsContradicted
+	}
+	return false
+}
+
+func (x *AcceptedClock) GetWrongNodeIds() []uint32 {
+	if x != nil {
+		return x.WrongNodeIds
+	}
+	return nil
+}
+
 // A difference between the voters' median clock and the accepted clock.
 type ClockStep struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -457,10 +484,10 @@ type ClockStep struct {
 	StartElapsedMs int64                  `protobuf:"varint,2,opt,name=start_elapsed_ms,json=startElapsedMs,proto3" json:"start_elapsed_ms,omitempty"`
 	// It is forward, and appeared while the group had no leader.
 	MayBeDowntime bool `protobuf:"varint,3,opt,name=may_be_downtime,json=mayBeDowntime,proto3" json:"may_be_downtime,omitempty"`
-	// The last gateways that a leader heard contradicted it. From feature level 2 on.
+	// The gateways contradict it, or none is heard. From feature level 2 on.
 	IsContradicted bool `protobuf:"varint,85,opt,name=is_contradicted,json=isContradicted,proto3" json:"is_contradicted,omitempty"`
-	// It was contradicted, and a correction during an outage explains the voters' clocks too. From feature level 2 on.
-	MayBeCorrected bool `protobuf:"varint,86,opt,name=may_be_corrected,json=mayBeCorrected,proto3" json:"may_be_corrected,omitempty"`
+	// A leader that was not synchronized measured it, so an unknown part is an outage. From feature level 2 on.
+	IncludesOutage bool `protobuf:"varint,91,opt,name=includes_outage,json=includesOutage,proto3" json:"includes_outage,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -523,9 +550,9 @@ func (x *ClockStep) GetIsContradicted() bool {
 	return false
 }
 
-func (x *ClockStep) GetMayBeCorrected() bool {
+func (x *ClockStep) GetIncludesOutage() bool {
 	if x != nil {
-		return x.MayBeCorrected
+		return x.IncludesOutage
 	}
 	return false
 }
@@ -660,18 +687,21 @@ const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\tmove_step\x18\b \x01(\v2\x17.certkv.StepMoveRequestR\bmoveStep\x121\n" +
 	"\rinitial_spans\x18\t \x03(\v2\f.certkv.SpanR\finitialSpans\x12#\n" +
 	"\ris_suspension\x18\x0e \x01(\bR\fisSuspension\x122\n" +
-	"\x06repair\x18\x0f \x01(\v2\x1a.certkv.RepairGroupRequestR\x06repair\"\x84\x01\n" +
+	"\x06repair\x18\x0f \x01(\v2\x1a.certkv.RepairGroupRequestR\x06repair\"\x81\x02\n" +
 	"\rAcceptedClock\x12\x1b\n" +
 	"\toffset_ms\x18\x01 \x01(\x03R\boffsetMs\x124\n" +
 	"\fpending_step\x18\x02 \x01(\v2\x11.certkv.ClockStepR\vpendingStep\x12 \n" +
 	"\flast_step_ms\x18\x03 \x01(\x03R\n" +
-	"lastStepMs\"\xc9\x01\n" +
+	"lastStepMs\x12,\n" +
+	"\x12has_gateway_clocks\x18[ \x01(\bR\x10hasGatewayClocks\x12'\n" +
+	"\x0fis_contradicted\x18\\ \x01(\bR\x0eisContradicted\x12$\n" +
+	"\x0ewrong_node_ids\x18] \x03(\rR\fwrongNodeIds\"\xc8\x01\n" +
 	"\tClockStep\x12\x17\n" +
 	"\asize_ms\x18\x01 \x01(\x03R\x06sizeMs\x12(\n" +
 	"\x10start_elapsed_ms\x18\x02 \x01(\x03R\x0estartElapsedMs\x12&\n" +
 	"\x0fmay_be_downtime\x18\x03 \x01(\bR\rmayBeDowntime\x12'\n" +
-	"\x0fis_contradicted\x18U \x01(\bR\x0eisContradicted\x12(\n" +
-	"\x10may_be_corrected\x18V \x01(\bR\x0emayBeCorrected\"\xd8\x01\n" +
+	"\x0fis_contradicted\x18U \x01(\bR\x0eisContradicted\x12'\n" +
+	"\x0fincludes_outage\x18[ \x01(\bR\x0eincludesOutage\"\xd8\x01\n" +
 	"\tOwnership\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.certkv.SpanR\x05spans\x12(\n" +

@@ -144,6 +144,13 @@ func (m *AcceptedClock) CloneVT() *AcceptedClock {
 	r.OffsetMs = m.OffsetMs
 	r.PendingStep = m.PendingStep.CloneVT()
 	r.LastStepMs = m.LastStepMs
+	r.HasGatewayClocks = m.HasGatewayClocks
+	r.IsContradicted = m.IsContradicted
+	if rhs := m.WrongNodeIds; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.WrongNodeIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -164,7 +171,7 @@ func (m *ClockStep) CloneVT() *ClockStep {
 	r.StartElapsedMs = m.StartElapsedMs
 	r.MayBeDowntime = m.MayBeDowntime
 	r.IsContradicted = m.IsContradicted
-	r.MayBeCorrected = m.MayBeCorrected
+	r.IncludesOutage = m.IncludesOutage
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -401,6 +408,21 @@ func (this *AcceptedClock) EqualVT(that *AcceptedClock) bool {
 	if this.LastStepMs != that.LastStepMs {
 		return false
 	}
+	if this.HasGatewayClocks != that.HasGatewayClocks {
+		return false
+	}
+	if this.IsContradicted != that.IsContradicted {
+		return false
+	}
+	if len(this.WrongNodeIds) != len(that.WrongNodeIds) {
+		return false
+	}
+	for i, vx := range this.WrongNodeIds {
+		vy := that.WrongNodeIds[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -429,7 +451,7 @@ func (this *ClockStep) EqualVT(that *ClockStep) bool {
 	if this.IsContradicted != that.IsContradicted {
 		return false
 	}
-	if this.MayBeCorrected != that.MayBeCorrected {
+	if this.IncludesOutage != that.IncludesOutage {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -870,6 +892,52 @@ func (m *AcceptedClock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.WrongNodeIds) > 0 {
+		var pksize2 int
+		for _, num := range m.WrongNodeIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.WrongNodeIds {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xea
+	}
+	if m.IsContradicted {
+		i--
+		if m.IsContradicted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.HasGatewayClocks {
+		i--
+		if m.HasGatewayClocks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.LastStepMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastStepMs))
 		i--
@@ -923,9 +991,9 @@ func (m *ClockStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.MayBeCorrected {
+	if m.IncludesOutage {
 		i--
-		if m.MayBeCorrected {
+		if m.IncludesOutage {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -933,7 +1001,7 @@ func (m *ClockStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x5
 		i--
-		dAtA[i] = 0xb0
+		dAtA[i] = 0xd8
 	}
 	if m.IsContradicted {
 		i--
@@ -1244,6 +1312,19 @@ func (m *AcceptedClock) SizeVT() (n int) {
 	if m.LastStepMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastStepMs))
 	}
+	if m.HasGatewayClocks {
+		n += 3
+	}
+	if m.IsContradicted {
+		n += 3
+	}
+	if len(m.WrongNodeIds) > 0 {
+		l = 0
+		for _, e := range m.WrongNodeIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1266,7 +1347,7 @@ func (m *ClockStep) SizeVT() (n int) {
 	if m.IsContradicted {
 		n += 3
 	}
-	if m.MayBeCorrected {
+	if m.IncludesOutage {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2426,6 +2507,122 @@ func (m *AcceptedClock) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasGatewayClocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasGatewayClocks = bool(v != 0)
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsContradicted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsContradicted = bool(v != 0)
+		case 93:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.WrongNodeIds = append(m.WrongNodeIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.WrongNodeIds) == 0 {
+					m.WrongNodeIds = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.WrongNodeIds = append(m.WrongNodeIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrongNodeIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2563,9 +2760,9 @@ func (m *ClockStep) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsContradicted = bool(v != 0)
-		case 86:
+		case 91:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayBeCorrected", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesOutage", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2582,7 +2779,7 @@ func (m *ClockStep) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-			m.MayBeCorrected = bool(v != 0)
+			m.IncludesOutage = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3917,6 +4114,122 @@ func (m *AcceptedClock) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasGatewayClocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasGatewayClocks = bool(v != 0)
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsContradicted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsContradicted = bool(v != 0)
+		case 93:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.WrongNodeIds = append(m.WrongNodeIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.WrongNodeIds) == 0 {
+					m.WrongNodeIds = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.WrongNodeIds = append(m.WrongNodeIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrongNodeIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4054,9 +4367,9 @@ func (m *ClockStep) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsContradicted = bool(v != 0)
-		case 86:
+		case 91:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayBeCorrected", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesOutage", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4073,7 +4386,7 @@ func (m *ClockStep) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-			m.MayBeCorrected = bool(v != 0)
+			m.IncludesOutage = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,12 +1,10 @@
 package index
 
 import (
-	"math"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/state"
@@ -19,8 +17,6 @@ const (
 	maxSamplingTime = 400 * time.Millisecond
 	// The anchor follows the drift of the clocks by 1 ms per driftPeriodMs.
 	driftPeriodMs = 1000
-	// unboundedTimeMs is later than every expiry.
-	unboundedTimeMs = math.MaxInt64 - 1
 )
 
 // leaderClock continues the group's elapsed time and accepted clock with this node's monotonic clock, for one term.
@@ -36,6 +32,10 @@ type leaderClock struct {
 	isSynchronized bool
 	// The anchor is the offset of that match. Steps are measured from it, so that small ones cannot add up.
 	anchorOffsetMs, anchorElapsedMs int64
+	// awaitingSinceMs is the elapsed time since which the leader lacks a gateway's sample to measure the outage, or 0.
+	awaitingSinceMs int64
+	// gatewayDifferenceMs is how far the voters are ahead of the gateways that contradict them on the outage.
+	gatewayDifferenceMs int64
 }
 
 // clockOrigin is a reading of this node's monotonic and wall clocks at its start.
@@ -55,22 +55,7 @@ func (o clockOrigin) getStepMs(now time.Time) int64 {
 func (g *group) readClock() (state.ClockReading, error) {
 	g.clock.mutex.Lock()
 	defer g.clock.mutex.Unlock()
-	clock, err := g.updateClock()
-	if err == nil && g.isAwaitingGatewayClocks() {
-		clock.LatestMs = unboundedTimeMs
-	}
-	return clock, err
-}
-
-// isAwaitingGatewayClocks reports a new leader whose voters are behind, and which cannot know yet how long the group
-// had no leader. It requires g.clock.mutex.
-func (g *group) isAwaitingGatewayClocks() bool {
-	if g.clock.accepted.PendingStep.GetSizeMs() >= 0 {
-		return false
-	}
-	now := g.service.options.Runtime.Now()
-	return now.Sub(g.clock.startedAt) < gatewayClockLifetime && len(g.service.gatewayClocks.readTimesMs(now)) == 0 &&
-		g.service.options.Maps.Get().HasFeatureLevel(release.FeatureLevel2)
+	return g.updateClock()
 }
 
 // updateClock is readClock for a caller that holds g.clock.mutex.
@@ -88,63 +73,36 @@ func (g *group) updateClock() (state.ClockReading, error) {
 	if c.term != status.Term || elapsedMs < committedMs {
 		c.term, c.startedAt, c.startElapsedMs, elapsedMs = status.Term, now, committedMs, committedMs
 		c.accepted, c.isSynchronized, c.anchorElapsedMs = current.AcceptedClock.CloneVT(), false, committedMs
+		c.awaitingSinceMs, c.gatewayDifferenceMs = 0, 0
 	}
 	if !hasSamples || !c.isSynchronized && now.Sub(sampledAt) > maxSamplingTime {
 		return state.ClockReading{ElapsedMs: elapsedMs},
 			rpc.Errorf(rpc.CodeUnavailable, "leader of group %d has no recent clock samples from a quorum", g.id)
 	}
-	if c.accepted == nil {
+	isFirstReading := c.accepted == nil
+	if isFirstReading {
 		c.accepted = &wire.AcceptedClock{OffsetMs: lowerMs - elapsedMs}
 		if current.TimeMs != 0 { // Format 1 followed every jump, so its time is no evidence against earlier clocks.
 			c.accepted.OffsetMs = min(current.TimeMs, upperMs) - elapsedMs
 		}
 	}
-	c.continueJump(lowerMs, upperMs, elapsedMs)
-	c.followMedian(lowerMs, upperMs, elapsedMs, g.service.clockOrigin.getStepMs(now))
+	c.accepted.HasGatewayClocks = c.accepted.HasGatewayClocks || len(g.service.gatewayClocks.readTimesMs(now)) > 0
+	voterUpperMs := upperMs
+	if c.isSynchronized || isFirstReading {
+		g.followMedian(now, lowerMs, upperMs, elapsedMs, g.service.clockOrigin.getStepMs(now))
+	} else {
+		lowerMs, upperMs = g.measureOutage(now, lowerMs, upperMs, elapsedMs)
+	}
 	acceptedMs := elapsedMs + c.accepted.OffsetMs
 	isDisputed := !isWithin(lowerMs-acceptedMs, state.MaxClockSkewMs) || !isWithin(upperMs-acceptedMs, state.MaxClockSkewMs)
 	if isDisputed && c.isSynchronized { // Otherwise the accepted clock may have missed an outage.
 		// The monotonic clock and most gateways agree on the time, so the voters' clocks are the wrong ones.
 		if nearCount, farCount := g.service.gatewayClocks.countNear(now, acceptedMs, state.MaxClockSkewMs); nearCount > farCount {
-			lowerMs, upperMs = acceptedMs, acceptedMs
+			lowerMs, upperMs, voterUpperMs = acceptedMs, acceptedMs, acceptedMs
 		}
 	}
-	nowMs := min(acceptedMs, upperMs, max(lowerMs, acceptedMs-state.MaxClockSkewMs))
-	latestMs := max(acceptedMs, upperMs, current.TimeMs)
-	if upperMs < acceptedMs-state.MaxClockSkewMs { // Only the gateways can show an outage that the accepted clock has missed.
-		latestMs = max(latestMs, g.service.gatewayClocks.getMedianMs(now))
-	}
-	return state.ClockReading{NowMs: nowMs, LatestMs: latestMs, ElapsedMs: elapsedMs}, nil
-}
-
-// continueJump synchronizes a new leader whose voters still show the jump that its predecessor saw. What they show
-// beyond it is the time without a leader, which must neither join the jump nor hide it.
-func (c *leaderClock) continueJump(lowerMs, upperMs, elapsedMs int64) {
-	pending := c.accepted.PendingStep
-	if c.isSynchronized || pending.GetMayBeDowntime() || isWithin(pending.GetSizeMs(), maxJitterMs) {
-		return
-	}
-	jumpedMs, spreadMs := lowerMs, upperMs-lowerMs
-	if spreadMs > state.MaxClockSkewMs {
-		if !c.doesJumpExplain(spreadMs) {
-			return
-		}
-		if pending.SizeMs > 0 {
-			jumpedMs = upperMs
-		}
-	}
-	stepMs := jumpedMs - elapsedMs - c.accepted.OffsetMs
-	if outageMs := stepMs - pending.SizeMs; !isWithin(stepMs, maxJitterMs) && outageMs >= -maxJitterMs && outageMs <= state.MaxFailoverStepMs {
-		if stepMs > 0 && stepMs <= state.MaxFailoverStepMs { // Corrected clocks show the same after an outage of stepMs.
-			if pending.IsContradicted {
-				pending.MayBeCorrected = true // The gateways decide, by keeping or withdrawing their contradiction.
-			} else if pending.SizeMs < 0 {
-				return // The shorter outage expires no key early.
-			}
-		}
-		c.accepted.OffsetMs += outageMs
-		c.anchorOffsetMs, c.isSynchronized = c.accepted.OffsetMs, true
-	}
+	nowMs := min(acceptedMs, voterUpperMs, max(lowerMs, acceptedMs-state.MaxClockSkewMs))
+	return state.ClockReading{NowMs: nowMs, LatestMs: max(acceptedMs, upperMs, current.TimeMs), ElapsedMs: elapsedMs}, nil
 }
 
 // doesJumpExplain reports whether two medians differ because only one of them has the pending jump.
@@ -153,8 +111,9 @@ func (c *leaderClock) doesJumpExplain(spreadMs int64) bool {
 	return pending != nil && !pending.MayBeDowntime && isWithin(spreadMs-max(pending.SizeMs, -pending.SizeMs), maxJitterMs)
 }
 
-// followMedian accepts a small step of the median clock, and records a large one as pending.
-func (c *leaderClock) followMedian(lowerMs, upperMs, elapsedMs, localStepMs int64) {
+// followMedian accepts a small step of the median clock, and records a large one as pending. It requires g.clock.mutex.
+func (g *group) followMedian(now time.Time, lowerMs, upperMs, elapsedMs, localStepMs int64) {
+	c := &g.clock
 	accepted, isSplit := c.accepted, upperMs-lowerMs > state.MaxClockSkewMs
 	acceptedMs := elapsedMs + accepted.OffsetMs
 	stepMs := lowerMs - acceptedMs
@@ -162,8 +121,9 @@ func (c *leaderClock) followMedian(lowerMs, upperMs, elapsedMs, localStepMs int6
 		stepMs = min(max(acceptedMs, lowerMs), upperMs) - acceptedMs
 	}
 	c.followDrift(elapsedMs)
-	isImmediate := c.isImmediateStep(stepMs)
-	isCorrection := stepMs < 0 && accepted.LastStepMs > 0 && c.isSmallStep(stepMs+accepted.LastStepMs)
+	isImmediate, includesOutage := c.isImmediateStep(stepMs), !c.isSynchronized && accepted.HasGatewayClocks
+	isCorrection := stepMs < 0 && accepted.LastStepMs > 0 && c.isSmallStep(stepMs+accepted.LastStepMs) &&
+		!g.isStepContradicted(now, acceptedMs, stepMs)
 	switch {
 	case isImmediate || isCorrection:
 		accepted.OffsetMs += stepMs
@@ -173,7 +133,7 @@ func (c *leaderClock) followMedian(lowerMs, upperMs, elapsedMs, localStepMs int6
 		if !isImmediate || !c.isSynchronized {
 			c.anchorOffsetMs = accepted.OffsetMs
 		}
-		c.isSynchronized = c.isSynchronized || !isSplit
+		c.isSynchronized = c.isSynchronized || !isSplit && !accepted.IsContradicted
 		if !isSplit || !c.doesJumpExplain(upperMs-lowerMs) {
 			accepted.PendingStep = nil
 		} else if elapsedMs-accepted.PendingStep.StartElapsedMs >= downtimeDelayMs/2 {
@@ -182,6 +142,7 @@ func (c *leaderClock) followMedian(lowerMs, upperMs, elapsedMs, localStepMs int6
 		}
 	case accepted.PendingStep != nil && c.isSmallStep(stepMs-accepted.PendingStep.SizeMs):
 		accepted.PendingStep.SizeMs = stepMs
+		accepted.PendingStep.IncludesOutage = accepted.PendingStep.IncludesOutage || includesOutage
 	default:
 		followsJump := accepted.PendingStep.GetSizeMs() > state.MaxImmediateStepMs && !accepted.PendingStep.MayBeDowntime
 		// This node may have seen the step before it became the leader. Downtime and earlier steps make the sizes differ.
@@ -190,6 +151,7 @@ func (c *leaderClock) followMedian(lowerMs, upperMs, elapsedMs, localStepMs int6
 		mayBeDowntime := stepMs > 0 && !c.isSynchronized && !followsJump && !isWitnessed
 		accepted.PendingStep = &wire.ClockStep{
 			SizeMs: stepMs, StartElapsedMs: elapsedMs, MayBeDowntime: mayBeDowntime, IsContradicted: accepted.PendingStep.GetIsContradicted(),
+			IncludesOutage: includesOutage,
 		}
 	}
 }
@@ -239,5 +201,7 @@ func (c *leaderClock) differsFrom(committed *wire.AcceptedClock) bool {
 	step, committedStep := c.accepted.PendingStep, committed.GetPendingStep()
 	return committed == nil || !isWithin(c.accepted.OffsetMs-committed.OffsetMs, state.MaxClockSkewMs) ||
 		!isWithin(step.GetSizeMs()-committedStep.GetSizeMs(), state.MaxClockSkewMs) ||
-		step.GetStartElapsedMs() != committedStep.GetStartElapsedMs() || step.GetIsContradicted() != committedStep.GetIsContradicted()
+		step.GetStartElapsedMs() != committedStep.GetStartElapsedMs() || step.GetIsContradicted() != committedStep.GetIsContradicted() ||
+		c.accepted.HasGatewayClocks != committed.HasGatewayClocks || c.accepted.IsContradicted != committed.IsContradicted ||
+		!slices.Equal(c.accepted.WrongNodeIds, committed.WrongNodeIds)
 }

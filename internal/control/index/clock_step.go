@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// A pending step counts once it has lasted stepDelayMs, or downtimeDelayMs if it is small, or downtime or a correction explains it.
+	// A pending step counts once it has lasted stepDelayMs, or downtimeDelayMs if it is small, or downtime explains it.
 	stepDelayMs     = 600_000
 	downtimeDelayMs = 30_000
 	// maxIdleMs bounds the elapsed time that is not committed, which a change of leader loses.
@@ -29,8 +29,11 @@ func (g *group) maintainClock() {
 	current := g.machine.GetSummary()
 	// A group without a range or a head has no key to protect, and may have been created under wrong clocks.
 	isUnused := len(current.Ownership.Spans) == 0 && current.KeyCount == 0 && state.IsSettled(current.Ownership.Move)
-	if step := g.clock.accepted.GetPendingStep(); err == nil && step != nil {
-		isContradicted := g.isStepContradicted(clock)
+	if err == nil {
+		g.recordWrongClocks(clock.ElapsedMs)
+	}
+	if step := g.clock.accepted.GetPendingStep(); err == nil && step != nil && g.clock.awaitingSinceMs == 0 {
+		isContradicted := g.isPendingStepContradicted(clock)
 		if step.IsContradicted && !isContradicted {
 			step.StartElapsedMs = clock.ElapsedMs
 		}
@@ -45,22 +48,25 @@ func (g *group) maintainClock() {
 	}
 }
 
-// isStepContradicted reports that half of the gateways' clocks show less than half of the pending step.
-// Without samples, the last result holds. It requires g.clock.mutex.
-func (g *group) isStepContradicted(clock state.ClockReading) bool {
-	accepted := g.clock.accepted
-	toleranceMs := max(accepted.PendingStep.SizeMs, -accepted.PendingStep.SizeMs) / 2
-	nearCount, farCount := g.service.gatewayClocks.countNear(g.service.options.Runtime.Now(), clock.ElapsedMs+accepted.OffsetMs, toleranceMs)
+// isStepContradicted reports that half of the gateways' clocks show less than half of a step from acceptedMs, or that
+// a group that relies on them hears none. It requires g.clock.mutex.
+func (g *group) isStepContradicted(now time.Time, acceptedMs, stepMs int64) bool {
+	nearCount, farCount := g.service.gatewayClocks.countNear(now, acceptedMs, max(stepMs, -stepMs)/2)
 	if nearCount+farCount == 0 {
-		return accepted.PendingStep.IsContradicted
+		return g.clock.accepted.HasGatewayClocks
 	}
 	return nearCount >= farCount
+}
+
+// isPendingStepContradicted requires g.clock.mutex and a pending step.
+func (g *group) isPendingStepContradicted(clock state.ClockReading) bool {
+	return g.isStepContradicted(g.service.options.Runtime.Now(), clock.ElapsedMs+g.clock.accepted.OffsetMs, g.clock.accepted.PendingStep.SizeMs)
 }
 
 // getStepDeadlineMs returns the elapsed time at which the pending step counts. It requires g.clock.mutex.
 func (g *group) getStepDeadlineMs(clock state.ClockReading) int64 {
 	step := g.clock.accepted.PendingStep
-	if g.isStepDowntime(clock) || step.MayBeCorrected || isWithin(step.SizeMs, state.MaxImmediateStepMs) {
+	if g.isStepDowntime(clock) || isWithin(step.SizeMs, state.MaxImmediateStepMs) {
 		return step.StartElapsedMs + downtimeDelayMs
 	}
 	// After a wrong step back, new TTLs would end early by its size. So it must also last that long.
@@ -84,9 +90,9 @@ func (g *group) isStepDowntime(clock state.ClockReading) bool {
 
 // acceptStep requires g.clock.mutex and a pending step.
 func (g *group) acceptStep() {
-	stepMs := g.clock.accepted.PendingStep.SizeMs
-	g.clock.accepted = &wire.AcceptedClock{OffsetMs: g.clock.accepted.OffsetMs + stepMs, LastStepMs: stepMs}
-	g.clock.anchorOffsetMs = g.clock.accepted.OffsetMs
+	accepted, stepMs := g.clock.accepted, g.clock.accepted.PendingStep.SizeMs
+	accepted.OffsetMs, accepted.LastStepMs, accepted.PendingStep = accepted.OffsetMs+stepMs, stepMs, nil
+	g.clock.anchorOffsetMs = accepted.OffsetMs
 	g.service.options.Logger.Info("accepted a step of the median clock", "group_id", g.id, "step_ms", stepMs)
 }
 
@@ -110,15 +116,24 @@ func (g *group) confirmTime(timeMs int64) error {
 	if err != nil {
 		return err
 	}
-	accepted := g.clock.accepted
-	medianMs := clock.ElapsedMs + accepted.OffsetMs + accepted.PendingStep.GetSizeMs()
+	c, accepted := &g.clock, g.clock.accepted
+	acceptedMs, isOutageUnknown := clock.ElapsedMs+accepted.OffsetMs, c.isOutageUnknown()
+	medianMs := acceptedMs + accepted.PendingStep.GetSizeMs()
+	if lowerMs, _, ok := g.replica.MedianTime(); ok && isOutageUnknown {
+		medianMs = lowerMs
+	}
 	if !isWithin(medianMs-timeMs, maxConfirmationErrorMs) {
 		return rpc.Errorf(rpc.CodeInvalid, "time is %s, but the median clock of group %d shows %s; expected at most %d s between them",
 			formatTime(timeMs), g.id, formatTime(medianMs), maxConfirmationErrorMs/1000)
 	}
+	if isOutageUnknown { // The operator decides for the voters.
+		accepted.PendingStep, accepted.IsContradicted = &wire.ClockStep{SizeMs: medianMs - acceptedMs}, false
+		c.isSynchronized, c.awaitingSinceMs, c.gatewayDifferenceMs = true, 0, 0
+	}
 	if accepted.PendingStep != nil {
 		g.acceptStep()
 	}
+	g.recordWrongClocks(clock.ElapsedMs)
 	return nil
 }
 
@@ -133,11 +148,16 @@ func (g *group) reportClocks() *wire.ClockReport {
 		return nil
 	}
 	report, step, isDowntime := &wire.ClockReport{}, g.clock.accepted.PendingStep, g.isStepDowntime(clock)
-	if !isWithin(step.GetSizeMs(), state.MaxClockSkewMs) && (!isDowntime || g.maintainer.hasUndecidedKey.Load() || g.isStepContradicted(clock)) {
+	if !isWithin(step.GetSizeMs(), state.MaxClockSkewMs) && (!isDowntime || g.maintainer.hasUndecidedKey.Load() || g.isPendingStepContradicted(clock)) {
 		report.StepMs, report.RemainingMs = step.SizeMs, max(0, g.getStepDeadlineMs(clock)-clock.ElapsedMs)
 	}
+	if g.clock.gatewayDifferenceMs != 0 {
+		report.StepMs = g.clock.gatewayDifferenceMs
+	}
 	expectedMs := clock.ElapsedMs + g.clock.accepted.OffsetMs
-	if step.GetMayBeDowntime() {
+	if lowerMs, _, ok := g.replica.MedianTime(); ok && g.clock.awaitingSinceMs != 0 {
+		expectedMs = lowerMs
+	} else if step.GetMayBeDowntime() {
 		expectedMs += step.SizeMs
 	}
 	clocks := g.replica.ReadVoterClocks()

@@ -2,7 +2,6 @@ package index
 
 import (
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -30,14 +29,14 @@ func (c *gatewayClocks) recordSample(sample *wire.GatewayClock, now time.Time) {
 	c.byNodeID[sample.NodeId] = gatewaySample{sample.UnixMs, now}
 }
 
-// readTimesMs returns what each clock shows at the instant now.
-func (c *gatewayClocks) readTimesMs(now time.Time) []int64 {
+// readTimesMs returns what each clock shows at the instant now, by node id.
+func (c *gatewayClocks) readTimesMs(now time.Time) map[uint32]int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	maps.DeleteFunc(c.byNodeID, func(_ uint32, sample gatewaySample) bool { return now.Sub(sample.receivedAt) > gatewayClockLifetime })
-	timesMs := make([]int64, 0, len(c.byNodeID))
-	for _, sample := range c.byNodeID {
-		timesMs = append(timesMs, sample.unixMs+now.Sub(sample.receivedAt).Milliseconds())
+	timesMs := make(map[uint32]int64, len(c.byNodeID))
+	for nodeID, sample := range c.byNodeID {
+		timesMs[nodeID] = sample.unixMs + now.Sub(sample.receivedAt).Milliseconds()
 	}
 	return timesMs
 }
@@ -51,14 +50,4 @@ func (c *gatewayClocks) countNear(now time.Time, timeMs, toleranceMs int64) (nea
 		}
 	}
 	return nearCount, len(timesMs) - nearCount
-}
-
-// getMedianMs returns the upper median of the clocks at the instant now, or 0 without samples.
-func (c *gatewayClocks) getMedianMs(now time.Time) int64 {
-	timesMs := c.readTimesMs(now)
-	if len(timesMs) == 0 {
-		return 0
-	}
-	slices.Sort(timesMs)
-	return timesMs[len(timesMs)/2]
 }

@@ -58,11 +58,19 @@ func checkMoveStep(step *wire.StepMoveRequest) error {
 // checkSourceTime keeps the wrong time of one group from expiring the keys of the other.
 func (g *group) checkSourceTime(timeMs int64) error {
 	clock, err := g.readClock()
-	if differenceMs := timeMs - max(clock.NowMs, g.machine.GetSummary().TimeMs); err == nil && !isWithin(differenceMs, state.MaxImmediateStepMs) {
-		return rpc.Errorf(rpc.CodeInvalid, "the source's time differs from that of group %d by %d ms; the limit is %d",
-			g.id, differenceMs, state.MaxImmediateStepMs)
+	if err != nil {
+		return err
 	}
-	return err
+	differenceMs := timeMs - max(clock.NowMs, g.machine.GetSummary().TimeMs)
+	limitMs := int64(state.MaxImmediateStepMs)
+	// A group without a range accepts any step. The gateways distinguish that from the delay of a chunk.
+	if nearCount, farCount := g.service.gatewayClocks.countNear(g.service.options.Runtime.Now(), timeMs, max(differenceMs, -differenceMs)/2); nearCount > farCount {
+		limitMs = maxClockErrorMs
+	}
+	if !isWithin(differenceMs, limitMs) {
+		return rpc.Errorf(rpc.CodeInvalid, "the source's time differs from that of group %d by %d ms; the limit is %d", g.id, differenceMs, limitMs)
+	}
+	return nil
 }
 
 // ExportMove serves wire.ExportMove. It fails with rpc.CodeInvalid once the move is decided.
@@ -77,6 +85,9 @@ func (s *Service) ExportMove(request *wire.ExportMoveRequest, reply func(*wire.M
 		clock, err := g.readClock()
 		if err != nil {
 			return nil, err
+		}
+		if read.AcceptedClock.GetIsContradicted() { // The target may have taken the voters' time without doubt.
+			return nil, rpc.Errorf(rpc.CodeUnavailable, "the gateways' clocks contradict the time of group %d; see `certkv status`", g.id)
 		}
 		chunk, err := read.ExportChunk(request, status.LeaderNode, clock)
 		if err == nil {

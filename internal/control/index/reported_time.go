@@ -17,5 +17,5 @@ func (g *group) getReportedElapsedMs(clock state.ClockReading) int64 {
 func (g *group) hasPendingDowntime() bool {
 	g.clock.mutex.Lock()
 	defer g.clock.mutex.Unlock()
-	return g.clock.accepted.GetPendingStep().GetMayBeDowntime()
+	return g.clock.accepted.GetPendingStep().GetMayBeDowntime() || g.clock.isOutageUnknown()
 }

@@ -11,13 +11,16 @@ import (
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
-const gatewayReportInterval = 5 * time.Second
+const (
+	gatewayReportInterval = 5 * time.Second
+	firstGatewayID        = 100
+)
 
 // advanceWithGateways lets one gateway per offset report its clock for duration.
 func (h *harness) advanceWithGateways(duration time.Duration, offsets ...time.Duration) {
 	for end := h.runtime.now.Add(duration); h.runtime.now.Before(end); h.advanceClock(gatewayReportInterval) {
 		for index, offset := range offsets {
-			sample := &wire.GatewayClock{NodeId: uint32(index), UnixMs: h.runtime.now.Add(offset).UnixMilli()}
+			sample := &wire.GatewayClock{NodeId: firstGatewayID + uint32(index), UnixMs: h.runtime.now.Add(offset).UnixMilli()}
 			call(h, h.service.Commit, &wire.CommitRequest{GroupId: firstGroup, GatewayClock: sample})
 		}
 	}
@@ -35,6 +38,7 @@ func TestWrongClocksAtAStartDoNotCountWhileGatewaysContradictThem(t *testing.T) 
 		h.advanceClock(gatewayClockLifetime - gatewayReportInterval)
 	}
 	h.setClocks(firstGroup, 0)
+	h.advanceWithGateways(gatewayReportInterval, 0, day)
 	require.NotNil(t, h.getHead(firstGroup, "key"))
 }
 
@@ -245,16 +249,4 @@ func TestClocksBehindAfterAnOutageServeNoExpiredKey(t *testing.T) {
 	h.startTerm(firstGroup)
 	h.advanceWithGateways(gatewayReportInterval, 0, 0, day)
 	h.requireUndecided("expired")
-}
-
-func TestClocksBehindServeNoExpiringKeyUntilGatewaysCouldReport(t *testing.T) {
-	h := newHarness(t)
-	h.publishMap(func(next *clustermap.Map) { next.Settings = &wire.Settings{FeatureLevel: release.FeatureLevel2} })
-	h.commitAll([]*wire.Write{h.newExpiringPut("key", time.Hour), h.newPut("permanent", "")})
-	h.stopLeader(time.Minute)
-	h.replicas[firstGroup].clockOffset = -time.Hour
-	h.requireUndecided("key")
-	require.NotNil(t, h.getHead(firstGroup, "permanent"))
-	h.advanceClock(gatewayClockLifetime)
-	require.NotNil(t, h.getHead(firstGroup, "key"))
 }

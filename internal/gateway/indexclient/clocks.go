@@ -1,7 +1,10 @@
 package indexclient
 
 import (
+	"maps"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
@@ -17,9 +20,11 @@ const (
 	// RefreshClocks replaces a sample before a write has to.
 	sampleRefreshAge     = maxSampleAge / 2
 	sampleRefreshTimeout = 2 * time.Second
-	// ClockRefreshInterval separates the calls of RefreshClocks.
+	// wallClockReportTimeout limits how long a sample can age while its connection is being opened.
+	wallClockReportTimeout = time.Second
+	// ClockRefreshInterval separates the calls of RefreshClocks and ReportWallClock.
 	ClockRefreshInterval = 250 * time.Millisecond
-	// maxUnreportedStepMs is the step of this process's wall clock above which the groups get a sample at once.
+	// maxUnreportedStepMs is the step of this process's wall clock above which the replicas get a sample at once.
 	maxUnreportedStepMs = 500
 )
 
@@ -32,17 +37,18 @@ type groupClock struct {
 type groupClocks struct {
 	mutex   sync.Mutex
 	byGroup map[uint32]groupClock
-	// The monotonic and wall clocks when every group was last sent the latter.
-	reportedAt     time.Time
-	reportedUnixMs int64
+	// The monotonic and wall clocks when every replica was last sent the latter.
+	reportedAt        time.Time
+	reportedUnixMs    int64
+	isReportRequested atomic.Bool
 }
 
-// startReport reports whether every group needs a sample of the wall clock, which shows unixMs at the instant now.
+// startReport reports whether every replica needs a sample of the wall clock, which shows unixMs at the instant now.
 func (c *groupClocks) startReport(now time.Time, unixMs int64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	age := now.Sub(c.reportedAt)
-	if stepMs := unixMs - c.reportedUnixMs - age.Milliseconds(); age < sampleRefreshAge && max(stepMs, -stepMs) <= maxUnreportedStepMs {
+	age, isRequested := now.Sub(c.reportedAt), c.isReportRequested.Swap(false)
+	if stepMs := unixMs - c.reportedUnixMs - age.Milliseconds(); !isRequested && age < sampleRefreshAge && max(stepMs, -stepMs) <= maxUnreportedStepMs {
 		return false
 	}
 	c.reportedAt, c.reportedUnixMs = now, unixMs
@@ -85,21 +91,46 @@ func (c *Client) FetchTimeRange(task *eventloop.Task, groupID uint32, deadline t
 	return response.GetTimeMs(), response.GetLatestTimeMs(), err
 }
 
-// RefreshClocks requests a sample from each index group that has not answered recently, and regularly sends all of
-// them this process's wall clock. It does not block.
+// RefreshClocks requests a sample from each index group that has not answered recently. It does not block.
 func (c *Client) RefreshClocks() {
-	now, current := time.Now(), c.Maps.Get()
-	var wallClock *wire.GatewayClock
-	if current.HasFeatureLevel(release.FeatureLevel2) {
-		wallClock = &wire.GatewayClock{NodeId: c.Identity.NodeID, UnixMs: now.UnixMilli()}
-	}
-	isReportDue := wallClock != nil && c.clocks.startReport(now, wallClock.UnixMs)
-	for groupID := range current.Groups {
-		if groupID != clustermap.RootGroupID && (isReportDue || now.Sub(c.clocks.getSample(groupID).receivedAt) >= sampleRefreshAge) {
-			request := &wire.CommitRequest{GroupId: groupID, GatewayClock: wallClock}
+	now := time.Now()
+	for groupID := range c.Maps.Get().Groups {
+		if groupID != clustermap.RootGroupID && now.Sub(c.clocks.getSample(groupID).receivedAt) >= sampleRefreshAge {
+			request := &wire.CommitRequest{GroupId: groupID}
 			startLeaderCall(c.leaders, groupID, c.Router.GetLeader(groupID), wire.Commit, request, now.Add(sampleRefreshTimeout),
-				func(response *wire.CommitResponse, _ error) { c.clocks.record(groupID, response, 0) })
+				func(response *wire.CommitResponse, err error) {
+					if c.clocks.record(groupID, response, 0); err != nil {
+						c.RequestWallClockReport()
+					}
+				})
 		}
+	}
+}
+
+// RequestWallClockReport makes the next ReportWallClock send a sample, for which a restarted leader may be waiting.
+func (c *Client) RequestWallClockReport() { c.clocks.isReportRequested.Store(true) }
+
+// ReportWallClock regularly sends this process's wall clock to each node with a replica of an index group. Followers
+// get it too, so that a new leader need not wait for it. It does not block.
+func (c *Client) ReportWallClock() {
+	now, current := time.Now(), c.Maps.Get()
+	if !current.HasFeatureLevel(release.FeatureLevel2) || !c.clocks.startReport(now, now.UnixMilli()) {
+		return
+	}
+	groupIDsByNodeID := map[uint32]uint32{}
+	for _, groupID := range slices.Sorted(maps.Keys(current.Groups)) {
+		if groupID == clustermap.RootGroupID {
+			continue
+		}
+		for _, replicaID := range current.Groups[groupID].GetReplicaIds() {
+			groupIDsByNodeID[clustermap.GetReplicaNodeID(replicaID)] = groupID
+		}
+		groupIDsByNodeID[c.Router.GetLeader(groupID).NodeID] = groupID // The map may lack the leader's replica.
+	}
+	wallClock := &wire.GatewayClock{NodeId: c.Identity.NodeID, UnixMs: now.UnixMilli()}
+	for _, nodeID := range slices.Sorted(maps.Keys(groupIDsByNodeID)) {
+		request := &wire.CommitRequest{GroupId: groupIDsByNodeID[nodeID], GatewayClock: wallClock}
+		wire.Commit.Start(c.Router.Client, current.GetTarget(nodeID), request, nil, wallClockReportTimeout, func(*wire.CommitResponse, error) {})
 	}
 }
 

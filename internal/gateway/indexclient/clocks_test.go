@@ -38,4 +38,7 @@ func TestWallClockIsReportedRegularlyAndAfterAStep(t *testing.T) {
 	require.True(t, startReport(sampleRefreshAge+time.Second, time.Second))
 	require.False(t, startReport(sampleRefreshAge+2*time.Second, time.Second))
 	require.True(t, startReport(sampleRefreshAge+3*time.Second, 0))
+	clocks.isReportRequested.Store(true)
+	require.True(t, startReport(sampleRefreshAge+3*time.Second, 0))
+	require.False(t, startReport(sampleRefreshAge+3*time.Second, 0))
 }

@@ -40,6 +40,10 @@ func (m *Machine) loadAcceptedClock(_, value []byte) error {
 // isWriteUndecided reports whether the result of write depends on which of the entry's times is true.
 func (m *Machine) isWriteUndecided(entry *wire.IndexEntry, write *wire.LoggedWrite, previous store.HeadSummary) bool {
 	clock := ClockReading{m.next.TimeMs, entry.LatestTimeMs, entry.ElapsedMs}
+	// Only a leader at feature level 2 stamps such an entry.
+	if entry.LatestTimeMs >= UnboundedTimeMs && (write.TtlMs != 0 || write.ExpiresAtMs != 0) {
+		return true
+	}
 	needsRewind := entry.LatestTimeMs != 0 && write.ExpiresAtMs > entry.TimeMs && write.ExpiresAtMs <= m.next.TimeMs
 	if !m.next.HasFeatureLevel(release.FeatureLevel2) {
 		return needsRewind || write.Condition != nil && clock.isUndecidedBeyond(previous.Expiry, MaxClockSkewMs)
@@ -52,7 +56,8 @@ func (m *Machine) isWriteUndecided(entry *wire.IndexEntry, write *wire.LoggedWri
 // probably comes from wrong clocks, so it delays only a write that could replace a live value with an expired one.
 func (m *Machine) mustWaitForStep(previous store.HeadSummary) bool {
 	step := m.next.AcceptedClock.GetPendingStep()
-	return step.GetMayBeDowntime() || step.GetSizeMs() > 0 && previous.Exists() && !store.IsExpired(previous.ExpiresAtMs, m.next.TimeMs)
+	return step.GetMayBeDowntime() || m.next.AcceptedClock.GetIsContradicted() ||
+		step.GetSizeMs() > 0 && previous.Exists() && !store.IsExpired(previous.ExpiresAtMs, m.next.TimeMs)
 }
 
 // computeExpiry counts a TTL from the latest time that may be true, so that it cannot end early, and from elapsed

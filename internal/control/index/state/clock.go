@@ -1,6 +1,8 @@
 package state
 
 import (
+	"math"
+
 	"github.com/corvane/certkv/internal/control/index/store"
 )
 
@@ -12,6 +14,8 @@ const (
 	// and MaxFailoverStepMs forward, because elapsed time stood still without a leader.
 	MaxImmediateStepMs = 5000
 	MaxFailoverStepMs  = 60_000
+	// UnboundedTimeMs, or more, is the latest time while a leader cannot know how long its group had none.
+	UnboundedTimeMs = math.MaxInt64 / 2
 )
 
 // ClockReading is a leader's knowledge of the time: the true time is between NowMs and LatestMs. They differ while

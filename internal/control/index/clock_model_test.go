@@ -1,0 +1,315 @@
+package index
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/release"
+	"github.com/corvane/certkv/internal/cluster/wire"
+)
+
+var clockSeedCount = flag.Uint64("clock-seed-count", 8, "seeds per fault class of TestExpiryFollowsTrueTime")
+
+// clockFaultClass limits the wrong clocks of one phase. Outside these classes, half of the voters and half of the
+// gateways are wrong at once, which no leader can distinguish from the opposite case.
+type clockFaultClass string
+
+const (
+	// Any voters, and fewer than half of the running gateways.
+	wrongVoters clockFaultClass = "wrong_voters"
+	// Any gateways, and one voter of 3.
+	wrongGateways clockFaultClass = "wrong_gateways"
+	// No voter, and fewer than half of the running gateways. No request is refused, except for 30 s after downtime.
+	wrongGatewayMinority clockFaultClass = "wrong_gateway_minority"
+	// Any gateways, but each error starts under a synchronized leader. No request is refused, except after downtime.
+	observedGatewayErrors clockFaultClass = "observed_gateway_errors"
+)
+
+var (
+	clockFaultClasses = []clockFaultClass{wrongVoters, wrongGateways, wrongGatewayMinority, observedGatewayErrors}
+	modelOffsets      = []time.Duration{4 * time.Second, 25 * time.Second, 40 * time.Second, 85 * time.Second, time.Hour}
+	modelOutages      = []time.Duration{0, 3 * time.Second, 25 * time.Second, 40 * time.Second, 95 * time.Second, 2 * time.Hour}
+	modelLifetimes    = []time.Duration{2 * time.Second, 10 * time.Second, 30 * time.Second, 70 * time.Second, 150 * time.Second, 50 * time.Minute}
+)
+
+type modelNode struct {
+	offset    time.Duration
+	isStopped bool
+}
+
+// modelReplica computes the medians from the clock of each voter.
+type modelReplica struct {
+	*testReplica
+	voters *[3]modelNode
+}
+
+func (r modelReplica) ReadVoterClocks() map[uint32]int64 {
+	clocks := map[uint32]int64{}
+	for index, voter := range r.voters {
+		if !voter.isStopped {
+			clocks[uint32(index+1)] = r.runtime.now.Add(voter.offset).UnixMilli()
+		}
+	}
+	return clocks
+}
+
+func (r modelReplica) MedianTime() (lowerMs, upperMs int64, ok bool) {
+	var timesMs []int64
+	for _, timeMs := range r.ReadVoterClocks() {
+		timesMs = append(timesMs, timeMs)
+	}
+	slices.Sort(timesMs)
+	return timesMs[(len(timesMs)-1)/2], timesMs[len(timesMs)/2], true
+}
+
+// modelKey expires at trueExpiryMs. After an outage it may last until reportedExpiryMs, if the time was disputed at its put.
+type modelKey struct {
+	name                           string
+	trueExpiryMs, reportedExpiryMs int64
+}
+
+// clockModel drives firstGroup. The harness's clock is the true time.
+type clockModel struct {
+	*harness
+	random   *rand.Rand
+	class    clockFaultClass
+	voters   [3]modelNode
+	gateways []modelNode
+	keys     []modelKey
+	// Refusals are failures from refusalDeadline on, unless it is zero.
+	refusalDeadline time.Time
+	events          []string
+}
+
+func chooseElement[T any](random *rand.Rand, elements []T) T {
+	return elements[random.IntN(len(elements))]
+}
+
+func newClockModel(t *testing.T, seed uint64) *clockModel {
+	m := &clockModel{harness: newHarness(t), random: rand.New(rand.NewPCG(seed, 0))}
+	m.publishMap(func(next *clustermap.Map) { next.Settings = &wire.Settings{FeatureLevel: release.FeatureLevel2} })
+	m.gateways = make([]modelNode, chooseElement(m.random, []int{1, 1, 2, 3, 5}))
+	m.service.getGroup(firstGroup).replica = modelReplica{m.replicas[firstGroup], &m.voters}
+	m.replicas[secondGroup].status.IsServingLeader = false
+	t.Cleanup(func() {
+		if t.Failed() {
+			m.recordEvent("failure")
+			t.Log(strings.Join(m.events, "\n"))
+		}
+	})
+	return m
+}
+
+func (m *clockModel) recordEvent(format string, arguments ...any) {
+	clock := &m.service.getGroup(firstGroup).clock
+	m.events = append(m.events, fmt.Sprintf("%ds %s voters=%v gateways=%v is_synchronized=%t accepted={%v}",
+		m.getElapsedMs()/1000, fmt.Sprintf(format, arguments...), m.voters, m.gateways, clock.isSynchronized, clock.accepted))
+}
+
+func (m *clockModel) reportGatewayClocks() {
+	for index, gateway := range m.gateways {
+		if !gateway.isStopped {
+			sample := &wire.GatewayClock{NodeId: firstGatewayID + uint32(index), UnixMs: m.runtime.now.Add(gateway.offset).UnixMilli()}
+			m.service.Commit(&wire.CommitRequest{GatewayClock: sample}, func(*wire.CommitResponse, error) {})
+		}
+	}
+}
+
+func (m *clockModel) checkRefusal(name string) {
+	require.True(m.t, m.refusalDeadline.IsZero() || m.runtime.now.Before(m.refusalDeadline), "at %ds, key=%s is refused", m.getElapsedMs()/1000, name)
+}
+
+func (m *clockModel) checkLiveness(key modelKey, isLive bool) {
+	nowMs := m.runtime.now.UnixMilli()
+	if isLive {
+		require.Less(m.t, nowMs, max(key.trueExpiryMs, key.reportedExpiryMs)+maxClockErrorMs, "at %ds, key=%s is live after its expiry", m.getElapsedMs()/1000, key.name)
+	} else {
+		require.GreaterOrEqual(m.t, nowMs, key.trueExpiryMs-maxClockErrorMs, "at %ds, key=%s is absent before its expiry", m.getElapsedMs()/1000, key.name)
+	}
+}
+
+// commitExpiry gives write a TTL or an expires_at.
+func (m *clockModel) commitExpiry(name string, write *wire.Write) (modelKey, wire.WriteStatus) {
+	lifetime := chooseElement(m.random, modelLifetimes)
+	expiryMs := m.runtime.now.Add(lifetime).UnixMilli()
+	if m.random.IntN(2) == 0 {
+		write.TtlMs = lifetime.Milliseconds()
+	} else {
+		write.ExpiresAtMs = expiryMs
+	}
+	result := m.startCommit(firstGroup, write).waitForResponse().Results[0]
+	if result.Status == notOwned {
+		m.checkRefusal(name)
+	} else if result.Status != preconditionFailed {
+		require.Equal(m.t, committed, result.Status, "key=%s", name)
+		require.GreaterOrEqual(m.t, result.ExpiresAtMs, expiryMs-maxClockErrorMs, "at %ds, key=%s got an early expires_at", m.getElapsedMs()/1000, name)
+	}
+	return modelKey{name, expiryMs, result.ExpiresAtMs}, result.Status
+}
+
+// sendRequests reads every key, renews one and puts one.
+func (m *clockModel) sendRequests() {
+	m.keys = slices.DeleteFunc(m.keys, func(key modelKey) bool {
+		response := m.startLookup(firstGroup, key.name).waitForResponse()
+		if len(response.UnownedIndexes) > 0 {
+			if m.runtime.now.UnixMilli() < key.trueExpiryMs || key.reportedExpiryMs == key.trueExpiryMs {
+				m.checkRefusal(key.name)
+			}
+			return false
+		}
+		m.checkLiveness(key, len(response.Heads[0]) > 0)
+		return len(response.Heads[0]) == 0
+	})
+	if len(m.keys) > 0 {
+		key := &m.keys[m.random.IntN(len(m.keys))]
+		renewal := m.newDelete(key.name)
+		renewal.IsRenewal, renewal.Condition = true, &wire.Condition{MustExist: true}
+		if key.reportedExpiryMs == key.trueExpiryMs {
+			if renewed, status := m.commitExpiry(key.name, renewal); status != notOwned {
+				if m.checkLiveness(*key, status == committed); status == committed {
+					*key = renewed
+				}
+			}
+		}
+	}
+	name := fmt.Sprintf("put-at-%ds-%d", m.getElapsedMs()/1000, m.requestCount)
+	if key, status := m.commitExpiry(name, m.newPut(name, name)); status == committed {
+		m.keys = append(m.keys, key)
+	}
+	m.putKeys("permanent")
+}
+
+func (m *clockModel) isAnyGatewayRunning() bool {
+	return slices.ContainsFunc(m.gateways, func(gateway modelNode) bool { return !gateway.isStopped })
+}
+
+// runFor sends requests only while a gateway runs.
+func (m *clockModel) runFor(duration time.Duration) {
+	for end := m.runtime.now.Add(duration); m.runtime.now.Before(end); m.advanceClock(min(end.Sub(m.runtime.now), gatewayReportInterval)) {
+		if m.isAnyGatewayRunning() {
+			m.reportGatewayClocks()
+			m.sendRequests()
+		}
+	}
+}
+
+func (m *clockModel) drawOffset() time.Duration {
+	return chooseElement(m.random, modelOffsets) * time.Duration(m.random.IntN(3)-1)
+}
+
+// changeClocks draws a new state of the nodes within m.class.
+func (m *clockModel) changeClocks(isLeaderless bool) {
+	previousLeaderOffset, offset := m.voters[0].offset, m.drawOffset()
+	switch m.class {
+	case wrongVoters:
+		for index := range m.voters {
+			m.voters[index].offset = chooseElement(m.random, []time.Duration{offset, offset, offset, m.voters[index].offset, m.drawOffset()})
+		}
+	case wrongGateways:
+		m.voters[1].offset = offset
+	}
+	if m.class == wrongVoters || m.class == wrongGateways {
+		m.voters[2].isStopped = m.random.IntN(4) == 0
+	}
+	m.service.clockOrigin.unixMs -= (m.voters[0].offset - previousLeaderOffset).Milliseconds()
+
+	wrongCount := (len(m.gateways) - 1) / 2
+	if m.class == wrongGateways || m.class == observedGatewayErrors && !isLeaderless {
+		wrongCount = len(m.gateways)
+	}
+	for index := range wrongCount {
+		if m.class != observedGatewayErrors || wrongCount == len(m.gateways) {
+			m.gateways[index].offset = chooseElement(m.random, []time.Duration{offset, m.drawOffset()})
+		}
+	}
+	areStopped := m.random.IntN(5) == 0 && (m.class == wrongVoters || m.class == wrongGateways)
+	for index := range m.gateways {
+		m.gateways[index].isStopped = areStopped || m.class != observedGatewayErrors && index < wrongCount && m.random.IntN(4) == 0
+	}
+	m.recordEvent("change")
+}
+
+func (m *clockModel) replaceLeader() {
+	outage, isRestart := chooseElement(m.random, modelOutages), m.random.IntN(2) == 0
+	m.recordEvent("outage=%s is_restart=%t", outage, isRestart)
+	isDowntime := outage > time.Minute || m.runtime.now.Before(m.refusalDeadline)
+	m.replicas[firstGroup].status.IsServingLeader = false
+	m.advanceClock(outage)
+	if m.random.IntN(2) == 0 {
+		m.changeClocks(true)
+	}
+	if isRestart {
+		m.service.clockOrigin = newClockOrigin(m.runtime.now)
+		clear(m.service.gatewayClocks.byNodeID)
+	} else {
+		m.reportGatewayClocks()
+	}
+	m.replicas[firstGroup].status.IsServingLeader = true
+	m.startTerm(firstGroup)
+	m.service.getGroup(firstGroup).maintainer.task.Schedule(0)
+	m.advanceClock(0)
+
+	deadline := m.refusalDeadline
+	if isRestart && m.isAnyGatewayRunning() { // These requests precede the gateways' reports.
+		m.refusalDeadline = time.Time{}
+		m.sendRequests()
+	}
+	if m.refusalDeadline = deadline; isDowntime && m.class == observedGatewayErrors {
+		m.refusalDeadline = time.Time{}
+	} else if isDowntime && !deadline.IsZero() {
+		m.refusalDeadline = m.runtime.now.Add(downtimeDelayMs*time.Millisecond + 2*maintenanceInterval)
+	}
+}
+
+// runPhase injects faults of class, corrects all clocks, and requires the refusals to end.
+func (m *clockModel) runPhase(class clockFaultClass) {
+	m.class, m.refusalDeadline = class, time.Time{}
+	if class == wrongGatewayMinority || class == observedGatewayErrors {
+		m.refusalDeadline = m.runtime.now
+	}
+	m.service.clockOrigin = newClockOrigin(m.runtime.now) // After a local step, downtime counts later.
+	m.recordEvent("class=%s", class)
+	m.runFor(2 * gatewayReportInterval)
+	for range 6 {
+		if m.random.IntN(2) == 0 {
+			m.changeClocks(false)
+		} else {
+			m.replaceLeader()
+		}
+		m.runFor(chooseElement(m.random, []time.Duration{2 * time.Second, 12 * time.Second, 45 * time.Second}))
+	}
+	m.service.clockOrigin.unixMs += m.voters[0].offset.Milliseconds()
+	clear(m.voters[:])
+	clear(m.gateways)
+	m.recordEvent("correction")
+	m.refusalDeadline = time.Time{}
+	for end := m.runtime.now.Add(stepDelay + gatewayReportInterval); m.runtime.now.Before(end); {
+		if m.runFor(gatewayReportInterval); m.service.getGroup(firstGroup).clock.accepted.PendingStep == nil {
+			break
+		}
+	}
+	m.refusalDeadline = m.runtime.now
+	m.runFor(2 * gatewayReportInterval)
+	require.Equal(m.t, &wire.ClockReport{}, m.getClockReport())
+}
+
+func TestExpiryFollowsTrueTime(t *testing.T) {
+	for _, class := range clockFaultClasses {
+		for seed := range *clockSeedCount {
+			t.Run(fmt.Sprintf("%s/%d", class, seed), func(t *testing.T) {
+				t.Parallel()
+				m := newClockModel(t, seed)
+				m.runPhase(class)
+				m.runPhase(chooseElement(m.random, clockFaultClasses))
+			})
+		}
+	}
+}
