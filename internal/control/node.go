@@ -195,6 +195,12 @@ func (n *controlNode) serve(ctx context.Context, server *rpc.Server) error {
 
 func (n *controlNode) registerMethods(server *rpc.Server) {
 	server.LimitResponses(rpc.FromStorage) // Maps and reference lists must not displace Raft and lookups.
+	server.ServeRelays(n.SourceIP, func(nodeID uint32) string {
+		if destination := n.Maps.Get().Nodes[nodeID]; destination.GetRole() == wire.Role_ROLE_CONTROL {
+			return destination.Address
+		}
+		return ""
+	})
 	rpctransport.Register(server, n.host)
 	n.index.Register(server)
 	wire.WatchMap.Handle(server, n.watchMap)

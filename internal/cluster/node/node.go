@@ -100,6 +100,9 @@ func Start(config Config, role credentials.Role) (*Base, error) {
 	}
 	base.Router.OnConflict = base.Incarnations.ReportConflict
 	base.ctx, base.cancel = context.WithCancel(context.Background())
+	if role == credentials.RoleGateway {
+		base.Client.EnableRelays(base.ctx, base.Router.ListRelays)
+	}
 	base.Go(func(ctx context.Context) { base.Router.FollowMap(ctx, config.Logger) })
 	base.Go(func(ctx context.Context) { base.Maps.Follow(ctx, base.reauthorizePeers) })
 	base.Go(func(ctx context.Context) { base.Maps.Follow(ctx, base.checkFeatureLevel) })

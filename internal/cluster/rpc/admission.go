@@ -66,31 +66,33 @@ func (m rawMessage) MarshalToSizedBufferVT(destination []byte) (int, error) {
 	return copy(destination, m), nil
 }
 
-func (s *secureSocket) writeGreeting(greeting []byte) error {
-	_, err := s.Write(append(header{messageSize: len(greeting), kind: greetingKind}.appendTo(nil), greeting...))
+func (s *secureSocket) writeGreeting(frame header, greeting []byte) error {
+	frame.messageSize = len(greeting)
+	_, err := s.Write(append(frame.appendTo(nil), greeting...))
 	return err
 }
 
-func (s *secureSocket) readGreeting() ([]byte, error) {
-	_, greeting, err := (&frameReader{source: s}).readFrame()
-	return greeting, err
+func (s *secureSocket) readGreeting() (header, []byte, error) {
+	return (&frameReader{source: s}).readFrame()
 }
 
 func (s *secureSocket) greetServer(greeting []byte) (reply []byte, err error) {
-	if err := s.writeGreeting(greeting); err != nil {
+	if err := s.writeGreeting(header{kind: greetingKind}, greeting); err != nil {
 		return nil, err
 	}
-	return s.readGreeting()
+	_, reply, err = s.readGreeting()
+	return reply, err
 }
 
-func (s *secureSocket) admitClient(admission Admission) error {
-	greeting, err := s.readGreeting()
+// admitClient returns the header of the client's greeting.
+func (s *secureSocket) admitClient(admission Admission) (header, error) {
+	frame, greeting, err := s.readGreeting()
 	if err != nil {
-		return err
+		return frame, err
 	}
 	reply, incarnation, err := admission.AdmitClient(&s.peer, greeting)
 	s.incarnation = incarnation
-	return errors.Join(err, s.writeGreeting(reply))
+	return frame, errors.Join(err, s.writeGreeting(header{kind: greetingKind}, reply))
 }
 
 // checkPeer authorizes the peer, unless it has passed at the admission's current version.
@@ -106,7 +108,11 @@ func (s *secureSocket) checkPeer(admission Admission) error {
 
 // Probe returns the reply of target to an empty greeting, on a connection of its own.
 func (c *Client) Probe(target Target) (reply []byte, err error) {
-	secure, err := c.connect(target, probeTimeout, func(secure *secureSocket) (err error) {
+	return c.probeThrough(target, Target{})
+}
+
+func (c *Client) probeThrough(target, relay Target) (reply []byte, err error) {
+	secure, err := c.connect(target, relay, probeTimeout, func(secure *secureSocket) (err error) {
 		reply, err = secure.greetServer(nil)
 		return err
 	})

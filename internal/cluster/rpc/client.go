@@ -45,6 +45,9 @@ type Client struct {
 	mutex       sync.RWMutex
 	connections map[connectionKey]*clientConnection
 	isClosed    bool
+	// relays has an entry, which may be zero, for each node with a running maintainRelay.
+	relays              map[uint32]Target
+	startRelaySelection func(Target) // nil before EnableRelays
 
 	// controlAddresses maps a control node's id to the address at which it last completed a handshake.
 	controlAddresses sync.Map
@@ -55,7 +58,10 @@ func NewClient(loop *eventloop.Loop, node *credentials.Node, sourceIP net.IP, ad
 	if admission == nil {
 		admission = &AdmitAll{}
 	}
-	return &Client{loop: loop, sourceIP: sourceIP, tlsConfig: newTLSConfig(node), admission: admission, connections: map[connectionKey]*clientConnection{}}
+	return &Client{
+		loop: loop, sourceIP: sourceIP, tlsConfig: newTLSConfig(node), admission: admission,
+		connections: map[connectionKey]*clientConnection{}, relays: map[uint32]Target{},
+	}
 }
 
 // Close fails the calls in progress and all later ones.
@@ -100,7 +106,7 @@ func (c *Client) getConnection(target Target, lane Lane) *clientConnection {
 		connection.fail(net.ErrClosed)
 		return connection
 	}
-	c.connections[key] = connection
+	c.connections[key], connection.relay = connection, c.relays[target.NodeID]
 	go func() {
 		connection.run(c.dial)
 		c.mutex.Lock()
@@ -112,10 +118,10 @@ func (c *Client) getConnection(target Target, lane Lane) *clientConnection {
 
 // dial falls back to the address of a control node's newest process, and to the one at which it was last seen, such as a
 // seed. A new address enters the map through the root group, whose quorum may need the node that has moved.
-func (c *Client) dial(target Target) (*secureSocket, error) {
-	secure, err := c.dialAddress(target)
-	if err == nil {
-		return secure, nil
+func (c *Client) dial(target, relay Target) (*secureSocket, error) {
+	secure, err := c.dialAddress(target, relay)
+	if err == nil || relay != (Target{}) {
+		return secure, err
 	}
 	var addresses []string
 	if c.GetControlAddress != nil {
@@ -128,17 +134,18 @@ func (c *Client) dial(target Target) (*secureSocket, error) {
 		if address == "" || address == target.Address {
 			continue
 		}
-		secure, fallbackErr := c.dialAddress(Target{Address: address, NodeID: target.NodeID})
+		secure, fallbackErr := c.dialAddress(Target{Address: address, NodeID: target.NodeID}, Target{})
 		if fallbackErr == nil {
 			return secure, nil
 		}
 		err = fmt.Errorf("%w; at %s: %w", err, address, fallbackErr)
 	}
+	c.recordDialFailure(target)
 	return nil, err
 }
 
-func (c *Client) dialAddress(target Target) (*secureSocket, error) {
-	return c.connect(target, handshakeTimeout, func(secure *secureSocket) error {
+func (c *Client) dialAddress(target, relay Target) (*secureSocket, error) {
+	return c.connect(target, relay, handshakeTimeout, func(secure *secureSocket) error {
 		reply, err := secure.greetServer(c.admission.BuildGreeting())
 		if err == nil {
 			secure.incarnation, err = c.admission.AdmitServer(&secure.peer, reply)
@@ -156,9 +163,15 @@ func (c *Client) recordAddress(peer *credentials.Identity, address string) {
 	}
 }
 
-// connect calls greet once the peer's certificate has matched target.
-func (c *Client) connect(target Target, timeout time.Duration, greet func(*secureSocket) error) (*secureSocket, error) {
-	connection, err := socket.Dial(target.Address, c.sourceIP, min(timeout, dialTimeout), stallTimeout)
+// connect calls greet once the peer's certificate has matched target. A zero relay selects a direct dial.
+func (c *Client) connect(target, relay Target, timeout time.Duration, greet func(*secureSocket) error) (*secureSocket, error) {
+	var connection net.Conn
+	var err error
+	if relay == (Target{}) {
+		connection, err = socket.Dial(target.Address, c.sourceIP, min(timeout, dialTimeout), stallTimeout)
+	} else {
+		connection, err = c.dialRelay(relay, target.NodeID)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -29,6 +29,7 @@ type pendingCall struct {
 type clientConnection struct {
 	loop      *eventloop.Loop
 	target    Target
+	relay     Target // zero for a direct connection
 	admission Admission
 	queue     *sendQueue
 	wasUsed   atomic.Bool
@@ -56,8 +57,8 @@ func newClientConnection(loop *eventloop.Loop, target Target, admission Admissio
 	return c
 }
 
-func (c *clientConnection) run(dial func(Target) (*secureSocket, error)) {
-	socket, err := dial(c.target)
+func (c *clientConnection) run(dial func(target, relay Target) (*secureSocket, error)) {
+	socket, err := dial(c.target, c.relay)
 	if err != nil {
 		c.fail(err)
 		time.Sleep(redialDelay)

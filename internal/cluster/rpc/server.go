@@ -52,6 +52,7 @@ type Server struct {
 	ctx              context.Context // ends at Close
 	cancel           context.CancelFunc
 	running          sync.WaitGroup
+	dialDestination  func(nodeID uint32) (net.Conn, error) // nil before ServeRelays
 
 	mutex       sync.Mutex
 	connections map[*serverConnection]struct{}
@@ -125,11 +126,18 @@ func (s *Server) serveConnection(accepted net.Conn) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = accepted.Close() })
-	secure, err := completeHandshake(accepted, tls.Server, s.tlsConfig, handshakeTimeout, func(secure *secureSocket) error {
-		return secure.admitClient(s.admission)
+	var firstFrame header
+	secure, err := completeHandshake(accepted, tls.Server, s.tlsConfig, handshakeTimeout, func(secure *secureSocket) (err error) {
+		firstFrame, err = secure.admitClient(s.admission)
+		return err
 	})
 	if err != nil {
 		s.logger.Debug("handshake failed", "remote_address", accepted.RemoteAddr(), "error", err)
+		return
+	}
+	if firstFrame.kind == relayKind {
+		err := s.relayStream(ctx, secure, firstFrame.callID)
+		s.logger.Debug("relayed connection closed", "peer", secure.peer.Name, "node_id", firstFrame.callID, "error", err)
 		return
 	}
 	context.AfterFunc(ctx, secure.abort)
