@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/indexclient"
@@ -80,7 +81,27 @@ func (o *Operation) attemptWrite(w *pendingWrite) (err error) {
 	if err := g.index.Commit(o.task, &w.Commit, o.deadline); err != nil {
 		return err
 	}
+	if w.Result.Status == wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED && o.cancelUnansweredAttempts(w) {
+		return errRangeMoving
+	}
 	return g.evaluateResult(w)
+}
+
+// cancelUnansweredAttempts frees a write whose key has left the group of its fixed deadline, so that it can take a new
+// one. See journal/bug-move-after-election-fails-writes.md.
+func (o *Operation) cancelUnansweredAttempts(w *pendingWrite) (isCanceled bool) {
+	groupID := w.Write.DeadlineGroupId
+	if groupID == w.GroupID || groupID == noGroupID || !o.gateway.Maps.Get().HasFeatureLevel(release.FeatureLevel2) || o.checkDeadline() != nil {
+		return false
+	}
+	cancellation := &indexclient.Commit{
+		GroupID: groupID, Write: wire.Write{Key: w.Write.Key, RequestId: w.Write.RequestId, CanceledDeadlineMs: w.Write.DeadlineMs},
+	}
+	if o.gateway.index.Commit(o.task, cancellation, o.deadline) != nil || cancellation.Result.Status != wire.WriteStatus_WRITE_STATUS_CANCELED {
+		return false
+	}
+	w.MayHaveApplied = false
+	return true
 }
 
 // routeWrite selects the group of the next attempt. It reports false if that group's time is needed and unknown.

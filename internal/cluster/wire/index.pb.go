@@ -46,6 +46,8 @@ const (
 	WriteStatus_WRITE_STATUS_TOO_MANY_RESULTS WriteStatus = 46
 	// Refusal of a client's retry: a write with its content_id has committed, and the key has changed since.
 	WriteStatus_WRITE_STATUS_SUPERSEDED WriteStatus = 47
+	// No attempt with canceled_deadline_ms has taken effect, and none will.
+	WriteStatus_WRITE_STATUS_CANCELED WriteStatus = 95
 )
 
 // Enum value maps for WriteStatus.
@@ -63,6 +65,7 @@ var (
 		45: "WRITE_STATUS_SOURCE_ABSENT",
 		46: "WRITE_STATUS_TOO_MANY_RESULTS",
 		47: "WRITE_STATUS_SUPERSEDED",
+		95: "WRITE_STATUS_CANCELED",
 	}
 	WriteStatus_value = map[string]int32{
 		"WRITE_STATUS_COMMITTED":            0,
@@ -77,6 +80,7 @@ var (
 		"WRITE_STATUS_SOURCE_ABSENT":        45,
 		"WRITE_STATUS_TOO_MANY_RESULTS":     46,
 		"WRITE_STATUS_SUPERSEDED":           47,
+		"WRITE_STATUS_CANCELED":             95,
 	}
 )
 
@@ -619,8 +623,11 @@ type Write struct {
 	IsClientRetry bool   `protobuf:"varint,47,opt,name=is_client_retry,json=isClientRetry,proto3" json:"is_client_retry,omitempty"`
 	// A gateway has answered the first attempt of this retry, which therefore cannot arrive later.
 	IsFirstAttemptAnswered bool `protobuf:"varint,65,opt,name=is_first_attempt_answered,json=isFirstAttemptAnswered,proto3" json:"is_first_attempt_answered,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// From feature level 2 on, with only key and request_id: makes the group refuse the attempts with this deadline_ms,
+	// whether it owns the key or not.
+	CanceledDeadlineMs int64 `protobuf:"varint,95,opt,name=canceled_deadline_ms,json=canceledDeadlineMs,proto3" json:"canceled_deadline_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Write) Reset() {
@@ -798,6 +805,13 @@ func (x *Write) GetIsFirstAttemptAnswered() bool {
 		return x.IsFirstAttemptAnswered
 	}
 	return false
+}
+
+func (x *Write) GetCanceledDeadlineMs() int64 {
+	if x != nil {
+		return x.CanceledDeadlineMs
+	}
+	return 0
 }
 
 // A sample of a gateway's wall clock.
@@ -2165,7 +2179,7 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"must_exist\x18\x01 \x01(\bR\tmustExist\x12$\n" +
 	"\x0emust_not_exist\x18\x02 \x01(\bR\fmustNotExist\x12%\n" +
 	"\x0ematch_versions\x18\x03 \x03(\x04R\rmatchVersions\x12)\n" +
-	"\x10exclude_versions\x18\x04 \x03(\x04R\x0fexcludeVersions\"\xbe\x05\n" +
+	"\x10exclude_versions\x18\x04 \x03(\x04R\x0fexcludeVersions\"\xf0\x05\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
@@ -2192,7 +2206,8 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\n" +
 	"content_id\x18. \x01(\fR\tcontentId\x12&\n" +
 	"\x0fis_client_retry\x18/ \x01(\bR\risClientRetry\x129\n" +
-	"\x19is_first_attempt_answered\x18A \x01(\bR\x16isFirstAttemptAnswered\"@\n" +
+	"\x19is_first_attempt_answered\x18A \x01(\bR\x16isFirstAttemptAnswered\x120\n" +
+	"\x14canceled_deadline_ms\x18_ \x01(\x03R\x12canceledDeadlineMs\"@\n" +
 	"\fGatewayClock\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"\xe9\x01\n" +
@@ -2295,7 +2310,7 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\toffset_ms\x18\x02 \x01(\x03R\boffsetMs\"H\n" +
 	"\x12ConfirmTimeRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs*\x93\x03\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs*\xae\x03\n" +
 	"\vWriteStatus\x12\x1a\n" +
 	"\x16WRITE_STATUS_COMMITTED\x10\x00\x12$\n" +
 	" WRITE_STATUS_PRECONDITION_FAILED\x10\x01\x12%\n" +
@@ -2308,7 +2323,8 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\x1bWRITE_STATUS_EXPIRY_IN_PAST\x10\b\x12\x1e\n" +
 	"\x1aWRITE_STATUS_SOURCE_ABSENT\x10-\x12!\n" +
 	"\x1dWRITE_STATUS_TOO_MANY_RESULTS\x10.\x12\x1b\n" +
-	"\x17WRITE_STATUS_SUPERSEDED\x10/B1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
+	"\x17WRITE_STATUS_SUPERSEDED\x10/\x12\x19\n" +
+	"\x15WRITE_STATUS_CANCELED\x10_B1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
 
 var (
 	file_internal_cluster_wire_index_proto_rawDescOnce sync.Once

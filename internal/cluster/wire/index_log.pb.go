@@ -45,6 +45,7 @@ type LoggedWrite struct {
 	ContentId              []byte `protobuf:"bytes,46,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
 	IsClientRetry          bool   `protobuf:"varint,47,opt,name=is_client_retry,json=isClientRetry,proto3" json:"is_client_retry,omitempty"`
 	IsFirstAttemptAnswered bool   `protobuf:"varint,65,opt,name=is_first_attempt_answered,json=isFirstAttemptAnswered,proto3" json:"is_first_attempt_answered,omitempty"`
+	CanceledDeadlineMs     int64  `protobuf:"varint,95,opt,name=canceled_deadline_ms,json=canceledDeadlineMs,proto3" json:"canceled_deadline_ms,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -203,6 +204,13 @@ func (x *LoggedWrite) GetIsFirstAttemptAnswered() bool {
 		return x.IsFirstAttemptAnswered
 	}
 	return false
+}
+
+func (x *LoggedWrite) GetCanceledDeadlineMs() int64 {
+	if x != nil {
+		return x.CanceledDeadlineMs
+	}
+	return 0
 }
 
 // A log entry of an index group. It has one kind of command at most.
@@ -640,7 +648,7 @@ var File_internal_cluster_wire_index_log_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\n" +
-	"%internal/cluster/wire/index_log.proto\x12\x06certkv\x1a!internal/cluster/wire/index.proto\x1a internal/cluster/wire/move.proto\x1a$internal/cluster/wire/recovery.proto\"\xdf\x04\n" +
+	"%internal/cluster/wire/index_log.proto\x12\x06certkv\x1a!internal/cluster/wire/index.proto\x1a internal/cluster/wire/move.proto\x1a$internal/cluster/wire/recovery.proto\"\x91\x05\n" +
 	"\vLoggedWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
@@ -664,7 +672,8 @@ const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\n" +
 	"content_id\x18. \x01(\fR\tcontentId\x12&\n" +
 	"\x0fis_client_retry\x18/ \x01(\bR\risClientRetry\x129\n" +
-	"\x19is_first_attempt_answered\x18A \x01(\bR\x16isFirstAttemptAnswered\"\xc5\x05\n" +
+	"\x19is_first_attempt_answered\x18A \x01(\bR\x16isFirstAttemptAnswered\x120\n" +
+	"\x14canceled_deadline_ms\x18_ \x01(\x03R\x12canceledDeadlineMs\"\xc5\x05\n" +
 	"\n" +
 	"IndexEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +

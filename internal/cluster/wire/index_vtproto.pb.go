@@ -238,6 +238,7 @@ func (m *Write) CloneVT() *Write {
 	r.IsCopy = m.IsCopy
 	r.IsClientRetry = m.IsClientRetry
 	r.IsFirstAttemptAnswered = m.IsFirstAttemptAnswered
+	r.CanceledDeadlineMs = m.CanceledDeadlineMs
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1144,6 +1145,9 @@ func (this *Write) EqualVT(that *Write) bool {
 		return false
 	}
 	if this.IsFirstAttemptAnswered != that.IsFirstAttemptAnswered {
+		return false
+	}
+	if this.CanceledDeadlineMs != that.CanceledDeadlineMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2343,6 +2347,13 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CanceledDeadlineMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CanceledDeadlineMs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.IsFirstAttemptAnswered {
 		i--
@@ -3993,6 +4004,9 @@ func (m *Write) SizeVT() (n int) {
 	}
 	if m.IsFirstAttemptAnswered {
 		n += 3
+	}
+	if m.CanceledDeadlineMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CanceledDeadlineMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6397,6 +6411,25 @@ func (m *Write) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsFirstAttemptAnswered = bool(v != 0)
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CanceledDeadlineMs", wireType)
+			}
+			m.CanceledDeadlineMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CanceledDeadlineMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11490,6 +11523,25 @@ func (m *Write) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsFirstAttemptAnswered = bool(v != 0)
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CanceledDeadlineMs", wireType)
+			}
+			m.CanceledDeadlineMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CanceledDeadlineMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -60,7 +60,7 @@ func (c *certifier) fillLoggedWrite(logged *wire.LoggedWrite, write *wire.Write)
 	logged.Key, logged.RequestId, logged.Condition = write.Key, write.RequestId, write.Condition
 	logged.KeepUntilMs, logged.Fingerprint, logged.RetentionMs = write.KeepUntilMs, write.Fingerprint, write.RetentionMs
 	logged.IsCopy, logged.ContentId, logged.IsClientRetry = write.IsCopy, write.ContentId, write.IsClientRetry
-	logged.IsFirstAttemptAnswered = write.IsFirstAttemptAnswered
+	logged.IsFirstAttemptAnswered, logged.CanceledDeadlineMs = write.IsFirstAttemptAnswered, write.CanceledDeadlineMs
 	if write.DeadlineGroupId == 0 || write.DeadlineGroupId == c.groupID {
 		logged.DeadlineMs = write.DeadlineMs
 	}

@@ -14,7 +14,7 @@ const maxWritesPerRequest = 512
 type Commit struct {
 	Write   wire.Write // without a key, only the group's time is requested
 	GroupID uint32
-	// MayHaveApplied is set by an attempt that got no answer. From then on the write's deadline is
+	// MayHaveApplied is set by an attempt that got no answer. Until it is canceled, the write's deadline is
 	// fixed, and its outcome is the group's stored result or unknown.
 	MayHaveApplied bool
 	// Result and the leader's MapEpoch are set by an attempt that succeeds.

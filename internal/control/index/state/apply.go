@@ -71,6 +71,10 @@ func (m *Machine) applyWrites(entry *wire.IndexEntry) ([]Outcome, error) {
 			outcomes[position] = stored.getOutcome(write.Fingerprint)
 			continue
 		}
+		if write.CanceledDeadlineMs != 0 {
+			outcomes[position] = m.cancelAttempts(write, position)
+			continue
+		}
 		if status, isRefused := m.checkWrite(write); isRefused {
 			outcomes[position] = Outcome{Status: status}
 			continue
@@ -105,7 +109,7 @@ func (m *Machine) checkWrite(write *wire.LoggedWrite) (status wire.WriteStatus, 
 	switch {
 	case !m.next.Owns(write.Key) || m.next.IsMoving(write.Key, PhaseFrozen):
 		return wire.WriteStatus_WRITE_STATUS_NOT_OWNED, true
-	case write.DeadlineMs < m.next.GetElapsedMs():
+	case write.DeadlineMs < m.next.GetElapsedMs() || m.isAttemptCanceled(write):
 		return wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED, true
 	case m.Tenants.IsDeleted(store.GetTenantID(write.Key)):
 		return wire.WriteStatus_WRITE_STATUS_TENANT_DELETED, true

@@ -125,6 +125,22 @@ func (t *resultTable) find(id requestID, timeMs int64) (storedResult, bool) {
 	return storedResult{}, false
 }
 
+// hasResultUntil reports whether id has a result in the bucket of keepUntilMs. Unlike find, it probes only one.
+func (t *resultTable) hasResultUntil(id requestID, keepUntilMs int64) bool {
+	index, ok := t.findBucket(getBucketNumber(keepUntilMs))
+	if !ok {
+		return false
+	}
+	_, found := t.buckets[index].findSlot(id, t.hashID(id))
+	return found != nil
+}
+
+func (t *resultTable) findBucket(number uint64) (index int, ok bool) {
+	return slices.BinarySearchFunc(t.buckets, number, func(bucket *resultBucket, number uint64) int {
+		return cmp.Compare(bucket.number, number)
+	})
+}
+
 func (t *resultTable) countResults() (count int) {
 	for _, bucket := range t.buckets {
 		count += bucket.count
@@ -142,9 +158,7 @@ func (t *resultTable) add(record resultRecord) {
 
 func (t *resultTable) insert(record resultRecord) *resultBucket {
 	number := getBucketNumber(record.keepUntilMs)
-	index, ok := slices.BinarySearchFunc(t.buckets, number, func(bucket *resultBucket, number uint64) int {
-		return cmp.Compare(bucket.number, number)
-	})
+	index, ok := t.findBucket(number)
 	if !ok {
 		t.buckets = slices.Insert(t.buckets, index, newResultBucket(number))
 	}
