@@ -60,7 +60,14 @@ func Run(ctx context.Context, config node.Config, options Options) error {
 	<-ctx.Done()
 	s.isStopping.Store(true)
 	time.Sleep(options.ShutdownDelay)
-	err = stopServing(context.WithoutCancel(ctx), base, httpServer)
+	err = stopServing(context.WithoutCancel(ctx), base, httpServer, func() (*httpserver.Server, error) {
+		reopened, err := socket.Listen(listener.Addr().String(), httpserver.StallTimeout)
+		if err != nil {
+			return nil, err
+		}
+		config.Logger.Warn("slow requests delay the stop, so the gateway is listening again; a second signal ends it at once")
+		return httpserver.Start(base.Loop, reopened, tlsConfig, s, config.Logger), nil
+	})
 	core.FlushRequestCounts(context.WithoutCancel(ctx))
 	if err == nil {
 		core.SendFinalHeartbeat(context.WithoutCancel(ctx))
@@ -69,10 +76,12 @@ func Run(ctx context.Context, config node.Config, options Options) error {
 }
 
 // stopServing finishes the requests in progress. A superseded process must exit, so it does not wait for slow clients.
-func stopServing(ctx context.Context, base *node.Base, httpServer *httpserver.Server) error {
+func stopServing(ctx context.Context, base *node.Base, httpServer *httpserver.Server, startServer func() (*httpserver.Server, error)) error {
 	const supersededTimeout = 18 * time.Second
 	if base.Incarnations.Err() == nil {
-		return httpServer.Shutdown(ctx)
+		servingCtx, cancel := base.Incarnations.BindContext(ctx)
+		defer cancel()
+		return stopWithoutOutage(servingCtx, httpServer, relistenDelay, startServer)
 	}
 	ctx, cancel := context.WithTimeout(ctx, supersededTimeout)
 	defer cancel()
