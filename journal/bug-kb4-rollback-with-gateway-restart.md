@@ -21,7 +21,7 @@ Each side ignores a process that its map lacks, so a copy of the cluster cannot 
 A restarted control node serves up to 2 s later while two witnesses are silent.
 
 **Remaining.** A rollback that loses no fence is missed while the witnesses and the gateway are all down, or if they were during the lost writes. The first witness that returns reports it.
-A change of the root group that raises no epoch has no witness.
+Changes of tenants and tokens [got witnesses later](bug-rollback-revives-revoked-token.md).
 
 `KB13` had [a cause of its own](bug-kb13-single-voter-rollback.md).
 

@@ -120,7 +120,9 @@ func (n *controlNode) callAdmin(ctx context.Context, call *rpc.Incoming, request
 		if err != nil && (admin.NeedsLeader(request) || !errors.Is(err, errRootDisputed)) {
 			return nil, err
 		}
-		return serveRequest(leader.GetState(), leader)
+		witnessed := &witnessedLeader{leader: leader}
+		defer witnessed.waitForWitnesses()
+		return serveRequest(leader.GetState(), witnessed)
 	}
 	replica := n.root.Load()
 	if replica == nil || replica.Status().LeaderNode != 0 || admin.NeedsLeader(request) || !n.fallback.admit(time.Now()) {

@@ -73,13 +73,18 @@ func (w *storageWitnesses) recordCommit(groupID uint32, position *wire.CommitPos
 		})
 	}
 	go func() {
-		for savedCount := 0; awaitedCount > 0 && savedCount < witnessQuorum; awaitedCount-- {
-			if <-results == nil {
-				savedCount++
-			}
-		}
+		waitForWitnessQuorum(results, awaitedCount)
 		done()
 	}()
+}
+
+// waitForWitnessQuorum receives up to awaitedCount results, until a quorum of them is nil.
+func waitForWitnessQuorum(results <-chan error, awaitedCount int) {
+	for savedCount := 0; awaitedCount > 0 && savedCount < witnessQuorum; awaitedCount-- {
+		if <-results == nil {
+			savedCount++
+		}
+	}
 }
 
 // sendPosition repeats its call once, if the witness has a position of another term that the local replica has too.

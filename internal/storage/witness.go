@@ -20,11 +20,14 @@ const (
 	commitSyncInterval = 200 * time.Millisecond
 	// commitSaveTimeout bounds the requests that wait for a stalled disk.
 	commitSaveTimeout = time.Second
+	// mapWaitTimeout bounds the requests that wait for a confirmed map.
+	mapWaitTimeout = 2 * time.Second
 )
 
 // serveAsWitness keeps the log positions by which restarted control nodes detect a rollback. A node that cannot
 // open the file still serves bodies, because each group has other witnesses.
 func (p *process) serveAsWitness(server *rpc.Server) {
+	wire.SaveHistoryPoint.Handle(server, p.saveHistoryPoint)
 	file, err := commitfile.Open(vfs.Default, p.options.DataDirectory)
 	if err != nil {
 		p.Logger.Warn("cannot witness the commits of index groups until the next start", "error", err)
@@ -61,6 +64,23 @@ func (p *process) serveAsWitness(server *rpc.Server) {
 		})(ctx)
 		p.logSyncFailure(errors.Join(file.Sync(), file.Close()))
 	})
+}
+
+// saveHistoryPoint waits for the confirmation of a new root leader's history, before which no point may be saved.
+func (p *process) saveHistoryPoint(ctx context.Context, _ *rpc.Incoming, request *wire.MapEpoch) (*wire.Empty, error) {
+	ctx, cancel := context.WithTimeout(ctx, mapWaitTimeout)
+	defer cancel()
+	current, err := p.Maps.WaitForEpoch(ctx, request.Epoch)
+	for err == nil && !current.IsTrusted() {
+		current, err = p.Maps.WaitForEpoch(ctx, current.Epoch+1)
+	}
+	if err == nil {
+		err = p.service.Reconciler.RecordHistory()
+	}
+	if err != nil {
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "save the history point of epoch %d: %v", request.Epoch, err)
+	}
+	return &wire.Empty{}, nil
 }
 
 func (p *process) logSyncFailure(err error) {

@@ -14,6 +14,8 @@ var (
 	// RecordCommits returns the positions that the caller must verify before it can replace them.
 	RecordCommits = rpc.NewMethod[WitnessedCommits, WitnessedCommits](175, "RecordCommits", rpc.LaneControl, rpc.FromControl)
 	ListCommits   = rpc.NewMethod[Empty, WitnessedCommits](176, "ListCommits", rpc.LaneControl, rpc.FromControl)
+	// SaveHistoryPoint returns once the node has saved the point of a confirmed map with at least that epoch.
+	SaveHistoryPoint = rpc.NewMethod[MapEpoch, Empty](203, "SaveHistoryPoint", rpc.LaneControl, rpc.FromControl)
 	// AnnounceEpoch makes the node fetch the caller's map, if that has a later generation.
 	AnnounceEpoch = rpc.NewMethod[MapEpoch, Empty](177, "AnnounceEpoch", rpc.LaneControl, rpc.FromControl)
 )

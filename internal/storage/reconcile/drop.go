@@ -28,7 +28,7 @@ func (r *Reconciler) RunDrops(ctx context.Context) {
 	current, progress := r.config.GetMap(), &r.drops
 	groups := current.PlacementGroups
 	r.updateInventory(current)
-	if len(groups) == 0 || r.recordHistory() != nil || current.Settings.GetIsCollectionPaused() {
+	if len(groups) == 0 || r.RecordHistory() != nil || current.Settings.GetIsCollectionPaused() {
 		return
 	}
 	if now := r.config.Runtime.Now(); len(progress.settled) != len(groups) || !now.Before(progress.rescanTime) {

@@ -90,8 +90,8 @@ func (r *Reconciler) isInventoryAssigned(current *clustermap.Map, recorded *wire
 	return recorded.GetEpoch() >= getHistoryStartEpoch(current) || taken.describes(current) && len(taken.unassigned) == 0
 }
 
-// recordHistory makes the newest map's point durable. The node deletes, or reports done(F), only after it has returned nil.
-func (r *Reconciler) recordHistory() error {
+// RecordHistory makes the newest map's point durable. The node deletes, or reports done(F), only after it has returned nil.
+func (r *Reconciler) RecordHistory() error {
 	r.history.saveMutex.Lock()
 	defer r.history.saveMutex.Unlock()
 	current, recorded := r.config.GetMap(), r.config.History.GetPoint()

@@ -182,7 +182,7 @@ func (r *Reconciler) deleteUnlisted(prefix body.Prefix, references []reference, 
 
 // deleteUnpinned is the only path on which the node deletes an intact copy.
 func (r *Reconciler) deleteUnpinned(hashes []body.Hash, minEpoch uint64) error {
-	if err := r.recordHistory(); err != nil {
+	if err := r.RecordHistory(); err != nil {
 		return err
 	}
 	return r.config.Pins.DeleteUnpinned(hashes, minEpoch, func(unpinned []body.Hash) error {

@@ -1,0 +1,48 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/release"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/root"
+)
+
+// pointSaveTimeout lets a witness receive the map through its next heartbeat. With admin.RevocationTimeout, it stays
+// below the deadline of an admin request.
+const pointSaveTimeout = 2 * time.Second
+
+// witnessedLeader is the leader of one request. It makes the loss of a change of tenants or tokens a mismatch of the
+// history: the change raises the epoch, which every storage node saves, and the witnesses do so before it is acknowledged.
+type witnessedLeader struct {
+	*leader
+	hasProposedTenantChange bool
+}
+
+// Propose also raises the epoch if command is refused, because an earlier attempt of the request may have applied it.
+func (l *witnessedLeader) Propose(ctx context.Context, command *root.Command) error {
+	switch command.Kind.(type) {
+	case *root.Command_CreateTenant, *root.Command_UpdateTenant, *root.Command_SetTenantState, *root.Command_AddToken, *root.Command_RevokeToken:
+		l.hasProposedTenantChange = true
+		// Unlike AdvanceEpoch, an empty UpdateSettings requests no fence, which would make puts store their bodies again.
+		return l.proposer.propose(ctx, 0, command, &root.Command{Kind: &root.Command_UpdateSettings{UpdateSettings: &root.UpdateSettings{}}})
+	}
+	return l.leader.Propose(ctx, command)
+}
+
+// waitForWitnesses returns once a quorum has saved the proposed changes' epoch, or every witness has answered or timed out.
+func (l *witnessedLeader) waitForWitnesses() {
+	current := l.GetState().Map
+	if !l.hasProposedTenantChange || !current.HasFeatureLevel(release.FeatureLevel2) || current.CheckHistory() != nil {
+		return
+	}
+	nodeIDs := listWitnesses(current, clustermap.RootGroupID)
+	results := make(chan error, len(nodeIDs))
+	for _, nodeID := range nodeIDs {
+		wire.SaveHistoryPoint.Start(l.node.Client, current.GetTarget(nodeID), &wire.MapEpoch{Epoch: current.Epoch}, nil, pointSaveTimeout,
+			func(_ *wire.Empty, err error) { results <- err })
+	}
+	waitForWitnessQuorum(results, len(nodeIDs))
+}

@@ -1,0 +1,87 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	api "github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/cluster/credentials"
+	"github.com/corvane/certkv/internal/cluster/rpc"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/storage/historyfile"
+)
+
+func TestStorageNodesSaveALaterEpochAfterEachTenantChange(t *testing.T) {
+	c := startCluster(t, 3)
+	directories := []string{t.TempDir(), t.TempDir(), t.TempDir()}
+	for index, directory := range directories {
+		c.runStorageNode(c.newConfig(fmt.Sprint("storage-", index), credentials.RoleStorage, index, reserveAddress(t)), directory)
+	}
+	c.waitUntil(func() bool { return len(c.gateway.Maps.Get().PlacementGroups) > 0 })
+	isWitnessed := func(change func()) bool {
+		previousEpoch, savedCount := callAdmin[api.Status](c, http.StatusOK, http.MethodGet, "/status", "").Epoch, 0
+		change()
+		for _, directory := range directories {
+			if historyfile.Load(vfs.Default, directory, slog.New(slog.DiscardHandler)).GetPoint().GetEpoch() > previousEpoch {
+				savedCount++
+			}
+		}
+		return savedCount >= witnessQuorum
+	}
+	// A stall can outlast the wait for the witnesses, so the round is repeated. Other epochs cannot fall into each of its changes.
+	roundCount := 0
+	c.waitUntil(func() bool {
+		roundCount++
+		name, token := fmt.Sprint("tenant-", roundCount), api.Token{}
+		path := "/tenants/" + name
+		return isWitnessed(func() { c.createTenant(name) }) &&
+			isWitnessed(func() { token = callAdmin[api.Token](c, http.StatusCreated, http.MethodPost, path+"/tokens", "") }) &&
+			isWitnessed(func() { c.requireStatus(http.StatusNoContent, http.MethodDelete, path+"/tokens/"+token.ID, "") }) &&
+			isWitnessed(func() { c.requireStatus(http.StatusOK, http.MethodPatch, path, `{"requests_per_second": 5}`) }) &&
+			isWitnessed(func() { c.requireStatus(http.StatusOK, http.MethodDelete, path, "") }) &&
+			isWitnessed(func() { c.requireStatus(http.StatusOK, http.MethodPost, path+"/restore", "") })
+	})
+}
+
+func TestTenantChangeIsAcknowledgedAfterSlowWitnessesAnswer(t *testing.T) {
+	c := startCluster(t, 3)
+	savedEpochs := make([]atomic.Uint64, 3)
+	for index := range savedEpochs {
+		witness := c.startClient(fmt.Sprint("storage-", index), credentials.RoleStorage, index)
+		server, err := witness.Listen()
+		require.NoError(t, err)
+		wire.SaveHistoryPoint.Handle(server, func(_ context.Context, _ *rpc.Incoming, request *wire.MapEpoch) (*wire.Empty, error) {
+			time.Sleep(200 * time.Millisecond)
+			savedEpochs[index].Store(request.Epoch)
+			return &wire.Empty{}, nil
+		})
+		server.Serve()
+		witness.Go(func(ctx context.Context) {
+			witness.Router.KeepRegistered(ctx, witness.NewRegistration(1<<30), func(request *wire.HeartbeatRequest) func() {
+				request.Storage = &wire.StorageStats{FreeBytes: 1 << 30}
+				return func() {}
+			})
+		})
+	}
+	c.waitUntil(func() bool { return len(c.gateway.Maps.Get().PlacementGroups) > 0 })
+	tenantCount := 0
+	c.waitUntil(func() bool {
+		previousEpoch, savedCount := callAdmin[api.Status](c, http.StatusOK, http.MethodGet, "/status", "").Epoch, 0
+		tenantCount++
+		c.createTenant(fmt.Sprint("tenant-", tenantCount))
+		for index := range savedEpochs {
+			if savedEpochs[index].Load() > previousEpoch {
+				savedCount++
+			}
+		}
+		return savedCount >= witnessQuorum
+	})
+}
