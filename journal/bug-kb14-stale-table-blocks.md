@@ -13,7 +13,7 @@ and a mismatch replaces the store. A table without an intact checksum file is re
 A snapshot reads through the same check, so such blocks no longer spread (KB15). A wrong record now needs a fault of memory or a processor before the checksum is computed, which is outside the fault model.
 
 **Rejected** by reasoning. Masking the table's bytes with a function of file and offset needs no second file, but 77eb4b2 could not read the store during a rolling upgrade.
-A salvage does not use the page checksums: one flipped bit would also cost the neighboring blocks, and near the end of a table its index. It can therefore still take such a block from a damaged store.
+A salvage [verifies fewer pages](bug-salvage-takes-stale-block.md).
 
 **Cost.** One more file and fsync per table, 0.1% of the tables' size on disk and in memory, and a copy and CRC of about 8 KiB per block that is not cached.
 Tables of earlier releases are unverified until the first scrub, within an hour of the start.

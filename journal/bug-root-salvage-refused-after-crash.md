@@ -9,6 +9,6 @@
 **Fix.** The commands of the map read no tenant. Once the map, its progress and the move record are known, every entry is applied. The records that it writes still count as unknown, so a later store replaces them,
 and a tenant that such an entry changed loses its tokens and is reported.
 
-**Cost.** Those tenants need new tokens. A damaged block of progress records still stops the replay.
+**Cost.** Those tenants need new tokens. Damaged progress records [were handled later](bug-progress-block-blocks-root-salvage.md).
 
 **Test.** `TestSalvageReplaysTheMapWithoutATenant`.

@@ -12,9 +12,10 @@ import (
 )
 
 var (
-	tenantSpan = salvage.GetKindSpan(kindTenant, kindTenant)
-	totalsSpan = salvage.GetKindSpan(kindRequestTotals, kindLastReport)
-	resultSpan = salvage.GetKindSpan(kindRequestResult, kindRequestResult)
+	progressSpan = salvage.GetKindSpan(kindProgress, kindProgress)
+	tenantSpan   = salvage.GetKindSpan(kindTenant, kindTenant)
+	totalsSpan   = salvage.GetKindSpan(kindRequestTotals, kindLastReport)
+	resultSpan   = salvage.GetKindSpan(kindRequestResult, kindRequestResult)
 )
 
 // Salvager is the salvage.Machine of the root group.
@@ -25,6 +26,9 @@ type Salvager struct {
 	// hasMap is set once every record that the commands of the map read was known, apart from the request results.
 	// From then on every entry is applied, so the map is current although its keys count as unknown.
 	hasMap bool
+	// hasResetProgress is set if hasMap holds only with empty records in place of unknown progress. Entries may then have
+	// other effects on the map than they had, so the next store must establish it again.
+	hasResetProgress bool
 }
 
 // NewSalvager returns a Salvager. Its state is valid after CompleteState.
@@ -40,12 +44,32 @@ func (s *Salvager) lacksMapRecord() bool {
 // LoadState implements salvage.Machine.
 func (s *Salvager) LoadState(database *pebble.DB, unknown *salvage.UnknownKeys) error {
 	s.database, s.unknown = database, unknown
-	s.hasMap = s.hasMap || !s.lacksMapRecord() && !unknown.Contains(makeKey(kindMoves, 0)) &&
-		!unknown.GetSpans().Overlaps(salvage.GetKindSpan(kindProgress, kindProgress))
-	if !s.hasMap {
-		return nil
+	if !s.hasMap || s.hasResetProgress {
+		s.hasMap = !s.lacksMapRecord() && !unknown.Contains(makeKey(kindMoves, 0))
+		s.hasResetProgress = s.hasMap && unknown.GetSpans().Overlaps(progressSpan)
 	}
-	return s.Restore(&consensus.Store{DB: database})
+	switch {
+	case s.hasResetProgress:
+		return s.resetUnknownProgress()
+	case s.hasMap:
+		return s.Restore(&consensus.Store{DB: database})
+	}
+	return nil
+}
+
+// resetUnknownProgress loads the state, in which no member with unknown progress is reconciled.
+func (s *Salvager) resetUnknownProgress() error {
+	store := &consensus.Store{DB: s.database}
+	err := s.Restore(store)
+	for index, group := range s.applied.Map.PlacementGroups {
+		if key := makeKey(kindProgress, uint64(index)); err == nil && s.unknown.Contains(key) {
+			err = s.database.Set(key, mustMarshal(&Progress{ReconciledFloors: make([]uint64, len(group.Members))}), pebble.NoSync)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return s.Restore(store)
 }
 
 // ReplayEntry implements salvage.Machine.
@@ -126,16 +150,14 @@ func (s *Salvager) CompleteState() (losses []string, err error) {
 	if !s.hasMap && s.lacksMapRecord() {
 		return nil, fmt.Errorf("the cluster map is incomplete: no replica holds the database keys %v", spans)
 	}
-	if err := s.Restore(&consensus.Store{DB: s.database}); err != nil {
+	if err := s.resetUnknownProgress(); err != nil {
 		return nil, err
+	}
+	if s.hasResetProgress && s.lacksMapRecord() {
+		losses = append(losses, "the progress of placement groups is unreadable: the latest changes of the cluster map may be lost")
 	}
 	batch := s.database.NewBatch()
 	defer batch.Close()
-	for index, group := range s.applied.Map.PlacementGroups {
-		if key := makeKey(kindProgress, uint64(index)); s.unknown.Contains(key) {
-			_ = batch.Set(key, mustMarshal(&Progress{ReconciledFloors: make([]uint64, len(group.Members))}), nil) // Only an indexed batch fails.
-		}
-	}
 	for _, tenant := range s.applied.Tenants.BuildDelta(0).Tenants {
 		if key := makeKey(kindTenant, tenant.Id); s.unknown.Contains(key) {
 			// Without its record, the tenant's keys would be unreachable.
@@ -144,7 +166,7 @@ func (s *Salvager) CompleteState() (losses []string, err error) {
 			if tenant.State == wire.TenantState_TENANT_STATE_DELETED {
 				tenant.DeletedAtMs = s.applied.Header.ClockMs // It may have been restored, so its retention starts again.
 			}
-			_ = batch.Set(key, mustMarshal(tenant), nil)
+			_ = batch.Set(key, mustMarshal(tenant), nil) // Only an indexed batch fails.
 			losses = append(losses, fmt.Sprintf("tenant %s has only an outdated record; it keeps that state and has no tokens", tenant.Name))
 		}
 	}

@@ -49,3 +49,28 @@ func TestSalvageReportsUnreadableTotalsAndResults(t *testing.T) {
 		require.Contains(t, losses, expected)
 	}
 }
+
+func TestSalvageReplaysTheMapWithoutProgress(t *testing.T) {
+	f := newFixture(t)
+	f.setMembers(0, 11, 12, 14)
+	report := &ReportDone{NodeId: 14, Incarnation: 1, Prefixes: []uint32{f.getPlacementGroup(0).Prefix}, Floors: []uint64{f.fence()}}
+	state, losses := f.salvageWithout(getRecordSpan(kindProgress, 0), newRegistration(16, 1), &Command_ReportDone{report})
+	require.NotNil(t, state.Map.Nodes[16])
+	require.Equal(t, []uint32{13}, state.Map.PlacementGroups[0].PreviousMembers)
+	require.Len(t, state.Progress, 2)
+	require.True(t, state.IsDegraded(0))
+	require.Contains(t, losses, "the latest changes of the cluster map may be lost")
+
+	_, losses = newFixture(t).salvageWithout(getRecordSpan(kindProgress, 0))
+	require.Empty(t, losses, "no entry was replayed")
+}
+
+func TestReplayWithoutProgressDoesNotCompleteALaterStore(t *testing.T) {
+	f, salvager, unknown := newFixture(t), NewSalvager(), &salvage.UnknownKeys{}
+	unknown.AddSpan(getRecordSpan(kindProgress, 0))
+	require.NoError(t, salvager.LoadState(f.store.DB, unknown))
+	unknown.AddSpan(getRecordSpan(kindNode, 11))
+	require.NoError(t, salvager.LoadState(f.store.DB, unknown))
+	_, err := salvager.CompleteState()
+	require.ErrorContains(t, err, "the cluster map is incomplete")
+}

@@ -166,7 +166,7 @@ func seekOrStep[Pair any, Flags ~uint8](c *tableCursor, seek func([]byte, Flags)
 
 func (c *tableCursor) openTable() error {
 	c.position, c.needsSeek = c.bounds.Start, true
-	file, err := vfs.Default.Open(c.path)
+	file, err := consensus.OpenDamagedTable(vfs.Default, c.path)
 	if err != nil {
 		return err
 	}

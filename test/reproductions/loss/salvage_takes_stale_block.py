@@ -1,0 +1,50 @@
+"""One replica's newest index table gets 16 KiB of an older table, and the other replicas lose the same block. The group is salvaged.
+
+Fails if a get then returns a replaced value, or if the salvage refuses. CERTKV_OMIT_TRIGGER=1 writes the table's own content instead.
+"""
+import os
+import pathlib
+
+from cluster import FIRST_INDEX_GROUP, KIB, Cluster, SetupError, assert_behavior, flip_bit, make_values, run_scenario
+
+IS_TRIGGER_OMITTED = os.environ.get("CERTKV_OMIT_TRIGGER") == "1"
+KEY_COUNT, READ_KEY, REPLACED_RANGE = 40, "key-00020", slice(12 * KIB, 28 * KIB)
+MAX_ROUND_COUNT = 80
+
+
+def salvage_group(cluster):
+    has_succeeded = cluster.run_command("control", "salvage", "--group", FIRST_INDEX_GROUP, "--credentials", cluster.get_credentials_path("c0"),
+                                        "--output", "salvaged", *map(cluster.get_data_directory, cluster.control_names), check=False)
+    assert_behavior(has_succeeded, "the salvage refused")
+    for name in cluster.control_names:
+        cluster.run_command("control", "install-salvage", "--accept-loss", "--data-dir", cluster.get_data_directory(name),
+                            "--credentials", cluster.get_credentials_path(name), "salvaged")
+    cluster.start_nodes(*cluster.control_names)
+
+
+def overwrite_table_range():
+    with Cluster() as cluster:
+        tables_by_offset = {}
+        for round_index in range(MAX_ROUND_COUNT):
+            values, metadata = make_values("key", KEY_COUNT), make_values("key", KEY_COUNT, 800)
+            cluster.client.load_pairs([{"key": key, "value": values[key], "metadata": metadata[key]} for key in values])
+            cluster.stop_nodes(*cluster.control_names)
+            stale_path, *other_paths = [pathlib.Path(cluster.find_index_files(name, "*.sst")[-1]) for name in cluster.control_names]
+            content, marker = stale_path.read_bytes(), metadata[READ_KEY].encode()
+            offset, other_offsets = content.find(marker), {path: path.read_bytes().find(marker) for path in other_paths}
+            if offset in tables_by_offset and min(offset, *other_offsets.values()) > 0:
+                with stale_path.open("r+b") as file:
+                    file.seek(REPLACED_RANGE.start)
+                    file.write((content if IS_TRIGGER_OMITTED else tables_by_offset[offset])[REPLACED_RANGE])
+                for path, other_offset in other_offsets.items():
+                    flip_bit(path, other_offset)
+                salvage_group(cluster)
+                expected = None if READ_KEY in cluster.read_file("salvaged/lost-keys.jsonl") else values[READ_KEY]
+                cluster.client.assert_readable({READ_KEY: expected}, f"round={round_index}")
+                return f"round={round_index} is_listed_as_lost={expected is None}"
+            tables_by_offset[offset] = content
+            cluster.start_nodes(*cluster.control_names)
+        raise SetupError(f"no two tables had the same layout in {MAX_ROUND_COUNT} rounds")
+
+
+run_scenario(overwrite_table_range)
