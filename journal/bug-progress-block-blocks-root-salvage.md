@@ -12,4 +12,4 @@ Such a replay does not count toward a later store, which must establish the map 
 
 **Cost.** The result needs `--accept-loss`.
 
-**Tests.** `TestSalvageReplaysTheMapWithoutProgress`; `TestReplayWithoutProgressDoesNotCompleteALaterStore` guards the last rule.
+**Tests.** `TestSalvageReplaysTheMapWithoutProgress`; `TestSalvageNeedsTheMapButNoProgressOrCurrentTenant` guards the last rule.

@@ -64,13 +64,3 @@ func TestSalvageReplaysTheMapWithoutProgress(t *testing.T) {
 	_, losses = newFixture(t).salvageWithout(getRecordSpan(kindProgress, 0))
 	require.Empty(t, losses, "no entry was replayed")
 }
-
-func TestReplayWithoutProgressDoesNotCompleteALaterStore(t *testing.T) {
-	f, salvager, unknown := newFixture(t), NewSalvager(), &salvage.UnknownKeys{}
-	unknown.AddSpan(getRecordSpan(kindProgress, 0))
-	require.NoError(t, salvager.LoadState(f.store.DB, unknown))
-	unknown.AddSpan(getRecordSpan(kindNode, 11))
-	require.NoError(t, salvager.LoadState(f.store.DB, unknown))
-	_, err := salvager.CompleteState()
-	require.ErrorContains(t, err, "the cluster map is incomplete")
-}

@@ -36,6 +36,7 @@ func TestSalvageNeedsTheMapButNoProgressOrCurrentTenant(t *testing.T) {
 	require.Empty(t, state.Tenants.FindByID(7).Tokens)
 
 	unknown.AddSpan(getRecordSpan(kindNode, 2))
+	require.NoError(t, salvager.LoadState(store.DB, unknown))
 	_, err = salvager.CompleteState()
 	require.ErrorContains(t, err, "the cluster map is incomplete")
 }
