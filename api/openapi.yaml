@@ -441,6 +441,10 @@ paths:
           required: true
           description: The key.
           schema: {$ref: "#/components/schemas/Key"}
+        - name: first
+          in: query
+          description: With `true`, the reply follows the first intact copy, and may omit the others.
+          schema: {type: boolean}
       responses:
         "200":
           description: The nodes that re-hashed their copy for this request.

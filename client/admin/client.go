@@ -90,6 +90,11 @@ func (c *Client) Locate(ctx context.Context, tenant, key string) (*Location, err
 	return get[Location](ctx, c, "/locate?"+url.Values{"tenant": {tenant}, "key": {key}}.Encode())
 }
 
+// LocateFirst is Locate, but waits only for the first verified copy, so that a node that does not answer causes no delay.
+func (c *Client) LocateFirst(ctx context.Context, tenant, key string) (*Location, error) {
+	return get[Location](ctx, c, "/locate?"+url.Values{"tenant": {tenant}, "key": {key}, "first": {"true"}}.Encode())
+}
+
 // ListMissing returns the keys whose body no reachable node holds.
 func (c *Client) ListMissing(ctx context.Context) (*MissingList, error) {
 	return get[MissingList](ctx, c, "/missing")

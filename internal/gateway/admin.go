@@ -66,14 +66,14 @@ func (o *Operation) CallAdmin(request *wire.AdminRequest) (*wire.AdminResponse, 
 }
 
 // Locate returns the hash of the key's value, and the nodes that re-hashed their copy for this call.
-func (o *Operation) Locate(key []byte) (body.Hash, []*wire.Node, error) {
+func (o *Operation) Locate(key []byte, isFirstOnly bool) (body.Hash, []*wire.Node, error) {
 	o.logAdminUse(KindRead)
 	head, err := o.GetHead(key)
 	if err != nil {
 		return body.Hash{}, nil, err
 	}
 	o.task.Detach()
-	return body.Hash(head.Hash), o.gateway.storage.ListHolders(head), nil
+	return body.Hash(head.Hash), o.gateway.storage.ListHolders(head, isFirstOnly), nil
 }
 
 // GetNodeDiagnostics returns the metrics or a profile of a control or storage node, or of this gateway if name is empty.

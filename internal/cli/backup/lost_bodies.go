@@ -42,7 +42,7 @@ func (r *restoreRun) selectUnreadable(ctx context.Context, equal []*plannedPut) 
 	prepare := func(put *plannedPut) pipeline.Job[*plannedPut] {
 		r.meter.waitForRate(ctx, 1, put.Size)
 		return pipeline.Job[*plannedPut]{Run: func() (*plannedPut, error) {
-			location, err := r.cluster.Admin.Locate(ctx, r.tenantNames[put.TenantID], put.Key)
+			location, err := r.cluster.Admin.LocateFirst(ctx, r.tenantNames[put.TenantID], put.Key)
 			switch {
 			case errors.Is(err, client.ErrNotFound): // It was deleted, or has expired, since the listing.
 			case err != nil:

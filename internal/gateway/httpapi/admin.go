@@ -127,7 +127,7 @@ func serveLocate(ctx *httpserver.Exchange, operation *gateway.Operation) error {
 	if err := operation.Admit(clustermap.Account{ID: tenant.ID, Name: tenant.Name}, admission.ReadCost); err != nil {
 		return err
 	}
-	hash, holders, err := operation.Locate([]byte(query.Get("key")))
+	hash, holders, err := operation.Locate([]byte(query.Get("key")), query.Get("first") == "true")
 	if err != nil {
 		return err
 	}

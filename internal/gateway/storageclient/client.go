@@ -65,7 +65,8 @@ func (c *Client) trackSettledEpoch(ctx context.Context) {
 }
 
 // ListHolders returns the nodes that re-hashed their copy of head's body for this call. It blocks.
-func (c *Client) ListHolders(head *wire.Head) []*wire.Node {
+// With isFirstOnly, the first intact copy cancels the other calls.
+func (c *Client) ListHolders(head *wire.Head, isFirstOnly bool) []*wire.Node {
 	ctx, cancel := context.WithTimeout(context.Background(), verifyTimeout)
 	defer cancel()
 	current := c.Maps.Get()
@@ -78,6 +79,9 @@ func (c *Client) ListHolders(head *wire.Head) []*wire.Node {
 			response, err := wire.VerifyBody.Call(ctx, c.Router.Client, current.GetTarget(nodeID), &wire.VerifyBodyRequest{Hash: head.Hash})
 			if err == nil && response.IsIntact {
 				holders[index] = current.Nodes[nodeID]
+				if isFirstOnly {
+					cancel()
+				}
 			}
 		})
 	}

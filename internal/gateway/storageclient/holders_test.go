@@ -1,0 +1,55 @@
+package storageclient
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/credentials"
+	"github.com/corvane/certkv/internal/cluster/node"
+	"github.com/corvane/certkv/internal/cluster/rpc"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/platform/eventloop/eventlooptest"
+)
+
+func TestFirstHolderDoesNotWaitForASilentNode(t *testing.T) {
+	authority, err := credentials.NewAuthority(nil)
+	require.NoError(t, err)
+	logger := slog.New(slog.DiscardHandler)
+	delta, head := &wire.MapDelta{Epoch: 1}, &wire.Head{Hash: make([]byte, body.HashSize)}
+	for _, name := range []string{"silent", "intact"} {
+		issued, err := authority.Issue(name, credentials.RoleStorage, name)
+		require.NoError(t, err)
+		server, err := rpc.Listen(eventlooptest.StartLoop(t), "127.0.0.1:0", issued, nil, logger)
+		require.NoError(t, err)
+		wire.VerifyBody.Handle(server, func(context.Context, *rpc.Incoming, *wire.VerifyBodyRequest) (*wire.VerifyBodyResponse, error) {
+			if name == "silent" {
+				<-t.Context().Done()
+			}
+			return &wire.VerifyBodyResponse{IsIntact: true}, nil
+		})
+		server.Serve()
+		t.Cleanup(server.Close)
+		delta.Nodes = append(delta.Nodes, &wire.Node{Id: issued.Identity.NodeID, Name: name, Domain: name, Role: wire.Role_ROLE_STORAGE, Address: server.Address()})
+		head.Witnesses = append(head.Witnesses, issued.Identity.NodeID)
+	}
+	issued, err := authority.Issue("gateway", credentials.RoleGateway, "domain")
+	require.NoError(t, err)
+	base, err := node.Start(node.Config{Credentials: issued, ListenAddress: "127.0.0.1:0", ControlAddresses: []string{"127.0.0.1:0"}, Logger: logger}, credentials.RoleGateway)
+	require.NoError(t, err)
+	t.Cleanup(base.Close)
+	require.NoError(t, base.Maps.Apply(delta))
+	client := Start(base, promauto.With(nil))
+
+	// A call that waits for the silent node never takes less than verifyTimeout, whereas a stall delays only one attempt.
+	require.Eventually(t, func() bool {
+		startedAt := time.Now()
+		holders := client.ListHolders(head, true)
+		return time.Since(startedAt) < verifyTimeout && len(holders) == 1 && holders[0].Name == "intact"
+	}, 30*time.Second, time.Millisecond)
+}
