@@ -4,6 +4,7 @@
 - **Symptom:** An import's terminal closed, and a client deleted some imported keys. The continued import put them again.
 - **Cause:** SIGHUP ended the process without saving the checkpoint, which was up to 1 s old.
 - **Fix:** SIGHUP cancels every command as SIGTERM does, unless `nohup` ignores it. Nodes still ignore it.
-- **Limit:** After SIGKILL, the puts of the last second are repeated. The first run never reported them, so the second run's put is a new write that the user asked for.
-- **Cost:** None.
-- **Test:** `TestHangupCancelsTheCommandUnlessItIsIgnored`.
+  For SIGKILL, the import also appends its state to the checkpoint after each key, without a sync. With SIGKILL in the script, 20 of 20 deleted keys returned before that, and none after.
+- **Limit:** A power loss of the importing machine repeats the puts of the last second. Puts that finished behind one in progress are repeated too.
+- **Cost** (not benchmarked): One `write` per key. After SIGKILL, 77eb4b2 cannot read the checkpoint, and starts from the beginning.
+- **Test:** `TestHangupCancelsTheCommandUnlessItIsIgnored`, `TestCheckpointOfAKilledImportHasEveryFinishedPut`.

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ const checkpointInterval = time.Second
 
 // checkpoint records how many keys at the start of an import's input are finished. The file's name is a fingerprint
 // of the tenant and the content, so a changed input starts from the beginning. Losing the file costs only time.
+// The file has a synced JSON value, followed by one per key that has finished since. The last complete one counts.
 type checkpoint struct {
 	FormatVersion int   `json:"format_version"`
 	FinishedCount int64 `json:"finished_count"`
@@ -29,6 +31,7 @@ type checkpoint struct {
 	MayHaveLostPuts bool `json:"may_have_lost_puts"`
 
 	path      string
+	file      *os.File // nil until a save has succeeded
 	savedAt   time.Time
 	messages  io.Writer
 	hasFailed bool
@@ -43,10 +46,13 @@ func openCheckpoint(options ImportOptions, digest []byte) *checkpoint {
 		}
 		directory = filepath.Join(cacheDirectory, "certkv")
 	}
-	opened := &checkpoint{path: filepath.Join(directory, "import-"+options.computeFingerprint(digest)+".json"), savedAt: time.Now(), messages: options.Messages}
+	opened := &checkpoint{path: filepath.Join(directory, "import-"+options.computeFingerprint(digest)+".json"), messages: options.Messages}
 	encoded, err := os.ReadFile(opened.path)
-	if options.IsRestart || err != nil || json.Unmarshal(encoded, opened) != nil || opened.FormatVersion != formatVersion {
-		return &checkpoint{FormatVersion: formatVersion, path: opened.path, savedAt: opened.savedAt, messages: opened.messages}
+	for decoder := json.NewDecoder(bytes.NewReader(encoded)); err == nil; {
+		err = decoder.Decode(opened)
+	}
+	if options.IsRestart || opened.FormatVersion != formatVersion {
+		return &checkpoint{FormatVersion: formatVersion, path: opened.path, messages: opened.messages}
 	}
 	return opened
 }
@@ -61,19 +67,30 @@ func (c *checkpoint) advance(result recordResult) {
 	c.FinishedCount++
 	if time.Since(c.savedAt) >= checkpointInterval {
 		c.save()
+	} else if c.file != nil {
+		_ = json.NewEncoder(c.file).Encode(c) // The next save reports a lasting failure.
 	}
 }
 
 // save reports only its first failure, and the import continues.
 func (c *checkpoint) save() {
+	c.closeFile()
 	encoded, err := json.Marshal(c)
 	if err == nil {
 		err = errors.Join(os.MkdirAll(filepath.Dir(c.path), 0o700), renameio.WriteFile(c.path, encoded, 0o600))
+	}
+	if err == nil {
+		c.file, err = os.OpenFile(c.path, os.O_WRONLY|os.O_APPEND, 0)
 	}
 	if err != nil && !c.hasFailed {
 		fmt.Fprintf(c.messages, "an interrupted import will start from the beginning: %v\n", err)
 	}
 	c.savedAt, c.hasFailed = time.Now(), err != nil
+}
+
+func (c *checkpoint) closeFile() {
+	_ = c.file.Close() // Close accepts nil.
+	c.file = nil
 }
 
 func (c *checkpoint) remove() error {

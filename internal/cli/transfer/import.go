@@ -41,6 +41,7 @@ func Import(ctx context.Context, tenant *client.Client, options ImportOptions) (
 		return nil, fmt.Errorf("%w; nothing was imported", err)
 	}
 	run.keyCount, run.checkpoint = int64(len(keyHashes)), openCheckpoint(options, digest)
+	defer run.checkpoint.closeFile()
 	resumedCount := run.checkpoint.FinishedCount
 	if resumedCount > 0 {
 		fmt.Fprintf(options.Messages, "continuing an interrupted import after %d of %d keys; --restart starts from the beginning\n", resumedCount, run.keyCount)

@@ -60,6 +60,13 @@ func TestImportRefusesOnlyMisspelledFields(t *testing.T) {
 	}
 }
 
+func TestImportRefusesOnlyAnEncodingThatChangesTheValue(t *testing.T) {
+	for encoding, isAccepted := range map[string]bool{"utf-8": true, "UTF8": true, "text": true, "base64": false, "hex": false} {
+		_, err := parsePair(fmt.Appendf(nil, `{"key": "k", "value": "v", "encoding": %q}`, encoding), "")
+		require.Equal(t, isAccepted, err == nil, "encoding %q: %v", encoding, err)
+	}
+}
+
 func TestCheckOfADirectoryFindsAnUnreadableFile(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "unreadable"), nil, 0))

@@ -7,6 +7,7 @@ import (
 	"unicode"
 
 	"github.com/agnivade/levenshtein"
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // optionalFields has the names that other formats and the HTTP API use for each field, in the form of normalizeName.
@@ -23,6 +24,9 @@ var optionalFields = []struct {
 	{"hash", 0, nil},
 }
 
+// textEncodings are the values of "encoding" that need no decoding, in the form of normalizeName.
+var textEncodings = []string{"", "utf8", "ascii", "usascii", "text", "plain", "none", "identity"}
+
 func normalizeName(name string) string {
 	return strings.Map(func(character rune) rune {
 		if !unicode.IsLetter(character) && !unicode.IsDigit(character) {
@@ -33,8 +37,11 @@ func normalizeName(name string) string {
 }
 
 // checkUnknownMember refuses a misspelled field. Ignoring it would store a key without its expiry, or with a wrong value.
-func checkUnknownMember(name string) error {
+func checkUnknownMember(name string, value jsontext.Value) error {
 	normalized := normalizeName(name)
+	if normalized == "encoding" && slices.Contains(textEncodings, normalizeName(string(value))) {
+		return nil
+	}
 	for _, field := range optionalFields {
 		if slices.Contains(field.synonyms, normalized) || levenshtein.ComputeDistance(normalized, normalizeName(field.name)) <= field.maxEditDistance {
 			return fmt.Errorf("the field %.100q would be ignored; rename it to %q, or remove it", name, field.name)

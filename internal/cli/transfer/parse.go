@@ -28,7 +28,7 @@ func (e *extensions) setMember(name string, value jsontext.Value) error {
 		return nil
 	}
 	if target == nil && value.Kind() != 'n' {
-		return checkUnknownMember(name)
+		return checkUnknownMember(name, value)
 	}
 	if target != nil && json.Unmarshal(value, target) != nil {
 		return fmt.Errorf("%q is %.40s, which has the wrong JSON type", name, []byte(value))
