@@ -153,7 +153,7 @@ export class Client {
     return this.#transport.sendCall({ method: "DELETE", target: buildKeyTarget(key), headers, signal: options.signal, readResponse: async () => {} });
   }
 
-  /** Yields, in byte order and exactly once, every key that exists for the whole scan. */
+  /** Yields, in byte order and exactly once, every key that exists for the whole scan, except those that a delimiter groups. */
   async *list<Metadata = unknown>(options: ListOptions = {}): AsyncGenerator<KeyInfo<Metadata>, void> {
     let page = await this.listPage<Metadata>(options);
     yield* page.keys;
