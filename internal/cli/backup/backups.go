@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/corvane/certkv/client/admin"
 )
 
 const maxPartCount = 1024
@@ -32,6 +34,8 @@ type manifest struct {
 	DeletedTenantIDs []uint64 `json:"deleted_tenant_ids"`
 	// IsCanceled means that a prune has taken the manifest's name, so that the part never finishes.
 	IsCanceled bool `json:"is_canceled,omitzero"`
+	// Catalog replaces the saved one. Only a backup of one part that was resumed after a tenant's creation has it.
+	Catalog *admin.Catalog `json:"catalog,omitzero"`
 }
 
 // Backup describes one backup.
@@ -50,6 +54,7 @@ type Backup struct {
 	chunks           []chunk
 	deletedTenantIDs []uint64
 	isCanceled       bool
+	newerCatalog     *admin.Catalog
 }
 
 func (b *Backup) isComplete() bool       { return len(b.UnfinishedParts) == 0 }
@@ -118,6 +123,7 @@ func (r *Repository) readBackup(ctx context.Context, id string) (*Backup, error)
 		case err != nil:
 			return nil, err
 		}
+		backup.newerCatalog = finished.Catalog
 		backup.KeyCount += finished.KeyCount
 		backup.ValueBytes += finished.ValueBytes
 		backup.chunks = append(backup.chunks, finished.Chunks...)

@@ -17,8 +17,9 @@ import (
 const importConcurrency = 32
 
 // saveCatalog returns the tenants to copy, in the order of their ids. All parts use the catalog that was saved first.
+// A backup of one part depends on no other, so it sets backup.newerCatalog to include the tenants created since.
 func (r *Repository) saveCatalog(ctx context.Context, cluster Cluster, backup *Backup) ([]*wire.Tenant, error) {
-	current, err := cluster.getSourceCatalog(ctx, backup)
+	current, currentDirectory, err := decodeCatalog(cluster.getSourceCatalog(ctx, backup))
 	if err != nil {
 		return nil, err
 	}
@@ -29,11 +30,31 @@ func (r *Repository) saveCatalog(ctx context.Context, cluster Cluster, backup *B
 	if err == nil {
 		err = r.createDocument(ctx, backup.getSecondCatalogName(), saved)
 	}
+	if backup.PartCount == 1 && len(listNewerTenants(directory.GetTenants(), currentDirectory.Tenants)) > 0 {
+		backup.newerCatalog, directory = current, currentDirectory
+	}
 	slices.SortFunc(directory.GetTenants(), func(a, b *wire.Tenant) int { return cmp.Compare(a.Id, b.Id) })
 	return directory.GetTenants(), err
 }
 
+// listNewerTenants returns the names of the current tenants that saved lacks.
+func listNewerTenants(saved, current []*wire.Tenant) (names []string) {
+	isSaved := make(map[uint64]bool, len(saved))
+	for _, tenant := range saved {
+		isSaved[tenant.Id] = true
+	}
+	for _, tenant := range current {
+		if !isSaved[tenant.Id] {
+			names = append(names, tenant.Name)
+		}
+	}
+	return names
+}
+
 func (r *Repository) readCatalog(ctx context.Context, backup *Backup) (*admin.Catalog, *wire.TenantDelta, error) {
+	if backup.newerCatalog != nil {
+		return decodeCatalog(backup.newerCatalog, nil)
+	}
 	catalog, err := readDocument[*admin.Catalog](ctx, r, backup.getCatalogName())
 	if isDamage(err) || errors.Is(err, fs.ErrNotExist) {
 		if second, secondErr := readDocument[*admin.Catalog](ctx, r, backup.getSecondCatalogName()); secondErr == nil {

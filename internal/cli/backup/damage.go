@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"path"
 	"time"
+
+	"github.com/corvane/certkv/client/admin"
 )
 
 // A failed read is no longer split once the consecutive failed reads of its pack exceed both limits.
@@ -71,6 +73,20 @@ func (b *Backup) reportDamage(meter *meter) {
 	for _, description := range b.Damage {
 		meter.reportFailure("keys of backup %s may be lost, and `certkv backup list` shows the intact backups: %s", b.ID, description)
 	}
+}
+
+// printCatalogDamage reads both copies, because readCatalog hides the loss of one. Backups of 77eb4b2 lack the second.
+func (r *Repository) printCatalogDamage(ctx context.Context, backup *Backup, meter *meter) error {
+	for _, name := range []string{backup.getCatalogName(), backup.getSecondCatalogName()} {
+		_, err := readDocument[*admin.Catalog](ctx, r, name)
+		isAbsent := errors.Is(err, fs.ErrNotExist)
+		if isDamage(err) || isAbsent && name == backup.getCatalogName() {
+			meter.printMessage("backup %s has lost a copy of its catalog, so create a new backup: %v", backup.ID, err)
+		} else if err != nil && !isAbsent {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkListing fails if packs have disappeared, or others than knownNames have appeared. A listing is no snapshot, so

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -49,6 +50,9 @@ func (g *fakeGateway) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	case "/v1/keys":
 		var page client.Page
 		for _, key := range slices.Sorted(maps.Keys(g.values)) {
+			if !strings.HasPrefix(key, request.URL.Query().Get("prefix")) {
+				continue
+			}
 			value := []byte(g.values[key])
 			page.Entries = append(page.Entries, client.Entry{Key: key, Version: 1, Hash: body.Sum(value).String(), Size: int64(len(value))})
 		}

@@ -28,7 +28,7 @@ type Summary struct {
 	// ValueCount and ValueBytes count the values that were copied, or verified.
 	ValueCount int64 `json:"value_count"`
 	ValueBytes int64 `json:"value_bytes"`
-	// OmittedTenants has the names of the tenants that were deleted during a backup.
+	// OmittedTenants has the names of the tenants that were deleted or created during a backup.
 	OmittedTenants []string `json:"omitted_tenants,omitempty"`
 }
 

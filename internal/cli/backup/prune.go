@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"iter"
 	"math"
 	"slices"
@@ -20,6 +21,8 @@ const minNeededPercent = 75
 
 // ErrBusy means that a prune has deleted nothing, because of a backup or another prune, or that a prune has disturbed a verification.
 var ErrBusy = errors.New("the repository is in use")
+
+var errValuesDamaged = errors.New("missing or damaged values")
 
 // PruneSummary is the result of a prune.
 type PruneSummary struct {
@@ -64,7 +67,7 @@ func (r *Repository) newPruneRun(copyBudget int64) *pruneRun {
 	return &pruneRun{Repository: r, isNeeded: map[string]bool{}, isSkipped: map[int]bool{}, summary: PruneSummary{DeletedBackupIDs: []string{}}, copyBudget: copyBudget}
 }
 
-func (p *pruneRun) prune(ctx context.Context, keepCount int) error {
+func (p *pruneRun) prune(ctx context.Context, keepCount int) (err error) {
 	// A backup's record precedes its data, so the later listing of the records has the owner of each of these objects.
 	data, dataErr := p.listDocuments(ctx, dataDirectory)
 	temporary, temporaryErr := p.listDocuments(ctx, objectstore.TemporaryDirectory)
@@ -78,6 +81,11 @@ func (p *pruneRun) prune(ctx context.Context, keepCount int) error {
 		return err
 	}
 	defer index.close()
+	defer func() {
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errBackupAbsent) || errors.Is(err, errValuesDamaged) {
+			err = cmp.Or(p.checkOverlap(ctx, index), err)
+		}
+	}()
 	if index.retirementErr != nil {
 		p.replacedRetirements = index.retirements
 	}
@@ -98,13 +106,27 @@ func (p *pruneRun) prune(ctx context.Context, keepCount int) error {
 		return err
 	}
 	if count := meter.failureCount.Load(); count > 0 {
-		if err := index.checkListing(ctx, p.isNeeded); err != nil {
-			return fmt.Errorf("%w, probably by another prune: %w", ErrBusy, err)
-		}
-		return fmt.Errorf("nothing was deleted, because the backups to keep have %d missing or damaged values; "+
-			"run `certkv backup verify` on each, make a new backup, and delete those that stay damaged", count)
+		return fmt.Errorf("nothing was deleted, because the backups to keep have %d %w; "+
+			"run `certkv backup verify` on each, make a new backup, and delete those that stay damaged", count, errValuesDamaged)
 	}
 	return p.deleteUnneeded(ctx, index, slices.Concat(data, temporary))
+}
+
+// checkOverlap fails with ErrBusy if another process has changed the backups or packs, which explains an absent object.
+func (p *pruneRun) checkOverlap(ctx context.Context, index *bodyIndex) error {
+	ids, err := p.listIDs(ctx)
+	if err != nil {
+		return err
+	}
+	for _, backup := range slices.Concat(p.kept, p.expired) {
+		if !slices.Contains(ids, backup.ID) {
+			return fmt.Errorf("%w, probably by another prune: backup %s was deleted during the run", ErrBusy, backup.ID)
+		}
+	}
+	if err := index.checkListing(ctx, p.isNeeded); err != nil {
+		return fmt.Errorf("%w, probably by another prune: %w", ErrBusy, err)
+	}
+	return nil
 }
 
 // selectBackups lets an unfinished backup expire once its cluster has a newer complete one.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -81,6 +82,7 @@ type plannedPut struct {
 
 	value    []byte
 	hasValue bool
+	isEqual  bool
 	err      error
 }
 
@@ -265,6 +267,17 @@ func (p *plannedPut) send(ctx context.Context) error {
 		p.replacedVersion = nil
 		return p.send(ctx)
 	}
+	if errors.Is(err, client.ErrPreconditionFailed) {
+		return cmp.Or(p.compareConflict(ctx), err)
+	}
+	return err
+}
+
+// compareConflict sets isEqual if the put lost to an equal one, such as the last puts of an interrupted restore.
+// It lists the key, because a get replaces an absent content type.
+func (p *plannedPut) compareConflict(ctx context.Context) error {
+	page, err := p.tenant.ListPage(ctx, client.ListOptions{Prefix: p.Key, PageSize: 1})
+	p.isEqual = err == nil && len(page.Entries) > 0 && hasSameContent(p.head, &page.Entries[0])
 	return err
 }
 
@@ -272,6 +285,8 @@ func (r *restoreRun) recordOutcome(put *plannedPut) error {
 	switch {
 	case put.err == nil:
 		r.meter.countValue(int(put.Size))
+	case put.isEqual:
+		r.summary.UnchangedCount++
 	case errors.Is(put.err, client.ErrPreconditionFailed): // A client has written the key since the listing.
 		r.summary.KeptCount++
 	case hasErrorCode(put.err, "expires_at_invalid"): // The cluster's clock decides, not that of this machine.

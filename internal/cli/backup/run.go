@@ -93,7 +93,7 @@ func (r *Repository) Run(ctx context.Context, cluster Cluster, id string, part i
 	if err := r.checkPacks(ctx, slices.Concat(run.index.listObjects(false), run.uploader.packs, run.chunks.uploader.packs)); err != nil {
 		return nil, err
 	}
-	run.manifest.Chunks = run.chunks.chunks
+	run.manifest.Chunks, run.manifest.Catalog = run.chunks.chunks, backup.newerCatalog
 	if err := r.createDocument(ctx, backup.getManifestName(part), run.manifest); err != nil {
 		return nil, err
 	}

@@ -18,7 +18,7 @@ func (c Cluster) getSourceCatalog(ctx context.Context, backup *Backup) (*admin.C
 	return current, err
 }
 
-// confirmOmissions returns the names of the saved tenants that were deleted during the run. Only the catalog proves a
+// confirmOmissions returns the names of the tenants that were deleted or created during the run. Only the catalog proves a
 // deletion, because a gateway of another cluster answers tenant_deleted for every id.
 func (p *partRun) confirmOmissions(ctx context.Context, saved []*wire.Tenant) (names []string, err error) {
 	_, current, err := decodeCatalog(p.cluster.getSourceCatalog(ctx, p.backup))
@@ -35,5 +35,5 @@ func (p *partRun) confirmOmissions(ctx context.Context, saved []*wire.Tenant) (n
 		}
 		names = append(names, tenant.Name)
 	}
-	return names, nil
+	return append(names, listNewerTenants(saved, current.Tenants)...), nil
 }

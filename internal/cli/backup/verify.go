@@ -32,6 +32,9 @@ func (r *Repository) verifyBackup(ctx context.Context, backup *Backup) (*Summary
 	}
 	defer index.close()
 	index.printDamage(meter)
+	if err := r.printCatalogDamage(ctx, backup, meter); err != nil {
+		return nil, err
+	}
 	if err = index.markBodies(ctx, backup, meter); err == nil {
 		err = index.verifyBodies(ctx, index.listMarked, meter, discardBody)
 	}
