@@ -150,3 +150,26 @@ func CallLeader[Q, R any, PQ rpc.Message[Q], PR rpc.Message[R]](ctx context.Cont
 		}
 	}
 }
+
+// CallReplicas sends an idempotent request, which only a leader answers, once to every replica of the group at the same
+// time. It returns the first answer and records its sender as the leader, or nil.
+func CallReplicas[Q, R any, PQ rpc.Message[Q], PR rpc.Message[R]](ctx context.Context, router *Router, groupID uint32,
+	method rpc.Method[Q, R, PQ, PR], request PQ,
+) (answer PR) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, target := range router.listReplicas(router.Maps.Get(), groupID) {
+		calls.Go(func() {
+			response, err := method.Call(ctx, router.Client, target, request)
+			router.mutex.Lock()
+			defer router.mutex.Unlock()
+			if err == nil && answer == nil {
+				answer, router.leaders[groupID] = response, target
+				cancel()
+			}
+		})
+	}
+	calls.Wait()
+	return answer
+}

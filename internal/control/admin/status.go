@@ -21,7 +21,11 @@ import (
 	"github.com/corvane/certkv/internal/platform/pace"
 )
 
-const groupStatsTimeout = 900 * time.Millisecond
+const (
+	groupStatsTimeout = 900 * time.Millisecond
+	// slowLeaderTimeout exceeds the longest round trip at which a leader serves.
+	slowLeaderTimeout = 1200 * time.Millisecond
+)
 
 func getStatus(c *call) (int, any, error) { return http.StatusOK, c.buildStatus(), nil }
 
@@ -134,9 +138,19 @@ func (c *call) describeGroup(groupID uint32, voters []uint64) api.Group {
 
 // fetchGroupStats returns nil for each group whose leader did not answer.
 func (c *call) fetchGroupStats(groupIDs []uint32) []*wire.GetGroupStatsResponse {
-	responses, _ := broadcast.Call(c.Context(), c.router, groupIDs, wire.GetGroupStats, groupStatsTimeout, func(groupID uint32) *wire.GetGroupStatsRequest {
-		return &wire.GetGroupStatsRequest{GroupId: groupID}
-	})
+	buildRequest := func(groupID uint32) *wire.GetGroupStatsRequest { return &wire.GetGroupStatsRequest{GroupId: groupID} }
+	responses, _ := broadcast.Call(c.Context(), c.router, groupIDs, wire.GetGroupStats, groupStatsTimeout, buildRequest)
+	ctx, cancel := context.WithTimeout(c.Context(), slowLeaderTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for index, groupID := range groupIDs {
+		if responses[index] == nil { // The attempts so far were short, so that they could pass a paused leader.
+			calls.Go(func() {
+				responses[index] = routing.CallReplicas(ctx, c.router, groupID, wire.GetGroupStats, buildRequest(groupID))
+			})
+		}
+	}
+	calls.Wait()
 	return responses
 }
 

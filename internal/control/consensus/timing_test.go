@@ -106,6 +106,23 @@ func TestFailoverTakesLessThanOneSecond(t *testing.T) {
 	}
 }
 
+func TestFailoverCompletesWithRoundTripsBelowOneSecond(t *testing.T) {
+	t.Parallel()
+	for _, voterCount := range []int{3, 5} {
+		for _, roundTrip := range []time.Duration{450 * time.Millisecond, 700 * time.Millisecond, 950 * time.Millisecond} {
+			n := newSlowNetwork(t, voterCount, 1)
+			oldLeader := n.waitForLeader(testGroup)
+			n.simulator.FrameDelays = func(from, to uint32) []time.Duration {
+				if from == oldLeader || to == oldLeader {
+					return nil
+				}
+				return []time.Duration{roundTrip / 2}
+			}
+			require.Less(t, n.measureFailover(oldLeader), 30*time.Second, "voterCount=%d roundTrip=%s", voterCount, roundTrip)
+		}
+	}
+}
+
 func TestNoElectionUnderLoadOrAfterPauses(t *testing.T) {
 	t.Parallel()
 	n := newSlowNetwork(t, 5, 1)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 )
 
@@ -17,6 +18,9 @@ const (
 	firstCampaignTicks = leaseTicks + 1
 	retryTicks         = 2
 	maxBackoffExponent = 4
+	// firstCommitTicks is how long a new leader waits for its first commit before it checks for a quorum. Later
+	// responses arrive at the rate of the heartbeats, but the first takes a round trip of up to 1 s.
+	firstCommitTicks = 10
 
 	maxWriteStallTicks = 8
 	maxApplyStallTicks = 30
@@ -34,6 +38,7 @@ type electionState struct {
 	isTickDue       bool
 	lastLeader      uint64
 	lastLeadingTick uint64
+	leadingTicks    int // since this replica became the leader
 	writeStallTicks int
 	applyStallTicks int
 	// stallIndex is the last index halfway through the timeout of a stalled write.
@@ -107,7 +112,12 @@ func (n *Node) tickElection() {
 	if n.IsLeader() {
 		n.recordLeaderContact(n.config.ID)
 		e.lastLeadingTick = n.tickCount
-		n.raw.Tick()
+		if e.leadingTicks++; e.leadingTicks <= firstCommitTicks && n.applied.Term != n.getTerm() {
+			// The library accepts a local message only from one of its local senders.
+			_ = n.raw.Step(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalApplyThread)}) // It never fails.
+		} else {
+			n.raw.Tick()
+		}
 		n.drainReady()
 		if n.isStalled() && n.HandOverLeadership() {
 			n.config.Logger.Warn("handing over leadership because the disk has stalled")
@@ -115,7 +125,7 @@ func (n *Node) tickElection() {
 		return
 	}
 	n.raw.TickQuiesced() // It ages the vote lease without the library's timer.
-	e.idleTicks++
+	e.idleTicks, e.leadingTicks = e.idleTicks+1, 0
 	if e.idleTicks < n.getElectionTimeout() {
 		return
 	}
