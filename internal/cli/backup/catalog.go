@@ -138,12 +138,20 @@ func (r *restoreRun) restoreCatalog(ctx context.Context, backup *Backup) (map[ui
 	default: // A new tenant id may route to a group with lower versions, and all disks may have gone back in time.
 		err = r.raiseVersions(ctx, max(current.Generation, saved.Generation))
 	}
+	var isReused map[string]bool
+	if err == nil {
+		isReused, err = findReusedTitles(saved, current)
+	}
 	if err == nil {
 		var created []*wire.TenantDelta
 		for _, saved := range directory.Tenants {
 			if targetIDs[saved.Id] == 0 {
 				tenant := saved.CloneVT()
 				tenant.Id, tenant.Nonce, tenant.Tokens = 0, getOrigin(saved), nil
+				if title := getTitle(tenant); isReused[title] {
+					tenant.Title = tenant.Name + " (restored)"
+					r.meter.printMessage("another tenant has the title %q, so tenant %q gets the title %q", title, tenant.Name, tenant.Title)
+				}
 				created = append(created, &wire.TenantDelta{Tenants: []*wire.Tenant{tenant}})
 			}
 		}

@@ -181,6 +181,9 @@ func (x *bodyIndex) markBodies(ctx context.Context, backup *Backup, meter *meter
 
 func (x *bodyIndex) markChunk(ctx context.Context, source chunk, meter *meter) error {
 	heads, err := x.readHeads(ctx, source)
+	if err == nil {
+		err = x.checkTableEntries(source.Base, source.Delta)
+	}
 	if errors.Is(err, errUndecodable) {
 		meter.reportFailure("%v", err)
 		return nil

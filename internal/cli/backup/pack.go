@@ -34,6 +34,8 @@ type pack struct {
 	isRetired bool
 	// tableErr is set if the pack's table is unreadable.
 	tableErr error
+	// repairedHash names the body whose size is damaged in the stored table, or is zero.
+	repairedHash body.Hash
 	// failedReadCount and failedReadNanoseconds cover the reads since the last successful one.
 	failedReadCount, failedReadNanoseconds atomic.Int64
 }
@@ -120,6 +122,12 @@ func (r *Repository) readTable(ctx context.Context, source *pack, packIndex int)
 	} else if err != nil {
 		return nil, err
 	}
+	if body.Sum(table[:tableBytes]) != body.Hash(table[tableBytes:]) {
+		source.isRetired = true
+		if err := r.repairTable(ctx, source, table); err != nil {
+			return nil, err
+		}
+	}
 	for entries := table[:tableBytes]; len(entries) > 0; entries = entries[tableEntryBytes:] {
 		size := int64(binary.LittleEndian.Uint32(entries[hashBytes:]))
 		if offset+size <= source.Size {
@@ -127,7 +135,7 @@ func (r *Repository) readTable(ctx context.Context, source *pack, packIndex int)
 		}
 		offset += size
 	}
-	if offset != source.Size || body.Sum(table[:tableBytes]) != body.Hash(table[tableBytes:]) {
+	if offset != source.Size {
 		source.isRetired = true
 	}
 	return locations, nil

@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"crypto/rand"
 	"errors"
+	"path"
 	"path/filepath"
 	"testing"
 
@@ -67,5 +69,15 @@ func TestPruneKeepsANestedRepository(t *testing.T) {
 		_, err = outer.repository.Prune(t.Context(), 1)
 		require.NoError(t, err)
 		require.Equal(t, values, inner.readValues(""), directory)
+	}
+}
+
+func TestInitializationIgnoresOnlyItsOwnTemporaryFile(t *testing.T) {
+	for name, isAccepted := range map[string]bool{rand.Text(): true, "notes.txt": false} {
+		store, err := objectstore.Open(t.TempDir())
+		require.NoError(t, err)
+		require.NoError(t, store.Create(t.Context(), path.Join(objectstore.TemporaryDirectory, name)))
+		_, err = OpenOrInitialize(t.Context(), store, Options{})
+		require.Equal(t, isAccepted, err == nil, "name %q: %v", name, err)
 	}
 }

@@ -151,7 +151,7 @@ func (x *bodyIndex) verifyBodies(
 		for _, source := range group.locations {
 			value, isIntact := group.values[source.hash]
 			meter.countValue(len(value))
-			if name := x.packs[source.packIndex].Name; !isIntact {
+			if name := x.packs[source.packIndex].Name; !isIntact || source.hash == x.packs[source.packIndex].repairedHash {
 				meter.reportFailure("value %s in %s is missing or damaged", source.hash, name)
 				damagedPacks[name] = true
 			} else if err := consume(source.hash, value); err != nil {

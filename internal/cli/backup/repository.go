@@ -102,6 +102,9 @@ func checkOwnership(ctx context.Context, store objectstore.Store) error {
 		if err != nil {
 			return err
 		}
+		if directory == objectstore.TemporaryDirectory { // A killed initialization leaves one of these.
+			objects = slices.DeleteFunc(objects, func(object objectstore.Object) bool { return objectNamePattern.MatchString(object.Name) })
+		}
 		if len(objects) > 0 {
 			return fmt.Errorf("the location has %s but no %s; expected a repository or an empty location", objects[0].Name, formatName)
 		}

@@ -1,4 +1,4 @@
-# `overwrite_waits_for_paused_node`
+# `overwrite_stalls_on_silent_node`
 
 - **Found by:** an independent model tester of the tools. [An earlier fix](bug-restore-skips-unnoticed-damage.md) caused it.
 - **Symptom:** Just after a storage node was paused, `restore --overwrite` of 500 equal keys took 48 s.

@@ -1,0 +1,29 @@
+package backup
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRestoreOmitsNoValueAfterADamagedSize(t *testing.T) {
+	f, values := newRestorableFixture(t), map[string]string{"a": "first", "b": "", "c": "third"}
+	id := f.createBackup(values).BackupID
+	paths, err := filepath.Glob(filepath.Join(f.directory, "packs/*/*-3"))
+	require.NoError(t, err)
+	content, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	for entryIndex := range int64(len(values)) {
+		for _, byteIndex := range []int64{0, 3} {
+			offset := entryIndex*tableEntryBytes + hashBytes + byteIndex
+			content[offset] ^= 1
+			require.NoError(t, os.WriteFile(paths[0], content, 0o600))
+			content[offset] ^= 1
+			restored, err := f.restoreValues(id)
+			require.NoError(t, err, "offset %d", offset)
+			require.Equal(t, values, restored)
+		}
+	}
+}
