@@ -64,9 +64,9 @@ func (o *Operation) AuthenticateOperator(token []byte) (clustermap.Grant, error)
 	return o.gateway.directory.AuthenticateOperator(o.task, token, o.timing.startedAt, o.deadline)
 }
 
-// DelegateAuthentication is that of tenants.Directory.
-func (o *Operation) DelegateAuthentication(token []byte) (finish func()) {
-	return o.gateway.directory.DelegateAuthentication(token, o.timing.startedAt)
+// CanDelegateAuthentication is that of tenants.Directory.
+func (o *Operation) CanDelegateAuthentication(token []byte) bool {
+	return o.gateway.directory.CanDelegateAuthentication(token, o.timing.startedAt)
 }
 
 // FindTenant returns the active tenant that had name at some time during the call, or 404.

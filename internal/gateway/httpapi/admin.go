@@ -24,6 +24,8 @@ import (
 const (
 	maxAdminBodyBytes  = 64 << 10
 	diagnosticsTimeout = 2 * time.Minute
+	// maxDelegatedBodyBytes are read before any authentication, so they cost no more than a request's headers.
+	maxDelegatedBodyBytes = 16 << 10
 )
 
 var monitoringPaths = []string{"/metrics", "/v1/admin/status", scrapeTargetsPath}
@@ -49,12 +51,10 @@ func authenticateAdmin(ctx *httpserver.Exchange, operation *gateway.Operation) e
 }
 
 func (s *server) serveAdmin(ctx *httpserver.Exchange, operation *gateway.Operation, path []byte) error {
-	var finishDelegation func()
-	if string(path) == "/v1/admin/groups/declare-lost" {
-		finishDelegation = operation.DelegateAuthentication(httpio.GetBearerToken(ctx))
-	}
-	if finishDelegation != nil {
-		defer finishDelegation()
+	maxBodyBytes := maxAdminBodyBytes
+	isDelegated := string(path) == "/v1/admin/groups/declare-lost" && operation.CanDelegateAuthentication(httpio.GetBearerToken(ctx))
+	if isDelegated {
+		maxBodyBytes = maxDelegatedBodyBytes
 	} else if err := authenticateAdmin(ctx, operation); err != nil {
 		return err
 	}
@@ -82,8 +82,8 @@ func (s *server) serveAdmin(ctx *httpserver.Exchange, operation *gateway.Operati
 			return err
 		}
 	}
-	content, err := httpio.ReadBody(ctx, maxAdminBodyBytes)
-	if err == nil && finishDelegation != nil {
+	content, err := httpio.ReadBody(ctx, maxBodyBytes)
+	if err == nil && isDelegated {
 		err = s.checkDelegatedDeclaration(ctx, operation, content)
 	}
 	if err != nil {

@@ -48,8 +48,6 @@ type Directory struct {
 	majorityContactAt latestTime // the root group, or at least half of the index groups, answered
 	nodeContactAt     latestTime // some control node answered
 	failedAt          latestTime // the start of the last attempt that confirmed nothing
-
-	delegatedCount atomic.Int32
 }
 
 // latestTime is a time that only advances. It is safe for concurrent use.
