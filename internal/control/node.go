@@ -60,6 +60,7 @@ type controlNode struct {
 	fallback            fallbackGate
 	requestReports      chan receivedReport
 	diskUsage           atomic.Pointer[vfs.DiskUsage]
+	fileCreationErr     atomic.Pointer[error]
 
 	root        atomic.Pointer[rootReplica] // nil if the node runs none
 	rootChanged node.Signal
