@@ -100,7 +100,7 @@ func (d *Download) Len() int { return d.remaining.Len() }
 // SendTo writes the range, and has no time limit. After an error the caller must close output.
 func (d *Download) SendTo(output Output) error {
 	for d.isCommitted = true; d.Len() > 0; {
-		data, err := d.peekWithRetries()
+		data, err := d.peekWithRetries(time.Now().Add(answerTimeout))
 		if err == nil {
 			err = d.writeBytes(output, data)
 		}
@@ -132,15 +132,18 @@ func (d *Download) writeBytes(output Output, data []byte) (err error) {
 }
 
 // peekWithRetries does not read the head again: the response has named its version, hash and size.
-func (d *Download) peekWithRetries() ([]byte, error) {
+// It renews deadline once, because a pause of this process may have used it up.
+func (d *Download) peekWithRetries(deadline time.Time) ([]byte, error) {
 	o := d.operation
-	o.deadline = time.Now().Add(answerTimeout)
+	o.deadline = deadline
 	for round := 1; ; round++ {
 		data, err := d.peekBytes()
 		if err == nil || errors.Is(err, admission.ErrAbandoned) {
 			return data, err
 		}
-		if d.releaseWindow(); !o.waitToRefetch(round) {
+		if d.releaseWindow(); o.deadline.Equal(deadline) && time.Until(deadline) <= maxRetryDelay {
+			o.deadline, round = time.Now().Add(answerTimeout), 0
+		} else if !o.waitToRefetch(round) {
 			if o.gateway.metrics.truncatedDownloads.Inc(); o.gateway.requestLogLimit.Allow() {
 				o.gateway.Logger.Warn("ended a download early", "tenant", o.tenant.Name, "missing_bytes", d.Len(), "error", err)
 			}
