@@ -20,6 +20,7 @@ import (
 // The client does not know its key's group, so it gets a deadline for all of its tenant's keys: DIGEST;GROUP=TIME;...
 // Each TIME is that group's elapsed time at issue, and the write may take effect for getRetention from then. Gateways
 // must therefore agree on getRetention. DIGEST identifies the tenant's routes, so one group at most accepts a key.
+// It is followed by ;issued=EPOCH,UNIX_SECONDS for isPossiblyRevived, which earlier releases ignore.
 
 const (
 	// noGroupID as a write's deadline group permits only a stored result.
@@ -29,6 +30,9 @@ const (
 	maxIssueLead = 30 * time.Second
 	// maxCallDuration is the longest retry timeout of the clients, plus their last attempt without its upload.
 	maxCallDuration = 65 * time.Second
+	// maxGatewaySkew is the difference of the gateways' wall clocks that ends no deadline early.
+	maxGatewaySkew = time.Minute
+	issueLabel     = ";issued="
 )
 
 // The refusals after which a client needs a new deadline.
@@ -50,14 +54,32 @@ type clientDeadline struct {
 
 // IssueDeadline returns a deadline for the tenant's next writes. It omits groups whose time is unknown, and does not block.
 func (g *Gateway) IssueDeadline(tenantID uint64) []byte {
-	routes, now := g.tenantRoutes.findRoutes(g.Maps.Get(), tenantID), time.Now()
+	current, now := g.Maps.Get(), time.Now()
+	routes := g.tenantRoutes.findRoutes(current, tenantID)
 	text := strconv.AppendUint(nil, routes.digest, 16)
+	text = strconv.AppendUint(append(text, issueLabel...), current.RoutesEpoch, 10)
+	text = strconv.AppendInt(append(text, ','), now.Unix(), 10)
 	for _, groupID := range routes.groupIDs {
 		if elapsedMs, ok := g.index.ConvertTime(groupID, now); ok {
 			text = strconv.AppendInt(appendGroupLabel(text, groupID), elapsedMs, 10)
 		}
 	}
 	return text
+}
+
+// isPossiblyRevived reports a deadline that is older than lifetime by the wall clock, and whose range may have left and
+// returned. Its group's elapsed time may have stood still while the result of a repeated call expired in another group.
+// A wrong clock blocks no write, because the next deadline has the current routesEpoch.
+func isPossiblyRevived(text []byte, routesEpoch uint64, lifetime time.Duration) bool {
+	_, issueText, _ := bytes.Cut(text, []byte(issueLabel))
+	issueText, _, _ = bytes.Cut(issueText, []byte(";"))
+	epochText, secondsText, _ := bytes.Cut(issueText, []byte(","))
+	issuedEpoch, err := strconv.ParseUint(string(epochText), 10, 64)
+	if err != nil || issuedEpoch >= routesEpoch {
+		return false
+	}
+	issuedAtSeconds, err := strconv.ParseInt(string(secondsText), 10, 64)
+	return err == nil && time.Since(time.Unix(issuedAtSeconds, 0)) > lifetime+maxGatewaySkew
 }
 
 // refreshClocksContinually lets IssueDeadline cover the groups that no request has used recently.

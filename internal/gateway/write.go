@@ -147,6 +147,9 @@ func (o *Operation) identifyWrite(w *pendingWrite, key []byte, options WriteOpti
 	if w.clientDeadline, err = o.gateway.parseClientDeadline(options.Deadline, write.Key); err != nil {
 		return err
 	}
+	if isPossiblyRevived(options.Deadline, o.gateway.Maps.Get().RoutesEpoch, getRetention(write)) {
+		w.clientDeadline = clientDeadline{refusal: ErrDeadlineExpired}
+	}
 	w.clientDeadline.lifetimeMs = getRetention(write).Milliseconds() // The size of a copy is set later, and may differ between its attempts.
 	switch size := len(options.IdempotencyKey); {
 	case size > MaxIdempotencyKeySize:
