@@ -471,6 +471,9 @@ paths:
     post:
       operationId: reconcileAll
       summary: Repair and collect every placement group
+      description: >-
+        With the header X-Report-Progress, an admin POST that takes over 250 ms gets status 200 and the type message/http.
+        That body has a line feed for each 250 ms, and then the real response.
       tags: [admin]
       security: [{adminToken: []}]
       responses:

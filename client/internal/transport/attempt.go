@@ -15,6 +15,7 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/affinity"
 	"github.com/corvane/certkv/internal/encoding/batch"
+	"github.com/corvane/certkv/internal/encoding/progress"
 )
 
 type attemptResult struct {
@@ -104,6 +105,9 @@ func (t *Transport) exchange(ctx context.Context, baseURL string, request *Reque
 	if len(t.endpoints) > 1 && t.preference.NeedsRenewal() {
 		outgoing.Header.Set(affinity.RequestHeader, "1")
 	}
+	if request.IsLongRunning {
+		outgoing.Header.Set(progress.Header, "1")
+	}
 	if len(request.Body) > 0 {
 		outgoing.ContentLength, outgoing.Body = int64(len(request.Body)), newRequestBody(request.Body, onProgress)
 	}
@@ -112,6 +116,11 @@ func (t *Transport) exchange(ctx context.Context, baseURL string, request *Reque
 		return nil, err
 	}
 	defer incoming.Body.Close()
+	if request.IsLongRunning && progress.IsWrapper(incoming) {
+		if incoming, err = progress.ReadResponse(batch.NewProgressReader(incoming.Body, onProgress)); err != nil { //nolint:bodyclose // It reads from the wrapper's.
+			return nil, err
+		}
+	}
 	t.deadlines.recordResponse(incoming.Header)
 	if t.preference.RecordHeader(incoming.Header.Get(affinity.ResponseHeader)); incoming.StatusCode == http.StatusTooManyRequests {
 		t.preference.RecordRange(affinity.AllGateways) // The limit applies on each gateway.

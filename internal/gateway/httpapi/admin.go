@@ -13,6 +13,7 @@ import (
 	"github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/encoding/progress"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/apierror"
@@ -89,7 +90,7 @@ func (s *server) serveAdmin(ctx *httpserver.Exchange, operation *gateway.Operati
 	if err != nil {
 		return err
 	}
-	response, err := operation.CallAdmin(&wire.AdminRequest{
+	response, err := callAdmin(ctx, operation, &wire.AdminRequest{
 		Method: string(ctx.Method()), Target: string(ctx.RequestURI()), Body: content, Token: string(httpio.GetBearerToken(ctx)),
 	})
 	if err != nil {
@@ -105,6 +106,14 @@ func (s *server) serveAdmin(ctx *httpserver.Exchange, operation *gateway.Operati
 	}
 	ctx.Response.SetBodyRaw(response.Body)
 	return nil
+}
+
+func callAdmin(ctx *httpserver.Exchange, operation *gateway.Operation, request *wire.AdminRequest) (response *wire.AdminResponse, err error) {
+	if !ctx.IsPost() || len(ctx.Request.Header.Peek(progress.Header)) == 0 {
+		return operation.CallAdmin(request)
+	}
+	ctx.RunWithProgress(func() { response, err = operation.CallAdmin(request) })
+	return response, err
 }
 
 func serveLocate(ctx *httpserver.Exchange, operation *gateway.Operation) error {

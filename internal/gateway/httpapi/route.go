@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"net/http"
 
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/encoding/batch"
+	"github.com/corvane/certkv/internal/encoding/progress"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
@@ -33,6 +35,9 @@ func (s *server) route(ctx *httpserver.Exchange, operation *gateway.Operation, p
 		serveBatch(ctx, operation)
 		return nil
 	case "/healthz":
+		if s.gateway.Maps.Get().HasFeatureLevel(release.FeatureLevel2) {
+			ctx.AddField(progress.Header, []byte("1"))
+		}
 		return httpio.WriteJSON(ctx, http.StatusOK, map[string]string{"status": "ok"})
 	case "/readyz":
 		if s.isStopping.Load() {
