@@ -82,6 +82,7 @@ func (s *Store) Compact(throttle func(byteCount int) error) error {
 	if err := s.runWrite(func() error { return errors.Join(s.removeReplacedFiles(), s.sealIfPlanned(plan)) }); err != nil {
 		return err
 	}
+	var fullErr error
 	for len(plan) > 0 {
 		selected := make(map[uint32]bool)
 		for entryCount := int64(0); len(selected) < len(plan) && entryCount < maxCollectedEntries; {
@@ -91,16 +92,22 @@ func (s *Store) Compact(throttle func(byteCount int) error) error {
 		}
 		entries := s.collectEntries(func(fileID uint32) bool { return selected[fileID] })
 		for _, planned := range plan[:len(selected)] {
+			if fullErr != nil && s.isPunched(planned.fileID) {
+				continue
+			}
 			switch err := s.compactSegment(planned.fileID, selectFileEntries(entries, planned.fileID), throttle); {
 			case errors.Is(err, errSegmentInUse):
 				return nil // Reads of the next segments would probably fail too.
+			case errors.Is(err, ErrFull) && s.isPunched(planned.fileID):
+				// Another program may have taken the space of this segment's garbage, so the next ones give up theirs.
+				fullErr = fmt.Errorf("compact %s: %w", formatSegmentName(planned.fileID), err)
 			case err != nil:
 				return fmt.Errorf("compact %s: %w", formatSegmentName(planned.fileID), err)
 			}
 		}
 		plan = plan[len(selected):]
 	}
-	return nil
+	return fullErr
 }
 
 // runWrite runs one step of a long operation, between which Close may proceed.
@@ -181,7 +188,7 @@ func (s *Store) removeSegment(fileID uint32) error {
 	if err := s.removeDataFile(formatSegmentName(fileID), fileID); err != nil {
 		return err
 	}
-	// A segment with holes must not reappear without its marker.
+	// A segment without a footer must not reappear without its marker.
 	if s.mayBeUnsealed(fileID) && s.syncDirectory() == nil {
 		s.clearUnsealed(fileID)
 	}

@@ -3,6 +3,8 @@ package segment
 import (
 	"fmt"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // punchGarbage frees the blocks of a sealed segment that hold no indexed copy, without needing free space. Otherwise a
@@ -22,20 +24,14 @@ func (s *Store) punchGarbage(fileID uint32) error {
 	if !usage.sealed || int64(len(entries)) != usage.liveCount || !s.checkSegment(fileID) {
 		return fmt.Errorf("%s has changed", formatSegmentName(fileID))
 	}
-	// The footer still lists the punched records, so a start must scan the segment instead.
-	if !s.mayBeUnsealed(fileID) {
-		if err := s.markUnsealed(fileID); err != nil {
-			return err
-		}
-	}
-	if err := s.syncDirectory(); err != nil {
-		return err
-	}
 	file, err := s.options.FS.OpenReadWrite(s.getPath(formatSegmentName(fileID)), writeCategory)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
+	if err := s.eraseFooter(file, usage.fileBytes, entries); err != nil {
+		return err
+	}
 	garbageStart := int64(identitySize)
 	punchUntil := func(garbageEnd int64) {
 		if start, end := alignUp(garbageStart), alignDown(garbageEnd); start < end && err == nil {
@@ -52,5 +48,36 @@ func (s *Store) punchGarbage(fileID uint32) error {
 	if err := file.Sync(); err != nil {
 		return s.failDisk("fsync "+formatSegmentName(fileID), err)
 	}
+	if err == nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.segments[fileID].punchedLiveCount = usage.liveCount
+	}
 	return err
+}
+
+// eraseFooter makes a start scan the segment, because its footer would list the punched records. It zeroes the trailer in
+// place: a full XFS filesystem cannot create even an empty marker file. live is in disk order.
+func (s *Store) eraseFooter(file vfs.File, fileBytes int64, live []entry) error {
+	start := fileBytes - footerTrailerSize
+	if len(live) > 0 {
+		if _, end := live[len(live)-1].getExtent(); end > start {
+			return nil // The segment has no footer.
+		}
+	}
+	if err := punchHole(file, start, footerTrailerSize); err != nil {
+		return err
+	}
+	if err := file.Sync(); err != nil {
+		return s.failDisk("fsync an erased footer", err)
+	}
+	return nil
+}
+
+// isPunched reports whether the segment has lost no copy since punchGarbage, which would then free nothing.
+func (s *Store) isPunched(fileID uint32) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	usage := s.segments[fileID]
+	return usage.liveCount > 0 && usage.liveCount == usage.punchedLiveCount
 }

@@ -58,3 +58,30 @@ func TestCompactionFinishesOnAFilesystemWithoutFreeSpace(t *testing.T) {
 	require.Less(t, countAllocatedBytes(t, options.Directory), int64(len(live))*100_000*3/2)
 	require.NotContains(t, strings.Join(listDataFiles(t, options), " "), unsealedSuffix)
 }
+
+func TestCompactionPunchesEverySegmentWithoutCreatingAFile(t *testing.T) {
+	isFull := false
+	options := makeOptions(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFull && (operation.Kind == errorfs.OpFileWriteAt || operation.Kind == errorfs.OpCreate) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})))
+	options.Directory, options.SegmentBytes, options.LargeBodyBytes = t.TempDir(), 1<<20, 1<<20
+	store, bodies := openStore(t, options), makeBodies(0, 88, 100_000)
+	require.NoError(t, store.Put(bodies))
+	closeStore(t, store)
+	live, garbage := splitBodies(bodies, 4)
+	store = openStore(t, options)
+	deleteBodies(t, store, garbage)
+
+	isFull = true // As on XFS, and with another program that takes all freed space.
+	require.ErrorIs(t, store.Compact(nil), ErrFull)
+	require.Less(t, countAllocatedBytes(t, options.Directory), int64(len(live))*100_000*3/2)
+	closeStore(t, store)
+	store = openStore(t, options)
+	scrubStore(t, store)
+	require.Zero(t, store.Stats().CorruptCount, "a punched record was indexed")
+	requireBodies(t, store, live)
+	closeStore(t, store)
+}

@@ -23,10 +23,12 @@ type segmentUsage struct {
 	liveCount       int64
 	liveBytes       int64
 	unreadableCount int64 // a part of liveCount
-	inode           inode
-	isPartial       bool // recovery could not read all of it, so it may hold copies that the index lacks
-	sealed          bool // a sealed segment never gains a live copy, unless it is partial
-	damaged         bool // it holds a corrupt copy, which a restart would index again, or its file has changed
+	// punchedLiveCount is liveCount at the last punchGarbage.
+	punchedLiveCount int64
+	inode            inode
+	isPartial        bool // recovery could not read all of it, so it may hold copies that the index lacks
+	sealed           bool // a sealed segment never gains a live copy, unless it is partial
+	damaged          bool // it holds a corrupt copy, which a restart would index again, or its file has changed
 }
 
 // Store is the body storage of one node.
@@ -254,10 +256,19 @@ func (s *Store) classifyWriteError(operation string, cause error) (err error) {
 	switch {
 	case isNoSpace(cause):
 		return fmt.Errorf("%w: %s in %s: %w", ErrFull, operation, s.options.Directory, cause)
-	case errors.Is(cause, syscall.EIO), errors.Is(cause, syscall.EROFS):
+	case isDiskFault(cause):
 		return s.failDisk(operation, cause)
 	default:
 		return fmt.Errorf("%s in %s: %w", operation, s.options.Directory, cause)
+	}
+}
+
+func isDiskFault(err error) bool { return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS) }
+
+// RecordWriteResult takes the result of a write or fsync of another file in the directory. An I/O error takes the disk out of service.
+func (s *Store) RecordWriteResult(name string, err error) {
+	if isDiskFault(err) {
+		_ = s.failDisk("write "+name, err)
 	}
 }
 
