@@ -44,7 +44,7 @@ func (p *process) serveAsWitness(server *rpc.Server) {
 		response := &wire.WitnessedCommits{Positions: map[uint32]*wire.CommitPosition{}}
 		for groupID, position := range request.Positions {
 			unverified, err := file.SavePosition(ctx, groupID, position, request.VerifiedPositions[groupID])
-			if err != nil {
+			if p.store.RecordWriteResult(commitfile.Name, err); err != nil {
 				return nil, rpc.Errorf(rpc.CodeUnavailable, "save the position of group %d: %v", groupID, err)
 			}
 			if unverified != nil {
@@ -57,12 +57,12 @@ func (p *process) serveAsWitness(server *rpc.Server) {
 		return &wire.WitnessedCommits{Positions: file.GetPositions(), Incarnation: p.Incarnation}, nil
 	})
 	p.Go(func(ctx context.Context) {
-		p.logSyncFailure(fileutil.SyncDirectory(p.options.DataDirectory))
+		p.recordSyncResult(fileutil.SyncDirectory(p.options.DataDirectory))
 		syncSignal.NewWorker(func(ctx context.Context) {
-			p.logSyncFailure(file.Sync())
+			p.recordSyncResult(file.Sync())
 			pace.Sleep(ctx, commitSyncInterval)
 		})(ctx)
-		p.logSyncFailure(errors.Join(file.Sync(), file.Close()))
+		p.recordSyncResult(errors.Join(file.Sync(), file.Close()))
 	})
 }
 
@@ -83,8 +83,8 @@ func (p *process) saveHistoryPoint(ctx context.Context, _ *rpc.Incoming, request
 	return &wire.Empty{}, nil
 }
 
-func (p *process) logSyncFailure(err error) {
-	if err != nil {
+func (p *process) recordSyncResult(err error) {
+	if p.store.RecordWriteResult(commitfile.Name, err); err != nil {
 		p.service.logFailure("cannot sync the witnessed commits", err)
 	}
 }
