@@ -124,15 +124,31 @@ func (r *Router) selectNext(candidates []rpc.Target, previous rpc.Target) rpc.Ta
 func CallLeader[Q, R any, PQ rpc.Message[Q], PR rpc.Message[R]](ctx context.Context, router *Router, groupID uint32,
 	method rpc.Method[Q, R, PQ, PR], request PQ, attemptTimeout time.Duration, skippedNodeIDs ...uint32,
 ) (PR, error) {
+	return retryOnLeader(ctx, router, groupID, skippedNodeIDs, func(target rpc.Target) (*R, error) {
+		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
+		defer cancel()
+		return method.Call(attemptCtx, router.Client, target, request)
+	})
+}
+
+// TransferFromLeader is CallLeader for a response that may be large. An attempt does not time out while that is arriving.
+func TransferFromLeader[Q, R any, PQ rpc.Message[Q], PR rpc.Message[R]](ctx context.Context, router *Router, groupID uint32,
+	method rpc.Method[Q, R, PQ, PR], request PQ, attemptTimeout time.Duration,
+) (PR, error) {
+	return retryOnLeader(ctx, router, groupID, nil, func(target rpc.Target) (*R, error) {
+		response, _, err := method.Transfer(ctx, router.Client, target, request, attemptTimeout)
+		return response, err
+	})
+}
+
+func retryOnLeader[R any](ctx context.Context, router *Router, groupID uint32, skippedNodeIDs []uint32, call func(rpc.Target) (*R, error)) (*R, error) {
 	for attempt, target := 0, router.GetLeader(groupID); ; attempt++ {
 		for range skippedNodeIDs {
 			if slices.Contains(skippedNodeIDs, target.NodeID) {
 				target, _ = router.selectAfterFailure(groupID, target, &rpc.Error{})
 			}
 		}
-		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
-		response, err := method.Call(attemptCtx, router.Client, target, request)
-		cancel()
+		response, err := call(target)
 		if err == nil || rpc.Classify(err).Code == rpc.CodeInvalid || rpc.Classify(err).Code == rpc.CodeConflict {
 			return response, err
 		}

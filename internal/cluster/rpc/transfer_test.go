@@ -72,6 +72,20 @@ func TestArrivingResponseIsNeitherDiscardedNorRequestedAgain(t *testing.T) {
 	}, conditionTimeout, time.Millisecond)
 }
 
+func TestArrivingResponseOfALeaderOutlastsTheAttemptTimeout(t *testing.T) {
+	f := startServer(t, func(context.Context, *rpc.Incoming, *wire.Span) (*wire.Span, error) {
+		return &wire.Span{Start: make([]byte, slowResponseBytes)}, nil
+	})
+	router := routing.NewRouter(newClient(t, f.authority, credentials.RoleGateway), clustermap.NewHolder(), nil)
+	nodeID := f.target.NodeID
+	router.Maps.Publish(&clustermap.Map{Epoch: 1, Nodes: map[uint32]*wire.Node{nodeID: {Id: nodeID, Role: wire.Role_ROLE_CONTROL, Address: startSlowProxy(t, f.target).Address}}})
+	ctx, cancel := context.WithTimeout(t.Context(), conditionTimeout)
+	defer cancel()
+	response, err := routing.TransferFromLeader(ctx, router, clustermap.RootGroupID, echo, &wire.Span{}, 3*transferTimeout)
+	require.NoError(t, err)
+	require.Len(t, response.Start, slowResponseBytes)
+}
+
 func TestTransferToAStuckHandlerTimesOutOnABusyConnection(t *testing.T) {
 	f := startServer(t, func(ctx context.Context, _ *rpc.Incoming, request *wire.Span) (*wire.Span, error) {
 		if len(request.Start) > 0 {

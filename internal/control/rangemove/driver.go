@@ -14,6 +14,7 @@ import (
 
 const (
 	// A move is canceled if one chunk, the whole copy, or the part during which writes wait takes this long.
+	// A chunk also gets getSendDuration.
 	chunkTimeout  = 10 * time.Second
 	copyTimeout   = 2 * time.Hour
 	frozenTimeout = time.Second
@@ -144,18 +145,20 @@ func (d *driver) checkRecord(ctx context.Context) error {
 
 // exportChunk returns a chunk on which two replicas of the source agree.
 func (d *driver) exportChunk(ctx context.Context, cursor []byte) (*wire.MoveChunk, error) {
-	ctx, cancel := d.options.Clock.WithTimeout(ctx, chunkTimeout)
-	defer cancel()
+	exportCtx, cancelExport := d.options.Clock.WithTimeout(ctx, chunkTimeout)
+	defer cancelExport()
 	groupID, number := d.record.SourceGroupId, d.record.Number
-	chunk, err := d.options.Groups.ExportMove(ctx, &wire.ExportMoveRequest{GroupId: groupID, Number: number, Cursor: cursor})
+	chunk, err := d.options.Groups.ExportMove(exportCtx, &wire.ExportMoveRequest{GroupId: groupID, Number: number, Cursor: cursor})
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := d.options.Clock.WithTimeout(ctx, chunkTimeout+getSendDuration(chunk))
+	defer cancel()
 	return chunk, d.options.Groups.VerifyExport(ctx, &wire.VerifyExportRequest{GroupId: groupID, Number: number, Chunk: chunk})
 }
 
 func (d *driver) importChunk(ctx context.Context, chunk *wire.MoveChunk) (*wire.MoveProgress, error) {
-	ctx, cancel := d.options.Clock.WithTimeout(ctx, chunkTimeout)
+	ctx, cancel := d.options.Clock.WithTimeout(ctx, chunkTimeout+getSendDuration(chunk))
 	defer cancel()
 	response, err := d.requestPhase(ctx, d.record.TargetGroupId, &wire.StepMoveRequest{Phase: wire.MovePhase_MOVE_PHASE_IMPORTING, Chunk: chunk})
 	return response.GetProgress(), err
@@ -227,7 +230,7 @@ func (d *driver) requestPhase(ctx context.Context, groupID uint32, step *wire.St
 // sendStep waits for the group only while the move is recorded. A restored group accepts no step before its route repair.
 func (d *driver) sendStep(ctx context.Context, step *wire.StepMoveRequest) (*wire.StepMoveResponse, error) {
 	for {
-		attemptCtx, cancel := d.options.Clock.WithTimeout(ctx, recordCheckInterval)
+		attemptCtx, cancel := d.options.Clock.WithTimeout(ctx, recordCheckInterval+getSendDuration(step.Chunk))
 		response, err := d.options.Groups.StepMove(attemptCtx, step)
 		hasTimedOut := attemptCtx.Err() != nil
 		cancel()

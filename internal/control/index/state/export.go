@@ -13,7 +13,8 @@ import (
 // These keep the import of one chunk from delaying the target's writes by more than a few milliseconds.
 const (
 	MaxChunkKeyCount = 1024
-	maxChunkBytes    = 512 << 10
+	// On a slow link, a larger entry also delays the heartbeats of the target until it elects another leader.
+	maxChunkBytes = 128 << 10
 	// The change log must be copied faster than it grows, but the heads need not.
 	MaxChunkHeadCount = 256
 )

@@ -1,0 +1,53 @@
+package rangemove
+
+import (
+	"bytes"
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/cluster/keyspan"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/index"
+	"github.com/corvane/certkv/internal/control/index/indextest"
+)
+
+// slowLink fails the test for a chunk that could not be imported in time at 64 KiB/s, without waiting for that long.
+type slowLink struct {
+	*environment
+	t          *testing.T
+	verifiedAt time.Time // precedes the start of the import's timeouts
+}
+
+func (l *slowLink) VerifyExport(ctx context.Context, request *wire.VerifyExportRequest) error {
+	defer func() { l.verifiedAt = time.Now() }()
+	return l.environment.VerifyExport(ctx, request)
+}
+
+func (l *slowLink) StepMove(ctx context.Context, request *wire.StepMoveRequest) (*wire.StepMoveResponse, error) {
+	if size := request.Chunk.SizeVT(); size > 64<<10 {
+		deadline, _ := ctx.Deadline()
+		require.Less(l.t, size, 140<<10, "so large an entry delays the heartbeats of its group")
+		require.Greater(l.t, deadline.Sub(l.verifiedAt), time.Duration(size)*time.Second/(64<<10))
+	}
+	return l.environment.StepMove(ctx, request)
+}
+
+func TestChunksOfLongKeysFitASlowLink(t *testing.T) {
+	const keyCount = 300
+	e := startEnvironment(t)
+	request := &wire.CommitRequest{GroupId: firstGroup}
+	for number := range keyCount {
+		request.Writes = append(request.Writes, e.NewPut(append(makeKey(number), bytes.Repeat([]byte("k"), 1000)...), nil))
+	}
+	_, err := indextest.Call(e.ctx, e.Cluster, (*index.Service).Commit, request)
+	require.NoError(t, err)
+	require.NoError(t, repeatWhileCanceled(func() error {
+		mover := e.newMover(Policy{})
+		mover.options.Groups = &slowLink{environment: e, t: t}
+		return mover.MoveSpan(e.ctx, keyspan.ForTenant(tenantID), secondGroup)
+	}))
+	require.Equal(t, [2]uint64{0, keyCount}, e.getKeyCounts(t))
+}
