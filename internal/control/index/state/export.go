@@ -13,10 +13,11 @@ import (
 // These keep the import of one chunk from delaying the target's writes by more than a few milliseconds.
 const (
 	MaxChunkKeyCount = 1024
-	// On a slow link, a larger entry also delays the heartbeats of the target until it elects another leader.
-	maxChunkBytes = 128 << 10
+	maxChunkBytes    = 512 << 10
 	// The change log must be copied faster than it grows, but the heads need not.
 	MaxChunkHeadCount = 256
+	// On a slow link, larger entries delay the heartbeats of the target until it elects another leader.
+	maxInitialChunkBytes = 128 << 10
 )
 
 func (s *Snapshot) getExportedMove(number uint64) (*wire.MoveProgress, error) {
@@ -38,9 +39,9 @@ func (s *Snapshot) ExportChunk(request *wire.ExportMoveRequest, nodeID uint32, c
 	chunk.TimeMs, chunk.ElapsedMs = max(clock.NowMs, s.TimeMs), clock.ElapsedMs
 	chunk.AppliedIndex, chunk.ExporterNodeId = s.AppliedIndex, nodeID
 	e := &exporter{snapshot: s, span: move.Span, chunk: chunk}
-	e.scanSection(store.GetHeadBounds(move.Span), MaxChunkHeadCount, e.addHead)
-	e.scanSection(store.GetPrefixBounds(store.ResultPrefix), MaxChunkKeyCount, e.addResults)
-	e.scanSection(store.GetPrefixBounds(store.ChangePrefix), MaxChunkKeyCount, e.addChange)
+	e.scanSection(store.GetHeadBounds(move.Span), MaxChunkHeadCount, maxInitialChunkBytes, e.addHead)
+	e.scanSection(store.GetPrefixBounds(store.ResultPrefix), MaxChunkKeyCount, maxInitialChunkBytes, e.addResults)
+	e.scanSection(store.GetPrefixBounds(store.ChangePrefix), MaxChunkKeyCount, maxChunkBytes, e.addChange)
 	if e.err != nil {
 		return nil, e.err
 	}
@@ -59,14 +60,14 @@ type exporter struct {
 	err            error
 }
 
-func (e *exporter) scanSection(section store.Bounds, maxKeyCount int, add func(key, value []byte)) {
+func (e *exporter) scanSection(section store.Bounds, maxKeyCount, maxBytes int, add func(key, value []byte)) {
 	if e.err != nil || !e.chunk.IsCaughtUp {
 		return
 	}
 	section.Lower = slices.MaxFunc([][]byte{section.Lower, e.chunk.NextCursor}, bytes.Compare)
 	cursor := bytes.Clone(section.Lower)
 	e.err = e.snapshot.scan(section, func(key, value []byte) bool {
-		if len(e.chunk.Keys) >= maxKeyCount || e.scannedBytes >= maxChunkBytes {
+		if len(e.chunk.Keys) >= maxKeyCount || e.scannedBytes >= maxBytes {
 			e.chunk.IsCaughtUp = false
 			return false
 		}
