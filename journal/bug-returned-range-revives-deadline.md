@@ -7,4 +7,4 @@
 - **Rejected:** An epoch per route, which changes the root group's state and how routes coalesce. The epoch alone, because any tenant's move would end every deadline.
 - **What remains:** The same history applies a write twice if a gateway's clock is also wrong by minutes, or if the attempt is delayed for minutes between the gateway and the leader. Attempts that share one deadline were never affected.
 - **Cost:** About 20 bytes per deadline.
-- **Test:** `TestOldDeadlineEndsOnceRoutesHaveChanged`.
+- **Tests:** The script, which failed once before the fix and passed once after it, and `TestOldDeadlineEndsOnceRoutesHaveChanged`.

@@ -44,8 +44,8 @@ def check_scenario():
             cluster.kill_nodes(*stopped_names)
             time.sleep(OUTAGE_SECONDS)
             cluster.start_exited_nodes()
-            cluster.require_healthy()
-        cluster.move_tenant("default", first_group)
+        # Moves to the group are canceled until it has accepted the downtime.
+        require_setup(wait_until(lambda: cluster.move_tenant("default", first_group, check=False), 120), "the range did not return in 120 s")
         fetch_write_headers(client, first_group)
         put_status = client.put_key("key", "value", delayed_headers).status
         get_status = client.get_key("key").status
