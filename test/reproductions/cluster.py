@@ -170,7 +170,8 @@ class Client:
             try:
                 connection.request(method, path, body, {"Authorization": f"Bearer {self.token}", **(headers or {})})
             except (BrokenPipeError, ConnectionResetError):
-                pass  # A refusal may precede the end of the upload.
+                if connection.sock is None:  # Otherwise a refusal may precede the end of the upload.
+                    raise
             response = connection.getresponse()
             return Response(response.status, response.read(), response.headers, time.perf_counter() - start)
         except (OSError, http.client.HTTPException) as error:
