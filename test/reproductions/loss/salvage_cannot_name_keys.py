@@ -5,10 +5,12 @@
 import glob
 import json
 import os
+import pathlib
 import shutil
 import time
 
-from cluster import FIRST_INDEX_GROUP, Cluster, make_values, run_scenario
+from cluster import FIRST_INDEX_GROUP, Cluster, SetupError, make_values, run_scenario
+from salvage_steps import MAX_RESTART_COUNT
 
 
 def salvage_group(cluster, label):
@@ -22,13 +24,31 @@ def salvage_group(cluster, label):
     return {json.loads(line)["key"] for line in cluster.read_file(f"{label}/lost-keys.jsonl").splitlines()}
 
 
-def check_lost_keys():
+def remove_puts_from_logs(cluster):
+    def logs_have_puts():
+        return any(b"key-000" in path.read_bytes() for path in pathlib.Path(cluster.directory).glob("data/*/replicas/log/*"))
+
+    for _ in range(MAX_RESTART_COUNT):
+        cluster.stop_nodes(*cluster.control_names)
+        for path in glob.glob(f"{cluster.directory}/data/*/replicas/log/*.spare"):
+            os.remove(path)  # Later entries would overwrite it.
+        has_puts = logs_have_puts()
+        cluster.start_nodes(*cluster.control_names)
+        cluster.client.load_value("later", "value")
+        if not has_puts:
+            return
+    raise SetupError(f"a log has the puts after {MAX_RESTART_COUNT} restarts")
+
+
+def check_lost_keys(keeps_logs=False):
     with Cluster() as cluster:
         values, names = make_values("key", 100), cluster.control_names
         cluster.client.load_values(values)
         cluster.stop_nodes(*names)
         salvage_group(cluster, "first")  # It loses nothing, and starts a new log.
         cluster.client.load_value("later", "value")
+        if not keeps_logs:
+            remove_puts_from_logs(cluster)
         table_paths = [cluster.find_index_files(name, "*.sst")[0] for name in names]
         time.sleep(2)
         cluster.stop_nodes(*names)
@@ -42,4 +62,5 @@ def check_lost_keys():
         return f"lost_key_count={len(lost_keys)}"
 
 
-run_scenario(check_lost_keys)
+if __name__ == "__main__":
+    run_scenario(check_lost_keys)

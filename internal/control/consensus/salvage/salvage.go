@@ -125,7 +125,11 @@ func RebuildGroup(ctx context.Context, options Options) (result *Result, err err
 		return result, err
 	}
 	defer func() { err = errors.Join(err, database.Close()) }()
-	if err := replayLog(ctx, &partialState{database: database, machine: options.Machine}, log, result.Stores); err != nil {
+	state := &partialState{database: database, machine: options.Machine}
+	if err := replayLog(ctx, state, log, result.Stores); err != nil {
+		return result, err
+	}
+	if err := state.collectUnusedKeys(ctx, tree, log, result.Stores); err != nil {
 		return result, err
 	}
 	losses, err := options.Machine.CompleteState()

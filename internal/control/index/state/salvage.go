@@ -33,7 +33,9 @@ type Salvager struct {
 	KeepsOlderHeads bool
 	// unreplayedKeys may have been changed by an entry whose outcome is unknown.
 	unreplayedKeys map[string]bool
-	unknown        *salvage.UnknownKeys
+	// collectedKeys have an unknown head, and existed at some earlier time.
+	collectedKeys map[string]bool
+	unknown       *salvage.UnknownKeys
 	// isComplete is set while the machine's memory equals that of an undamaged replica, apart from the
 	// tenant table, for which hasUsage says the same.
 	isComplete, hasUsage bool
@@ -45,7 +47,10 @@ type Salvager struct {
 // NewSalvager returns a Salvager that passes each lost key that it can name to reportLostKey. hash is the last one
 // known, or nil. Neither slice may be retained.
 func NewSalvager(reportLostKey func(indexKey, hash []byte)) *Salvager {
-	return &Salvager{Machine: NewMachine(0, prometheus.NewCounter(prometheus.CounterOpts{})), reportLostKey: reportLostKey, unreplayedKeys: map[string]bool{}}
+	return &Salvager{
+		Machine: NewMachine(0, prometheus.NewCounter(prometheus.CounterOpts{})), reportLostKey: reportLostKey,
+		unreplayedKeys: map[string]bool{}, collectedKeys: map[string]bool{},
+	}
 }
 
 // LoadState implements salvage.Machine.

@@ -34,12 +34,13 @@ func (s *Salvager) removeUnknownHeads() (losses []string, err error) {
 	if len(unreported) > 0 {
 		losses = append(losses, fmt.Sprintf("no replica holds the outcome of the last writes to %d keys", len(unreported)))
 	}
+	maps.Copy(unreported, s.collectedKeys)
 	reportKey := func(key, hash []byte) {
 		s.reportLostKey(key, hash)
 		delete(unreported, string(key))
 	}
 	referenceErr := s.reportHeadlessReferences(reportKey)
-	olderCount, err := s.resolveOlderHeads(reportKey)
+	olderCount, err := s.resolveOlderHeads(reportKey, func(key []byte) { delete(unreported, string(key)) })
 	for _, key := range slices.Sorted(maps.Keys(unreported)) {
 		s.reportLostKey([]byte(key), nil)
 	}
@@ -70,13 +71,14 @@ func (s *Salvager) reportHeadlessReferences(reportKey func(key, hash []byte)) er
 }
 
 // resolveOlderHeads keeps or removes each stored head that is unknown, and counts those that no known entry replaces.
-func (s *Salvager) resolveOlderHeads(reportKey func(key, hash []byte)) (olderCount int, err error) {
+func (s *Salvager) resolveOlderHeads(reportKey func(key, hash []byte), keepKey func(key []byte)) (olderCount int, err error) {
 	err = s.scanPrefixes([]byte{store.HeadPrefix}, func(headKey, head []byte) error {
 		if !s.unknown.Contains(headKey) {
 			return nil
 		}
 		if !s.unreplayedKeys[string(headKey[1:])] {
 			if olderCount++; s.KeepsOlderHeads {
+				keepKey(headKey[1:])
 				return nil
 			}
 		}

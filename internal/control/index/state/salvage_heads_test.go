@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/keyspan"
@@ -69,4 +71,37 @@ func TestSalvageWithoutAnOwnershipRecordNamesOrKeepsHiddenHeads(t *testing.T) {
 			require.Equal(t, []string{string(key)}, lostKeys)
 		}
 	}
+}
+
+func TestSalvageNamesLostKeysFromEntriesAndStoresThatItCannotUse(t *testing.T) {
+	makeKey := func(tenantID uint64, name string) []byte { return wire.AppendIndexKey(nil, tenantID, []byte(name)) }
+	olderPath, newerPath := writeStoreWithHiddenHead(t, makeKey(1, "in older store")), writeStoreWithHiddenHead(t, makeKey(1, "hidden"))
+	database, err := pebble.Open(newerPath, &pebble.Options{DisableWAL: true, DisableAutomaticCompactions: true})
+	require.NoError(t, err)
+	require.NoError(t, database.Set([]byte(consensus.AppliedKey), protocol.AppendUints(nil, 2, 100), pebble.NoSync))
+	require.NoError(t, errors.Join(database.Flush(), database.Close()))
+	data, err := (&wire.IndexEntry{Writes: []*wire.LoggedWrite{
+		{Key: makeKey(1, "in old entry"), Head: encodeHead(t)}, {Key: makeKey(1, "hidden"), Head: encodeHead(t)},
+		{Key: makeKey(1, "deleted")}, {Key: makeKey(0, "moved away"), Head: encodeHead(t)},
+	}}).MarshalVT()
+	require.NoError(t, err)
+	fragment := protocol.Log{Base: protocol.Position{Term: 1, Index: 49}, Entries: []*pb.Entry{{Term: new(uint64(1)), Index: new(uint64(50)), Data: data}}}
+
+	for keepsOlderHeads, expected := range map[bool][]string{false: {"hidden", "in old entry", "in older store"}, true: {"in old entry", "in older store"}} {
+		var lostKeys []string
+		machine := NewSalvager(func(key, _ []byte) { lostKeys = append(lostKeys, string(key[wire.TenantIDSize:])) })
+		machine.RoutedSpans, machine.KeepsOlderHeads = keyspan.Set{keyspan.ForTenant(1)}, keepsOlderHeads
+		_, err := salvage.RebuildGroup(t.Context(), salvage.Options{
+			Inventories: []*consensus.Inventory{{StorePaths: []string{olderPath, newerPath}, LogFragments: []protocol.Log{fragment}}},
+			Machine:     machine, GetVoters: func() []uint64 { return nil }, OutputPath: t.TempDir(),
+		})
+		require.NoError(t, err)
+		require.ElementsMatch(t, expected, lostKeys)
+	}
+}
+
+func encodeHead(t *testing.T) []byte {
+	encoded, err := (&wire.Head{Hash: make([]byte, body.HashSize), Size: 1}).MarshalVT()
+	require.NoError(t, err)
+	return encoded
 }
