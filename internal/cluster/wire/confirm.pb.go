@@ -119,6 +119,103 @@ func (x *ConfirmPurgeRequest) GetTenantId() uint64 {
 	return 0
 }
 
+type FindPurgedTenantsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupId       uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	TenantIds     []uint64               `protobuf:"fixed64,2,rep,packed,name=tenant_ids,json=tenantIds,proto3" json:"tenant_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindPurgedTenantsRequest) Reset() {
+	*x = FindPurgedTenantsRequest{}
+	mi := &file_internal_cluster_wire_confirm_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindPurgedTenantsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindPurgedTenantsRequest) ProtoMessage() {}
+
+func (x *FindPurgedTenantsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_confirm_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindPurgedTenantsRequest.ProtoReflect.Descriptor instead.
+func (*FindPurgedTenantsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_confirm_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FindPurgedTenantsRequest) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *FindPurgedTenantsRequest) GetTenantIds() []uint64 {
+	if x != nil {
+		return x.TenantIds
+	}
+	return nil
+}
+
+type FindPurgedTenantsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those for which the replica has a tombstone, whether or not its group owns their keys.
+	TenantIds     []uint64 `protobuf:"fixed64,1,rep,packed,name=tenant_ids,json=tenantIds,proto3" json:"tenant_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindPurgedTenantsResponse) Reset() {
+	*x = FindPurgedTenantsResponse{}
+	mi := &file_internal_cluster_wire_confirm_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindPurgedTenantsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindPurgedTenantsResponse) ProtoMessage() {}
+
+func (x *FindPurgedTenantsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_confirm_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindPurgedTenantsResponse.ProtoReflect.Descriptor instead.
+func (*FindPurgedTenantsResponse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_confirm_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FindPurgedTenantsResponse) GetTenantIds() []uint64 {
+	if x != nil {
+		return x.TenantIds
+	}
+	return nil
+}
+
 var File_internal_cluster_wire_confirm_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_confirm_proto_rawDesc = "" +
@@ -128,7 +225,14 @@ const file_internal_cluster_wire_confirm_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bprefixes\x18\x02 \x03(\rR\bprefixes\"2\n" +
 	"\x13ConfirmPurgeRequest\x12\x1b\n" +
-	"\ttenant_id\x18\x01 \x01(\x06R\btenantIdB1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
+	"\ttenant_id\x18\x01 \x01(\x06R\btenantId\"T\n" +
+	"\x18FindPurgedTenantsRequest\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
+	"\n" +
+	"tenant_ids\x18\x02 \x03(\x06R\ttenantIds\":\n" +
+	"\x19FindPurgedTenantsResponse\x12\x1d\n" +
+	"\n" +
+	"tenant_ids\x18\x01 \x03(\x06R\ttenantIdsB1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
 
 var (
 	file_internal_cluster_wire_confirm_proto_rawDescOnce sync.Once
@@ -142,10 +246,12 @@ func file_internal_cluster_wire_confirm_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_wire_confirm_proto_rawDescData
 }
 
-var file_internal_cluster_wire_confirm_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_cluster_wire_confirm_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_cluster_wire_confirm_proto_goTypes = []any{
-	(*Holdings)(nil),            // 0: certkv.Holdings
-	(*ConfirmPurgeRequest)(nil), // 1: certkv.ConfirmPurgeRequest
+	(*Holdings)(nil),                  // 0: certkv.Holdings
+	(*ConfirmPurgeRequest)(nil),       // 1: certkv.ConfirmPurgeRequest
+	(*FindPurgedTenantsRequest)(nil),  // 2: certkv.FindPurgedTenantsRequest
+	(*FindPurgedTenantsResponse)(nil), // 3: certkv.FindPurgedTenantsResponse
 }
 var file_internal_cluster_wire_confirm_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -166,7 +272,7 @@ func file_internal_cluster_wire_confirm_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_wire_confirm_proto_rawDesc), len(file_internal_cluster_wire_confirm_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,3 +8,6 @@ var (
 	// ConfirmPurge fails unless the tenant is being purged.
 	ConfirmPurge = rpc.NewMethod[ConfirmPurgeRequest, Empty](67, "ConfirmPurge", rpc.LaneControl, rpc.FromControl)
 )
+
+// FindPurgedTenants is served by any replica of an index group, after a read barrier, from feature level 2 on.
+var FindPurgedTenants = rpc.NewMethod[FindPurgedTenantsRequest, FindPurgedTenantsResponse](201, "FindPurgedTenants", rpc.LaneControl, rpc.FromControl)

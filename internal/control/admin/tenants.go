@@ -195,7 +195,24 @@ func restoreTenant(c *call) (int, any, error) {
 	return c.activateTenant(cmp.Or(c.findChangedTenant(), c.state.Tenants.FindDeleted(tenant.Name), tenant))
 }
 
+// checkNotPurged does not wait for a silent group, because the retention may end meanwhile. The root leader deletes
+// the tenant again if that group has purged it.
+func (c *call) checkNotPurged(tenant *wire.Tenant) error {
+	if !broadcast.CanFindLostPurges(c.state.Map) || tenant.State != wire.TenantState_TENANT_STATE_DELETED || c.findResult() != nil {
+		return nil
+	}
+	for groupID, purgedIDs := range broadcast.FindPurgedTenants(c.Context(), c.router, c.state.Map.ListIndexGroups(), []uint64{tenant.Id}, usageTimeout) {
+		if len(purgedIDs) > 0 {
+			return root.Refuse(root.ReasonConflict, "index group %d has already purged tenant %q; create a new tenant", groupID, tenant.Name)
+		}
+	}
+	return nil
+}
+
 func (c *call) activateTenant(tenant *wire.Tenant) (int, any, error) {
+	if err := c.checkNotPurged(tenant); err != nil {
+		return 0, nil, err
+	}
 	status, described, err := c.setTenantState(tenant.GetId(), wire.TenantState_TENANT_STATE_ACTIVE)
 	return status, described, c.confirmNameChange(tenant.GetName(), err)
 }

@@ -116,6 +116,7 @@ func (s *Service) Register(server *rpc.Server) {
 	handle(server, wire.RaiseEpochFloor, s.RaiseEpochFloor)
 	handle(server, wire.FindKeys, s.FindKeys)
 	handle(server, wire.PurgeTenant, s.PurgeTenant)
+	handle(server, wire.FindPurgedTenants, s.FindPurgedTenants)
 	handle(server, wire.GetUsage, s.GetUsage)
 	handle(server, wire.GetGroupStats, s.GetGroupStats)
 	handle(server, wire.RepairGroup, s.RepairGroup)

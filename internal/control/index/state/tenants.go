@@ -61,6 +61,11 @@ func (t *tenantTable) lockAndCheckDeleted(tenantID uint64) bool {
 	return t.IsDeleted(tenantID)
 }
 
+// SelectDeleted returns those of tenantIDs that have a tombstone. Any goroutine may call it.
+func (t *tenantTable) SelectDeleted(tenantIDs []uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(tenantIDs), func(tenantID uint64) bool { return !t.lockAndCheckDeleted(tenantID) })
+}
+
 func (t *tenantTable) addTombstones(start, end uint64) (isChanged bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
