@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"os"
 	"os/signal"
 	"syscall"
 
@@ -52,7 +53,7 @@ func newStorageCommand() *cobra.Command {
 }
 
 func newGatewayCommand() *cobra.Command {
-	var options httpapi.Options
+	options := httpapi.Options{RuntimeDirectory: os.Getenv("RUNTIME_DIRECTORY")} // as systemd sets it
 	command := newRoleCommand(credentials.RoleGateway, "Run a gateway", "127.0.0.1:7400", func(ctx context.Context, config node.Config) error {
 		tuning.UseHugePages(2 * cmp.Or(options.CacheBytes, gateway.DefaultCacheBytes))
 		tuning.SetHeadroom(40, 256<<20)

@@ -15,10 +15,12 @@ import (
 )
 
 type receivedReport struct {
-	id       *root.ReportID
-	rows     []metering.Row
-	isUrgent bool
-	result   chan<- reportResult
+	id                  *root.ReportID
+	rows                []metering.Row
+	isUrgent            bool
+	isInherited         bool
+	previousIncarnation uint64
+	result              chan<- reportResult
 }
 
 type reportResult struct {
@@ -42,7 +44,7 @@ func (n *controlNode) receiveRequestReport(ctx context.Context, call *rpc.Incomi
 	id := &root.ReportID{NodeId: call.Peer.NodeID, Incarnation: report.Incarnation, Sequence: report.Sequence}
 	result := make(chan reportResult, 1)
 	select {
-	case n.requestReports <- receivedReport{id, rows, report.IsUrgent, result}:
+	case n.requestReports <- receivedReport{id, rows, report.IsUrgent, report.IsInherited, report.PreviousIncarnation, result}:
 		answer := <-result
 		return answer.layout, answer.err
 	case <-ctx.Done():
@@ -85,10 +87,10 @@ func (n *controlNode) collectReports(ctx context.Context, current *leader, first
 
 func (b *reportBatch) addReport(state *root.State, report receivedReport) {
 	switch id := report.id; {
-	case state.Requests.HasReport(id):
+	case state.Requests.HasReport(id), report.isInherited && state.Requests.HasOtherIncarnation(id, report.previousIncarnation):
 		report.result <- reportResult{layout: &wire.AffinityLayout{}}
 		return
-	case state.Map.Nodes[id.NodeId].GetIncarnation() != id.Incarnation:
+	case !report.isInherited && state.Map.Nodes[id.NodeId].GetIncarnation() != id.Incarnation:
 		// The totals recognize the repeated reports of only one incarnation.
 		report.result <- reportResult{err: rpc.Errorf(rpc.CodeUnavailable, "incarnation %x of node %d is not registered", id.Incarnation, id.NodeId)}
 		return

@@ -1,5 +1,5 @@
 // Package gateway implements put, get, delete and list on top of the storage nodes and index groups.
-// It holds no state that matters after a restart. Every request of either API is one Operation, which a task of
+// Only its unreported request counts outlive a restart. Every request of either API is one Operation, which a task of
 // the event loop takes through these stages:
 //
 //	httpserver → httpapi, workerskv → tenants → admission ┬ indexclient → bodycache, storageclient ┬ httpserver
@@ -43,6 +43,9 @@ type Options struct {
 	CacheBytes int64
 	// MemoryBudgetBytes bounds the values that uploads and downloads hold.
 	MemoryBudgetBytes int64
+	// RuntimeDirectory, unless empty, keeps the unreported request counts for the next process. It should be on tmpfs,
+	// because a stalled disk would stall requests.
+	RuntimeDirectory string
 }
 
 // Gateway serves tenants' operations. It is safe for concurrent use.
@@ -90,7 +93,7 @@ func Start(base *node.Base, options Options) (*Gateway, error) {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "temporary_free_bytes", Help: "Space that is left for slow uploads."},
 		func() float64 { return float64(spools.GetFreeBytes()) })
 	g.loads.loaded = map[bodycache.Key]*loadedBody{}
-	g.startMeter()
+	g.startMeter(options.RuntimeDirectory)
 	base.Go(g.adminLog.logRepeats)
 	base.Go(func(ctx context.Context) { broadcast.FollowHandovers(ctx, base.Router) })
 	base.Go(cache.RebalanceContinually)

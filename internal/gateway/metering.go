@@ -2,11 +2,14 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"net/http"
+	"path/filepath"
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/metering"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/routing"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
@@ -16,14 +19,23 @@ const (
 	finalReportTimeout = 3 * time.Second
 )
 
-func (g *Gateway) startMeter() {
+func (g *Gateway) startMeter(runtimeDirectory string) {
 	g.meter = metering.NewMeter(g.Incarnation, func(ctx context.Context, report *wire.RequestReport) error {
+		if current := g.Maps.Get(); report.IsInherited && current.Epoch > 0 && !current.HasFeatureLevel(release.FeatureLevel2) {
+			return nil // An older leader would refuse it forever, and so block all later reports.
+		}
 		layout, err := routing.CallLeader(ctx, g.Router, clustermap.RootGroupID, wire.ReportRequests, report, reportTimeout)
 		if len(layout.GetCells()) > 0 {
 			g.affinityLayout.Store(layout)
 		}
 		return err
 	})
+	if runtimeDirectory != "" {
+		name := fmt.Sprintf("request-counts-%s-%d", g.Identity.ClusterID, g.Identity.NodeID)
+		if err := g.meter.KeepInFile(filepath.Join(runtimeDirectory, name)); err != nil {
+			g.Logger.Warn("a crash of this gateway will lose its latest request counts", "error", err)
+		}
+	}
 	g.Go(g.meter.ReportContinually)
 }
 

@@ -30,6 +30,7 @@ const (
 type Meter struct {
 	// slots is indexed by the low bits of a tenant's serial number, so a request touches one cache line.
 	slots        *[slotCount]meterSlot
+	saved        *savedCounts // nil unless the slots are in a file
 	hasCounts    [partitionCount]atomic.Bool
 	evictedMutex sync.Mutex
 	evicted      Table // the rows whose slot another tenant took
@@ -61,7 +62,8 @@ func (m *Meter) Add(row Row) {
 	slot.mutex.Lock()
 	if slot.row.TenantID != row.TenantID {
 		m.evictRow(slot.row)
-		slot.row = Row{TenantID: row.TenantID}
+		slot.row.Counts = Counts{} // first, so that a kill leaves no counts under another tenant's id
+		slot.row.TenantID = row.TenantID
 	}
 	slot.row.Add(row.Counts)
 	slot.mutex.Unlock()
@@ -102,11 +104,15 @@ func (m *Meter) deliverReport(ctx context.Context, isUrgent bool) (hasReport boo
 	if report == nil {
 		return false, nil
 	}
-	err = m.send(ctx, &wire.RequestReport{Incarnation: m.incarnation, Sequence: report.Sequence, Counts: report.Counts, IsUrgent: isUrgent})
+	err = m.send(ctx, &wire.RequestReport{
+		Incarnation: report.Incarnation, Sequence: report.Sequence, Counts: report.Counts, IsUrgent: isUrgent,
+		IsInherited: report.IsInherited, PreviousIncarnation: report.PreviousIncarnation,
+	})
 	m.reportMutex.Lock()
 	defer m.reportMutex.Unlock()
 	if err == nil && m.pending == report {
 		m.pending = nil
+		m.saved.acknowledgeReport(report)
 	}
 	return true, err
 }
@@ -123,7 +129,8 @@ func (m *Meter) prepareReport(isComplete bool) *wire.RequestReport {
 	}
 	if rowCount := min(len(m.unreported), TargetRowCount); rowCount > 0 {
 		m.lastSequence++
-		m.pending = &wire.RequestReport{Sequence: m.lastSequence, Counts: EncodeRows(m.unreported[:rowCount]...)}
+		m.pending = &wire.RequestReport{Incarnation: m.incarnation, Sequence: m.lastSequence, Counts: EncodeRows(m.unreported[:rowCount]...)}
+		m.saved.storeReport(m.pending)
 		m.unreported = m.unreported[rowCount:]
 	}
 	return m.pending
@@ -150,18 +157,21 @@ func (m *Meter) takeRows(isComplete bool) (rows []Row) {
 	return rows
 }
 
+// takePartitions clears the slots only after its scan, because a kill loses the counts that are taken and in no report.
 func (m *Meter) takePartitions(selected [partitionCount]bool) (rows []Row) {
+	var dueSlots []*meterSlot
 	for index := range m.slots {
 		slot := &m.slots[index]
 		slot.mutex.Lock()
-		var row Row
-		if selected[findPartition(slot.row.TenantID)] {
-			row, slot.row.Counts = slot.row, Counts{}
+		if selected[findPartition(slot.row.TenantID)] && slot.row.Counts != (Counts{}) {
+			dueSlots = append(dueSlots, slot)
 		}
 		slot.mutex.Unlock()
-		if row.Counts != (Counts{}) {
-			rows = append(rows, row)
-		}
+	}
+	for _, slot := range dueSlots {
+		slot.mutex.Lock()
+		rows, slot.row.Counts = append(rows, slot.row), Counts{}
+		slot.mutex.Unlock()
 	}
 	return rows
 }

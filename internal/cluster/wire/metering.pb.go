@@ -115,9 +115,14 @@ type RequestReport struct {
 	Sequence uint64         `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Counts   *RequestCounts `protobuf:"bytes,3,opt,name=counts,proto3" json:"counts,omitempty"`
 	// The gateway is stopping, so the leader does not wait for other reports.
-	IsUrgent      bool `protobuf:"varint,4,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsUrgent bool `protobuf:"varint,4,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	// A later process repeats the last report of this incarnation, before it sends any of its own. The leader answers
+	// without adding it if it cannot rule out that the totals include it.
+	IsInherited bool `protobuf:"varint,107,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`
+	// The incarnation of the last acknowledged report, or 0 if it is unknown.
+	PreviousIncarnation uint64 `protobuf:"fixed64,108,opt,name=previous_incarnation,json=previousIncarnation,proto3" json:"previous_incarnation,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RequestReport) Reset() {
@@ -176,6 +181,20 @@ func (x *RequestReport) GetIsUrgent() bool {
 		return x.IsUrgent
 	}
 	return false
+}
+
+func (x *RequestReport) GetIsInherited() bool {
+	if x != nil {
+		return x.IsInherited
+	}
+	return false
+}
+
+func (x *RequestReport) GetPreviousIncarnation() uint64 {
+	if x != nil {
+		return x.PreviousIncarnation
+	}
+	return 0
 }
 
 // Positions of an endpoint list; see affinity.Range.
@@ -300,12 +319,14 @@ const file_internal_cluster_wire_metering_proto_rawDesc = "" +
 	"listCounts\x12%\n" +
 	"\x0ereceived_bytes\x18\x05 \x03(\x04R\rreceivedBytes\x12\x1d\n" +
 	"\n" +
-	"sent_bytes\x18\x06 \x03(\x04R\tsentBytes\"\x99\x01\n" +
+	"sent_bytes\x18\x06 \x03(\x04R\tsentBytes\"\xef\x01\n" +
 	"\rRequestReport\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12-\n" +
 	"\x06counts\x18\x03 \x01(\v2\x15.certkv.RequestCountsR\x06counts\x12\x1b\n" +
-	"\tis_urgent\x18\x04 \x01(\bR\bisUrgent\"7\n" +
+	"\tis_urgent\x18\x04 \x01(\bR\bisUrgent\x12!\n" +
+	"\fis_inherited\x18k \x01(\bR\visInherited\x121\n" +
+	"\x14previous_incarnation\x18l \x01(\x06R\x13previousIncarnation\"7\n" +
 	"\tCellRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\rR\x05start\x12\x14\n" +
 	"\x05width\x18\x02 \x01(\rR\x05width\"\xa6\x02\n" +

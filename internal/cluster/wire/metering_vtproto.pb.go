@@ -75,6 +75,8 @@ func (m *RequestReport) CloneVT() *RequestReport {
 	r.Sequence = m.Sequence
 	r.Counts = m.Counts.CloneVT()
 	r.IsUrgent = m.IsUrgent
+	r.IsInherited = m.IsInherited
+	r.PreviousIncarnation = m.PreviousIncarnation
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -220,6 +222,12 @@ func (this *RequestReport) EqualVT(that *RequestReport) bool {
 		return false
 	}
 	if this.IsUrgent != that.IsUrgent {
+		return false
+	}
+	if this.IsInherited != that.IsInherited {
+		return false
+	}
+	if this.PreviousIncarnation != that.PreviousIncarnation {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -474,6 +482,26 @@ func (m *RequestReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PreviousIncarnation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PreviousIncarnation))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xe1
+	}
+	if m.IsInherited {
+		i--
+		if m.IsInherited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.IsUrgent {
 		i--
 		if m.IsUrgent {
@@ -686,6 +714,12 @@ func (m *RequestReport) SizeVT() (n int) {
 	}
 	if m.IsUrgent {
 		n += 2
+	}
+	if m.IsInherited {
+		n += 3
+	}
+	if m.PreviousIncarnation != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1351,6 +1385,36 @@ func (m *RequestReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsUrgent = bool(v != 0)
+		case 107:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsInherited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsInherited = bool(v != 0)
+		case 108:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousIncarnation", wireType)
+			}
+			m.PreviousIncarnation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreviousIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2347,6 +2411,36 @@ func (m *RequestReport) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsUrgent = bool(v != 0)
+		case 107:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsInherited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsInherited = bool(v != 0)
+		case 108:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousIncarnation", wireType)
+			}
+			m.PreviousIncarnation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreviousIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

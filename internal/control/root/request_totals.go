@@ -46,6 +46,15 @@ func (r *RequestTotals) HasReport(report *ReportID) bool {
 	return last.GetIncarnation() == report.Incarnation && last.GetSequence() >= report.Sequence
 }
 
+// HasOtherIncarnation reports whether the node's last report is neither of report's incarnation nor of the one before
+// it. HasReport then cannot recognize a repetition of report.
+func (r *RequestTotals) HasOtherIncarnation(report *ReportID, previousIncarnation uint64) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	last := r.lastReports[report.NodeId]
+	return last != nil && last.Incarnation != report.Incarnation && last.Incarnation != previousIncarnation
+}
+
 // ListBusiest returns up to limit of the tenants with the most requests in the minute before clockMs.
 func (r *RequestTotals) ListBusiest(clockMs int64, limit int) []metering.Row {
 	r.mutex.Lock()

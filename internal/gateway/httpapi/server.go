@@ -20,6 +20,7 @@ import (
 type Options struct {
 	CacheBytes        int64
 	MemoryBudgetBytes int64
+	RuntimeDirectory  string
 	// With both files, the gateway serves HTTPS only.
 	TLSCertificateFile string
 	TLSKeyFile         string
@@ -50,7 +51,7 @@ func Run(ctx context.Context, config node.Config, options Options) error {
 		return err
 	}
 	defer listener.Close()
-	core, err := gateway.Start(base, gateway.Options{CacheBytes: options.CacheBytes, MemoryBudgetBytes: options.MemoryBudgetBytes})
+	core, err := gateway.Start(base, gateway.Options{CacheBytes: options.CacheBytes, MemoryBudgetBytes: options.MemoryBudgetBytes, RuntimeDirectory: options.RuntimeDirectory})
 	if err != nil {
 		return err
 	}

@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""A gateway is killed just after it has served a tenant's gets.
+"""A gateway is killed just after it has served a tenant's gets. It has a runtime directory, as under deploy/certkv-gateway@.service.
 
 Fails if the tenant's total lacks some of them 30 s later. With CERTKV_OMIT_TRIGGER=1, the gateway keeps running.
 """
 import os
+import tempfile
 
 from cluster import Cluster, assert_behavior, run_scenario, wait_until
 
@@ -14,7 +15,7 @@ def get_read_count(cluster):
 
 
 def check_scenario():
-    with Cluster() as cluster:
+    with tempfile.TemporaryDirectory() as os.environ["RUNTIME_DIRECTORY"], Cluster() as cluster:
         cluster.client.load_value("key", "value")
         served_count = sum(cluster.client.get_key("key").status == 200 for _ in range(500))
         if os.environ.get("CERTKV_OMIT_TRIGGER") != "1":

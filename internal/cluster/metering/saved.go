@@ -1,0 +1,106 @@
+package metering
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/platform/fileutil"
+)
+
+const (
+	// layoutVersion must change with the memory layout of savedCounts.
+	layoutVersion  = 1
+	bootIDPath     = "/proc/sys/kernel/random/boot_id"
+	maxReportBytes = (TargetRowCount + 1) * 6 * binary.MaxVarintLen64
+)
+
+// savedCounts is the content of a mapped file, which outlives a killed process. Counts leave the slots before they
+// enter the report, so a kill between the two loses them, and none is in both.
+type savedCounts struct {
+	// fingerprint covers the boot id, because a power loss can bring back counts that were reported.
+	fingerprint             [sha256.Size]byte
+	reportSize              atomic.Uint64
+	acknowledgedIncarnation atomic.Uint64
+	_                       [16]byte // aligns the slots to cache lines
+	slots                   [slotCount]meterSlot
+	report                  [maxReportBytes]byte
+}
+
+// storeReport also sets the report's PreviousIncarnation.
+func (s *savedCounts) storeReport(report *wire.RequestReport) {
+	if s == nil {
+		return
+	}
+	report.PreviousIncarnation = s.acknowledgedIncarnation.Load()
+	if size, err := report.MarshalToVT(s.report[:]); err == nil {
+		s.reportSize.Store(uint64(size))
+	}
+}
+
+func (s *savedCounts) acknowledgeReport(report *wire.RequestReport) {
+	if s != nil {
+		s.acknowledgedIncarnation.Store(report.Incarnation)
+		s.reportSize.Store(0)
+	}
+}
+
+// KeepInFile moves the meter's state to the file at path, and adopts the counts that an earlier process left there.
+// It must precede any other call. After an error, the meter works without the file.
+func (m *Meter) KeepInFile(path string) error {
+	saved, err := mapCounts(path)
+	if err != nil {
+		return fmt.Errorf("map %s: %w", path, err)
+	}
+	m.saved, m.slots = saved, &saved.slots
+	for index := range m.slots {
+		slot := &m.slots[index]
+		slot.mutex = sync.Mutex{} // The killed process may have held the mutex.
+		if slot.row.Counts != (Counts{}) {
+			m.hasCounts[findPartition(slot.row.TenantID)].Store(true)
+		}
+	}
+	if size, report := saved.reportSize.Load(), (&wire.RequestReport{IsInherited: true}); size > 0 && size <= maxReportBytes && report.UnmarshalVT(saved.report[:size]) == nil {
+		m.pending = report
+	} else {
+		saved.reportSize.Store(0)
+	}
+	return nil
+}
+
+// mapCounts never removes the mapping, which also holds the file's lock until the process ends.
+func mapCounts(path string) (*savedCounts, error) {
+	const fileSize = int(unsafe.Sizeof(savedCounts{}))
+	bootID, err := os.ReadFile(bootIDPath)
+	if err != nil {
+		return nil, err
+	}
+	file, err := fileutil.OpenExclusive(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	expected := sha256.Sum256(append(bootID, layoutVersion))
+	content := make([]byte, fileSize)
+	if _, err := file.ReadAt(content, 0); err != nil || [sha256.Size]byte(content) != expected {
+		clear(content)
+		// Written zeros reserve the space. A store to a hole on a full filesystem would raise SIGBUS.
+		if _, err := file.WriteAt(content, 0); err != nil {
+			return nil, err
+		}
+	}
+	memory, err := unix.Mmap(int(file.Fd()), 0, fileSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, err
+	}
+	saved := (*savedCounts)(unsafe.Pointer(&memory[0]))
+	saved.fingerprint = expected
+	return saved, nil
+}

@@ -1,0 +1,37 @@
+package control
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	api "github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/metering"
+	"github.com/corvane/certkv/internal/cluster/routing"
+	"github.com/corvane/certkv/internal/cluster/wire"
+)
+
+func TestInheritedRequestReportCountsOnce(t *testing.T) {
+	c := startCluster(t, 3)
+	c.createTenant("shop")
+	_, err := c.gateway.Router.Register(c.newContext(), c.gateway.NewRegistration(0))
+	require.NoError(t, err)
+	tenantID, current, killed := c.readTenants().FindByName("shop").Id, c.gateway.Incarnation, c.gateway.Incarnation+1
+	for _, step := range []struct{ incarnation, sequence, previousIncarnation, readCount uint64 }{
+		{killed, 1, 0, 1}, {killed, 2, killed, 10}, {killed, 2, killed, 10},
+		{killed + 1, 1, killed, 100}, {killed + 1, 1, killed, 100}, {current, 1, killed + 1, 1000},
+		{killed + 1, 1, killed, 100}, // The totals no longer have the sequence of that incarnation.
+	} {
+		report := &wire.RequestReport{
+			Incarnation: step.incarnation, Sequence: step.sequence, IsUrgent: true, IsInherited: step.incarnation != current,
+			PreviousIncarnation: step.previousIncarnation,
+			Counts:              metering.EncodeRows(metering.Row{TenantID: tenantID, Counts: metering.Counts{ReadCount: step.readCount}}),
+		}
+		_, err := routing.CallLeader(c.newContext(), c.gateway.Router, clustermap.RootGroupID, wire.ReportRequests, report, testTimeout)
+		require.NoError(t, err)
+	}
+	usage := callAdmin[api.UsagePage](c, http.StatusOK, http.MethodGet, "/usage", "")
+	require.Equal(t, api.RequestCounts{ReadCount: 1111}, usage.Tenants[0].Requests)
+}
