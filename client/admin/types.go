@@ -170,6 +170,12 @@ type Settings struct {
 	IsCollectionPaused   bool   `json:"is_collection_paused"`
 }
 
+// Limits of the durations in an UpdateSettingsRequest. Longer ones could overflow when the scheduler multiplies them.
+const (
+	MinReconcileInterval = time.Second
+	MaxSettingDuration   = 10 * 365 * 24 * time.Hour
+)
+
 // UpdateSettingsRequest is the body of PATCH /settings. Nil fields stay unchanged.
 type UpdateSettingsRequest struct {
 	RepairDelay          *Duration `json:"repair_delay,omitempty"`

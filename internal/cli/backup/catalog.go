@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
@@ -82,7 +84,7 @@ func (o *RestoreOptions) selectTenants(backup *Backup, saved []*wire.Tenant) ([]
 	})
 	if o.Tenant != "" {
 		if len(selected) == 0 {
-			return nil, fmt.Errorf("backup %s has no tenant %q", backup.ID, o.Tenant)
+			return nil, fmt.Errorf("backup %s has no tenant %q: %w", backup.ID, o.Tenant, client.ErrNotFound)
 		}
 		if name := cmp.Or(o.TargetTenant, o.Tenant); name != o.Tenant {
 			selected[0].Name, selected[0].Title = name, "" // Titles are unique too.
@@ -184,9 +186,12 @@ func (r *restoreRun) raiseVersions(ctx context.Context, generation uint64) error
 
 // restoreSettings omits the pause of collection, which concerned the disks of the old cluster.
 func restoreSettings(ctx context.Context, cluster Cluster, saved *admin.Settings) error {
+	limitDuration := func(duration admin.Duration, minimum time.Duration) *admin.Duration { // `certkv init` has wider limits.
+		return new(admin.Duration(min(max(time.Duration(duration), minimum), admin.MaxSettingDuration)))
+	}
 	_, err := cluster.Admin.UpdateSettings(ctx, admin.UpdateSettingsRequest{
-		RepairDelay: &saved.RepairDelay, ReconcileInterval: &saved.ReconcileInterval,
-		TenantRetention: &saved.TenantRetention, RepairBytesPerSecond: &saved.RepairBytesPerSecond,
+		RepairDelay: limitDuration(saved.RepairDelay, 0), ReconcileInterval: limitDuration(saved.ReconcileInterval, admin.MinReconcileInterval),
+		TenantRetention: limitDuration(saved.TenantRetention, 0), RepairBytesPerSecond: &saved.RepairBytesPerSecond,
 	})
 	return err
 }

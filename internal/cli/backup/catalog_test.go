@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/client"
 )
 
 func TestVerificationNamesADamagedCopyOfTheCatalog(t *testing.T) {
@@ -29,4 +31,11 @@ func TestVerificationAcceptsABackupWithoutASecondCatalog(t *testing.T) {
 	_, err := f.repository.Verify(t.Context(), backup.ID)
 	require.NoError(t, err)
 	require.NotContains(t, messages.String(), "catalog")
+}
+
+func TestRestoreOfAnUnknownTenantIsNotFound(t *testing.T) {
+	f := newFixture(t)
+	f.createBackup(nil)
+	_, err := f.repository.Restore(t.Context(), f.cluster, RestoreOptions{Tenant: "unknown", Part: 1, PartCount: 1})
+	require.ErrorIs(t, err, client.ErrNotFound)
 }

@@ -27,3 +27,14 @@ func TestRestoreOmitsNoValueAfterADamagedSize(t *testing.T) {
 		}
 	}
 }
+
+func TestVerificationPromisesNoRepairOfAChangedKeyList(t *testing.T) {
+	f := newFixture(t)
+	id := f.createBackup(map[string]string{"a": "1", "b": "2"}).BackupID
+	paths, err := filepath.Glob(filepath.Join(f.directory, "packs/*/*-1"))
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(paths[0]))
+	f.createBackup(map[string]string{"a": "1", "b": "2", "c": "3"})
+	_, err = f.repository.Verify(t.Context(), id)
+	require.ErrorContains(t, err, "a key list only if none of its keys has changed")
+}

@@ -49,7 +49,8 @@ func (r *Repository) verifyBackup(ctx context.Context, backup *Backup) (*Summary
 			return nil, errors.Join(err, fmt.Errorf("backup %s cannot be repaired: %s", backup.ID, backup.Damage[0]))
 		}
 		err = errors.Join(err, fmt.Errorf(
-			"backup %s has %d missing or damaged values; the next backup repairs those that the cluster still has", backup.ID, count))
+			"backup %s has %d missing or damaged values or key lists; "+
+				"the next backup repairs the values that the cluster still has, and a key list only if none of its keys has changed", backup.ID, count))
 	}
 	return new(meter.buildSummary(backup.ID)), err
 }

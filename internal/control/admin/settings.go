@@ -10,9 +10,6 @@ import (
 	"github.com/corvane/certkv/internal/control/root"
 )
 
-// Longer durations could overflow when the scheduler multiplies them.
-const maxSettingDuration = 10 * 365 * 24 * time.Hour
-
 func describeSettings(settings *wire.Settings) api.Settings {
 	convert := func(milliseconds uint64) api.Duration {
 		return api.Duration(time.Duration(milliseconds) * time.Millisecond)
@@ -34,14 +31,14 @@ func updateSettings(c *call) (int, any, error) {
 		if value == nil {
 			return nil
 		}
-		if duration := time.Duration(*value); duration < minimum || duration > maxSettingDuration {
-			err = cmp.Or(err, root.Refuse(root.ReasonInvalid, "%s is %s, expected %s to %s", name, duration, minimum, maxSettingDuration))
+		if duration := time.Duration(*value); duration < minimum || duration > api.MaxSettingDuration {
+			err = cmp.Or(err, root.Refuse(root.ReasonInvalid, "%s is %s, expected %s to %s", name, duration, minimum, api.MaxSettingDuration))
 		}
 		return new(uint64(time.Duration(*value).Milliseconds()))
 	}
 	update := &root.UpdateSettings{
 		RepairDelayMs:        convert("repair_delay", request.RepairDelay, 0),
-		ReconcileIntervalMs:  convert("reconcile_interval", request.ReconcileInterval, time.Second),
+		ReconcileIntervalMs:  convert("reconcile_interval", request.ReconcileInterval, api.MinReconcileInterval),
 		TenantRetentionMs:    convert("tenant_retention", request.TenantRetention, 0),
 		RepairBytesPerSecond: request.RepairBytesPerSecond, IsCollectionPaused: request.IsCollectionPaused,
 	}
