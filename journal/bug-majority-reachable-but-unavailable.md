@@ -9,8 +9,9 @@ Found by an independent model tester of the consensus layer, and by the simulati
 - **Fix:** After a failed dial, the gateway asks another voter to relay a TCP stream to that node. TLS and the greetings remain end to end, so this is only another network path: no rule on deadlines, terms or incarnations changes, and it carries every method, including the root group's.
   The search runs in the background, so calls to a node that is down fail as early as before. Twice a second the gateway probes both paths. It leaves a paused relay, and returns to the direct link.
   It uses a relay only while it reaches a majority of one of the node's groups directly, and from feature level 2 on.
+- **Gaps that an independent model tester found:** A leader that the root group suspected got no relay (`domain_link_failure_disables_relay`), and probes of 1 s were too short for round trips of 350 ms (`slow_links_disable_relay`). A suspect node is now relayed, and a probe has the time of a handshake.
 - **Rejected:** Forwarding each call, because the leader would have to trust the follower for the caller's identity and incarnation. Moving leadership on a gateway's word, because two gateways with different failed links would move it without end. Failing `/readyz`, which would remove every gateway whenever one group has no leader.
-- **Cost:** Requests wait about 5 s when the link fails, and then take one more hop. A change of path ends the calls in progress, which are repeated. Until the map lists a stopped control node as down, each gateway makes up to 8 more handshakes per second.
+- **Cost:** Requests wait about 6 s when the link fails, and then take one more hop. A change of path ends the calls in progress, which are repeated. Until the map lists a stopped control node as dead, each gateway makes up to 8 more handshakes per second.
 - **Tests:** `TestRelayCarriesCallsWhileTheDirectLinkIsDown`, `TestRelaysAreAMajorityOfTheDestinationsGroup`.
 
 ## Outages that remain

@@ -8,13 +8,16 @@ import (
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 // ListRelays returns, in random order, the other voters of target's groups that answer directly, if they are a majority
 // of such a group. Without one, this process counts as cut off. See rpc.Client.EnableRelays.
 func (r *Router) ListRelays(ctx context.Context, target rpc.Target) (relays []rpc.Target) {
 	current, nodeID := r.Maps.Get(), target.NodeID
-	if !current.HasFeatureLevel(release.FeatureLevel2) || !current.IsUp(nodeID) || current.GetTarget(nodeID) != target {
+	// A suspect node may only be cut off from the root leader, and still lead other groups.
+	mayLead := current.IsUp(nodeID) || current.Nodes[nodeID].GetState() == wire.NodeState_NODE_STATE_SUSPECT
+	if !current.HasFeatureLevel(release.FeatureLevel2) || !mayLead || current.GetTarget(nodeID) != target {
 		return nil
 	}
 	var votersByGroup [][]uint32

@@ -24,7 +24,7 @@ func startRelayGroup(t *testing.T, answeringIDs ...uint32) *Router {
 		})
 	})
 	destination := router.Maps.Get().Nodes[1].CloneVT()
-	destination.State = wire.NodeState_NODE_STATE_UP
+	destination.State = wire.NodeState_NODE_STATE_SUSPECT
 	require.NoError(t, router.Maps.Apply(&wire.MapDelta{
 		BaseEpoch: 1, Epoch: 2, Settings: &wire.Settings{FeatureLevel: release.FeatureLevel2},
 		Nodes: []*wire.Node{destination}, Groups: []*wire.Group{{Id: 2, Voters: []uint64{1, 2, 3}}},

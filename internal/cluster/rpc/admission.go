@@ -3,6 +3,7 @@ package rpc
 import (
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/corvane/certkv/internal/cluster/credentials"
 )
@@ -108,11 +109,11 @@ func (s *secureSocket) checkPeer(admission Admission) error {
 
 // Probe returns the reply of target to an empty greeting, on a connection of its own.
 func (c *Client) Probe(target Target) (reply []byte, err error) {
-	return c.probeThrough(target, Target{})
+	return c.probeThrough(target, Target{}, probeTimeout)
 }
 
-func (c *Client) probeThrough(target, relay Target) (reply []byte, err error) {
-	secure, err := c.connect(target, relay, probeTimeout, func(secure *secureSocket) (err error) {
+func (c *Client) probeThrough(target, relay Target, timeout time.Duration) (reply []byte, err error) {
+	secure, err := c.connect(target, relay, timeout, func(secure *secureSocket) (err error) {
 		reply, err = secure.greetServer(nil)
 		return err
 	})

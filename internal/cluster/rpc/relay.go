@@ -50,7 +50,7 @@ func (s *Server) relayStream(ctx context.Context, client *secureSocket, nodeID u
 
 // dialRelay returns a stream to the node nodeID.
 func (c *Client) dialRelay(relay Target, nodeID uint32) (net.Conn, error) {
-	secure, err := c.connect(relay, Target{}, probeTimeout, func(secure *secureSocket) error {
+	secure, err := c.connect(relay, Target{}, handshakeTimeout, func(secure *secureSocket) error {
 		if err := secure.writeGreeting(header{kind: relayKind, callID: nodeID}, c.admission.BuildGreeting()); err != nil {
 			return err
 		}

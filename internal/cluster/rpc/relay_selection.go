@@ -51,6 +51,11 @@ func (c *Client) maintainRelay(ctx context.Context, target Target, listRelays fu
 			candidates[0], candidates[index] = candidates[index], candidates[0]
 		}
 		if index := slices.IndexFunc(candidates, func(relay Target) bool { return c.isAnswering(target, relay) }); index >= 0 {
+			if confirmedAt.IsZero() {
+				if _, err := c.Probe(target); err == nil { // The node has resumed during the search.
+					break
+				}
+			}
 			c.setRelay(target.NodeID, candidates[index])
 			confirmedAt = time.Now()
 		}
@@ -65,7 +70,7 @@ func (c *Client) maintainRelay(ctx context.Context, target Target, listRelays fu
 }
 
 func (c *Client) isAnswering(target, relay Target) bool {
-	_, err := c.probeThrough(target, relay)
+	_, err := c.probeThrough(target, relay, handshakeTimeout)
 	return err == nil
 }
 
