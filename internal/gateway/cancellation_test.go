@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -51,4 +52,19 @@ func TestUnansweredWriteFollowsItsRangeOnlyAfterACancellation(t *testing.T) {
 	executedCount, err = deleteDuringMove(t, wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED, time.Second)
 	require.GreaterOrEqual(t, apierror.Classify(err).Status, http.StatusServiceUnavailable)
 	require.Zero(t, executedCount)
+}
+
+func TestUnansweredReadOfAResultLeavesTheOutcomeKnown(t *testing.T) {
+	var attemptCount atomic.Int64
+	c := startFakeCluster(t, func(c *fakeCluster) {
+		c.onWrite = func(*wire.Write) (wire.WriteStatus, error) {
+			if attemptCount.Add(1) == 1 {
+				return 0, rpc.Errorf(rpc.CodeUnknown, "the reply was lost")
+			}
+			return wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED, nil
+		}
+	})
+	options := WriteOptions{Deadline: fmt.Appendf(nil, "%x;%d=1", testGroupID+1, testGroupID+1)}
+	err := setTimeout(c.beginOperation(t), time.Minute).Delete([]byte("key"), options)
+	require.Equal(t, http.StatusConflict, apierror.Classify(err).Status)
 }

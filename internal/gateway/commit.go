@@ -79,6 +79,7 @@ func (o *Operation) attemptWrite(w *pendingWrite) (err error) {
 		return err
 	}
 	if err := g.index.Commit(o.task, &w.Commit, o.deadline); err != nil {
+		w.MayHaveApplied = w.MayHaveApplied && w.Write.DeadlineGroupId != noGroupID // That attempt could only read a result.
 		return err
 	}
 	if w.Result.Status == wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED && o.cancelUnansweredAttempts(w) {
