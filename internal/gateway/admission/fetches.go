@@ -46,17 +46,24 @@ func (s *Scheduler) TryAdmitFetch(request Request, size int) (fairshare.Lease, b
 	return s.fetches.pool.TryAcquire(request.TenantID, int64(size))
 }
 
-// AdmitFetch waits for size bytes of the fetch window. It refuses before the deadline only during an overload.
-func (s *Scheduler) AdmitFetch(request Request, size int) (fairshare.Lease, error) {
+// AdmitFetch waits for size bytes of the fetch window, or returns an empty lease once isExempt holds. It refuses
+// before the deadline only during an overload.
+func (s *Scheduler) AdmitFetch(request Request, size int, isExempt func() bool) (fairshare.Lease, error) {
 	w := &s.fetches
 	if w.isTooLate(request) {
 		return fairshare.Lease{}, ErrFetchBacklog
 	}
 	lease, err := acquireLease(w.pool, request, size, func(isGranted func() bool) error {
-		w.waitUntil(request, func() bool { return isGranted() || request.IsAbandoned() })
+		if w.waitUntil(request, func() bool { return isGranted() || request.IsAbandoned() || isExempt() }); isExempt() {
+			return nil
+		}
 		return ErrFetchBacklog
 	})
-	if err == nil && w.isTooLate(request) {
+	switch {
+	case err != nil:
+	case isExempt():
+		lease.Release()
+	case w.isTooLate(request):
 		lease.Release()
 		return lease, ErrFetchBacklog
 	}

@@ -41,7 +41,7 @@ type modelFetch struct {
 func (m *fetchModel) startGet(arrivedAt time.Time, isSilent bool) {
 	m.loop.Go(func(task *eventloop.Task) {
 		request := Request{TenantID: 1, Task: task, Deadline: arrivedAt.Add(modelTimeout)}
-		lease, err := m.scheduler.AdmitFetch(request, modelSize)
+		lease, err := m.scheduler.AdmitFetch(request, modelSize, func() bool { return false })
 		if err != nil && !isSilent {
 			m.refusedCount, m.maxRefusalDelay = m.refusedCount+1, max(m.maxRefusalDelay, time.Since(arrivedAt))
 		}
