@@ -6,5 +6,5 @@
 - **Cause.** Compaction keeps a tenth of the usable space free, but a node was full below a tenth of its capacity.
 - **Fix.** That threshold is a twentieth, and audits follow the fall of the free space.
 - **Cost.** None above 1,280 MiB, where the threshold is unchanged.
-- **Open.** Overwrites that use up the free space within seconds still reach 0 bytes until the next collection.
+- **Related.** [Overwrites](bug-kb59-overwrites-outpace-collection.md) that use up the free space within seconds.
 - **Test.** `TestNodeWithTheSpaceThatCompactionKeepsFreeIsNotFull`.

@@ -68,7 +68,7 @@ func (p *process) exchangeHeartbeat(ctx context.Context, stats *segment.Stats) {
 		RepairBacklogBodies: uint64(counters.BacklogBodies.Load()), RepairBacklogBytes: uint64(counters.BacklogBytes.Load()),
 		RepairedBodies: uint64(counters.RepairedBodies.Load()), RepairedBytes: uint64(counters.RepairedBytes.Load()),
 		FileCheckLagMs: uint32(max(time.Since(*p.filesCheckedAt.Load())-minFileCheckInterval, 0).Milliseconds()),
-		DirectoryEpoch: reconciler.GetSavedEpoch(),
+		DirectoryEpoch: reconciler.GetSavedEpoch(), PutBytes: uint64(p.service.putBytes.Load()),
 	}}
 	reconciler.FillHeartbeat(request)
 	request.UnregisteredWriters = p.unregistered.takeWriters()

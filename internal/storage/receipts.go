@@ -59,6 +59,9 @@ func (s *Service) signReceipts(items []Upload, results []storeResult, putErr err
 		case putErr == nil || item.IsRenewal && errors.Is(putErr, segment.ErrFull):
 			result.signature = s.signer.Sign(receipt.Claim{Incarnation: s.config.Incarnation, Hash: body.Hash(item.Hash), Size: item.Size, Epoch: item.Epoch})
 			result.Signature = result.signature[:]
+			if !item.IsRenewal {
+				s.putBytes.Add(int64(item.Size))
+			}
 			if len(item.verified.Data) == int(item.Size) {
 				s.cache.addBody(cacheKey{item.CacheTenantId, body.Hash(item.Hash)}, item.verified.Data)
 			}

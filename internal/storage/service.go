@@ -75,9 +75,9 @@ type Service struct {
 	// Large responses have their own budget, so that they cannot starve small ones.
 	smallResponseMemory, largeResponseMemory *semaphore.Weighted
 
-	storeCounts                                     [wire.StoreStatus_STORE_STATUS_FULL + 1]atomic.Int64
-	storedBytes, sentBodies, sentBytes, absentCount atomic.Int64
-	lastFailureLogTime                              atomic.Int64 // Unix seconds
+	storeCounts                                               [wire.StoreStatus_STORE_STATUS_FULL + 1]atomic.Int64
+	storedBytes, putBytes, sentBodies, sentBytes, absentCount atomic.Int64
+	lastFailureLogTime                                        atomic.Int64 // Unix seconds
 }
 
 // NewService returns a Service. The caller calls PinAll before any other method.

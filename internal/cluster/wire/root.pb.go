@@ -302,8 +302,10 @@ type StorageStats struct {
 	FileCheckLagMs uint32 `protobuf:"varint,50,opt,name=file_check_lag_ms,json=fileCheckLagMs,proto3" json:"file_check_lag_ms,omitempty"`
 	// RegisterRequest.directory_epoch.
 	DirectoryEpoch uint64 `protobuf:"varint,70,opt,name=directory_epoch,json=directoryEpoch,proto3" json:"directory_epoch,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The size of the bodies that puts have stored since the process started.
+	PutBytes      uint64 `protobuf:"varint,99,opt,name=put_bytes,json=putBytes,proto3" json:"put_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StorageStats) Reset() {
@@ -409,6 +411,13 @@ func (x *StorageStats) GetFileCheckLagMs() uint32 {
 func (x *StorageStats) GetDirectoryEpoch() uint64 {
 	if x != nil {
 		return x.DirectoryEpoch
+	}
+	return 0
+}
+
+func (x *StorageStats) GetPutBytes() uint64 {
+	if x != nil {
+		return x.PutBytes
 	}
 	return 0
 }
@@ -1328,7 +1337,7 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"isComplete\x12#\n" +
 	"\rmissing_count\x18\x04 \x01(\rR\fmissingCount\x12%\n" +
 	"\x0emissing_hashes\x18\x05 \x01(\fR\rmissingHashes\x12*\n" +
-	"\x11answered_node_ids\x18\x06 \x03(\rR\x0fansweredNodeIds\"\xba\x03\n" +
+	"\x11answered_node_ids\x18\x06 \x03(\rR\x0fansweredNodeIds\"\xd7\x03\n" +
 	"\fStorageStats\x12\x1d\n" +
 	"\n" +
 	"body_count\x18\x01 \x01(\x04R\tbodyCount\x12\x1d\n" +
@@ -1344,7 +1353,8 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\x0frepaired_bodies\x18\b \x01(\x04R\x0erepairedBodies\x12%\n" +
 	"\x0erepaired_bytes\x18\t \x01(\x04R\rrepairedBytes\x12)\n" +
 	"\x11file_check_lag_ms\x182 \x01(\rR\x0efileCheckLagMs\x12'\n" +
-	"\x0fdirectory_epoch\x18F \x01(\x04R\x0edirectoryEpoch\"\xe6\x01\n" +
+	"\x0fdirectory_epoch\x18F \x01(\x04R\x0edirectoryEpoch\x12\x1b\n" +
+	"\tput_bytes\x18c \x01(\x04R\bputBytes\"\xe6\x01\n" +
 	"\fGatewayStats\x12(\n" +
 	"\x10reads_per_second\x18\x01 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
 	"\x11writes_per_second\x18\x02 \x01(\x01R\x0fwritesPerSecond\x12*\n" +

@@ -115,6 +115,7 @@ func (m *StorageStats) CloneVT() *StorageStats {
 	r.RepairedBytes = m.RepairedBytes
 	r.FileCheckLagMs = m.FileCheckLagMs
 	r.DirectoryEpoch = m.DirectoryEpoch
+	r.PutBytes = m.PutBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -575,6 +576,9 @@ func (this *StorageStats) EqualVT(that *StorageStats) bool {
 		return false
 	}
 	if this.DirectoryEpoch != that.DirectoryEpoch {
+		return false
+	}
+	if this.PutBytes != that.PutBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1313,6 +1317,13 @@ func (m *StorageStats) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PutBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PutBytes))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.DirectoryEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectoryEpoch))
@@ -2399,6 +2410,9 @@ func (m *StorageStats) SizeVT() (n int) {
 	}
 	if m.DirectoryEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DirectoryEpoch))
+	}
+	if m.PutBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PutBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3624,6 +3638,25 @@ func (m *StorageStats) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DirectoryEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 99:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PutBytes", wireType)
+			}
+			m.PutBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PutBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6840,6 +6873,25 @@ func (m *StorageStats) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DirectoryEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 99:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PutBytes", wireType)
+			}
+			m.PutBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PutBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

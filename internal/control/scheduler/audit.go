@@ -11,6 +11,8 @@ const (
 	// A filling disk is reconciled this many times more often, and a full one at least every fullAuditInterval.
 	fillingAuditFactor = 8
 	fullAuditInterval  = time.Minute
+	// An early collection leaves the previous audit this long for each body, because it starts the passes again.
+	auditDurationPerBody = 20 * time.Microsecond
 )
 
 // audit is what the leader knows about a placement group beyond the replicated state.
@@ -67,7 +69,24 @@ func (s *Scheduler) scheduleAudits(elapsed time.Duration, now time.Time) {
 		node.maxFreeBytes = max(node.maxFreeBytes, freeBytes)
 		hasLostSpace := freeBytes < node.maxFreeBytes/4*3 && floor > node.auditFloor
 		if isDue || node.isFilling() && (hasLostSpace || age >= interval/fillingAuditFactor) || node.isFull() && age >= fullAuditInterval {
-			node.auditFloor, node.auditedAt, node.maxFreeBytes = floor, now, freeBytes
+			node.auditFloor, node.auditedAt, node.maxFreeBytes = max(floor, node.auditFloor), now, freeBytes
 		}
+		s.scheduleEarlyCollection(node, now)
+	}
+}
+
+// scheduleEarlyCollection requests a fence and an audit if puts are about to fill a node. The bodies that they have
+// replaced stay pinned until a fence, and the next regular one may come after the disk is full.
+func (s *Scheduler) scheduleEarlyCollection(node *observedNode, now time.Time) {
+	stats, current := node.storage, s.state.Map
+	if stats == nil {
+		return
+	}
+	node.collectedPutBytes = min(node.collectedPutBytes, stats.PutBytes) // The node may have restarted.
+	isShortOfSpace := node.isFilling() && stats.PutBytes-node.collectedPutBytes > stats.FreeBytes
+	isPreviousDone := node.auditFloor <= current.EpochFloor && now.Sub(node.collectedAt) >= time.Duration(stats.BodyCount)*auditDurationPerBody
+	if isShortOfSpace && isPreviousDone && !current.Settings.GetIsCollectionPaused() {
+		node.auditFloor, node.collectedPutBytes, node.collectedAt = current.Epoch+1, stats.PutBytes, now
+		s.requestedFenceEpoch = max(s.requestedFenceEpoch, node.auditFloor)
 	}
 }

@@ -46,6 +46,9 @@ type observedNode struct {
 	auditFloor      uint64
 	auditedAt       time.Time
 	maxFreeBytes    uint64 // since auditedAt
+	// These describe the last early collection.
+	collectedPutBytes uint64
+	collectedAt       time.Time
 }
 
 type membership struct{ index, slot int }

@@ -66,3 +66,19 @@ func TestNodeWithTheSpaceThatCompactionKeepsFreeIsNotFull(t *testing.T) {
 		require.False(t, (&observedNode{Node: &wire.Node{CapacityBytes: capacityBytes}, storage: stats}).isFull())
 	}
 }
+
+func TestNodeThatPutsFillIsCollectedWithoutWaitingForTheNextFence(t *testing.T) {
+	s := newSimulation(t, smallShape)
+	node := s.listStorage()[0]
+	getAuditFloor := func() uint64 { return s.scheduler.nodesByID[node.record.Id].auditFloor }
+	node.stats = &wire.StorageStats{DiskBytes: 1 << 40, FreeBytes: 1 << 36}
+	s.runFor(5 * time.Second)
+	for range 5 {
+		epoch := s.state.Map.Epoch
+		node.stats.PutBytes += 1 << 37
+		s.runUntil(3*time.Second, func() bool { return getAuditFloor() > epoch && s.state.Map.EpochFloor >= getAuditFloor() })
+	}
+	floor := getAuditFloor()
+	s.runFor(30 * time.Second)
+	require.Equal(t, floor, getAuditFloor(), "a node without new puts has no new garbage")
+}

@@ -191,7 +191,7 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 			signed.NodeId, signed.Signature, receipts = result.nodeID, result.signature, append(receipts, signed)
 			continue
 		}
-		if result.status == wire.StoreStatus_STORE_STATUS_FULL && c.fullNodes.recordRefusal(result.nodeID, time.Now()) {
+		if result.status == wire.StoreStatus_STORE_STATUS_FULL && c.fullNodes.recordRefusal(result.nodeID, upload.Size, time.Now()) {
 			if fullCount++; len(group.Members)-fullCount < cap(receipts) {
 				return nil, ErrFull
 			}
@@ -333,6 +333,8 @@ func (c *Client) sendStoreRequest(lane rpc.Lane, nodeID uint32, tasks []storeTas
 			}
 			if !result.isStored() {
 				c.damage.add(c.Maps.Get().FindPlacementGroup(task.upload.Hash).Prefix, nodeID)
+			} else if !task.isRenewal {
+				c.fullNodes.recordWrite(nodeID, task.upload.Size, task.timing.startedAt)
 			}
 			if err != nil {
 				task.upload.mayBeQueued.Store(true)

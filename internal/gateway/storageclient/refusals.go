@@ -12,6 +12,8 @@ import (
 const (
 	// Within this time, the root group replaces a full member if another node has space.
 	fullReplacementDelay = 3 * time.Second
+	// A node that has freed space since an earlier refusal is probably collecting garbage again.
+	fullCollectionDelay = 7 * time.Second
 	// A refusal after a longer gap starts the delay again.
 	maxFullRefusalGap = time.Minute
 
@@ -42,10 +44,14 @@ type fullNodes struct {
 	periods map[uint32]refusalPeriod
 }
 
-type refusalPeriod struct{ start, end time.Time }
+type refusalPeriod struct {
+	start, end time.Time // start is zero once the node has stored a body of minSize
+	minSize    int       // of the bodies that it has refused since start
+	hasFreed   bool
+}
 
-// recordRefusal reports whether the node has been full for fullReplacementDelay.
-func (f *fullNodes) recordRefusal(nodeID uint32, now time.Time) bool {
+// recordRefusal reports whether the node has been full for so long that a put should not wait for it.
+func (f *fullNodes) recordRefusal(nodeID uint32, size int, now time.Time) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.periods == nil {
@@ -53,8 +59,24 @@ func (f *fullNodes) recordRefusal(nodeID uint32, now time.Time) bool {
 	}
 	period := f.periods[nodeID]
 	if now.Sub(period.end) > maxFullRefusalGap {
-		period.start = now
+		period = refusalPeriod{}
 	}
-	f.periods[nodeID] = refusalPeriod{period.start, now}
+	if period.start.IsZero() {
+		period.start, period.minSize = now, size
+	}
+	period.end, period.minSize = now, min(period.minSize, size)
+	f.periods[nodeID] = period
+	if period.hasFreed {
+		return now.Sub(period.start) >= fullCollectionDelay
+	}
 	return now.Sub(period.start) >= fullReplacementDelay
+}
+
+// recordWrite takes a write that started at startedAt. It shows freed space if the node had refused one as small by then.
+func (f *fullNodes) recordWrite(nodeID uint32, size int, startedAt time.Time) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if period := f.periods[nodeID]; !period.start.IsZero() && size >= period.minSize && startedAt.After(period.start) {
+		f.periods[nodeID] = refusalPeriod{end: period.end, hasFreed: true}
+	}
 }
