@@ -94,3 +94,19 @@ func TestExclusionsAddUpToALongRepairDelay(t *testing.T) {
 	require.NotEmpty(t, s.listGroups(slow[0]))
 	s.runUntil(2*time.Minute, func() bool { return len(s.listGroups(slow[0])) == 0 })
 }
+
+// The late counts never end, as for nodes that cannot be replaced.
+func TestNodesThatStaySlowAreUpForATenthOfTheTimeAndOneAtATime(t *testing.T) {
+	s := newSimulation(t, smallShape)
+	slow := s.listStorage()[:2]
+	s.addGateway(200, buildLateCounts(slow)...)
+	s.runUntil(2*time.Second, func() bool { return s.countUpNodes(slow) == 0 })
+	upDuration := time.Duration(0)
+	for range 10 * time.Minute / TickInterval {
+		s.tick()
+		require.LessOrEqual(t, s.countUpNodes(slow), 1)
+		upDuration += time.Duration(s.countUpNodes(slow)) * TickInterval
+	}
+	require.Less(t, upDuration, 2*time.Minute)
+	require.Empty(t, s.listGroups(slow[0]))
+}
