@@ -7,7 +7,7 @@
 - **Failed attempt.** A fence of its own whenever a filling node has lost a quarter of its free space. 128 puts still failed. With one writer, the longest outage fell from 4.5 to 2.5 s, but 308 instead of 440 puts succeeded in 45 s (one run each), so it was not kept.
 - **Fix.** That attempt missed a node whose space was freed and used between two heartbeats, and gateways refused at once from 3 s after a node's first refusal on.
   A node now reports the bytes that puts have stored. Once a filling node has stored more than it has free, the root leader requests a fence and an audit; the delay of the fence is unchanged.
-  A gateway restarts its wait when a node stores a body as large as one that it refused, and then waits up to 7 s.
-- **Cost.** A fence about every 2 s while puts outpace collection, and 20 µs per body of the node apart. In a cluster that fills up again after it has freed space, puts wait for the first 7 s instead of 3 s.
+  A gateway waits 7 s for a full node, and starts again once that has stored a body as large as one that it refused.
+- **Cost.** While puts outpace collection, a node causes a fence about every 2 s, or every 20 µs per body that it holds if that is longer. In a cluster that is full of live data, puts wait during the first 7 s instead of 3 s.
 - **Limit.** A put still gets 503 if a collection takes longer than that wait.
 - **Test.** `TestNodeThatPutsFillIsCollectedWithoutWaitingForTheNextFence`, `TestPutsWaitAgainOnlyForANodeThatHasFreedSpace`.

@@ -10,10 +10,8 @@ import (
 )
 
 const (
-	// Within this time, the root group replaces a full member if another node has space.
-	fullReplacementDelay = 3 * time.Second
-	// A node that has freed space since an earlier refusal is probably collecting garbage again.
-	fullCollectionDelay = 7 * time.Second
+	// Within this time, the root group replaces a full member if another node has space, or has it collect its garbage.
+	fullReplacementDelay = 7 * time.Second
 	// A refusal after a longer gap starts the delay again.
 	maxFullRefusalGap = time.Minute
 
@@ -45,12 +43,11 @@ type fullNodes struct {
 }
 
 type refusalPeriod struct {
-	start, end time.Time // start is zero once the node has stored a body of minSize
-	minSize    int       // of the bodies that it has refused since start
-	hasFreed   bool
+	start, end time.Time
+	minSize    int // of the bodies that it has refused since start
 }
 
-// recordRefusal reports whether the node has been full for so long that a put should not wait for it.
+// recordRefusal reports whether the node has been full for fullReplacementDelay.
 func (f *fullNodes) recordRefusal(nodeID uint32, size int, now time.Time) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -59,16 +56,10 @@ func (f *fullNodes) recordRefusal(nodeID uint32, size int, now time.Time) bool {
 	}
 	period := f.periods[nodeID]
 	if now.Sub(period.end) > maxFullRefusalGap {
-		period = refusalPeriod{}
-	}
-	if period.start.IsZero() {
 		period.start, period.minSize = now, size
 	}
 	period.end, period.minSize = now, min(period.minSize, size)
 	f.periods[nodeID] = period
-	if period.hasFreed {
-		return now.Sub(period.start) >= fullCollectionDelay
-	}
 	return now.Sub(period.start) >= fullReplacementDelay
 }
 
@@ -76,7 +67,7 @@ func (f *fullNodes) recordRefusal(nodeID uint32, size int, now time.Time) bool {
 func (f *fullNodes) recordWrite(nodeID uint32, size int, startedAt time.Time) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if period := f.periods[nodeID]; !period.start.IsZero() && size >= period.minSize && startedAt.After(period.start) {
-		f.periods[nodeID] = refusalPeriod{end: period.end, hasFreed: true}
+	if period, isFull := f.periods[nodeID]; isFull && size >= period.minSize && startedAt.After(period.start) {
+		delete(f.periods, nodeID)
 	}
 }

@@ -14,10 +14,10 @@ func TestPutsWaitAgainOnlyForANodeThatHasFreedSpace(t *testing.T) {
 	require.False(t, nodes.recordRefusal(nodeID, size, getTime(0)))
 	nodes.recordWrite(nodeID, size, getTime(-1))
 	nodes.recordWrite(nodeID, size/2, getTime(1))
-	require.True(t, nodes.recordRefusal(nodeID, size, getTime(3)), "neither an earlier nor a smaller write shows freed space")
+	require.True(t, nodes.recordRefusal(nodeID, size, getTime(7)), "neither an earlier nor a smaller write shows freed space")
 
-	nodes.recordWrite(nodeID, size, getTime(4))
-	require.False(t, nodes.recordRefusal(nodeID, size, getTime(5)))
-	require.False(t, nodes.recordRefusal(nodeID, size, getTime(11)))
-	require.True(t, nodes.recordRefusal(nodeID, size, getTime(12)))
+	nodes.recordWrite(nodeID, size, getTime(8))
+	require.False(t, nodes.recordRefusal(nodeID, size, getTime(9)))
+	require.False(t, nodes.recordRefusal(nodeID, size, getTime(15)))
+	require.True(t, nodes.recordRefusal(nodeID, size, getTime(16)))
 }
