@@ -13,4 +13,4 @@
 - **What remains:** A crashed or lost machine, and a gateway without the directory, lose what they lost before. A kill also loses counts that are moving into a report, those of tenants that evicted each other from a slot,
   and those beyond a report's 50,000 rows. Below feature level 2, the unacknowledged report is dropped.
 - **Cost** (not benchmarked): 7 MiB of tmpfs per gateway. A request does the same work. Operators must copy the unit again.
-- **Test:** `TestNextProcessReportsTheCountsOfKilledOnesOnce`, `TestInheritedRequestReportCountsOnce`. The script now sets the directory.
+- **Test:** `TestNextProcessReportsTheCountsOfKilledOnesOnce`, `TestInheritedRequestReportCountsOnce`. The script now sets the directory; `kb54_machine_crash_loses_request_counts` does not, and is expected to fail.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Two of 5 voters are down, and a third restarts. Fails if requests fail for as long as the two stay down (KB38).
+"""Two of 5 voters are down, and a third crashes and restarts. Fails if requests fail for as long as the two stay down (KB38).
 
 CERTKV_OMIT_TRIGGER=1 omits the restart.
 """
@@ -16,7 +16,8 @@ def check_scenario():
         cluster.kill_nodes("c3", "c4")
         time.sleep(4)
         if os.environ.get("CERTKV_OMIT_TRIGGER") != "1":
-            cluster.restart_nodes("c2")
+            cluster.kill_nodes("c2")
+            cluster.start_nodes("c2")
         cluster.client.assert_readable(values, "with 3 of 5 voters running")
         cluster.client.assert_writable("with 3 of 5 voters running")
         return "requests succeed with 3 of 5 voters running"

@@ -14,8 +14,8 @@ def get_read_count(cluster):
     return usage["requests"]["read_count"]
 
 
-def check_scenario():
-    with tempfile.TemporaryDirectory() as os.environ["RUNTIME_DIRECTORY"], Cluster() as cluster:
+def check_read_count():
+    with Cluster() as cluster:
         cluster.client.load_value("key", "value")
         served_count = sum(cluster.client.get_key("key").status == 200 for _ in range(500))
         if os.environ.get("CERTKV_OMIT_TRIGGER") != "1":
@@ -27,4 +27,5 @@ def check_scenario():
 
 
 if __name__ == "__main__":
-    run_scenario(check_scenario)
+    with tempfile.TemporaryDirectory() as os.environ["RUNTIME_DIRECTORY"]:
+        run_scenario(check_read_count)
