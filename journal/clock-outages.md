@@ -16,6 +16,8 @@ So if either side is right, the true time is in the range. The gateways' result 
 | A group that has ever heard a gateway accepts nothing without one. Until then, requests for keys with an expiry wait. | Silence was taken for consent. The wait has no timeout, because every such request comes from a gateway. |
 | Gateways report to followers too, also while they are not ready, and again after any retry. | A new leader then has samples at once, and not only that of the fastest gateway. |
 | A synchronized leader logs which clocks are wrong. Those cannot dispute the next outage, nor can one that is behind the lower bound. | Otherwise any election would let a cluster's only gateway, with a wrong clock, block keys. |
+| A node that has just started waits up to 6 s for a gateway that was not wrong, and a wrong one decides no dispute. | [known_wrong_gateway_confirms_clock_step](bug-known-wrong-gateway-confirms-clock-step.md) |
+| A gateway that is ahead has a vote only if it ran through the outage without a step. | [one_gateway_clock_prolongs_ttl](bug-one-gateway-clock-prolongs-ttl.md) |
 | Only a jump that a synchronized leader measured is continued. | Any other step contains an outage. The model found this in the first version of the rule. |
 | A move is refused if most gateways are nearer to the source's time and the target is over 2 s away, or if they contradict the source's outage. | A group without a range takes the voters' time. A plain limit of 2 s would refuse delayed chunks. |
 
@@ -31,6 +33,7 @@ The earlier code failed 5 of those 32 runs. `clock_outage_test.go` has a test fo
 - With wrong clocks on most voters and on half or more of the gateways that a leader hears, the inputs can equal those of right clocks after a longer or shorter outage (`all_clocks_wrong_count_as_downtime`).
 - A gateway that was wrong before an outage, and is corrected in it, cannot object to voters that go wrong in the same outage.
 - A synchronized leader follows drift and steps of up to 1.5 s without asking the gateways. Once these add up to 2 s, it takes the gateways for wrong.
+- If the gateways restart too, control clocks that start behind hide the outage.
 - A TTL that starts while the time is in doubt counts from the later time. Elapsed time ends it punctually, unless another outage follows.
 - A move while no gateway runs still tolerates 5 s.
 
@@ -39,4 +42,4 @@ The earlier code failed 5 of those 32 runs. `clock_outage_test.go` has a test fo
 - One empty request per gateway and control node every 5 s, or every 250 ms while requests are retried. It was one per gateway and index group.
 - A leader that restarts before any gateway notices delays requests for keys with an expiry by up to 250 ms.
 - While no gateway runs after an election, keys are removed late by the outage, and a move is refused if its groups' outages differ by over 5 s.
-- If most gateways' clocks go wrong during an outage, or the only gateway first appears then with a wrong clock, keys within that error get 503 until a correction or `confirm-time`.
+- If most gateways' clocks go back during an outage, or the only gateway first appears then with a clock that is behind, keys within that error get 503 until a correction or `confirm-time`.

@@ -816,11 +816,13 @@ func (x *Write) GetCanceledDeadlineMs() int64 {
 
 // A sample of a gateway's wall clock.
 type GatewayClock struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	UnixMs        int64                  `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	UnixMs int64                  `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// What the clock showed at the process's first sample, or after its last step.
+	SteadySinceUnixMs int64 `protobuf:"varint,94,opt,name=steady_since_unix_ms,json=steadySinceUnixMs,proto3" json:"steady_since_unix_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GatewayClock) Reset() {
@@ -863,6 +865,13 @@ func (x *GatewayClock) GetNodeId() uint32 {
 func (x *GatewayClock) GetUnixMs() int64 {
 	if x != nil {
 		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *GatewayClock) GetSteadySinceUnixMs() int64 {
+	if x != nil {
+		return x.SteadySinceUnixMs
 	}
 	return 0
 }
@@ -2207,10 +2216,11 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"content_id\x18. \x01(\fR\tcontentId\x12&\n" +
 	"\x0fis_client_retry\x18/ \x01(\bR\risClientRetry\x129\n" +
 	"\x19is_first_attempt_answered\x18A \x01(\bR\x16isFirstAttemptAnswered\x120\n" +
-	"\x14canceled_deadline_ms\x18_ \x01(\x03R\x12canceledDeadlineMs\"@\n" +
+	"\x14canceled_deadline_ms\x18_ \x01(\x03R\x12canceledDeadlineMs\"q\n" +
 	"\fGatewayClock\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x17\n" +
-	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"\xe9\x01\n" +
+	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12/\n" +
+	"\x14steady_since_unix_ms\x18^ \x01(\x03R\x11steadySinceUnixMs\"\xe9\x01\n" +
 	"\rCommitRequest\x12%\n" +
 	"\x0eoffered_values\x18\x04 \x03(\fR\rofferedValues\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12%\n" +

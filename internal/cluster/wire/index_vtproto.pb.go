@@ -289,6 +289,7 @@ func (m *GatewayClock) CloneVT() *GatewayClock {
 	r := new(GatewayClock)
 	r.NodeId = m.NodeId
 	r.UnixMs = m.UnixMs
+	r.SteadySinceUnixMs = m.SteadySinceUnixMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1170,6 +1171,9 @@ func (this *GatewayClock) EqualVT(that *GatewayClock) bool {
 		return false
 	}
 	if this.UnixMs != that.UnixMs {
+		return false
+	}
+	if this.SteadySinceUnixMs != that.SteadySinceUnixMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2549,6 +2553,13 @@ func (m *GatewayClock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SteadySinceUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SteadySinceUnixMs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.UnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMs))
@@ -4023,6 +4034,9 @@ func (m *GatewayClock) SizeVT() (n int) {
 	}
 	if m.UnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixMs))
+	}
+	if m.SteadySinceUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SteadySinceUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6523,6 +6537,25 @@ func (m *GatewayClock) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 94:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SteadySinceUnixMs", wireType)
+			}
+			m.SteadySinceUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SteadySinceUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11635,6 +11668,25 @@ func (m *GatewayClock) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 94:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SteadySinceUnixMs", wireType)
+			}
+			m.SteadySinceUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SteadySinceUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -36,6 +36,8 @@ type leaderClock struct {
 	awaitingSinceMs int64
 	// gatewayDifferenceMs is how far the voters are ahead of the gateways that contradict them on the outage.
 	gatewayDifferenceMs int64
+	// countedStepMs is the sum of the pending steps that have counted in this term.
+	countedStepMs int64
 }
 
 // clockOrigin is a reading of this node's monotonic and wall clocks at its start.
@@ -73,7 +75,7 @@ func (g *group) updateClock() (state.ClockReading, error) {
 	if c.term != status.Term || elapsedMs < committedMs {
 		c.term, c.startedAt, c.startElapsedMs, elapsedMs = status.Term, now, committedMs, committedMs
 		c.accepted, c.isSynchronized, c.anchorElapsedMs = current.AcceptedClock.CloneVT(), false, committedMs
-		c.awaitingSinceMs, c.gatewayDifferenceMs = 0, 0
+		c.awaitingSinceMs, c.gatewayDifferenceMs, c.countedStepMs = 0, 0, 0
 	}
 	if !hasSamples || !c.isSynchronized && now.Sub(sampledAt) > maxSamplingTime {
 		return state.ClockReading{ElapsedMs: elapsedMs},

@@ -20,8 +20,9 @@ func (c *leaderClock) isOutageUnknown() bool {
 // gatewayVotes compares the gateways' clocks with a time.
 type gatewayVotes struct {
 	agreeingCount int
-	// dissentingMs is sorted, and omits the clocks that are known to be wrong.
-	dissentingMs []int64
+	// credibleCount and dissentingMs, which is sorted, omit the clocks that are known to be wrong.
+	credibleCount int
+	dissentingMs  []int64
 }
 
 func (v gatewayVotes) isConfirmed() bool { return v.agreeingCount > len(v.dissentingMs) }
@@ -31,13 +32,21 @@ func (v gatewayVotes) isContradicted() bool { return v.agreeingCount < len(v.dis
 // countVotes compares gatewayTimesMs with the range from lowerMs to upperMs.
 func (c *leaderClock) countVotes(gatewayTimesMs map[uint32]int64, lowerMs, upperMs, elapsedMs int64) (votes gatewayVotes) {
 	for nodeID, timeMs := range gatewayTimesMs {
-		switch {
-		case timeMs < elapsedMs+c.accepted.OffsetMs-maxClockErrorMs: // No outage explains it.
-		case timeMs >= lowerMs-maxClockErrorMs && timeMs <= upperMs+maxClockErrorMs:
+		if timeMs < elapsedMs+c.accepted.OffsetMs-maxClockErrorMs { // No outage explains it.
+			continue
+		}
+		isCredible := !slices.Contains(c.accepted.WrongNodeIds, nodeID)
+		if isCredible {
+			votes.credibleCount++
+		}
+		if timeMs >= lowerMs-maxClockErrorMs && timeMs <= upperMs+maxClockErrorMs {
 			votes.agreeingCount++
-		case !slices.Contains(c.accepted.WrongNodeIds, nodeID):
+		} else if isCredible {
 			votes.dissentingMs = append(votes.dissentingMs, timeMs)
 		}
+	}
+	if len(votes.dissentingMs) > 0 { // A clock that was wrong decides no dispute.
+		votes.agreeingCount = votes.credibleCount - len(votes.dissentingMs)
 	}
 	slices.Sort(votes.dissentingMs)
 	return votes
@@ -48,7 +57,12 @@ func (c *leaderClock) countVotes(gatewayTimesMs map[uint32]int64, lowerMs, upper
 func (g *group) measureOutage(now time.Time, lowerMs, upperMs, elapsedMs int64) (earliestMs, latestMs int64) {
 	c, gatewayTimesMs := &g.clock, g.service.gatewayClocks.readTimesMs(now)
 	awaitingSinceMs := c.awaitingSinceMs
-	if c.accepted.HasGatewayClocks && len(gatewayTimesMs) == 0 {
+	isAnyHeard, mayHearOthers := len(gatewayTimesMs) > 0, g.service.mayHearOtherGateways(now, gatewayTimesMs)
+	// A time after that of the voters prolongs new TTLs, so only a gateway that ran through the outage may claim it.
+	maps.DeleteFunc(gatewayTimesMs, func(nodeID uint32, timeMs int64) bool {
+		return timeMs > upperMs+maxClockErrorMs && !g.service.gatewayClocks.isSteadySince(nodeID, elapsedMs+c.accepted.OffsetMs+maxClockErrorMs)
+	})
+	if c.accepted.HasGatewayClocks && (!isAnyHeard || mayHearOthers && c.countVotes(gatewayTimesMs, lowerMs, upperMs, elapsedMs).credibleCount == 0) {
 		if awaitingSinceMs == 0 {
 			c.awaitingSinceMs = elapsedMs
 		}

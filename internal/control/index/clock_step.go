@@ -60,7 +60,12 @@ func (g *group) isStepContradicted(now time.Time, acceptedMs, stepMs int64) bool
 
 // isPendingStepContradicted requires g.clock.mutex and a pending step.
 func (g *group) isPendingStepContradicted(clock state.ClockReading) bool {
-	return g.isStepContradicted(g.service.options.Runtime.Now(), clock.ElapsedMs+g.clock.accepted.OffsetMs, g.clock.accepted.PendingStep.SizeMs)
+	c, countedMs := &g.clock, int64(0)
+	// A dispute that has ended may have split the downtime. The gateways judge all of it, whichever was heard first.
+	if !c.isSynchronized && !c.accepted.IsContradicted && c.accepted.PendingStep.MayBeDowntime {
+		countedMs = c.countedStepMs
+	}
+	return g.isStepContradicted(g.service.options.Runtime.Now(), clock.ElapsedMs+c.accepted.OffsetMs-countedMs, c.accepted.PendingStep.SizeMs+countedMs)
 }
 
 // getStepDeadlineMs returns the elapsed time at which the pending step counts. It requires g.clock.mutex.
@@ -92,7 +97,7 @@ func (g *group) isStepDowntime(clock state.ClockReading) bool {
 func (g *group) acceptStep() {
 	accepted, stepMs := g.clock.accepted, g.clock.accepted.PendingStep.SizeMs
 	accepted.OffsetMs, accepted.LastStepMs, accepted.PendingStep = accepted.OffsetMs+stepMs, stepMs, nil
-	g.clock.anchorOffsetMs = accepted.OffsetMs
+	g.clock.anchorOffsetMs, g.clock.countedStepMs = accepted.OffsetMs, max(0, g.clock.countedStepMs+stepMs)
 	g.service.options.Logger.Info("accepted a step of the median clock", "group_id", g.id, "step_ms", stepMs)
 }
 

@@ -1,15 +1,18 @@
 package index
 
 import (
-	"maps"
 	"sync"
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
-// gatewayClockLifetime covers three of a gateway's reports.
-const gatewayClockLifetime = 15 * time.Second
+const (
+	// gatewayClockLifetime covers three of a gateway's reports.
+	gatewayClockLifetime = 15 * time.Second
+	// A node that has run for firstReportsTime has heard every gateway that reaches it.
+	firstReportsTime = 6 * time.Second
+)
 
 // gatewayClocks has the newest wall-clock sample of each gateway. They are a second opinion on a step of the voters'
 // clocks, and never advance a group's time. See journal/bug-wrong-clocks.md.
@@ -19,24 +22,38 @@ type gatewayClocks struct {
 }
 
 type gatewaySample struct {
-	unixMs     int64
-	receivedAt time.Time
+	unixMs, steadySinceUnixMs int64
+	receivedAt                time.Time
 }
 
+// recordSample keeps the later estimate of a clock that has not stepped, because a sample may have waited in a socket.
 func (c *gatewayClocks) recordSample(sample *wire.GatewayClock, now time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.byNodeID[sample.NodeId] = gatewaySample{sample.UnixMs, now}
+	unixMs, previous := sample.UnixMs, c.byNodeID[sample.NodeId]
+	if sample.SteadySinceUnixMs != 0 && sample.SteadySinceUnixMs == previous.steadySinceUnixMs {
+		ageMs := now.Sub(previous.receivedAt).Milliseconds()
+		unixMs = max(unixMs, previous.unixMs+ageMs-ageMs/driftPeriodMs)
+	}
+	c.byNodeID[sample.NodeId] = gatewaySample{unixMs, sample.SteadySinceUnixMs, now}
+}
+
+// isSteadySince reports that the gateway has run since its clock showed unixMs, and that the clock has not stepped.
+func (c *gatewayClocks) isSteadySince(nodeID uint32, unixMs int64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.byNodeID[nodeID].steadySinceUnixMs <= unixMs
 }
 
 // readTimesMs returns what each clock shows at the instant now, by node id.
 func (c *gatewayClocks) readTimesMs(now time.Time) map[uint32]int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	maps.DeleteFunc(c.byNodeID, func(_ uint32, sample gatewaySample) bool { return now.Sub(sample.receivedAt) > gatewayClockLifetime })
 	timesMs := make(map[uint32]int64, len(c.byNodeID))
 	for nodeID, sample := range c.byNodeID {
-		timesMs[nodeID] = sample.unixMs + now.Sub(sample.receivedAt).Milliseconds()
+		if age := now.Sub(sample.receivedAt); age <= gatewayClockLifetime {
+			timesMs[nodeID] = sample.unixMs + age.Milliseconds()
+		}
 	}
 	return timesMs
 }
@@ -50,4 +67,17 @@ func (c *gatewayClocks) countNear(now time.Time, timeMs, toleranceMs int64) (nea
 		}
 	}
 	return nearCount, len(timesMs) - nearCount
+}
+
+// mayHearOtherGateways reports that this node has just started, and that the map has a gateway that heardTimesMs lacks.
+func (s *Service) mayHearOtherGateways(now time.Time, heardTimesMs map[uint32]int64) bool {
+	if now.Sub(s.clockOrigin.startedAt) >= firstReportsTime {
+		return false
+	}
+	for nodeID, node := range s.options.Maps.Get().Nodes {
+		if _, isHeard := heardTimesMs[nodeID]; !isHeard && node.Role == wire.Role_ROLE_GATEWAY && node.State == wire.NodeState_NODE_STATE_UP {
+			return true
+		}
+	}
+	return false
 }

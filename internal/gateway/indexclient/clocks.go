@@ -40,6 +40,7 @@ type groupClocks struct {
 	// The monotonic and wall clocks when every replica was last sent the latter.
 	reportedAt        time.Time
 	reportedUnixMs    int64
+	steadySinceUnixMs atomic.Int64
 	isReportRequested atomic.Bool
 }
 
@@ -48,7 +49,9 @@ func (c *groupClocks) startReport(now time.Time, unixMs int64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	age, isRequested := now.Sub(c.reportedAt), c.isReportRequested.Swap(false)
-	if stepMs := unixMs - c.reportedUnixMs - age.Milliseconds(); !isRequested && age < sampleRefreshAge && max(stepMs, -stepMs) <= maxUnreportedStepMs {
+	if stepMs := unixMs - c.reportedUnixMs - age.Milliseconds(); max(stepMs, -stepMs) > maxUnreportedStepMs {
+		c.steadySinceUnixMs.Store(unixMs)
+	} else if !isRequested && age < sampleRefreshAge {
 		return false
 	}
 	c.reportedAt, c.reportedUnixMs = now, unixMs
@@ -127,7 +130,7 @@ func (c *Client) ReportWallClock() {
 		}
 		groupIDsByNodeID[c.Router.GetLeader(groupID).NodeID] = groupID // The map may lack the leader's replica.
 	}
-	wallClock := &wire.GatewayClock{NodeId: c.Identity.NodeID, UnixMs: now.UnixMilli()}
+	wallClock := &wire.GatewayClock{NodeId: c.Identity.NodeID, UnixMs: now.UnixMilli(), SteadySinceUnixMs: c.clocks.steadySinceUnixMs.Load()}
 	for _, nodeID := range slices.Sorted(maps.Keys(groupIDsByNodeID)) {
 		request := &wire.CommitRequest{GroupId: groupIDsByNodeID[nodeID], GatewayClock: wallClock}
 		wire.Commit.Start(c.Router.Client, current.GetTarget(nodeID), request, nil, wallClockReportTimeout, func(*wire.CommitResponse, error) {})

@@ -1,0 +1,80 @@
+package index
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/wire"
+)
+
+// reportGatewayClock sends a sample of the gateway at index, whose clock has not stepped since it showed steadySince.
+func (h *harness) reportGatewayClock(index uint32, offset time.Duration, steadySince time.Time) {
+	sample := &wire.GatewayClock{NodeId: firstGatewayID + index, UnixMs: h.runtime.now.Add(offset).UnixMilli(), SteadySinceUnixMs: steadySince.UnixMilli()}
+	call(h, h.service.Commit, &wire.CommitRequest{GroupId: firstGroup, GatewayClock: sample})
+}
+
+func TestDelayedGatewaySampleDisputesNoOutage(t *testing.T) {
+	h := newHarnessWithGateway(t, 15*time.Second, 0)
+	startedAt := h.runtime.now
+	h.reportGatewayClock(0, 0, startedAt)
+	h.stopLeader(20 * time.Second)
+	h.reportGatewayClock(0, -12*time.Second, startedAt)
+	require.Nil(t, h.getHead(firstGroup, "key"))
+	require.Equal(t, &wire.ClockReport{}, h.getClockReport())
+}
+
+func TestOnlyAGatewayThatRanThroughTheOutageMayLengthenIt(t *testing.T) {
+	for _, hasRestarted := range []bool{false, true} {
+		h := newHarnessWithGateway(t, 30*time.Minute, 0)
+		steadySince := h.runtime.now
+		h.restartWithOffset(20*time.Second, 0)
+		if hasRestarted {
+			steadySince = h.runtime.now.Add(time.Hour)
+		}
+		h.reportGatewayClock(0, time.Hour, steadySince)
+		if !hasRestarted {
+			h.requireUndecided("key")
+			continue
+		}
+		h.commitAll([]*wire.Write{h.newExpiringPut("new", time.Minute)})
+		require.InDelta(t, h.runtime.now.Add(time.Minute).UnixMilli(), h.getHead(firstGroup, "new").ExpiresAtMs, 1000)
+		require.NotNil(t, h.getHead(firstGroup, "key"))
+	}
+}
+
+func TestDowntimeCountsWhenAGatewayThatIsBehindReportsFirst(t *testing.T) {
+	h := newHarnessWithGateway(t, 59*time.Minute, 0)
+	h.restartWithOffset(time.Hour, 0)
+	h.advanceClock(2 * downtimeDelayMs * time.Millisecond)
+	h.advanceWithGateways(gatewayReportInterval, -5*time.Minute)
+	h.advanceWithGateways(2*downtimeDelayMs*time.Millisecond, -5*time.Minute, 0)
+	require.Nil(t, h.getHead(firstGroup, "key"))
+	require.Equal(t, &wire.ClockReport{}, h.getClockReport())
+}
+
+func TestGatewayClockThatWasWrongConfirmsNoStepBeforeTheOthersReport(t *testing.T) {
+	const step = 55 * time.Second
+	for _, gatewayOffset := range []time.Duration{step, -time.Hour} {
+		for _, doesOtherReport := range []bool{true, false} {
+			h := newHarnessWithGateway(t, 50*time.Second, gatewayOffset)
+			h.publishMap(func(next *clustermap.Map) {
+				next.Nodes = maps.Clone(next.Nodes)
+				next.Nodes[firstGatewayID+1] = &wire.Node{Id: firstGatewayID + 1, Role: wire.Role_ROLE_GATEWAY, State: wire.NodeState_NODE_STATE_UP}
+			})
+			h.restartWithOffset(time.Second, step)
+			h.service.clockOrigin = newClockOrigin(h.runtime.now)
+			h.advanceWithGateways(gatewayReportInterval, gatewayOffset)
+			if doesOtherReport {
+				h.advanceWithGateways(2*gatewayReportInterval, gatewayOffset, 0)
+				h.requireUndecided("key")
+			} else { // The wait ends.
+				h.advanceWithGateways(2*gatewayReportInterval, gatewayOffset)
+				require.Nil(t, h.getHead(firstGroup, "key"))
+			}
+		}
+	}
+}
