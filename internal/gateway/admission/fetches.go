@@ -15,11 +15,12 @@ const (
 	minFetchWindowBytes = 32 << 20
 	// The window grows while fetches take less than targetFetchLatency, and otherwise shrinks.
 	targetFetchLatency = time.Second
-	// A waiting get checks after each fetchCheckInterval whether fetches finish. A stall spans one check, so
-	// only minFetchCheckCount in a row show an overload.
-	fetchCheckInterval = time.Second
-	minFetchCheckCount = 2
-	probeBytes         = 8 << 20
+	// A waiting get checks after each fetchCheckInterval whether fetches finish. A stall spans one check, and its backlog
+	// a few more. So overloadStartCheckCount in a row start an overload, and overloadRenewalCheckCount prolong it.
+	fetchCheckInterval        = time.Second
+	overloadStartCheckCount   = 4
+	overloadRenewalCheckCount = 2
+	probeBytes                = 8 << 20
 	// For overloadDuration after that, a fetch starts only if it has minOverloadedFetchTime left.
 	overloadDuration       = 10 * time.Second
 	minOverloadedFetchTime = 3 * targetFetchLatency
@@ -80,7 +81,7 @@ func (w *fetchWindow) waitUntil(request Request, isDone func() bool) {
 		if w.finishedCount.Load() == finishedCount {
 			progressCount = 0
 			w.probeLimit.Do(w.addProbeBytes)
-		} else if progressCount++; progressCount >= minFetchCheckCount {
+		} else if progressCount++; progressCount >= overloadStartCheckCount || progressCount >= overloadRenewalCheckCount && w.isOverloaded() {
 			w.overloadedUntil.Store(eventloop.GetInstant() + int64(overloadDuration))
 		}
 		if w.isOverloaded() && time.Until(waitDeadline) < fetchCheckInterval {

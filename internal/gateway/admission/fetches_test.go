@@ -116,3 +116,10 @@ func TestFetchWindowRefusesNothingWithoutAnOverload(t *testing.T) {
 		})
 	}
 }
+
+func TestBacklogOfAPauseIsNoOverload(t *testing.T) {
+	// The gateway needs 4 s for the gets that arrived during the pause.
+	m := fetchModel{getsPerStep: 2, responsesPerStep: 3, storagePause: 6 * time.Second}
+	m.runLoad(t)
+	require.Equal(t, 4000, m.servedCount, "refused_count=%d failed_count=%d", m.refusedCount, m.failedCount)
+}
