@@ -7,6 +7,6 @@
 - **Fix.** An export does not time out while it is arriving. The requests that carry a chunk get 1 s more per 16 KiB, because the caller sees no progress of its replication. A chunk of heads or stored results ends at 128 KiB. The change log keeps 512 KiB, because it must be copied faster than it grows.
 - **Failed attempts.** Longer timeouts alone passed 1 of 6 runs: the large entries caused elections, and arrived with a time that was over 5 s old, which the target refuses. Smaller chunks with 1 s per 64 KiB passed 11 of 14. The fix passed 45 of 47 on a busy machine; the logs of the other two runs were not kept.
 - **Cost.** A paused leader delays a chunk by up to 8 s more. Long keys and stored results take up to four times as many chunks.
-- **Limits.** A chunk must still reach the target within 5 s of its export. One placement group's references in one index group travel in one response of at most 64 MiB, or 1.8 million bodies.
+- **Limits.** A chunk must still reach the target within 5 s of its export, in [one of 4 attempts](bug-paused-target-leader-cancels-move.md). One placement group's references in one index group travel in one response of at most 64 MiB, or 1.8 million bodies.
   With the smallest default of 256 placement groups, that takes 477 million bodies in one index group, and `placement-groups double` halves it.
 - **Test.** `TestChunksOfLongKeysFitASlowLink`, `TestArrivingResponseOfALeaderOutlastsTheAttemptTimeout`.

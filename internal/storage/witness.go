@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,6 +21,8 @@ const (
 	commitSyncInterval = 200 * time.Millisecond
 	// commitSaveTimeout bounds the requests that wait for a stalled disk.
 	commitSaveTimeout = time.Second
+
+	problemCommitsUnreadable = "commits_unreadable"
 	// mapWaitTimeout bounds the requests that wait for a confirmed map.
 	mapWaitTimeout = 2 * time.Second
 )
@@ -31,6 +34,7 @@ func (p *process) serveAsWitness(server *rpc.Server) {
 	file, err := commitfile.Open(vfs.Default, p.options.DataDirectory)
 	if err != nil {
 		p.Logger.Warn("cannot witness the commits of index groups until the next start", "error", err)
+		p.Router.Problems.Report(problemCommitsUnreadable, fmt.Sprintf("it cannot open its file %s, so it witnesses no commit (check its disk, and restart it): %v", commitfile.Name, err))
 		return
 	}
 	syncSignal := node.NewSignal()

@@ -8,8 +8,10 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/keyspan"
 	"github.com/corvane/certkv/internal/cluster/release"
+	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index"
+	"github.com/corvane/certkv/internal/control/index/state"
 )
 
 const (
@@ -18,6 +20,10 @@ const (
 	chunkTimeout  = 10 * time.Second
 	copyTimeout   = 2 * time.Hour
 	frozenTimeout = time.Second
+
+	// The target cannot tell a delayed chunk from one with a wrong time, and refuses both. So such a chunk is exported again.
+	minStaleChunkAge   = state.MaxImmediateStepMs * time.Millisecond / 2
+	maxStaleChunkCount = 3
 
 	// headChunkPause limits the copy to about 20,000 keys a second, which throttled compactions can absorb.
 	headChunkPause      = 8 * time.Millisecond
@@ -112,13 +118,21 @@ func (d *driver) copySpan(ctx context.Context) error {
 
 // copyChunks continues until the target accepts no more chunks, or isLast is true for a chunk.
 func (d *driver) copyChunks(ctx context.Context, target *wire.MoveProgress, isLast func(*wire.MoveChunk) bool) (*wire.MoveProgress, error) {
-	for target.Phase == wire.MovePhase_MOVE_PHASE_IMPORTING {
+	for staleCount := 0; target.Phase == wire.MovePhase_MOVE_PHASE_IMPORTING; {
+		startedAt := d.options.Clock.Now()
 		chunk, err := d.exportChunk(ctx, target.Cursor)
 		if err != nil {
 			return nil, fmt.Errorf("export from group %d: %w", d.record.SourceGroupId, err)
 		}
 		target, err = d.importChunk(ctx, chunk)
-		if err != nil || isLast(chunk) {
+		if isStale := d.options.Clock.Now().Sub(startedAt) > minStaleChunkAge && err != nil && rpc.Classify(err).Code == rpc.CodeInvalid; isStale && staleCount < maxStaleChunkCount {
+			staleCount++
+			if target, err = d.importChunk(ctx, nil); err != nil { // An earlier attempt may have advanced the cursor.
+				return nil, err
+			}
+			continue
+		}
+		if staleCount = 0; err != nil || isLast(chunk) {
 			return target, err
 		}
 		if index.HasMoreHeads(chunk) && !d.options.Clock.Sleep(ctx, headChunkPause) {

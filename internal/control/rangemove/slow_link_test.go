@@ -12,6 +12,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index"
 	"github.com/corvane/certkv/internal/control/index/indextest"
+	"github.com/corvane/certkv/internal/platform/pace"
 )
 
 // slowLink fails the test for a chunk that could not be imported in time at 64 KiB/s, without waiting for that long.
@@ -50,4 +51,37 @@ func TestChunksOfLongKeysFitASlowLink(t *testing.T) {
 		return mover.MoveSpan(e.ctx, keyspan.ForTenant(tenantID), secondGroup)
 	}))
 	require.Equal(t, [2]uint64{0, keyCount}, e.getKeyCounts(t))
+}
+
+// delayingTarget is also the Mover's clock. It delays the first refusalCount chunks beyond the target's limit.
+type delayingTarget struct {
+	*environment
+	pace.SystemRuntime
+	refusalCount int
+	delay        time.Duration
+}
+
+func (d *delayingTarget) Now() time.Time { return time.Now().Add(d.delay) }
+
+func (d *delayingTarget) StepMove(ctx context.Context, request *wire.StepMoveRequest) (*wire.StepMoveResponse, error) {
+	if request.Chunk == nil || d.refusalCount == 0 {
+		return d.environment.StepMove(ctx, request)
+	}
+	d.refusalCount, d.delay = d.refusalCount-1, d.delay+8*time.Second
+	delayed := request.CloneVT()
+	delayed.Chunk.TimeMs -= time.Hour.Milliseconds()
+	return d.environment.StepMove(ctx, delayed)
+}
+
+func TestDelayedChunkIsExportedAgainALimitedNumberOfTimes(t *testing.T) {
+	e := startEnvironment(t)
+	e.preloadKeys(t, 10)
+	moveSpan := func(refusalCount int) error {
+		target, mover := &delayingTarget{environment: e, refusalCount: refusalCount}, e.newMover(Policy{})
+		mover.options.Groups, mover.options.Clock = target, target
+		return mover.MoveSpan(e.ctx, keyspan.ForTenant(tenantID), secondGroup)
+	}
+	require.ErrorIs(t, moveSpan(100), ErrCanceled)
+	require.NoError(t, repeatWhileCanceled(func() error { return moveSpan(2) }))
+	require.Equal(t, [2]uint64{0, 10}, e.getKeyCounts(t))
 }
