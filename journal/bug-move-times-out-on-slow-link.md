@@ -9,4 +9,5 @@
 - **Cost.** A paused leader delays a chunk by up to 8 s more. Long keys and stored results take up to four times as many chunks.
 - **Limits.** A chunk must still reach the target within 5 s of its export, in [one of 4 attempts](bug-paused-target-leader-cancels-move.md). One placement group's references in one index group travel in one response of at most 64 MiB, or 1.8 million bodies.
   With the smallest default of 256 placement groups, that takes 477 million bodies in one index group, and `placement-groups double` halves it.
+  An export whose connection is silent for 500 ms is requested again, behind the abandoned response. It recovers from one pause, but pauses that recur faster than a chunk arrives cancel the move after 10 s.
 - **Test.** `TestChunksOfLongKeysFitASlowLink`, `TestArrivingResponseOfALeaderOutlastsTheAttemptTimeout`.
