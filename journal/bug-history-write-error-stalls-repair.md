@@ -6,5 +6,5 @@
 - **Cause.** A node finishes no pass until it has saved its history point. Errors of that file and of `COMMITS` were only logged.
 - **Fix.** An I/O error of either file takes the disk out of service, as that of a segment does, so the node is replaced. Any failed save of `HISTORY` is a problem in the status until one succeeds.
 - **Rejected.** Failing the disk for a lack of space, which would make every full node of a copy-on-write filesystem dead.
-- **Cost.** After a transient I/O error of these files, the node needs a restart.
+- **Cost.** After a transient I/O error of these files, the node needs a restart. A bad sector under them keeps it dead until the disk is replaced.
 - **Test.** `TestFailedSaveOfTheHistoryIsAProblemAndAnIOErrorFailsTheDisk`.
