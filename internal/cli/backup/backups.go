@@ -55,6 +55,8 @@ type Backup struct {
 	deletedTenantIDs []uint64
 	isCanceled       bool
 	newerCatalog     *admin.Catalog
+	// removedTenantNames are in the saved catalog but not in newerCatalog. Only saveCatalog sets it.
+	removedTenantNames []string
 }
 
 func (b *Backup) isComplete() bool       { return len(b.UnfinishedParts) == 0 }

@@ -32,21 +32,22 @@ func (r *Repository) saveCatalog(ctx context.Context, cluster Cluster, backup *B
 	if err == nil {
 		err = r.createDocument(ctx, backup.getSecondCatalogName(), saved)
 	}
-	if backup.PartCount == 1 && len(listNewerTenants(directory.GetTenants(), currentDirectory.Tenants)) > 0 {
+	if backup.PartCount == 1 && len(listAbsentTenants(currentDirectory.Tenants, directory.GetTenants())) > 0 {
+		backup.removedTenantNames = listAbsentTenants(directory.GetTenants(), currentDirectory.Tenants)
 		backup.newerCatalog, directory = current, currentDirectory
 	}
 	slices.SortFunc(directory.GetTenants(), func(a, b *wire.Tenant) int { return cmp.Compare(a.Id, b.Id) })
 	return directory.GetTenants(), err
 }
 
-// listNewerTenants returns the names of the current tenants that saved lacks.
-func listNewerTenants(saved, current []*wire.Tenant) (names []string) {
-	isSaved := make(map[uint64]bool, len(saved))
-	for _, tenant := range saved {
-		isSaved[tenant.Id] = true
+// listAbsentTenants returns the names of the candidates that directory lacks.
+func listAbsentTenants(candidates, directory []*wire.Tenant) (names []string) {
+	isPresent := make(map[uint64]bool, len(directory))
+	for _, tenant := range directory {
+		isPresent[tenant.Id] = true
 	}
-	for _, tenant := range current {
-		if !isSaved[tenant.Id] {
+	for _, tenant := range candidates {
+		if !isPresent[tenant.Id] {
 			names = append(names, tenant.Name)
 		}
 	}
@@ -140,9 +141,8 @@ func (r *restoreRun) restoreCatalog(ctx context.Context, backup *Backup) (map[ui
 	default: // A new tenant id may route to a group with lower versions, and all disks may have gone back in time.
 		err = r.raiseVersions(ctx, max(current.Generation, saved.Generation))
 	}
-	var isReused map[string]bool
 	if err == nil {
-		isReused, err = findReusedTitles(saved, current)
+		err = r.replaceReusedTitles(directory.Tenants, targetIDs, saved, current)
 	}
 	if err == nil {
 		var created []*wire.TenantDelta
@@ -150,10 +150,6 @@ func (r *restoreRun) restoreCatalog(ctx context.Context, backup *Backup) (map[ui
 			if targetIDs[saved.Id] == 0 {
 				tenant := saved.CloneVT()
 				tenant.Id, tenant.Nonce, tenant.Tokens = 0, getOrigin(saved), nil
-				if title := getTitle(tenant); isReused[title] {
-					tenant.Title = tenant.Name + " (restored)"
-					r.meter.printMessage("another tenant has the title %q, so tenant %q gets the title %q", title, tenant.Name, tenant.Title)
-				}
 				created = append(created, &wire.TenantDelta{Tenants: []*wire.Tenant{tenant}})
 			}
 		}

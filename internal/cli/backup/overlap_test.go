@@ -86,3 +86,25 @@ func TestLaterPartNamesANewerTenantAsOmitted(t *testing.T) {
 	_, err = f.repository.Restore(t.Context(), f.cluster, RestoreOptions{Tenant: "newer", Part: 1, PartCount: 1})
 	require.ErrorContains(t, err, `has no tenant "newer"`)
 }
+
+func TestResumedBackupWithANewerTenantNamesADeletedOne(t *testing.T) {
+	for _, isDeletionUndone := range []bool{false, true} {
+		f, deleted := newFixture(t), &wire.Tenant{Id: 1, Name: "shop"}
+		directory := &wire.TenantDelta{Tenants: []*wire.Tenant{deleted}}
+		f.serveDirectory(directory)
+		started, err := f.repository.Start(t.Context(), f.cluster, 1)
+		require.NoError(t, err)
+		_, err = f.repository.saveCatalog(t.Context(), f.cluster, started)
+		require.NoError(t, err)
+		f.gateway.edit(func() { directory.Tenants = []*wire.Tenant{{Id: 2, Name: "newer"}} })
+		f.routes.HandleFunc("GET /v1/keys", func(writer http.ResponseWriter, request *http.Request) {
+			if isDeletionUndone {
+				f.gateway.edit(func() { directory.Tenants = append(directory.Tenants, deleted) })
+			}
+			f.gateway.ServeHTTP(writer, request)
+		})
+		summary, err := f.repository.Run(t.Context(), f.cluster, started.ID, 1)
+		require.NoError(t, err)
+		require.Equal(t, []string{"shop"}, summary.OmittedTenants, "isDeletionUndone=%t", isDeletionUndone)
+	}
+}

@@ -35,5 +35,7 @@ func (p *partRun) confirmOmissions(ctx context.Context, saved []*wire.Tenant) (n
 		}
 		names = append(names, tenant.Name)
 	}
-	return append(names, listNewerTenants(saved, current.Tenants)...), nil
+	names = slices.Concat(names, p.backup.removedTenantNames, listAbsentTenants(current.Tenants, saved))
+	slices.Sort(names)
+	return slices.Compact(names), nil
 }

@@ -38,3 +38,28 @@ func TestVerificationPromisesNoRepairOfAChangedKeyList(t *testing.T) {
 	_, err = f.repository.Verify(t.Context(), id)
 	require.ErrorContains(t, err, "a key list only if none of its keys has changed")
 }
+
+func TestZeroedTableEntryAffectsOnlyBackupsThatNeedIt(t *testing.T) {
+	f := newFixture(t)
+	damagedID := f.createBackup(map[string]string{"a": "first", "b": "second", "c": "third"}).BackupID
+	paths, err := filepath.Glob(filepath.Join(f.directory, "packs/*/*-3"))
+	require.NoError(t, err)
+	content, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	clear(content[tableEntryBytes : 2*tableEntryBytes])
+	require.NoError(t, os.WriteFile(paths[0], content, 0o600))
+	values := map[string]string{"a": "first", "c": "third", "d": "fourth"}
+	intactID := f.createBackup(values).BackupID
+
+	_, err = f.repository.Verify(t.Context(), intactID)
+	require.NoError(t, err)
+	_, err = f.repository.Verify(t.Context(), damagedID)
+	require.ErrorContains(t, err, "has 1 missing or damaged")
+	_, err = f.repository.Prune(t.Context(), 2)
+	require.ErrorIs(t, err, errValuesDamaged)
+	require.FileExists(t, paths[0])
+	_, err = f.repository.Prune(t.Context(), 1)
+	require.NoError(t, err)
+	require.NoFileExists(t, paths[0])
+	require.Equal(t, values, f.readValues(intactID))
+}
