@@ -27,7 +27,7 @@ func TestLongRequestBehindAProxyCountsOnlyItsOwnProgress(t *testing.T) {
 			case assert.NotEmpty(t, request.Header.Get(progress.Header)):
 				connection, _, _ := writer.(http.Hijacker).Hijack()
 				defer connection.Close()
-				_, _ = io.WriteString(connection, progress.WrapperHeader)
+				_, _ = io.WriteString(connection, progress.WrapperHeader+"\r\n")
 				for range 300 {
 					time.Sleep(time.Second)
 					_, _ = io.WriteString(connection, progress.Filler)

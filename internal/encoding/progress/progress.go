@@ -1,6 +1,6 @@
 // Package progress lets a client see through a proxy that the gateway of its long request still runs.
 //
-// The gateway sends WrapperHeader, then Filler after each Interval, and at last the real HTTP response as the rest of
+// The gateway sends WrapperHeader, its request id and an empty line, then Filler after each Interval, and at last the real HTTP response as the rest of
 // the wrapper's body. Interim responses would be simpler, but nginx does not forward them.
 package progress
 
@@ -16,7 +16,7 @@ const (
 	// Header permits a wrapper in a request. In a response of /healthz, it states that every gateway sends one.
 	Header        = "X-Report-Progress"
 	Interval      = 250 * time.Millisecond
-	WrapperHeader = "HTTP/1.1 200 OK\r\nContent-Type: " + contentType + "\r\nCache-Control: no-store\r\nX-Accel-Buffering: no\r\nConnection: close\r\n\r\n"
+	WrapperHeader = "HTTP/1.1 200 OK\r\nContent-Type: " + contentType + "\r\nX-Certkv: 1\r\nCache-Control: no-store\r\nX-Accel-Buffering: no\r\nConnection: close\r\n"
 	Filler        = "\n"
 
 	contentType = "message/http"

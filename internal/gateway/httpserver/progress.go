@@ -15,7 +15,8 @@ func (e *Exchange) RunWithProgress(work func()) {
 		defer close(finished)
 		work()
 	}()
-	for output, ticks := progress.WrapperHeader, time.Tick(progress.Interval); ; output = progress.Filler {
+	header := string(appendField([]byte(progress.WrapperHeader), "X-Request-Id", e.RequestID[:])) + "\r\n"
+	for output, ticks := header, time.Tick(progress.Interval); ; output = progress.Filler {
 		select {
 		case <-finished:
 			return

@@ -49,4 +49,7 @@ func TestProgressPrecedesTheResponseOfLongWork(t *testing.T) {
 	defer response.Body.Close()
 	require.Equal(t, http.StatusConflict, response.StatusCode)
 	require.True(t, response.Close)
+	for _, name := range []string{"X-Certkv", "X-Request-Id"} {
+		require.Equal(t, response.Header.Get(name), wrapper.Header.Get(name), name)
+	}
 }
