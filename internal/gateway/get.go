@@ -1,11 +1,8 @@
 package gateway
 
 import (
-	"errors"
-
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/wire"
-	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/bodycache"
 	"github.com/corvane/certkv/internal/platform/eventloop"
@@ -116,13 +113,13 @@ func (o *Operation) FinishGet(task *eventloop.Task, selectRange func(*wire.Head)
 			o.gateway.cache.RecordCurrentBody(o.lookup.IndexKey, o.getCacheKey(body.Hash(head.Hash)), int(head.Size))
 		}
 		o.releaseBodies()
-		value, loadErr := o.loadAdmittedValue(head, selected)
+		value, loadErr := o.loadValue(head, selected)
 		if loadErr == nil {
 			return head, value, nil
 		}
 		// The body may have moved, or it was collected after an overwrite, which the leader may not have applied yet.
 		failedVersion := head.Version
-		if errors.Is(loadErr, admission.ErrFetchBacklog) || !o.waitToRefetch(round) {
+		if !o.waitToRefetch(round) {
 			return nil, Value{}, loadErr
 		}
 		head, err = o.storeHead(o.runLookup(true))

@@ -48,7 +48,6 @@ func newOverloadError(format string, arguments ...any) error {
 type Scheduler struct {
 	requests, memory *fairshare.Pool
 	listPools        sync.Map // of *fairshare.Pool, by index group
-	fetches          fetchWindow
 	starts           startQueue
 	refusals         *rate.Limiter
 	work             workQueue
@@ -62,7 +61,6 @@ func NewScheduler(loop *eventloop.Loop, coreCount int, budgetBytes int64, delayC
 		return nil, fmt.Errorf("memory budget is %d bytes; the minimum is %d", budgetBytes, minMemoryBudget)
 	}
 	s := &Scheduler{requests: fairshare.NewPool(maxRequests), memory: fairshare.NewPool(budgetBytes), delayCounter: delayCounter}
-	s.fetches.pool, s.fetches.probeLimit.Interval = fairshare.NewPool(minFetchWindowBytes), fetchCheckInterval
 	s.starts = startQueue{loop: loop, timer: loop.NewTimer(s.starts.startChunk), coreCount: coreCount, tenants: map[uint64]*tenantQueue{}}
 	s.refusals = rate.NewLimiter(rate.Limit(refusalsPerCoreSecond*coreCount), startsPerChunkOfCore*coreCount)
 	s.work.minRate = float64(minCostPerCoreSecond * max(coreCount, minCoreCount))
@@ -116,8 +114,7 @@ type Request struct {
 // IsAbandoned reports whether nobody waits for the response.
 func (r Request) IsAbandoned() bool { return r.Client != nil && r.Client.IsDisconnected() }
 
-func (r Request) getWaitDeadline() time.Time { return r.Deadline.Add(-time.Until(r.Deadline) / 2) }
-
 func (r Request) waitUntil(isGranted func() bool) {
-	r.Task.WaitUntil(r.getWaitDeadline(), func() bool { return isGranted() || r.IsAbandoned() })
+	deadline := r.Deadline.Add(-time.Until(r.Deadline) / 2)
+	r.Task.WaitUntil(deadline, func() bool { return isGranted() || r.IsAbandoned() })
 }

@@ -32,23 +32,14 @@ func (s *Scheduler) ReserveMemory(request Request, size int) (fairshare.Lease, e
 }
 
 // waitForLease returns refusal if the wait times out.
-func waitForLease(pool *fairshare.Pool, request Request, size int, refusal error) (fairshare.Lease, error) {
-	return acquireLease(pool, request, size, func(isGranted func() bool) error {
-		request.waitUntil(isGranted)
-		return refusal
-	})
-}
-
-// acquireLease returns the result of wait if that ends without a grant.
-func acquireLease(pool *fairshare.Pool, request Request, size int, wait func(isGranted func() bool) error) (lease fairshare.Lease, _ error) {
+func waitForLease(pool *fairshare.Pool, request Request, size int, refusal error) (lease fairshare.Lease, _ error) {
 	var granted atomic.Pointer[fairshare.Lease]
 	waiter := pool.Enqueue(request.TenantID, int64(size), func(lease fairshare.Lease) {
 		granted.Store(&lease)
 		request.Task.Wake()
 	})
 	isGranted := func() bool { return granted.Load() != nil }
-	refusal := wait(isGranted)
-	switch {
+	switch request.waitUntil(isGranted); {
 	case isGranted() || !waiter.Cancel():
 		request.Task.WaitUntil(time.Time{}, isGranted)
 		return *granted.Load(), nil

@@ -21,8 +21,9 @@ const (
 // Slow work is thereby charged for as long as it lasts. Leases cannot be revoked, so a tenant must leave as much free
 // as it already holds, up to the headroom. No method blocks, and all are safe for concurrent use.
 type Pool struct {
-	capacity, used atomic.Int64
-	hasWaiters     atomic.Bool
+	capacity, headroom int64
+	used               atomic.Int64
+	hasWaiters         atomic.Bool
 
 	mutex   sync.Mutex
 	tenants map[uint64]*tenant // those that hold or wait
@@ -43,27 +44,18 @@ type Waiter struct {
 
 // NewPool returns a pool of capacity units.
 func NewPool(capacity int64) *Pool {
-	p := &Pool{tenants: map[uint64]*tenant{}}
-	p.capacity.Store(capacity)
-	return p
+	return &Pool{capacity: capacity, headroom: max(capacity/headroomDivisor, 1), tenants: map[uint64]*tenant{}}
 }
 
-// GetCapacity returns the argument of NewPool or SetCapacity.
-func (p *Pool) GetCapacity() int64 { return p.capacity.Load() }
-
-// SetCapacity revokes no lease.
-func (p *Pool) SetCapacity(capacity int64) {
-	p.mutex.Lock()
-	defer p.grantAndUnlock()
-	p.capacity.Store(capacity)
-}
+// GetCapacity returns the argument of NewPool.
+func (p *Pool) GetCapacity() int64 { return p.capacity }
 
 // GetUsed returns the sum of all leases.
 func (p *Pool) GetUsed() int64 { return p.used.Load() }
 
 // TryAcquire returns a lease of size units, unless the tenant would have to wait.
 func (p *Pool) TryAcquire(tenantID uint64, size int64) (Lease, bool) {
-	if capacity := p.GetCapacity(); size <= capacity/smallLeaseDivisor && p.tryAddUsed(size, capacity/uncontendedDivisor) {
+	if size <= p.capacity/smallLeaseDivisor && p.tryAddUsed(size, p.capacity/uncontendedDivisor) {
 		return Lease{pool: p, size: size}, true
 	}
 	p.mutex.Lock()
@@ -128,8 +120,7 @@ func (p *Pool) tryAddUsed(size, limit int64) bool {
 }
 
 func (p *Pool) tryGrant(lease Lease) bool {
-	capacity := p.GetCapacity()
-	if !p.tryAddUsed(lease.size, capacity-min(lease.tenant.held, max(capacity/headroomDivisor, 1))) {
+	if !p.tryAddUsed(lease.size, p.capacity-min(lease.tenant.held, p.headroom)) {
 		return false
 	}
 	lease.tenant.held += lease.size
