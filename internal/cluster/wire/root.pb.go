@@ -504,6 +504,8 @@ type LedGroup struct {
 	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	// The Group.changed_epoch whose voters the group has reached, or 0.
 	ConvergedEpoch uint64 `protobuf:"varint,2,opt,name=converged_epoch,json=convergedEpoch,proto3" json:"converged_epoch,omitempty"`
+	// From feature level 2 on: the nodes that are up, but whose voters are silent or stay behind.
+	LaggingNodeIds []uint32 `protobuf:"varint,103,rep,packed,name=lagging_node_ids,json=laggingNodeIds,proto3" json:"lagging_node_ids,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -550,6 +552,13 @@ func (x *LedGroup) GetConvergedEpoch() uint64 {
 		return x.ConvergedEpoch
 	}
 	return 0
+}
+
+func (x *LedGroup) GetLaggingNodeIds() []uint32 {
+	if x != nil {
+		return x.LaggingNodeIds
+	}
+	return nil
 }
 
 type ControlStats struct {
@@ -1360,10 +1369,11 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\x11writes_per_second\x18\x02 \x01(\x01R\x0fwritesPerSecond\x12*\n" +
 	"\x11errors_per_second\x18\x03 \x01(\x01R\x0ferrorsPerSecond\x12(\n" +
 	"\x10read_p99_seconds\x18\x04 \x01(\x01R\x0ereadP99Seconds\x12*\n" +
-	"\x11write_p99_seconds\x18\x05 \x01(\x01R\x0fwriteP99Seconds\"N\n" +
+	"\x11write_p99_seconds\x18\x05 \x01(\x01R\x0fwriteP99Seconds\"x\n" +
 	"\bLedGroup\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12'\n" +
-	"\x0fconverged_epoch\x18\x02 \x01(\x04R\x0econvergedEpoch\"d\n" +
+	"\x0fconverged_epoch\x18\x02 \x01(\x04R\x0econvergedEpoch\x12(\n" +
+	"\x10lagging_node_ids\x18g \x03(\rR\x0elaggingNodeIds\"d\n" +
 	"\fControlStats\x12/\n" +
 	"\n" +
 	"led_groups\x18\x01 \x03(\v2\x10.certkv.LedGroupR\tledGroups\x12#\n" +

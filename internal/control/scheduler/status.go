@@ -129,12 +129,20 @@ func (s *Scheduler) getStateName(node *observedNode) string {
 		return admin.NodeDead
 	case node.IsDraining:
 		return admin.NodeDraining
-	case node.Incarnation == 0 || node.control.GetIsRecovering() || slices.ContainsFunc(node.memberships, isBehind):
+	case node.Incarnation == 0 || node.control.GetIsRecovering() || s.hasLaggingVoter(node) || slices.ContainsFunc(node.memberships, isBehind):
 		return admin.NodeRecovering
 	case !node.wasHeard:
 		return admin.NodeUnknown
 	}
 	return admin.NodeUp
+}
+
+// hasLaggingVoter reports whether the leader of some group cannot count on the node.
+func (s *Scheduler) hasLaggingVoter(node *observedNode) bool {
+	namesNode := func(led *wire.LedGroup) bool { return slices.Contains(led.LaggingNodeIds, node.Id) }
+	return node.Role == wire.Role_ROLE_CONTROL && slices.ContainsFunc(s.nodes, func(leader *observedNode) bool {
+		return leader.isUp() && slices.ContainsFunc(leader.control.GetLedGroups(), namesNode)
+	})
 }
 
 // CountLeaderlessGroups counts the Raft groups that no live node has reported leading.

@@ -64,6 +64,7 @@ type supervisedReplica struct {
 	transferredAt    time.Time
 	transferDelay    time.Duration
 	removalCheckedAt time.Time
+	lags             lagTracker
 }
 
 // New returns a Supervisor that runs no replica yet.
@@ -114,9 +115,13 @@ func (s *Supervisor) SuperviseGroups(ctx context.Context, current *clustermap.Ma
 		stats.IsRecovering = stats.IsRecovering || !status.IsCaughtUp
 		if !status.IsServingLeader {
 			replica.preferredSince = time.Time{}
+			clear(replica.lags)
 			continue
 		}
-		stats.LedGroups = append(stats.LedGroups, &wire.LedGroup{GroupId: groupID, ConvergedEpoch: s.convergeVoters(replica, current, group)})
+		stats.LedGroups = append(stats.LedGroups, &wire.LedGroup{
+			GroupId: groupID, ConvergedEpoch: s.convergeVoters(replica, current, group),
+			LaggingNodeIds: replica.lags.listLaggingNodes(current, status, replica.ListProgress(), now),
+		})
 		replica.transferToPreferred(current, group, now)
 	}
 	s.freezeUnconfirmedGroups(current)
@@ -185,7 +190,7 @@ func (s *Supervisor) startReplica(groupID uint32, replicaID uint64, genesis *con
 	peers := root.ListReplicaNodes(s.config.Maps.Get().Groups[groupID].GetReplicaIds())
 	replica, err := s.config.StartReplica(consensus.ReplicaOptions{GroupID: groupID, ReplicaID: replicaID, Peers: peers, Genesis: genesis})
 	if err == nil {
-		s.running[groupID] = &supervisedReplica{Replica: replica, peers: peers}
+		s.running[groupID] = &supervisedReplica{Replica: replica, peers: peers, lags: lagTracker{}}
 	}
 	return err
 }
