@@ -22,3 +22,5 @@ Found by an independent model tester of the consensus layer, and by the simulati
   An independent model reviewer confirmed that, and noted that a clean stop could avoid the wait: A could leave its final term, vote and log position with B and C. That was not built, because it is a new rejoin protocol for an outage that ends when D or E starts.
 - **One of 3 replicas differs, and the third is down or empty (KB33).** Two digests with valid checksums differ, and nothing shows which is wrong. Serving either can give a wrong answer for the records that differ.
   The reviewer showed that the other keys could be served, with digests per key range or by confirming each read with the second voter. That was not built; it takes two faults in one group, and loses nothing.
+  That proves the refusal necessary only for the records that differ, so it cannot be fixed completely, but could be narrowed. A get is safe if both replicas return the same head and agree on its expiry.
+  That needs a second read path on which followers serve, and was not built. Writes would still wait, because each entry carries the leader's copy of the previous heads, which would spread a wrong one.

@@ -43,7 +43,7 @@ func TestPurgeWaitsForConfirmedHistory(t *testing.T) {
 	c.start(c.members...)
 	c.requireStatus(http.StatusOK, http.MethodPatch, "/settings", `{"tenant_retention": "100ms"}`)
 	time.Sleep(3 * tenantCheckInterval)
-	c.requireStatus(http.StatusOK, http.MethodPost, "/tenants/shop/restore", "")
+	c.requireStatus(http.StatusOK, http.MethodGet, "/tenants/shop", "") // A tenant is not found once its purge has started.
 }
 
 // A root group may be restored to a state in which the purge has started.

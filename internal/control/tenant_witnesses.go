@@ -6,13 +6,19 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/release"
+	"github.com/corvane/certkv/internal/cluster/routing"
+	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
+	"github.com/corvane/certkv/internal/platform/pace"
 )
 
 // pointSaveTimeout lets a witness receive the map through its next heartbeat. With admin.RevocationTimeout, it stays
 // below the deadline of an admin request.
 const pointSaveTimeout = 2 * time.Second
+
+// historyConfirmationTimeout lets every node that is up send a heartbeat to a new leader.
+const historyConfirmationTimeout = 2 * routing.HeartbeatInterval
 
 // witnessedLeader is the leader of one request. It makes the loss of a change of tenants or tokens a mismatch of the
 // history: the change raises the epoch, which every storage node saves, and the witnesses do so before it is acknowledged.
@@ -25,11 +31,42 @@ type witnessedLeader struct {
 func (l *witnessedLeader) Propose(ctx context.Context, command *root.Command) error {
 	switch command.Kind.(type) {
 	case *root.Command_CreateTenant, *root.Command_UpdateTenant, *root.Command_SetTenantState, *root.Command_AddToken, *root.Command_RevokeToken:
+		if len(l.GetState().Map.PlacementGroups) == 0 {
+			break // No node can confirm such a map, or hold it as evidence.
+		}
+		if !l.hasProposedTenantChange {
+			if err := l.waitForConfirmation(ctx); err != nil {
+				return err
+			}
+		}
 		l.hasProposedTenantChange = true
 		// Unlike AdvanceEpoch, an empty UpdateSettings requests no fence, which would make puts store their bodies again.
 		return l.proposer.propose(ctx, 0, command, &root.Command{Kind: &root.Command_UpdateSettings{UpdateSettings: &root.UpdateSettings{}}})
 	}
 	return l.leader.Propose(ctx, command)
+}
+
+// waitForConfirmation gives the nodes time to contradict a new leader's history. Followers compare epochs and versions
+// of the directory only by number, so those of restored disks would hide the changes on the newest ones.
+func (l *leader) waitForConfirmation(ctx context.Context) error {
+	if l.mayBeRestored() { // The gateway repeats the request until its deadline.
+		return rpc.Errorf(rpc.CodeUnavailable, "the storage nodes have not confirmed the control nodes' history; start them")
+	}
+	ctx, cancel := context.WithTimeout(ctx, historyConfirmationTimeout)
+	defer cancel()
+	for current := l.GetState().Map; current.AwaitsConfirmation() && current.CheckHistory() == nil; current = l.GetState().Map {
+		if !pace.Sleep(ctx, verificationRetryDelay) {
+			break
+		}
+	}
+	return nil
+}
+
+// mayBeRestored is false for a process that was verified earlier, so that an election without storage nodes blocks no
+// revocation. It is also false after a mismatch, with which the state machine refuses changes.
+func (l *leader) mayBeRestored() bool {
+	current := l.GetState().Map
+	return current.AwaitsConfirmation() && current.CheckHistory() == nil && !l.node.isHistoryVerified.Load()
 }
 
 // waitForWitnesses returns once a quorum has saved the proposed changes' epoch, or every witness has answered or timed out.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,7 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	api "github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/credentials"
+	"github.com/corvane/certkv/internal/cluster/node"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/storage/historyfile"
@@ -84,4 +88,36 @@ func TestTenantChangeIsAcknowledgedAfterSlowWitnessesAnswer(t *testing.T) {
 		}
 		return savedCount >= witnessQuorum
 	})
+}
+
+// A root group cannot tell its restart from a restore of its disks.
+func TestTenantChangeNeedsAConfirmedHistoryOrAVerifiedLeader(t *testing.T) {
+	c := startCluster(t, 3)
+	storageNodes := []*node.Base{c.startStorage(0), c.startStorage(1), c.startStorage(2)}
+	c.waitForStatus(func(status api.Status) bool { return status.PlacementGroups.Total > 0 })
+	c.createTenant("confirmed")
+	for _, member := range c.members {
+		c.waitUntil(func() bool {
+			response, _ := c.gateway.Router.FetchMap(c.newContext(), c.gateway.Maps.Get().GetTarget(member.config.Credentials.Identity.NodeID), 0)
+			return response.GetIsHistoryVerified()
+		})
+	}
+	for _, base := range storageNodes {
+		base.Close()
+	}
+	leaderName := c.waitForStatus(func(status api.Status) bool { return status.Groups[0].Leader != "" }).Groups[0].Leader
+	leader := c.members[slices.IndexFunc(c.members, func(member *testMember) bool { return member.getName() == leaderName })]
+	c.stop(leader)
+	c.createTenant("verified")
+
+	c.stop(slices.DeleteFunc(slices.Clone(c.members), func(member *testMember) bool { return member == leader })...)
+	c.start(c.members...)
+	c.waitUntil(func() bool {
+		request := c.newRequest(http.MethodPost, "/tenants", `{"name": "unconfirmed"}`)
+		c.requireStatus(http.StatusNotFound, http.MethodGet, "/tenants/unconfirmed", "") // It also finds the leader.
+		_, err := wire.CallAdmin.Call(c.newContext(), c.gateway.Client, c.gateway.Router.GetLeader(clustermap.RootGroupID), request)
+		require.Error(t, err)
+		return strings.Contains(err.Error(), "have not confirmed")
+	})
+	c.requireStatus(http.StatusNotFound, http.MethodGet, "/tenants/unconfirmed", "")
 }
