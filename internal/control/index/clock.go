@@ -26,6 +26,8 @@ type leaderClock struct {
 	term           uint64
 	startedAt      time.Time
 	startElapsedMs int64
+	// startTimeMs is what the accepted clock showed at the start of the term, which precedes any outage.
+	startTimeMs int64
 	// accepted is nil until a leader of the group has had clock samples.
 	accepted *wire.AcceptedClock
 	// isSynchronized reports that accepted has matched the voters' clocks in this term, so a step is not downtime.
@@ -75,7 +77,7 @@ func (g *group) updateClock() (state.ClockReading, error) {
 	if c.term != status.Term || elapsedMs < committedMs {
 		c.term, c.startedAt, c.startElapsedMs, elapsedMs = status.Term, now, committedMs, committedMs
 		c.accepted, c.isSynchronized, c.anchorElapsedMs = current.AcceptedClock.CloneVT(), false, committedMs
-		c.awaitingSinceMs, c.gatewayDifferenceMs, c.countedStepMs = 0, 0, 0
+		c.awaitingSinceMs, c.gatewayDifferenceMs, c.countedStepMs, c.startTimeMs = 0, 0, 0, committedMs+c.accepted.GetOffsetMs()
 	}
 	if !hasSamples || !c.isSynchronized && now.Sub(sampledAt) > maxSamplingTime {
 		return state.ClockReading{ElapsedMs: elapsedMs},

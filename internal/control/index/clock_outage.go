@@ -60,7 +60,7 @@ func (g *group) measureOutage(now time.Time, lowerMs, upperMs, elapsedMs int64) 
 	isAnyHeard, mayHearOthers := len(gatewayTimesMs) > 0, g.service.mayHearOtherGateways(now, gatewayTimesMs)
 	// A time after that of the voters prolongs new TTLs, so only a gateway that ran through the outage may claim it.
 	maps.DeleteFunc(gatewayTimesMs, func(nodeID uint32, timeMs int64) bool {
-		return timeMs > upperMs+maxClockErrorMs && !g.service.gatewayClocks.isSteadySince(nodeID, elapsedMs+c.accepted.OffsetMs+maxClockErrorMs)
+		return timeMs > upperMs+maxClockErrorMs && !g.service.gatewayClocks.isSteadySince(nodeID, c.startTimeMs+maxClockErrorMs)
 	})
 	if c.accepted.HasGatewayClocks && (!isAnyHeard || mayHearOthers && c.countVotes(gatewayTimesMs, lowerMs, upperMs, elapsedMs).credibleCount == 0) {
 		if awaitingSinceMs == 0 {

@@ -78,3 +78,16 @@ func TestGatewayClockThatWasWrongConfirmsNoStepBeforeTheOthersReport(t *testing.
 		}
 	}
 }
+
+func TestNewGatewayThatIsAheadDisputesNoDowntimeThatHasCounted(t *testing.T) {
+	const offset = 25 * time.Second
+	h := newHarnessWithGateway(t, time.Minute, 0)
+	h.restartWithOffset(90*time.Second, 0)
+	steadySince := h.runtime.now.Add(offset)
+	for range 15 {
+		h.reportGatewayClock(0, offset, steadySince)
+		h.advanceClock(gatewayReportInterval)
+	}
+	require.Nil(t, h.getHead(firstGroup, "key"))
+	require.Equal(t, &wire.ClockReport{}, h.getClockReport())
+}
