@@ -152,16 +152,26 @@ func (s *Store) compactSegment(fileID uint32, entries []entry, throttle func(byt
 	return s.runWrite(func() error { return s.removeSegment(fileID) })
 }
 
-// relocateRun makes room on a full filesystem in the segment of run.
+// relocateRun makes room on a full filesystem in the segment of run. Small records free whole blocks only once they
+// are relocated, so a run that still does not fit is halved.
 func (s *Store) relocateRun(run []entry) error {
 	err := s.readRun(run, s.relocateCopies)
 	if !errors.Is(err, ErrFull) {
 		return err
 	}
-	if punchErr := s.punchGarbage(run[0].fileID); punchErr != nil {
-		return fmt.Errorf("%w; punch holes: %w", err, punchErr)
+	if !s.isPunched(run[0].fileID) {
+		if punchErr := s.punchGarbage(run[0].fileID); punchErr != nil {
+			return fmt.Errorf("%w; punch holes: %w", err, punchErr)
+		}
+		err = s.readRun(run, s.relocateCopies)
 	}
-	return s.readRun(run, s.relocateCopies)
+	if !errors.Is(err, ErrFull) || len(run) == 1 {
+		return err
+	}
+	if err := s.relocateRun(run[:len(run)/2]); err != nil {
+		return err
+	}
+	return s.relocateRun(run[len(run)/2:])
 }
 
 func (s *Store) relocateCopies(copies []loadedCopy) error {

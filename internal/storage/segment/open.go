@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -231,7 +232,7 @@ func (s *Store) recoverSegment(loaded *segmentWriter) (entries []entry, isPartia
 	}
 	// After a failed fsync in an earlier process, the page cache can hold bytes that the disk lacks.
 	fileutil.DropCachedPages(loaded.buffered)
-	content, isPartial, err := s.readWholeSegment(loaded)
+	content, readableBytes, err := s.readWholeSegment(loaded)
 	if err != nil {
 		return nil, false, err
 	}
@@ -239,34 +240,44 @@ func (s *Store) recoverSegment(loaded *segmentWriter) (entries []entry, isPartia
 		return nil, false, err
 	}
 	entries = loaded.identity.scanRecords(content)
-	if isPartial {
-		s.options.Logger.Warn("segment has unreadable blocks", "file_id", loaded.identity.fileID, "body_count", len(entries))
-		return entries, true, nil
-	}
 	for _, stored := range entries {
 		loaded.footer.addEntry(stored)
+	}
+	if readableBytes < loaded.fileBytes {
+		s.options.Logger.Warn("segment has unreadable blocks", "file_id", loaded.identity.fileID, "body_count", len(entries))
+		return entries, !endsInFooter(loaded, content[:readableBytes]), nil
 	}
 	loaded.end = max(identitySize, loaded.footer.recordsEnd)
 	s.options.Logger.Info("recovered a segment without a footer", "file_id", loaded.identity.fileID, "body_count", len(entries))
 	return entries, false, s.writeFooter(loaded)
 }
 
-// readWholeSegment returns zeros for unreadable blocks, which then cost only their own bodies.
-func (s *Store) readWholeSegment(loaded *segmentWriter) (content []byte, isPartial bool, err error) {
+// endsInFooter reports whether prefix, the start of the file, reaches at least one hash into the footer of the scanned
+// records. The rest of the file then holds no record.
+func endsInFooter(loaded *segmentWriter, prefix []byte) bool {
+	footer := loaded.footer.encodeFooter(loaded.identity)
+	start := loaded.fileBytes - int64(len(footer))
+	return start >= loaded.footer.recordsEnd && start+body.HashSize <= int64(len(prefix)) && bytes.HasPrefix(footer, prefix[start:])
+}
+
+// readWholeSegment returns zeros for unreadable blocks, which then cost only their own bodies. readableBytes precede the first.
+func (s *Store) readWholeSegment(loaded *segmentWriter) (content []byte, readableBytes int64, err error) {
 	file, err := s.openForRead(formatSegmentName(loaded.identity.fileID), s.directIO)
 	if err != nil {
-		return nil, false, err
+		return nil, 0, err
 	}
 	defer file.Close()
 	if content, _, err = readExtent(file, 0, loaded.fileBytes, s.directIO); err == nil {
-		return content, false, nil
+		return content, loaded.fileBytes, nil
 	}
-	content = make([]byte, loaded.fileBytes)
+	content, readableBytes = make([]byte, loaded.fileBytes), loaded.fileBytes
 	for start := int64(0); start < loaded.fileBytes; start += blockSize {
 		block, pooled, err := readExtent(file, start, min(start+blockSize, loaded.fileBytes), s.directIO)
-		isPartial = isPartial || err != nil
+		if err != nil {
+			readableBytes = min(readableBytes, start)
+		}
 		copy(content[start:], block)
 		buffer.Put(pooled)
 	}
-	return content, isPartial, nil
+	return content, readableBytes, nil
 }

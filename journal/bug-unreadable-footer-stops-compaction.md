@@ -1,0 +1,16 @@
+# A bad sector in a footer stopped the segment's compaction
+
+`unreadable_footer_stops_compaction` was found by an independent model tester (area: storage).
+
+- **Symptom.** A node started with an unreadable last block in a segment. After every key was deleted, the segment's 28 MiB stayed.
+- **Cause.** Recovery assumed that any unreadable block may hold a record that the index lacks, and compaction skips such a segment.
+- **Fix.** Recovery encodes the footer of the records that it has scanned. If the bytes before the first unreadable block are the start of that footer, at its offset, the rest of the file holds no record, and the segment is compacted like any other.
+- **Rejected.** Writing the footer again: a write of part of a bad block reads it first, and its `EIO` would take the disk out of service.
+- **Cost.** None.
+- **Test.** `TestSegmentIsCompactedOnlyIfItsUnreadableBlockHoldsNoRecord`.
+
+## Still open
+
+`unreadable_record_stops_compaction`: a segment without a readable footer stays if a bad block lies among its records, or holds the footer's first entry.
+That costs at most one segment per bad block. The block may hold the last copy of a body and become readable again, and only its data gives its hash, so the node cannot ask whether it is live.
+No fix was built. One would relocate the scanned records and punch holes over them, and must then count a segment's allocated blocks instead of its size, also after a restart.
