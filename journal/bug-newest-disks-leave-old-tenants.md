@@ -5,6 +5,8 @@
 **Symptom.** Control nodes started on old disks, and accepted tenant requests before the storage nodes had started. After the newest disks had returned, the gateway accepted a revoked token and refused a valid one.
 After 100 such requests, storage nodes kept the discarded map, and stayed `recovering`.
 
+A tenant that was created in that time also took the serial number of one that the lost history had purged, and was deleted after `accept-rollback` (`tenant_created_during_rollback_is_deleted`).
+
 **Cause.** Followers compare versions of the directory, and epochs, only by number. The discarded history had overtaken the true one.
 
 **Fix.** While the history is unconfirmed, a leader whose process was never verified changes no tenant, token or quota flag. A verified one waits up to 2 s for the confirmation or a mismatch, and then continues,

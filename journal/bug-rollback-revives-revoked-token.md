@@ -19,4 +19,6 @@ The reply waits until 2 of 3 witnesses have saved it (`control/tenant_witnesses.
 **Cost.** A change sends every node a small map delta, and each storage node syncs one sector; concurrent changes share both. Creating tenants was no slower on 6 storage nodes of one busy machine, and was not measured at full size.
 While two witnesses hang and are not yet suspect, each change takes 2 s longer.
 
+Each change also uses one of the 2^22 epochs of a generation. Crossing into the next one is harmless (`TestEpochsOfTenantChangesCrossIntoTheNextGenerationWithoutEffect`).
+
 **Tests.** `TestStorageNodesSaveALaterEpochAfterEachTenantChange` and `TestTenantChangeIsAcknowledgedAfterSlowWitnessesAnswer`.

@@ -8,6 +8,8 @@
 
 **Fix.** They now name each key whose head is unknown, unless its range has moved or its tenant was purged (`consensus/salvage/names.go`).
 
+An independent model tester found that stores with a damaged MANIFEST were still omitted (`salvage_omits_keys_behind_damaged_manifest`). All their table files now name keys too.
+
 **Cost.** One scan of each skipped store, only if heads are unknown. The list may name a key that was deleted after such a source was written, as it already could from a hidden record.
 
 **Test.** `TestSalvageNamesLostKeysFromEntriesAndStoresThatItCannotUse`.

@@ -74,4 +74,5 @@ def check_scenario():
         return results
 
 
-run_scenario(check_scenario)
+if __name__ == "__main__":
+    run_scenario(check_scenario)

@@ -163,7 +163,8 @@ func inspectStore(path string, overrides Overrides) (store *Store, err error) {
 	if store.tables, err = listTables(path); err != nil && !isEnvironmentError(err) {
 		if !overrides.IgnoresManifests {
 			store.SkipReason = fmt.Sprintf("its MANIFEST is damaged (%v); see --ignore-manifests", err)
-			return store, nil
+			store.tables, err = listTableFiles(path) // They still name lost keys.
+			return store, err
 		}
 		store.lacksManifest = true
 		store.tables, err = listTableFiles(path)

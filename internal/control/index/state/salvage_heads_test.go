@@ -76,6 +76,8 @@ func TestSalvageWithoutAnOwnershipRecordNamesOrKeepsHiddenHeads(t *testing.T) {
 func TestSalvageNamesLostKeysFromEntriesAndStoresThatItCannotUse(t *testing.T) {
 	makeKey := func(tenantID uint64, name string) []byte { return wire.AppendIndexKey(nil, tenantID, []byte(name)) }
 	olderPath, newerPath := writeStoreWithHiddenHead(t, makeKey(1, "in older store")), writeStoreWithHiddenHead(t, makeKey(1, "hidden"))
+	unlistedPath := writeStoreWithHiddenHead(t, makeKey(1, "without manifest"))
+	require.NoError(t, os.WriteFile(filepath.Join(unlistedPath, "MANIFEST-000001"), []byte("not a manifest"), 0o600))
 	database, err := pebble.Open(newerPath, &pebble.Options{DisableWAL: true, DisableAutomaticCompactions: true})
 	require.NoError(t, err)
 	require.NoError(t, database.Set([]byte(consensus.AppliedKey), protocol.AppendUints(nil, 2, 100), pebble.NoSync))
@@ -87,12 +89,13 @@ func TestSalvageNamesLostKeysFromEntriesAndStoresThatItCannotUse(t *testing.T) {
 	require.NoError(t, err)
 	fragment := protocol.Log{Base: protocol.Position{Term: 1, Index: 49}, Entries: []*pb.Entry{{Term: new(uint64(1)), Index: new(uint64(50)), Data: data}}}
 
-	for keepsOlderHeads, expected := range map[bool][]string{false: {"hidden", "in old entry", "in older store"}, true: {"in old entry", "in older store"}} {
+	unusedKeys := []string{"in old entry", "in older store", "without manifest"}
+	for keepsOlderHeads, expected := range map[bool][]string{false: append(unusedKeys, "hidden"), true: unusedKeys} {
 		var lostKeys []string
 		machine := NewSalvager(func(key, _ []byte) { lostKeys = append(lostKeys, string(key[wire.TenantIDSize:])) })
 		machine.RoutedSpans, machine.KeepsOlderHeads = keyspan.Set{keyspan.ForTenant(1)}, keepsOlderHeads
 		_, err := salvage.RebuildGroup(t.Context(), salvage.Options{
-			Inventories: []*consensus.Inventory{{StorePaths: []string{olderPath, newerPath}, LogFragments: []protocol.Log{fragment}}},
+			Inventories: []*consensus.Inventory{{StorePaths: []string{olderPath, newerPath, unlistedPath}, LogFragments: []protocol.Log{fragment}}},
 			Machine:     machine, GetVoters: func() []uint64 { return nil }, OutputPath: t.TempDir(),
 		})
 		require.NoError(t, err)
