@@ -9,6 +9,7 @@ import (
 	api "github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/metering"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/routing"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
@@ -34,4 +35,26 @@ func TestInheritedRequestReportCountsOnce(t *testing.T) {
 	}
 	usage := callAdmin[api.UsagePage](c, http.StatusOK, http.MethodGet, "/usage", "")
 	require.Equal(t, api.RequestCounts{ReadCount: 1111}, usage.Tenants[0].Requests)
+}
+
+func TestCountsFromAnOldCopyOfTheFileAreNotAddedAgain(t *testing.T) {
+	c := startCluster(t, 3)
+	c.createTenant("shop")
+	c.waitUntil(func() bool { return c.gateway.Maps.Get().HasFeatureLevel(release.FeatureLevel2) })
+	tenantID := c.readTenants().FindByName("shop").Id
+	for _, step := range []struct{ incarnation, sequence, previousIncarnation, previousSequence, readCount uint64 }{
+		{1, 1, 0, 0, 1}, {1, 2, 1, 0, 10},
+		{2, 1, 1, 1, 10}, // The copy is from before the second report.
+		{3, 1, 1, 2, 100},
+	} {
+		report := &wire.RequestReport{
+			Incarnation: step.incarnation, Sequence: step.sequence, IsUrgent: true, IsInherited: true,
+			PreviousIncarnation: step.previousIncarnation, PreviousSequence: step.previousSequence,
+			Counts: metering.EncodeRows(metering.Row{TenantID: tenantID, Counts: metering.Counts{ReadCount: step.readCount}}),
+		}
+		_, err := routing.CallLeader(c.newContext(), c.gateway.Router, clustermap.RootGroupID, wire.ReportRequests, report, testTimeout)
+		require.NoError(t, err)
+	}
+	usage := callAdmin[api.UsagePage](c, http.StatusOK, http.MethodGet, "/usage", "")
+	require.Equal(t, api.RequestCounts{ReadCount: 111}, usage.Tenants[0].Requests)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/affinity/layout"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/metering"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
@@ -20,6 +21,7 @@ type receivedReport struct {
 	isUrgent            bool
 	isInherited         bool
 	previousIncarnation uint64
+	previousSequence    uint64
 	result              chan<- reportResult
 }
 
@@ -44,7 +46,7 @@ func (n *controlNode) receiveRequestReport(ctx context.Context, call *rpc.Incomi
 	id := &root.ReportID{NodeId: call.Peer.NodeID, Incarnation: report.Incarnation, Sequence: report.Sequence}
 	result := make(chan reportResult, 1)
 	select {
-	case n.requestReports <- receivedReport{id, rows, report.IsUrgent, report.IsInherited, report.PreviousIncarnation, result}:
+	case n.requestReports <- receivedReport{id, rows, report.IsUrgent, report.IsInherited, report.PreviousIncarnation, report.PreviousSequence, result}:
 		answer := <-result
 		return answer.layout, answer.err
 	case <-ctx.Done():
@@ -85,9 +87,15 @@ func (n *controlNode) collectReports(ctx context.Context, current *leader, first
 	return batch
 }
 
+// isFromOldFile needs feature level 2, below which a gateway takes an inherited report as acknowledged without sending it.
+func (r receivedReport) isFromOldFile(state *root.State) bool {
+	previous := &root.ReportID{NodeId: r.id.NodeId, Incarnation: r.previousIncarnation, Sequence: r.previousSequence}
+	return r.previousSequence > 0 && state.Map.HasFeatureLevel(release.FeatureLevel2) && state.Requests.HasReportAfter(previous)
+}
+
 func (b *reportBatch) addReport(state *root.State, report receivedReport) {
 	switch id := report.id; {
-	case state.Requests.HasReport(id), report.isInherited && state.Requests.HasOtherIncarnation(id, report.previousIncarnation):
+	case state.Requests.HasReport(id), report.isInherited && state.Requests.HasOtherIncarnation(id, report.previousIncarnation), report.isFromOldFile(state):
 		report.result <- reportResult{layout: &wire.AffinityLayout{}}
 		return
 	case !report.isInherited && state.Map.Nodes[id.NodeId].GetIncarnation() != id.Incarnation:

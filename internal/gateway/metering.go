@@ -34,6 +34,8 @@ func (g *Gateway) startMeter(runtimeDirectory string) {
 		name := fmt.Sprintf("request-counts-%s-%d", g.Identity.ClusterID, g.Identity.NodeID)
 		if err := g.meter.KeepInFile(filepath.Join(runtimeDirectory, name)); err != nil {
 			g.Logger.Warn("a crash of this gateway will lose its latest request counts", "error", err)
+		} else if count := g.meter.GetDamagedRecordCount(); count > 0 {
+			g.Logger.Warn("discarded damaged request counts of an earlier process", "directory", runtimeDirectory, "record_count", count)
 		}
 	}
 	g.Go(g.meter.ReportContinually)

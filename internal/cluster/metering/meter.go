@@ -43,12 +43,17 @@ type Meter struct {
 	lastSequence uint64
 	takenTurn    int64 // the last multiple of reportInterval whose partition has been taken
 	unreported   []Row // taken from the slots, and in no report yet
+
+	// hasAdoptedCounts means that the slots have counts of an earlier process. The first report takes every partition.
+	hasAdoptedCounts   bool
+	damagedRecordCount int
 }
 
 type meterSlot struct {
 	mutex sync.Mutex
 	row   Row
-	_     [8]byte // fills a cache line
+	// checksum covers row, if that has counts and is in a file. It also fills the cache line.
+	checksum uint64
 }
 
 // NewMeter returns an empty meter. send returns nil once a report is committed.
@@ -60,12 +65,15 @@ func NewMeter(incarnation uint64, send func(context.Context, *wire.RequestReport
 func (m *Meter) Add(row Row) {
 	slot := &m.slots[row.TenantID%slotCount]
 	slot.mutex.Lock()
-	if slot.row.TenantID != row.TenantID {
+	if slot.row.TenantID == row.TenantID {
+		row.Add(slot.row.Counts)
+	} else {
 		m.evictRow(slot.row)
-		slot.row.Counts = Counts{} // first, so that a kill leaves no counts under another tenant's id
-		slot.row.TenantID = row.TenantID
 	}
-	slot.row.Add(row.Counts)
+	if m.saved != nil {
+		slot.checksum = computeChecksum(&row)
+	}
+	slot.row = row
 	slot.mutex.Unlock()
 	if hasCounts := &m.hasCounts[findPartition(row.TenantID)]; !hasCounts.Load() {
 		hasCounts.Store(true)
@@ -106,7 +114,7 @@ func (m *Meter) deliverReport(ctx context.Context, isUrgent bool) (hasReport boo
 	}
 	err = m.send(ctx, &wire.RequestReport{
 		Incarnation: report.Incarnation, Sequence: report.Sequence, Counts: report.Counts, IsUrgent: isUrgent,
-		IsInherited: report.IsInherited, PreviousIncarnation: report.PreviousIncarnation,
+		IsInherited: report.IsInherited, PreviousIncarnation: report.PreviousIncarnation, PreviousSequence: report.PreviousSequence,
 	})
 	m.reportMutex.Lock()
 	defer m.reportMutex.Unlock()
@@ -130,8 +138,8 @@ func (m *Meter) prepareReport(isComplete bool) *wire.RequestReport {
 	if rowCount := min(len(m.unreported), TargetRowCount); rowCount > 0 {
 		m.lastSequence++
 		m.pending = &wire.RequestReport{Incarnation: m.incarnation, Sequence: m.lastSequence, Counts: EncodeRows(m.unreported[:rowCount]...)}
-		m.saved.storeReport(m.pending)
-		m.unreported = m.unreported[rowCount:]
+		m.saved.storeReport(m.pending, m.hasAdoptedCounts)
+		m.unreported, m.hasAdoptedCounts = m.unreported[rowCount:], false
 	}
 	return m.pending
 }
@@ -170,7 +178,7 @@ func (m *Meter) takePartitions(selected [partitionCount]bool) (rows []Row) {
 	}
 	for _, slot := range dueSlots {
 		slot.mutex.Lock()
-		rows, slot.row.Counts = append(rows, slot.row), Counts{}
+		rows, slot.row.Counts, slot.checksum = append(rows, slot.row), Counts{}, 0
 		slot.mutex.Unlock()
 	}
 	return rows

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/corvane/certkv/internal/cluster/wire"
@@ -17,7 +18,7 @@ import (
 
 const (
 	// layoutVersion must change with the memory layout of savedCounts.
-	layoutVersion  = 1
+	layoutVersion  = 2
 	bootIDPath     = "/proc/sys/kernel/random/boot_id"
 	maxReportBytes = (TargetRowCount + 1) * 6 * binary.MaxVarintLen64
 )
@@ -29,27 +30,51 @@ type savedCounts struct {
 	fingerprint             [sha256.Size]byte
 	reportSize              atomic.Uint64
 	acknowledgedIncarnation atomic.Uint64
-	_                       [16]byte // aligns the slots to cache lines
-	slots                   [slotCount]meterSlot
+	acknowledgedSequence    atomic.Uint64 // 0 if the totals may have another last report
+	reportChecksum          atomic.Uint64
+	slots                   [slotCount]meterSlot // aligned to cache lines
 	report                  [maxReportBytes]byte
 }
 
-// storeReport also sets the report's PreviousIncarnation.
-func (s *savedCounts) storeReport(report *wire.RequestReport) {
+func computeChecksum(row *Row) uint64 {
+	return xxhash.Sum64(unsafe.Slice((*byte)(unsafe.Pointer(row)), unsafe.Sizeof(*row)))
+}
+
+// storeReport also sets the report's PreviousIncarnation and, if hasAdoptedCounts is set, its PreviousSequence.
+func (s *savedCounts) storeReport(report *wire.RequestReport, hasAdoptedCounts bool) {
 	if s == nil {
 		return
 	}
 	report.PreviousIncarnation = s.acknowledgedIncarnation.Load()
+	if hasAdoptedCounts {
+		report.PreviousSequence = s.acknowledgedSequence.Load()
+	}
 	if size, err := report.MarshalToVT(s.report[:]); err == nil {
+		s.reportChecksum.Store(xxhash.Sum64(s.report[:size]))
 		s.reportSize.Store(uint64(size))
 	}
 }
 
 func (s *savedCounts) acknowledgeReport(report *wire.RequestReport) {
-	if s != nil {
-		s.acknowledgedIncarnation.Store(report.Incarnation)
-		s.reportSize.Store(0)
+	if s == nil {
+		return
 	}
+	sequence := report.Sequence
+	if report.IsInherited && report.PreviousIncarnation == 0 { // The leader may have answered without adding it.
+		sequence = 0
+	}
+	s.acknowledgedIncarnation.Store(report.Incarnation)
+	s.acknowledgedSequence.Store(sequence)
+	s.reportSize.Store(0)
+}
+
+// loadReport returns nil if the report is damaged. reportSize must not be 0.
+func (s *savedCounts) loadReport() *wire.RequestReport {
+	size, report := s.reportSize.Load(), &wire.RequestReport{IsInherited: true}
+	if size > maxReportBytes || xxhash.Sum64(s.report[:size]) != s.reportChecksum.Load() || report.UnmarshalVT(s.report[:size]) != nil {
+		return nil
+	}
+	return report
 }
 
 // KeepInFile moves the meter's state to the file at path, and adopts the counts that an earlier process left there.
@@ -63,17 +88,28 @@ func (m *Meter) KeepInFile(path string) error {
 	for index := range m.slots {
 		slot := &m.slots[index]
 		slot.mutex = sync.Mutex{} // The killed process may have held the mutex.
-		if slot.row.Counts != (Counts{}) {
+		switch {
+		case slot.row.Counts == (Counts{}):
+		case slot.checksum != computeChecksum(&slot.row):
+			slot.row = Row{}
+			m.damagedRecordCount++
+		default:
+			m.hasAdoptedCounts = true
 			m.hasCounts[findPartition(slot.row.TenantID)].Store(true)
 		}
 	}
-	if size, report := saved.reportSize.Load(), (&wire.RequestReport{IsInherited: true}); size > 0 && size <= maxReportBytes && report.UnmarshalVT(saved.report[:size]) == nil {
-		m.pending = report
-	} else {
-		saved.reportSize.Store(0)
+	if saved.reportSize.Load() > 0 {
+		if m.pending = saved.loadReport(); m.pending == nil {
+			saved.acknowledgedSequence.Store(0) // The totals may have the damaged report.
+			saved.reportSize.Store(0)
+			m.damagedRecordCount++
+		}
 	}
 	return nil
 }
+
+// GetDamagedRecordCount returns the number of slots and reports that KeepInFile has discarded for their checksum.
+func (m *Meter) GetDamagedRecordCount() int { return m.damagedRecordCount }
 
 // mapCounts never removes the mapping, which also holds the file's lock until the process ends.
 func mapCounts(path string) (*savedCounts, error) {

@@ -121,8 +121,11 @@ type RequestReport struct {
 	IsInherited bool `protobuf:"varint,107,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`
 	// The incarnation of the last acknowledged report, or 0 if it is unknown.
 	PreviousIncarnation uint64 `protobuf:"fixed64,108,opt,name=previous_incarnation,json=previousIncarnation,proto3" json:"previous_incarnation,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Unless it is 0, the report has counts from an earlier process's file, and this is the sequence of that file's last
+	// acknowledged report. If the totals have a later one, the file is an old copy, and the leader adds nothing.
+	PreviousSequence uint64 `protobuf:"varint,111,opt,name=previous_sequence,json=previousSequence,proto3" json:"previous_sequence,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RequestReport) Reset() {
@@ -193,6 +196,13 @@ func (x *RequestReport) GetIsInherited() bool {
 func (x *RequestReport) GetPreviousIncarnation() uint64 {
 	if x != nil {
 		return x.PreviousIncarnation
+	}
+	return 0
+}
+
+func (x *RequestReport) GetPreviousSequence() uint64 {
+	if x != nil {
+		return x.PreviousSequence
 	}
 	return 0
 }
@@ -319,14 +329,15 @@ const file_internal_cluster_wire_metering_proto_rawDesc = "" +
 	"listCounts\x12%\n" +
 	"\x0ereceived_bytes\x18\x05 \x03(\x04R\rreceivedBytes\x12\x1d\n" +
 	"\n" +
-	"sent_bytes\x18\x06 \x03(\x04R\tsentBytes\"\xef\x01\n" +
+	"sent_bytes\x18\x06 \x03(\x04R\tsentBytes\"\x9c\x02\n" +
 	"\rRequestReport\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12-\n" +
 	"\x06counts\x18\x03 \x01(\v2\x15.certkv.RequestCountsR\x06counts\x12\x1b\n" +
 	"\tis_urgent\x18\x04 \x01(\bR\bisUrgent\x12!\n" +
 	"\fis_inherited\x18k \x01(\bR\visInherited\x121\n" +
-	"\x14previous_incarnation\x18l \x01(\x06R\x13previousIncarnation\"7\n" +
+	"\x14previous_incarnation\x18l \x01(\x06R\x13previousIncarnation\x12+\n" +
+	"\x11previous_sequence\x18o \x01(\x04R\x10previousSequence\"7\n" +
 	"\tCellRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\rR\x05start\x12\x14\n" +
 	"\x05width\x18\x02 \x01(\rR\x05width\"\xa6\x02\n" +

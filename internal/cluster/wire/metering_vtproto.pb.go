@@ -77,6 +77,7 @@ func (m *RequestReport) CloneVT() *RequestReport {
 	r.IsUrgent = m.IsUrgent
 	r.IsInherited = m.IsInherited
 	r.PreviousIncarnation = m.PreviousIncarnation
+	r.PreviousSequence = m.PreviousSequence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -228,6 +229,9 @@ func (this *RequestReport) EqualVT(that *RequestReport) bool {
 		return false
 	}
 	if this.PreviousIncarnation != that.PreviousIncarnation {
+		return false
+	}
+	if this.PreviousSequence != that.PreviousSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -482,6 +486,13 @@ func (m *RequestReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PreviousSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousSequence))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.PreviousIncarnation != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PreviousIncarnation))
@@ -720,6 +731,9 @@ func (m *RequestReport) SizeVT() (n int) {
 	}
 	if m.PreviousIncarnation != 0 {
 		n += 10
+	}
+	if m.PreviousSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PreviousSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1415,6 +1429,25 @@ func (m *RequestReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.PreviousIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousSequence", wireType)
+			}
+			m.PreviousSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2441,6 +2474,25 @@ func (m *RequestReport) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.PreviousIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousSequence", wireType)
+			}
+			m.PreviousSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

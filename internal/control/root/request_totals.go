@@ -55,6 +55,14 @@ func (r *RequestTotals) HasOtherIncarnation(report *ReportID, previousIncarnatio
 	return last != nil && last.Incarnation != report.Incarnation && last.Incarnation != previousIncarnation
 }
 
+// HasReportAfter reports whether the node's last report is a later one of previous's incarnation, or of another.
+func (r *RequestTotals) HasReportAfter(previous *ReportID) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	last := r.lastReports[previous.NodeId]
+	return last != nil && (last.Incarnation != previous.Incarnation || last.Sequence > previous.Sequence)
+}
+
 // ListBusiest returns up to limit of the tenants with the most requests in the minute before clockMs.
 func (r *RequestTotals) ListBusiest(clockMs int64, limit int) []metering.Row {
 	r.mutex.Lock()
