@@ -18,9 +18,8 @@ Found by an independent model tester of the consensus layer, and by the simulati
 
 - **A voter restarts while 2 others of 5, or 1 of 3, are down.** Let A restart, B and C run, and D and E be down. A cannot tell its intact disk from one that was rolled back past
   an entry which A, D and E committed. B and C look the same in both cases, so any rule that lets the three elect a leader loses that entry in the second. One rollback with crashes is within the fault model,
-  so the wait is necessary after a crash (`restarted_voter_awaits_absent_voters`). The status now names D and E (`TestStatusNamesTheVoterThatARestartedOneAwaits`).
-  An independent model reviewer confirmed that, and noted that a clean stop could avoid the wait: A could leave its final term, vote and log position with B and C. That was not built, because it is a new rejoin protocol for an outage that ends when D or E starts.
+  so the wait is necessary after a crash of the machine (`restarted_voter_awaits_absent_voters`). The status now names D and E (`TestStatusNamesTheVoterThatARestartedOneAwaits`).
+  An independent model reviewer confirmed that, and noted that a clean stop could avoid the wait: A could leave its final term, vote and log position with B and C. A record in tmpfs could probably do the same after a kill. Neither was built, because each is a new rejoin protocol for an outage that ends when D or E starts.
 - **One of 3 replicas differs, and the third is down or empty (KB33).** Two digests with valid checksums differ, and nothing shows which is wrong. Serving either can give a wrong answer for the records that differ.
-  The reviewer showed that the other keys could be served, with digests per key range or by confirming each read with the second voter. That was not built; it takes two faults in one group, and loses nothing.
-  That proves the refusal necessary only for the records that differ, so it cannot be fixed completely, but could be narrowed. A get is safe if both replicas return the same head and agree on its expiry.
+  So it cannot be fixed completely, but the reviewer argued that it could be narrowed to those records. A get is safe if both replicas return the same head and agree on its expiry.
   That needs a second read path on which followers serve, and was not built. Writes would still wait, because each entry carries the leader's copy of the previous heads, which would spread a wrong one.

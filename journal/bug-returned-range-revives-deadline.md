@@ -5,6 +5,6 @@
 - **Cause:** The returned range had its earlier digest, and the first group's elapsed time had stood still. So the old deadline was valid again, while the result had expired in the second group.
 - **Fix:** A deadline also names the epoch of the routes and the wall time of its issue. Once any route has changed, a gateway refuses a deadline that is over a minute beyond its lifetime by the wall clock. A wrong clock blocks no write, because the next deadline has the new epoch.
 - **Rejected:** An epoch per route, which changes the root group's state and how routes coalesce. The epoch alone, because any tenant's move would end every deadline.
-- **What remains:** The same history applies a write twice if a gateway's clock is also wrong by minutes, or if the attempt is delayed for minutes between the gateway and the leader. Attempts that share one deadline were never affected.
+- **What remains:** The same history applies a write twice if a gateway's clock is also wrong by minutes (`wrong_gateway_clock_revives_deadline`), or if the attempt is delayed for minutes between the gateway and the leader. Attempts that share one deadline were never affected.
 - **Cost:** About 20 bytes per deadline.
 - **Tests:** The script, which failed once before the fix and passed once after it, and `TestOldDeadlineEndsOnceRoutesHaveChanged`.

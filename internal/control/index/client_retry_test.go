@@ -55,3 +55,24 @@ func TestRetriesRefuseFewLaterCallsAndOnlyForALimitedTime(t *testing.T) {
 	}
 	requireRefusals(0)
 }
+
+func TestPendingAttemptIsRefusedAfterItsRangeReturnsToAGroupThatHadNoLeader(t *testing.T) {
+	h := newHarness(t)
+	newAttempt := func(isRetry bool) *wire.Write {
+		write := h.newDelete("key")
+		write.ContentId, write.IsClientRetry = []byte("0123456789abcdef"), isRetry
+		return write
+	}
+	h.commitAll([]*wire.Write{newAttempt(true), h.newPut("key", "later")})
+	h.requireStatus(wire.WriteStatus_WRITE_STATUS_SUPERSEDED, firstGroup, newAttempt(false))
+	h.beginMove(1, firstGroup, secondGroup, "a", "z").finish()
+	h.requireStatus(committed, secondGroup, h.newDelete("key"))
+	h.requireStatus(committed, secondGroup, newAttempt(true))
+	h.requireStatus(committed, secondGroup, h.newPut("key", "later"))
+	h.stopLeader(20 * time.Second)
+	h.beginMove(2, secondGroup, firstGroup, "a", "z").finish()
+	for range 2 { // The first move also brought back the count that was used before it.
+		h.requireStatus(wire.WriteStatus_WRITE_STATUS_SUPERSEDED, firstGroup, newAttempt(false))
+	}
+	h.requireStatus(committed, firstGroup, newAttempt(false))
+}

@@ -29,14 +29,18 @@ def fetch_write_headers(client, group_id):
     return {"Idempotency-Key": "call", "X-Write-Deadline": get_deadline()}
 
 
-def check_scenario():
-    with SixVoterCluster(control_count=6, index_group_count=2) as cluster:
+def check_scenario(gateway_offset_seconds=0):
+    with SixVoterCluster(control_count=6, index_group_count=2, has_clock_offsets=bool(gateway_offset_seconds)) as cluster:
         client, voters = cluster.client, {group["id"]: set(group["voters"]) for group in cluster.get_status()["groups"]}
         first_group, second_group = (2, 3) if len(voters[2] - voters[ROOT_GROUP]) >= 2 else (3, 2)
         stopped_names = voters[first_group] - voters[ROOT_GROUP] - voters[second_group]
         require_setup(len(stopped_names) >= 2, f"the groups share a majority: {voters=}")
         cluster.move_tenant("default", first_group)
+        if gateway_offset_seconds:
+            cluster.set_clock_offset(gateway_offset_seconds, "g0")
         delayed_headers = fetch_write_headers(client, first_group)
+        if gateway_offset_seconds:
+            cluster.set_clock_offset(0, "g0")
         cluster.move_tenant("default", second_group)
         require_setup(client.put_key("key", "value", fetch_write_headers(client, second_group)).status == 200, "the repeated call failed")
         require_setup(client.send_key_request("DELETE", "key").status == 204, "the delete failed")

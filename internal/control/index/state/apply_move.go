@@ -199,8 +199,11 @@ func (m *Machine) importChunk(entry *wire.IndexEntry, move *wire.MoveProgress) e
 	for record := range parseResultRecords(chunk.Results) {
 		// Results would otherwise multiply when ranges move back and forth. Format 1 stored the duplicates.
 		stored, isFound := m.results.find(record.id, elapsedMs)
+		if record.keepUntilMs += shiftMs; isFound && record.keepUntilMs >= elapsedMs {
+			record.mergePendingCount(stored)
+		}
 		isDuplicate := isFound && stored.Outcome == record.Outcome && stored.fingerprint == record.fingerprint && chunk.ElapsedMs != 0
-		if record.keepUntilMs += shiftMs; record.keepUntilMs >= elapsedMs && (!isDuplicate || record.keepUntilMs > stored.keepUntilMs) {
+		if record.keepUntilMs >= elapsedMs && (!isDuplicate || record.keepUntilMs > stored.keepUntilMs) {
 			m.results.add(record)
 		}
 	}

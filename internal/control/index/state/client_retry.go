@@ -12,6 +12,8 @@ const (
 	maxTieBreakMs = 1000
 	// maxPendingCount bounds the calls that fail after retries whose first attempts were lost, and not delayed.
 	maxPendingCount = 2
+	// pendingStatus marks the results of getPendingID. Every other result with this status has Version 0.
+	pendingStatus = wire.WriteStatus_WRITE_STATUS_SUPERSEDED
 )
 
 // getPendingID returns the id of a result whose Version counts the first attempts with the content of write that may
@@ -20,6 +22,14 @@ func getPendingID(write *wire.LoggedWrite) requestID {
 	id := requestID(write.ContentId)
 	id[0] ^= 1
 	return id
+}
+
+// mergePendingCount keeps the higher of two counts. Their keepUntilMs does not show which is newer, because a group's
+// elapsed time stands still without a leader.
+func (r *resultRecord) mergePendingCount(stored storedResult) {
+	if r.Status == pendingStatus && stored.Status == pendingStatus && r.Version != stored.Version {
+		r.Version, r.keepUntilMs = max(r.Version, stored.Version), max(r.keepUntilMs, stored.keepUntilMs+1)
+	}
 }
 
 // findUnexpired returns the zero result if there is none.
@@ -57,11 +67,11 @@ func (m *Machine) storeContentResults(write *wire.LoggedWrite, position int, exe
 	case executed.Status == wire.WriteStatus_WRITE_STATUS_COMMITTED:
 		m.replaceResult(write, requestID(write.ContentId), position, executed, contentRetentionMs)
 		if write.IsClientRetry && !write.IsFirstAttemptAnswered {
-			m.replaceResult(write, pendingID, position+1, Outcome{Version: min(m.findUnexpired(pendingID).Version+1, maxPendingCount)}, contentRetentionMs)
+			m.replaceResult(write, pendingID, position+1, Outcome{Status: pendingStatus, Version: min(m.findUnexpired(pendingID).Version+1, maxPendingCount)}, contentRetentionMs)
 		}
 	case executed.Status == wire.WriteStatus_WRITE_STATUS_SUPERSEDED && !write.IsClientRetry:
 		// If this was a new call, its outcome is now unknown, and so covers the delayed attempt.
-		m.replaceResult(write, pendingID, position+1, Outcome{Version: m.findUnexpired(pendingID).Version - 1}, 0)
+		m.replaceResult(write, pendingID, position+1, Outcome{Status: pendingStatus, Version: m.findUnexpired(pendingID).Version - 1}, 0)
 	}
 }
 
