@@ -1,6 +1,7 @@
 package index
 
 import (
+	"maps"
 	"sync"
 	"time"
 
@@ -59,8 +60,16 @@ func (c *gatewayClocks) readTimesMs(now time.Time) map[uint32]int64 {
 }
 
 // countNear returns how many clocks are within toleranceMs of timeMs at the instant now, and how many are not.
-func (c *gatewayClocks) countNear(now time.Time, timeMs, toleranceMs int64) (nearCount, farCount int) {
+// It omits ignoredNodeIDs, unless no other clock remains.
+func (c *gatewayClocks) countNear(now time.Time, timeMs, toleranceMs int64, ignoredNodeIDs ...uint32) (nearCount, farCount int) {
 	timesMs := c.readTimesMs(now)
+	otherTimesMs := maps.Clone(timesMs)
+	for _, nodeID := range ignoredNodeIDs {
+		delete(otherTimesMs, nodeID)
+	}
+	if len(otherTimesMs) > 0 {
+		timesMs = otherTimesMs
+	}
 	for _, gatewayMs := range timesMs {
 		if isWithin(gatewayMs-timeMs, toleranceMs) {
 			nearCount++

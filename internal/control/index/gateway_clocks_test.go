@@ -91,3 +91,12 @@ func TestNewGatewayThatIsAheadDisputesNoDowntimeThatHasCounted(t *testing.T) {
 	require.Nil(t, h.getHead(firstGroup, "key"))
 	require.Equal(t, &wire.ClockReport{}, h.getClockReport())
 }
+
+func TestGatewayClockThatWasWrongBlocksNoDowntime(t *testing.T) {
+	const offset = -50 * time.Second
+	h := newHarnessWithGateway(t, time.Minute, offset)
+	h.restartWithOffset(70*time.Second, 0)
+	h.advanceWithGateways(2*downtimeDelayMs*time.Millisecond, offset, 0)
+	require.Equal(t, &wire.ClockReport{}, h.getClockReport())
+	require.Nil(t, h.getHead(firstGroup, "key"))
+}

@@ -87,6 +87,8 @@ type Certification struct {
 	holders []uint32
 	// roundCount is the number of rounds that were cut short to ask a failed member again.
 	roundCount int
+	// firstFullAt is when a full member first refused the body.
+	firstFullAt time.Time
 }
 
 // storeRound sends a body to its members once.
@@ -191,7 +193,7 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 			signed.NodeId, signed.Signature, receipts = result.nodeID, result.signature, append(receipts, signed)
 			continue
 		}
-		if result.status == wire.StoreStatus_STORE_STATUS_FULL && c.fullNodes.recordRefusal(result.nodeID, upload.Size, time.Now()) {
+		if result.status == wire.StoreStatus_STORE_STATUS_FULL && c.fullNodes.recordRefusedPut(certification, result.nodeID, time.Now()) {
 			if fullCount++; len(group.Members)-fullCount < cap(receipts) {
 				return nil, ErrFull
 			}

@@ -63,6 +63,14 @@ func (f *fullNodes) recordRefusal(nodeID uint32, size int, now time.Time) bool {
 	return now.Sub(period.start) >= fullReplacementDelay
 }
 
+// recordRefusedPut also reports true once the put itself has waited that long, since others may take all freed space.
+func (f *fullNodes) recordRefusedPut(certification *Certification, nodeID uint32, now time.Time) bool {
+	if certification.firstFullAt.IsZero() {
+		certification.firstFullAt = now
+	}
+	return f.recordRefusal(nodeID, certification.Upload.Size, now) || now.Sub(certification.firstFullAt) >= fullReplacementDelay
+}
+
 // recordWrite takes a write that started at startedAt. It shows freed space if the node had refused one as small by then.
 func (f *fullNodes) recordWrite(nodeID uint32, size int, startedAt time.Time) {
 	f.mutex.Lock()

@@ -21,3 +21,13 @@ func TestPutsWaitAgainOnlyForANodeThatHasFreedSpace(t *testing.T) {
 	require.False(t, nodes.recordRefusal(nodeID, size, getTime(15)))
 	require.True(t, nodes.recordRefusal(nodeID, size, getTime(16)))
 }
+
+func TestPutStopsWaitingAlthoughOthersGetFreedSpace(t *testing.T) {
+	const nodeID, size = 1, 1 << 20
+	var nodes fullNodes
+	start, certification := time.Now(), &Certification{Upload: &Upload{Size: size}}
+	require.False(t, nodes.recordRefusedPut(certification, nodeID, start))
+	nodes.recordWrite(nodeID, size, start.Add(time.Second))
+	require.False(t, nodes.recordRefusedPut(certification, nodeID, start.Add(2*time.Second)))
+	require.True(t, nodes.recordRefusedPut(certification, nodeID, start.Add(fullReplacementDelay)))
+}

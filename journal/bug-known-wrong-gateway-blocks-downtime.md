@@ -1,0 +1,9 @@
+# `known_wrong_gateway_blocks_downtime`
+
+- **Found by:** An independent model tester of the clock fixes.
+- **Symptom:** One of two gateways was known to be 50 s behind. After 70 s of downtime, keys got 503 for 71 s after their expiry, until a correction or `confirm-time` (G43).
+- **Cause:** That gateway showed less than half of the step, and a tie contradicts a step.
+- **Fix:** Gateways that are known to be wrong do not judge a step, unless no other is heard.
+- **Rejected:** Ignoring them always. After [small steps](bug-small-steps-discredit-right-gateways.md), every right gateway counts as wrong, and control clocks that start a day ahead would then expire keys.
+- **Cost:** None. A cluster's only gateway can still block the downtime; see [restarted_gateway_behind_disputes_outage](bug-restarted-gateway-behind-disputes-outage.md).
+- **Test:** `TestGatewayClockThatWasWrongBlocksNoDowntime`.
