@@ -11,3 +11,9 @@
   With the smallest default of 256 placement groups, that takes 477 million bodies in one index group, and `placement-groups double` halves it.
   An export whose connection is silent for 500 ms is requested again, behind the abandoned response. It recovers from one pause, but pauses that recur faster than a chunk arrives cancel the move after 10 s.
 - **Test.** `TestChunksOfLongKeysFitASlowLink`, `TestArrivingResponseOfALeaderOutlastsTheAttemptTimeout`.
+
+## Rare failures of the script
+
+The script's link was at fault in the failures that were examined. Its queue of 37,500 bytes dropped every offloaded TCP packet of 64 KiB. A BBR connection that built such packets then sent one segment per 200 ms, so a chunk missed its 5 s.
+With a 2 s pause of the root leader, 3 of 42 moves stalled for over 80 s in that state. With `gso_max_segs 1`, which the script now sets, all 63 ended within 28 s, and 77eb4b2 still fails.
+The measurements above were made with the faulty link.

@@ -1,11 +1,14 @@
 """Each control node sends at 6 Mbit/s. Fails unless a tenant with long keys and metadata can move to another group."""
 import os
+import subprocess
 
 from cluster import Cluster, assert_behavior, require_setup, run_scenario
 from large_cluster import IS_TRIGGER_OMITTED, enter_network_namespace, limit_links
 
 
 def check_scenario():
+    # The link's queue holds 37,500 bytes. It would drop every offloaded packet of 64 KiB, which limits a connection to 7 KB/s.
+    subprocess.run(["ip", "link", "set", "lo", "gso_max_segs", "1"], check=True)
     with Cluster(index_group_count=2, has_distinct_addresses=True) as cluster:
         values = {os.urandom(500).hex(): "value" for _ in range(800)}
         cluster.client.load_values(values, metadata={"padding": os.urandom(490).hex()})
