@@ -1,6 +1,5 @@
 """The scenario of a storage node that starts with a bad sector in a segment, whose values are then deleted."""
 import os
-import signal
 
 from cluster import MIB, assert_behavior, make_values, require_setup, wait_until
 from mounted_cluster import IS_TRIGGER_OMITTED, MountedCluster, enter_mount_namespace
