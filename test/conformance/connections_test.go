@@ -60,6 +60,7 @@ func checkConcurrentConnections(c client) {
 		requests := make([]pendingRequest, len(connections))
 		for i, opened := range connections {
 			requests[i] = variants[random.IntN(len(variants))]
+			require.NoError(c.t, opened.SetDeadline(time.Now().Add(connectionTimeout))) // A connection may last for many rounds.
 			opened.writeText(requests[i].text)
 		}
 		for _, i := range random.Perm(len(connections)) {

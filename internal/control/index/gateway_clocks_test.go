@@ -100,3 +100,12 @@ func TestGatewayClockThatWasWrongBlocksNoDowntime(t *testing.T) {
 	require.Equal(t, &wire.ClockReport{}, h.getClockReport())
 	require.Nil(t, h.getHead(firstGroup, "key"))
 }
+
+func TestMostGatewaysContradictAStepAlthoughTheyCountAsWrong(t *testing.T) {
+	const offset = -3 * time.Second
+	h := newHarnessWithGateway(t, time.Hour, 0)
+	h.advanceWithGateways(2*gatewayReportInterval, 0, offset, offset)
+	h.restartWithOffset(time.Second, day)
+	h.advanceWithGateways(2*stepDelay, day, offset, offset)
+	require.EqualValues(t, 2, h.getKeyCount(firstGroup))
+}
