@@ -6,8 +6,9 @@
 - **Cause.** Recovery assumed that any unreadable block may hold a record that the index lacks, and compaction skips such a segment.
 - **Fix.** Recovery encodes the footer of the records that it has scanned. If the bytes before the first unreadable block are the start of that footer, at its offset, the rest of the file holds no record, and the segment is compacted like any other.
 - **Rejected.** Writing the footer again: a write of part of a bad block reads it first, and its `EIO` would take the disk out of service.
+- **Regression.** On a full filesystem, erasing such a footer fails, which ended the whole compaction (`bad_footer_blocks_full_compaction`, found by an independent model tester of this fix). It now goes on to the next segment.
 - **Cost.** None.
-- **Test.** `TestSegmentIsCompactedOnlyIfItsUnreadableBlockHoldsNoRecord`.
+- **Test.** `TestSegmentIsCompactedOnlyIfItsUnreadableBlockHoldsNoRecord`, `TestSegmentThatCannotBePunchedStopsNoOther`.
 
 ## Still open
 

@@ -20,4 +20,9 @@ func TestStorageNodeThatCannotOpenItsCommitsIsAProblem(t *testing.T) {
 	c.waitForStatus(func(status api.Status) bool {
 		return strings.Contains(strings.Join(status.ListReportedProblems(), "\n"), "witnesses no commit")
 	})
+	require.NoError(t, os.Remove(filepath.Join(directory, commitfile.Name)))
+	c.waitForStatus(func(status api.Status) bool {
+		_, err := os.Stat(filepath.Join(directory, commitfile.Name))
+		return err == nil && !strings.Contains(strings.Join(status.ListReportedProblems(), "\n"), "witnesses no commit")
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,25 +21,28 @@ const (
 	// commitSyncInterval bounds the positions that a power loss erases. No write waits for a sync.
 	commitSyncInterval = 200 * time.Millisecond
 	// commitSaveTimeout bounds the requests that wait for a stalled disk.
-	commitSaveTimeout = time.Second
+	commitSaveTimeout  = time.Second
+	commitOpenInterval = 2 * time.Second
 
 	problemCommitsUnreadable = "commits_unreadable"
 	// mapWaitTimeout bounds the requests that wait for a confirmed map.
 	mapWaitTimeout = 2 * time.Second
 )
 
+var errNoCommitFile = rpc.Errorf(rpc.CodeUnavailable, "the node cannot open its file %s", commitfile.Name)
+
 // serveAsWitness keeps the log positions by which restarted control nodes detect a rollback. A node that cannot
 // open the file still serves bodies, because each group has other witnesses.
 func (p *process) serveAsWitness(server *rpc.Server) {
 	wire.SaveHistoryPoint.Handle(server, p.saveHistoryPoint)
-	file, err := commitfile.Open(vfs.Default, p.options.DataDirectory)
-	if err != nil {
-		p.Logger.Warn("cannot witness the commits of index groups until the next start", "error", err)
-		p.Router.Problems.Report(problemCommitsUnreadable, fmt.Sprintf("it cannot open its file %s, so it witnesses no commit (check its disk, and restart it): %v", commitfile.Name, err))
-		return
-	}
+	var opened atomic.Pointer[commitfile.File]
+	opened.Store(p.openCommitFile())
 	syncSignal := node.NewSignal()
 	wire.RecordCommits.Handle(server, func(ctx context.Context, call *rpc.Incoming, request *wire.WitnessedCommits) (*wire.WitnessedCommits, error) {
+		file := opened.Load()
+		if file == nil {
+			return nil, errNoCommitFile
+		}
 		if registered := p.Maps.Get().Nodes[call.Peer.NodeID].GetIncarnation(); request.Incarnation != registered {
 			return nil, rpc.Errorf(rpc.CodeUnavailable, "node %s has incarnation %x, but the map has %x", call.Peer.Name, request.Incarnation, registered)
 		}
@@ -58,9 +62,20 @@ func (p *process) serveAsWitness(server *rpc.Server) {
 		return response, nil
 	})
 	wire.ListCommits.Handle(server, func(context.Context, *rpc.Incoming, *wire.Empty) (*wire.WitnessedCommits, error) {
+		file := opened.Load()
+		if file == nil {
+			return nil, errNoCommitFile
+		}
 		return &wire.WitnessedCommits{Positions: file.GetPositions(), Incarnation: p.Incarnation}, nil
 	})
 	p.Go(func(ctx context.Context) {
+		for opened.Load() == nil { // A full filesystem may get space.
+			if !pace.Sleep(ctx, commitOpenInterval) {
+				return
+			}
+			opened.Store(p.openCommitFile())
+		}
+		file := opened.Load()
 		p.recordSyncResult(fileutil.SyncDirectory(p.options.DataDirectory))
 		syncSignal.NewWorker(func(ctx context.Context) {
 			p.recordSyncResult(file.Sync())
@@ -68,6 +83,18 @@ func (p *process) serveAsWitness(server *rpc.Server) {
 		})(ctx)
 		p.recordSyncResult(errors.Join(file.Sync(), file.Close()))
 	})
+}
+
+// openCommitFile returns nil after a failure, which is a problem until a later call succeeds.
+func (p *process) openCommitFile() *commitfile.File {
+	file, err := commitfile.Open(vfs.Default, p.options.DataDirectory)
+	if err != nil {
+		p.service.logFailure("cannot witness the commits of index groups", err)
+		p.Router.Problems.Report(problemCommitsUnreadable, fmt.Sprintf("it cannot open its file %s, so it witnesses no commit (check its disk): %v", commitfile.Name, err))
+		return nil
+	}
+	p.Router.Problems.Clear(problemCommitsUnreadable)
+	return file
 }
 
 // saveHistoryPoint waits for the confirmation of a new root leader's history, before which no point may be saved.

@@ -98,8 +98,8 @@ func (s *Store) Compact(throttle func(byteCount int) error) error {
 			switch err := s.compactSegment(planned.fileID, selectFileEntries(entries, planned.fileID), throttle); {
 			case errors.Is(err, errSegmentInUse):
 				return nil // Reads of the next segments would probably fail too.
-			case errors.Is(err, ErrFull) && s.isPunched(planned.fileID):
-				// Another program may have taken the space of this segment's garbage, so the next ones give up theirs.
+			case errors.Is(err, ErrFull):
+				// This segment has a bad sector, or another program has taken the space of its garbage. The next ones give up theirs.
 				fullErr = fmt.Errorf("compact %s: %w", formatSegmentName(planned.fileID), err)
 			case err != nil:
 				return fmt.Errorf("compact %s: %w", formatSegmentName(planned.fileID), err)

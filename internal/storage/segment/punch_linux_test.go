@@ -85,3 +85,42 @@ func TestCompactionPunchesEverySegmentWithoutCreatingAFile(t *testing.T) {
 	requireBodies(t, store, live)
 	closeStore(t, store)
 }
+
+// unpunchableFS fails the first OpenReadWrite of a segment after isArmed is set.
+type unpunchableFS struct {
+	vfs.FS
+	isArmed bool
+}
+
+func (f *unpunchableFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	if f.isArmed && strings.HasSuffix(name, segmentSuffix) {
+		f.isArmed = false
+		return nil, syscall.EIO
+	}
+	return f.FS.OpenReadWrite(name, category, options...)
+}
+
+func TestSegmentThatCannotBePunchedStopsNoOther(t *testing.T) {
+	isFull := false
+	filesystem := &unpunchableFS{FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFull && (operation.Kind == errorfs.OpFileWriteAt || operation.Kind == errorfs.OpCreate) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))}
+	options := makeOptions(filesystem)
+	options.Directory, options.SegmentBytes, options.LargeBodyBytes = t.TempDir(), 1<<20, 1<<20
+	store, bodies := openStore(t, options), makeBodies(0, 88, 100_000)
+	require.NoError(t, store.Put(bodies))
+	closeStore(t, store)
+	live, garbage := splitBodies(bodies, 4)
+	store = openStore(t, options)
+	deleteBodies(t, store, garbage)
+
+	isFull, filesystem.isArmed = true, true
+	require.ErrorIs(t, store.Compact(nil), ErrFull)
+	require.False(t, filesystem.isArmed)
+	require.Less(t, countAllocatedBytes(t, options.Directory), int64(len(live))*100_000*2)
+	requireBodies(t, store, live)
+	closeStore(t, store)
+}
