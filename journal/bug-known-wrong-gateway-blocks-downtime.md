@@ -3,8 +3,8 @@
 - **Found by:** An independent model tester of the clock fixes.
 - **Symptom:** One of two gateways was known to be 50 s behind. After 70 s of downtime, keys got 503 for 71 s after their expiry, until a correction or `confirm-time` (G43).
 - **Cause:** That gateway showed less than half of the step, and a tie contradicts a step.
-- **Fix:** Gateways that are known to be wrong do not judge a step, unless they are the majority.
-- **Failed attempt:** Ignoring them whenever another was heard. After small steps, one gateway that shared the control nodes' clock then outvoted two right ones, and a step of a day counted (`minority_gateway_confirms_clock_step`, found by another independent model tester).
+- **Fix:** The gateways that were not known to be wrong break a tie on a step.
+- **Failed attempts:** Ignoring the others whenever another was heard. After small steps, one gateway that shared the control nodes' clock then outvoted two right ones, and a step of a day counted (`minority_gateway_confirms_clock_step`, found by another independent model tester). Ignoring them while they were at most half did the same with five gateways (`corrected_gateways_lose_step_vote`).
 - **Rejected:** Ignoring them always. After [small steps](bug-small-steps-discredit-right-gateways.md), every right gateway counts as wrong, and control clocks that start a day ahead would then expire keys.
 - **Cost:** None. A cluster's only gateway can still block the downtime; see [restarted_gateway_behind_disputes_outage](bug-restarted-gateway-behind-disputes-outage.md).
-- **Test:** `TestGatewayClockThatWasWrongBlocksNoDowntime`, `TestMostGatewaysContradictAStepAlthoughTheyCountAsWrong`.
+- **Test:** `TestGatewayClockThatWasWrongBlocksNoDowntime`, `TestMostGatewaysContradictAStepAlthoughTheyCountAsWrong`, `TestCorrectedGatewaysHelpToContradictAStep`.

@@ -51,9 +51,13 @@ func (g *group) maintainClock() {
 // isStepContradicted reports that half of the gateways' clocks show less than half of a step from acceptedMs, or that
 // a group that relies on them hears none. It requires g.clock.mutex.
 func (g *group) isStepContradicted(now time.Time, acceptedMs, stepMs int64) bool {
-	nearCount, farCount := g.service.gatewayClocks.countNear(now, acceptedMs, max(stepMs, -stepMs)/2, g.clock.accepted.WrongNodeIds...)
+	toleranceMs := max(stepMs, -stepMs) / 2
+	nearCount, farCount := g.service.gatewayClocks.countNear(now, acceptedMs, toleranceMs)
 	if nearCount+farCount == 0 {
 		return g.clock.accepted.HasGatewayClocks
+	}
+	if nearCount == farCount { // The clocks that were not known to be wrong break the tie.
+		nearCount, farCount = g.service.gatewayClocks.countNear(now, acceptedMs, toleranceMs, g.clock.accepted.WrongNodeIds...)
 	}
 	return nearCount >= farCount
 }

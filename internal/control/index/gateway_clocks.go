@@ -1,7 +1,6 @@
 package index
 
 import (
-	"maps"
 	"sync"
 	"time"
 
@@ -60,15 +59,10 @@ func (c *gatewayClocks) readTimesMs(now time.Time) map[uint32]int64 {
 }
 
 // countNear returns how many clocks are within toleranceMs of timeMs at the instant now, and how many are not.
-// It omits ignoredNodeIDs, unless those are most of the clocks.
 func (c *gatewayClocks) countNear(now time.Time, timeMs, toleranceMs int64, ignoredNodeIDs ...uint32) (nearCount, farCount int) {
 	timesMs := c.readTimesMs(now)
-	otherTimesMs := maps.Clone(timesMs)
 	for _, nodeID := range ignoredNodeIDs {
-		delete(otherTimesMs, nodeID)
-	}
-	if 2*len(otherTimesMs) >= len(timesMs) {
-		timesMs = otherTimesMs
+		delete(timesMs, nodeID)
 	}
 	for _, gatewayMs := range timesMs {
 		if isWithin(gatewayMs-timeMs, toleranceMs) {

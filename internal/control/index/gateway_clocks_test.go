@@ -109,3 +109,12 @@ func TestMostGatewaysContradictAStepAlthoughTheyCountAsWrong(t *testing.T) {
 	h.advanceWithGateways(2*stepDelay, day, offset, offset)
 	require.EqualValues(t, 2, h.getKeyCount(firstGroup))
 }
+
+func TestCorrectedGatewaysHelpToContradictAStep(t *testing.T) {
+	const offset = -3 * time.Second
+	h := newHarnessWithGateway(t, time.Hour, 0)
+	h.advanceWithGateways(2*gatewayReportInterval, 0, 0, 0, offset, offset)
+	h.restartWithOffset(time.Second, day)
+	h.advanceWithGateways(2*stepDelay, day, day, 0, 0, 0)
+	require.EqualValues(t, 2, h.getKeyCount(firstGroup))
+}
