@@ -6,5 +6,5 @@
 - **Fix:** The gateways that were not known to be wrong break a tie on a step.
 - **Failed attempts:** Ignoring the others whenever another was heard. After small steps, one gateway that shared the control nodes' clock then outvoted two right ones, and a step of a day counted (`minority_gateway_confirms_clock_step`, found by another independent model tester). Ignoring them while they were at most half did the same with five gateways (`corrected_gateways_lose_step_vote`).
 - **Rejected:** Ignoring them always. After [small steps](bug-small-steps-discredit-right-gateways.md), every right gateway counts as wrong, and control clocks that start a day ahead would then expire keys.
-- **Cost:** None. A cluster's only gateway can still block the downtime; see [restarted_gateway_behind_disputes_outage](bug-restarted-gateway-behind-disputes-outage.md).
+- **Cost:** If the gateways that tie are right but count as wrong, a wrong step counts. A cluster's only gateway, or one of two that was right before, can still block the downtime (`one_of_two_gateways_blocks_downtime`); see [restarted_gateway_behind_disputes_outage](bug-restarted-gateway-behind-disputes-outage.md).
 - **Test:** `TestGatewayClockThatWasWrongBlocksNoDowntime`, `TestMostGatewaysContradictAStepAlthoughTheyCountAsWrong`, `TestCorrectedGatewaysHelpToContradictAStep`.

@@ -2,6 +2,7 @@ package control
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -57,4 +58,18 @@ func TestCountsFromAnOldCopyOfTheFileAreNotAddedAgain(t *testing.T) {
 	}
 	usage := callAdmin[api.UsagePage](c, http.StatusOK, http.MethodGet, "/usage", "")
 	require.Equal(t, api.RequestCounts{ReadCount: 111}, usage.Tenants[0].Requests)
+}
+
+func TestLeaderWithoutAQuorumDropsNoInheritedReport(t *testing.T) {
+	c := startCluster(t, 3)
+	report := &wire.RequestReport{Incarnation: 1, Sequence: 1, IsUrgent: true, IsInherited: true}
+	_, err := routing.CallLeader(c.newContext(), c.gateway.Router, clustermap.RootGroupID, wire.ReportRequests, report, testTimeout)
+	require.NoError(t, err)
+	leader := c.gateway.Router.GetLeader(clustermap.RootGroupID)
+	c.stop(slices.DeleteFunc(slices.Clone(c.members), func(member *testMember) bool { return member.config.ListenAddress == leader.Address })...)
+
+	// A successor may have added the report of incarnation 2.
+	report.Incarnation, report.PreviousIncarnation = 3, 2
+	_, err = wire.ReportRequests.Call(c.newContext(), c.gateway.Client, leader, report)
+	require.Error(t, err)
 }

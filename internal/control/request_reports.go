@@ -43,6 +43,11 @@ func (n *controlNode) receiveRequestReport(ctx context.Context, call *rpc.Incomi
 	if err != nil {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "%v", err)
 	}
+	if report.IsInherited || report.PreviousSequence > 0 { // A deposed leader would drop it for a report that its totals lack.
+		if _, err := n.waitForRootBarrier(ctx); err != nil {
+			return nil, err
+		}
+	}
 	id := &root.ReportID{NodeId: call.Peer.NodeID, Incarnation: report.Incarnation, Sequence: report.Sequence}
 	result := make(chan reportResult, 1)
 	select {
