@@ -62,6 +62,7 @@ Tests that failed only sometimes:
 | `TestSocketThatIsNeverEmptyDoesNotAgeNewInput` | It included the longest earlier wait. | It resets that wait. |
 | `TestShutdownAnswersIdleConnectionsWhileRequestsArrive` | A stall of 1 s is the quiet period that closes connections. | It skips if it has measured such a stall. |
 | `TestConformance/concurrent-connections` | A read timed out once, at a load average over 200. Its 60 s counted from the dial, and a connection lasts for up to 17 rounds. A lost response was not ruled out, but 1,800 more rounds had none. | The 60 s count from each request. |
+| `TestControlNodeExitsWithoutItsDirectory` | The running node created a file in a directory that the test was removing. | The removal is repeated. |
 | `TestFullDisks` | Each background `reconcile` met a fault, or was canceled at the end. | It also requires one under load after the faults, and keeps the load until a background call has succeeded too. |
 | `TestOneVoterDownAndOneWrongClock` | The node with the wrong clock became leader between a put with a TTL of 3 s and its get, which waited 3.6 s and rightly got 404. | A fault of the product: a new leader could not decide between two voters. [Fixed](clock-outages.md). |
 | The planted defect "one node omits references, and one list suffices" | Caught in 1 of 4 runs. From reading, shared scans ask one fixed replica, which depends on the leaders and need not be the defective node. | A second substitution makes them ask that node first, also in the variant that must pass. |

@@ -14,4 +14,20 @@ On `writes`, the new commit served fewer operations per CPU-second in each pair 
 [call to three storage nodes](bug-kb4-rollback-with-gateway-restart.md) for each log entry; the fixes were not timed apart. Latency did not change at this rate.
 On `mixed`, the ranges overlap. One run had a put p99 of 160 ms, which is unexplained. The highest sustainable rates were not measured.
 
+## After the relays, the token's second check and the cancellation of attempts
+
+The method is the same.
+
+| workload and rate | commit | operations per CPU-second | p99 of small gets, ms | p99 of small puts, ms |
+|---|---|---|---|---|
+| `writes`, 8,000/s | 77eb4b2 | 4,376; 4,964; 5,825 | 7.0; 6.2; 5.0 | 41; 39; 37 |
+| | a740089 | 5,029; 4,760; 4,852 | 5.2; 5.4; 5.3 | 39; 39; 38 |
+| `mixed`, 20,000/s | 77eb4b2 | 6,425; 6,027; 7,156 | 6.1; 6.5; 5.8 | 39; 184; 285 |
+| | a740089 | 6,700; 5,744; 5,935 | 6.6; 6.3; 5.8 | 352; 73; 39 |
+
+The medians of operations per CPU-second are 2% lower on `writes` and 8% lower on `mixed`, both within the runs' spread. The host withheld CPU time from the first run of 77eb4b2.
+Both commits had a high put p99 in two runs of `mixed`, so the fixes are not its cause. The gateway had no `$RUNTIME_DIRECTORY`, so the checksums of its counts are not included.
+
+## Before the calls to storage nodes
+
 An earlier comparison on `mixed`, before those calls existed (4a71a03), gave 4,945 to 5,322 operations per CPU-second against 4,985 to 5,924.

@@ -1,10 +1,12 @@
 package testcluster
 
 import (
+	"errors"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/stretchr/testify/require"
 )
@@ -19,7 +21,12 @@ func (c *Cluster) emptyDirectory(directory string) {
 	entries, err := os.ReadDir(directory)
 	require.NoError(c.t, err)
 	for _, entry := range entries {
-		require.NoError(c.t, os.RemoveAll(filepath.Join(directory, entry.Name())))
+		path := filepath.Join(directory, entry.Name())
+		err := os.RemoveAll(path)
+		for errors.Is(err, syscall.ENOTEMPTY) { // A node that still runs has created a file meanwhile.
+			err = os.RemoveAll(path)
+		}
+		require.NoError(c.t, err)
 	}
 }
 
