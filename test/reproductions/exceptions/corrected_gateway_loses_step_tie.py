@@ -1,0 +1,38 @@
+#!/usr/bin/env python3
+"""One of two gateways is 3 s behind. All nodes but storage restart: that gateway with a right clock, and the control nodes
+and the other gateway a day ahead.
+
+Fails if a key with a TTL of an hour gets 404 (G8). With CERTKV_OMIT_TRIGGER=1, no gateway was behind.
+"""
+import os
+import time
+
+from cluster import Cluster, assert_behavior, run_scenario, wait_until
+
+ERROR_SECONDS = 0 if os.environ.get("CERTKV_OMIT_TRIGGER") == "1" else -3
+STEP_SECONDS, TTL_SECONDS, OBSERVATION_SECONDS = 86400, 3600, 50
+
+
+def check_scenario():
+    with Cluster(gateway_count=2, has_clock_offsets=True) as cluster:
+        client, wrong_names = cluster.client, [*cluster.control_names, "g1"]
+        cluster.set_clock_offset(ERROR_SECONDS, "g0")
+        time.sleep(12)  # The leader receives two samples, and logs that the clocks are wrong.
+        expiry = time.time() + TTL_SECONDS
+        client.load_values({"key": "value"}, expiration_ttl=TTL_SECONDS)
+        cluster.kill_nodes(*cluster.control_names, *cluster.gateway_names)
+        cluster.set_clock_offset(0, "g0")
+        cluster.set_clock_offset(STEP_SECONDS, *wrong_names)
+        cluster.start_exited_nodes()
+        client.load_value("permanent", "value")
+        is_absent = wait_until(lambda: client.get_key("key").status == 404, OBSERVATION_SECONDS)
+        early_seconds = expiry - time.time()
+        cluster.set_clock_offset(0, *wrong_names)
+        wait_until(lambda: client.get_key("key").status == 200, 20)
+        corrected_status = client.get_key("key").status
+        assert_behavior(not is_absent, f"the key got 404 {early_seconds:.0f} s before its expiry; after the correction it has status={corrected_status}")
+        return f"the key did not expire early; after the correction it has status={corrected_status}"
+
+
+if __name__ == "__main__":
+    run_scenario(check_scenario)
