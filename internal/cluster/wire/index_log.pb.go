@@ -408,7 +408,9 @@ type AcceptedClock struct {
 	// The gateways contradict the voters on the length of the last outage.
 	IsContradicted bool `protobuf:"varint,92,opt,name=is_contradicted,json=isContradicted,proto3" json:"is_contradicted,omitempty"`
 	// The voters and gateways whose clocks were wrong when a synchronized leader last heard them, sorted.
-	WrongNodeIds  []uint32 `protobuf:"varint,93,rep,packed,name=wrong_node_ids,json=wrongNodeIds,proto3" json:"wrong_node_ids,omitempty"`
+	WrongNodeIds []uint32 `protobuf:"varint,93,rep,packed,name=wrong_node_ids,json=wrongNodeIds,proto3" json:"wrong_node_ids,omitempty"`
+	// How far the gateways in wrong_node_ids were then ahead of the accepted clock, sorted by node id.
+	GatewayErrors []*ClockOffset `protobuf:"bytes,117,rep,name=gateway_errors,json=gatewayErrors,proto3" json:"gateway_errors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +483,13 @@ func (x *AcceptedClock) GetIsContradicted() bool {
 func (x *AcceptedClock) GetWrongNodeIds() []uint32 {
 	if x != nil {
 		return x.WrongNodeIds
+	}
+	return nil
+}
+
+func (x *AcceptedClock) GetGatewayErrors() []*ClockOffset {
+	if x != nil {
+		return x.GatewayErrors
 	}
 	return nil
 }
@@ -696,7 +705,7 @@ const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\tmove_step\x18\b \x01(\v2\x17.certkv.StepMoveRequestR\bmoveStep\x121\n" +
 	"\rinitial_spans\x18\t \x03(\v2\f.certkv.SpanR\finitialSpans\x12#\n" +
 	"\ris_suspension\x18\x0e \x01(\bR\fisSuspension\x122\n" +
-	"\x06repair\x18\x0f \x01(\v2\x1a.certkv.RepairGroupRequestR\x06repair\"\x81\x02\n" +
+	"\x06repair\x18\x0f \x01(\v2\x1a.certkv.RepairGroupRequestR\x06repair\"\xbd\x02\n" +
 	"\rAcceptedClock\x12\x1b\n" +
 	"\toffset_ms\x18\x01 \x01(\x03R\boffsetMs\x124\n" +
 	"\fpending_step\x18\x02 \x01(\v2\x11.certkv.ClockStepR\vpendingStep\x12 \n" +
@@ -704,7 +713,8 @@ const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"lastStepMs\x12,\n" +
 	"\x12has_gateway_clocks\x18[ \x01(\bR\x10hasGatewayClocks\x12'\n" +
 	"\x0fis_contradicted\x18\\ \x01(\bR\x0eisContradicted\x12$\n" +
-	"\x0ewrong_node_ids\x18] \x03(\rR\fwrongNodeIds\"\xc8\x01\n" +
+	"\x0ewrong_node_ids\x18] \x03(\rR\fwrongNodeIds\x12:\n" +
+	"\x0egateway_errors\x18u \x03(\v2\x13.certkv.ClockOffsetR\rgatewayErrors\"\xc8\x01\n" +
 	"\tClockStep\x12\x17\n" +
 	"\asize_ms\x18\x01 \x01(\x03R\x06sizeMs\x12(\n" +
 	"\x10start_elapsed_ms\x18\x02 \x01(\x03R\x0estartElapsedMs\x12&\n" +
@@ -741,8 +751,9 @@ var file_internal_cluster_wire_index_log_proto_goTypes = []any{
 	(*StepMoveRequest)(nil),    // 6: certkv.StepMoveRequest
 	(*Span)(nil),               // 7: certkv.Span
 	(*RepairGroupRequest)(nil), // 8: certkv.RepairGroupRequest
-	(*MoveProgress)(nil),       // 9: certkv.MoveProgress
-	(*RecoveryState)(nil),      // 10: certkv.RecoveryState
+	(*ClockOffset)(nil),        // 9: certkv.ClockOffset
+	(*MoveProgress)(nil),       // 10: certkv.MoveProgress
+	(*RecoveryState)(nil),      // 11: certkv.RecoveryState
 }
 var file_internal_cluster_wire_index_log_proto_depIdxs = []int32{
 	5,  // 0: certkv.LoggedWrite.condition:type_name -> certkv.Condition
@@ -752,14 +763,15 @@ var file_internal_cluster_wire_index_log_proto_depIdxs = []int32{
 	7,  // 4: certkv.IndexEntry.initial_spans:type_name -> certkv.Span
 	8,  // 5: certkv.IndexEntry.repair:type_name -> certkv.RepairGroupRequest
 	3,  // 6: certkv.AcceptedClock.pending_step:type_name -> certkv.ClockStep
-	7,  // 7: certkv.Ownership.spans:type_name -> certkv.Span
-	9,  // 8: certkv.Ownership.move:type_name -> certkv.MoveProgress
-	10, // 9: certkv.Ownership.recovery:type_name -> certkv.RecoveryState
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 7: certkv.AcceptedClock.gateway_errors:type_name -> certkv.ClockOffset
+	7,  // 8: certkv.Ownership.spans:type_name -> certkv.Span
+	10, // 9: certkv.Ownership.move:type_name -> certkv.MoveProgress
+	11, // 10: certkv.Ownership.recovery:type_name -> certkv.RecoveryState
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_index_log_proto_init() }

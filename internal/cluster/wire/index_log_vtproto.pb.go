@@ -152,6 +152,13 @@ func (m *AcceptedClock) CloneVT() *AcceptedClock {
 		copy(tmpContainer, rhs)
 		r.WrongNodeIds = tmpContainer
 	}
+	if rhs := m.GatewayErrors; rhs != nil {
+		tmpContainer := make([]*ClockOffset, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.GatewayErrors = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -425,6 +432,23 @@ func (this *AcceptedClock) EqualVT(that *AcceptedClock) bool {
 		vy := that.WrongNodeIds[i]
 		if vx != vy {
 			return false
+		}
+	}
+	if len(this.GatewayErrors) != len(that.GatewayErrors) {
+		return false
+	}
+	for i, vx := range this.GatewayErrors {
+		vy := that.GatewayErrors[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ClockOffset{}
+			}
+			if q == nil {
+				q = &ClockOffset{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -903,6 +927,20 @@ func (m *AcceptedClock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.GatewayErrors) > 0 {
+		for iNdEx := len(m.GatewayErrors) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.GatewayErrors[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0xaa
+		}
+	}
 	if len(m.WrongNodeIds) > 0 {
 		var pksize2 int
 		for _, num := range m.WrongNodeIds {
@@ -1338,6 +1376,12 @@ func (m *AcceptedClock) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.GatewayErrors) > 0 {
+		for _, e := range m.GatewayErrors {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2656,6 +2700,40 @@ func (m *AcceptedClock) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field WrongNodeIds", wireType)
 			}
+		case 117:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayErrors", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GatewayErrors = append(m.GatewayErrors, &ClockOffset{})
+			if err := m.GatewayErrors[len(m.GatewayErrors)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4282,6 +4360,40 @@ func (m *AcceptedClock) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field WrongNodeIds", wireType)
 			}
+		case 117:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayErrors", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GatewayErrors = append(m.GatewayErrors, &ClockOffset{})
+			if err := m.GatewayErrors[len(m.GatewayErrors)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
