@@ -4,6 +4,6 @@
 - **Symptom:** After one flipped bit in a size of a pack's table, a restore omitted all 2,000 values of the pack.
 - **Cause:** The offset of a body is the sum of the earlier sizes.
 - **Fix:** If the table's hash is wrong, the first body that does not match gets the size that the pack's length leaves for it. The correction counts only if the table's hash then matches. A verification still reports that value, so that the next backup copies the pack's values again.
-- **Limit:** With further damage in the same table, or in an earlier body, the values after the damaged size are omitted and reported, as before.
+- **Wider damage:** See [a zeroed sector](bug-zeroed-table-sector-omits-intact-values.md).
 - **Cost:** Each command reads a pack with a damaged table once more.
 - **Test:** `TestRestoreOmitsNoValueAfterADamagedSize`.

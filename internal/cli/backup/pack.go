@@ -129,7 +129,7 @@ func (r *Repository) readTable(ctx context.Context, source *pack, packIndex int)
 		}
 	}
 	for entries := table[:tableBytes]; len(entries) > 0; entries = entries[tableEntryBytes:] {
-		size := int64(binary.LittleEndian.Uint32(entries[hashBytes:]))
+		size := getEntrySize(entries)
 		// A zeroed entry must not enter the index, where it would match each chunk without a delta.
 		if hash := body.Hash(entries); hash != (body.Hash{}) && offset+size <= source.Size {
 			locations = append(locations, location{hash, packIndex, offset, size})

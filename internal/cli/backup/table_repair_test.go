@@ -1,8 +1,12 @@
 package backup
 
 import (
+	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,6 +28,30 @@ func TestRestoreOmitsNoValueAfterADamagedSize(t *testing.T) {
 			restored, err := f.restoreValues(id)
 			require.NoError(t, err, "offset %d", offset)
 			require.Equal(t, values, restored)
+		}
+	}
+}
+
+func TestRestoreOmitsOnlyTheValuesOfDamagedEntries(t *testing.T) {
+	const valueCount, damagedCount = 20, 3
+	f, values := newRestorableFixture(t), map[string]string{}
+	for index := range valueCount {
+		values[fmt.Sprint(index)] = strings.Repeat("v", index+1)
+	}
+	id := f.createBackup(values).BackupID
+	paths, err := filepath.Glob(filepath.Join(f.directory, fmt.Sprint("packs/*/*-", valueCount)))
+	require.NoError(t, err)
+	content, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	for _, fillByte := range []byte{0, 0xff} {
+		for _, firstIndex := range []int64{0, 7, valueCount - damagedCount} {
+			damaged := slices.Clone(content)
+			copy(damaged[firstIndex*tableEntryBytes:], bytes.Repeat([]byte{fillByte}, int(damagedCount*tableEntryBytes)))
+			require.NoError(t, os.WriteFile(paths[0], damaged, 0o600))
+			restored, err := f.restoreValues(id)
+			require.Error(t, err)
+			require.Len(t, restored, valueCount-damagedCount, "fillByte=%d firstIndex=%d", fillByte, firstIndex)
+			require.Subset(t, values, restored)
 		}
 	}
 }
