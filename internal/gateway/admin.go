@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -50,6 +51,10 @@ func (o *Operation) CallAdmin(request *wire.AdminRequest) (*wire.AdminResponse, 
 		}
 		response, err := call.Attempt(request, attemptDeadline)
 		if err == nil {
+			// The leader checks the token and its state before it looks for the result of an earlier attempt.
+			if mayHaveApplied && response.Status >= http.StatusBadRequest && response.Status != http.StatusGatewayTimeout {
+				return nil, apierror.NewWriteFailure(true, fmt.Errorf("an attempt had no reply, and the next got status %d: %s", response.Status, bytes.TrimSpace(response.Body)))
+			}
 			return response, nil
 		}
 		if rpc.Classify(err).Code == rpc.CodeUnknown {

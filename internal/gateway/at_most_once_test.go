@@ -76,6 +76,18 @@ func TestResultOutlastsTheDeadlineOfARepeatedCall(t *testing.T) {
 	}
 }
 
+func TestResultOutlastsTheRetriesOfAnSDK(t *testing.T) {
+	var retentionMs atomic.Uint32
+	c := startFakeCluster(t, func(c *fakeCluster) {
+		c.onWrite = func(write *wire.Write) (wire.WriteStatus, error) {
+			retentionMs.Store(write.RetentionMs)
+			return wire.WriteStatus_WRITE_STATUS_COMMITTED, nil
+		}
+	})
+	require.NoError(t, c.beginOperation(t).Delete([]byte("key"), WriteOptions{IdempotencyKey: []byte("id"), Attempt: AttemptFirst}))
+	require.GreaterOrEqual(t, retentionMs.Load(), uint32(150_000), "two timeouts of 60 s, and the last attempt")
+}
+
 func TestCopyStoresItsAbsentSource(t *testing.T) {
 	var source *wire.Head
 	var isAbsenceStored bool

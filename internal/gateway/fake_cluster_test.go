@@ -61,6 +61,7 @@ type fakeCluster struct {
 	onChunks func(answer *chunksAnswer) error
 	// heldCounts has the number of HoldBody requests with a duration, and releasedCounts of those without, by node id.
 	heldCounts, releasedCounts [7]int
+	onAdmin                    func(*wire.AdminRequest) (*wire.AdminResponse, error)
 	// brokenNodes fail every store, and silentNodes never answer a fetch.
 	brokenNodes, silentNodes map[uint32]bool
 	refusesAbsentRenewals    bool
@@ -93,6 +94,7 @@ func startFakeCluster(t *testing.T, configure func(*fakeCluster)) *fakeCluster {
 		c.registerStorage(server, nodeID)
 		c.registerChunks(server, nodeID)
 		c.registerHolds(server, nodeID)
+		c.registerAdmin(server)
 		server.Serve()
 		t.Cleanup(server.Close)
 		delta.Nodes = append(delta.Nodes, &wire.Node{Id: nodeID, Name: issued.Identity.Name, Domain: issued.Identity.Domain, Address: server.Address()})

@@ -57,7 +57,7 @@ type WriteOptions struct {
 	IdempotencyKey []byte
 	// Deadline is a result of IssueDeadline, "none" to get ErrDeadlineRequired, or empty.
 	Deadline []byte
-	// Attempt counts only without an IdempotencyKey.
+	// With an IdempotencyKey, Attempt only extends the retention of the result.
 	Attempt ClientAttempt
 }
 
@@ -168,7 +168,8 @@ func (o *Operation) identifyWrite(w *pendingWrite, key []byte, options WriteOpti
 	requestID := sha256.Sum256(slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(len(write.Key))), write.Key, options.IdempotencyKey))
 	write.RequestId, write.Fingerprint = requestID[:requestIDSize], binary.BigEndian.Uint64(fingerprint[:])|1
 	write.RetentionMs = uint32(getRetention(write).Milliseconds())
-	if w.clientDeadline.refusal != nil && !bytes.HasPrefix(options.IdempotencyKey, []byte(attribute.SingleCallKeyPrefix)) {
+	// An SDK's last retry can follow two timeouts of 60 s.
+	if options.Attempt != AttemptUnmarked || w.clientDeadline.refusal != nil && !bytes.HasPrefix(options.IdempotencyKey, []byte(attribute.SingleCallKeyPrefix)) {
 		write.RetentionMs = uint32(getRepeatedCallRetention(write).Milliseconds())
 	}
 	return o.checkUploadDuration(write)

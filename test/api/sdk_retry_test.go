@@ -43,6 +43,20 @@ func TestSDKRetryUndoesNoLaterWrite(t *testing.T) {
 	sendAttempt(t, 200, "0", "DELETE", "/sdk-retry", "")
 }
 
+func TestSDKRetryIsNotRefusedBecauseOfItsFirstAttempt(t *testing.T) {
+	n := createNamespace(t)
+	target := "/client/v4/accounts/any/storage/kv/namespaces/" + n.Name + "/values/"
+	putIfAbsent := func(expected int, key, retryCount string, headers ...string) {
+		headers = append(headers, "If-None-Match", "*", "X-Stainless-Retry-Count", retryCount)
+		requireStatus(t, expected, newRequest(t, n.Token, "PUT", target+key, "value", headers...))
+	}
+	putIfAbsent(200, "lock", "0")
+	putIfAbsent(504, "lock", "1")
+	putIfAbsent(412, "lock", "0")
+	putIfAbsent(412, "lock", "1", "Idempotency-Key", "other call")
+	requireStatus(t, 504, newRequest(t, n.Token, "PUT", target+"expired?expiration=1", "value", "X-Stainless-Retry-Count", "1"))
+}
+
 // startLimitedClient returns a function that repeats an attempt of a rate-limited tenant. That returns the first status
 // that is 429 if isLimited, and otherwise the first other one.
 func startLimitedClient(t *testing.T) func(isLimited bool, method, value, retryCount string) int {

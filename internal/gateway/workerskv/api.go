@@ -38,7 +38,7 @@ func Serve(ctx *httpserver.Exchange, operation *gateway.Operation, path []byte) 
 	err := r.serve(path)
 	if err != nil {
 		r.recordFailure(err)
-		writeFailure(ctx, err, r.partialResult)
+		writeFailure(ctx, r.convertRetryRefusal(err), r.partialResult)
 	}
 	if r.route.isKeyRoute() && !ctx.IsSuspended() {
 		httpio.RecordOutcome(ctx, operation, r.getKind(), err)

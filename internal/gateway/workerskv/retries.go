@@ -1,6 +1,7 @@
 package workerskv
 
 import (
+	"fmt"
 	"hash/maphash"
 	"net/http"
 	"sync"
@@ -80,6 +81,19 @@ func (r *request) identifyAttempt() gateway.ClientAttempt {
 		return gateway.AttemptRetryAfterAnswer
 	}
 	return gateway.AttemptRetry
+}
+
+// convertRetryRefusal hides a refusal that an earlier attempt of the same call, or its delay, may have caused, because
+// the caller would take it to mean that the call had no effect. With an Idempotency-Key, a retry gets the first result.
+func (r *request) convertRetryRefusal(err error) error {
+	if r.attempt != gateway.AttemptRetry || len(r.Request.Header.Peek("Idempotency-Key")) != 0 {
+		return err
+	}
+	switch apierror.Classify(err).Code {
+	case "precondition_failed", "quota_exceeded", "expires_at_invalid":
+		return apierror.NewWriteFailure(true, fmt.Errorf("this retry was refused, but an earlier attempt may have committed: %w", err))
+	}
+	return err
 }
 
 // recordFailure keeps the retry after an ordinary 429 or 503 from counting as one whose first attempt is delayed.
