@@ -18,6 +18,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/incarnation"
 	"github.com/corvane/certkv/internal/cluster/node"
 	"github.com/corvane/certkv/internal/cluster/receipt"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/admin"
@@ -181,6 +182,7 @@ func (n *controlNode) serve(ctx context.Context, server *rpc.Server) error {
 	tasks.Go(func() { n.monitorIntegrity(ctx) })
 	tasks.Go(func() { n.checkStorageNodes(ctx) })
 	tasks.Go(func() { n.followWitnesses(ctx) })
+	tasks.Go(func() { n.Maps.Follow(ctx, n.raiseFormatVersion) })
 	tasks.Go(func() { n.announceGenerations(ctx) })
 	tasks.Go(func() { n.commitRequestReports(ctx) })
 	tasks.Go(func() { n.logBlockedRejoins(ctx) })
@@ -192,6 +194,15 @@ func (n *controlNode) serve(ctx context.Context, server *rpc.Server) error {
 	cancel()
 	tasks.Wait()
 	return n.host.Err()
+}
+
+func (n *controlNode) raiseFormatVersion(current *clustermap.Map) {
+	if !current.HasFeatureLevel(release.FeatureLevel2) {
+		return
+	}
+	if err := n.host.RaiseFormatVersion(); err != nil {
+		n.Logger.Warn("cannot raise the directory's format version; retrying with the next map", "error", err)
+	}
 }
 
 func (n *controlNode) registerMethods(server *rpc.Server) {

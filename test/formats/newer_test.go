@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,7 +18,10 @@ import (
 	"github.com/corvane/certkv/internal/cluster/credentials"
 )
 
-const newerVersion = 3
+const (
+	newerVersion       = 3
+	newerMarkerVersion = 4
+)
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -31,8 +35,8 @@ func raiseHeaderVersion(header []byte, versionOffset int) {
 func raiseMarkerVersion(t *testing.T, content []byte) []byte {
 	var marker map[string]any
 	require.NoError(t, json.Unmarshal(content, &marker))
-	marker["format_version"], marker["added_field"] = newerVersion, true
-	marker["checksum"] = crc32.ChecksumIEEE(fmt.Appendf(nil, "%d/%s/%v", newerVersion, marker["cluster_id"], marker["node_id"]))
+	marker["format_version"], marker["added_field"] = newerMarkerVersion, true
+	marker["checksum"] = crc32.ChecksumIEEE(fmt.Appendf(nil, "%d/%s/%v", newerMarkerVersion, marker["cluster_id"], marker["node_id"]))
 	content, err := json.Marshal(marker)
 	require.NoError(t, err)
 	return content
@@ -42,19 +46,20 @@ func TestNewerDataDirectoryIsRefusedAndUnchanged(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
 		name, nodeName, pattern string
+		expectedVersion         int
 		raiseVersion            func(t *testing.T, content []byte) []byte
 	}{
-		{"control marker", "control-0", "replicas/consensus.json", raiseMarkerVersion},
-		{"control log", "control-0", "replicas/log/*.log", func(_ *testing.T, content []byte) []byte {
+		{"control marker", "control-0", "replicas/consensus.json", newerMarkerVersion, raiseMarkerVersion},
+		{"control log", "control-0", "replicas/log/*.log", newerVersion, func(_ *testing.T, content []byte) []byte {
 			raiseHeaderVersion(content[:56], 4)
 			return content
 		}},
-		{"control map", "control-0", "map", func(_ *testing.T, content []byte) []byte {
+		{"control map", "control-0", "map", newerVersion, func(_ *testing.T, content []byte) []byte {
 			content[crc32.Size] = newerVersion
 			binary.BigEndian.PutUint32(content, crc32.ChecksumIEEE(content[crc32.Size:]))
 			return content
 		}},
-		{"storage identity", "storage-0", "IDENTITY", func(_ *testing.T, content []byte) []byte {
+		{"storage identity", "storage-0", "IDENTITY", newerVersion, func(_ *testing.T, content []byte) []byte {
 			raiseHeaderVersion(content[:40], 8)
 			raiseHeaderVersion(content[40:80], 8)
 			return content
@@ -74,10 +79,24 @@ func TestNewerDataDirectoryIsRefusedAndUnchanged(t *testing.T) {
 			defer cancel()
 			err = c.runNode(ctx, test.nodeName)
 			require.ErrorContains(t, err, directory)
-			require.Regexp(t, `format.version( is |=| )3\b`, err.Error())
+			require.Regexp(t, fmt.Sprintf(`format.version( is |=| )%d\b`, test.expectedVersion), err.Error())
 			require.Equal(t, expectedHashes, hashFiles(t, directory))
 		})
 	}
+}
+
+// 77eb4b2 refuses a marker above version 2, and would set aside a root store of feature level 2.
+func TestControlDirectoryRefusesThePreviousReleaseAtFeatureLevel2(t *testing.T) {
+	t.Parallel()
+	c := openFixture(t, "testdata/version-2.tar.gz")
+	c.start()
+	require.Eventually(t, func() bool {
+		var marker struct {
+			FormatVersion int `json:"format_version"`
+		}
+		content, err := os.ReadFile(filepath.Join(c.getDataDirectory("control-0"), "replicas/consensus.json"))
+		return err == nil && json.Unmarshal(content, &marker) == nil && marker.FormatVersion == 3
+	}, testTimeout, 100*time.Millisecond)
 }
 
 // A gateway has no other file than its credentials.

@@ -23,6 +23,7 @@ import (
 //	damaged/                the logs and stores that were set aside
 const (
 	formatVersion        = 2
+	maxMarkerVersion     = 3 // see RaiseFormatVersion
 	markerName           = "consensus.json"
 	lockName             = "consensus.lock"
 	logDirectoryName     = "log"
@@ -44,6 +45,12 @@ func (m marker) computeChecksum() uint32 {
 	return crc32.ChecksumIEEE(fmt.Appendf(nil, "%d/%s/%d", m.FormatVersion, m.ClusterID, m.NodeID))
 }
 
+func (m marker) withVersion(version int) marker {
+	m.FormatVersion = version
+	m.Checksum = m.computeChecksum()
+	return m
+}
+
 // directory is a locked data directory.
 type directory struct {
 	fs       vfs.FS
@@ -53,8 +60,8 @@ type directory struct {
 }
 
 func lockDirectory(options Options) (*directory, error) {
-	d := &directory{fs: options.FS, path: options.Directory, identity: marker{formatVersion, options.ClusterID, options.NodeID, 0}}
-	d.identity.Checksum = d.identity.computeChecksum()
+	identity := marker{ClusterID: options.ClusterID, NodeID: options.NodeID}
+	d := &directory{fs: options.FS, path: options.Directory, identity: identity.withVersion(formatVersion)}
 	if err := d.makeDirectory(d.path); err != nil {
 		return nil, err
 	}
@@ -105,13 +112,29 @@ func (d *directory) checkMarker() (isCurrent bool, err error) {
 	isIntact := json.Unmarshal(data, &found) == nil && found.Checksum == found.computeChecksum()
 	switch {
 	case !isIntact:
-	case found.FormatVersion > formatVersion:
-		err = fmt.Errorf("directory=%s has format_version=%d, but this program supports up to %d", d.path, found.FormatVersion, formatVersion)
+	case found.FormatVersion > maxMarkerVersion:
+		err = fmt.Errorf("directory=%s has format_version=%d, but this program supports up to %d", d.path, found.FormatVersion, maxMarkerVersion)
 	case found.ClusterID != d.identity.ClusterID || d.identity.NodeID != 0 && found.NodeID != d.identity.NodeID:
 		err = fmt.Errorf("directory=%s belongs to cluster_id=%s node_id=%d, expected cluster_id=%s node_id=%d",
 			d.path, found.ClusterID, found.NodeID, d.identity.ClusterID, d.identity.NodeID)
+	case found.FormatVersion > d.identity.FormatVersion:
+		d.identity = d.identity.withVersion(found.FormatVersion)
 	}
 	return isIntact && found == d.identity, err
+}
+
+// RaiseFormatVersion makes 77eb4b2 refuse the directory, because that release would take the records of feature
+// level 2 for damage and set their stores aside. Calls must not overlap.
+func (h *Host) RaiseFormatVersion() error {
+	raised := *h.directory
+	if raised.identity = raised.identity.withVersion(maxMarkerVersion); raised.identity == h.directory.identity {
+		return nil
+	}
+	err := raised.writeMarker()
+	if err == nil {
+		h.directory.identity = raised.identity
+	}
+	return err
 }
 
 // writeMarker replaces the marker by a rename, because an older release would accept and overwrite a torn one.
