@@ -6,5 +6,5 @@
 - **Cause.** Garbage filled nodes before their next audit. Destinations were judged without their incoming groups, so they filled too, and the groups moved back.
 - **Fix.** A filling node is audited whenever its free space has fallen by a quarter. A move needs space for all incoming groups, at their estimated size. That budget replaces the limit on reliefs, which kept a node with unfinished groups from relieving full members (`KB34`).
 - **Rejected.** Delaying moves off a full node, which fails puts meanwhile.
-- **Cost.** Up to 8 more audits while a node goes from filling to full. A drain waits unless its destinations keep 10% free.
+- **Cost.** Up to 8 more audits while a node goes from filling to full. A drain [needs space on its destinations](bug-garbage-stalls-drain.md).
 - **Test.** `TestMovesOffFullNodesFitTheirDestinations`, `TestUnfinishedMovesDoNotPreventAReliefThatFits`, `TestFillingNodeIsAuditedAgainAsItsFreeSpaceFalls`.

@@ -216,24 +216,30 @@ func canMove(moveCount int, groupCount float64) bool {
 // moveGroups plans the voluntary changes: off draining and full nodes first, then toward the targets.
 func (p *placementPlan) moveGroups(now time.Time) {
 	// An evacuation may use half of the space that rebalancing leaves free.
-	rankDestinations := func(reserveDivisor uint64) {
+	rankDestinations := func(reserveDivisor uint64, acceptsFilling bool) {
 		p.setRanking(func(node *allocation) (float64, bool) {
 			score, _ := rankByLoad(node)
-			hasSpace := !node.isFilling() && p.hasSpaceForGroup(node, node.getFillingThreshold()/reserveDivisor)
+			hasSpace := (acceptsFilling || !node.isFilling()) && p.hasSpaceForGroup(node, node.getFillingThreshold()/reserveDivisor)
 			return score, node.isStable(now) && hasSpace && canMove(node.incoming, node.target)
 		})
 	}
-	hasEvacuation, hasImbalance := false, false
+	hasEvacuation, hasDrain, hasImbalance := false, false, false
 	for _, node := range p.nodes {
 		hasEvacuation = hasEvacuation || node.load > 0 && node.mustEvacuate()
+		hasDrain = hasDrain || node.load > 0 && node.IsDraining
 		hasImbalance = hasImbalance || node.target > 0 && node.isImbalanced()
 	}
 	if hasEvacuation {
-		rankDestinations(2)
+		rankDestinations(2, false)
 		p.evacuateStalledMembers()
-		p.visitMovableGroups(p.evacuateGroup)
+		p.evacuateGroups((*allocation).mustEvacuate)
 	}
-	rankDestinations(1)
+	if hasDrain {
+		// Compaction frees a node's last garbage only below a tenth of free space, so a drain must be able to pass that.
+		rankDestinations(3, true)
+		p.evacuateGroups(func(source *allocation) bool { return source.IsDraining })
+	}
+	rankDestinations(1, false)
 	p.redirectMoves(now)
 	if hasImbalance {
 		// The fullest nodes give first; otherwise they would need moves of their own afterwards.
@@ -266,12 +272,14 @@ func (p *placementPlan) visitMovableGroups(visit func(index int, members []uint3
 	}
 }
 
-func (p *placementPlan) evacuateGroup(index int, members []uint32) {
-	for slot, nodeID := range members {
-		if source := p.nodes[nodeID]; source.mustEvacuate() && p.canSend(source) && p.evacuateMember(index, members, slot) {
-			return
+func (p *placementPlan) evacuateGroups(isSource func(*allocation) bool) {
+	p.visitMovableGroups(func(index int, members []uint32) {
+		for slot, nodeID := range members {
+			if source := p.nodes[nodeID]; isSource(source) && p.canSend(source) && p.evacuateMember(index, members, slot) {
+				return
+			}
 		}
-	}
+	})
 }
 
 func (p *placementPlan) evacuateMember(index int, members []uint32, slot int) (isReplaced bool) {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/root"
 )
 
 func buildStorageStats(usedPercent uint64) *wire.StorageStats {
@@ -33,6 +34,18 @@ func TestMovesOffFullNodesFitTheirDestinations(t *testing.T) {
 	require.NotZero(t, s.movedCopyCount)
 	for _, node := range nodes[3:] {
 		require.Less(t, len(s.listGroups(node))*85/128, 98, "128 groups take 85% of a node")
+	}
+}
+
+func TestDrainUsesFillingNodesButDoesNotFillThem(t *testing.T) {
+	for usedPercent, isDrained := range map[uint64]bool{89: true, 94: false} {
+		s := newSimulation(t, smallShape)
+		s.setUsedPercent(usedPercent)
+		s.runFor(2 * time.Second)
+		drained := s.listStorage()[0]
+		s.updateNode(drained, &root.UpdateNodes{IsDraining: new(true)})
+		s.runFor(5 * time.Minute)
+		require.Equal(t, isDrained, len(s.listGroups(drained)) == 0, "usedPercent=%d", usedPercent)
 	}
 }
 
