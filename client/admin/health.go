@@ -74,16 +74,25 @@ func (r *reasonList) addNodes(nodes []Node, predicate string, matches func(Node)
 	r.addIf(len(names) > 1, "nodes %s are %s", subject, predicate)
 }
 
+// IsNodeDown reports whether the node with name is suspect, dead or removed.
+func (s *Status) IsNodeDown(name string) bool {
+	return !slices.ContainsFunc(s.Nodes, func(node Node) bool { return node.Name == name && node.State != NodeSuspect && node.State != NodeDead })
+}
+
 func (s *Status) listCriticalReasons() reasonList {
 	reasons, unwritableCount := reasonList(s.ListReportedProblems()), s.PlacementGroups.Unwritable
 	reasons.addIf(s.IsStale, "the root group has no leader, so repair and admin changes wait, and what nodes report is unknown")
 	var leaderlessIDs []uint32
+	remedy := "all of their voters are running, so if this persists, check the links between them, and whether their disks were restored or emptied"
 	for _, group := range s.Groups {
 		if group.Leader == "" && !group.IsCreating && (group.Kind != GroupRoot || !s.IsStale) {
 			leaderlessIDs = append(leaderlessIDs, group.ID)
+			if slices.ContainsFunc(group.Voters, s.IsNodeDown) {
+				remedy = "start their voters"
+			}
 		}
 	}
-	reasons.addIf(len(leaderlessIDs) > 0, "groups %v have no leader, so their keys get 503; start their voters", leaderlessIDs)
+	reasons.addIf(len(leaderlessIDs) > 0, "groups %v have no leader, so their keys get 503; %s", leaderlessIDs, remedy)
 	reasons.addIf(s.MissingBodyCount > 0, "%d bodies are missing; `certkv missing` lists their keys", s.MissingBodyCount)
 	reasons.addIf(unwritableCount > 0, "%d placement groups are unwritable, so some puts fail; start or add storage nodes", unwritableCount)
 	reasons.addNodes(s.Nodes, "full", func(node Node) bool { return node.IsFull && unwritableCount > 0 })

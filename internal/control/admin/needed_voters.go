@@ -69,14 +69,10 @@ func needsVoterUntilReplaced(current *clustermap.Map, group *wire.Group, node *w
 // listAwaitedVoters names the voters that are down or removed in groups without a leader. A voter that has restarted
 // waits for them even if a majority runs.
 func listAwaitedVoters(status *api.Status) []string {
-	isRunning := map[string]bool{}
-	for _, node := range status.Nodes {
-		isRunning[node.Name] = node.State != api.NodeSuspect && node.State != api.NodeDead
-	}
 	var groupIDs []uint32
 	var names []string
 	for _, group := range status.Groups {
-		awaited := slices.DeleteFunc(slices.Clone(group.Voters), func(name string) bool { return isRunning[name] })
+		awaited := slices.DeleteFunc(slices.Clone(group.Voters), func(name string) bool { return !status.IsNodeDown(name) })
 		if group.Leader == "" && !group.IsCreating && len(awaited) > 0 {
 			groupIDs, names = append(groupIDs, group.ID), append(names, awaited...)
 		}

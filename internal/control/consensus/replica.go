@@ -42,7 +42,8 @@ type Replica struct {
 	machineStore *Store
 	staleStores  []*Store // predecessors of machineStore that a failed Restore may still use
 
-	termMode atomic.Uint32 // a protocol.TermMode
+	termMode        atomic.Uint32 // a protocol.TermMode
+	isIgnoringPolls atomic.Bool
 }
 
 // GroupID returns the id of the group.

@@ -18,6 +18,11 @@ import (
 )
 
 func startSupervisor(t *testing.T, simulator *consensustest.Simulator, maps *clustermap.Holder, nodeID uint32) *supervisor.Supervisor {
+	running, _ := startSupervisorAndHost(t, simulator, maps, nodeID)
+	return running
+}
+
+func startSupervisorAndHost(t *testing.T, simulator *consensustest.Simulator, maps *clustermap.Holder, nodeID uint32) (*supervisor.Supervisor, *consensus.Host) {
 	logger := slog.New(slog.DiscardHandler)
 	host, err := consensus.Open(consensus.Options{
 		Directory: "/data", ClusterID: "test", NodeID: nodeID, FS: vfs.NewMem(), Transport: simulator.Transport(nodeID), Runtime: simulator.Runtime(nodeID), Logger: logger,
@@ -32,7 +37,7 @@ func startSupervisor(t *testing.T, simulator *consensustest.Simulator, maps *clu
 			options.Machine = root.NewMachine(func(*root.State) {})
 			return host.StartReplica(options)
 		},
-	})
+	}), host
 }
 
 func TestCreationWaitsForEveryVoter(t *testing.T) {
