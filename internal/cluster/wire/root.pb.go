@@ -565,9 +565,11 @@ type ControlStats struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	LedGroups []*LedGroup            `protobuf:"bytes,1,rep,name=led_groups,json=ledGroups,proto3" json:"led_groups,omitempty"`
 	// Some replica has not caught up.
-	IsRecovering  bool `protobuf:"varint,2,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRecovering bool `protobuf:"varint,2,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	// By group id: the replica that the map assigns, but that the node cannot start because it has removed that id.
+	RefusedReplicaIds map[uint32]uint64 `protobuf:"bytes,129,rep,name=refused_replica_ids,json=refusedReplicaIds,proto3" json:"refused_replica_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ControlStats) Reset() {
@@ -612,6 +614,13 @@ func (x *ControlStats) GetIsRecovering() bool {
 		return x.IsRecovering
 	}
 	return false
+}
+
+func (x *ControlStats) GetRefusedReplicaIds() map[uint32]uint64 {
+	if x != nil {
+		return x.RefusedReplicaIds
+	}
+	return nil
 }
 
 // Every node sends one each second. A storage node sends another as soon as it has finished its orders.
@@ -1373,11 +1382,15 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\bLedGroup\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12'\n" +
 	"\x0fconverged_epoch\x18\x02 \x01(\x04R\x0econvergedEpoch\x12(\n" +
-	"\x10lagging_node_ids\x18g \x03(\rR\x0elaggingNodeIds\"d\n" +
+	"\x10lagging_node_ids\x18g \x03(\rR\x0elaggingNodeIds\"\x88\x02\n" +
 	"\fControlStats\x12/\n" +
 	"\n" +
 	"led_groups\x18\x01 \x03(\v2\x10.certkv.LedGroupR\tledGroups\x12#\n" +
-	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\xf9\a\n" +
+	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\x12\\\n" +
+	"\x13refused_replica_ids\x18\x81\x01 \x03(\v2+.certkv.ControlStats.RefusedReplicaIdsEntryR\x11refusedReplicaIds\x1aD\n" +
+	"\x16RefusedReplicaIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf9\a\n" +
 	"\x10HeartbeatRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12.\n" +
 	"\astorage\x18\x02 \x01(\v2\x14.certkv.StorageStatsR\astorage\x12.\n" +
@@ -1456,7 +1469,7 @@ func file_internal_cluster_wire_root_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_wire_root_proto_rawDescData
 }
 
-var file_internal_cluster_wire_root_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_cluster_wire_root_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_cluster_wire_root_proto_goTypes = []any{
 	(*RegisterRequest)(nil),    // 0: certkv.RegisterRequest
 	(*RegisterResponse)(nil),   // 1: certkv.RegisterResponse
@@ -1473,30 +1486,32 @@ var file_internal_cluster_wire_root_proto_goTypes = []any{
 	(*ProcessTime)(nil),        // 12: certkv.ProcessTime
 	(*AdminResponse)(nil),      // 13: certkv.AdminResponse
 	(*DeclareLostRequest)(nil), // 14: certkv.DeclareLostRequest
-	nil,                        // 15: certkv.HeartbeatRequest.UnregisteredWritersEntry
-	nil,                        // 16: certkv.HeartbeatRequest.RepeatedWritersEntry
-	(*HistoryPoint)(nil),       // 17: certkv.HistoryPoint
+	nil,                        // 15: certkv.ControlStats.RefusedReplicaIdsEntry
+	nil,                        // 16: certkv.HeartbeatRequest.UnregisteredWritersEntry
+	nil,                        // 17: certkv.HeartbeatRequest.RepeatedWritersEntry
+	(*HistoryPoint)(nil),       // 18: certkv.HistoryPoint
 }
 var file_internal_cluster_wire_root_proto_depIdxs = []int32{
-	17, // 0: certkv.RegisterRequest.history_point:type_name -> certkv.HistoryPoint
+	18, // 0: certkv.RegisterRequest.history_point:type_name -> certkv.HistoryPoint
 	5,  // 1: certkv.ControlStats.led_groups:type_name -> certkv.LedGroup
-	3,  // 2: certkv.HeartbeatRequest.storage:type_name -> certkv.StorageStats
-	4,  // 3: certkv.HeartbeatRequest.gateway:type_name -> certkv.GatewayStats
-	2,  // 4: certkv.HeartbeatRequest.reports:type_name -> certkv.ReconcileReport
-	6,  // 5: certkv.HeartbeatRequest.control:type_name -> certkv.ControlStats
-	17, // 6: certkv.HeartbeatRequest.history_point:type_name -> certkv.HistoryPoint
-	8,  // 7: certkv.HeartbeatRequest.store_counts:type_name -> certkv.StoreCounts
-	17, // 8: certkv.HeartbeatRequest.inventory_point:type_name -> certkv.HistoryPoint
-	15, // 9: certkv.HeartbeatRequest.unregistered_writers:type_name -> certkv.HeartbeatRequest.UnregisteredWritersEntry
-	16, // 10: certkv.HeartbeatRequest.repeated_writers:type_name -> certkv.HeartbeatRequest.RepeatedWritersEntry
-	9,  // 11: certkv.HeartbeatResponse.orders:type_name -> certkv.ReconcileOrder
-	12, // 12: certkv.AdminRequest.deadline:type_name -> certkv.ProcessTime
-	12, // 13: certkv.AdminResponse.time:type_name -> certkv.ProcessTime
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	15, // 2: certkv.ControlStats.refused_replica_ids:type_name -> certkv.ControlStats.RefusedReplicaIdsEntry
+	3,  // 3: certkv.HeartbeatRequest.storage:type_name -> certkv.StorageStats
+	4,  // 4: certkv.HeartbeatRequest.gateway:type_name -> certkv.GatewayStats
+	2,  // 5: certkv.HeartbeatRequest.reports:type_name -> certkv.ReconcileReport
+	6,  // 6: certkv.HeartbeatRequest.control:type_name -> certkv.ControlStats
+	18, // 7: certkv.HeartbeatRequest.history_point:type_name -> certkv.HistoryPoint
+	8,  // 8: certkv.HeartbeatRequest.store_counts:type_name -> certkv.StoreCounts
+	18, // 9: certkv.HeartbeatRequest.inventory_point:type_name -> certkv.HistoryPoint
+	16, // 10: certkv.HeartbeatRequest.unregistered_writers:type_name -> certkv.HeartbeatRequest.UnregisteredWritersEntry
+	17, // 11: certkv.HeartbeatRequest.repeated_writers:type_name -> certkv.HeartbeatRequest.RepeatedWritersEntry
+	9,  // 12: certkv.HeartbeatResponse.orders:type_name -> certkv.ReconcileOrder
+	12, // 13: certkv.AdminRequest.deadline:type_name -> certkv.ProcessTime
+	12, // 14: certkv.AdminResponse.time:type_name -> certkv.ProcessTime
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_root_proto_init() }
@@ -1512,7 +1527,7 @@ func file_internal_cluster_wire_root_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_wire_root_proto_rawDesc), len(file_internal_cluster_wire_root_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

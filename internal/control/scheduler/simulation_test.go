@@ -51,6 +51,8 @@ type simulatedNode struct {
 	damagedNodeIDs []uint32
 	nonce          uint64
 	storeCounts    []*wire.StoreCounts
+
+	refusedReplicaIDs map[uint32]uint64
 }
 
 type clusterShape struct {
@@ -169,7 +171,7 @@ func (s *simulation) sendHeartbeat(node *simulatedNode) {
 		}
 	}
 	if node.record.Role == wire.Role_ROLE_CONTROL {
-		request.Control = &wire.ControlStats{}
+		request.Control = &wire.ControlStats{RefusedReplicaIds: node.refusedReplicaIDs}
 		for groupID := range uint32(len(s.state.Map.Groups)) {
 			if group := s.state.Map.Groups[groupID+1]; s.findLeader(group) == node && !node.isStalled {
 				request.Control.LedGroups = append(request.Control.LedGroups, &wire.LedGroup{GroupId: group.Id, ConvergedEpoch: group.ChangedEpoch})

@@ -185,24 +185,31 @@ func excludeNodes(nodeIDs, excluded []uint32) []uint32 {
 	return slices.DeleteFunc(slices.Clone(nodeIDs), func(nodeID uint32) bool { return slices.Contains(excluded, nodeID) })
 }
 
-// repairVoters replaces the lost and draining voters for which another node exists, drops removed ones
-// for which none does, and grows the group when there are enough domains.
+// repairVoters replaces the lost, draining and refused voters for which another node exists, drops removed and refused
+// ones for which none does, and grows the group when there are enough domains.
 func (p *groupPlan) repairVoters(group *wire.Group, voters []uint32) []uint32 {
 	candidates := excludeNodes(p.candidates, root.ListReplicaNodes(group.ReplicaIds))
 	planned, c := voters, p.groupCells[group.Id]
 	for _, nodeID := range voters {
-		voter := p.nodes[nodeID]
-		if !voter.isLost() && !voter.IsDraining {
+		voter, isRefused := p.nodes[nodeID], p.isReplicaRefused(group, nodeID)
+		if !voter.isLost() && !voter.IsDraining && !isRefused {
 			continue
 		}
 		others := excludeNodes(planned, []uint32{nodeID})
 		if added := p.selectVoter(c, candidates, others); added != 0 {
 			planned = slices.Concat(others, []uint32{added})
-		} else if voter.isRemoved() && len(others) > 0 {
+		} else if (voter.isRemoved() || isRefused) && len(others) > 0 {
 			planned = others
 		}
 	}
 	return p.completeVoters(c, candidates, planned)
+}
+
+// isReplicaRefused reports whether a restore has returned group to a voter that nodeID has removed and never starts again.
+// Once that voter has left, the node can join under a new id. Until the history is confirmed, newer disks may return.
+func (p *groupPlan) isReplicaRefused(group *wire.Group, nodeID uint32) bool {
+	return p.nodes[nodeID].control.GetRefusedReplicaIds()[group.Id] == root.FindReplica(group.Voters, nodeID) &&
+		!p.current.AwaitsConfirmation() && p.findLeader(group.Id, root.ListReplicaNodes(group.ReplicaIds)) != 0
 }
 
 // balanceVoters moves one replica of a healthy group of c to a node of a better rank, or of the same rank with

@@ -6,6 +6,7 @@ package supervisor
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -88,12 +89,15 @@ func (s *Supervisor) StartStored() error {
 // SuperviseGroups takes one step toward current in every group, and returns the stats for the next
 // heartbeat. Call it again after a new map, after a change of a replica's status, and every Interval.
 func (s *Supervisor) SuperviseGroups(ctx context.Context, current *clustermap.Map, now time.Time) *wire.ControlStats {
-	stats, leaders := &wire.ControlStats{}, listPreferredLeaders(current)
+	stats, leaders := &wire.ControlStats{RefusedReplicaIds: map[uint32]uint64{}}, listPreferredLeaders(current)
 	for _, groupID := range slices.Sorted(maps.Keys(current.Groups)) {
 		group := current.Groups[groupID]
 		if err := s.followAssignment(ctx, current, group); err != nil && ctx.Err() == nil {
 			s.config.Logger.Warn("cannot start or remove a replica", "group_id", groupID, "error", err)
 			stats.IsRecovering = true
+			if errors.Is(err, consensus.ErrReplicaConflict) {
+				stats.RefusedReplicaIds[groupID] = root.FindReplica(group.ReplicaIds, s.config.NodeID)
+			}
 		}
 		replica := s.running[groupID]
 		if replica == nil {

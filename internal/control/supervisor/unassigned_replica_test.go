@@ -133,3 +133,14 @@ func TestRestartedCreationReplacesAllReplicas(t *testing.T) {
 	g.runWithMap(wire.GroupPhase_GROUP_PHASE_CREATING, makeReplicaIDs(2, 1, 2, 3))
 	require.Equal(t, makeReplicaIDs(2, 1), g.listReplicaIDs(1))
 }
+
+func TestNodeReportsAnAssignedReplicaThatItHasRemoved(t *testing.T) {
+	g := createTestGroup(t)
+	restoredVoters, voters := makeReplicaIDs(1, 1, 2, 3), append(makeReplicaIDs(1, 2, 3), consensus.MakeReplicaID(2, 4))
+	g.runWithMap(wire.GroupPhase_GROUP_PHASE_CHANGING, voters, restoredVoters[0])
+	g.runWithMap(wire.GroupPhase_GROUP_PHASE_STABLE, voters)
+	require.Empty(t, g.stats[1].RefusedReplicaIds)
+	g.runWithMap(wire.GroupPhase_GROUP_PHASE_STABLE, restoredVoters)
+	require.Equal(t, map[uint32]uint64{testGroupID: restoredVoters[0]}, g.stats[1].RefusedReplicaIds)
+	require.Empty(t, g.listReplicaIDs(1))
+}

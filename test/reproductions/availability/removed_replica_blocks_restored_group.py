@@ -2,16 +2,12 @@
 """After a backup, a drain moves the replicas of c0 to a spare node. All current voters are then restored, and c0 keeps its disk.
 
 The restored map assigns c0 the replica ids that it has removed. Fails unless, after `accept-rollback`, the keys are readable
-and the cluster becomes healthy. CERTKV_OMIT_TRIGGER=1 restores c0 too. With --five-voters, the cluster has 5 domains.
+and the cluster becomes healthy. CERTKV_OMIT_TRIGGER=1 restores c0 too.
 """
 import os
-import sys
 import time
 
 from cluster import Cluster, are_all_correct, assert_behavior, make_values, require_setup, run_scenario, wait_until
-
-DOMAIN_COUNT = 5 if "--five-voters" in sys.argv else 3
-SPARE_NAME = f"c{DOMAIN_COUNT}"
 
 
 def list_voters(cluster):
@@ -23,8 +19,9 @@ def list_problems(cluster):
     return response.parse_json().get("problems") or [] if response.status == 200 else [f"status={response.status} body={response.body[:300]}"]
 
 
-def check_scenario():
-    with Cluster(control_count=DOMAIN_COUNT, storage_count=DOMAIN_COUNT) as cluster:
+def check_scenario(domain_count=3, starts_spare=True):
+    spare_name = f"c{domain_count}"
+    with Cluster(control_count=domain_count, storage_count=domain_count) as cluster:
         values = make_values("key", 50)
         cluster.client.load_values(values)
         cluster.stop_nodes(*cluster.control_names)
@@ -32,17 +29,17 @@ def check_scenario():
             cluster.save_data_directory(name, "backup")
         cluster.start_nodes(*cluster.control_names)
         cluster.require_healthy()
-        cluster.issue_credentials(SPARE_NAME, "d0")
-        cluster.start_nodes(SPARE_NAME)
+        cluster.issue_credentials(spare_name, "d0")
+        cluster.start_nodes(spare_name)
         require_setup(wait_until(lambda: cluster.run_command("node", "drain", "c0", "--wait", check=False), 180), "node=c0 was not drained")
         require_setup(wait_until(lambda: cluster.read_file("c0.stderr").count("removing a replica") >= 2, 180), "node=c0 kept its replicas")
         require_setup(wait_until(lambda: cluster.run_reconciliation() == 200, 180), "no fence followed the backup")
 
-        cluster.stop_nodes(*cluster.control_names, SPARE_NAME)
-        cluster.remove_data_directory(SPARE_NAME)  # It was added since the backup.
+        cluster.stop_nodes(*cluster.control_names, spare_name)
+        cluster.remove_data_directory(spare_name)  # It was added since the backup.
         for name in cluster.control_names[0 if os.environ.get("CERTKV_OMIT_TRIGGER") == "1" else 1:]:
             cluster.restore_data_directory(name, "backup")
-        cluster.start_nodes(*cluster.control_names, SPARE_NAME)
+        cluster.start_nodes(*cluster.control_names, *([spare_name] if starts_spare else []))
         deadline, is_accepted = time.monotonic() + 60, False
         while not is_accepted and time.monotonic() < deadline:
             is_accepted = "accept-rollback" in " ".join(list_problems(cluster)) and cluster.run_command("group", "accept-rollback", "--yes", check=False)
