@@ -153,7 +153,7 @@ func (n *controlNode) openReplicas() (err error) {
 	n.index = index.NewService(index.Options{
 		Host: n.host, Maps: n.Maps, Verifier: receipt.NewVerifier(n.Credentials.ListReceiptKeys()...),
 		Logger: n.Logger, Registerer: n.Registry, CacheBytes: cacheBytes / 3,
-		IsHistoryVerified: n.isHistoryVerified.Load, RecordCommit: n.witnesses.recordCommit,
+		IsHistoryVerified: n.isHistoryVerified.Load, RecordCommit: n.witnesses.recordCommit, FetchPeerHeads: n.fetchPeerHeads,
 		// Scans have a share of their own, so that compactions cannot starve a repair.
 		Throttle: pace.NewThrottle(runtime.GOMAXPROCS(0)),
 		SendWarmHeads: func(nodeID uint32, request *wire.LookupRequest) {

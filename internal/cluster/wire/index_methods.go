@@ -17,3 +17,6 @@ var (
 	ConfirmTime     = rpc.NewMethod[ConfirmTimeRequest, Empty](39, "ConfirmTime", rpc.LaneControl, rpc.FromControl)
 	GetGroupStats   = rpc.NewMethod[GetGroupStatsRequest, GetGroupStatsResponse](29, "GetGroupStats", rpc.LaneControl, rpc.FromControl)
 )
+
+// ReadStoredHeads is served by any replica, after a read barrier, from feature level 2 on. It ignores expiry.
+var ReadStoredHeads = rpc.NewMethod[LookupRequest, LookupResponse](215, "ReadStoredHeads", rpc.LaneControl, rpc.FromControl)

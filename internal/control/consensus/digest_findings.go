@@ -54,6 +54,13 @@ func (r *Replica) CheckIndependence() error {
 	return nil
 }
 
+// HasUnrecordedCopies reports a store of release 0.1.0 that no scrub has confirmed. It may share damage with a peer.
+func (r *Replica) HasUnrecordedCopies() bool {
+	r.host.mutex.Lock()
+	defer r.host.mutex.Unlock()
+	return slices.Contains(r.scrub.digests.unconfirmedCopies[r.ID()], unrecordedCopies)
+}
+
 // restoreFindings starts the digest table of r.machineStore. The caller holds Host.mutex.
 func (r *Replica) restoreFindings() {
 	s, saved := &r.scrub, r.machineStore.savedFindings

@@ -39,9 +39,11 @@ func TestStoreWithoutLengthFilesIsDisputedUntilAVoterConfirmsIt(t *testing.T) {
 	for _, nodeID := range []uint32{2, 3} {
 		c.restartWithoutLengthFiles(nodeID)
 		require.True(t, c.getReplica(nodeID).IsDisputed(), "node_id=%d", nodeID)
+		require.True(t, c.getReplica(nodeID).HasUnrecordedCopies(), "node_id=%d", nodeID)
 	}
 	require.True(t, simulator.RunUntil(scrubDuration, func() bool { return !c.getReplica(1).IsDisputed() }))
 	require.True(t, c.getReplica(1).GetDamage().IsReplacing)
 	simulator.RunFor(scrubDuration)
 	c.requireIntactStores()
+	require.False(t, c.getReplica(2).HasUnrecordedCopies())
 }

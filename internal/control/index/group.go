@@ -21,6 +21,7 @@ type replica interface {
 	ListSuccessors() []uint64
 	IsDisputed() bool
 	CheckIndependence() error
+	HasUnrecordedCopies() bool
 	ReadEntryTerm(index uint64) (uint64, error)
 	HasEntry(term, index uint64) (bool, error)
 }

@@ -101,6 +101,7 @@ type testReplica struct {
 	// minorityClockOffset is that of the voter whose clock is no median.
 	minorityClockOffset time.Duration
 	independenceErr     error
+	hasUnrecordedCopies bool
 	// isApplyPaused keeps proposals in flight.
 	isApplyPaused bool
 	log           []consensus.Entry
@@ -111,6 +112,8 @@ type testReplica struct {
 func (r *testReplica) Status() *consensus.Status { return &r.status }
 
 func (r *testReplica) CheckIndependence() error { return r.independenceErr }
+
+func (r *testReplica) HasUnrecordedCopies() bool { return r.hasUnrecordedCopies }
 
 func (r *testReplica) IsDisputed() bool { return r.isDisputed }
 

@@ -20,13 +20,23 @@ func (s *Service) checkControlHistory() error {
 	return s.checkVerification()
 }
 
-// getVerifiedGroup is getLedGroup for requests of tenants. A map without a placement may come from a repeated initialization.
-func (s *Service) getVerifiedGroup(groupID uint32) (*group, *consensus.Status, error) {
+// getTenantGroup is getLedGroup for requests of tenants. A map without a placement may come from a repeated initialization.
+func (s *Service) getTenantGroup(groupID uint32) (*group, *consensus.Status, error) {
 	g, status, err := s.getLedGroup(groupID)
-	if err == nil && g.replica.IsDisputed() {
-		err = rpc.Errorf(rpc.CodeUnavailable, "the replicas of group %d differ or await their first scrub, and no second voter confirms the leader's", groupID)
-	}
 	return g, status, cmp.Or(err, s.checkVerification())
+}
+
+// getVerifiedGroup is getTenantGroup for a request that relies on the leader's state alone.
+func (s *Service) getVerifiedGroup(groupID uint32) (*group, *consensus.Status, error) {
+	g, status, err := s.getTenantGroup(groupID)
+	if err == nil && g.replica.IsDisputed() {
+		err = newDisputeError(groupID)
+	}
+	return g, status, err
+}
+
+func newDisputeError(groupID uint32) error {
+	return rpc.Errorf(rpc.CodeUnavailable, "the replicas of group %d differ or await their first scrub, and no second voter confirms the leader's", groupID)
 }
 
 func (s *Service) checkVerification() error {

@@ -13,12 +13,16 @@ import (
 // before it returns.
 func (s *Service) Lookup(request *wire.LookupRequest, reply func(*wire.LookupResponse, error)) {
 	s.RecordWitnessedCommit(request.GroupId, request.Witnessed)
-	g, status, err := s.getVerifiedGroup(request.GroupId)
+	g, status, err := s.getTenantGroup(request.GroupId)
 	if err == nil {
 		err = checkKeys(request.Keys...)
 	}
 	if err != nil {
 		reply(nil, err)
+		return
+	}
+	if g.replica.IsDisputed() {
+		g.lookUpDisputed(request, reply)
 		return
 	}
 	s.values.addOffers(request.OfferedValues)

@@ -49,6 +49,8 @@ type Options struct {
 	Throttle *pace.Throttle
 	// SendWarmHeads sends wire.WarmHeads without blocking.
 	SendWarmHeads func(nodeID uint32, request *wire.LookupRequest)
+	// FetchPeerHeads calls wire.ReadStoredHeads on another replica of the group without blocking, and then calls done.
+	FetchPeerHeads func(request *wire.LookupRequest, done func(*wire.LookupResponse, error))
 	// CacheBytes bounds the value cache, and likewise the head caches. The groups that this node leads get equal shares, and its standbys
 	// share a quarter more. The list caches take up to half as much again. The default is 256 MiB.
 	CacheBytes int64
@@ -102,6 +104,7 @@ func NewService(options Options) *Service {
 // Register adds the methods of index groups to server.
 func (s *Service) Register(server *rpc.Server) {
 	handle(server, wire.Lookup, s.Lookup)
+	handle(server, wire.ReadStoredHeads, s.ReadStoredHeads)
 	handle(server, wire.GetTerms, s.GetTerms)
 	handle(server, wire.WarmHeads, s.WarmHeads)
 	handle(server, wire.Commit, s.Commit)

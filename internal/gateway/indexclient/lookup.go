@@ -14,7 +14,7 @@ import (
 const maxLookupsPerRequest = 1024
 
 // ErrNotOwned reports a key for which its group cannot answer now.
-var ErrNotOwned = errors.New("the key's range is moving between index groups, or its group's clocks disagree on its expiry")
+var ErrNotOwned = errors.New("the key's range is moving between index groups, its group's clocks disagree on its expiry, or its group's replicas differ")
 
 var errTermUnconfirmed = errors.New("no quorum confirmed the leader's term before the deadline")
 

@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
-"""One of an index group's 3 replicas has a wrong head, and another voter is down. After a scrub, all of the group's keys get 503.
+"""One of an index group's 3 replicas has a wrong head, and another voter is down. Fails unless, after a scrub,
+the other keys are readable, and the wrong head is not served.
 
 The script changes one byte of an entry in a stopped follower's log and recomputes the frame's checksum, as a bit flip in memory
-before the write would. CERTKV_OMIT_TRIGGER=1 leaves the log intact. With --all-voters the third voter stays up, and the script passes.
+before the write would. CERTKV_OMIT_TRIGGER=1 leaves the log intact. With --all-voters the third voter stays up, and with
+--empty-voter it restarts on an empty directory after the scrub. With --wrong-leader the damaged replica leads.
 """
 import glob
 import os
@@ -55,7 +57,7 @@ def get_leader(cluster):
     return leaders[FIRST_INDEX_GROUP]
 
 
-def check_scenario():
+def check_scenario(checks_writes=False):
     with Cluster() as cluster:
         values = make_values("key", 20)
         cluster.client.load_values(values)
@@ -69,15 +71,27 @@ def check_scenario():
         cluster.start_nodes(wrong_name)
         time.sleep(3)  # Until then the status may describe the previous process.
         cluster.require_healthy()
+        if "--wrong-leader" in sys.argv:
+            cluster.elect_leader(FIRST_INDEX_GROUP, wrong_name)
+        third_name = min(set(cluster.control_names) - {wrong_name, get_leader(cluster)})
         if "--all-voters" not in sys.argv:
-            cluster.kill_nodes(min(set(cluster.control_names) - {wrong_name, get_leader(cluster)}))
+            cluster.kill_nodes(third_name)
         cluster.client.wait_for_reads(values, OBSERVATION_SECONDS)  # A scrub that the leader starts by itself may already have ended.
         cluster.run_reconciliation()
         time.sleep(5)  # The replicas scan their stores and exchange digests.
+        if "--empty-voter" in sys.argv:
+            cluster.remove_data_directory(third_name)
+            cluster.start_nodes(third_name)
+            time.sleep(5)
         read_counts = cluster.client.wait_for_reads(values, OBSERVATION_SECONDS)
         assert_behavior(are_all_correct(read_counts), f"{OBSERVATION_SECONDS} s after the scrub, with a majority of the voters running: reads={read_counts}; "
                         f"health={cluster.get_status().get('health')}")
-        return "the group serves its keys after the scrub"
+        marked = cluster.client.get_key("marked")
+        is_intact = marked.status == 200 and marked.headers["Content-Type"] == MARKER.decode()
+        assert_behavior(is_intact or marked.status == 503, f"key=marked has status={marked.status} headers={dict(marked.headers)}")
+        if checks_writes:
+            cluster.client.assert_writable("after the scrub, with a majority of the voters running")
+        return f"the group serves its keys after the scrub; key=marked has status={marked.status}; leader={get_leader(cluster)} {wrong_name=}"
 
 
 if __name__ == "__main__":
