@@ -14,12 +14,38 @@ Found by an independent model tester of the consensus layer, and by the simulati
 - **Cost:** Requests wait about 6 s when the link fails, and then take one more hop. A change of path ends the calls in progress, which are repeated. Until the map lists a stopped control node as dead, each gateway makes up to 8 more handshakes per second.
 - **Tests:** `TestRelayCarriesCallsWhileTheDirectLinkIsDown`, `TestRelaysAreAMajorityOfTheDestinationsGroup`.
 
-## Outages that remain
+## A voter restarts while 2 others of 5, or 1 of 3, are down (KB38, open)
 
-- **A voter restarts while 2 others of 5, or 1 of 3, are down.** Let A restart, B and C run, and D and E be down. A cannot tell its intact disk from one that was rolled back past
-  an entry which A, D and E committed. B and C look the same in both cases, so any rule that lets the three elect a leader loses that entry in the second. One rollback with crashes is within the fault model,
-  so the wait is necessary after a crash of the machine (`restarted_voter_awaits_absent_voters`). The status now names D and E (`TestStatusNamesTheVoterThatARestartedOneAwaits`).
-  An independent model reviewer confirmed that, and noted that a clean stop could avoid the wait: A could leave its final term, vote and log position with B and C. A record in tmpfs could probably do the same after a kill. Neither was built, because each is a new rejoin protocol for an outage that ends when D or E starts.
-- **One of 3 replicas differs, and the third is down or empty (KB33).** Two digests with valid checksums differ, and nothing shows which is wrong. Serving either can give a wrong answer for the records that differ.
-  So it cannot be fixed completely, but the reviewer argued that it could be narrowed to those records. A get is safe if both replicas return the same head and agree on its expiry.
-  That needs a second read path on which followers serve, and was not built. Writes would still wait, because each entry carries the leader's copy of the previous heads, which would spread a wrong one.
+Let A restart, B and C run, and D and E be down. A cannot tell its intact disk from one that was rolled back past
+an entry which A, D and E committed. B and C look the same in both cases, so any rule that lets the three elect a leader loses that entry in the second. One rollback with crashes is within the fault model,
+so the wait is necessary after a crash of the machine (`restarted_voter_awaits_absent_voters`). The status now names D and E (`TestStatusNamesTheVoterThatARestartedOneAwaits`).
+
+An independent model reviewer noted that a clean stop could avoid the wait. Two designs were added to the rejoin model, and each ran 18,000 random schedules with 3 and 5 voters, with and without changes of voters:
+
+| evidence of a clean stop | result |
+|---|---|
+| A marker on A's disk | Unsafe. A copy of the stopped disk has the marker too. 78 schedules failed, with lost entries, two leaders or a panic, and a directed one loses an entry with 5 voters. |
+| A random token in the memory of each of 2 peers (1 with 3 voters), and on A's disk. A skips the rejoin if both attest their token. | No violation, and the group serves with D and E down. |
+
+So nothing on the disk can tell a stopped disk from an older copy, but the peers can: every rejoin quorum includes one of them. The second design needs three rules:
+
+- A token is valid only for the first start of A that its holder hears of. Without this, a directed schedule loses an entry.
+- A answers no poll until a holder has answered. Otherwise it can promise a fence to a peer and forget it in a rollback that leaves the tokens valid, and a directed schedule loses an entry.
+- A holder attests nothing after a change of voters in its log. This rule comes from reasoning, and no schedule removes it.
+
+It was not built in the product, so after a clean stop the wait is a choice and not a necessity. It would add a handshake and a stored record to every clean stop, and the model has neither asynchronous writes nor a rollback of only some files,
+nor two processes of one node. A mistake there loses writes, whereas this outage ends when D or E starts. It also helps only if the holders are the voters that still run.
+After a clean restart on real processes, with 3 and with 5 voters, the status named exactly the stopped voters, and starting one of them ended the outage.
+
+## One of 3 replicas differs, and the third is down or empty (KB33)
+
+- **Symptom:** Every request for the group's keys got 503 (`kb33_wrong_replica_stops_group`).
+- **Cause:** Two digests with valid checksums differ, and nothing shows which is wrong, so the leader refused everything.
+- **Fix, for gets:** From feature level 2 on, a disputed leader reads the heads on its own replica and on another, each after a read barrier, and answers for each key whose head is equal or absent on both.
+  With one damaged replica, that is the intact one's answer. Neither replica may be an unconfirmed copy, or an unscrubbed store of 0.1.0, because those can share the damage.
+- **Cost:** Such a get takes two read barriers and a call, and uses no cache of the leader. Two replicas that were damaged independently and have the same wrong head would confirm each other, as they would in a scrub. The damage of two replicas is outside the fault model.
+- **Tests:** `TestDisputedLeaderAnswersOnlyWithHeadsThatAPeerConfirms`, `TestDisputedLeaderRefusesAKeyThatOneReplicaDoesNotOwn`, `TestDisputedLookupNeedsTwoIndependentReplicas` and `TestDisputedLookupKeepsTheOtherRefusals`.
+- **Still 503 (`kb33_wrong_replica_stops_writes`, open):** The keys that differ cannot be served. For the rest, no fix was built:
+  - A write's result also depends on the version counter, the stored results and the clock, any of which may be the wrong record, and its entry carries the leader's copy of the previous head.
+  - A key with an expiry depends on the leader's clock, which continues from its stored state.
+  - A list would need the same comparison for each page.

@@ -1,6 +1,6 @@
 # A node that removed its replica after the backup blocks the restored group
 
-`removed_replica_blocks_restored_group`. Found by an independent model tester of recovery. **Open.**
+`removed_replica_blocks_restored_group`. Found by an independent model tester of recovery. Fixed for 5 voters (`removed_replica_stays_recovering`). **Open for 3.**
 
 ## Symptom
 
@@ -12,15 +12,25 @@ With 3 voters there was no root leader and no rollback report. With 5, `accept-r
 The restored membership contains a replica id that the node's removal record forbids (`Host.checkStart`), and nothing assigns a new id.
 With 3 voters, the two others need that replica's report to rejoin. There the node logs no refusal, probably because its map of the discarded history has the higher epoch and assigns it nothing.
 
-## Why no small change fixes it
+## Fix for a group that has a leader
 
-No fix was built. These were rejected by reasoning:
+The node names the refused id in its heartbeats. Once the history is confirmed, the root leader replaces that voter by another node, or else drops it, after which the node joins under a new id.
+It uses the existing changes of voters, so no log entry is new, and the removed id never runs again.
 
-- Starting the removed id again. The node cannot tell a restored group from a stale map with stale voters, and the removal record is what keeps it from voting with forgotten state.
-  The confirmation of [empty replicas](consensus-rejoin.md#empty-replicas) assumes a single disk fault. It would also not help a node whose map assigns it nothing.
-- Rejoining without its report. The two others cannot tell this from one old disk beside a lagging voter, where the third holds acknowledged writes.
+**Cost.** Without a spare node the group has 4 voters until the node has joined again, and no more than 4 were running before.
 
-Assigning a new id when a node reports a refused one looks safe, and would fix the case of 5 voters. It needs a new field in the node's report, and a leader, which 3 voters lack.
+**Tests.** `TestNodeReportsAnAssignedReplicaThatItHasRemoved` and `TestRefusedVoterIsReplacedOnceTheHistoryIsConfirmed`.
+
+## Why 3 voters must wait
+
+They have no leader that could assign a new id, and both other ways lose acknowledged writes within the fault model.
+Let A be replaced by D while B is down, and then let only C roll back to before the change. B and C are now in the same state as two restored voters, but D holds committed entries.
+
+- Starting the removed id again, empty. In the rejoin model, that schedule then elects B, which lacks committed entries. If A stays deleted, nothing is lost.
+  The confirmation of [empty replicas](consensus-rejoin.md#empty-replicas) does not help, because both other voters report the old membership.
+- Rejoining without A's report elects B in the same way. This was not run.
+
+So only an operator can tell that D's data is gone.
 
 ## Remedy
 
@@ -32,6 +42,5 @@ Runs on real processes, each starting from the outage. Every run that recovered 
 | 3 | Empty that node | 0 of 2 |
 | 3 | Empty that node, and restart the others | 0 of 2 |
 | 3 | Stop all, empty that node and its successor, and restore the others again | 2 of 2 |
-| 5 | After `accept-rollback`, restore that node, or empty it | 1 of 1 each |
 
 With 3 voters, emptying is too late once the node has run beside the restored ones, presumably because they have stored its map.

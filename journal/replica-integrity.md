@@ -53,7 +53,7 @@ carries to its receiver. Having peers report them back would not survive a resta
 ## A leader in doubt
 
 A leader kept serving while its digest conflicted with a voter's. Refusing at any conflict would let one wrong follower stop a group of five until a majority has scanned,
-so it refuses only while no independent voter has its digest. The cost: with one of three voters down and another one wrong, all of the group's keys get 503.
+so it refuses only while no independent voter has its digest. The cost: with one of three voters down and another one wrong, the group serves only [gets on which both replicas agree](bug-majority-reachable-but-unavailable.md).
 
 ## A removed directory
 
