@@ -10,8 +10,4 @@
 - **Cost.** None.
 - **Test.** `TestSegmentIsCompactedOnlyIfItsUnreadableBlockHoldsNoRecord`, `TestSegmentThatCannotBePunchedStopsNoOther`.
 
-## Still open
-
-`unreadable_record_stops_compaction`: a segment without a readable footer stays if a bad block lies among its records, or holds the footer's first entry.
-That costs at most one segment per bad block. The block may hold the last copy of a body and become readable again, and only its data gives its hash, so the node cannot ask whether it is live.
-No fix was built. One would relocate the scanned records and punch holes over them, and must then count a segment's allocated blocks instead of its size, also after a restart.
+A bad block among the records is [another bug](bug-unreadable-record-stops-compaction.md).

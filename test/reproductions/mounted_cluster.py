@@ -37,10 +37,15 @@ class MountedCluster(Cluster):
         """Maps the block to the end of the filesystem and shortens the device, so that its reads fail with EIO. s0 must be stopped."""
         last_block = FILESYSTEM_BYTES // BLOCK_BYTES - 1
         run_tool("umount", self.mount_path)
-        for request in (f"setb {last_block}", f"bmap {file_name} {offset // BLOCK_BYTES} {last_block}"):
-            run_tool("debugfs", "-w", "-R", request, self.image_path)
+        run_tool("debugfs", "-w", "-R", f"bmap {file_name} {offset // BLOCK_BYTES} {last_block}", self.image_path)
+        # With wrong free block counts, ext4 would mark the last block group corrupt, and lose half of its free space.
+        result = subprocess.run(["e2fsck", "-f", "-y", self.image_path], capture_output=True, text=True)
+        require_setup(result.returncode <= 1, f"e2fsck failed: {result.stdout}")
         run_tool("mount", "-o", "loop", self.image_path, self.mount_path)
-        os.truncate(self.image_path, last_block * BLOCK_BYTES)
+        self.resize_device(last_block * BLOCK_BYTES)
+
+    def resize_device(self, byte_count):
+        os.truncate(self.image_path, byte_count)
         run_tool("losetup", "--set-capacity", run_tool("findmnt", "--noheadings", "--output", "SOURCE", self.mount_path))
 
     def delete_keys(self, keys):

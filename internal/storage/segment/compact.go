@@ -32,16 +32,21 @@ type candidate struct {
 func (s *Store) listCandidatesLocked() (candidates []candidate, spareBytes int64) {
 	for fileID, usage := range s.segments {
 		spareBytes += usage.spareBytes
-		if usage.isPartial || usage.liveCount > 0 && usage.liveCount == usage.unreadableCount {
+		if usage.liveCount > 0 && usage.liveCount == usage.unreadableCount {
 			continue // It may hold intact copies that cannot be relocated now.
 		}
 		garbageBytes := usage.fileBytes - usage.spareBytes - usage.liveBytes - usage.liveCount*recordOverhead - segmentOverhead
 		fraction := float64(garbageBytes) / float64(max(1, usage.fileBytes))
-		if usage.sealed && usage.liveCount == 0 {
+		isDamaged := usage.damaged
+		if usage.isPartial() {
+			// Its file stays in any case, and a scan indexes no corrupt copy.
+			garbageBytes, isDamaged = usage.scannedBytes-usage.liveBytes-usage.liveCount*recordHeaderSize, false
+			fraction = float64(garbageBytes) / float64(max(1, usage.scannedBytes))
+		} else if usage.sealed && usage.liveCount == 0 {
 			garbageBytes, fraction = usage.fileBytes, 1
 		}
-		if fraction >= minGarbageFraction || usage.damaged {
-			isRequired := usage.damaged || (usage.sealed && fraction > eagerGarbageFraction)
+		if fraction >= minGarbageFraction || isDamaged {
+			isRequired := isDamaged || (usage.sealed && fraction > eagerGarbageFraction)
 			candidates = append(candidates, candidate{fileID, usage.liveCount, garbageBytes, fraction, isRequired})
 		}
 	}
@@ -194,6 +199,9 @@ func (s *Store) removeSegment(fileID uint32) error {
 	s.mutex.RUnlock()
 	if !usage.sealed || usage.liveCount != 0 {
 		return errSegmentInUse
+	}
+	if usage.isPartial() {
+		return s.punchPartialSegment(fileID)
 	}
 	if err := s.removeDataFile(formatSegmentName(fileID), fileID); err != nil {
 		return err

@@ -151,9 +151,9 @@ func (s *Store) loadSegment(fileID uint32, scratch []entry, isRetry bool) ([]ent
 	}
 	loaded := &segmentWriter{identity: s.identity.withFileID(fileID), buffered: file, fileBytes: info.Size()}
 	entries, err := s.readFooter(loaded, scratch)
-	isPartial := false
+	var retainedRanges []byteRange
 	if err != nil && !errors.Is(err, ErrWrongDirectory) {
-		entries, isPartial, err = s.recoverSegment(loaded)
+		entries, retainedRanges, err = s.recoverSegment(loaded)
 	}
 	if err != nil {
 		return nil, err
@@ -166,9 +166,14 @@ func (s *Store) loadSegment(fileID uint32, scratch []entry, isRetry bool) ([]ent
 		_, found := s.index.getLocation(entries[entryIndex].hash)
 		return !found
 	})
+	scanned := entries
+	if err != nil {
+		scanned, retainedRanges = nil, []byteRange{{0, loaded.fileBytes}} // The index lacks some of the entries.
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.segments[fileID].inode, s.segments[fileID].isPartial = getInode(info), isPartial || err != nil
+	s.segments[fileID].inode, s.segments[fileID].punchedLiveCount = getInode(info), 0
+	s.setPartialUsageLocked(fileID, makePartialUsage(scanned, retainedRanges, info))
 	return entries, err
 }
 
@@ -177,7 +182,7 @@ func (s *Store) reloadPartialSegments() {
 	s.compactionMutex.Lock()
 	defer s.compactionMutex.Unlock()
 	s.mutex.RLock()
-	fileIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(s.segments)), func(fileID uint32) bool { return !s.segments[fileID].isPartial })
+	fileIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(s.segments)), func(fileID uint32) bool { return !s.segments[fileID].isPartial() })
 	s.mutex.RUnlock()
 	for _, fileID := range fileIDs {
 		err := s.runWrite(func() error {
@@ -226,30 +231,33 @@ func hasIntactHeader(loaded *segmentWriter) bool {
 
 // recoverSegment scans a segment without an intact footer, and seals it. A partial segment gets no footer, which
 // would hide its unreadable records for good.
-func (s *Store) recoverSegment(loaded *segmentWriter) (entries []entry, isPartial bool, err error) {
+func (s *Store) recoverSegment(loaded *segmentWriter) (entries []entry, retainedRanges []byteRange, err error) {
 	if err := s.recordSync(loaded.buffered.SyncData()); err != nil {
-		return nil, false, err
+		return nil, nil, err
 	}
 	// After a failed fsync in an earlier process, the page cache can hold bytes that the disk lacks.
 	fileutil.DropCachedPages(loaded.buffered)
-	content, readableBytes, err := s.readWholeSegment(loaded)
+	content, unreadableOffsets, err := s.readWholeSegment(loaded)
 	if err != nil {
-		return nil, false, err
+		return nil, nil, err
 	}
 	if err := loaded.identity.verify(content); errors.Is(err, ErrWrongDirectory) {
-		return nil, false, err
+		return nil, nil, err
 	}
 	entries = loaded.identity.scanRecords(content)
 	for _, stored := range entries {
 		loaded.footer.addEntry(stored)
 	}
-	if readableBytes < loaded.fileBytes {
+	if len(unreadableOffsets) > 0 {
 		s.options.Logger.Warn("segment has unreadable blocks", "file_id", loaded.identity.fileID, "body_count", len(entries))
-		return entries, !endsInFooter(loaded, content[:readableBytes]), nil
+		if endsInFooter(loaded, content[:unreadableOffsets[0]]) {
+			return entries, nil, nil
+		}
+		return entries, findUnreadableGaps(entries, unreadableOffsets, loaded.fileBytes), nil
 	}
 	loaded.end = max(identitySize, loaded.footer.recordsEnd)
 	s.options.Logger.Info("recovered a segment without a footer", "file_id", loaded.identity.fileID, "body_count", len(entries))
-	return entries, false, s.writeFooter(loaded)
+	return entries, nil, s.writeFooter(loaded)
 }
 
 // endsInFooter reports whether prefix, the start of the file, reaches at least one hash into the footer of the scanned
@@ -260,24 +268,24 @@ func endsInFooter(loaded *segmentWriter, prefix []byte) bool {
 	return start >= loaded.footer.recordsEnd && start+body.HashSize <= int64(len(prefix)) && bytes.HasPrefix(footer, prefix[start:])
 }
 
-// readWholeSegment returns zeros for unreadable blocks, which then cost only their own bodies. readableBytes precede the first.
-func (s *Store) readWholeSegment(loaded *segmentWriter) (content []byte, readableBytes int64, err error) {
+// readWholeSegment returns zeros for the blocks at unreadableOffsets, which then cost only their own bodies.
+func (s *Store) readWholeSegment(loaded *segmentWriter) (content []byte, unreadableOffsets []int64, err error) {
 	file, err := s.openForRead(formatSegmentName(loaded.identity.fileID), s.directIO)
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
 	defer file.Close()
 	if content, _, err = readExtent(file, 0, loaded.fileBytes, s.directIO); err == nil {
-		return content, loaded.fileBytes, nil
+		return content, nil, nil
 	}
-	content, readableBytes = make([]byte, loaded.fileBytes), loaded.fileBytes
+	content = make([]byte, loaded.fileBytes)
 	for start := int64(0); start < loaded.fileBytes; start += blockSize {
 		block, pooled, err := readExtent(file, start, min(start+blockSize, loaded.fileBytes), s.directIO)
 		if err != nil {
-			readableBytes = min(readableBytes, start)
+			unreadableOffsets = append(unreadableOffsets, start)
 		}
 		copy(content[start:], block)
 		buffer.Put(pooled)
 	}
-	return content, readableBytes, nil
+	return content, unreadableOffsets, nil
 }

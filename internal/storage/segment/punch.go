@@ -1,13 +1,14 @@
 package segment
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// punchGarbage frees the blocks of a sealed segment that hold no indexed copy, without needing free space. Otherwise a
+// punchGarbage frees the blocks of a sealed segment that hold no indexed copy and no retained range, without needing free space. Otherwise a
 // compaction could never finish once other nodes or programs on the filesystem have taken the reserve.
 // It requires compactionMutex.
 func (s *Store) punchGarbage(fileID uint32) error {
@@ -29,7 +30,12 @@ func (s *Store) punchGarbage(fileID uint32) error {
 		return err
 	}
 	defer file.Close()
-	if err := s.eraseFooter(file, usage.fileBytes, entries); err != nil {
+	if usage.isPartial() {
+		err = s.forceScan(fileID)
+	} else {
+		err = s.eraseFooter(file, usage.fileBytes, entries)
+	}
+	if err != nil {
 		return err
 	}
 	garbageStart := int64(identitySize)
@@ -38,22 +44,37 @@ func (s *Store) punchGarbage(fileID uint32) error {
 			err = punchHole(file, start, end-start)
 		}
 	}
-	for _, stored := range entries {
-		start, end := stored.getExtent()
-		punchUntil(start)
-		garbageStart = end
+	for _, used := range listUsedRanges(entries, usage.retainedRanges) {
+		punchUntil(used.start)
+		garbageStart = max(garbageStart, used.end)
 	}
 	punchUntil(usage.fileBytes)
 	// ext4 reuses the blocks only after its journal has committed.
 	if err := file.Sync(); err != nil {
 		return s.failDisk("fsync "+formatSegmentName(fileID), err)
 	}
+	info, statErr := file.Stat()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if usage.isPartial() && statErr == nil {
+		usage.holeBytes = countHoleBytes(info)
+		s.setPartialUsageLocked(fileID, usage.partialUsage)
+	}
 	if err == nil {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
 		s.segments[fileID].punchedLiveCount = usage.liveCount
 	}
 	return err
+}
+
+// listUsedRanges sorts by start. A retained range contains the live copies that have become unreadable since an earlier scan.
+func listUsedRanges(live []entry, retainedRanges []byteRange) []byteRange {
+	ranges := slices.Clone(retainedRanges)
+	for _, stored := range live {
+		start, end := stored.getExtent()
+		ranges = append(ranges, byteRange{start, end})
+	}
+	slices.SortFunc(ranges, func(a, b byteRange) int { return cmp.Compare(a.start, b.start) })
+	return ranges
 }
 
 // eraseFooter makes a start scan the segment, because its footer would list the punched records. It zeroes the trailer in

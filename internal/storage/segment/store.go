@@ -26,9 +26,9 @@ type segmentUsage struct {
 	// punchedLiveCount is liveCount at the last punchGarbage.
 	punchedLiveCount int64
 	inode            inode
-	isPartial        bool // recovery could not read all of it, so it may hold copies that the index lacks
 	sealed           bool // a sealed segment never gains a live copy, unless it is partial
 	damaged          bool // it holds a corrupt copy, which a restart would index again, or its file has changed
+	partialUsage
 }
 
 // Store is the body storage of one node.

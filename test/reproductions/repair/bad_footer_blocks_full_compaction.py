@@ -5,31 +5,17 @@ Fails unless s0 compacts its second, intact segment within 60 s (G32). Needs roo
 With CERTKV_OMIT_TRIGGER=1, no sector is bad.
 """
 import os
-import subprocess
 
 from cluster import assert_behavior, make_values, require_setup, run_scenario, wait_until
 from full_filesystem import fill_filesystem
-from mounted_cluster import BLOCK_BYTES, FILESYSTEM_BYTES, IS_TRIGGER_OMITTED, MountedCluster, enter_mount_namespace, run_tool
+from mounted_cluster import IS_TRIGGER_OMITTED, MountedCluster, enter_mount_namespace
 
 DAMAGED_NAME, INTACT_NAME = "0000000001.segment", "0000000002.segment"
 
 
-class CheckedCluster(MountedCluster):
-    def make_block_unreadable(self, file_name, offset):
-        """Also corrects the free block counts. Otherwise ext4 marks the last block group corrupt, and reuses none of its blocks."""
-        last_block = FILESYSTEM_BYTES // BLOCK_BYTES - 1
-        run_tool("umount", self.mount_path)
-        run_tool("debugfs", "-w", "-R", f"bmap {file_name} {offset // BLOCK_BYTES} {last_block}", self.image_path)
-        result = subprocess.run(["e2fsck", "-f", "-y", self.image_path], capture_output=True, text=True)
-        require_setup(result.returncode <= 1, f"e2fsck failed: {result.stdout}")
-        run_tool("mount", "-o", "loop", self.image_path, self.mount_path)
-        os.truncate(self.image_path, last_block * BLOCK_BYTES)
-        run_tool("losetup", "--set-capacity", run_tool("findmnt", "--noheadings", "--output", "SOURCE", self.mount_path))
-
-
 def check_scenario():
     enter_mount_namespace()
-    with CheckedCluster() as cluster:
+    with MountedCluster() as cluster:
         batches = [make_values(prefix, 300, 50_000) for prefix in ("first", "second")]
         for index, values in enumerate(batches):
             cluster.client.load_values(values)
