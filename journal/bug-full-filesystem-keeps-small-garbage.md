@@ -8,7 +8,4 @@
 - **Cost.** Only on a full filesystem: up to 17 more failed writes per segment, and more passes over the index.
 - **Test.** `TestCompactionOfSmallBodiesNeedsLessSpaceThanOneRun`.
 
-## Still open
-
-`no_free_block_stops_compaction`: halving does not help if no block is free and none can be punched. A footer of small records is a tenth of its segment and can be punched, so this takes a node whose sparse segments all lack a footer, such as one with a single segment.
-Moving records within their segment could lose them in a crash. A preallocated segment on each node would close the case; it was not built.
+A filesystem without any free block is [another bug](bug-no-free-block-stops-compaction.md).

@@ -18,9 +18,9 @@ def fill_filesystem(directory, free_bytes):
         os.fsync(file.fileno())
 
 
-def check_full_filesystem(free_bytes):
+def check_full_filesystem(free_bytes, cluster_class=MountedCluster):
     enter_mount_namespace()
-    with MountedCluster() as cluster:
+    with cluster_class() as cluster:
         values = {}
         for index in range(10):
             batch = make_values(f"key{index}", 5000)

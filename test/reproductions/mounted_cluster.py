@@ -21,10 +21,13 @@ def run_tool(*arguments):
 
 
 class MountedCluster(Cluster):
+    def create_filesystem(self):
+        run_tool("mkfs.ext4", "-q", "-m", 0, "-b", BLOCK_BYTES, "-N", 1024, "-J", "size=4", self.image_path, FILESYSTEM_BYTES // BLOCK_BYTES)
+
     def create_cluster(self):
         self.image_path, self.mount_path = f"{self.directory}/image", self.get_data_directory("s0")
         os.makedirs(self.mount_path)
-        run_tool("mkfs.ext4", "-q", "-m", 0, "-b", BLOCK_BYTES, "-N", 1024, "-J", "size=4", self.image_path, FILESYSTEM_BYTES // BLOCK_BYTES)
+        self.create_filesystem()
         run_tool("mount", "-o", "loop", self.image_path, self.mount_path)
         super().create_cluster()
 

@@ -83,6 +83,7 @@ func planCompaction(candidates []candidate, stats Stats, spareBytes, segmentByte
 func (s *Store) Compact(throttle func(byteCount int) error) error {
 	s.compactionMutex.Lock()
 	defer s.compactionMutex.Unlock()
+	defer s.allocateReserve()
 	_, plan := s.getStatsAndPlan()
 	if err := s.runWrite(func() error { return errors.Join(s.removeReplacedFiles(), s.sealIfPlanned(plan)) }); err != nil {
 		return err
@@ -158,7 +159,7 @@ func (s *Store) compactSegment(fileID uint32, entries []entry, throttle func(byt
 }
 
 // relocateRun makes room on a full filesystem in the segment of run. Small records free whole blocks only once they
-// are relocated, so a run that still does not fit is halved.
+// are relocated, so a run that still does not fit is halved. A single record gets the space of the reserve file.
 func (s *Store) relocateRun(run []entry) error {
 	err := s.readRun(run, s.relocateCopies)
 	if !errors.Is(err, ErrFull) {
@@ -168,6 +169,9 @@ func (s *Store) relocateRun(run []entry) error {
 		if punchErr := s.punchGarbage(run[0].fileID); punchErr != nil {
 			return fmt.Errorf("%w; punch holes: %w", err, punchErr)
 		}
+		err = s.readRun(run, s.relocateCopies)
+	}
+	if errors.Is(err, ErrFull) && len(run) == 1 && s.releaseReserve() {
 		err = s.readRun(run, s.relocateCopies)
 	}
 	if !errors.Is(err, ErrFull) || len(run) == 1 {

@@ -72,7 +72,9 @@ func (s *Store) checkSegment(fileID uint32) bool {
 
 // CheckFiles finds the data files that were removed, replaced or truncated, with one stat call each, and returns
 // the number of files. The copies that those files have lost stop counting, and are reported to OnCorrupt.
+// It also replaces a reserve file that compaction has released.
 func (s *Store) CheckFiles() (fileCount int) {
+	s.allocateReserveIfIdle()
 	s.mutex.RLock()
 	fileIDs, largeCopies := slices.Collect(maps.Keys(s.segments)), slices.Collect(maps.Values(s.largeCopies))
 	s.mutex.RUnlock()

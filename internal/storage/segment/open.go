@@ -53,6 +53,7 @@ func Open(options Options) (*Store, error) {
 	if err := s.loadDirectory(); err != nil {
 		return nil, fmt.Errorf("open directory %s: %w", options.Directory, errors.Join(err, s.Close()))
 	}
+	s.allocateReserve()
 	return s, nil
 }
 

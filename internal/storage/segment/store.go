@@ -52,6 +52,7 @@ type Store struct {
 	reads         readMonitor
 
 	compactionMutex sync.Mutex
+	hasReserve      bool         // guarded by compactionMutex
 	writeBarrier    sync.RWMutex // shared by whatever changes the directory, exclusive in Close
 	commits         commitQueue
 	space           spaceBudget
