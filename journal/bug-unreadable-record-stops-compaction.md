@@ -16,4 +16,4 @@ another crash, and that the node alone serves the record once its sector is read
 
 Its set-up also failed in 2 of 11 runs with "not healthy after 90 s". That was a defect of the script. It marked the bad block as used without updating the free block counts.
 When ext4 noticed ("block bitmap and bg descriptor inconsistent"), it stopped using that block group, about half of the filesystem. The node was then within its reserve of 128 MiB, reported itself as full and refused the repair.
-The script now runs `e2fsck` after the change.
+The script now runs `e2fsck` after the change. It also keeps files off the last block, which it makes unreadable: `RESERVE` got that block in 2 of 9 runs.

@@ -7,6 +7,7 @@ from cluster import MIB, Cluster, require_setup
 
 NAMESPACE_FLAG = "--in-namespace"
 BLOCK_BYTES, FILESYSTEM_BYTES = 4096, 250 * MIB
+LAST_BLOCK = FILESYSTEM_BYTES // BLOCK_BYTES - 1
 IS_TRIGGER_OMITTED = os.environ.get("CERTKV_OMIT_TRIGGER") == "1"
 
 
@@ -22,7 +23,9 @@ def run_tool(*arguments):
 
 class MountedCluster(Cluster):
     def create_filesystem(self):
-        run_tool("mkfs.ext4", "-q", "-m", 0, "-b", BLOCK_BYTES, "-N", 1024, "-J", "size=4", self.image_path, FILESYSTEM_BYTES // BLOCK_BYTES)
+        self.write_file("bad-blocks", f"{LAST_BLOCK}\n")  # No file may get the block that make_block_unreadable uses.
+        run_tool("mkfs.ext4", "-q", "-m", 0, "-b", BLOCK_BYTES, "-N", 1024, "-J", "size=4", "-l", f"{self.directory}/bad-blocks",
+                 self.image_path, FILESYSTEM_BYTES // BLOCK_BYTES)
 
     def create_cluster(self):
         self.image_path, self.mount_path = f"{self.directory}/image", self.get_data_directory("s0")
@@ -38,14 +41,14 @@ class MountedCluster(Cluster):
 
     def make_block_unreadable(self, file_name, offset):
         """Maps the block to the end of the filesystem and shortens the device, so that its reads fail with EIO. s0 must be stopped."""
-        last_block = FILESYSTEM_BYTES // BLOCK_BYTES - 1
         run_tool("umount", self.mount_path)
-        run_tool("debugfs", "-w", "-R", f"bmap {file_name} {offset // BLOCK_BYTES} {last_block}", self.image_path)
+        for request in ("clri <1>", f"bmap {file_name} {offset // BLOCK_BYTES} {LAST_BLOCK}"):  # Inode 1 has the bad blocks.
+            run_tool("debugfs", "-w", "-R", request, self.image_path)
         # With wrong free block counts, ext4 would mark the last block group corrupt, and lose half of its free space.
         result = subprocess.run(["e2fsck", "-f", "-y", self.image_path], capture_output=True, text=True)
         require_setup(result.returncode <= 1, f"e2fsck failed: {result.stdout}")
         run_tool("mount", "-o", "loop", self.image_path, self.mount_path)
-        self.resize_device(last_block * BLOCK_BYTES)
+        self.resize_device(LAST_BLOCK * BLOCK_BYTES)
 
     def resize_device(self, byte_count):
         os.truncate(self.image_path, byte_count)
