@@ -249,6 +249,7 @@ func TestInvalidInputIsNotSent(t *testing.T) {
 	for _, key := range []string{"", "\xff", strings.Repeat("k", client.MaxKeyBytes+1)} {
 		require.ErrorIs(t, tenant.Delete(t.Context(), key, nil), client.ErrInvalid)
 	}
+	require.ErrorIs(t, tenant.Delete(t.Context(), "key", &client.DeleteOptions{IdempotencyKey: " \t"}), client.ErrInvalid)
 	for _, options := range []client.PutOptions{{TTL: -1}, {TTL: 1, ExpiresAt: 1}, {Metadata: []byte("{")}, {ContentType: "a\r\nb: c"}} {
 		_, err := tenant.Put(t.Context(), "key", nil, &options)
 		require.ErrorIs(t, err, client.ErrInvalid)

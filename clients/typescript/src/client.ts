@@ -230,6 +230,9 @@ function buildPutHeaders(options: PutOptions): Record<string, string> {
 }
 
 function buildWriteHeaders(options: WriteOptions): Record<string, string> {
+  if (/^[ \t\r\n]+$/.test(options.idempotencyKey ?? "")) {
+    throw new TypeError("idempotencyKey is blank, so it would arrive as no key");
+  }
   const headers: Record<string, string> = { "Idempotency-Key": options.idempotencyKey || crypto.randomUUID() };
   if (options.ifVersion !== undefined) {
     headers["If-Match"] = `"${options.ifVersion}"`;

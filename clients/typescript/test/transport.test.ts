@@ -190,6 +190,7 @@ test("invalid arguments send nothing", async () => {
   await assert.rejects(client.get("k", { length: 0 }), /length is 0/);
   await assert.rejects(client.put("k", "", { contentType: "a\nb" }), TypeError);
   await assert.rejects(client.put("k", "a\ud83d"), TypeError);
+  await assert.rejects(client.put("k", "", { idempotencyKey: " " }), /idempotencyKey is blank/);
   assert.equal(requests.length, 0);
   assert.throws(() => createMockClient([], { endpoints: "a.invalid:7400" }), /endpoint is "a.invalid:7400"/);
   assert.throws(() => createMockClient([], { token: "secret\n" }), (error) => error instanceof TypeError && !error.message.includes("secret"));
