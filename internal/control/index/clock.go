@@ -207,5 +207,8 @@ func (c *leaderClock) differsFrom(committed *wire.AcceptedClock) bool {
 		!isWithin(step.GetSizeMs()-committedStep.GetSizeMs(), state.MaxClockSkewMs) ||
 		step.GetStartElapsedMs() != committedStep.GetStartElapsedMs() || step.GetIsContradicted() != committedStep.GetIsContradicted() ||
 		c.accepted.HasGatewayClocks != committed.HasGatewayClocks || c.accepted.IsContradicted != committed.IsContradicted ||
-		!slices.Equal(c.accepted.WrongNodeIds, committed.WrongNodeIds)
+		!slices.Equal(c.accepted.WrongNodeIds, committed.WrongNodeIds) ||
+		!slices.EqualFunc(c.accepted.GatewayErrors, committed.GatewayErrors, func(current, logged *wire.ClockOffset) bool {
+			return current.NodeId == logged.NodeId && isWithin(current.OffsetMs-logged.OffsetMs, state.MaxClockSkewMs)
+		})
 }

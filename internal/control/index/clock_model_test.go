@@ -86,7 +86,9 @@ type clockModel struct {
 	keys     []modelKey
 	// Refusals are failures from refusalDeadline on, unless it is zero.
 	refusalDeadline time.Time
-	events          []string
+	// drift is the sum of the voters' small steps, which the group follows. It widens the tolerance of the checks.
+	drift  time.Duration
+	events []string
 }
 
 func chooseElement[T any](random *rand.Rand, elements []T) T {
@@ -127,18 +129,20 @@ func (m *clockModel) checkRefusal(name string) {
 	require.True(m.t, m.refusalDeadline.IsZero() || m.runtime.now.Before(m.refusalDeadline), "at %ds, key=%s is refused", m.getElapsedMs()/1000, name)
 }
 
+func (m *clockModel) getToleranceMs() int64 { return maxClockErrorMs + m.drift.Abs().Milliseconds() }
+
 func (m *clockModel) checkLiveness(key modelKey, isLive bool) {
 	nowMs := m.runtime.now.UnixMilli()
 	if isLive {
-		require.Less(m.t, nowMs, max(key.trueExpiryMs, key.reportedExpiryMs)+maxClockErrorMs, "at %ds, key=%s is live after its expiry", m.getElapsedMs()/1000, key.name)
+		require.Less(m.t, nowMs, max(key.trueExpiryMs, key.reportedExpiryMs)+m.getToleranceMs(), "at %ds, key=%s is live after its expiry", m.getElapsedMs()/1000, key.name)
 	} else {
-		require.GreaterOrEqual(m.t, nowMs, key.trueExpiryMs-maxClockErrorMs, "at %ds, key=%s is absent before its expiry", m.getElapsedMs()/1000, key.name)
+		require.GreaterOrEqual(m.t, nowMs, key.trueExpiryMs-m.getToleranceMs(), "at %ds, key=%s is absent before its expiry", m.getElapsedMs()/1000, key.name)
 	}
 }
 
 // commitExpiry gives write a TTL or an expires_at.
 func (m *clockModel) commitExpiry(name string, write *wire.Write) (modelKey, wire.WriteStatus) {
-	lifetime := chooseElement(m.random, modelLifetimes)
+	lifetime := chooseElement(m.random, modelLifetimes) + m.drift.Abs() // A put with a past expires_at is invalid.
 	expiryMs := m.runtime.now.Add(lifetime).UnixMilli()
 	if m.random.IntN(2) == 0 {
 		write.TtlMs = lifetime.Milliseconds()
@@ -150,7 +154,7 @@ func (m *clockModel) commitExpiry(name string, write *wire.Write) (modelKey, wir
 		m.checkRefusal(name)
 	} else if result.Status != preconditionFailed {
 		require.Equal(m.t, committed, result.Status, "key=%s", name)
-		require.GreaterOrEqual(m.t, result.ExpiresAtMs, expiryMs-maxClockErrorMs, "at %ds, key=%s got an early expires_at", m.getElapsedMs()/1000, name)
+		require.GreaterOrEqual(m.t, result.ExpiresAtMs, expiryMs-m.getToleranceMs(), "at %ds, key=%s got an early expires_at", m.getElapsedMs()/1000, name)
 	}
 	return modelKey{name, expiryMs, result.ExpiresAtMs}, result.Status
 }
@@ -286,6 +290,11 @@ func (m *clockModel) runPhase(class clockFaultClass) {
 		}
 		m.runFor(chooseElement(m.random, []time.Duration{2 * time.Second, 12 * time.Second, 45 * time.Second}))
 	}
+	m.correctClocks()
+}
+
+// correctClocks requires the refusals to end.
+func (m *clockModel) correctClocks() {
 	m.service.clockOrigin.unixMs += m.voters[0].offset.Milliseconds()
 	clear(m.voters[:])
 	clear(m.gateways)
@@ -301,7 +310,76 @@ func (m *clockModel) runPhase(class clockFaultClass) {
 	require.Equal(m.t, &wire.ClockReport{}, m.getClockReport())
 }
 
+// setSharedOffset sets the clocks of all voters, and of the first gatewayCount gateways.
+func (m *clockModel) setSharedOffset(offset time.Duration, gatewayCount int) {
+	m.voters = [3]modelNode{{offset: offset}, {offset: offset}, {offset: offset}}
+	for index := range gatewayCount {
+		m.gateways[index].offset = offset
+	}
+	m.recordEvent("change")
+}
+
+func (m *clockModel) restartVoters(outage time.Duration) {
+	m.recordEvent("outage=%s is_restart=true", outage)
+	m.stopLeader(outage)
+	m.service.clockOrigin = newClockOrigin(m.runtime.now)
+	clear(m.service.gatewayClocks.byNodeID)
+}
+
+// accumulateDrift moves the group's time 3 s from the right gateways. It returns how many gateways, a minority, share
+// the voters' clock.
+func (m *clockModel) accumulateDrift() int {
+	step, sharingCount := chooseElement(m.random, []time.Duration{time.Second, -time.Second}), m.random.IntN((len(m.gateways)+1)/2)
+	for range 3 {
+		m.restartVoters(0)
+		m.runFor(gatewayReportInterval)
+		m.drift += step
+		m.setSharedOffset(m.drift, sharingCount)
+		m.runFor(2 * gatewayReportInterval)
+	}
+	return sharingCount
+}
+
+// runSmallSteps starts the voters with any common clock after a drift.
+func (m *clockModel) runSmallSteps() {
+	sharingCount := m.accumulateDrift()
+	m.setSharedOffset(m.drift+m.drawOffset(), sharingCount)
+	m.restartVoters(chooseElement(m.random, modelOutages))
+	m.runFor(45 * time.Second)
+	m.correctClocks()
+}
+
+// runCorrectedGateways corrects half or more of the gateways during an outage, after which all other clocks are a day ahead.
+func (m *clockModel) runCorrectedGateways() {
+	sharingCount := len(m.gateways) / 2
+	for index := sharingCount; index < len(m.gateways); index++ {
+		m.gateways[index].offset = m.drawOffset()
+	}
+	m.runFor(2 * gatewayReportInterval)
+	clear(m.gateways)
+	m.setSharedOffset(day, sharingCount)
+	m.restartVoters(chooseElement(m.random, modelOutages))
+	m.runFor(45 * time.Second)
+	m.correctClocks()
+}
+
 func TestExpiryFollowsTrueTime(t *testing.T) {
+	for name, runFirstPhase := range map[string]func(*clockModel){
+		"small_steps": (*clockModel).runSmallSteps, "corrected_gateways": (*clockModel).runCorrectedGateways,
+		"wrong_voters_after_drift": func(m *clockModel) {
+			m.accumulateDrift()
+			m.runPhase(wrongVoters)
+		},
+	} {
+		for seed := range *clockSeedCount {
+			t.Run(fmt.Sprintf("%s/%d", name, seed), func(t *testing.T) {
+				t.Parallel()
+				m := newClockModel(t, seed)
+				runFirstPhase(m)
+				m.runPhase(chooseElement(m.random, clockFaultClasses))
+			})
+		}
+	}
 	for _, class := range clockFaultClasses {
 		for seed := range *clockSeedCount {
 			t.Run(fmt.Sprintf("%s/%d", class, seed), func(t *testing.T) {

@@ -1,10 +1,12 @@
 package index
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/state"
 )
 
@@ -17,36 +19,71 @@ func (c *leaderClock) isOutageUnknown() bool {
 	return c.awaitingSinceMs != 0 || c.accepted.GetIsContradicted()
 }
 
+// getGatewayErrorMs returns 0 for a gateway that is not known to be wrong.
+func (c *leaderClock) getGatewayErrorMs(nodeID uint32) int64 {
+	for _, gatewayError := range c.accepted.GatewayErrors {
+		if gatewayError.NodeId == nodeID {
+			return gatewayError.OffsetMs
+		}
+	}
+	return 0
+}
+
+// gatewayReadings has the times that each gateway's sample may mean, by node id. A clock that was wrong may have kept
+// its logged error or have been corrected, so it has up to two.
+type gatewayReadings map[uint32][]int64
+
+// interpretSamples omits the times that cannot be true. upperMs is the voters' time. It requires g.clock.mutex.
+func (g *group) interpretSamples(gatewayTimesMs map[uint32]int64, upperMs, elapsedMs int64) gatewayReadings {
+	c, readings := &g.clock, gatewayReadings{}
+	for nodeID, sampleMs := range gatewayTimesMs {
+		for _, errorMs := range slices.Compact([]int64{0, c.getGatewayErrorMs(nodeID)}) {
+			timeMs := sampleMs - errorMs
+			if timeMs < elapsedMs+c.accepted.OffsetMs-maxClockErrorMs { // No outage explains it.
+				continue
+			}
+			// A time after that of the voters prolongs new TTLs, so only a gateway that ran through the outage may claim it.
+			if timeMs <= upperMs+maxClockErrorMs || g.service.gatewayClocks.isSteadySince(nodeID, c.startTimeMs+errorMs+maxClockErrorMs) {
+				readings[nodeID] = append(readings[nodeID], timeMs)
+			}
+		}
+	}
+	return readings
+}
+
 // gatewayVotes compares the gateways' clocks with a time.
 type gatewayVotes struct {
 	agreeingCount int
-	// credibleCount and dissentingMs, which is sorted, omit the clocks that are known to be wrong.
+	// credibleCount omits the clocks that are known to be wrong.
 	credibleCount int
-	dissentingMs  []int64
+	// dissentingMs is sorted, and has the earliest reading of each clock, which expires no key early.
+	dissentingMs []int64
 }
 
 func (v gatewayVotes) isConfirmed() bool { return v.agreeingCount > len(v.dissentingMs) }
 
 func (v gatewayVotes) isContradicted() bool { return v.agreeingCount < len(v.dissentingMs) }
 
-// countVotes compares gatewayTimesMs with the range from lowerMs to upperMs.
-func (c *leaderClock) countVotes(gatewayTimesMs map[uint32]int64, lowerMs, upperMs, elapsedMs int64) (votes gatewayVotes) {
-	for nodeID, timeMs := range gatewayTimesMs {
-		if timeMs < elapsedMs+c.accepted.OffsetMs-maxClockErrorMs { // No outage explains it.
-			continue
-		}
+// countVotes compares readings with the range from lowerMs to upperMs.
+func (c *leaderClock) countVotes(readings gatewayReadings, lowerMs, upperMs int64) (votes gatewayVotes) {
+	isInRange := func(timeMs int64) bool { return timeMs >= lowerMs-maxClockErrorMs && timeMs <= upperMs+maxClockErrorMs }
+	credibleDissentCount := 0
+	for nodeID, timesMs := range readings {
 		isCredible := !slices.Contains(c.accepted.WrongNodeIds, nodeID)
 		if isCredible {
 			votes.credibleCount++
 		}
-		if timeMs >= lowerMs-maxClockErrorMs && timeMs <= upperMs+maxClockErrorMs {
+		if slices.ContainsFunc(timesMs, isInRange) {
 			votes.agreeingCount++
-		} else if isCredible {
-			votes.dissentingMs = append(votes.dissentingMs, timeMs)
+			continue
+		}
+		votes.dissentingMs = append(votes.dissentingMs, slices.Min(timesMs))
+		if isCredible {
+			credibleDissentCount++
 		}
 	}
-	if len(votes.dissentingMs) > 0 { // A clock that was wrong decides no dispute.
-		votes.agreeingCount = votes.credibleCount - len(votes.dissentingMs)
+	if credibleDissentCount > 0 { // A clock that was wrong outvotes none that was right.
+		votes.agreeingCount = votes.credibleCount - credibleDissentCount
 	}
 	slices.Sort(votes.dissentingMs)
 	return votes
@@ -58,11 +95,8 @@ func (g *group) measureOutage(now time.Time, lowerMs, upperMs, elapsedMs int64) 
 	c, gatewayTimesMs := &g.clock, g.service.gatewayClocks.readTimesMs(now)
 	awaitingSinceMs := c.awaitingSinceMs
 	isAnyHeard, mayHearOthers := len(gatewayTimesMs) > 0, g.service.mayHearOtherGateways(now, gatewayTimesMs)
-	// A time after that of the voters prolongs new TTLs, so only a gateway that ran through the outage may claim it.
-	maps.DeleteFunc(gatewayTimesMs, func(nodeID uint32, timeMs int64) bool {
-		return timeMs > upperMs+maxClockErrorMs && !g.service.gatewayClocks.isSteadySince(nodeID, c.startTimeMs+maxClockErrorMs)
-	})
-	if c.accepted.HasGatewayClocks && (!isAnyHeard || mayHearOthers && c.countVotes(gatewayTimesMs, lowerMs, upperMs, elapsedMs).credibleCount == 0) {
+	readings := g.interpretSamples(gatewayTimesMs, upperMs, elapsedMs)
+	if c.accepted.HasGatewayClocks && (!isAnyHeard || mayHearOthers && c.countVotes(readings, lowerMs, upperMs).credibleCount == 0) {
 		if awaitingSinceMs == 0 {
 			c.awaitingSinceMs = elapsedMs
 		}
@@ -70,15 +104,15 @@ func (g *group) measureOutage(now time.Time, lowerMs, upperMs, elapsedMs int64) 
 	}
 	wasContradicted, localStepMs := c.accepted.IsContradicted, g.service.clockOrigin.getStepMs(now)
 	c.awaitingSinceMs, c.gatewayDifferenceMs, c.accepted.IsContradicted = 0, 0, false
-	if c.continueJump(gatewayTimesMs, lowerMs, upperMs, elapsedMs); c.isSynchronized {
+	if c.continueJump(readings, lowerMs, upperMs, elapsedMs); c.isSynchronized {
 		g.followMedian(now, lowerMs, upperMs, elapsedMs, localStepMs)
 		return lowerMs, upperMs
 	}
 
-	lowerMs, upperMs = g.omitWrongVoters(gatewayTimesMs, lowerMs, upperMs, elapsedMs)
+	lowerMs, upperMs = g.omitWrongVoters(readings, lowerMs, upperMs)
 	latestMs, pending := upperMs, c.accepted.PendingStep
 	isJump := pending != nil && !pending.MayBeDowntime
-	if votes := c.countVotes(gatewayTimesMs, lowerMs, upperMs, elapsedMs); votes.isContradicted() {
+	if votes := c.countVotes(readings, lowerMs, upperMs); votes.isContradicted() {
 		gatewayLowerMs, gatewayUpperMs := votes.dissentingMs[(len(votes.dissentingMs)-1)/2], votes.dissentingMs[len(votes.dissentingMs)/2]
 		c.accepted.IsContradicted, c.gatewayDifferenceMs = true, lowerMs-gatewayLowerMs
 		lowerMs, upperMs, latestMs = min(lowerMs, gatewayLowerMs), min(upperMs, gatewayLowerMs), max(upperMs, gatewayUpperMs)
@@ -96,7 +130,7 @@ func (g *group) measureOutage(now time.Time, lowerMs, upperMs, elapsedMs int64) 
 }
 
 // omitWrongVoters decides between two medians that differ, if the gateways confirm the voters that were right before the outage.
-func (g *group) omitWrongVoters(gatewayTimesMs map[uint32]int64, lowerMs, upperMs, elapsedMs int64) (int64, int64) {
+func (g *group) omitWrongVoters(readings gatewayReadings, lowerMs, upperMs int64) (int64, int64) {
 	if upperMs-lowerMs <= state.MaxClockSkewMs {
 		return lowerMs, upperMs
 	}
@@ -106,7 +140,7 @@ func (g *group) omitWrongVoters(gatewayTimesMs map[uint32]int64, lowerMs, upperM
 	}
 	if timesMs := slices.Sorted(maps.Values(voterTimesMs)); len(timesMs) > 0 {
 		firstMs, lastMs := timesMs[0], timesMs[len(timesMs)-1]
-		if lastMs-firstMs <= state.MaxClockSkewMs && g.clock.countVotes(gatewayTimesMs, firstMs, lastMs, elapsedMs).isConfirmed() {
+		if lastMs-firstMs <= state.MaxClockSkewMs && g.clock.countVotes(readings, firstMs, lastMs).isConfirmed() {
 			return firstMs, lastMs
 		}
 	}
@@ -115,7 +149,7 @@ func (g *group) omitWrongVoters(gatewayTimesMs map[uint32]int64, lowerMs, upperM
 
 // continueJump synchronizes a new leader whose voters still show the jump that its predecessor saw. What they show
 // beyond it is the time without a leader, which must neither join the jump nor hide it.
-func (c *leaderClock) continueJump(gatewayTimesMs map[uint32]int64, lowerMs, upperMs, elapsedMs int64) {
+func (c *leaderClock) continueJump(readings gatewayReadings, lowerMs, upperMs, elapsedMs int64) {
 	pending := c.accepted.PendingStep
 	if pending.GetMayBeDowntime() || pending.GetIncludesOutage() || isWithin(pending.GetSizeMs(), maxJitterMs) {
 		return
@@ -135,8 +169,8 @@ func (c *leaderClock) continueJump(gatewayTimesMs map[uint32]int64, lowerMs, upp
 		return
 	}
 	// Corrected clocks show the same after an outage of stepMs.
-	corrected := c.countVotes(gatewayTimesMs, jumpedMs, jumpedMs, elapsedMs)
-	continued := c.countVotes(gatewayTimesMs, jumpedMs-pending.SizeMs, jumpedMs-pending.SizeMs, elapsedMs)
+	corrected := c.countVotes(readings, jumpedMs, jumpedMs)
+	continued := c.countVotes(readings, jumpedMs-pending.SizeMs, jumpedMs-pending.SizeMs)
 	if (pending.IsContradicted || corrected.isContradicted()) && (continued.isContradicted() || continued.agreeingCount < corrected.agreeingCount) {
 		return
 	}
@@ -154,16 +188,23 @@ func (g *group) recordWrongClocks(elapsedMs int64) {
 	if !g.clock.isSynchronized || len(timesMs) == 0 { // Only gateways of feature level 2 send samples.
 		return
 	}
-	maps.Copy(timesMs, g.replica.ReadVoterClocks())
-	accepted.WrongNodeIds = slices.DeleteFunc(accepted.WrongNodeIds, func(nodeID uint32) bool {
-		_, hasSample := timesMs[nodeID]
-		return hasSample
-	})
+	voterTimesMs := g.replica.ReadVoterClocks()
+	maps.Copy(timesMs, voterTimesMs)
+	hasSample := func(nodeID uint32) bool {
+		_, ok := timesMs[nodeID]
+		return ok
+	}
+	accepted.WrongNodeIds = slices.DeleteFunc(accepted.WrongNodeIds, hasSample)
+	accepted.GatewayErrors = slices.DeleteFunc(accepted.GatewayErrors, func(logged *wire.ClockOffset) bool { return hasSample(logged.NodeId) })
 	for nodeID, timeMs := range timesMs {
 		errorMs := timeMs - elapsedMs - accepted.OffsetMs
 		if !isWithin(errorMs, maxClockErrorMs) && !isWithin(errorMs-accepted.PendingStep.GetSizeMs(), maxClockErrorMs) {
 			accepted.WrongNodeIds = append(accepted.WrongNodeIds, nodeID)
+			if _, isVoter := voterTimesMs[nodeID]; !isVoter {
+				accepted.GatewayErrors = append(accepted.GatewayErrors, &wire.ClockOffset{NodeId: nodeID, OffsetMs: errorMs})
+			}
 		}
 	}
 	slices.Sort(accepted.WrongNodeIds)
+	slices.SortFunc(accepted.GatewayErrors, func(a, b *wire.ClockOffset) int { return cmp.Compare(a.NodeId, b.NodeId) })
 }

@@ -56,8 +56,13 @@ func (g *group) isStepContradicted(now time.Time, acceptedMs, stepMs int64) bool
 	if nearCount+farCount == 0 {
 		return g.clock.accepted.HasGatewayClocks
 	}
-	if nearCount == farCount { // The clocks that were not known to be wrong break the tie.
-		nearCount, farCount = g.service.gatewayClocks.countNear(now, acceptedMs, toleranceMs, g.clock.accepted.WrongNodeIds...)
+	if nearCount == farCount { // A clock does not count in a tie if it shows the whole step, apart from its logged error.
+		for nodeID, timeMs := range g.service.gatewayClocks.readTimesMs(now) {
+			errorMs := g.clock.getGatewayErrorMs(nodeID)
+			if errorMs != 0 && isWithin(timeMs-acceptedMs, toleranceMs) && isWithin(timeMs-errorMs-acceptedMs-stepMs, maxClockErrorMs) {
+				nearCount--
+			}
+		}
 	}
 	return nearCount >= farCount
 }

@@ -59,11 +59,8 @@ func (c *gatewayClocks) readTimesMs(now time.Time) map[uint32]int64 {
 }
 
 // countNear returns how many clocks are within toleranceMs of timeMs at the instant now, and how many are not.
-func (c *gatewayClocks) countNear(now time.Time, timeMs, toleranceMs int64, ignoredNodeIDs ...uint32) (nearCount, farCount int) {
+func (c *gatewayClocks) countNear(now time.Time, timeMs, toleranceMs int64) (nearCount, farCount int) {
 	timesMs := c.readTimesMs(now)
-	for _, nodeID := range ignoredNodeIDs {
-		delete(timesMs, nodeID)
-	}
 	for _, gatewayMs := range timesMs {
 		if isWithin(gatewayMs-timeMs, toleranceMs) {
 			nearCount++

@@ -118,3 +118,42 @@ func TestCorrectedGatewaysHelpToContradictAStep(t *testing.T) {
 	h.advanceWithGateways(2*stepDelay, day, day, 0, 0, 0)
 	require.EqualValues(t, 2, h.getKeyCount(firstGroup))
 }
+
+func TestCorrectedGatewayContradictsAStepInATie(t *testing.T) {
+	for _, offset := range []time.Duration{-3 * time.Second, 3 * time.Second, -13 * time.Hour} {
+		h := newHarnessWithGateway(t, time.Hour, offset)
+		h.restartWithOffset(time.Second, day)
+		h.advanceWithGateways(2*stepDelay, 0, day)
+		h.requireUndecided("key")
+		require.EqualValues(t, 2, h.getKeyCount(firstGroup), "offset=%s", offset)
+	}
+}
+
+func TestGatewaysWithALoggedErrorDisputeAnOutage(t *testing.T) {
+	const step = 55 * time.Second
+	for _, offset := range []time.Duration{-3 * time.Second, 3 * time.Second, -time.Hour} {
+		for _, isConfirmed := range []bool{false, true} {
+			h := newHarnessWithGateway(t, 50*time.Second, offset)
+			h.restartWithOffset(time.Second, step)
+			h.advanceWithGateways(2*gatewayReportInterval, offset)
+			h.requireUndecided("key")
+			if isConfirmed {
+				require.NoError(t, h.confirmTime(firstGroup, step))
+				require.Nil(t, h.getHead(firstGroup, "key"), "offset=%s", offset)
+				h.stopLeader(time.Second)
+			} else {
+				h.replicas[firstGroup].clockOffset, h.replicas[firstGroup].minorityClockOffset = 0, 0
+				require.NotNil(t, h.getHead(firstGroup, "key"), "offset=%s", offset)
+			}
+			h.advanceWithGateways(gatewayReportInterval, offset)
+			require.Equal(t, &wire.ClockReport{}, h.getClockReport(), "offset=%s isConfirmed=%t", offset, isConfirmed)
+		}
+	}
+}
+
+func TestLoggedErrorLetsNoRestartedGatewayLengthenAnOutage(t *testing.T) {
+	h := newHarnessWithGateway(t, 30*time.Minute, -day)
+	h.restartWithOffset(20*time.Second, 0)
+	h.reportGatewayClock(0, time.Hour-day, h.runtime.now.Add(time.Hour-day))
+	require.NotNil(t, h.getHead(firstGroup, "key"))
+}
