@@ -73,6 +73,12 @@ func TestGatewayClockThatWasWrongConfirmsNoStepBeforeTheOthersReport(t *testing.
 				h.requireUndecided("key")
 			} else { // The wait ends.
 				h.advanceWithGateways(2*gatewayReportInterval, gatewayOffset)
+				h.requireStatus(committed, firstGroup, h.newExpiringPut("new", time.Minute))
+				if gatewayOffset != step { // Less its logged error, this clock measures the step.
+					h.requireUndecided("key")
+					require.Equal(t, step.Milliseconds(), h.getClockReport().StepMs)
+					require.NoError(t, h.confirmTime(firstGroup, step))
+				}
 				require.Nil(t, h.getHead(firstGroup, "key"))
 			}
 		}
