@@ -11,7 +11,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/body"
 )
 
-// repairTable corrects one damaged size in table, which would shift every later body. The first body that does not
+// repairTable corrects one damaged hash in table, or one size, which would shift every later body. The first body that does not
 // match its hash identifies the entry, the pack's size gives the correction, and the table's hash confirms it.
 // Wider damage is left to realignTable.
 func (r *Repository) repairTable(ctx context.Context, source *pack, table []byte) error {
@@ -33,7 +33,13 @@ func (r *Repository) repairTable(ctx context.Context, source *pack, table []byte
 			offset += size
 			continue
 		}
-		if binary.LittleEndian.PutUint32(entry[hashBytes:], uint32(size)+correction); body.Sum(entries) == tableHash {
+		if correction != 0 {
+			binary.LittleEndian.PutUint32(entry[hashBytes:], uint32(size)+correction)
+		} else if offset+size <= int64(len(bodies)) {
+			hash := body.Sum(bodies[offset : offset+size])
+			copy(entry, hash[:])
+		}
+		if body.Sum(entries) == tableHash {
 			source.repairedHash = body.Hash(entry)
 			copy(table, entries)
 			return nil
@@ -85,7 +91,7 @@ func (x *bodyIndex) checkTableEntries(hashes ...body.Hash) error {
 	locations, err := x.findBodies(hashes)
 	for _, found := range locations {
 		if source := x.packs[found.packIndex]; found.hash == source.repairedHash {
-			return fmt.Errorf("the size of %s in %s is %w", found.hash, source.Name, errUndecodable)
+			return fmt.Errorf("the table entry of %s in %s is %w", found.hash, source.Name, errUndecodable)
 		}
 	}
 	return err

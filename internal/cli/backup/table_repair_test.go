@@ -20,7 +20,7 @@ func TestRestoreOmitsNoValueAfterADamagedSize(t *testing.T) {
 	content, err := os.ReadFile(paths[0])
 	require.NoError(t, err)
 	for entryIndex := range int64(len(values)) {
-		for _, byteIndex := range []int64{0, 3} {
+		for _, byteIndex := range []int64{-1, 0, 3} { // -1 is in the hash.
 			offset := entryIndex*tableEntryBytes + hashBytes + byteIndex
 			content[offset] ^= 1
 			require.NoError(t, os.WriteFile(paths[0], content, 0o600))
