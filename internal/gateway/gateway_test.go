@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -122,6 +123,27 @@ func TestPutReportsNoDamageForAMemberThatIsNotUp(t *testing.T) {
 	heartbeat := &wire.HeartbeatRequest{}
 	c.gateway.storage.ReportDamage(heartbeat)
 	require.Empty(t, heartbeat.DamagedPrefixes)
+}
+
+func TestPutUsesAMemberThatReturnsWhileAnotherIsSilent(t *testing.T) {
+	var hasReturned sync.Once
+	var setState func(epoch uint64, state wire.NodeState) error
+	c := startFakeCluster(t, func(c *fakeCluster) {
+		c.onWrite = func(*wire.Write) (wire.WriteStatus, error) { return wire.WriteStatus_WRITE_STATUS_COMMITTED, nil }
+		setState = func(epoch uint64, state wire.NodeState) error {
+			member := c.gateway.Maps.Get().Nodes[storageIDs[2]].CloneVT()
+			member.State = state
+			return c.gateway.Maps.Apply(&wire.MapDelta{BaseEpoch: epoch - 1, Epoch: epoch, Nodes: []*wire.Node{member}})
+		}
+		c.beforeStore = func(nodeID uint32) {
+			if nodeID == storageIDs[0] {
+				hasReturned.Do(func() { assert.NoError(t, setState(3, wire.NodeState_NODE_STATE_UP)) })
+				<-t.Context().Done()
+			}
+		}
+	})
+	require.NoError(t, setState(2, wire.NodeState_NODE_STATE_SUSPECT))
+	require.NoError(t, c.putValue(t, "value", answerTimeout))
 }
 
 func TestRetriesAfterALostReplyAreTheSameWriteAndEndIn504(t *testing.T) {

@@ -174,6 +174,11 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 
 	receipts, cause := make([]*wire.Receipt, 0, clustermap.MinDomainCount), errTooFewAnswers
 	fullCount := 0
+	// A member that failed or was skipped may store the body sooner than a silent one answers.
+	shortenRound := func() {
+		retryDelay := (minRoundTimeout + estimateTransferTime(upload.Size)) << certification.roundCount
+		deadline = time.Now().Add(min(retryDelay, time.Until(deadline)))
+	}
 	for len(receipts) < cap(receipts) && len(receipts)+pendingCount >= cap(receipts) {
 		result, hasResult := round.takeResult()
 		if !hasResult && !task.WaitUntil(time.Now().Add(roundCheckInterval), func() bool { result, hasResult = round.takeResult(); return hasResult }) {
@@ -183,6 +188,8 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 			} else if time.Now().After(deadline) {
 				certification.roundCount++
 				break
+			} else if hasNewTarget(current, c.Maps.Get(), group.Members) {
+				shortenRound()
 			}
 			continue
 		}
@@ -202,9 +209,7 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 			return nil, ErrTooFewCopies
 		}
 		cause = fmt.Errorf("node %s: %w", current.Nodes[result.nodeID].GetName(), err)
-		// This member may recover sooner than a silent one answers.
-		retryDelay := (minRoundTimeout + estimateTransferTime(upload.Size)) << certification.roundCount
-		deadline = time.Now().Add(min(retryDelay, time.Until(deadline)))
+		shortenRound()
 	}
 	if len(receipts) < cap(receipts) {
 		return nil, fmt.Errorf("body %s was stored in %d failure domains, expected %d: %w", upload.Hash, len(receipts), cap(receipts), cause)
@@ -252,6 +257,12 @@ func selectTargets(scratch []uint32, current *clustermap.Map, members []uint32) 
 		return members
 	}
 	return targets
+}
+
+// hasNewTarget reports whether a round on the latest map would reach a member that one on the previous map skipped.
+func hasNewTarget(previous, latest *clustermap.Map, members []uint32) bool {
+	asked := selectTargets(nil, previous, members)
+	return slices.ContainsFunc(selectTargets(nil, latest, members), func(nodeID uint32) bool { return !slices.Contains(asked, nodeID) })
 }
 
 func (c *Client) startStores(round *storeRound, current *clustermap.Map, members, holders []uint32) (startedCount int) {
