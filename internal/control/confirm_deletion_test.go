@@ -36,12 +36,11 @@ func TestPurgeWaitsForConfirmedHistory(t *testing.T) {
 	c.waitForStatus(func(status api.Status) bool { return status.PlacementGroups.Total > 0 })
 	c.createTenant("shop")
 	c.requireStatus(http.StatusOK, http.MethodDelete, "/tenants/shop", "")
-	for _, base := range storageNodes {
-		base.Close()
-	}
+	c.electLeaderWithoutStorageNodes(storageNodes) // After the restart, settings cannot change.
+	c.requireStatus(http.StatusOK, http.MethodPatch, "/settings", `{"tenant_retention": "100ms"}`)
 	c.stop(c.members...)
 	c.start(c.members...)
-	c.requireStatus(http.StatusOK, http.MethodPatch, "/settings", `{"tenant_retention": "100ms"}`)
+	c.requireStatus(http.StatusOK, http.MethodGet, "/settings", "")
 	time.Sleep(3 * tenantCheckInterval)
 	c.requireStatus(http.StatusOK, http.MethodGet, "/tenants/shop", "") // A tenant is not found once its purge has started.
 }

@@ -29,15 +29,17 @@ type witnessedLeader struct {
 
 // Propose also raises the epoch if command is refused, because an earlier attempt of the request may have applied it.
 func (l *witnessedLeader) Propose(ctx context.Context, command *root.Command) error {
+	// No token can be revoked in this state, so none may change the cluster. The gateway repeats the request until its deadline.
+	if !l.hasProposedTenantChange && l.mayBeRestored() && !isRecoveryCommand(command) {
+		return rpc.Errorf(rpc.CodeUnavailable, "the storage nodes have not confirmed the control nodes' history; start them")
+	}
 	switch command.Kind.(type) {
 	case *root.Command_CreateTenant, *root.Command_UpdateTenant, *root.Command_SetTenantState, *root.Command_AddToken, *root.Command_RevokeToken:
 		if len(l.GetState().Map.PlacementGroups) == 0 {
 			break // No node can confirm such a map, or hold it as evidence.
 		}
 		if !l.hasProposedTenantChange {
-			if err := l.waitForConfirmation(ctx); err != nil {
-				return err
-			}
+			l.waitForConfirmation(ctx)
 		}
 		l.hasProposedTenantChange = true
 		// Unlike AdvanceEpoch, an empty UpdateSettings requests no fence, which would make puts store their bodies again.
@@ -46,12 +48,16 @@ func (l *witnessedLeader) Propose(ctx context.Context, command *root.Command) er
 	return l.leader.Propose(ctx, command)
 }
 
+// isRecoveryCommand reports whether command accepts a rollback, without which the history may never be confirmed, or
+// only suspends collection or repair, as an operator may do before starting the storage nodes.
+func isRecoveryCommand(command *root.Command) bool {
+	return command.GetRecordLoss() != nil || command.GetUpdateNodes().GetIsInMaintenance() ||
+		command.GetUpdateSettings().EqualVT(&root.UpdateSettings{IsCollectionPaused: new(true)})
+}
+
 // waitForConfirmation gives the nodes time to contradict a new leader's history. Followers compare epochs and versions
 // of the directory only by number, so those of restored disks would hide the changes on the newest ones.
-func (l *leader) waitForConfirmation(ctx context.Context) error {
-	if l.mayBeRestored() { // The gateway repeats the request until its deadline.
-		return rpc.Errorf(rpc.CodeUnavailable, "the storage nodes have not confirmed the control nodes' history; start them")
-	}
+func (l *leader) waitForConfirmation(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, historyConfirmationTimeout)
 	defer cancel()
 	for current := l.GetState().Map; current.AwaitsConfirmation() && current.CheckHistory() == nil; current = l.GetState().Map {
@@ -59,7 +65,6 @@ func (l *leader) waitForConfirmation(ctx context.Context) error {
 			break
 		}
 	}
-	return nil
 }
 
 // mayBeRestored is false for a process that was verified earlier, so that an election without storage nodes blocks no

@@ -90,12 +90,8 @@ func TestTenantChangeIsAcknowledgedAfterSlowWitnessesAnswer(t *testing.T) {
 	})
 }
 
-// A root group cannot tell its restart from a restore of its disks.
-func TestTenantChangeNeedsAConfirmedHistoryOrAVerifiedLeader(t *testing.T) {
-	c := startCluster(t, 3)
-	storageNodes := []*node.Base{c.startStorage(0), c.startStorage(1), c.startStorage(2)}
-	c.waitForStatus(func(status api.Status) bool { return status.PlacementGroups.Total > 0 })
-	c.createTenant("confirmed")
+// electLeaderWithoutStorageNodes leaves a verified root leader whose history is unconfirmed. It returns the stopped one.
+func (c *testCluster) electLeaderWithoutStorageNodes(storageNodes []*node.Base) *testMember {
 	for _, member := range c.members {
 		c.waitUntil(func() bool {
 			response, _ := c.gateway.Router.FetchMap(c.newContext(), c.gateway.Maps.Get().GetTarget(member.config.Credentials.Identity.NodeID), 0)
@@ -108,6 +104,16 @@ func TestTenantChangeNeedsAConfirmedHistoryOrAVerifiedLeader(t *testing.T) {
 	leaderName := c.waitForStatus(func(status api.Status) bool { return status.Groups[0].Leader != "" }).Groups[0].Leader
 	leader := c.members[slices.IndexFunc(c.members, func(member *testMember) bool { return member.getName() == leaderName })]
 	c.stop(leader)
+	return leader
+}
+
+// A root group cannot tell its restart from a restore of its disks.
+func TestTenantChangeNeedsAConfirmedHistoryOrAVerifiedLeader(t *testing.T) {
+	c := startCluster(t, 3)
+	storageNodes := []*node.Base{c.startStorage(0), c.startStorage(1), c.startStorage(2)}
+	c.waitForStatus(func(status api.Status) bool { return status.PlacementGroups.Total > 0 })
+	c.createTenant("confirmed")
+	leader := c.electLeaderWithoutStorageNodes(storageNodes)
 	c.createTenant("verified")
 
 	c.stop(slices.DeleteFunc(slices.Clone(c.members), func(member *testMember) bool { return member == leader })...)
@@ -120,4 +126,42 @@ func TestTenantChangeNeedsAConfirmedHistoryOrAVerifiedLeader(t *testing.T) {
 		return strings.Contains(err.Error(), "have not confirmed")
 	})
 	c.requireStatus(http.StatusNotFound, http.MethodGet, "/tenants/unconfirmed", "")
+}
+
+func TestUnconfirmedHistoryAllowsOnlyRecoveryUntilAStorageNodeStarts(t *testing.T) {
+	c := startCluster(t, 3)
+	storageNodes := []*node.Base{c.startStorage(0), c.startStorage(1), c.startStorage(2)}
+	c.waitForStatus(func(status api.Status) bool { return status.PlacementGroups.Total > 0 })
+	token := callAdmin[api.Token](c, http.StatusCreated, http.MethodPost, "/tokens", "")
+	for _, base := range storageNodes {
+		base.Close()
+	}
+	c.stop(c.members...)
+	c.start(c.members...)
+
+	c.requireStatus(http.StatusOK, http.MethodPatch, "/settings", `{"is_collection_paused": true}`)
+	c.requireStatus(http.StatusNoContent, http.MethodPost, "/maintenance", `{"node": "storage-0"}`)
+	for _, request := range []*wire.AdminRequest{
+		c.newRequest(http.MethodDelete, "/tokens/"+token.ID, ""),
+		c.newRequest(http.MethodPatch, "/settings", `{"tenant_retention": "1h"}`),
+		c.newRequest(http.MethodPatch, "/settings", `{"tenant_retention": "1h", "is_collection_paused": true}`),
+		c.newRequest(http.MethodPatch, "/settings", `{"is_collection_paused": false}`),
+		c.newRequest(http.MethodPost, "/maintenance", `{"node": "storage-0", "enabled": false}`),
+		c.newRequest(http.MethodDelete, "/nodes/storage-1?force=true", ""),
+		c.newRequest(http.MethodPost, "/placement-groups/double", ""),
+	} {
+		c.waitUntil(func() bool {
+			c.waitUntilHealthy() // It also finds the leader.
+			response, err := wire.CallAdmin.Call(c.newContext(), c.gateway.Client, c.gateway.Router.GetLeader(clustermap.RootGroupID), request)
+			require.Error(t, err, "%s %s %s: status=%d", request.Method, request.Target, request.Body, response.GetStatus())
+			return strings.Contains(err.Error(), "have not confirmed")
+		})
+	}
+
+	c.startStorage(3) // A new node suffices if all others are lost.
+	c.requireStatus(http.StatusOK, http.MethodPatch, "/settings", `{"tenant_retention": "1h"}`)
+	c.waitUntil(func() bool {
+		_, err := c.send(c.newRequest(http.MethodDelete, "/tokens/"+token.ID, ""))
+		return err == nil && !c.isGranted(token.Token)
+	})
 }
