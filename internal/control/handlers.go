@@ -120,8 +120,8 @@ func (n *controlNode) callAdmin(ctx context.Context, call *rpc.Incoming, request
 		if err != nil && (admin.NeedsLeader(request) || !errors.Is(err, errRootDisputed)) {
 			return nil, err
 		}
-		witnessed := &witnessedLeader{leader: leader}
-		defer witnessed.waitForWitnesses()
+		witnessed := &witnessedLeader{leader: leader, deadline: request.Deadline}
+		defer witnessed.WaitForWitnesses()
 		return serveRequest(leader.GetState(), witnessed)
 	}
 	replica := n.root.Load()

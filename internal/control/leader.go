@@ -25,7 +25,7 @@ const (
 	broadcastTimeout    = 3 * time.Second
 )
 
-// leader connects a LeaderTerm to the node. It implements admin.Leader.
+// leader connects a LeaderTerm to the node. With witnessedLeader, it implements admin.Leader.
 type leader struct {
 	*LeaderTerm
 	node     *controlNode

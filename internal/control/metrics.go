@@ -44,7 +44,7 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 		}
 		return
 	}
-	status := c.node.admin.BuildStatus(context.Background(), leader)
+	status := c.node.admin.BuildStatus(context.Background(), &witnessedLeader{leader: leader})
 	exportPlacement(status, leader.GetState())
 	leaderlessCount := callScheduler(leader, func(s *scheduler.Scheduler, _ *root.State, _ time.Time) int { return s.CountLeaderlessGroups() })
 	export("cluster_epoch_floor", "The published epoch floor. It stops rising while an index group is unavailable.", float64(status.EpochFloor), nil)

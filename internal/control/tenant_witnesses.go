@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
@@ -13,8 +14,7 @@ import (
 	"github.com/corvane/certkv/internal/platform/pace"
 )
 
-// pointSaveTimeout lets a witness receive the map through its next heartbeat. With admin.RevocationTimeout, it stays
-// below the deadline of an admin request.
+// pointSaveTimeout lets a witness receive the map through its next heartbeat.
 const pointSaveTimeout = 2 * time.Second
 
 // historyConfirmationTimeout lets every node that is up send a heartbeat to a new leader.
@@ -24,7 +24,16 @@ const historyConfirmationTimeout = 2 * routing.HeartbeatInterval
 // history: the change raises the epoch, which every storage node saves, and the witnesses do so before it is acknowledged.
 type witnessedLeader struct {
 	*leader
+	deadline                *wire.ProcessTime // may be nil
 	hasProposedTenantChange bool
+	awaitsWitnesses         bool
+}
+
+func (l *witnessedLeader) GetRemainingTime() time.Duration {
+	if l.deadline == nil {
+		return math.MaxInt64
+	}
+	return time.Duration(max(l.deadline.UptimeMs-getProcessTime().UptimeMs, 0)) * time.Millisecond
 }
 
 // Propose also raises the epoch if command is refused, because an earlier attempt of the request may have applied it.
@@ -41,7 +50,7 @@ func (l *witnessedLeader) Propose(ctx context.Context, command *root.Command) er
 		if !l.hasProposedTenantChange {
 			l.waitForConfirmation(ctx)
 		}
-		l.hasProposedTenantChange = true
+		l.hasProposedTenantChange, l.awaitsWitnesses = true, true
 		// Unlike AdvanceEpoch, an empty UpdateSettings requests no fence, which would make puts store their bodies again.
 		return l.proposer.propose(ctx, 0, command, &root.Command{Kind: &root.Command_UpdateSettings{UpdateSettings: &root.UpdateSettings{}}})
 	}
@@ -74,12 +83,13 @@ func (l *leader) mayBeRestored() bool {
 	return current.AwaitsConfirmation() && current.CheckHistory() == nil && !l.node.isHistoryVerified.Load()
 }
 
-// waitForWitnesses returns once a quorum has saved the proposed changes' epoch, or every witness has answered or timed out.
-func (l *witnessedLeader) waitForWitnesses() {
+// WaitForWitnesses returns once a quorum has saved the proposed changes' epoch, or every witness has answered or timed out.
+func (l *witnessedLeader) WaitForWitnesses() {
 	current := l.GetState().Map
-	if !l.hasProposedTenantChange || !current.HasFeatureLevel(release.FeatureLevel2) || current.CheckHistory() != nil {
+	if !l.awaitsWitnesses || !current.HasFeatureLevel(release.FeatureLevel2) || current.CheckHistory() != nil {
 		return
 	}
+	l.awaitsWitnesses = false
 	nodeIDs := listWitnesses(current, clustermap.RootGroupID)
 	results := make(chan error, len(nodeIDs))
 	for _, nodeID := range nodeIDs {

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,6 +22,10 @@ type localLeader struct {
 }
 
 func (l *localLeader) GetState() *root.State { return l.state }
+
+func (*localLeader) WaitForWitnesses() {}
+
+func (*localLeader) GetRemainingTime() time.Duration { return time.Hour }
 
 func (l *localLeader) Propose(_ context.Context, command *root.Command) error {
 	var results []error

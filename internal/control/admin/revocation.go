@@ -22,7 +22,10 @@ func (c *call) confirmRevocation(proposalErr error) error {
 	if refusal, ok := errors.AsType[*root.RefusalError](proposalErr); proposalErr != nil && (!ok || refusal.Reason != root.ReasonNotFound) {
 		return proposalErr
 	}
-	ctx, cancel := context.WithTimeout(c.Context(), RevocationTimeout)
+	// This is the request's last wait, and ends in time to tell the client that the change is committed.
+	c.leader.WaitForWitnesses()
+	timeout := min(RevocationTimeout, c.leader.GetRemainingTime()/10*9)
+	ctx, cancel := context.WithTimeout(c.Context(), timeout)
 	defer cancel()
 	version, _ := c.state.Tenants.Watch()
 	unconfirmed := c.router.WaitForTenants(ctx, c.state.Map, version, RevocationTimeout)
@@ -31,7 +34,7 @@ func (c *call) confirmRevocation(proposalErr error) error {
 	}
 	return &httpError{http.StatusGatewayTimeout, "revocation_unconfirmed", fmt.Sprintf(
 		"the change is committed, but no majority of index groups %v has received it within %s; a gateway that is partitioned with them may still accept the revoked token or use the deleted tenant",
-		unconfirmed, RevocationTimeout)}
+		unconfirmed, timeout.Round(time.Millisecond))}
 }
 
 // confirmNameChange follows a proposal that gave name to a tenant. If a deleted tenant had the name, it waits like that

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	api "github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
@@ -37,6 +38,10 @@ type Leader interface {
 	// GetMembership returns the leader's node and the root group's current voters.
 	GetMembership() (nodeID uint32, voters []uint64)
 	Propose(ctx context.Context, command *root.Command) error
+	// WaitForWitnesses returns once storage nodes have saved evidence of the request's changes of tenants, or have timed out.
+	WaitForWitnesses()
+	// GetRemainingTime returns how long the gateway still waits for the response.
+	GetRemainingTime() time.Duration
 	// BuildStatus, ListLosses and CheckRemoval are those of the scheduler.
 	BuildStatus() *api.Status
 	ListLosses(maxBytes int) scheduler.Losses
