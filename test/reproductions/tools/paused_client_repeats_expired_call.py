@@ -2,7 +2,7 @@
 """A put that is repeated with its --idempotency-key within 60 s of its error must not take effect twice (C9, docs/go-client.md).
 
 The command line is paused between the commit of its put and the reply, which is lost. Another client deletes the key. The resumed
-command exits with 5, and is repeated at once. It takes about 5 minutes. With CERTKV_OMIT_TRIGGER=1, the pause is 60 s, not 290 s.
+command exits with 5, and is repeated at once. It takes about 7 minutes. With CERTKV_OMIT_TRIGGER=1, the pause is 60 s, not 420 s.
 """
 import os
 import signal
@@ -12,7 +12,7 @@ import time
 
 from cluster import BASE_PORT, CLUSTER_PORT_COUNT, Cluster, assert_behavior, require_setup, run_scenario
 
-PAUSE_SECONDS = 60 if os.environ.get("CERTKV_OMIT_TRIGGER") == "1" else 290
+PAUSE_SECONDS = 60 if os.environ.get("CERTKV_OMIT_TRIGGER") == "1" else 420
 PROXY_PORT = BASE_PORT + CLUSTER_PORT_COUNT
 
 
