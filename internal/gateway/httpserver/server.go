@@ -149,16 +149,21 @@ func (s *Server) sendResponse(exchange *Exchange, headerErr error) (isReusable b
 		isReusable = false
 		s.drainedCount.Add(1)
 	}
+	var err error
 	if exchange.frames != nil {
-		return s.answerBatch(exchange, isReusable) == nil && isReusable
+		err = s.answerBatch(exchange, isReusable)
+	} else {
+		err = exchange.writeResponse(isReusable)
 	}
-	if exchange.writeResponse(isReusable) != nil {
-		return false
+	if err != nil || isReusable {
+		return err == nil
 	}
-	if !isConsumed && !errors.Is(cmp.Or(headerErr, exchange.body.err), os.ErrDeadlineExceeded) {
-		exchange.finish()
-		exchange.input.releaseBuffer()
+	exchange.finish()
+	exchange.input.releaseBuffer()
+	if isConsumed {
+		exchange.input.connection.DiscardInput()
+	} else if !errors.Is(cmp.Or(headerErr, exchange.body.err), os.ErrDeadlineExceeded) {
 		exchange.input.connection.Drain()
 	}
-	return isReusable
+	return false
 }
