@@ -132,16 +132,17 @@ func (d *Download) writeBytes(output Output, data []byte) (err error) {
 }
 
 // peekWithRetries does not read the head again: the response has named its version, hash and size.
-// It renews deadline once, because a pause of this process may have used it up.
+// It renews deadline, because a pause of this process may have used it up.
 func (d *Download) peekWithRetries(deadline time.Time) ([]byte, error) {
 	o := d.operation
 	o.deadline = deadline
+	var renewals deadlineRenewals
 	for round := 1; ; round++ {
 		data, err := d.peekBytes()
 		if err == nil || errors.Is(err, admission.ErrAbandoned) {
 			return data, err
 		}
-		if d.releaseWindow(); o.deadline.Equal(deadline) && time.Until(deadline) <= maxRetryDelay {
+		if d.releaseWindow(); renewals.tryRenew(time.Until(o.deadline)) {
 			o.deadline, round = time.Now().Add(answerTimeout), 0
 		} else if !o.waitToRefetch(round) {
 			if o.gateway.metrics.truncatedDownloads.Inc(); o.gateway.requestLogLimit.Allow() {
