@@ -7,3 +7,12 @@
 - **Failed attempts:** None. Epoch pins do not fit, because `certkv reconcile` can fence at any rate. A download can still end early if every copy is collected before the hold arrives, if its gateway is paused or cut off for about 30 s, or if its placement group moves to other nodes after the key was replaced. The client then sees a short response, never wrong bytes.
 - **Cost** (not benchmarked): Six small requests for each download above 1 MiB or 50 ms. A slow download keeps a replaced body's space, which counts against no quota.
 - **Test:** `TestDownloadHoldsItsBodyOnEachMemberUntilItEnds`, `TestBodyIsHeldUntilEachDownloadIsReleasedOrHasExpired`, and the fault test `TestBodyIsCollectedOnlyAfterItsDownloads`, which replaces one that required the truncation.
+
+## `short_pause_loses_download_hold`
+
+- **Found by:** an independent model tester of the core.
+- **Symptom:** A download of up to 1 MiB ended early if its gateway was paused for 1.4 s within its first 50 ms, and the key was replaced and collected meanwhile.
+- **Cause:** The pause delayed the hold. The write had then timed out, so the gateway discarded its window, which had the whole rest, and could not fetch it again.
+- **Fix:** If the first hold request is more than 500 ms late, a window that has the whole rest is kept until the download ends. An immediate hold was rejected, because it adds six requests to each fast get. Bytes that were not yet fetched at the pause can still be lost to the download.
+- **Cost:** A slow client of such a download keeps up to 1 MiB of its tenant's share of memory instead of one chunk.
+- **Tests:** `TestDownloadKeepsItsWindowIfItsHoldIsLate`, and the script.

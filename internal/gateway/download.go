@@ -50,6 +50,8 @@ type Download struct {
 	isWide      bool
 	windowLease fairshare.Lease
 	wideOffset  int // from which the window may be wide
+	// keepsWindow is set if the window may be the last copy of the rest. A slow client then has it to the end.
+	keepsWindow bool
 	// isPrepaid is set if a bulk request has the memory and the share, and isCommitted once the response has begun.
 	isPrepaid, isCommitted bool
 }
@@ -114,7 +116,7 @@ func (d *Download) SendTo(output Output) error {
 func (d *Download) writeBytes(output Output, data []byte) (err error) {
 	var count int
 	deadline := time.Now().Add(slowWriteTimeout)
-	if d.isWide {
+	if d.isWide && !d.keepsWindow {
 		count, err = output.WriteUntil(data, deadline)
 	} else {
 		count, err = output.Write(data)
@@ -125,10 +127,16 @@ func (d *Download) writeBytes(output Output, data []byte) (err error) {
 		d.wideOffset = d.remaining.Start + slowByteCount
 	}
 	if isTimeout {
-		d.releaseWindow()
+		if d.keepsWindow = d.isRestInWindow() && d.hold != nil && d.hold.IsLate(); !d.keepsWindow {
+			d.releaseWindow()
+		}
 		return output.Flush()
 	}
 	return err
+}
+
+func (d *Download) isRestInWindow() bool {
+	return len(d.window) > 0 && d.window[len(d.window)-1].End >= d.remaining.End
 }
 
 // peekWithRetries does not read the head again: the response has named its version, hash and size.
@@ -251,5 +259,5 @@ func (d *Download) releaseWindow() {
 		d.releaseFirstPiece()
 	}
 	d.windowLease.Release()
-	d.isWide = false
+	d.isWide, d.keepsWindow = false, false
 }

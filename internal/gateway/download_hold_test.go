@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"testing"
@@ -44,4 +45,22 @@ func TestDownloadHoldsItsBodyOnEachMemberUntilItEnds(t *testing.T) {
 		download.operation.releaseBodies()
 		waitForRequests(c.releasedCounts[:], 1)
 	}
+}
+
+func TestDownloadKeepsItsWindowIfItsHoldIsLate(t *testing.T) {
+	t.Parallel()
+	value := makeRandomValue(maxWindowBytes)
+	c := startClusterWithValue(t, value, storageIDs...)
+	download, err := c.openRange(t, body.Range{Start: body.ChunkSize, End: len(value)}) // A part of a piece is not cached.
+	require.NoError(t, err)
+	download.hold.Release()
+	download.hold = c.gateway.storage.StartHold(body.Sum(value), -time.Second) // as after a pause of 1 s
+	c.runLocked(func() {
+		for _, bodies := range c.bodies {
+			clear(bodies)
+		}
+	})
+	output := recordingOutput{isSlow: true}
+	require.NoError(t, download.SendTo(&output))
+	require.True(t, bytes.Equal(value[body.ChunkSize:], output.received))
 }

@@ -1,6 +1,7 @@
 package storageclient
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -15,6 +16,8 @@ const (
 	// holdDuration bounds how long a killed gateway delays collection.
 	holdDuration        = 30 * time.Second
 	holdRenewalInterval = 5 * time.Second
+	// maxHoldLateness is well below the 1 s between an epoch and its fence, which precedes a collection.
+	maxHoldLateness = 500 * time.Millisecond
 )
 
 // Hold keeps storage nodes from collecting the body of a download, although its key is replaced.
@@ -22,15 +25,17 @@ type Hold struct {
 	client     *Client
 	hash       body.Hash
 	downloadID uint64
+	dueAt      time.Time
 
-	mutex              sync.Mutex
-	timer              *time.Timer
-	isSent, isReleased bool
+	mutex       sync.Mutex
+	timer       *time.Timer
+	firstSentAt time.Time
+	isReleased  bool
 }
 
 // StartHold holds the body from delay on, until Release. It waits for no node.
 func (c *Client) StartHold(hash body.Hash, delay time.Duration) *Hold {
-	h := &Hold{client: c, hash: hash, downloadID: rand.Uint64()}
+	h := &Hold{client: c, hash: hash, downloadID: rand.Uint64(), dueAt: time.Now().Add(delay)}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.timer = time.AfterFunc(delay, h.renew)
@@ -41,10 +46,17 @@ func (h *Hold) renew() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if !h.isReleased {
-		h.isSent = true
+		h.firstSentAt = cmp.Or(h.firstSentAt, time.Now())
 		h.sendDuration(holdDuration)
 		h.timer.Reset(holdRenewalInterval)
 	}
+}
+
+// IsLate reports whether a pause of this process has delayed the first request, so that the body may have been collected.
+func (h *Hold) IsLate() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return cmp.Or(h.firstSentAt, time.Now()).Sub(h.dueAt) > maxHoldLateness
 }
 
 // Release ends the hold. On a node that misses the request, it expires.
@@ -52,7 +64,7 @@ func (h *Hold) Release() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.isReleased = true
-	if h.timer.Stop(); h.isSent {
+	if h.timer.Stop(); !h.firstSentAt.IsZero() {
 		h.sendDuration(0)
 	}
 }
