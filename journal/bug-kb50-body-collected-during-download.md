@@ -16,3 +16,12 @@
 - **Fix:** If the first hold request is more than 500 ms late, a window that has the whole rest is kept until the download ends. An immediate hold was rejected, because it adds six requests to each fast get. Bytes that were not yet fetched at the pause can still be lost to the download.
 - **Cost:** A slow client of such a download keeps up to 1 MiB of its tenant's share of memory instead of one chunk.
 - **Tests:** `TestDownloadKeepsItsWindowIfItsHoldIsLate`, and the script.
+
+## `restart_forgets_download_hold`
+
+- **Found by:** an independent model tester of the core.
+- **Symptom:** A slow download of a replaced value ended early if its storage nodes restarted one at a time, each followed by a reconciliation within 5 s.
+- **Cause:** Holds are only in memory, and a restarted node collected its copy before the next renewal.
+- **Fix:** A hold checks the map every 250 ms. After a holder has registered again, it is sent at four checks in a row. The node collects nothing before a fence, which follows its registration by at least 1 s. A gateway that learns of the registration later than that can still lose that node's copy.
+- **Cost:** Four timer events per second for each held download, and 12 small requests for each restart of one of its holders.
+- **Tests:** `TestHoldIsRepeatedAfterARestartOfAMember`, and the script.

@@ -64,3 +64,23 @@ func TestDownloadKeepsItsWindowIfItsHoldIsLate(t *testing.T) {
 	require.NoError(t, download.SendTo(&output))
 	require.True(t, bytes.Equal(value[body.ChunkSize:], output.received))
 }
+
+// Without the restart, each node would get its first request after 0 s and its fifth after 20 s.
+func TestHoldIsRepeatedAfterARestartOfAMember(t *testing.T) {
+	t.Parallel()
+	c := startFakeCluster(t, func(*fakeCluster) {})
+	require.NoError(t, c.gateway.Maps.Apply(&wire.MapDelta{BaseEpoch: 1, Epoch: 2, Settings: &wire.Settings{FeatureLevel: release.FeatureLevel2}}))
+	waitForRequests := func(minCount int, timeout time.Duration) {
+		require.Eventually(t, func() (isReached bool) {
+			c.runLocked(func() { isReached = c.heldCounts[storageIDs[0]] >= minCount })
+			return isReached
+		}, timeout, time.Millisecond)
+	}
+	hold := c.gateway.storage.StartHold(body.Hash{1}, 0)
+	defer hold.Release()
+	waitForRequests(1, time.Minute)
+	restarted := c.gateway.Maps.Get().Nodes[storageIDs[0]].CloneVT()
+	restarted.RegisteredEpoch = 3
+	require.NoError(t, c.gateway.Maps.Apply(&wire.MapDelta{BaseEpoch: 2, Epoch: 3, Nodes: []*wire.Node{restarted}}))
+	waitForRequests(5, 17*time.Second)
+}

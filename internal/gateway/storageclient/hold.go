@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
@@ -18,6 +19,10 @@ const (
 	holdRenewalInterval = 5 * time.Second
 	// maxHoldLateness is well below the 1 s between an epoch and its fence, which precedes a collection.
 	maxHoldLateness = 500 * time.Millisecond
+	// A node that restarts forgets its holds, and collects nothing until a fence follows its registration. It ignores
+	// requests until it has learned of that registration, so a hold is sent at restartSendCount checks in a row.
+	restartCheckInterval = 250 * time.Millisecond
+	restartSendCount     = 4
 )
 
 // Hold keeps storage nodes from collecting the body of a download, although its key is replaced.
@@ -30,7 +35,11 @@ type Hold struct {
 	mutex       sync.Mutex
 	timer       *time.Timer
 	firstSentAt time.Time
+	lastSentAt  time.Time
 	isReleased  bool
+	// registeredEpoch is that of the latest start of a holder. pendingSendCount requests for it are still due.
+	registeredEpoch  uint64
+	pendingSendCount int
 }
 
 // StartHold holds the body from delay on, until Release. It waits for no node.
@@ -45,11 +54,31 @@ func (c *Client) StartHold(hash body.Hash, delay time.Duration) *Hold {
 func (h *Hold) renew() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if !h.isReleased {
-		h.firstSentAt = cmp.Or(h.firstSentAt, time.Now())
-		h.sendDuration(holdDuration)
-		h.timer.Reset(holdRenewalInterval)
+	if h.isReleased {
+		return
 	}
+	if h.detectRestart() && !h.firstSentAt.IsZero() {
+		h.pendingSendCount = restartSendCount
+	}
+	if now := time.Now(); h.pendingSendCount > 0 || now.Sub(h.lastSentAt) >= holdRenewalInterval {
+		h.firstSentAt, h.lastSentAt, h.pendingSendCount = cmp.Or(h.firstSentAt, now), now, max(h.pendingSendCount-1, 0)
+		h.sendDuration(holdDuration)
+	}
+	h.timer.Reset(restartCheckInterval)
+}
+
+// detectRestart reports whether a holder has registered since the previous call.
+func (h *Hold) detectRestart() bool {
+	current, previousEpoch := h.client.Maps.Get(), h.registeredEpoch
+	for _, nodeID := range h.listNodeIDs(current) {
+		h.registeredEpoch = max(h.registeredEpoch, current.Nodes[nodeID].GetRegisteredEpoch())
+	}
+	return h.registeredEpoch > previousEpoch
+}
+
+func (h *Hold) listNodeIDs(current *clustermap.Map) []uint32 {
+	group := current.FindPlacementGroup(h.hash)
+	return slices.Concat(group.GetMembers(), group.GetPreviousMembers())
 }
 
 // IsLate reports whether a pause of this process has delayed the first request, so that the body may have been collected.
@@ -75,8 +104,7 @@ func (h *Hold) sendDuration(duration time.Duration) {
 		return
 	}
 	request := &wire.HoldBodyRequest{Hash: h.hash[:], DownloadId: h.downloadID, DurationMs: uint32(duration.Milliseconds())}
-	group := current.FindPlacementGroup(h.hash)
-	for _, nodeID := range slices.Concat(group.GetMembers(), group.GetPreviousMembers()) {
+	for _, nodeID := range h.listNodeIDs(current) {
 		wire.HoldBody.Start(h.client.Router.Client, current.GetTarget(nodeID), request, nil, transferTimeout, func(*wire.Empty, error) {})
 	}
 }
