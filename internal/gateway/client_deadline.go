@@ -20,7 +20,8 @@ import (
 // The client does not know its key's group, so it gets a deadline for all of its tenant's keys: DIGEST;GROUP=TIME;...
 // Each TIME is that group's elapsed time at issue, and the write may take effect for getRetention from then. Gateways
 // must therefore agree on getRetention. DIGEST identifies the tenant's routes, so one group at most accepts a key.
-// It is followed by ;issued=EPOCH,UNIX_SECONDS for isPossiblyRevived, which earlier releases ignore.
+// It is followed by ;issued=EPOCH,UNIX_SECONDS, which earlier releases ignore. A group that has imported the key since the
+// routes of EPOCH refuses the write.
 
 const (
 	// noGroupID as a write's deadline group permits only a stored result.
@@ -45,11 +46,12 @@ var (
 
 // clientDeadline is the part of a client's deadline that applies to one key.
 type clientDeadline struct {
-	refusal    *apierror.Error // the answer if the deadline does not permit the write; nil without a deadline
-	groupID    uint32
-	issuedAtMs int64
-	lifetimeMs int64
-	isBinding  bool // it is the limit of the current attempt, because the gateway's own is later
+	refusal     *apierror.Error // the answer if the deadline does not permit the write; nil without a deadline
+	groupID     uint32
+	issuedAtMs  int64
+	routesEpoch uint64 // at least 1 if groupID is set
+	lifetimeMs  int64
+	isBinding   bool // it is the limit of the current attempt, because the gateway's own is later
 }
 
 // IssueDeadline returns a deadline for the tenant's next writes. It omits groups whose time is unknown, and does not block.
@@ -69,17 +71,24 @@ func (g *Gateway) IssueDeadline(tenantID uint64) []byte {
 
 // isPossiblyRevived reports a deadline that is older than lifetime by the wall clock, and whose range may have left and
 // returned. Its group's elapsed time may have stood still while the result of a repeated call expired in another group.
-// A wrong clock blocks no write, because the next deadline has the current routesEpoch.
+// A wrong clock blocks no write, because the next deadline has the current routesEpoch. Groups detect this themselves,
+// without a clock, only for the moves at feature level 2.
 func isPossiblyRevived(text []byte, routesEpoch uint64, lifetime time.Duration) bool {
+	issuedEpoch, issuedAt, ok := parseIssue(text)
+	return ok && issuedEpoch < routesEpoch && time.Since(issuedAt) > lifetime+maxGatewaySkew
+}
+
+// parseIssue reports false for a deadline that an earlier release has issued.
+func parseIssue(text []byte) (routesEpoch uint64, issuedAt time.Time, ok bool) {
 	_, issueText, _ := bytes.Cut(text, []byte(issueLabel))
 	issueText, _, _ = bytes.Cut(issueText, []byte(";"))
 	epochText, secondsText, _ := bytes.Cut(issueText, []byte(","))
-	issuedEpoch, err := strconv.ParseUint(string(epochText), 10, 64)
-	if err != nil || issuedEpoch >= routesEpoch {
-		return false
+	routesEpoch, err := strconv.ParseUint(string(epochText), 10, 64)
+	if err != nil {
+		return 0, time.Time{}, false
 	}
 	issuedAtSeconds, err := strconv.ParseInt(string(secondsText), 10, 64)
-	return err == nil && time.Since(time.Unix(issuedAtSeconds, 0)) > lifetime+maxGatewaySkew
+	return routesEpoch, time.Unix(issuedAtSeconds, 0), err == nil
 }
 
 // refreshClocksContinually lets IssueDeadline cover the groups that no request has used recently.
@@ -126,7 +135,8 @@ func (g *Gateway) parseClientDeadline(text, indexKey []byte) (clientDeadline, er
 	case !hasGroup:
 		return clientDeadline{refusal: ErrDeadlineRequired}, nil
 	}
-	return clientDeadline{refusal: ErrDeadlineExpired, groupID: groupID, issuedAtMs: int64(issuedAtMs)}, nil
+	routesEpoch, _, _ := parseIssue(text) // Without one, the deadline precedes every recorded import.
+	return clientDeadline{refusal: ErrDeadlineExpired, groupID: groupID, issuedAtMs: int64(issuedAtMs), routesEpoch: max(routesEpoch, 1)}, nil
 }
 
 // limitAttempt restricts write, which has the gateway's own deadline.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -107,12 +108,16 @@ func (o *Operation) cancelUnansweredAttempts(w *pendingWrite) (isCanceled bool) 
 
 // routeWrite selects the group of the next attempt. It reports false if that group's time is needed and unknown.
 func (g *Gateway) routeWrite(w *pendingWrite, deadline time.Time) (ok bool) {
-	w.GroupID = g.Maps.Get().FindIndexGroup(w.Write.Key)
+	current := g.Maps.Get()
+	w.GroupID = current.FindIndexGroup(w.Write.Key)
 	if w.MayHaveApplied {
 		return true
 	}
 	w.Write.DeadlineGroupId = w.GroupID
 	w.Write.DeadlineMs, ok = g.index.ConvertTime(w.GroupID, deadline)
+	if current.HasFeatureLevel(release.FeatureLevel2) {
+		w.Write.DeadlineRoutesEpoch = cmp.Or(w.clientDeadline.routesEpoch, current.RoutesEpoch)
+	}
 	w.clientDeadline.limitAttempt(&w.Write)
 	return ok
 }
@@ -130,6 +135,12 @@ func (g *Gateway) evaluateResult(w *pendingWrite) error {
 			return nil
 		}
 		return errCommitTooLate
+	case wire.WriteStatus_WRITE_STATUS_STALE_ROUTES:
+		w.MayHaveApplied = false
+		if w.clientDeadline.refusal != nil {
+			return nil
+		}
+		return errMapsDiffer
 	case wire.WriteStatus_WRITE_STATUS_NOT_OWNED:
 		return errRangeMoving
 	case wire.WriteStatus_WRITE_STATUS_TOO_MANY_RESULTS:
@@ -157,7 +168,7 @@ func (w *pendingWrite) convertStatus() error {
 		return errors.Join(w.sourceAbsence, apierror.ErrResultStored)
 	case wire.WriteStatus_WRITE_STATUS_EXPIRY_IN_PAST:
 		return newPastExpiryError(w.Write.ExpiresAtMs / 1000)
-	case wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED:
+	case wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED, wire.WriteStatus_WRITE_STATUS_STALE_ROUTES:
 		if w.MayHaveApplied {
 			return apierror.NewWriteFailure(true, w.clientDeadline.refusal)
 		}

@@ -48,24 +48,28 @@ const (
 	WriteStatus_WRITE_STATUS_SUPERSEDED WriteStatus = 47
 	// No attempt with canceled_deadline_ms has taken effect, and none will.
 	WriteStatus_WRITE_STATUS_CANCELED WriteStatus = 95
+	// Refusal: the group has imported the key since deadline_routes_epoch. No attempt of this request with that epoch and
+	// deadline_ms has taken effect, and none will.
+	WriteStatus_WRITE_STATUS_STALE_ROUTES WriteStatus = 113
 )
 
 // Enum value maps for WriteStatus.
 var (
 	WriteStatus_name = map[int32]string{
-		0:  "WRITE_STATUS_COMMITTED",
-		1:  "WRITE_STATUS_PRECONDITION_FAILED",
-		2:  "WRITE_STATUS_FINGERPRINT_MISMATCH",
-		3:  "WRITE_STATUS_TENANT_DELETED",
-		4:  "WRITE_STATUS_STALE_EPOCH",
-		5:  "WRITE_STATUS_MAP_BEHIND",
-		6:  "WRITE_STATUS_NOT_OWNED",
-		7:  "WRITE_STATUS_DEADLINE_EXCEEDED",
-		8:  "WRITE_STATUS_EXPIRY_IN_PAST",
-		45: "WRITE_STATUS_SOURCE_ABSENT",
-		46: "WRITE_STATUS_TOO_MANY_RESULTS",
-		47: "WRITE_STATUS_SUPERSEDED",
-		95: "WRITE_STATUS_CANCELED",
+		0:   "WRITE_STATUS_COMMITTED",
+		1:   "WRITE_STATUS_PRECONDITION_FAILED",
+		2:   "WRITE_STATUS_FINGERPRINT_MISMATCH",
+		3:   "WRITE_STATUS_TENANT_DELETED",
+		4:   "WRITE_STATUS_STALE_EPOCH",
+		5:   "WRITE_STATUS_MAP_BEHIND",
+		6:   "WRITE_STATUS_NOT_OWNED",
+		7:   "WRITE_STATUS_DEADLINE_EXCEEDED",
+		8:   "WRITE_STATUS_EXPIRY_IN_PAST",
+		45:  "WRITE_STATUS_SOURCE_ABSENT",
+		46:  "WRITE_STATUS_TOO_MANY_RESULTS",
+		47:  "WRITE_STATUS_SUPERSEDED",
+		95:  "WRITE_STATUS_CANCELED",
+		113: "WRITE_STATUS_STALE_ROUTES",
 	}
 	WriteStatus_value = map[string]int32{
 		"WRITE_STATUS_COMMITTED":            0,
@@ -81,6 +85,7 @@ var (
 		"WRITE_STATUS_TOO_MANY_RESULTS":     46,
 		"WRITE_STATUS_SUPERSEDED":           47,
 		"WRITE_STATUS_CANCELED":             95,
+		"WRITE_STATUS_STALE_ROUTES":         113,
 	}
 )
 
@@ -626,8 +631,10 @@ type Write struct {
 	// From feature level 2 on, with only key and request_id: makes the group refuse the attempts with this deadline_ms,
 	// whether it owns the key or not.
 	CanceledDeadlineMs int64 `protobuf:"varint,95,opt,name=canceled_deadline_ms,json=canceledDeadlineMs,proto3" json:"canceled_deadline_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// From feature level 2 on: the epoch of the routes that selected deadline_group_id. 0 skips the check.
+	DeadlineRoutesEpoch uint64 `protobuf:"varint,113,opt,name=deadline_routes_epoch,json=deadlineRoutesEpoch,proto3" json:"deadline_routes_epoch,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Write) Reset() {
@@ -810,6 +817,13 @@ func (x *Write) GetIsFirstAttemptAnswered() bool {
 func (x *Write) GetCanceledDeadlineMs() int64 {
 	if x != nil {
 		return x.CanceledDeadlineMs
+	}
+	return 0
+}
+
+func (x *Write) GetDeadlineRoutesEpoch() uint64 {
+	if x != nil {
+		return x.DeadlineRoutesEpoch
 	}
 	return 0
 }
@@ -2188,7 +2202,7 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"must_exist\x18\x01 \x01(\bR\tmustExist\x12$\n" +
 	"\x0emust_not_exist\x18\x02 \x01(\bR\fmustNotExist\x12%\n" +
 	"\x0ematch_versions\x18\x03 \x03(\x04R\rmatchVersions\x12)\n" +
-	"\x10exclude_versions\x18\x04 \x03(\x04R\x0fexcludeVersions\"\xf0\x05\n" +
+	"\x10exclude_versions\x18\x04 \x03(\x04R\x0fexcludeVersions\"\xa4\x06\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
@@ -2216,7 +2230,8 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"content_id\x18. \x01(\fR\tcontentId\x12&\n" +
 	"\x0fis_client_retry\x18/ \x01(\bR\risClientRetry\x129\n" +
 	"\x19is_first_attempt_answered\x18A \x01(\bR\x16isFirstAttemptAnswered\x120\n" +
-	"\x14canceled_deadline_ms\x18_ \x01(\x03R\x12canceledDeadlineMs\"q\n" +
+	"\x14canceled_deadline_ms\x18_ \x01(\x03R\x12canceledDeadlineMs\x122\n" +
+	"\x15deadline_routes_epoch\x18q \x01(\x04R\x13deadlineRoutesEpoch\"q\n" +
 	"\fGatewayClock\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12/\n" +
@@ -2320,7 +2335,7 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\toffset_ms\x18\x02 \x01(\x03R\boffsetMs\"H\n" +
 	"\x12ConfirmTimeRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs*\xae\x03\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs*\xcd\x03\n" +
 	"\vWriteStatus\x12\x1a\n" +
 	"\x16WRITE_STATUS_COMMITTED\x10\x00\x12$\n" +
 	" WRITE_STATUS_PRECONDITION_FAILED\x10\x01\x12%\n" +
@@ -2334,7 +2349,8 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\x1aWRITE_STATUS_SOURCE_ABSENT\x10-\x12!\n" +
 	"\x1dWRITE_STATUS_TOO_MANY_RESULTS\x10.\x12\x1b\n" +
 	"\x17WRITE_STATUS_SUPERSEDED\x10/\x12\x19\n" +
-	"\x15WRITE_STATUS_CANCELED\x10_B1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
+	"\x15WRITE_STATUS_CANCELED\x10_\x12\x1d\n" +
+	"\x19WRITE_STATUS_STALE_ROUTES\x10qB1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
 
 var (
 	file_internal_cluster_wire_index_proto_rawDescOnce sync.Once

@@ -46,6 +46,7 @@ type LoggedWrite struct {
 	IsClientRetry          bool   `protobuf:"varint,47,opt,name=is_client_retry,json=isClientRetry,proto3" json:"is_client_retry,omitempty"`
 	IsFirstAttemptAnswered bool   `protobuf:"varint,65,opt,name=is_first_attempt_answered,json=isFirstAttemptAnswered,proto3" json:"is_first_attempt_answered,omitempty"`
 	CanceledDeadlineMs     int64  `protobuf:"varint,95,opt,name=canceled_deadline_ms,json=canceledDeadlineMs,proto3" json:"canceled_deadline_ms,omitempty"`
+	DeadlineRoutesEpoch    uint64 `protobuf:"varint,113,opt,name=deadline_routes_epoch,json=deadlineRoutesEpoch,proto3" json:"deadline_routes_epoch,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -209,6 +210,13 @@ func (x *LoggedWrite) GetIsFirstAttemptAnswered() bool {
 func (x *LoggedWrite) GetCanceledDeadlineMs() int64 {
 	if x != nil {
 		return x.CanceledDeadlineMs
+	}
+	return 0
+}
+
+func (x *LoggedWrite) GetDeadlineRoutesEpoch() uint64 {
+	if x != nil {
+		return x.DeadlineRoutesEpoch
 	}
 	return 0
 }
@@ -583,9 +591,13 @@ type Ownership struct {
 	Move     *MoveProgress  `protobuf:"bytes,3,opt,name=move,proto3" json:"move,omitempty"`
 	Recovery *RecoveryState `protobuf:"bytes,8,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// The highest feature_level of an entry.
-	FeatureLevel  uint32 `protobuf:"varint,9,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FeatureLevel uint32 `protobuf:"varint,9,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	// The newest imports, oldest first. From feature level 2 on.
+	Imports []*ImportRecord `protobuf:"bytes,113,rep,name=imports,proto3" json:"imports,omitempty"`
+	// Like an ImportRecord of all keys. It replaces those that imports no longer has.
+	RoutesEpochFloor uint64 `protobuf:"varint,114,opt,name=routes_epoch_floor,json=routesEpochFloor,proto3" json:"routes_epoch_floor,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Ownership) Reset() {
@@ -653,11 +665,78 @@ func (x *Ownership) GetFeatureLevel() uint32 {
 	return 0
 }
 
+func (x *Ownership) GetImports() []*ImportRecord {
+	if x != nil {
+		return x.Imports
+	}
+	return nil
+}
+
+func (x *Ownership) GetRoutesEpochFloor() uint64 {
+	if x != nil {
+		return x.RoutesEpochFloor
+	}
+	return 0
+}
+
+// The group executes no write in span whose deadline_routes_epoch is below routes_epoch.
+type ImportRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Span          *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	RoutesEpoch   uint64                 `protobuf:"varint,2,opt,name=routes_epoch,json=routesEpoch,proto3" json:"routes_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportRecord) Reset() {
+	*x = ImportRecord{}
+	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportRecord) ProtoMessage() {}
+
+func (x *ImportRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportRecord.ProtoReflect.Descriptor instead.
+func (*ImportRecord) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_index_log_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ImportRecord) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *ImportRecord) GetRoutesEpoch() uint64 {
+	if x != nil {
+		return x.RoutesEpoch
+	}
+	return 0
+}
+
 var File_internal_cluster_wire_index_log_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\n" +
-	"%internal/cluster/wire/index_log.proto\x12\x06certkv\x1a!internal/cluster/wire/index.proto\x1a internal/cluster/wire/move.proto\x1a$internal/cluster/wire/recovery.proto\"\x91\x05\n" +
+	"%internal/cluster/wire/index_log.proto\x12\x06certkv\x1a!internal/cluster/wire/index.proto\x1a internal/cluster/wire/move.proto\x1a$internal/cluster/wire/recovery.proto\"\xc5\x05\n" +
 	"\vLoggedWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
@@ -682,7 +761,8 @@ const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"content_id\x18. \x01(\fR\tcontentId\x12&\n" +
 	"\x0fis_client_retry\x18/ \x01(\bR\risClientRetry\x129\n" +
 	"\x19is_first_attempt_answered\x18A \x01(\bR\x16isFirstAttemptAnswered\x120\n" +
-	"\x14canceled_deadline_ms\x18_ \x01(\x03R\x12canceledDeadlineMs\"\xc5\x05\n" +
+	"\x14canceled_deadline_ms\x18_ \x01(\x03R\x12canceledDeadlineMs\x122\n" +
+	"\x15deadline_routes_epoch\x18q \x01(\x04R\x13deadlineRoutesEpoch\"\xc5\x05\n" +
 	"\n" +
 	"IndexEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
@@ -720,13 +800,18 @@ const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\x10start_elapsed_ms\x18\x02 \x01(\x03R\x0estartElapsedMs\x12&\n" +
 	"\x0fmay_be_downtime\x18\x03 \x01(\bR\rmayBeDowntime\x12'\n" +
 	"\x0fis_contradicted\x18U \x01(\bR\x0eisContradicted\x12'\n" +
-	"\x0fincludes_outage\x18[ \x01(\bR\x0eincludesOutage\"\xd8\x01\n" +
+	"\x0fincludes_outage\x18[ \x01(\bR\x0eincludesOutage\"\xb6\x02\n" +
 	"\tOwnership\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.certkv.SpanR\x05spans\x12(\n" +
 	"\x04move\x18\x03 \x01(\v2\x14.certkv.MoveProgressR\x04move\x121\n" +
 	"\brecovery\x18\b \x01(\v2\x15.certkv.RecoveryStateR\brecovery\x12#\n" +
-	"\rfeature_level\x18\t \x01(\rR\ffeatureLevelB1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
+	"\rfeature_level\x18\t \x01(\rR\ffeatureLevel\x12.\n" +
+	"\aimports\x18q \x03(\v2\x14.certkv.ImportRecordR\aimports\x12,\n" +
+	"\x12routes_epoch_floor\x18r \x01(\x04R\x10routesEpochFloor\"S\n" +
+	"\fImportRecord\x12 \n" +
+	"\x04span\x18\x01 \x01(\v2\f.certkv.SpanR\x04span\x12!\n" +
+	"\froutes_epoch\x18\x02 \x01(\x04R\vroutesEpochB1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
 
 var (
 	file_internal_cluster_wire_index_log_proto_rawDescOnce sync.Once
@@ -740,38 +825,41 @@ func file_internal_cluster_wire_index_log_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_wire_index_log_proto_rawDescData
 }
 
-var file_internal_cluster_wire_index_log_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_cluster_wire_index_log_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_cluster_wire_index_log_proto_goTypes = []any{
 	(*LoggedWrite)(nil),        // 0: certkv.LoggedWrite
 	(*IndexEntry)(nil),         // 1: certkv.IndexEntry
 	(*AcceptedClock)(nil),      // 2: certkv.AcceptedClock
 	(*ClockStep)(nil),          // 3: certkv.ClockStep
 	(*Ownership)(nil),          // 4: certkv.Ownership
-	(*Condition)(nil),          // 5: certkv.Condition
-	(*StepMoveRequest)(nil),    // 6: certkv.StepMoveRequest
-	(*Span)(nil),               // 7: certkv.Span
-	(*RepairGroupRequest)(nil), // 8: certkv.RepairGroupRequest
-	(*ClockOffset)(nil),        // 9: certkv.ClockOffset
-	(*MoveProgress)(nil),       // 10: certkv.MoveProgress
-	(*RecoveryState)(nil),      // 11: certkv.RecoveryState
+	(*ImportRecord)(nil),       // 5: certkv.ImportRecord
+	(*Condition)(nil),          // 6: certkv.Condition
+	(*StepMoveRequest)(nil),    // 7: certkv.StepMoveRequest
+	(*Span)(nil),               // 8: certkv.Span
+	(*RepairGroupRequest)(nil), // 9: certkv.RepairGroupRequest
+	(*ClockOffset)(nil),        // 10: certkv.ClockOffset
+	(*MoveProgress)(nil),       // 11: certkv.MoveProgress
+	(*RecoveryState)(nil),      // 12: certkv.RecoveryState
 }
 var file_internal_cluster_wire_index_log_proto_depIdxs = []int32{
-	5,  // 0: certkv.LoggedWrite.condition:type_name -> certkv.Condition
+	6,  // 0: certkv.LoggedWrite.condition:type_name -> certkv.Condition
 	2,  // 1: certkv.IndexEntry.accepted_clock:type_name -> certkv.AcceptedClock
 	0,  // 2: certkv.IndexEntry.writes:type_name -> certkv.LoggedWrite
-	6,  // 3: certkv.IndexEntry.move_step:type_name -> certkv.StepMoveRequest
-	7,  // 4: certkv.IndexEntry.initial_spans:type_name -> certkv.Span
-	8,  // 5: certkv.IndexEntry.repair:type_name -> certkv.RepairGroupRequest
+	7,  // 3: certkv.IndexEntry.move_step:type_name -> certkv.StepMoveRequest
+	8,  // 4: certkv.IndexEntry.initial_spans:type_name -> certkv.Span
+	9,  // 5: certkv.IndexEntry.repair:type_name -> certkv.RepairGroupRequest
 	3,  // 6: certkv.AcceptedClock.pending_step:type_name -> certkv.ClockStep
-	9,  // 7: certkv.AcceptedClock.gateway_errors:type_name -> certkv.ClockOffset
-	7,  // 8: certkv.Ownership.spans:type_name -> certkv.Span
-	10, // 9: certkv.Ownership.move:type_name -> certkv.MoveProgress
-	11, // 10: certkv.Ownership.recovery:type_name -> certkv.RecoveryState
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 7: certkv.AcceptedClock.gateway_errors:type_name -> certkv.ClockOffset
+	8,  // 8: certkv.Ownership.spans:type_name -> certkv.Span
+	11, // 9: certkv.Ownership.move:type_name -> certkv.MoveProgress
+	12, // 10: certkv.Ownership.recovery:type_name -> certkv.RecoveryState
+	5,  // 11: certkv.Ownership.imports:type_name -> certkv.ImportRecord
+	8,  // 12: certkv.ImportRecord.span:type_name -> certkv.Span
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_index_log_proto_init() }
@@ -788,7 +876,7 @@ func file_internal_cluster_wire_index_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_wire_index_log_proto_rawDesc), len(file_internal_cluster_wire_index_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

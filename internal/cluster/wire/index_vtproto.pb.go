@@ -239,6 +239,7 @@ func (m *Write) CloneVT() *Write {
 	r.IsClientRetry = m.IsClientRetry
 	r.IsFirstAttemptAnswered = m.IsFirstAttemptAnswered
 	r.CanceledDeadlineMs = m.CanceledDeadlineMs
+	r.DeadlineRoutesEpoch = m.DeadlineRoutesEpoch
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1149,6 +1150,9 @@ func (this *Write) EqualVT(that *Write) bool {
 		return false
 	}
 	if this.CanceledDeadlineMs != that.CanceledDeadlineMs {
+		return false
+	}
+	if this.DeadlineRoutesEpoch != that.DeadlineRoutesEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2351,6 +2355,13 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DeadlineRoutesEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeadlineRoutesEpoch))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.CanceledDeadlineMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CanceledDeadlineMs))
@@ -4018,6 +4029,9 @@ func (m *Write) SizeVT() (n int) {
 	}
 	if m.CanceledDeadlineMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CanceledDeadlineMs))
+	}
+	if m.DeadlineRoutesEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeadlineRoutesEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6440,6 +6454,25 @@ func (m *Write) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CanceledDeadlineMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 113:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadlineRoutesEpoch", wireType)
+			}
+			m.DeadlineRoutesEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeadlineRoutesEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11571,6 +11604,25 @@ func (m *Write) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CanceledDeadlineMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 113:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadlineRoutesEpoch", wireType)
+			}
+			m.DeadlineRoutesEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeadlineRoutesEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

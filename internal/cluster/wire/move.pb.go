@@ -307,6 +307,8 @@ type Handover struct {
 	EpochFloor  uint64                 `protobuf:"varint,3,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
 	// The serial numbers of purged tenants: the lengths of alternating runs, from 0, that are outside and inside the set.
 	TombstoneRuns []uint64 `protobuf:"varint,5,rep,packed,name=tombstone_runs,json=tombstoneRuns,proto3" json:"tombstone_runs,omitempty"`
+	// From feature level 2 on: the epoch of the routes under which the source released the span, or of a repair's routes.
+	RoutesEpoch   uint64 `protobuf:"varint,113,opt,name=routes_epoch,json=routesEpoch,proto3" json:"routes_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -367,6 +369,13 @@ func (x *Handover) GetTombstoneRuns() []uint64 {
 		return x.TombstoneRuns
 	}
 	return nil
+}
+
+func (x *Handover) GetRoutesEpoch() uint64 {
+	if x != nil {
+		return x.RoutesEpoch
+	}
+	return 0
 }
 
 type MoveChunk struct {
@@ -1122,13 +1131,14 @@ const file_internal_cluster_wire_move_proto_rawDesc = "" +
 	"\x0ftarget_group_id\x18\x02 \x01(\rR\rtargetGroupId\"U\n" +
 	"\x15FinishHandoverRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12!\n" +
-	"\froutes_epoch\x18\x02 \x01(\x04R\vroutesEpoch\"\x94\x01\n" +
+	"\froutes_epoch\x18\x02 \x01(\x04R\vroutesEpoch\"\xb7\x01\n" +
 	"\bHandover\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12!\n" +
 	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\x12\x1f\n" +
 	"\vepoch_floor\x18\x03 \x01(\x04R\n" +
 	"epochFloor\x12%\n" +
-	"\x0etombstone_runs\x18\x05 \x03(\x04R\rtombstoneRunsJ\x04\b\x04\x10\x05\"\xcc\x02\n" +
+	"\x0etombstone_runs\x18\x05 \x03(\x04R\rtombstoneRuns\x12!\n" +
+	"\froutes_epoch\x18q \x01(\x04R\vroutesEpochJ\x04\b\x04\x10\x05\"\xcc\x02\n" +
 	"\tMoveChunk\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +

@@ -91,6 +91,7 @@ func (m *Handover) CloneVT() *Handover {
 	r.TimeMs = m.TimeMs
 	r.LastVersion = m.LastVersion
 	r.EpochFloor = m.EpochFloor
+	r.RoutesEpoch = m.RoutesEpoch
 	if rhs := m.TombstoneRuns; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -450,6 +451,9 @@ func (this *Handover) EqualVT(that *Handover) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.RoutesEpoch != that.RoutesEpoch {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -997,6 +1001,13 @@ func (m *Handover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RoutesEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoutesEpoch))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x88
 	}
 	if len(m.TombstoneRuns) > 0 {
 		var pksize2 int
@@ -1805,6 +1816,9 @@ func (m *Handover) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.RoutesEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RoutesEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2659,6 +2673,25 @@ func (m *Handover) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field TombstoneRuns", wireType)
+			}
+		case 113:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoutesEpoch", wireType)
+			}
+			m.RoutesEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RoutesEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -5017,6 +5050,25 @@ func (m *Handover) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field TombstoneRuns", wireType)
+			}
+		case 113:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoutesEpoch", wireType)
+			}
+			m.RoutesEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RoutesEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

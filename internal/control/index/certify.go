@@ -62,7 +62,7 @@ func (c *certifier) fillLoggedWrite(logged *wire.LoggedWrite, write *wire.Write)
 	logged.IsCopy, logged.ContentId, logged.IsClientRetry = write.IsCopy, write.ContentId, write.IsClientRetry
 	logged.IsFirstAttemptAnswered, logged.CanceledDeadlineMs = write.IsFirstAttemptAnswered, write.CanceledDeadlineMs
 	if write.DeadlineGroupId == 0 || write.DeadlineGroupId == c.groupID {
-		logged.DeadlineMs = write.DeadlineMs
+		logged.DeadlineMs, logged.DeadlineRoutesEpoch = write.DeadlineMs, write.DeadlineRoutesEpoch
 	}
 	if write.IsRenewal {
 		// Its result depends on whether the key is live, like that of any write with a condition.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/keyspan"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/platform/pace"
 )
@@ -142,7 +143,7 @@ func resolveClaims(claims []*claim) (unowned keyspan.Set) {
 
 // buildAssignments gives a group that gains keys the handover of the newest other claim, which is that of the
 // source unless the source has lost it. Every group gets the highest version that any has issued.
-func buildAssignments(claims []*claim) map[uint32]*wire.SpanAssignment {
+func buildAssignments(claims []*claim, routesEpoch uint64) map[uint32]*wire.SpanAssignment {
 	var lastVersion uint64
 	for _, group := range claims {
 		lastVersion = max(lastVersion, group.Handover.GetLastVersion())
@@ -154,7 +155,7 @@ func buildAssignments(claims []*claim) map[uint32]*wire.SpanAssignment {
 		if source >= 0 && len(group.assigned.Subtract(group.Spans)) > 0 {
 			assignment.Handover = claims[source].Handover.CloneVT()
 		}
-		assignment.Handover.LastVersion = lastVersion
+		assignment.Handover.LastVersion, assignment.Handover.RoutesEpoch = lastVersion, routesEpoch
 		assignments[group.groupID] = assignment
 	}
 	return assignments
@@ -197,7 +198,11 @@ func (d *driver) assignSpans(ctx context.Context, claims []*claim, adoption *mov
 
 // deliverAssignments waits until the groups have removed the heads that they do not own, as a move does.
 func (d *driver) deliverAssignments(ctx context.Context, claims []*claim) error {
-	assignments := buildAssignments(claims)
+	var routesEpoch uint64
+	if current := d.options.Maps.Get(); current.HasFeatureLevel(release.FeatureLevel2) {
+		routesEpoch = current.RoutesEpoch
+	}
+	assignments := buildAssignments(claims, routesEpoch)
 	for pending := slices.Clone(claims); ; {
 		if err := d.callGroups(ctx, pending, func(group *claim) *wire.SpanAssignment { return assignments[group.groupID] }); err != nil {
 			return err

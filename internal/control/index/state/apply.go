@@ -111,6 +111,8 @@ func (m *Machine) checkWrite(write *wire.LoggedWrite) (status wire.WriteStatus, 
 		return wire.WriteStatus_WRITE_STATUS_NOT_OWNED, true
 	case write.DeadlineMs < m.next.GetElapsedMs() || m.isAttemptCanceled(write):
 		return wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED, true
+	case m.next.hasImportedSince(write.Key, write.DeadlineRoutesEpoch): // Before the deadline, every result is still stored.
+		return wire.WriteStatus_WRITE_STATUS_STALE_ROUTES, true
 	case m.Tenants.IsDeleted(store.GetTenantID(write.Key)):
 		return wire.WriteStatus_WRITE_STATUS_TENANT_DELETED, true
 	case write.IsMapBehind:

@@ -91,6 +91,7 @@ func (m *Machine) buildHandover() *wire.Handover {
 		TimeMs:      cmp.Or(m.next.Ownership.Move.GetReleasedAtMs(), m.next.TimeMs),
 		LastVersion: m.next.lastVersion, EpochFloor: m.next.EpochFloor,
 		TombstoneRuns: m.Tenants.Tombstones.EncodeRuns(),
+		RoutesEpoch:   m.next.Ownership.Move.GetRouteChange().GetRoutesEpoch(),
 	}
 }
 
@@ -143,6 +144,7 @@ func (m *Machine) enterPhase(entry *wire.IndexEntry, move *wire.MoveProgress) er
 	case PhaseActive:
 		spans = spans.Add(move.Span)
 		m.acceptHandover(step.Handover)
+		m.recordImport(move.Span, step.Handover.RoutesEpoch)
 	default:
 	}
 	return m.saveOwnership(spans, move)
@@ -218,6 +220,7 @@ func (m *Machine) saveOwnership(spans keyspan.Set, move *wire.MoveProgress) erro
 	// The copy keeps the state from retaining a whole log entry.
 	m.next.Ownership = (&wire.Ownership{
 		FormatVersion: FormatVersion, Spans: spans, Move: move, Recovery: m.next.Ownership.Recovery, FeatureLevel: m.next.Ownership.FeatureLevel,
+		Imports: m.next.Ownership.Imports, RoutesEpochFloor: m.next.Ownership.RoutesEpochFloor,
 	}).CloneVT()
 	discardNextSpan(m.next.Ownership)
 	encoded, err := m.next.Ownership.MarshalVT()

@@ -54,6 +54,10 @@ func (m *Machine) assignSpans(ownership *wire.Ownership, request *wire.RepairGro
 	ownership.Move = &wire.MoveProgress{Number: request.Number, Phase: PhaseDiscarded}
 	m.next.rescanIndex = m.next.AppliedIndex
 	m.deleteRange(store.GetPrefixBounds(store.ChangePrefix))
+	if routesEpoch := request.Assignment.Handover.GetRoutesEpoch(); routesEpoch != 0 {
+		// The assignment may return a span, and a lost entry or record may have done so.
+		ownership.Imports, ownership.RoutesEpochFloor = nil, routesEpoch
+	}
 	if handover := request.Assignment.Handover; handover != nil {
 		m.acceptHandover(handover)
 	}
