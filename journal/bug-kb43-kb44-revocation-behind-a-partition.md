@@ -1,23 +1,22 @@
 # KB43 and KB44: a revoked token works behind a partition
 
 `kb43_partitioned_gateway_accepts_revoked_token` and `kb44_minority_accepts_revoked_admin_token`. **Both stay open: no fix keeps the other promises.**
-The part of KB43 that no promise requires, `gateway_with_half_of_groups_accepts_revoked_token`, is fixed.
+The same holds for `gateway_with_half_of_groups_accepts_revoked_token`, whose fix was built and undone.
 
 - **Found by:** the fault tests of partitions, as limits of [the design](token-revocation.md).
-- **Symptom:** A gateway that is cut off with a majority of every index group serves a token whose revocation got 504; half of the groups used to suffice. A gateway that is cut off with one control node shows the status to a revoked admin token.
+- **Symptom:** A gateway that is cut off with majorities of half of the index groups serves a token whose revocation got 504. A gateway that is cut off with one control node shows the status to a revoked admin token.
 
-## The fixed part
+## Failed attempt with half of the index groups
 
-An independent model reviewer noted that the argument below proves nothing for a gateway that reaches only some of the index groups.
+An independent model reviewer noted that G23 proves nothing for a gateway that reaches only some of the index groups.
 
-- **Fix:** A gateway refuses tokens 60 s after it last reached the root group or a majority of every index group. A survey does not count a group whose change of voters the root group has not recorded,
-  so after 4 s without such contact the gateway also sends each leader a lookup without keys. Without that, a root outage during one change of voters would stop all tenants.
-- **Result:** With one of two index groups on its side, the gateway refused the token 62 s after the partition. Before, it still served it when the script ended.
-- **Cost:** If the root group and any one index group lack a majority for 60 s, every tenant gets 503, not only that group's keys; a gateway that starts meanwhile refuses at once.
-  Three control nodes of the root group's cell can cause that, in a cluster of any size. While one index group is down, each gateway reads from the root group once a second.
-- **Test:** `TestGroupThatConfirmsNothingMustHaveALeader`, and the script. `TestFewIndexGroupsConfirmTheDirectoryFor60Seconds` required service with half of the groups; it now requires the refusal.
+- **Attempt** (`experiments/revocation/require-every-index-group.patch`): A gateway refuses tokens 60 s after it last reached the root group or a majority of every index group.
+  It also probes each leader, because a survey does not count a group whose change of voters the root group has not recorded.
+- **Result:** With one of two index groups on its side, the gateway refused the token 62 s after the partition.
+- **Why it was undone:** An independent model tester showed with `root_and_one_group_stop_all_tenants` that crashes alone then stop every tenant, also in groups that have a majority. Two or three control nodes suffice, in a cluster of any size.
+  That breaks G15, and T8 permits the refusal only below half of the groups. The two runs of the argument below look alike here too, so no build passes both scripts.
 
-## Why no fix exists for the rest
+## Why no fix exists
 
 Take the set S of nodes that the gateway reaches, directly or through others, and two runs that are equal until S is cut off.
 In run A, all other nodes have crashed. In run B, they continue and commit the revocation. No message enters S in either run, so the gateway acts alike in both.
@@ -26,7 +25,7 @@ In run A, all other nodes have crashed. In run B, they continue and commit the r
   The other side cannot help: it can only refuse the revocation, which leaves the token valid on both sides.
 - **KB44.** S has no majority. In run A, the status must work for an admin token that one control node vouches for, because the operator needs it to recover. So the gateway shows it in run B.
 
-## Failed attempt
+## Failed attempt with all index groups
 
 `experiments/revocation/require-root-contact.patch` refuses tokens 60 s after the last contact with the root group. On real processes, with 6 control nodes:
 

@@ -19,7 +19,7 @@ But the side that revokes can tell that it does not reach everyone, so the condi
 | **Chosen:** acknowledge after a majority of every index group's nodes has the version; a gateway asks the nodes once a second, and needs a majority of one group | No new message or field, and nothing on the request path. It costs each control node one small call per gateway and second. |
 
 A majority of one group would keep a small side serving forever after a revocation that was committed but not acknowledged. So a gateway also needs
-the root group or half of the index groups once in 60 s. Requiring all groups turns the loss of the root group and one index group into a total outage, so it was rejected at first, and [added later](bug-kb43-kb44-revocation-behind-a-partition.md).
+the root group or half of the index groups once in 60 s. Requiring all groups would turn the loss of the root group and one index group into a total outage.
 
 A first draft made a request wait for the next confirmation. The dispatcher runs handlers in sequence after a lookup that may have taken 9 s, so that would
 have broken the 10 s bound on replies. A request now waits only if no attempt has just failed, which is the case after a pause of the gateway.

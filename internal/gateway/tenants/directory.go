@@ -3,11 +3,9 @@ package tenants
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/corvane/certkv/internal/cluster/broadcast"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/node"
 	"github.com/corvane/certkv/internal/cluster/routing"
@@ -26,7 +24,6 @@ const (
 	rootReadDelay = 100 * time.Millisecond
 	// maxControlSilence is how long a gateway may miss a revocation that was committed but not acknowledged.
 	maxControlSilence = 60 * time.Second
-	probeTimeout      = 6 * time.Second
 
 	refreshTimeout     = 3 * time.Second
 	refreshAttemptTime = time.Second
@@ -39,8 +36,7 @@ var errUnconfirmed = apierror.Unavailablef("too few control nodes have answered 
 //
 // A gateway cannot distinguish a root group without a quorum from one that revokes tokens beyond a partition.
 // So a revocation is acknowledged only once a majority of every index group has it, and a majority of any
-// one group can confirm the copy in place of the root group. That lasts beyond maxControlSilence only while every
-// index group answers, because a revocation may also be committed and not acknowledged. See journal/token-revocation.md.
+// one group can confirm the copy in place of the root group. See journal/token-revocation.md.
 type Directory struct {
 	router  *routing.Router
 	tenants *clustermap.Tenants
@@ -50,7 +46,6 @@ type Directory struct {
 
 	confirmedAt       latestTime // tenants has every revocation that was acknowledged before then
 	majorityContactAt latestTime // the root group, or at least half of the index groups, answered
-	fullContactAt     latestTime // the root group, or every index group, answered
 	nodeContactAt     latestTime // some control node answered
 	failedAt          latestTime // the start of the last attempt that confirmed nothing
 }
@@ -81,10 +76,7 @@ func Start(base *node.Base) *Directory {
 	base.Go(func(ctx context.Context) {
 		select {
 		case <-firstVersion: // Until then, every surveyed node would send the whole directory.
-			var probes sync.WaitGroup
-			probes.Go(func() { d.probeContinually(ctx) })
 			d.confirmContinually(ctx)
-			probes.Wait()
 		case <-ctx.Done():
 		}
 	})
@@ -106,28 +98,8 @@ func (d *Directory) readFromRoot(ctx context.Context) error {
 		return apierror.Unavailablef("the tenant directory cannot be read from the root group: %v", err)
 	}
 	d.majorityContactAt.advance(start)
-	d.fullContactAt.advance(start)
 	d.confirmedAt.advance(start)
 	return nil
-}
-
-// probeIndexGroups passes a read barrier in every index group. It finds a majority that a survey does not count,
-// because the root group has not recorded its change of voters.
-func (d *Directory) probeIndexGroups(ctx context.Context) {
-	start, groupIDs := time.Now(), d.router.Maps.Get().ListIndexGroups()
-	buildRequest := func(groupID uint32) *wire.LookupRequest { return &wire.LookupRequest{GroupId: groupID} }
-	if _, err := broadcast.Call(ctx, d.router, groupIDs, wire.Lookup, probeTimeout, buildRequest); err == nil && len(groupIDs) > 0 {
-		d.fullContactAt.advance(start)
-	}
-}
-
-// probeContinually sends nothing while the root group or the surveys answer.
-func (d *Directory) probeContinually(ctx context.Context) {
-	for pace.Sleep(ctx, confirmationInterval) {
-		if !d.fullContactAt.isWithin(maxConfirmationAge, time.Now()) {
-			d.probeIndexGroups(ctx)
-		}
-	}
 }
 
 func (d *Directory) applyResponse(response *wire.WatchTenantsResponse) error {
@@ -142,14 +114,14 @@ func (d *Directory) confirmContinually(ctx context.Context) {
 	for ctx.Err() == nil {
 		start := time.Now()
 		d.confirmVersion(ctx, start)
-		if !d.confirmedAt.isWithin(0, start) || !d.fullContactAt.isWithin(maxControlSilence, start) {
+		if !d.confirmedAt.isWithin(0, start) {
 			d.failedAt.advance(start)
 		}
 		pace.Sleep(ctx, confirmationInterval-time.Since(start))
 	}
 }
 
-// confirmVersion returns once every index group or the root group has answered, or after confirmationTimeout.
+// confirmVersion returns once half of the index groups or the root group have answered, or after confirmationTimeout.
 func (d *Directory) confirmVersion(ctx context.Context, start time.Time) {
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
@@ -172,11 +144,9 @@ func (d *Directory) recordSurvey(start time.Time, answeredCount, groupCount int)
 	if answeredCount == 0 {
 		return false
 	}
-	if 2*answeredCount >= groupCount {
+	isComplete = 2*answeredCount >= groupCount
+	if isComplete {
 		d.majorityContactAt.advance(start)
-	}
-	if isComplete = answeredCount == groupCount; isComplete {
-		d.fullContactAt.advance(start)
 	}
 	// The last confirmation must also expire within maxControlSilence.
 	if d.majorityContactAt.isWithin(maxControlSilence-maxConfirmationAge, start) {
@@ -186,7 +156,7 @@ func (d *Directory) recordSurvey(start time.Time, answeredCount, groupCount int)
 }
 
 func (d *Directory) isConfirmed(now time.Time) bool {
-	return d.confirmedAt.isWithin(maxConfirmationAge, now) && d.fullContactAt.isWithin(maxControlSilence, now)
+	return d.confirmedAt.isWithin(maxConfirmationAge, now)
 }
 
 // waitForConfirmation returns nil once the directory is current enough for a request that arrived at now.

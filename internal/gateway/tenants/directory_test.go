@@ -15,17 +15,13 @@ func TestFewIndexGroupsConfirmTheDirectoryFor60Seconds(t *testing.T) {
 		isConfirmed           bool
 	}{
 		{second: 0, answeredCount: 1},
-		{second: 1, answeredCount: 6, isConfirmed: true},
+		{second: 1, answeredCount: 3, isConfirmed: true},
 		{second: 5, answeredCount: 0, isConfirmed: true},
 		{second: 6, answeredCount: 0},
 		{second: 57, answeredCount: 1, isConfirmed: true},
 		{second: 61, answeredCount: 1, isConfirmed: true},
 		{second: 62, answeredCount: 2},
-		{second: 63, answeredCount: 3},
-		{second: 64, answeredCount: 5},
-		{second: 3600, answeredCount: 6, isConfirmed: true},
-		{second: 3660, answeredCount: 5, isConfirmed: true},
-		{second: 3661, answeredCount: 5},
+		{second: 3600, answeredCount: 3, isConfirmed: true},
 	} {
 		now := start.Add(time.Duration(step.second) * time.Second)
 		d.recordSurvey(now, step.answeredCount, groupCount)
