@@ -4,7 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -125,10 +125,12 @@ func TestPutReportsNoDamageForAMemberThatIsNotUp(t *testing.T) {
 	require.Empty(t, heartbeat.DamagedPrefixes)
 }
 
-func TestPutUsesAMemberThatReturnsWhileAnotherIsSilent(t *testing.T) {
-	var hasReturned sync.Once
+// putWhileMemberReturns starts a put while the last member is suspect, and marks it up when the first is asked.
+func putWhileMemberReturns(t *testing.T, isLastMemberBroken bool, delayFirstMember func()) (firstMemberRequestCount int32) {
+	var requestCount atomic.Int32
 	var setState func(epoch uint64, state wire.NodeState) error
 	c := startFakeCluster(t, func(c *fakeCluster) {
+		c.brokenNodes = map[uint32]bool{storageIDs[2]: isLastMemberBroken}
 		c.onWrite = func(*wire.Write) (wire.WriteStatus, error) { return wire.WriteStatus_WRITE_STATUS_COMMITTED, nil }
 		setState = func(epoch uint64, state wire.NodeState) error {
 			member := c.gateway.Maps.Get().Nodes[storageIDs[2]].CloneVT()
@@ -137,13 +139,24 @@ func TestPutUsesAMemberThatReturnsWhileAnotherIsSilent(t *testing.T) {
 		}
 		c.beforeStore = func(nodeID uint32) {
 			if nodeID == storageIDs[0] {
-				hasReturned.Do(func() { assert.NoError(t, setState(3, wire.NodeState_NODE_STATE_UP)) })
-				<-t.Context().Done()
+				if requestCount.Add(1) == 1 {
+					assert.NoError(t, setState(3, wire.NodeState_NODE_STATE_UP))
+				}
+				delayFirstMember()
 			}
 		}
 	})
 	require.NoError(t, setState(2, wire.NodeState_NODE_STATE_SUSPECT))
 	require.NoError(t, c.putValue(t, "value", answerTimeout))
+	return requestCount.Load()
+}
+
+func TestPutUsesAMemberThatReturnsWhileAnotherIsSilent(t *testing.T) {
+	putWhileMemberReturns(t, false, func() { <-t.Context().Done() })
+}
+
+func TestMemberThatReturnsAndFailsRestartsNoSlowStore(t *testing.T) {
+	require.EqualValues(t, 1, putWhileMemberReturns(t, true, func() { time.Sleep(time.Second) }))
 }
 
 func TestRetriesAfterALostReplyAreTheSameWriteAndEndIn504(t *testing.T) {

@@ -174,11 +174,7 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 
 	receipts, cause := make([]*wire.Receipt, 0, clustermap.MinDomainCount), errTooFewAnswers
 	fullCount := 0
-	// A member that failed or was skipped may store the body sooner than a silent one answers.
-	shortenRound := func() {
-		retryDelay := (minRoundTimeout + estimateTransferTime(upload.Size)) << certification.roundCount
-		deadline = time.Now().Add(min(retryDelay, time.Until(deadline)))
-	}
+	var addedIDs []uint32
 	for len(receipts) < cap(receipts) && len(receipts)+pendingCount >= cap(receipts) {
 		result, hasResult := round.takeResult()
 		if !hasResult && !task.WaitUntil(time.Now().Add(roundCheckInterval), func() bool { result, hasResult = round.takeResult(); return hasResult }) {
@@ -188,8 +184,13 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 			} else if time.Now().After(deadline) {
 				certification.roundCount++
 				break
-			} else if hasNewTarget(current, c.Maps.Get(), group.Members) {
-				shortenRound()
+			}
+			// A member that was skipped may store the body sooner than a silent one answers.
+			for _, nodeID := range selectTargets(nil, c.Maps.Get(), group.Members) {
+				if !slices.Contains(addedIDs, nodeID) && !slices.Contains(selectTargets(nil, current, group.Members), nodeID) {
+					addedIDs, pendingCount = append(addedIDs, nodeID), pendingCount+1
+					c.startStore(storeTask{round, nodeID, slices.Contains(certification.holders, nodeID)})
+				}
 			}
 			continue
 		}
@@ -209,7 +210,12 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 			return nil, ErrTooFewCopies
 		}
 		cause = fmt.Errorf("node %s: %w", current.Nodes[result.nodeID].GetName(), err)
-		shortenRound()
+		if slices.Contains(addedIDs, result.nodeID) { // Its failure is no reason to discard the stores in progress.
+			continue
+		}
+		// This member may recover sooner than a silent one answers.
+		retryDelay := (minRoundTimeout + estimateTransferTime(upload.Size)) << certification.roundCount
+		deadline = time.Now().Add(min(retryDelay, time.Until(deadline)))
 	}
 	if len(receipts) < cap(receipts) {
 		return nil, fmt.Errorf("body %s was stored in %d failure domains, expected %d: %w", upload.Hash, len(receipts), cap(receipts), cause)
@@ -259,26 +265,23 @@ func selectTargets(scratch []uint32, current *clustermap.Map, members []uint32) 
 	return targets
 }
 
-// hasNewTarget reports whether a round on the latest map would reach a member that one on the previous map skipped.
-func hasNewTarget(previous, latest *clustermap.Map, members []uint32) bool {
-	asked := selectTargets(nil, previous, members)
-	return slices.ContainsFunc(selectTargets(nil, latest, members), func(nodeID uint32) bool { return !slices.Contains(asked, nodeID) })
-}
-
 func (c *Client) startStores(round *storeRound, current *clustermap.Map, members, holders []uint32) (startedCount int) {
 	targets := selectTargets(make([]uint32, 0, clustermap.CopyCount), current, members)
 	round.timing = roundTiming{startedAt: time.Now(), transferTime: estimateTransferTime(round.upload.Size), pendingNodeIDs: append(round.targetArray[:0], targets...)}
 	round.timing.hasRenewal = len(holders) > 0
 	for _, nodeID := range targets {
-		round.upload.otherUserCount.Add(1)
-		task, size := storeTask{round, nodeID, slices.Contains(holders, nodeID)}, round.upload.Size
-		if task.isRenewal || size <= maxBatchedBodySize {
-			c.stores.Add(task)
-		} else {
-			c.sendStoreRequest(selectUnbatchedLane(size), nodeID, []storeTask{task})
-		}
+		c.startStore(storeTask{round, nodeID, slices.Contains(holders, nodeID)})
 	}
 	return len(targets)
+}
+
+func (c *Client) startStore(task storeTask) {
+	task.upload.otherUserCount.Add(1)
+	if size := task.upload.Size; task.isRenewal || size <= maxBatchedBodySize {
+		c.stores.Add(task)
+	} else {
+		c.sendStoreRequest(selectUnbatchedLane(size), task.nodeID, []storeTask{task})
+	}
 }
 
 // recordResult returns nil if result holds a receipt, and prepares the next round.
