@@ -1,4 +1,4 @@
-# A restored index group waits for a voter that was drained after the backup
+# A restored index group waits for a voter that was drained after the backup (open)
 
 `restored_index_group_awaits_drained_voter`. Found by an independent model tester of recovery.
 
@@ -11,36 +11,22 @@ The status advised starting voters that were running. It was a race: in some run
 
 The root group's map is current and does not assign the drained node, so `followAssignment` deleted its restored replica. The two others have the old membership, and need that replica's report to rejoin.
 
-## Fix
+## Attempt, built and undone
 
-- An unassigned index replica that is a voter by its own membership stays until a peer reports a membership without it. It asks with a poll that raises no term. The restored voters then elect a leader, the status reports the rollback, and `accept-rollback` adopts them and drains the node again.
-- The reported membership may have any index, so that a replica of a discarded history, whose index is the highest, is still deleted.
-- While a node that the map assigns is down, the kept replica answers no poll. That node may hold the newest history, from which the two others recover without a loss, as they did before. The status names it.
-- The status advises starting voters only if one is down.
+`experiments/recovery/keep-unassigned-replica.patch` keeps an unassigned index replica until a peer reports a membership without it. The restored voters then elected a leader and reported the rollback, and the script passed.
+While the map listed an assigned node as down, the kept replica answered no poll, because that node may hold the newest history.
 
-The rules of rejoin are unchanged: keeping a replica is equivalent to a late map, and ignoring a poll to a lost message.
-In the rejoin model, a former voter that keeps its disk beside one lagging and one rolled-back voter loses no entry.
+An independent model tester showed with `kept_replica_overrides_successor` that the map lags a crash. If the successor had just crashed with its newest disk, the old history elected a leader, and only `accept-rollback` was offered.
+Without witnesses, 20 acknowledged keys got 404. Without the patch, the group answers 503 and recovers every key once the successor starts. That is worse than the outage, so the patch was undone.
+Not tried: ignoring polls until every assigned node has answered the kept replica.
+
+The status now advises starting voters only if one is down.
 
 ## Rejected
 
 - Rejoining without the drained voter, because the map omits it. The map's voters are then two old disks and an empty successor. They look the same if the successor's real disk still holds acknowledged writes.
 - Starting the replica again: see [removed replicas](bug-removed-replica-blocks-restored-group.md).
-- Keeping the replica and answering every poll, which was the first version. By reasoning, the old history would then take over whenever the successor starts late on its newest disk.
-
-## Cost
-
-A removal can take one more round of the supervisor, 0.5 s. A node that reaches no peer keeps its replica until it does.
 
 ## Tests
 
-`TestUnassignedReplicaRemainsWhileItsPeersHaveItAsAVoter`, `TestUnassignedReplicaLetsAPeerRejoinOnlyIfNoAssignedNodeIsDown`, `TestReplicaThatMissedItsRemovalIsDeletedOnceItReachesAPeer`,
-`TestReplicaOfADiscardedHistoryIsDeletedDespiteItsNewerMembership` and `TestRestartedCreationReplacesAllReplicas`.
-
-One run each on real processes, with 20 puts after the backup and the successor down at first:
-
-| then | result |
-|---|---|
-| The successor starts on its newest disk | All 70 keys, without a command |
-| It starts empty | 503 and a rollback report; 50 keys after `accept-rollback` |
-| It starts empty, and the two others return on their newest disks | All 70 keys |
-| It is declared lost | 50 keys. The declaration accepts the loss, so no rollback is reported |
+The script is expected to fail, and `kept_replica_overrides_successor` passes.

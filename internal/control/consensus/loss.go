@@ -44,15 +44,6 @@ func (r *Replica) RecheckRemoval() {
 	r.lock().RecheckRemoval()
 }
 
-// PollExclusion reports whether a peer has a membership without this replica. It does not block, so call it periodically.
-func (r *Replica) PollExclusion() (isExcluded bool) {
-	defer r.host.unlock()
-	return r.lock().PollExclusion()
-}
-
-// SetIgnoringPolls keeps this replica out of its peers' rejoin quorums while isIgnoring is true.
-func (r *Replica) SetIgnoringPolls(isIgnoring bool) { r.isIgnoringPolls.Store(isIgnoring) }
-
 // IsRemovalConfirmed reports whether this replica's own log, or at least half of the group's voters, has its removal.
 func (r *Replica) IsRemovalConfirmed() bool {
 	defer r.host.unlock()

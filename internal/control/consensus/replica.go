@@ -42,8 +42,7 @@ type Replica struct {
 	machineStore *Store
 	staleStores  []*Store // predecessors of machineStore that a failed Restore may still use
 
-	termMode        atomic.Uint32 // a protocol.TermMode
-	isIgnoringPolls atomic.Bool
+	termMode atomic.Uint32 // a protocol.TermMode
 }
 
 // GroupID returns the id of the group.

@@ -74,7 +74,7 @@ func (r *Replica) receive(e *protocol.Envelope) {
 	case e.Digest != nil:
 		r.scrub.digests.unconfirmedCopies[e.From] = e.Digest.UnconfirmedCopies
 		r.receiveDigest(e.From, e.Digest.Digest)
-	case r.deferConditionalVote(e), e.Poll != nil && r.isIgnoringPolls.Load():
+	case r.deferConditionalVote(e):
 	default:
 		if e.Poll != nil && e.Poll.NeedsConfirmation {
 			r.scrub.digests.removeReplica(e.From) // The sender no longer has the store that it scanned.

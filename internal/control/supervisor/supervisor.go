@@ -154,10 +154,14 @@ func listPreferredLeaders(current *clustermap.Map) (nodeIDs []uint32) {
 func (s *Supervisor) followAssignment(ctx context.Context, current *clustermap.Map, group *wire.Group) error {
 	assignedID := root.FindReplica(group.ReplicaIds, s.config.NodeID)
 	if replica := s.running[group.Id]; replica != nil {
-		isUnassigned := s.isUnassigned(replica, current, group)
-		// A node that is down may hold the newer history, from which restored voters can still recover without a loss.
-		replica.SetIgnoringPolls(isUnassigned && hasAbsentReplica(current, group))
-		if !isUnassigned || replica.mayBeNeededByPeers(group) {
+		// A map from before the replica was added says nothing about it, and neither does one that may have lost that change.
+		if replica.ID() == assignedID || group.IsUnconfirmed || current.Epoch < root.GetReplicaEpoch(replica.ID()) {
+			return nil
+		}
+		// A map from before this process may belong to a history that the restore of this disk discards.
+		// The replica's successor cannot always wait for a newer map, because the root group may need its vote.
+		isReplaceable := assignedID != 0 && (replica.Status().Membership.Index == 0 || replica.IsRemovalConfirmed())
+		if current.Nodes[s.config.NodeID].GetIncarnation() != s.config.Incarnation && !isReplaceable {
 			return nil
 		}
 		if err := s.removeReplica(group.Id); err != nil {
@@ -172,34 +176,6 @@ func (s *Supervisor) followAssignment(ctx context.Context, current *clustermap.M
 		return err
 	}
 	return s.startReplica(group.Id, assignedID, genesis)
-}
-
-// isUnassigned reports whether current shows that replica has left group.
-func (s *Supervisor) isUnassigned(replica *supervisedReplica, current *clustermap.Map, group *wire.Group) bool {
-	assignedID := root.FindReplica(group.ReplicaIds, s.config.NodeID)
-	// A map from before the replica was added says nothing about it, and neither does one that may have lost that change.
-	if replica.ID() == assignedID || group.IsUnconfirmed || current.Epoch < root.GetReplicaEpoch(replica.ID()) {
-		return false
-	}
-	// A map from before this process may belong to a history that the restore of this disk discards.
-	// The replica's successor cannot always wait for a newer map, because the root group may need its vote.
-	isReplaceable := assignedID != 0 && (replica.Status().Membership.Index == 0 || replica.IsRemovalConfirmed())
-	return current.Nodes[s.config.NodeID].GetIncarnation() == s.config.Incarnation || isReplaceable
-}
-
-func hasAbsentReplica(current *clustermap.Map, group *wire.Group) bool {
-	return slices.ContainsFunc(root.ListReplicaNodes(group.ReplicaIds), func(nodeID uint32) bool {
-		return !current.IsUp(nodeID) && current.Nodes[nodeID].GetState() != wire.NodeState_NODE_STATE_REMOVED
-	})
-}
-
-// mayBeNeededByPeers reports whether the voters of an index group may have been restored to a membership with r, in which
-// they need r to rejoin. The root group is exempt, because the map is its own state.
-func (r *supervisedReplica) mayBeNeededByPeers(group *wire.Group) bool {
-	hasPeer := slices.ContainsFunc(root.ListReplicaNodes(group.Voters), func(nodeID uint32) bool { return nodeID != consensus.GetReplicaNodeID(r.ID()) })
-	// A restarted creation replaces all replicas at once, so each would wait for the others.
-	return hasPeer && group.Id != clustermap.RootGroupID && group.Phase != wire.GroupPhase_GROUP_PHASE_CREATING &&
-		r.Status().Membership.IsVoter(r.ID()) && !r.PollExclusion()
 }
 
 // findGenesis returns nil unless the root group confirms that the group is still being created. An

@@ -25,7 +25,6 @@ type testGroup struct {
 	hosts       map[uint32]*consensus.Host
 	supervisors map[uint32]*supervisor.Supervisor
 	stats       map[uint32]*wire.ControlStats
-	nodeStates  map[uint32]wire.NodeState
 }
 
 func makeReplicaIDs(epoch uint32, nodeIDs ...uint32) (replicaIDs []uint64) {
@@ -39,10 +38,9 @@ func makeReplicaIDs(epoch uint32, nodeIDs ...uint32) (replicaIDs []uint64) {
 func createTestGroup(t *testing.T) *testGroup {
 	g := &testGroup{
 		t, consensustest.NewSimulator(), clustermap.NewHolder(),
-		map[uint32]*consensus.Host{}, map[uint32]*supervisor.Supervisor{}, map[uint32]*wire.ControlStats{}, map[uint32]wire.NodeState{},
+		map[uint32]*consensus.Host{}, map[uint32]*supervisor.Supervisor{}, map[uint32]*wire.ControlStats{},
 	}
 	for nodeID := uint32(1); nodeID <= 4; nodeID++ {
-		g.nodeStates[nodeID] = wire.NodeState_NODE_STATE_UP
 		g.supervisors[nodeID], g.hosts[nodeID] = startSupervisorAndHost(t, g.simulator, g.maps, nodeID)
 	}
 	g.runWithMap(wire.GroupPhase_GROUP_PHASE_CREATING, makeReplicaIDs(1, 1, 2, 3))
@@ -53,8 +51,8 @@ func (g *testGroup) runWithMap(phase wire.GroupPhase, voters []uint64, leavingID
 	epoch := g.maps.Get().Epoch + 1
 	group := &wire.Group{Id: testGroupID, Phase: phase, ChangedEpoch: epoch, Voters: voters, ReplicaIds: slices.Concat(voters, leavingIDs)}
 	nodes := map[uint32]*wire.Node{}
-	for nodeID, state := range g.nodeStates {
-		nodes[nodeID] = &wire.Node{Id: nodeID, State: state}
+	for nodeID := range g.hosts {
+		nodes[nodeID] = &wire.Node{Id: nodeID, State: wire.NodeState_NODE_STATE_UP}
 	}
 	g.maps.Publish(&clustermap.Map{Epoch: epoch, Nodes: nodes, Groups: map[uint32]*wire.Group{testGroupID: group}})
 	for range 20 {
@@ -70,45 +68,6 @@ func (g *testGroup) listReplicaIDs(nodeID uint32) (replicaIDs []uint64) {
 		replicaIDs = append(replicaIDs, stored.ReplicaID)
 	}
 	return replicaIDs
-}
-
-// The groups never perform the change of the map, which is equivalent to a restore of all voters to a time before it.
-func TestUnassignedReplicaRemainsWhileItsPeersHaveItAsAVoter(t *testing.T) {
-	for name, successorNodeID := range map[string]uint32{"drained": 4, "added again": 1} {
-		t.Run(name, func(t *testing.T) {
-			g := createTestGroup(t)
-			term := g.hosts[2].Replica(testGroupID).Status().Term
-			g.runWithMap(wire.GroupPhase_GROUP_PHASE_STABLE, append(makeReplicaIDs(1, 2, 3), consensus.MakeReplicaID(2, successorNodeID)))
-			require.Equal(t, makeReplicaIDs(1, 1), g.listReplicaIDs(1))
-			require.Equal(t, term, g.hosts[2].Replica(testGroupID).Status().Term)
-		})
-	}
-}
-
-func TestUnassignedReplicaLetsAPeerRejoinOnlyIfNoAssignedNodeIsDown(t *testing.T) {
-	for _, finalState := range []wire.NodeState{wire.NodeState_NODE_STATE_UP, wire.NodeState_NODE_STATE_REMOVED} {
-		g := createTestGroup(t)
-		voters := append(makeReplicaIDs(1, 2, 3), consensus.MakeReplicaID(2, 4))
-		g.nodeStates[4] = wire.NodeState_NODE_STATE_DEAD
-		g.supervisors[2], g.hosts[2] = startSupervisorAndHost(t, g.simulator, g.maps, 2)
-		g.runWithMap(wire.GroupPhase_GROUP_PHASE_STABLE, voters)
-		require.True(t, g.stats[2].IsRecovering)
-		g.nodeStates[4] = finalState
-		g.runWithMap(wire.GroupPhase_GROUP_PHASE_STABLE, voters)
-		require.False(t, g.stats[2].IsRecovering)
-	}
-}
-
-func TestReplicaThatMissedItsRemovalIsDeletedOnceItReachesAPeer(t *testing.T) {
-	g := createTestGroup(t)
-	voters := append(makeReplicaIDs(1, 2, 3), consensus.MakeReplicaID(2, 4))
-	g.simulator.Attach(1, nil)
-	g.runWithMap(wire.GroupPhase_GROUP_PHASE_CHANGING, voters, consensus.MakeReplicaID(1, 1))
-	g.runWithMap(wire.GroupPhase_GROUP_PHASE_STABLE, voters)
-	require.NotEmpty(t, g.listReplicaIDs(1))
-	g.simulator.Attach(1, g.hosts[1])
-	g.runWithMap(wire.GroupPhase_GROUP_PHASE_STABLE, voters)
-	require.Empty(t, g.listReplicaIDs(1))
 }
 
 func TestReplicaOfADiscardedHistoryIsDeletedDespiteItsNewerMembership(t *testing.T) {

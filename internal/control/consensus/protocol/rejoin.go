@@ -25,8 +25,6 @@ type rejoinState struct {
 	positions  map[uint64]Position // the lowest position reported by each peer at or above the fence
 	// removalReporters are the peers whose membership is newer than this replica's, and lacks it.
 	removalReporters []uint64
-	// isExcludedByPeer is set once a peer has reported a membership, of any index, that lacks this replica.
-	isExcludedByPeer bool
 	// emptyVoters is nil unless this replica began empty. See empty_voters.go.
 	emptyVoters map[uint64]bool
 	// senderNodeIDs are polled besides the known peers. See sole_voter.go.
@@ -68,9 +66,7 @@ func (n *Node) tickRejoin() {
 	}
 }
 
-func (n *Node) sendPolls() { n.broadcastPoll(&n.rejoin.poll) }
-
-func (n *Node) broadcastPoll(poll *Poll) {
+func (n *Node) sendPolls() {
 	nodeIDs := slices.Concat(n.config.Peers, n.rejoin.senderNodeIDs)
 	for _, id := range n.getNewestMembership().ListVoters() {
 		nodeIDs = append(nodeIDs, GetReplicaNodeID(id))
@@ -78,18 +74,14 @@ func (n *Node) broadcastPoll(poll *Poll) {
 	slices.Sort(nodeIDs)
 	for _, nodeID := range slices.Compact(nodeIDs) {
 		if nodeID != GetReplicaNodeID(n.config.ID) {
-			n.send(Envelope{To: uint64(nodeID), Poll: poll})
+			n.send(Envelope{To: uint64(nodeID), Poll: &n.rejoin.poll})
 		}
 	}
 }
 
 func (n *Node) receiveReport(from uint64, report *Report) {
 	r := &n.rejoin
-	if report.Nonce != r.poll.Nonce {
-		return
-	}
-	r.isExcludedByPeer = r.isExcludedByPeer || report.Membership.Index != 0 && !report.Membership.Contains(n.config.ID)
-	if r.isCaughtUp {
+	if report.Nonce != r.poll.Nonce || r.isCaughtUp {
 		return
 	}
 	if report.Membership.Index > r.membership.Index {

@@ -10,15 +10,6 @@ func (n *Node) RecheckRemoval() {
 	}
 }
 
-// PollExclusion reports whether a peer has answered with a membership that lacks this replica, and otherwise asks again.
-// The poll raises no term.
-func (n *Node) PollExclusion() (isExcluded bool) {
-	if !n.isStopped && !n.rejoin.isExcludedByPeer {
-		n.broadcastPoll(&Poll{Nonce: n.rejoin.poll.Nonce, NeedsConfirmation: n.rejoin.poll.NeedsConfirmation})
-	}
-	return n.rejoin.isExcludedByPeer
-}
-
 func (n *Node) recordReportedRemoval(from uint64, reported Membership) {
 	if r := &n.rejoin; reported.Index > n.membership.Index && !reported.Contains(n.config.ID) && !slices.Contains(r.removalReporters, from) {
 		r.removalReporters = append(r.removalReporters, from)
