@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
@@ -39,7 +40,7 @@ func (l *witnessedLeader) GetRemainingTime() time.Duration {
 // Propose also raises the epoch if command is refused, because an earlier attempt of the request may have applied it.
 func (l *witnessedLeader) Propose(ctx context.Context, command *root.Command) error {
 	// No token can be revoked in this state, so none may change the cluster. The gateway repeats the request until its deadline.
-	if !l.hasProposedTenantChange && l.mayBeRestored() && !isRecoveryCommand(command) {
+	if !l.hasProposedTenantChange && l.mayBeRestored() && !isRecoveryCommand(command, l.GetState().Map) {
 		return rpc.Errorf(rpc.CodeUnavailable, "the storage nodes have not confirmed the control nodes' history; start them")
 	}
 	switch command.Kind.(type) {
@@ -58,10 +59,13 @@ func (l *witnessedLeader) Propose(ctx context.Context, command *root.Command) er
 }
 
 // isRecoveryCommand reports whether command accepts a rollback, without which the history may never be confirmed, or
-// only suspends collection or repair, as an operator may do before starting the storage nodes.
-func isRecoveryCommand(command *root.Command) bool {
-	return command.GetRecordLoss() != nil || command.GetUpdateNodes().GetIsInMaintenance() ||
-		command.GetUpdateSettings().EqualVT(&root.UpdateSettings{IsCollectionPaused: new(true)})
+// only suspends collection or repair, as an operator may do before starting the storage nodes. A repetition
+// does not count, because each takes an epoch, and restored disks would overtake the newest ones.
+func isRecoveryCommand(command *root.Command, current *clustermap.Map) bool {
+	nodes := command.GetUpdateNodes()
+	return command.GetRecordLoss() != nil ||
+		nodes.GetIsInMaintenance() && slices.ContainsFunc(nodes.NodeIds, func(nodeID uint32) bool { return !current.Nodes[nodeID].GetIsInMaintenance() }) ||
+		!current.Settings.GetIsCollectionPaused() && command.GetUpdateSettings().EqualVT(&root.UpdateSettings{IsCollectionPaused: new(true)})
 }
 
 // waitForConfirmation gives the nodes time to contradict a new leader's history. Followers compare epochs and versions

@@ -146,6 +146,8 @@ func TestUnconfirmedHistoryAllowsOnlyRecoveryUntilAStorageNodeStarts(t *testing.
 		c.newRequest(http.MethodPatch, "/settings", `{"tenant_retention": "1h"}`),
 		c.newRequest(http.MethodPatch, "/settings", `{"tenant_retention": "1h", "is_collection_paused": true}`),
 		c.newRequest(http.MethodPatch, "/settings", `{"is_collection_paused": false}`),
+		c.newRequest(http.MethodPatch, "/settings", `{"is_collection_paused": true}`),
+		c.newRequest(http.MethodPost, "/maintenance", `{"node": "storage-0"}`),
 		c.newRequest(http.MethodPost, "/maintenance", `{"node": "storage-0", "enabled": false}`),
 		c.newRequest(http.MethodDelete, "/nodes/storage-1?force=true", ""),
 		c.newRequest(http.MethodPost, "/placement-groups/double", ""),
