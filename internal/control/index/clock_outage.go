@@ -67,7 +67,7 @@ func (v gatewayVotes) isContradicted() bool { return v.agreeingCount < len(v.dis
 // countVotes compares readings with the range from lowerMs to upperMs.
 func (c *leaderClock) countVotes(readings gatewayReadings, lowerMs, upperMs int64) (votes gatewayVotes) {
 	isInRange := func(timeMs int64) bool { return timeMs >= lowerMs-maxClockErrorMs && timeMs <= upperMs+maxClockErrorMs }
-	credibleDissentCount := 0
+	var credibleDissentingMs []int64
 	for nodeID, timesMs := range readings {
 		isCredible := !slices.Contains(c.accepted.WrongNodeIds, nodeID)
 		if isCredible {
@@ -79,11 +79,11 @@ func (c *leaderClock) countVotes(readings gatewayReadings, lowerMs, upperMs int6
 		}
 		votes.dissentingMs = append(votes.dissentingMs, slices.Min(timesMs))
 		if isCredible {
-			credibleDissentCount++
+			credibleDissentingMs = append(credibleDissentingMs, timesMs[0])
 		}
 	}
-	if credibleDissentCount > 0 { // A clock that was wrong outvotes none that was right.
-		votes.agreeingCount = votes.credibleCount - credibleDissentCount
+	if len(credibleDissentingMs) > 0 { // A clock that was wrong outvotes none that was right.
+		votes.agreeingCount, votes.dissentingMs = votes.credibleCount-len(credibleDissentingMs), credibleDissentingMs
 	}
 	slices.Sort(votes.dissentingMs)
 	return votes

@@ -163,3 +163,12 @@ func TestLoggedErrorLetsNoRestartedGatewayLengthenAnOutage(t *testing.T) {
 	h.reportGatewayClock(0, time.Hour-day, h.runtime.now.Add(time.Hour-day))
 	require.NotNil(t, h.getHead(firstGroup, "key"))
 }
+
+func TestWrongGatewaysShortenNoOutageThatARightOneShows(t *testing.T) {
+	const gatewayError = -30 * time.Second
+	h := newHarnessWithGateway(t, 40*time.Second, 0)
+	h.advanceWithGateways(2*gatewayReportInterval, 0, gatewayError, gatewayError)
+	h.restartWithOffset(45*time.Second, -45*time.Second)
+	h.advanceWithGateways(2*gatewayReportInterval, 0, gatewayError, gatewayError)
+	h.requireUndecided("key")
+}
