@@ -34,7 +34,8 @@ type PutOptions struct {
 	IfVersion *uint64
 	// IfAbsent makes the put fail with ErrPreconditionFailed if the key exists.
 	IfAbsent bool
-	// IdempotencyKey replaces the random one, so that the caller can repeat the put within 60 s after ErrOutcomeUnknown.
+	// IdempotencyKey replaces the random one, so that the caller can repeat the put within 60 s after ErrOutcomeUnknown,
+	// and 125 s after the start of a first call that was paused.
 	IdempotencyKey string
 }
 

@@ -14,7 +14,7 @@ An independent model reviewer noted that G23 proves nothing for a gateway that r
   It also probes each leader, because a survey does not count a group whose change of voters the root group has not recorded.
 - **Result:** With one of two index groups on its side, the gateway refused the token 62 s after the partition.
 - **Why it was undone:** An independent model tester showed with `root_and_one_group_stop_all_tenants` that crashes alone then stop every tenant, also in groups that have a majority. Two or three control nodes suffice, in a cluster of any size.
-  That breaks G15, and T8 permits the refusal only below half of the groups. The two runs of the argument below look alike here too, so no build passes both scripts.
+  That breaks G15, and T8 permits the refusal only below half of the groups. The two runs of the argument below look alike here too, so no build can both serve after crashes and refuse behind a partition with the same set of groups.
 
 ## Why no fix exists
 
@@ -27,7 +27,7 @@ In run A, all other nodes have crashed. In run B, they continue and commit the r
 
 ## Failed attempt with all index groups
 
-`experiments/revocation/require-root-contact.patch` refuses tokens 60 s after the last contact with the root group. On real processes, with 6 control nodes:
+`experiments/revocation/require-root-contact.patch`, which applies after the other patch, refuses tokens 60 s after the last contact with the root group. On real processes, with 6 control nodes:
 
 | script | with the patch | without |
 |---|---|---|

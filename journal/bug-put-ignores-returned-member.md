@@ -7,4 +7,4 @@
 - **Failed attempt:** The round was cut short, and the next one asked all members. An independent model tester showed with `returned_member_fails_slow_put` that this discarded stores of 5 s in progress, and failed a put that used to succeed.
 - **Limit:** If that member refuses, as it does once it has been fenced past the round's epoch, the put still waits for the stalled one, and can get 503. Receipts must have one epoch, so the alternative is that failed attempt.
 - **Cost:** One more store request.
-- **Tests:** `TestPutUsesAMemberThatReturnsWhileAnotherIsSilent`, `TestMemberThatReturnsAndFailsRestartsNoSlowStore`, and both scripts.
+- **Tests:** `TestPutUsesAMemberThatReturnsWhileAnotherIsSilent`, `TestMemberThatReturnsAndFailsRestartsNoSlowStore`, and the scripts, including `returned_member_fails_put_on_slow_link`.

@@ -10,6 +10,6 @@
   The exceptions are `accept-rollback`, without which the history may never be confirmed, and pausing collection or starting maintenance, which an operator may do before starting the storage nodes.
   Those two count only if they change something: an independent model tester overtook the epoch by repeating them (`maintenance_on_restored_disks_overtakes_epoch`).
 - **How the refusal ends:** Most storage nodes that are up confirm the history; new, empty ones suffice if all others are lost. A cluster before its first placement is not affected.
-- **What the token can still do:** read the admin API, and run those exceptions, `declare-lost`, `confirm-time`, `reconcile` and `range move --accept-loss`. Repeating the recovery commands still raises the epoch.
+- **What the token can still do** (`unconfirmed_history_admits_irrevocable_token`, open, because the operator needs these commands in that state): read the admin API, and run those exceptions, `declare-lost`, `confirm-time`, `reconcile` and `range move --accept-loss`. Repeating the recovery commands still raises the epoch.
 - **Cost:** After a restart of all control nodes, changes of settings, nodes and groups get 503 until storage nodes run.
 - **Test:** `TestUnconfirmedHistoryAllowsOnlyRecoveryUntilAStorageNodeStarts`, and the three scripts. `TestPurgeWaitsForConfirmedHistory` changed a setting in that state; it now does so before the restart, and still fails without the check that it covers.

@@ -18,7 +18,7 @@ const (
 	ttlUsage            = "time until the key expires, such as 90 (seconds) or 12h"
 	expiresAtUsage      = "when the key expires, in RFC 3339 or Unix seconds"
 	ifVersionUsage      = "fail unless the key has this version"
-	idempotencyKeyUsage = "makes a repetition within 60 s take effect once (default: random)"
+	idempotencyKeyUsage = "makes a repetition within 60 s of the first start take effect once (default: random)"
 )
 
 func newPutCommand() *cobra.Command {

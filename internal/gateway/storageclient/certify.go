@@ -186,12 +186,8 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 				break
 			}
 			// A member that was skipped may store the body sooner than a silent one answers.
-			for _, nodeID := range selectTargets(nil, c.Maps.Get(), group.Members) {
-				if !slices.Contains(addedIDs, nodeID) && !slices.Contains(selectTargets(nil, current, group.Members), nodeID) {
-					addedIDs, pendingCount = append(addedIDs, nodeID), pendingCount+1
-					c.startStore(storeTask{round, nodeID, slices.Contains(certification.holders, nodeID)})
-				}
-			}
+			startedIDs := c.startMissingStores(round, group.Members, slices.Concat(selectTargets(nil, current, group.Members), addedIDs), certification.holders)
+			addedIDs, pendingCount = append(addedIDs, startedIDs...), pendingCount+len(startedIDs)
 			continue
 		}
 		pendingCount--
@@ -273,6 +269,17 @@ func (c *Client) startStores(round *storeRound, current *clustermap.Map, members
 		c.startStore(storeTask{round, nodeID, slices.Contains(holders, nodeID)})
 	}
 	return len(targets)
+}
+
+// startMissingStores adds to round the targets of the latest map that are not in askedIDs.
+func (c *Client) startMissingStores(round *storeRound, members, askedIDs, holders []uint32) (startedIDs []uint32) {
+	for _, nodeID := range selectTargets(nil, c.Maps.Get(), members) {
+		if !slices.Contains(askedIDs, nodeID) {
+			c.startStore(storeTask{round, nodeID, slices.Contains(holders, nodeID)})
+			startedIDs = append(startedIDs, nodeID)
+		}
+	}
+	return startedIDs
 }
 
 func (c *Client) startStore(task storeTask) {
