@@ -15,7 +15,8 @@
 - **Cause:** The pause delayed the hold. The write had then timed out, so the gateway discarded its window, which had the whole rest, and could not fetch it again.
 - **Fix:** If the first hold request is more than 500 ms late, a window that has the whole rest is kept until the download ends. An immediate hold was rejected, because it adds six requests to each fast get. Bytes that were not yet fetched at the pause can still be lost to the download.
 - **Cost:** A slow client of such a download keeps up to 1 MiB of its tenant's share of memory instead of one chunk.
-- **Tests:** `TestDownloadKeepsItsWindowIfItsHoldIsLate`, and the script.
+- **Regression:** Hundreds of kept windows filled that share, and the tenant's puts got 503 (`late_holds_exhaust_tenant_memory`, found by an independent model tester of this fix). A gateway now keeps at most 32, and further downloads can still end early.
+- **Tests:** `TestDownloadKeepsItsWindowIfItsHoldIsLate`, `TestDownloadFetchesAgainIfTooManyWindowsAreKept`, and both scripts.
 
 ## `restart_forgets_download_hold`
 

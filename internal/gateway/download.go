@@ -28,6 +28,8 @@ const (
 	slowByteCount    = 4 << 20
 	// A range that fits the window is fetched again only for a slow client, so most such downloads end before their hold starts.
 	singleWindowHoldDelay = slowWriteTimeout / 2
+	// maxKeptWindowCount keeps the slow clients that a pause has hit from filling their tenant's memory.
+	maxKeptWindowCount = 32
 )
 
 // Output is the connection to which a Download is written. *socket.PolledConn implements it.
@@ -127,7 +129,10 @@ func (d *Download) writeBytes(output Output, data []byte) (err error) {
 		d.wideOffset = d.remaining.Start + slowByteCount
 	}
 	if isTimeout {
-		if d.keepsWindow = d.isRestInWindow() && d.hold != nil && d.hold.IsLate(); !d.keepsWindow {
+		if !d.keepsWindow {
+			d.keepsWindow = d.isRestInWindow() && d.hold != nil && d.hold.IsLate() && d.operation.gateway.keptWindows.TryAcquire(1)
+		}
+		if !d.keepsWindow {
 			d.releaseWindow()
 		}
 		return output.Flush()
@@ -258,6 +263,8 @@ func (d *Download) releaseWindow() {
 	for len(d.window) > 0 {
 		d.releaseFirstPiece()
 	}
-	d.windowLease.Release()
+	if d.windowLease.Release(); d.keepsWindow {
+		d.operation.gateway.keptWindows.Release(1)
+	}
 	d.isWide, d.keepsWindow = false, false
 }

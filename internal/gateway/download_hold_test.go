@@ -65,6 +65,21 @@ func TestDownloadKeepsItsWindowIfItsHoldIsLate(t *testing.T) {
 	require.True(t, bytes.Equal(value[body.ChunkSize:], output.received))
 }
 
+func TestDownloadFetchesAgainIfTooManyWindowsAreKept(t *testing.T) {
+	t.Parallel()
+	value := makeRandomValue(maxWindowBytes)
+	c := startClusterWithValue(t, value, storageIDs...)
+	require.True(t, c.gateway.keptWindows.TryAcquire(maxKeptWindowCount))
+	download, err := c.openRange(t, body.Range{Start: body.ChunkSize, End: len(value)})
+	require.NoError(t, err)
+	download.hold.Release()
+	download.hold = c.gateway.storage.StartHold(body.Sum(value), -time.Second)
+	data, err := download.peekBytes()
+	require.NoError(t, err)
+	require.NoError(t, download.writeBytes(&recordingOutput{isSlow: true}, data))
+	require.Empty(t, download.window)
+}
+
 // Without the restart, each node would get its first request after 0 s and its fifth after 20 s.
 func TestHoldIsRepeatedAfterARestartOfAMember(t *testing.T) {
 	t.Parallel()

@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/corvane/certkv/internal/cluster/broadcast"
@@ -63,6 +64,7 @@ type Gateway struct {
 	meter           *metering.Meter
 	adminLog        *adminLog
 	requestLogLimit *rate.Limiter
+	keptWindows     *semaphore.Weighted // see Download.keepsWindow
 	tenantRoutes    tenantRouteCache
 	affinityLayout  atomic.Pointer[wire.AffinityLayout]
 	gatewayCount    atomic.Uint64 // in the map
@@ -88,6 +90,7 @@ func Start(base *node.Base, options Options) (*Gateway, error) {
 		Base: base, directory: tenants.Start(base), scheduler: scheduler, cache: cache, metrics: metrics,
 		index: indexclient.Start(base, factory), storage: storageclient.Start(base, factory),
 		requestLogLimit: rate.NewLimiter(maxLoggedPerSecond, maxLoggedRequestBurst),
+		keptWindows:     semaphore.NewWeighted(maxKeptWindowCount),
 		adminLog:        newAdminLog(base.Logger), spools: spools,
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "temporary_free_bytes", Help: "Space that is left for slow uploads."},
