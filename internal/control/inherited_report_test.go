@@ -13,6 +13,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/routing"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/root"
 )
 
 func TestInheritedRequestReportCountsOnce(t *testing.T) {
@@ -58,6 +59,53 @@ func TestCountsFromAnOldCopyOfTheFileAreNotAddedAgain(t *testing.T) {
 	}
 	usage := callAdmin[api.UsagePage](c, http.StatusOK, http.MethodGet, "/usage", "")
 	require.Equal(t, api.RequestCounts{ReadCount: 111}, usage.Tenants[0].Requests)
+}
+
+func TestCountsFromACopyOfANewFileAreAddedOnce(t *testing.T) {
+	c := startCluster(t, 3)
+	c.createTenant("shop")
+	c.waitUntil(func() bool { return c.gateway.Maps.Get().HasFeatureLevel(release.FeatureLevel2) })
+	tenantID := c.readTenants().FindByName("shop").Id
+	var expectedCount uint64
+	for _, step := range []struct {
+		name                                                   string
+		incarnation, sequence, previousIncarnation, bootIDHash uint64
+		startNs, fileStartNs                                   int64
+		isAdded                                                bool
+	}{
+		{"first report of the node", 1, 1, 0, 1, 100, 0, true},
+		{"file created after that report", 2, 1, 0, 1, 300, 200, true},
+		{"copy of that file", 3, 1, 0, 1, 400, 200, false},
+		{"file that has the last report as its first", 4, 1, 2, 1, 500, 200, true},
+		{"second report of that process", 4, 2, 4, 1, 500, 0, true},
+		{"copy from before the second report of the file's creator", 5, 1, 4, 1, 600, 500, false},
+		{"file of a later boot", 6, 1, 0, 2, 20, 10, true},
+	} {
+		registration := c.gateway.NewRegistration(0)
+		registration.Incarnation = step.incarnation
+		_, err := c.gateway.Router.Register(c.newContext(), registration)
+		require.NoError(t, err)
+		report := &wire.RequestReport{
+			Incarnation: step.incarnation, Sequence: step.sequence, IsUrgent: true, PreviousIncarnation: step.previousIncarnation,
+			ProcessStart: &wire.ProcessStart{BootIdHash: step.bootIDHash, MonotonicNs: step.startNs}, FileStartNs: step.fileStartNs,
+			Counts: metering.EncodeRows(metering.Row{TenantID: tenantID, Counts: metering.Counts{ReadCount: 1}}),
+		}
+		_, err = routing.CallLeader(c.newContext(), c.gateway.Router, clustermap.RootGroupID, wire.ReportRequests, report, testTimeout)
+		require.NoError(t, err, step.name)
+		if step.isAdded {
+			expectedCount++
+		}
+		usage := callAdmin[api.UsagePage](c, http.StatusOK, http.MethodGet, "/usage", "")
+		require.Equal(t, expectedCount, usage.Tenants[0].Requests.ReadCount, step.name)
+	}
+}
+
+func TestProcessStartIsLoggedOnlyAtFeatureLevel2(t *testing.T) {
+	for _, level := range []uint32{release.FeatureLevel2 - 1, release.FeatureLevel2} {
+		batch := &reportBatch{ids: []*root.ReportID{{ProcessStart: &wire.ProcessStart{MonotonicNs: 1}}}}
+		command := batch.buildCommand(&clustermap.Map{Settings: &wire.Settings{FeatureLevel: level}})
+		require.Equal(t, level == release.FeatureLevel2, command.ReportIds[0].ProcessStart != nil, "level=%d", level)
+	}
 }
 
 func TestLeaderWithoutAQuorumDropsNoInheritedReport(t *testing.T) {

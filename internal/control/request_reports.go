@@ -22,6 +22,7 @@ type receivedReport struct {
 	isInherited         bool
 	previousIncarnation uint64
 	previousSequence    uint64
+	fileStartNs         int64
 	result              chan<- reportResult
 }
 
@@ -43,15 +44,15 @@ func (n *controlNode) receiveRequestReport(ctx context.Context, call *rpc.Incomi
 	if err != nil {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "%v", err)
 	}
-	if report.IsInherited || report.PreviousSequence > 0 { // A deposed leader would drop it for a report that its totals lack.
+	if report.IsInherited || report.PreviousSequence > 0 || report.FileStartNs > 0 { // A deposed leader would drop it for a report that its totals lack.
 		if _, err := n.waitForRootBarrier(ctx); err != nil {
 			return nil, err
 		}
 	}
-	id := &root.ReportID{NodeId: call.Peer.NodeID, Incarnation: report.Incarnation, Sequence: report.Sequence}
+	id := &root.ReportID{NodeId: call.Peer.NodeID, Incarnation: report.Incarnation, Sequence: report.Sequence, ProcessStart: report.ProcessStart}
 	result := make(chan reportResult, 1)
 	select {
-	case n.requestReports <- receivedReport{id, rows, report.IsUrgent, report.IsInherited, report.PreviousIncarnation, report.PreviousSequence, result}:
+	case n.requestReports <- receivedReport{id, rows, report.IsUrgent, report.IsInherited, report.PreviousIncarnation, report.PreviousSequence, report.FileStartNs, result}:
 		answer := <-result
 		return answer.layout, answer.err
 	case <-ctx.Done():
@@ -95,7 +96,12 @@ func (n *controlNode) collectReports(ctx context.Context, current *leader, first
 // isFromOldFile needs feature level 2, below which a gateway takes an inherited report as acknowledged without sending it.
 func (r receivedReport) isFromOldFile(state *root.State) bool {
 	previous := &root.ReportID{NodeId: r.id.NodeId, Incarnation: r.previousIncarnation, Sequence: r.previousSequence}
-	return r.previousSequence > 0 && state.Map.HasFeatureLevel(release.FeatureLevel2) && state.Requests.HasReportAfter(previous)
+	isOrdered := r.previousSequence > 0
+	if r.fileStartNs > 0 {
+		previous.Sequence = 1 // Such a file has sent at most the first report of previousIncarnation.
+		isOrdered = state.Requests.HasReportSince(r.id.NodeId, &wire.ProcessStart{BootIdHash: r.id.ProcessStart.GetBootIdHash(), MonotonicNs: r.fileStartNs})
+	}
+	return isOrdered && state.Map.HasFeatureLevel(release.FeatureLevel2) && state.Requests.HasReportAfter(previous)
 }
 
 func (b *reportBatch) addReport(state *root.State, report receivedReport) {
@@ -115,13 +121,22 @@ func (b *reportBatch) addReport(state *root.State, report receivedReport) {
 	b.isDue = report.isUrgent || len(b.sums.Rows) >= metering.TargetRowCount
 }
 
+func (b *reportBatch) buildCommand(current *clustermap.Map) *root.AddRequestCounts {
+	if !current.HasFeatureLevel(release.FeatureLevel2) { // Older replicas cannot decode ProcessStart.
+		for _, id := range b.ids {
+			id.ProcessStart = nil
+		}
+	}
+	// Every replica then reads and writes the totals in key order, which is several times faster.
+	rows := slices.SortedFunc(slices.Values(b.sums.Rows), func(left, right metering.Row) int { return cmp.Compare(left.TenantID, right.TenantID) })
+	return &root.AddRequestCounts{ReportIds: b.ids, Counts: metering.EncodeRows(rows...)}
+}
+
 func (b *reportBatch) commit(ctx context.Context, current *leader, planner *layout.Planner, tenants *clustermap.Tenants) {
 	if len(b.ids) == 0 {
 		return
 	}
-	// Every replica then reads and writes the totals in key order, which is several times faster.
-	rows := slices.SortedFunc(slices.Values(b.sums.Rows), func(left, right metering.Row) int { return cmp.Compare(left.TenantID, right.TenantID) })
-	add := &root.AddRequestCounts{ReportIds: b.ids, Counts: metering.EncodeRows(rows...)}
+	add := b.buildCommand(current.GetState().Map)
 	var answer reportResult
 	if err := current.Propose(ctx, &root.Command{Kind: &root.Command_AddRequestCounts{AddRequestCounts: add}}); err != nil {
 		answer.err = rpc.Errorf(rpc.CodeUnknown, "add request counts: %v", err) // Each gateway repeats its report.

@@ -35,8 +35,9 @@ type Meter struct {
 	evictedMutex sync.Mutex
 	evicted      Table // the rows whose slot another tenant took
 
-	incarnation uint64
-	send        func(context.Context, *wire.RequestReport) error
+	incarnation  uint64
+	processStart *wire.ProcessStart // nil if it is unknown
+	send         func(context.Context, *wire.RequestReport) error
 
 	reportMutex  sync.Mutex
 	pending      *wire.RequestReport // sent, and not acknowledged
@@ -58,7 +59,7 @@ type meterSlot struct {
 
 // NewMeter returns an empty meter. send returns nil once a report is committed.
 func NewMeter(incarnation uint64, send func(context.Context, *wire.RequestReport) error) *Meter {
-	return &Meter{slots: new([slotCount]meterSlot), incarnation: incarnation, send: send}
+	return &Meter{slots: new([slotCount]meterSlot), incarnation: incarnation, processStart: readProcessStart(), send: send}
 }
 
 // Add counts requests of a tenant. It is safe for concurrent use.
@@ -115,6 +116,7 @@ func (m *Meter) deliverReport(ctx context.Context, isUrgent bool) (hasReport boo
 	err = m.send(ctx, &wire.RequestReport{
 		Incarnation: report.Incarnation, Sequence: report.Sequence, Counts: report.Counts, IsUrgent: isUrgent,
 		IsInherited: report.IsInherited, PreviousIncarnation: report.PreviousIncarnation, PreviousSequence: report.PreviousSequence,
+		ProcessStart: report.ProcessStart, FileStartNs: report.FileStartNs,
 	})
 	m.reportMutex.Lock()
 	defer m.reportMutex.Unlock()
@@ -137,7 +139,9 @@ func (m *Meter) prepareReport(isComplete bool) *wire.RequestReport {
 	}
 	if rowCount := min(len(m.unreported), TargetRowCount); rowCount > 0 {
 		m.lastSequence++
-		m.pending = &wire.RequestReport{Incarnation: m.incarnation, Sequence: m.lastSequence, Counts: EncodeRows(m.unreported[:rowCount]...)}
+		m.pending = &wire.RequestReport{
+			Incarnation: m.incarnation, Sequence: m.lastSequence, ProcessStart: m.processStart, Counts: EncodeRows(m.unreported[:rowCount]...),
+		}
 		m.saved.storeReport(m.pending, m.hasAdoptedCounts)
 		m.unreported, m.hasAdoptedCounts = m.unreported[rowCount:], false
 	}

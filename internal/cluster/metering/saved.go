@@ -18,7 +18,7 @@ import (
 
 const (
 	// layoutVersion must change with the memory layout of savedCounts.
-	layoutVersion  = 2
+	layoutVersion  = 3
 	bootIDPath     = "/proc/sys/kernel/random/boot_id"
 	maxReportBytes = (TargetRowCount + 1) * 6 * binary.MaxVarintLen64
 )
@@ -34,20 +34,33 @@ type savedCounts struct {
 	reportChecksum          atomic.Uint64
 	slots                   [slotCount]meterSlot // aligned to cache lines
 	report                  [maxReportBytes]byte
+	fileStartNs             atomic.Int64 // see wire.RequestReport
+}
+
+// readProcessStart returns nil if the boot id or the clock is unreadable.
+func readProcessStart() *wire.ProcessStart {
+	var now unix.Timespec
+	bootID, err := os.ReadFile(bootIDPath)
+	if err != nil || unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) != nil {
+		return nil
+	}
+	return &wire.ProcessStart{BootIdHash: xxhash.Sum64(bootID), MonotonicNs: now.Nano()}
 }
 
 func computeChecksum(row *Row) uint64 {
 	return xxhash.Sum64(unsafe.Slice((*byte)(unsafe.Pointer(row)), unsafe.Sizeof(*row)))
 }
 
-// storeReport also sets the report's PreviousIncarnation and, if hasAdoptedCounts is set, its PreviousSequence.
+// storeReport also sets the report's PreviousIncarnation and, if hasAdoptedCounts is set, its PreviousSequence or FileStartNs.
 func (s *savedCounts) storeReport(report *wire.RequestReport, hasAdoptedCounts bool) {
 	if s == nil {
 		return
 	}
 	report.PreviousIncarnation = s.acknowledgedIncarnation.Load()
 	if hasAdoptedCounts {
-		report.PreviousSequence = s.acknowledgedSequence.Load()
+		if report.PreviousSequence = s.acknowledgedSequence.Load(); report.PreviousSequence == 0 {
+			report.FileStartNs = s.fileStartNs.Load()
+		}
 	}
 	if size, err := report.MarshalToVT(s.report[:]); err == nil {
 		s.reportChecksum.Store(xxhash.Sum64(s.report[:size]))
@@ -85,6 +98,7 @@ func (m *Meter) KeepInFile(path string) error {
 		return fmt.Errorf("map %s: %w", path, err)
 	}
 	m.saved, m.slots = saved, &saved.slots
+	saved.fileStartNs.CompareAndSwap(0, m.processStart.GetMonotonicNs())
 	for index := range m.slots {
 		slot := &m.slots[index]
 		slot.mutex = sync.Mutex{} // The killed process may have held the mutex.
@@ -100,7 +114,9 @@ func (m *Meter) KeepInFile(path string) error {
 	}
 	if saved.reportSize.Load() > 0 {
 		if m.pending = saved.loadReport(); m.pending == nil {
-			saved.acknowledgedSequence.Store(0) // The totals may have the damaged report.
+			// The totals may have the damaged report, so the file counts as new.
+			saved.fileStartNs.Store(m.processStart.GetMonotonicNs())
+			saved.acknowledgedSequence.Store(0)
 			saved.reportSize.Store(0)
 			m.damagedRecordCount++
 		}

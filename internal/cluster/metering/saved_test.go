@@ -114,6 +114,7 @@ func TestDamagedReportIsDiscarded(t *testing.T) {
 	require.Len(t, chain.accepted, 1)
 	require.Equal(t, []uint64{100}, chain.accepted[0].Counts.ReadCounts)
 	require.Zero(t, chain.accepted[0].PreviousSequence)
+	require.Equal(t, second.processStart.MonotonicNs, chain.accepted[0].FileStartNs)
 	require.Equal(t, 1, second.GetDamagedRecordCount())
 }
 
@@ -144,4 +145,22 @@ func TestOnlyAReportOfAdoptedCountsHasAPreviousSequence(t *testing.T) {
 		actual = append(actual, [3]uint64{report.Incarnation, report.Sequence, report.PreviousSequence})
 	}
 	require.Equal(t, [][3]uint64{{1, 1, 0}, {2, 1, 0}, {2, 2, 0}, {3, 1, 2}, {3, 2, 0}, {4, 1, 0}}, actual)
+}
+
+func TestAdoptedCountsWithoutAPreviousSequenceHaveTheFileStart(t *testing.T) {
+	chain := &processChain{t: t}
+	row := Row{1, Counts{ReadCount: 1}}
+	first := chain.startMeter(nil)
+	first.Add(row)
+	chain.startMeter(nil)
+	third := chain.startMeter(nil)
+	require.NoError(t, third.Flush(t.Context()))
+	third.Add(row)
+	require.NoError(t, chain.startMeter(nil).Flush(t.Context()))
+
+	require.Len(t, chain.accepted, 2)
+	require.Positive(t, chain.accepted[0].FileStartNs)
+	require.Equal(t, first.processStart.MonotonicNs, chain.accepted[0].FileStartNs)
+	require.Equal(t, third.processStart.MonotonicNs, chain.accepted[0].ProcessStart.GetMonotonicNs())
+	require.Zero(t, chain.accepted[1].FileStartNs)
 }

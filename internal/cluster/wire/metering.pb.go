@@ -124,8 +124,13 @@ type RequestReport struct {
 	// Unless it is 0, the report has counts from an earlier process's file, and this is the sequence of that file's last
 	// acknowledged report. If the totals have a later one, the file is an old copy, and the leader adds nothing.
 	PreviousSequence uint64 `protobuf:"varint,111,opt,name=previous_sequence,json=previousSequence,proto3" json:"previous_sequence,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The start of the process that created the report.
+	ProcessStart *ProcessStart `protobuf:"bytes,139,opt,name=process_start,json=processStart,proto3" json:"process_start,omitempty"`
+	// Replaces previous_sequence if the file has no report that the totals are known to include: the monotonic_ns of the
+	// process that created the file. The file is an old copy if that process or a later one has a report that the file lacks.
+	FileStartNs   int64 `protobuf:"varint,140,opt,name=file_start_ns,json=fileStartNs,proto3" json:"file_start_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RequestReport) Reset() {
@@ -207,6 +212,73 @@ func (x *RequestReport) GetPreviousSequence() uint64 {
 	return 0
 }
 
+func (x *RequestReport) GetProcessStart() *ProcessStart {
+	if x != nil {
+		return x.ProcessStart
+	}
+	return nil
+}
+
+func (x *RequestReport) GetFileStartNs() int64 {
+	if x != nil {
+		return x.FileStartNs
+	}
+	return 0
+}
+
+// Orders the processes of one boot of a machine.
+type ProcessStart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BootIdHash    uint64                 `protobuf:"fixed64,1,opt,name=boot_id_hash,json=bootIdHash,proto3" json:"boot_id_hash,omitempty"`
+	MonotonicNs   int64                  `protobuf:"varint,2,opt,name=monotonic_ns,json=monotonicNs,proto3" json:"monotonic_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProcessStart) Reset() {
+	*x = ProcessStart{}
+	mi := &file_internal_cluster_wire_metering_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProcessStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProcessStart) ProtoMessage() {}
+
+func (x *ProcessStart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_metering_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProcessStart.ProtoReflect.Descriptor instead.
+func (*ProcessStart) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_metering_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ProcessStart) GetBootIdHash() uint64 {
+	if x != nil {
+		return x.BootIdHash
+	}
+	return 0
+}
+
+func (x *ProcessStart) GetMonotonicNs() int64 {
+	if x != nil {
+		return x.MonotonicNs
+	}
+	return 0
+}
+
 // Positions of an endpoint list; see affinity.Range.
 type CellRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -218,7 +290,7 @@ type CellRange struct {
 
 func (x *CellRange) Reset() {
 	*x = CellRange{}
-	mi := &file_internal_cluster_wire_metering_proto_msgTypes[2]
+	mi := &file_internal_cluster_wire_metering_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -230,7 +302,7 @@ func (x *CellRange) String() string {
 func (*CellRange) ProtoMessage() {}
 
 func (x *CellRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_metering_proto_msgTypes[2]
+	mi := &file_internal_cluster_wire_metering_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -243,7 +315,7 @@ func (x *CellRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellRange.ProtoReflect.Descriptor instead.
 func (*CellRange) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_metering_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_wire_metering_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CellRange) GetStart() uint32 {
@@ -272,7 +344,7 @@ type AffinityLayout struct {
 
 func (x *AffinityLayout) Reset() {
 	*x = AffinityLayout{}
-	mi := &file_internal_cluster_wire_metering_proto_msgTypes[3]
+	mi := &file_internal_cluster_wire_metering_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -284,7 +356,7 @@ func (x *AffinityLayout) String() string {
 func (*AffinityLayout) ProtoMessage() {}
 
 func (x *AffinityLayout) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_metering_proto_msgTypes[3]
+	mi := &file_internal_cluster_wire_metering_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -297,7 +369,7 @@ func (x *AffinityLayout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AffinityLayout.ProtoReflect.Descriptor instead.
 func (*AffinityLayout) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_metering_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_wire_metering_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AffinityLayout) GetCells() map[uint32]*CellRange {
@@ -329,7 +401,7 @@ const file_internal_cluster_wire_metering_proto_rawDesc = "" +
 	"listCounts\x12%\n" +
 	"\x0ereceived_bytes\x18\x05 \x03(\x04R\rreceivedBytes\x12\x1d\n" +
 	"\n" +
-	"sent_bytes\x18\x06 \x03(\x04R\tsentBytes\"\x9c\x02\n" +
+	"sent_bytes\x18\x06 \x03(\x04R\tsentBytes\"\xfd\x02\n" +
 	"\rRequestReport\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12-\n" +
@@ -337,7 +409,13 @@ const file_internal_cluster_wire_metering_proto_rawDesc = "" +
 	"\tis_urgent\x18\x04 \x01(\bR\bisUrgent\x12!\n" +
 	"\fis_inherited\x18k \x01(\bR\visInherited\x121\n" +
 	"\x14previous_incarnation\x18l \x01(\x06R\x13previousIncarnation\x12+\n" +
-	"\x11previous_sequence\x18o \x01(\x04R\x10previousSequence\"7\n" +
+	"\x11previous_sequence\x18o \x01(\x04R\x10previousSequence\x12:\n" +
+	"\rprocess_start\x18\x8b\x01 \x01(\v2\x14.certkv.ProcessStartR\fprocessStart\x12#\n" +
+	"\rfile_start_ns\x18\x8c\x01 \x01(\x03R\vfileStartNs\"S\n" +
+	"\fProcessStart\x12 \n" +
+	"\fboot_id_hash\x18\x01 \x01(\x06R\n" +
+	"bootIdHash\x12!\n" +
+	"\fmonotonic_ns\x18\x02 \x01(\x03R\vmonotonicNs\"7\n" +
 	"\tCellRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\rR\x05start\x12\x14\n" +
 	"\x05width\x18\x02 \x01(\rR\x05width\"\xa6\x02\n" +
@@ -364,25 +442,27 @@ func file_internal_cluster_wire_metering_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_wire_metering_proto_rawDescData
 }
 
-var file_internal_cluster_wire_metering_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_cluster_wire_metering_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_cluster_wire_metering_proto_goTypes = []any{
 	(*RequestCounts)(nil),  // 0: certkv.RequestCounts
 	(*RequestReport)(nil),  // 1: certkv.RequestReport
-	(*CellRange)(nil),      // 2: certkv.CellRange
-	(*AffinityLayout)(nil), // 3: certkv.AffinityLayout
-	nil,                    // 4: certkv.AffinityLayout.CellsEntry
-	nil,                    // 5: certkv.AffinityLayout.TenantWidthsEntry
+	(*ProcessStart)(nil),   // 2: certkv.ProcessStart
+	(*CellRange)(nil),      // 3: certkv.CellRange
+	(*AffinityLayout)(nil), // 4: certkv.AffinityLayout
+	nil,                    // 5: certkv.AffinityLayout.CellsEntry
+	nil,                    // 6: certkv.AffinityLayout.TenantWidthsEntry
 }
 var file_internal_cluster_wire_metering_proto_depIdxs = []int32{
 	0, // 0: certkv.RequestReport.counts:type_name -> certkv.RequestCounts
-	4, // 1: certkv.AffinityLayout.cells:type_name -> certkv.AffinityLayout.CellsEntry
-	5, // 2: certkv.AffinityLayout.tenant_widths:type_name -> certkv.AffinityLayout.TenantWidthsEntry
-	2, // 3: certkv.AffinityLayout.CellsEntry.value:type_name -> certkv.CellRange
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2, // 1: certkv.RequestReport.process_start:type_name -> certkv.ProcessStart
+	5, // 2: certkv.AffinityLayout.cells:type_name -> certkv.AffinityLayout.CellsEntry
+	6, // 3: certkv.AffinityLayout.tenant_widths:type_name -> certkv.AffinityLayout.TenantWidthsEntry
+	3, // 4: certkv.AffinityLayout.CellsEntry.value:type_name -> certkv.CellRange
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_metering_proto_init() }
@@ -396,7 +476,7 @@ func file_internal_cluster_wire_metering_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_wire_metering_proto_rawDesc), len(file_internal_cluster_wire_metering_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

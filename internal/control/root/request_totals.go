@@ -63,6 +63,14 @@ func (r *RequestTotals) HasReportAfter(previous *ReportID) bool {
 	return last != nil && (last.Incarnation != previous.Incarnation || last.Sequence > previous.Sequence)
 }
 
+// HasReportSince reports whether the node's last report is from a process that started at or after start, in the same boot.
+func (r *RequestTotals) HasReportSince(nodeID uint32, start *wire.ProcessStart) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	last := r.lastReports[nodeID].GetProcessStart()
+	return last != nil && last.BootIdHash == start.BootIdHash && last.MonotonicNs >= start.MonotonicNs
+}
+
 // ListBusiest returns up to limit of the tenants with the most requests in the minute before clockMs.
 func (r *RequestTotals) ListBusiest(clockMs int64, limit int) []metering.Row {
 	r.mutex.Lock()

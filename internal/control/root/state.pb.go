@@ -2471,10 +2471,12 @@ func (x *RevokeToken) GetTokenId() string {
 
 // Identifies a certkv.RequestReport.
 type ReportID struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	NodeId      uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Sequence    uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Set from feature level 2 on.
+	ProcessStart  *wire.ProcessStart `protobuf:"bytes,139,opt,name=process_start,json=processStart,proto3" json:"process_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2528,6 +2530,13 @@ func (x *ReportID) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *ReportID) GetProcessStart() *wire.ProcessStart {
+	if x != nil {
+		return x.ProcessStart
+	}
+	return nil
 }
 
 // The sum of several reports. It is refused if any of them has been added before.
@@ -2802,11 +2811,12 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\x05token\x18\x02 \x01(\v2\r.certkv.TokenR\x05token\"E\n" +
 	"\vRevokeToken\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x06R\btenantId\x12\x19\n" +
-	"\btoken_id\x18\x02 \x01(\tR\atokenId\"a\n" +
+	"\btoken_id\x18\x02 \x01(\tR\atokenId\"\x9d\x01\n" +
 	"\bReportID\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"w\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12:\n" +
+	"\rprocess_start\x18\x8b\x01 \x01(\v2\x14.certkv.ProcessStartR\fprocessStart\"w\n" +
 	"\x10AddRequestCounts\x124\n" +
 	"\n" +
 	"report_ids\x18\x01 \x03(\v2\x15.certkv.root.ReportIDR\treportIds\x12-\n" +
@@ -2870,7 +2880,8 @@ var file_internal_control_root_state_proto_goTypes = []any{
 	(*wire.HistoryPoint)(nil),      // 41: certkv.HistoryPoint
 	(*wire.Route)(nil),             // 42: certkv.Route
 	(wire.TenantState)(0),          // 43: certkv.TenantState
-	(*wire.RequestCounts)(nil),     // 44: certkv.RequestCounts
+	(*wire.ProcessStart)(nil),      // 44: certkv.ProcessStart
+	(*wire.RequestCounts)(nil),     // 45: certkv.RequestCounts
 }
 var file_internal_control_root_state_proto_depIdxs = []int32{
 	31, // 0: certkv.root.Header.settings:type_name -> certkv.Settings
@@ -2918,13 +2929,14 @@ var file_internal_control_root_state_proto_depIdxs = []int32{
 	42, // 42: certkv.root.SaveMoveState.routes:type_name -> certkv.Route
 	43, // 43: certkv.root.SetTenantState.state:type_name -> certkv.TenantState
 	32, // 44: certkv.root.AddToken.token:type_name -> certkv.Token
-	29, // 45: certkv.root.AddRequestCounts.report_ids:type_name -> certkv.root.ReportID
-	44, // 46: certkv.root.AddRequestCounts.counts:type_name -> certkv.RequestCounts
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	44, // 45: certkv.root.ReportID.process_start:type_name -> certkv.ProcessStart
+	29, // 46: certkv.root.AddRequestCounts.report_ids:type_name -> certkv.root.ReportID
+	45, // 47: certkv.root.AddRequestCounts.counts:type_name -> certkv.RequestCounts
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_root_state_proto_init() }
