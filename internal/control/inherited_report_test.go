@@ -100,6 +100,28 @@ func TestCountsFromACopyOfANewFileAreAddedOnce(t *testing.T) {
 	}
 }
 
+func TestInheritedFirstReportOfANewFileCountsOnce(t *testing.T) {
+	c := startCluster(t, 3)
+	c.createTenant("shop")
+	c.waitUntil(func() bool { return c.gateway.Maps.Get().HasFeatureLevel(release.FeatureLevel2) })
+	tenantID := c.readTenants().FindByName("shop").Id
+	for _, step := range []struct{ incarnation, bootIDHash, readCount uint64 }{
+		{1, 1, 1}, {2, 1, 10}, {3, 1, 100},
+		{2, 1, 10},   // The last report is of a later process.
+		{4, 2, 1000}, // The last report is of another boot, so its order is unknown.
+	} {
+		report := &wire.RequestReport{
+			Incarnation: step.incarnation, Sequence: 1, IsUrgent: true, IsInherited: true,
+			ProcessStart: &wire.ProcessStart{BootIdHash: step.bootIDHash, MonotonicNs: int64(step.incarnation)},
+			Counts:       metering.EncodeRows(metering.Row{TenantID: tenantID, Counts: metering.Counts{ReadCount: step.readCount}}),
+		}
+		_, err := routing.CallLeader(c.newContext(), c.gateway.Router, clustermap.RootGroupID, wire.ReportRequests, report, testTimeout)
+		require.NoError(t, err)
+	}
+	usage := callAdmin[api.UsagePage](c, http.StatusOK, http.MethodGet, "/usage", "")
+	require.Equal(t, api.RequestCounts{ReadCount: 111}, usage.Tenants[0].Requests)
+}
+
 func TestProcessStartIsLoggedOnlyAtFeatureLevel2(t *testing.T) {
 	for _, level := range []uint32{release.FeatureLevel2 - 1, release.FeatureLevel2} {
 		batch := &reportBatch{ids: []*root.ReportID{{ProcessStart: &wire.ProcessStart{MonotonicNs: 1}}}}

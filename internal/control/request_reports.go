@@ -99,14 +99,24 @@ func (r receivedReport) isFromOldFile(state *root.State) bool {
 	isOrdered := r.previousSequence > 0
 	if r.fileStartNs > 0 {
 		previous.Sequence = 1 // Such a file has sent at most the first report of previousIncarnation.
-		isOrdered = state.Requests.HasReportSince(r.id.NodeId, &wire.ProcessStart{BootIdHash: r.id.ProcessStart.GetBootIdHash(), MonotonicNs: r.fileStartNs})
+		isOrdered = state.Requests.GetLastStartNs(r.id) >= r.fileStartNs
 	}
 	return isOrdered && state.Map.HasFeatureLevel(release.FeatureLevel2) && state.Requests.HasReportAfter(previous)
 }
 
+// mayBeRepetition is true for an inherited report that the totals may include, although HasReport does not find it.
+func (r receivedReport) mayBeRepetition(state *root.State) bool {
+	if !r.isInherited {
+		return false
+	}
+	lastStartNs := state.Requests.GetLastStartNs(r.id)
+	isFirstOfNewFile := r.previousIncarnation == 0 && lastStartNs > 0 && lastStartNs < r.id.ProcessStart.GetMonotonicNs()
+	return !isFirstOfNewFile && state.Requests.HasOtherIncarnation(r.id, r.previousIncarnation)
+}
+
 func (b *reportBatch) addReport(state *root.State, report receivedReport) {
 	switch id := report.id; {
-	case state.Requests.HasReport(id), report.isInherited && state.Requests.HasOtherIncarnation(id, report.previousIncarnation), report.isFromOldFile(state):
+	case state.Requests.HasReport(id), report.mayBeRepetition(state), report.isFromOldFile(state):
 		report.result <- reportResult{layout: &wire.AffinityLayout{}}
 		return
 	case !report.isInherited && state.Map.Nodes[id.NodeId].GetIncarnation() != id.Incarnation:

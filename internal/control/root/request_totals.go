@@ -63,12 +63,14 @@ func (r *RequestTotals) HasReportAfter(previous *ReportID) bool {
 	return last != nil && (last.Incarnation != previous.Incarnation || last.Sequence > previous.Sequence)
 }
 
-// HasReportSince reports whether the node's last report is from a process that started at or after start, in the same boot.
-func (r *RequestTotals) HasReportSince(nodeID uint32, start *wire.ProcessStart) bool {
+// GetLastStartNs returns the start of the process of the last report of report's node, or 0 unless that was in report's boot.
+func (r *RequestTotals) GetLastStartNs(report *ReportID) int64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	last := r.lastReports[nodeID].GetProcessStart()
-	return last != nil && last.BootIdHash == start.BootIdHash && last.MonotonicNs >= start.MonotonicNs
+	if last := r.lastReports[report.NodeId].GetProcessStart(); last.GetBootIdHash() == report.ProcessStart.GetBootIdHash() {
+		return last.GetMonotonicNs()
+	}
+	return 0
 }
 
 // ListBusiest returns up to limit of the tenants with the most requests in the minute before clockMs.
