@@ -16,7 +16,7 @@ So if either side is right, the true time is in the range. The gateways' result 
 | A group that has ever heard a gateway accepts nothing without one. Until then, requests for keys with an expiry wait. | Silence was taken for consent. The wait has no timeout, because every such request comes from a gateway. |
 | Gateways report to followers too, also while they are not ready, and again after any retry. | A new leader then has samples at once, and not only that of the fastest gateway. |
 | A synchronized leader logs which clocks are wrong, and each such gateway's error. That gateway disputes the next outage only if its sample disagrees both with and without the error. A time behind the lower bound disputes nothing. | Otherwise any election would let a cluster's only gateway, with a wrong clock, block keys. Ignoring such gateways [lost keys](bug-small-steps-discredit-right-gateways.md). |
-| A node that has just started waits up to 6 s for a gateway that was not wrong, and a wrong one outvotes none that was right. | [known_wrong_gateway_confirms_clock_step](bug-known-wrong-gateway-confirms-clock-step.md) |
+| A node that has just started waits up to 6 s for a gateway that was not wrong, and a wrong one that agrees with the voters outvotes none that was right. | [known_wrong_gateway_confirms_clock_step](bug-known-wrong-gateway-confirms-clock-step.md) |
 | A gateway that is ahead has a vote only if it ran through the outage without a step. | [one_gateway_clock_prolongs_ttl](bug-one-gateway-clock-prolongs-ttl.md) |
 | Only a jump that a synchronized leader measured is continued. | Any other step contains an outage. The model found this in the first version of the rule. |
 | A move is refused if most gateways are nearer to the source's time and the target is over 2 s away, or if they contradict the source's outage. | A group without a range takes the voters' time. A plain limit of 2 s would refuse delayed chunks. |
