@@ -22,6 +22,7 @@ import (
 // fixturePaths has the archives of every frozen format version. None may ever be changed or dropped.
 var fixturePaths = []string{
 	"testdata/version-1.tar.gz", "testdata/version-1-purged.tar.gz", "testdata/version-2.tar.gz", "testdata/version-2-level-2.tar.gz",
+	"testdata/version-3.tar.gz",
 }
 
 func TestClusterOfEachFormatVersionOpensWhole(t *testing.T) {
