@@ -28,6 +28,20 @@ The method is the same.
 The medians of operations per CPU-second are 2% lower on `writes` and 8% lower on `mixed`, both within the runs' spread. The host withheld CPU time from the first run of 77eb4b2.
 Both commits had a high put p99 in two runs of `mixed`, so the fixes are not its cause. The gateway had no `$RUNTIME_DIRECTORY`, so the checksums of its counts are not included.
 
+## After the records of imports and the renewed download holds
+
+The method is the same.
+
+| workload and rate | commit | operations per CPU-second | p99 of small gets, ms | p99 of small puts, ms |
+|---|---|---|---|---|
+| `writes`, 8,000/s | 77eb4b2 | 4,650; 6,321; 6,077 | 6.1; 4.9; 9.6 | 39; 37; 41 |
+| | 3d089c9f | 4,479; 4,573; 4,715 | 16.8; 13.1; 5.8 | 61; 56; 39 |
+| `mixed`, 20,000/s | 77eb4b2 | 7,112; 6,313; 6,816 | 5.4; 6.1; 6.2 | 42; 136; 167 |
+| | 3d089c9f | 6,018; 5,899; 6,234 | 6.0; 5.7; 5.5 | 39; 39; 38 |
+
+The medians of operations per CPU-second are 25% lower on `writes` and 12% lower on `mixed`. On `writes`, the median of 77eb4b2 varied from 4,964 to 6,077 between the three comparisons, and that of the fixed commits from 4,573 to 4,852.
+Two runs of the new commit missed the latency limits on `writes`, and two of 77eb4b2 on `mixed`; the host withheld CPU time in all four. No small get or put failed.
+
 ## Before the calls to storage nodes
 
 An earlier comparison on `mixed`, before those calls existed (4a71a03), gave 4,945 to 5,322 operations per CPU-second against 4,985 to 5,924.
