@@ -18,8 +18,8 @@ The table counts failed runs of 1,050 (`-clock-seed-count 150`); a run ends at i
 |---|---|---|
 | None (ece0f68f) | not run | 255 |
 | 1. The earliest time at the put, plus the TTL | 35 | 78 |
-| 2. As 1, but a change of that time in the put's term is a correction ([patch](../experiments/disputed-ttl/count-outages-from-put.patch)) | 9 | 75 |
-| 3. The elapsed expiry, converted at the end of the dispute ([patch](../experiments/disputed-ttl/correct-after-dispute.patch)) | 0, and 0 of 10,500 | 94 |
+| 2. As 1, but a change of that time in the put's term is a correction (`experiments/disputed-ttl/count-outages-from-put.patch`) | 9 | 75 |
+| 3. The elapsed expiry, converted at the end of the dispute (`experiments/disputed-ttl/correct-after-dispute.patch`) | 0, and 0 of 10,500 | 94 |
 
 **Attempts 1 and 2 make things worse:** they refuse keys after every clock is right. In the five failures of attempt 1 that were read, the earliest time was wrong too, and its correction counted as an outage, of up to an hour.
 The remaining failures of attempt 2 were not analyzed. Neither ran on real processes.
@@ -33,3 +33,5 @@ No new refusal or early expiry was observed. It still serves expired keys:
 
 It was not adopted because the wrong answer remains, and it adds replicated state to code whose changes have often regressed. It had no independent review, and no run with the race detector, the simulation, the fault tests or mixed releases.
 A complete fix probably needs the earliest expiry in each head, and must accept 503 for live keys after a correction, which the model now forbids.
+
+An independent model tester repeated the third attempt's results. The strict counts of the first two omit 33 and 9 runs that ended at a refusal, so they may be too low.
