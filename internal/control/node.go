@@ -18,7 +18,6 @@ import (
 	"github.com/corvane/certkv/internal/cluster/incarnation"
 	"github.com/corvane/certkv/internal/cluster/node"
 	"github.com/corvane/certkv/internal/cluster/receipt"
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/admin"
@@ -197,10 +196,7 @@ func (n *controlNode) serve(ctx context.Context, server *rpc.Server) error {
 }
 
 func (n *controlNode) raiseFormatVersion(current *clustermap.Map) {
-	if !current.HasFeatureLevel(release.FeatureLevel2) {
-		return
-	}
-	if err := n.host.RaiseFormatVersion(); err != nil {
+	if err := n.host.RaiseFormatVersion(current.Settings.GetFeatureLevel()); err != nil {
 		n.Logger.Warn("cannot raise the directory's format version; retrying with the next map", "error", err)
 	}
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/corvane/certkv/test/testcluster"
 )
 
-const previousReleaseCommit = "77eb4b2"
+const previousReleaseCommit = "33871786"
 
 var scrubCountPattern = regexp.MustCompile(`(?m)^\w+_scrubs_total \d+$`)
 
@@ -38,7 +38,6 @@ func TestUpgradeFromThePreviousReleaseRolls(t *testing.T) {
 }
 
 func (s *scenario) upgradeNodes(binary string, roles []credentials.Role) {
-	s.options.HasSharedClock = false // A leader of 77eb4b2 shortens a TTL by the lag of its clock samples.
 	workload := history.NewWorkload(s.recorder, *seed)
 	workload.HasNativeTasks = true
 	s.background.Go(func() { workload.Run(s.backgroundContext, tasksPerSecond) })

@@ -20,7 +20,7 @@ import (
 
 const (
 	newerVersion       = 3
-	newerMarkerVersion = 4
+	newerMarkerVersion = 5
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -85,17 +85,17 @@ func TestNewerDataDirectoryIsRefusedAndUnchanged(t *testing.T) {
 	}
 }
 
-// 77eb4b2 refuses a marker above version 2, and would set aside a root store of feature level 2.
-func TestControlDirectoryRefusesThePreviousReleaseAtFeatureLevel2(t *testing.T) {
+// 33871786 refuses a marker above version 3, and cannot read the records of feature level 3.
+func TestControlDirectoryRefusesThePreviousReleaseAtFeatureLevel3(t *testing.T) {
 	t.Parallel()
-	c := openFixture(t, "testdata/version-2.tar.gz")
+	c := openFixture(t, "testdata/version-3.tar.gz")
 	c.start()
 	require.Eventually(t, func() bool {
 		var marker struct {
 			FormatVersion int `json:"format_version"`
 		}
 		content, err := os.ReadFile(filepath.Join(c.getDataDirectory("control-0"), "replicas/consensus.json"))
-		return err == nil && json.Unmarshal(content, &marker) == nil && marker.FormatVersion == 3
+		return err == nil && json.Unmarshal(content, &marker) == nil && marker.FormatVersion == 4
 	}, testTimeout, 100*time.Millisecond)
 }
 

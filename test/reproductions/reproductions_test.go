@@ -23,7 +23,7 @@ const (
 
 var selection = flag.String("scripts", "", `"open" runs the scripts of expected_failures.txt, and "all" every script`)
 
-var releasedCommits = []string{"33f4980", "77eb4b2"}
+var releasedCommits = []string{"33f4980", "77eb4b2", "33871786"}
 
 // exclusiveScripts need an idle machine, or use up a limit of the kernel that all clusters share.
 var exclusiveScripts = []string{

@@ -10,11 +10,18 @@ import (
 // MaxFeatureLevel is the highest feature level that this release supports. A release that adds a log command, a record
 // kind, or a field or enum value of a replicated message or an index request increments it, and uses the addition only
 // once the map's Settings.FeatureLevel has reached the new value. So does a release that changes what an entry does.
-const MaxFeatureLevel = FeatureLevel2
+const MaxFeatureLevel = FeatureLevel3
 
 // FeatureLevel2 is the first level that each group records in its own log. A state machine selects its behavior by
 // that recorded level, so an entry has one effect in every release that accepts it.
 const FeatureLevel2 = 2
+
+// FeatureLevel3 starts once no node of release 33871786 remains, and belongs to format version 4. Below it, requests,
+// log entries and records have exactly the form and the effect that they have in that release.
+const FeatureLevel3 = 3
+
+// GetFormatVersion returns the format version of a directory that may hold the data of a feature level from 2 on.
+func GetFormatVersion(featureLevel uint32) int { return int(featureLevel) + 1 }
 
 // version is set by the Makefile.
 var version string

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/control/consensus/wal"
 )
 
@@ -22,8 +23,7 @@ import (
 //	archive/                log entries that a follower still needs; deleted at each start
 //	damaged/                the logs and stores that were set aside
 const (
-	formatVersion        = 2
-	maxMarkerVersion     = 3 // see RaiseFormatVersion
+	formatVersion        = 2 // of a new directory; see RaiseFormatVersion
 	markerName           = "consensus.json"
 	lockName             = "consensus.lock"
 	logDirectoryName     = "log"
@@ -110,10 +110,10 @@ func (d *directory) checkMarker() (isCurrent bool, err error) {
 	}
 	var found marker
 	isIntact := json.Unmarshal(data, &found) == nil && found.Checksum == found.computeChecksum()
-	switch {
+	switch maxVersion := release.GetFormatVersion(release.MaxFeatureLevel); {
 	case !isIntact:
-	case found.FormatVersion > maxMarkerVersion:
-		err = fmt.Errorf("directory=%s has format_version=%d, but this program supports up to %d", d.path, found.FormatVersion, maxMarkerVersion)
+	case found.FormatVersion > maxVersion:
+		err = fmt.Errorf("directory=%s has format_version=%d, but this program supports up to %d", d.path, found.FormatVersion, maxVersion)
 	case found.ClusterID != d.identity.ClusterID || d.identity.NodeID != 0 && found.NodeID != d.identity.NodeID:
 		err = fmt.Errorf("directory=%s belongs to cluster_id=%s node_id=%d, expected cluster_id=%s node_id=%d",
 			d.path, found.ClusterID, found.NodeID, d.identity.ClusterID, d.identity.NodeID)
@@ -123,13 +123,15 @@ func (d *directory) checkMarker() (isCurrent bool, err error) {
 	return isIntact && found == d.identity, err
 }
 
-// RaiseFormatVersion makes 77eb4b2 refuse the directory, because that release would take the records of feature
-// level 2 for damage and set their stores aside. Calls must not overlap.
-func (h *Host) RaiseFormatVersion() error {
-	raised := *h.directory
-	if raised.identity = raised.identity.withVersion(maxMarkerVersion); raised.identity == h.directory.identity {
+// RaiseFormatVersion makes releases without featureLevel refuse the directory, because they could take its records
+// for damage and set their stores aside. It never lowers the version. Calls must not overlap.
+func (h *Host) RaiseFormatVersion(featureLevel uint32) error {
+	version := release.GetFormatVersion(min(featureLevel, release.MaxFeatureLevel))
+	if version <= h.directory.identity.FormatVersion {
 		return nil
 	}
+	raised := *h.directory
+	raised.identity = raised.identity.withVersion(version)
 	err := raised.writeMarker()
 	if err == nil {
 		h.directory.identity = raised.identity
