@@ -33,7 +33,7 @@ reads get 503 from 1 s after it until then.
   A new leader whose wall clock has left its monotonic one now assumes a jump. The first fix required equal sizes, which a minute without a leader or an earlier step defeated.
   Steps that cancel each other are still missed. The same coincidence then made the status report 24h0m1s, so large steps are rounded to minutes.
 - Expiry was not the only user of the wall clock. TLS would refuse every peer on a node that is over 30 days behind its certificate, so a node now verifies as of that certificate's issue at the earliest.
-  A start with a clock [beyond the certificates' end](bug-kb42-clock-past-certificates.md) still disconnects its node, because the alternative is to accept expired certificates.
+  A start with a clock [beyond the certificates' end](bugs/kb42-clock-past-certificates.md) still disconnects its node, because the alternative is to accept expired certificates.
 
 ## Whether a group's time caused two void benchmarks
 

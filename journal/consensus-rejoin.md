@@ -19,7 +19,7 @@ An empty replica cannot know that it was removed. The starting rule was that it 
 2. Reports from *all* other voters of the newest reported membership also confirm it. With the leader rule alone, three voters deadlock after one empty disk and a
    restart of the other two: they need its report to elect the leader that it needs in order to report (schedule `empty_disk_and_restart_of_all_voters`).
    The entry that completes a removal carries the commit index of the joint entry to a majority of the old voters, so some other voter reports a newer
-   membership. This argument assumes that the empty replica is the only disk fault. [A second empty voter](bug-empty-voters-wait-for-each-other.md) is exempt from reporting, and stays out of the rejoin quorum.
+   membership. This argument assumes that the empty replica is the only disk fault. [A second empty voter](bugs/empty-voters-wait-for-each-other.md) is exempt from reporting, and stays out of the rejoin quorum.
 
 ## Creating a group
 

@@ -11,7 +11,7 @@ machine with 32 AMD EPYC vCPUs, and the generator on 16 others. The commits alte
 | | 08a68ce | 5,834; 6,679; 6,406 | 6.2; 5.4; 5.6 | 160; 46; 38 |
 
 On `writes`, the new commit served fewer operations per CPU-second in each pair of runs, by 10 to 21%, and its median is 12% lower. The likeliest cause is the
-[call to three storage nodes](bug-kb4-rollback-with-gateway-restart.md) for each log entry; the fixes were not timed apart. Latency did not change at this rate.
+[call to three storage nodes](bugs/kb4-rollback-with-gateway-restart.md) for each log entry; the fixes were not timed apart. Latency did not change at this rate.
 On `mixed`, the ranges overlap. One run had a put p99 of 160 ms, which is unexplained. The highest sustainable rates were not measured.
 
 ## After the relays, the token's second check and the cancellation of attempts

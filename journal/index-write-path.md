@@ -12,7 +12,7 @@ two reverse index records, the result and the usage: three Pebble reads of about
 | Reading the old head | The leader reads it once, often from the head cache, and puts its version, expiry, hash and size in the entry with the log index of the read. Each replica keeps the last modifying index per key hash (32,768 slots), and reads for itself only if that slot has changed since or it was restored later. Either way gives the same head, so replicas need not agree on the slots. |
 | Request results | A pointer-free map in memory; one packed record per entry, deleted by range. A write with bad receipts is logged too, so only apply consults the map. |
 | Usage, tombstones, counters | A map in memory; one journal record per entry, with a full checkpoint when the journal is four times the table. |
-| Reverse and expiry indexes | Untouched if the hash or expiry is unchanged; otherwise a `Delete`. `SingleDelete` left no tombstone, but [made Pebble panic](bug-kb32-compaction-panic.md). |
+| Reverse and expiry indexes | Untouched if the hash or expiry is unchanged; otherwise a `Delete`. `SingleDelete` left no tombstone, but [made Pebble panic](bugs/kb32-compaction-panic.md). |
 
 An overwrite is now three Pebble writes and, on a cluster, 0.0002 to 0.005 reads in apply over all replicas. Only the first choice was measured against its alternative.
 

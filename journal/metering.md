@@ -17,7 +17,7 @@ Only the last option was built. The others' figures are computed for the worst c
 | **the root leader merges reports, and answers them at the commit** | one entry of 560 KB |
 
 A gateway repeats a report until it is answered, and the root group stores each gateway's last sequence number with the totals, so nothing counts twice.
-A gateway whose machine crashes loses what it had not reported. Preventing that would put a durable write into every get. A [killed process](bug-kb54-killed-gateway-loses-request-counts.md) leaves its counts to the next.
+A gateway whose machine crashes loses what it had not reported. Preventing that would put a durable write into every get. A [killed process](bugs/kb54-killed-gateway-loses-request-counts.md) leaves its counts to the next.
 
 `BenchmarkRequestReports` runs the worst case in one process, without the network: merging takes 539, 568 and 611 ms of the leader's time per interval,
 and applying 96, 99 and 106 ms on each replica. Other root commands wait for that apply. An earlier single run gave 310 and 67 ms; the machine was shared.

@@ -53,7 +53,7 @@ carries to its receiver. Having peers report them back would not survive a resta
 ## A leader in doubt
 
 A leader kept serving while its digest conflicted with a voter's. Refusing at any conflict would let one wrong follower stop a group of five until a majority has scanned,
-so it refuses only while no independent voter has its digest. The cost: with one of three voters down and another one wrong, the group serves only [gets on which both replicas agree](bug-majority-reachable-but-unavailable.md).
+so it refuses only while no independent voter has its digest. The cost: with one of three voters down and another one wrong, the group serves only [gets on which both replicas agree](bugs/majority-reachable-but-unavailable.md).
 
 ## A removed directory
 
@@ -123,7 +123,7 @@ The guess was none on disk. `TestDamagedTableYieldsNoWrongRecord` tried each kin
 | A misdirected write of 16 KiB | Likewise, but **old values** if both tables have the same block offsets, which that test missed. |
 | The whole file replaced by an older table before its first read | **Old values, without an error.** Pebble's checksums do not name their file, and it compares sizes only at a start. |
 
-Each open of a table now compares its size with the MANIFEST's. Each read is verified against [page checksums in a second file](bug-kb14-stale-table-blocks.md).
+Each open of a table now compares its size with the MANIFEST's. Each read is verified against [page checksums in a second file](bugs/kb14-stale-table-blocks.md).
 What remains is a fault of memory or a processor before the checksum is computed, and a bug. A checksum in each head would miss a damaged key and every cache of a gateway,
 so the fault model requires memory with ECC instead.
 

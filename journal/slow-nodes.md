@@ -15,5 +15,5 @@ writes `suspect`. The rest is the handling of a silent node, so the put protocol
 **Measurement.** One run of `TestTwoSlowStorageDomains` on a busy machine, with 100 puts of 64 KiB per second beside the test's workload. No request failed.
 Put p99 was 1,559 ms in the first second, 730 ms in the next, and 32 to 83 ms in each of the other 13.
 
-**Limits.** A node that stays slow returns for about 2 s every 20 s until it is replaced. One that has recovered waits [up to 20 s](bug-kb31-recovered-node-stays-excluded.md). A new root leader forgets the exclusions.
+**Limits.** A node that stays slow returns for about 2 s every 20 s until it is replaced. One that has recovered waits [up to 20 s](bugs/kb31-recovered-node-stays-excluded.md). A new root leader forgets the exclusions.
 A placement group whose 3 members are all slow gives no evidence; the members' other groups do.

@@ -90,7 +90,7 @@ func (o *Operation) attemptWrite(w *pendingWrite) (err error) {
 }
 
 // cancelUnansweredAttempts frees a write whose key has left the group of its fixed deadline, so that it can take a new
-// one. See journal/bug-move-after-election-fails-writes.md.
+// one. See journal/bugs/move-after-election-fails-writes.md.
 func (o *Operation) cancelUnansweredAttempts(w *pendingWrite) (isCanceled bool) {
 	groupID := w.Write.DeadlineGroupId
 	if groupID == w.GroupID || groupID == noGroupID || !o.gateway.Maps.Get().HasFeatureLevel(release.FeatureLevel2) || o.checkDeadline() != nil {

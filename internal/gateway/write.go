@@ -175,7 +175,7 @@ func (o *Operation) identifyWrite(w *pendingWrite, key []byte, options WriteOpti
 	return o.checkUploadDuration(write)
 }
 
-// identifyContent lets the index refuse a retry that would undo a later write. See journal/bug-sdk-retry-applies-twice.md.
+// identifyContent lets the index refuse a retry that would undo a later write. See journal/bugs/sdk-retry-applies-twice.md.
 func (o *Operation) identifyContent(write *wire.Write, attempt ClientAttempt) error {
 	if attempt == AttemptUnmarked || !o.gateway.Maps.Get().HasFeatureLevel(release.FeatureLevel2) {
 		return nil

@@ -15,7 +15,7 @@ const (
 )
 
 // gatewayClocks has the newest wall-clock sample of each gateway. They are a second opinion on a step of the voters'
-// clocks, and never advance a group's time. See journal/bug-wrong-clocks.md.
+// clocks, and never advance a group's time. See journal/bugs/wrong-clocks.md.
 type gatewayClocks struct {
 	mutex    sync.Mutex
 	byNodeID map[uint32]gatewaySample

@@ -278,7 +278,7 @@ func (m *Machine) replaceHead(key []byte, previous store.HeadSummary, head []byt
 }
 
 // updateSecondaryIndexes never sets a key that exists, because release 77eb4b2 removes these keys by SingleDelete.
-// Pebble panics if a read fails while a compaction drops one. See journal/bug-kb32-compaction-panic.md.
+// Pebble panics if a read fails while a compaction drops one. See journal/bugs/kb32-compaction-panic.md.
 func (m *Machine) updateSecondaryIndexes(key []byte, previous, next store.HeadSummary) {
 	if !bytes.Equal(previous.Hash, next.Hash) {
 		if previous.Exists() {
