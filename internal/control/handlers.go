@@ -115,9 +115,9 @@ func (n *controlNode) callAdmin(ctx context.Context, call *rpc.Incoming, request
 	}
 	leader, err := n.getLeader()
 	if err == nil {
-		// The barrier makes the token check and every read linearizable. The status must name a dispute.
+		// The barrier makes the token check and every read linearizable. The status must name a divergence.
 		_, err := n.waitForRootBarrier(ctx)
-		if err != nil && (admin.NeedsLeader(request) || !errors.Is(err, errRootDisputed)) {
+		if err != nil && (admin.NeedsLeader(request) || !errors.Is(err, errRootDiverged)) {
 			return nil, err
 		}
 		witnessed := &witnessedLeader{leader: leader, deadline: request.Deadline}

@@ -17,7 +17,7 @@ const (
 	problemReplicasDiffer  = "replicas_differ"
 )
 
-var errRootDisputed = rpc.Errorf(rpc.CodeUnavailable, "the replicas of the root group differ or await their first scrub, and no second voter confirms this one")
+var errRootDiverged = rpc.Errorf(rpc.CodeUnavailable, "the replicas of the root group differ or await their first scrub, and no second voter confirms this one")
 
 // monitorIntegrity stops a node that has lost its directory, and reports the damage that its groups have not repaired.
 func (n *controlNode) monitorIntegrity(ctx context.Context) {

@@ -57,7 +57,7 @@ func TestRootReplicaThatLostATenantIsReplacedAtItsStart(t *testing.T) {
 	require.DirExists(t, filepath.Join(member.directory, "replicas", "damaged"))
 }
 
-func TestDisputedRootLeaderAnswersOnlyTheStatus(t *testing.T) {
+func TestDivergedRootLeaderAnswersOnlyTheStatus(t *testing.T) {
 	c := startCluster(t, 3)
 	c.createTenant("shop")
 	c.waitUntilHealthy()
@@ -74,7 +74,7 @@ func TestDisputedRootLeaderAnswersOnlyTheStatus(t *testing.T) {
 	stoppedIncarnation := c.gateway.Maps.Get().Nodes[nodeID].GetIncarnation()
 	c.start(c.members[0])
 	c.waitUntil(passesReadBarrier) // The replica has rejoined.
-	// A disputed leader refuses registrations, and a node sends no heartbeat before its own has been answered.
+	// A diverged leader refuses registrations, and a node sends no heartbeat before its own has been answered.
 	c.waitUntil(func() bool { return c.gateway.Maps.Get().Nodes[nodeID].GetIncarnation() != stoppedIncarnation })
 	c.waitForStatus(func(status api.Status) bool {
 		return !slices.ContainsFunc(c.members, func(member *testMember) bool { return findNode(status, member.getName()).ReportAge == nil })

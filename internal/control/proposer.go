@@ -41,8 +41,8 @@ func (p *proposer) propose(ctx context.Context, linger time.Duration, commands .
 	if err := wire.CheckRequest(&root.Entry{Commands: commands}); err != nil {
 		return err
 	}
-	if p.replica.IsDisputed() {
-		return errRootDisputed
+	if p.replica.HasDiverged() {
+		return errRootDiverged
 	}
 	queued := &proposal{commands, time.Now().Add(linger), make(chan error, 1)}
 	select {

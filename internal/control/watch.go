@@ -121,8 +121,8 @@ func (n *controlNode) waitForRootBarrier(ctx context.Context) (*rootReplica, err
 	if err := replica.WaitForReadBarrier(ctx); err != nil {
 		return nil, rpc.Errorf(rpc.CodeNotLeader, "read barrier of the root group: %v", err)
 	}
-	if replica.IsDisputed() {
-		return nil, errRootDisputed
+	if replica.HasDiverged() {
+		return nil, errRootDiverged
 	}
 	return replica, nil
 }

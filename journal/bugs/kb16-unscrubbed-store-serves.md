@@ -5,4 +5,4 @@
 - **Cause:** Such a store has no evidence of the loss, and a leader refused requests only after a conflict of digests.
 - **Fix:** A store that no majority has scrubbed since 0.1.0 counts as disputed until an independent voter has its digest. A disputed leader's scrub is not limited to 32 MiB/s, and is repeated after 10 minutes.
 - **Cost:** The outage of the upgrade from 0.1.0 is longer by one scan of each group. If one of 3 voters is down and another needs a snapshot, it lasts until the first returns.
-- **Test:** `TestStoreWithoutLengthFilesIsDisputedUntilAVoterConfirmsIt` fails without the fix.
+- **Test:** `TestStoreWithoutLengthFilesCountsAsDivergedUntilAVoterConfirmsIt` fails without the fix.

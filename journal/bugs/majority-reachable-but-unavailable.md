@@ -44,7 +44,7 @@ After a clean restart on real processes, with 3 and with 5 voters, the status na
 - **Fix, for gets:** From feature level 2 on, a disputed leader reads the heads on its own replica and on another, each after a read barrier, and answers for each key whose head is equal or absent on both.
   With one damaged replica, that is the intact one's answer. Neither replica may be an unconfirmed copy, or an unscrubbed store of 0.1.0, because those can share the damage.
 - **Cost:** Such a get takes two read barriers and a call, and uses no cache of the leader. Two replicas that were damaged independently and have the same wrong head would confirm each other, as they would in a scrub. The damage of two replicas is outside the fault model.
-- **Tests:** `TestDisputedLeaderAnswersOnlyWithHeadsThatAPeerConfirms`, `TestDisputedLeaderRefusesAKeyThatOneReplicaDoesNotOwn`, `TestDisputedLookupNeedsTwoIndependentReplicas` and `TestDisputedLookupKeepsTheOtherRefusals`.
+- **Tests:** `TestDivergedLeaderAnswersOnlyWithHeadsThatAPeerConfirms`, `TestDivergedLeaderRefusesAKeyThatOneReplicaDoesNotOwn`, `TestDivergedLookupNeedsTwoIndependentReplicas` and `TestDivergedLookupKeepsTheOtherRefusals`.
 - **Still 503 (`kb33_wrong_replica_stops_writes`, open):** The keys that differ cannot be served. For the rest, no fix was built:
   - A write's result also depends on the version counter, the stored results and the clock, any of which may be the wrong record, and its entry carries the leader's copy of the previous head.
   - A key with an expiry depends on the leader's clock, which continues from its stored state.

@@ -41,9 +41,9 @@ func (f digestFindings) needsSecondDigest() bool {
 	return len(f.conflicts) > 0 || slices.Contains(f.unconfirmedCopies, unrecordedCopies)
 }
 
-// IsDisputed reports that the replica's state differs from a voter's or has never been scrubbed since release 0.1.0,
+// HasDiverged reports that the replica's state differs from a voter's or has never been scrubbed since release 0.1.0,
 // and that no independent voter confirms it. It takes no lock.
-func (r *Replica) IsDisputed() bool { return r.scrub.isDisputed.Load() }
+func (r *Replica) HasDiverged() bool { return r.scrub.hasDiverged.Load() }
 
 // CheckIndependence fails while the replica's state is a copy of another's that no scrub has confirmed. Such a replica
 // must not count toward the two that a deletion needs. It takes no lock, and follows the read that it checks.
@@ -73,7 +73,7 @@ func (r *Replica) restoreFindings() {
 	for _, id := range saved.conflicts {
 		s.digests.isConflicting[id] = id != r.ID()
 	}
-	s.isDisputed.Store(digestFindings{saved.conflicts, s.digests.unconfirmedCopies[r.ID()]}.needsSecondDigest())
+	s.hasDiverged.Store(digestFindings{saved.conflicts, s.digests.unconfirmedCopies[r.ID()]}.needsSecondDigest())
 	s.isUnconfirmed.Store(s.isReplacing || slices.Contains(saved.unconfirmedCopies, r.ID()))
 	if !saved.equals(digestFindings{}) {
 		s.dueTick = 0
@@ -89,7 +89,7 @@ func (r *Replica) getFindings() digestFindings {
 // publishFindings follows a change of the digest table or of the voters. The caller holds Host.mutex.
 func (r *Replica) publishFindings() {
 	findings, voters := r.getFindings(), r.Status().Membership.ListVoters()
-	r.scrub.isDisputed.Store(findings.needsSecondDigest() && !r.scrub.digests.isConfirmedAfter(0, voters))
+	r.scrub.hasDiverged.Store(findings.needsSecondDigest() && !r.scrub.digests.isConfirmedAfter(0, voters))
 	r.scrub.isUnconfirmed.Store(r.scrub.isReplacing || r.store != r.machineStore || slices.Contains(findings.unconfirmedCopies, r.ID()))
 	if !findings.equals(r.machineStore.savedFindings) {
 		r.snapshotTask.Schedule(0)

@@ -28,7 +28,7 @@ func TestStoresWithoutLengthFilesAreScrubbedAtStart(t *testing.T) {
 	c.requireIntactStores()
 }
 
-func TestStoreWithoutLengthFilesIsDisputedUntilAVoterConfirmsIt(t *testing.T) {
+func TestStoreWithoutLengthFilesCountsAsDivergedUntilAVoterConfirmsIt(t *testing.T) {
 	t.Parallel()
 	c, simulator := newScrubCluster(t, 3, nil)
 	c.overwriteRecord(1)
@@ -38,10 +38,10 @@ func TestStoreWithoutLengthFilesIsDisputedUntilAVoterConfirmsIt(t *testing.T) {
 	c.histories[testGroup] = checked
 	for _, nodeID := range []uint32{2, 3} {
 		c.restartWithoutLengthFiles(nodeID)
-		require.True(t, c.getReplica(nodeID).IsDisputed(), "node_id=%d", nodeID)
+		require.True(t, c.getReplica(nodeID).HasDiverged(), "node_id=%d", nodeID)
 		require.True(t, c.getReplica(nodeID).HasUnrecordedCopies(), "node_id=%d", nodeID)
 	}
-	require.True(t, simulator.RunUntil(scrubDuration, func() bool { return !c.getReplica(1).IsDisputed() }))
+	require.True(t, simulator.RunUntil(scrubDuration, func() bool { return !c.getReplica(1).HasDiverged() }))
 	require.True(t, c.getReplica(1).GetDamage().IsReplacing)
 	simulator.RunFor(scrubDuration)
 	c.requireIntactStores()

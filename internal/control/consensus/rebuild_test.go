@@ -89,7 +89,7 @@ func (c *cluster) requireLastingConflict(simulator *consensustest.Simulator) {
 	simulator.RunFor(3 * scrubDuration)
 	require.Empty(c.t, c.listReplacedNodes())
 	for _, nodeID := range c.listRunning() {
-		require.True(c.t, c.getReplica(nodeID).IsDisputed(), "node_id=%d", nodeID)
+		require.True(c.t, c.getReplica(nodeID).HasDiverged(), "node_id=%d", nodeID)
 	}
 }
 

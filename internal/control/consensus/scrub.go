@@ -44,7 +44,7 @@ type scrubState struct {
 
 	scan *scrubScan // owned by the scrub task
 
-	isDisputed    atomic.Bool
+	hasDiverged   atomic.Bool
 	isUnconfirmed atomic.Bool
 }
 
@@ -90,7 +90,7 @@ func (r *Replica) scheduleConfirmation() {
 	s.canConfirmCopy = r.node.IsLeader() && r.outgoing == nil && s.digests.canConfirmCopy(filterVoters(voters, r.node.IsResponsive), voters)
 	if s.canConfirmCopy && !couldConfirm {
 		s.dueTick = 0
-	} else if s.canConfirmCopy || r.IsDisputed() {
+	} else if s.canConfirmCopy || r.HasDiverged() {
 		r.scheduleRetry()
 	}
 }
@@ -98,7 +98,7 @@ func (r *Replica) scheduleConfirmation() {
 // proposeDueScrub supersedes the scans of slower voters, so it gives them twice as long for the next.
 func (r *Replica) proposeDueScrub() {
 	s, entry := &r.scrub, scrubEntry
-	if r.IsDisputed() {
+	if r.HasDiverged() {
 		entry = urgentScrubEntry // The group refuses requests meanwhile.
 	}
 	if !r.proposeScrub(entry) {

@@ -77,7 +77,7 @@ func (c *cluster) requireIntactStores() {
 		require.NoError(c.t, err)
 		require.Equal(c.t, c.getState(nodeID), state, "node_id=%d", nodeID)
 		require.Zero(c.t, c.getReplica(nodeID).GetDamage(), "node_id=%d", nodeID)
-		require.False(c.t, c.getReplica(nodeID).IsDisputed(), "node_id=%d", nodeID)
+		require.False(c.t, c.getReplica(nodeID).HasDiverged(), "node_id=%d", nodeID)
 	}
 }
 
@@ -159,9 +159,9 @@ func TestNoReplicaIsReplacedWithoutAMajorityOfDigests(t *testing.T) {
 	require.Equal(t, []uint32{2}, c.getReplica(1).GetDamage().ConflictingNodes)
 	require.Equal(t, []uint32{1}, c.getReplica(2).GetDamage().ConflictingNodes)
 	for _, nodeID := range []uint32{1, 2} {
-		require.True(t, c.getReplica(nodeID).IsDisputed())
+		require.True(t, c.getReplica(nodeID).HasDiverged())
 		c.restartWithWrongRecord(nodeID)
-		require.True(t, c.getReplica(nodeID).IsDisputed(), "after a restart")
+		require.True(t, c.getReplica(nodeID).HasDiverged(), "after a restart")
 		require.NotEmpty(t, c.getReplica(nodeID).GetDamage().ConflictingNodes)
 	}
 

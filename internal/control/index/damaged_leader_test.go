@@ -54,11 +54,11 @@ func readStoredHead(t *testing.T, m *state.Machine, name string) []byte {
 	return bytes.Clone(heads[0])
 }
 
-func TestDisputedLeaderRefusesRequests(t *testing.T) {
+func TestDivergedLeaderRefusesRequests(t *testing.T) {
 	h := newHarness(t)
 	h.putKeys("key")
 	h.overwriteLeaderHead("key", nil)
-	h.replicas[firstGroup].isDisputed = true
+	h.replicas[firstGroup].hasDiverged = true
 	require.ErrorContains(t, h.startLookup(firstGroup, "key").waitForError(), "no second voter")
 	require.ErrorContains(t, h.startCommit(firstGroup, h.newDelete("key")).waitForError(), "no second voter")
 }

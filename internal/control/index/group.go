@@ -19,7 +19,7 @@ type replica interface {
 	GetMedianLagMs() int64
 	ReadVoterClocks() map[uint32]int64
 	ListSuccessors() []uint64
-	IsDisputed() bool
+	HasDiverged() bool
 	CheckIndependence() error
 	HasUnrecordedCopies() bool
 	ReadEntryTerm(index uint64) (uint64, error)

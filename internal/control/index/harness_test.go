@@ -89,7 +89,7 @@ func (t *manualTask) Stop() { t.isPaused = true }
 
 // testReplica is a leader whose log commits at once, and is applied by applyLog.
 type testReplica struct {
-	isDisputed  bool
+	hasDiverged bool
 	t           testingT
 	runtime     *manualRuntime
 	machine     *state.Machine
@@ -115,7 +115,7 @@ func (r *testReplica) CheckIndependence() error { return r.independenceErr }
 
 func (r *testReplica) HasUnrecordedCopies() bool { return r.hasUnrecordedCopies }
 
-func (r *testReplica) IsDisputed() bool { return r.isDisputed }
+func (r *testReplica) HasDiverged() bool { return r.hasDiverged }
 
 func (r *testReplica) ListSuccessors() []uint64 {
 	return []uint64{consensus.MakeReplicaID(1, 2), consensus.MakeReplicaID(1, 3)}

@@ -29,13 +29,13 @@ func (s *Service) getTenantGroup(groupID uint32) (*group, *consensus.Status, err
 // getVerifiedGroup is getTenantGroup for a request that relies on the leader's state alone.
 func (s *Service) getVerifiedGroup(groupID uint32) (*group, *consensus.Status, error) {
 	g, status, err := s.getTenantGroup(groupID)
-	if err == nil && g.replica.IsDisputed() {
-		err = newDisputeError(groupID)
+	if err == nil && g.replica.HasDiverged() {
+		err = newDivergenceError(groupID)
 	}
 	return g, status, err
 }
 
-func newDisputeError(groupID uint32) error {
+func newDivergenceError(groupID uint32) error {
 	return rpc.Errorf(rpc.CodeUnavailable, "the replicas of group %d differ or await their first scrub, and no second voter confirms the leader's", groupID)
 }
 

@@ -21,8 +21,8 @@ func (s *Service) Lookup(request *wire.LookupRequest, reply func(*wire.LookupRes
 		reply(nil, err)
 		return
 	}
-	if g.replica.IsDisputed() {
-		g.lookUpDisputed(request, reply)
+	if g.replica.HasDiverged() {
+		g.lookUpDiverged(request, reply)
 		return
 	}
 	s.values.addOffers(request.OfferedValues)

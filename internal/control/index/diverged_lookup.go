@@ -11,13 +11,13 @@ import (
 	"github.com/corvane/certkv/internal/control/index/store"
 )
 
-// lookUpDisputed answers for each key whose head is equal on a second replica. One of the two may be damaged, and the
+// lookUpDiverged answers for each key whose head is equal on a second replica. One of the two may be damaged, and the
 // answer is then that of the other.
-func (g *group) lookUpDisputed(request *wire.LookupRequest, reply func(*wire.LookupResponse, error)) {
+func (g *group) lookUpDiverged(request *wire.LookupRequest, reply func(*wire.LookupResponse, error)) {
 	s := g.service
 	// Earlier releases lack ReadStoredHeads, and their gateways use the time of a response.
 	if s.options.FetchPeerHeads == nil || !s.options.Maps.Get().HasFeatureLevel(release.FeatureLevel2) {
-		reply(nil, newDisputeError(request.GroupId))
+		reply(nil, newDivergenceError(request.GroupId))
 		return
 	}
 	read := &wire.LookupRequest{GroupId: request.GroupId, Keys: request.Keys}
@@ -41,7 +41,7 @@ func (g *group) lookUpDisputed(request *wire.LookupRequest, reply func(*wire.Loo
 	})
 }
 
-// intersectHeads also withholds each head with an expiry, because the leader's clock continues from its disputed state.
+// intersectHeads also withholds each head with an expiry, because the leader's clock continues from its diverged state.
 func intersectHeads(own, peer *wire.LookupResponse) *wire.LookupResponse {
 	response, unownedIndexes := &wire.LookupResponse{Heads: own.Heads}, slices.Concat(own.UnownedIndexes, peer.UnownedIndexes)
 	for index, head := range own.Heads {
@@ -81,7 +81,7 @@ func (g *group) loadIndependentHeads(keys [][]byte) (*wire.LookupResponse, error
 		return nil, err
 	}
 	if g.replica.HasUnrecordedCopies() {
-		return nil, newDisputeError(g.id)
+		return nil, newDivergenceError(g.id)
 	}
 	for index, key := range keys {
 		if !read.Owns(key) {

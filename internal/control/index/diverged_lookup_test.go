@@ -12,14 +12,14 @@ import (
 	"github.com/corvane/certkv/internal/control/consensus"
 )
 
-// newDisputedPair returns two nodes that have applied the same writes. The second one answers as a follower of the first.
-func newDisputedPair(t *testing.T) (leader, peer *harness) {
+// newDivergedPair returns two nodes that have applied the same writes. The second one answers as a follower of the first.
+func newDivergedPair(t *testing.T) (leader, peer *harness) {
 	leader, peer = newHarness(t), newHarness(t)
 	for _, h := range []*harness{leader, peer} {
 		h.publishMap(func(next *clustermap.Map) { next.Settings = &wire.Settings{FeatureLevel: release.FeatureLevel2} })
 		h.putKeys("equal", "other", "damaged on leader", "damaged on peer", "missing on leader", "missing on peer")
 		h.requireStatus(committed, firstGroup, h.newExpiringPut("expiring", time.Hour))
-		h.replicas[firstGroup].isDisputed = true
+		h.replicas[firstGroup].hasDiverged = true
 	}
 	peer.setLeading(false)
 	leader.service.options.FetchPeerHeads = func(request *wire.LookupRequest, done func(*wire.LookupResponse, error)) {
@@ -30,8 +30,8 @@ func newDisputedPair(t *testing.T) (leader, peer *harness) {
 	return leader, peer
 }
 
-func TestDisputedLeaderAnswersOnlyWithHeadsThatAPeerConfirms(t *testing.T) {
-	leader, peer := newDisputedPair(t)
+func TestDivergedLeaderAnswersOnlyWithHeadsThatAPeerConfirms(t *testing.T) {
+	leader, peer := newDivergedPair(t)
 	expectedHead, wrongHead := readStoredHead(t, leader.replicas[firstGroup].machine, "equal"), readStoredHead(t, leader.replicas[firstGroup].machine, "other")
 	leader.overwriteLeaderHead("damaged on leader", wrongHead)
 	leader.overwriteLeaderHead("missing on leader", nil)
@@ -46,38 +46,38 @@ func TestDisputedLeaderAnswersOnlyWithHeadsThatAPeerConfirms(t *testing.T) {
 	response := call(leader, leader.service.Lookup, request)
 	require.Equal(t, [][]byte{expectedHead, nil, nil, nil, nil, nil, nil}, response.Heads)
 	require.Equal(t, []uint32{2, 3, 4, 5, 6}, response.UnownedIndexes)
-	require.Zero(t, response.ElapsedMs, "a gateway would derive deadlines from a disputed clock")
+	require.Zero(t, response.ElapsedMs, "a gateway would derive deadlines from the clock of a diverged replica")
 	require.Greater(t, peer.replicas[firstGroup].barrierCount, barrierCount)
 	require.ErrorContains(t, leader.startCommit(firstGroup, leader.newDelete("equal")).waitForError(), "no second voter")
 }
 
-func TestDisputedLeaderRefusesAKeyThatOneReplicaDoesNotOwn(t *testing.T) {
+func TestDivergedLeaderRefusesAKeyThatOneReplicaDoesNotOwn(t *testing.T) {
 	for _, isOwnedByLeader := range []bool{false, true} {
-		leader, peer := newDisputedPair(t)
+		leader, peer := newDivergedPair(t)
 		if isOwnedByLeader {
 			peer.service.replaceGroup(firstGroup, peer.service.getGroup(secondGroup))
 		} else {
-			leader.replicas[secondGroup].isDisputed = true
+			leader.replicas[secondGroup].hasDiverged = true
 			leader.service.replaceGroup(firstGroup, leader.service.getGroup(secondGroup))
 		}
 		require.Equal(t, []uint32{0}, leader.startLookup(firstGroup, "absent").waitForResponse().UnownedIndexes)
 	}
 }
 
-func TestDisputedLookupNeedsTwoIndependentReplicas(t *testing.T) {
+func TestDivergedLookupNeedsTwoIndependentReplicas(t *testing.T) {
 	for name, change := range map[string]func(*testReplica){
 		"unconfirmed copy":       func(r *testReplica) { r.independenceErr = consensus.ErrUnavailable },
 		"store of release 0.1.0": func(r *testReplica) { r.hasUnrecordedCopies = true },
 	} {
 		for changedIndex := range 2 {
-			leader, peer := newDisputedPair(t)
+			leader, peer := newDivergedPair(t)
 			change([]*harness{leader, peer}[changedIndex].replicas[firstGroup])
 			require.Error(t, leader.startLookup(firstGroup, "equal").waitForError(), "%s, changed_index=%d", name, changedIndex)
 		}
 	}
 }
 
-func TestDisputedLookupKeepsTheOtherRefusals(t *testing.T) {
+func TestDivergedLookupKeepsTheOtherRefusals(t *testing.T) {
 	for name, change := range map[string]func(*harness){
 		"feature level 1": func(h *harness) { h.publishMap(func(next *clustermap.Map) { next.Settings = &wire.Settings{} }) },
 		"follower":        func(h *harness) { h.setLeading(false) },
@@ -93,7 +93,7 @@ func TestDisputedLookupKeepsTheOtherRefusals(t *testing.T) {
 			h.service.RecordWitnessedCommit(firstGroup, &wire.CommitPosition{Term: 9, Index: 1 << 20})
 		},
 	} {
-		leader, _ := newDisputedPair(t)
+		leader, _ := newDivergedPair(t)
 		change(leader)
 		require.Error(t, leader.startLookup(firstGroup, "equal").waitForError(), name)
 	}
