@@ -15,6 +15,7 @@ import (
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/bodycache"
 	"github.com/corvane/certkv/internal/gateway/storageclient"
+	"github.com/corvane/certkv/internal/gateway/writeid"
 )
 
 var errHashUnknown = apierror.Errorf(http.StatusNotFound, "hash_unknown", "the tenant has no live key with from_hash; upload the value")
@@ -33,8 +34,7 @@ func (o *Operation) Copy(key []byte, source CopySource, attributes Attributes, o
 	if source.Key != nil {
 		w.sourceAbsence = apierror.ErrNotFound
 	}
-	sourceDigest := body.Sum(append(source.Hash[:], source.Key...))
-	attributes.fillWrite(&w.Write, sourceDigest[:], 0)
+	attributes.fillWrite(&w.Write, writeid.HashCopySource(source.Hash, source.Key), 0)
 	if err := cmp.Or(o.checkDeadline(), attributes.Validate(), o.identifyWrite(w, key, options)); err != nil {
 		return nil, err
 	}

@@ -4,10 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/rand"
-	"crypto/sha256"
-	"encoding/binary"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/body"
@@ -17,10 +14,10 @@ import (
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/bodycache"
 	"github.com/corvane/certkv/internal/gateway/storageclient"
+	"github.com/corvane/certkv/internal/gateway/writeid"
 )
 
 const (
-	requestIDSize     = 16
 	idempotencyWindow = 60 * time.Second
 	retentionMargin   = 10 * time.Second
 	// A larger value is cached only once it is read, so that bulk uploads do not churn the cache.
@@ -155,18 +152,13 @@ func (o *Operation) identifyWrite(w *pendingWrite, key []byte, options WriteOpti
 	case size > MaxIdempotencyKeySize:
 		return apierror.Invalidf("idempotency_key_too_long", "Idempotency-Key is %d bytes; the limit is %d", size, MaxIdempotencyKeySize)
 	case size == 0:
-		err := o.identifyContent(write, options.Attempt)
-		write.RequestId = make([]byte, requestIDSize)
+		o.identifyContent(write, options.Attempt)
+		write.RequestId = make([]byte, writeid.Size)
 		rand.Read(write.RequestId)
-		return err
+		return nil
 	}
-	content, err := write.MarshalVT()
-	if err != nil {
-		return err
-	}
-	fingerprint := sha256.Sum256(content)
-	requestID := sha256.Sum256(slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(len(write.Key))), write.Key, options.IdempotencyKey))
-	write.RequestId, write.Fingerprint = requestID[:requestIDSize], binary.BigEndian.Uint64(fingerprint[:])|1
+	write.RequestId = writeid.ComputeRequestID(write.Key, options.IdempotencyKey)
+	write.Fingerprint = describeRequest(write).ComputeFingerprint()
 	write.RetentionMs = uint32(getRetention(write).Milliseconds())
 	// An SDK's last retry can follow two timeouts of 60 s.
 	if options.Attempt != AttemptUnmarked || w.clientDeadline.refusal != nil && !bytes.HasPrefix(options.IdempotencyKey, []byte(attribute.SingleCallKeyPrefix)) {
@@ -176,15 +168,27 @@ func (o *Operation) identifyWrite(w *pendingWrite, key []byte, options WriteOpti
 }
 
 // identifyContent lets the index refuse a retry that would undo a later write. See journal/bugs/sdk-retry-applies-twice.md.
-func (o *Operation) identifyContent(write *wire.Write, attempt ClientAttempt) error {
+func (o *Operation) identifyContent(write *wire.Write, attempt ClientAttempt) {
 	if attempt == AttemptUnmarked || !o.gateway.Maps.Get().HasFeatureLevel(release.FeatureLevel2) {
-		return nil
+		return
 	}
-	content, err := write.MarshalVT()
-	digest := sha256.Sum256(content)
-	write.ContentId, write.IsClientRetry = digest[:requestIDSize], attempt >= AttemptRetry
+	write.ContentId, write.IsClientRetry = describeRequest(write).ComputeContentID(), attempt >= AttemptRetry
 	write.IsFirstAttemptAnswered = attempt == AttemptRetryAfterAnswer
-	return err
+}
+
+// describeRequest requires that write has only what the client has sent.
+func describeRequest(write *wire.Write) *writeid.Request {
+	request := &writeid.Request{
+		IndexKey: write.Key, Hash: write.Hash, ValueSize: write.Size, ContentType: write.ContentType, Metadata: write.Metadata,
+		TTLMs: write.TtlMs, ExpiresAtMs: write.ExpiresAtMs, IsExpiryUpdate: write.IsRenewal,
+	}
+	if condition := write.Condition; condition != nil {
+		request.Condition = &writeid.Condition{
+			MustExist: condition.MustExist, MustNotExist: condition.MustNotExist,
+			MatchVersions: condition.MatchVersions, ExcludeVersions: condition.ExcludeVersions,
+		}
+	}
+	return request
 }
 
 // checkUploadDuration refuses a write that may be a repeat whose first result has expired during its upload.
