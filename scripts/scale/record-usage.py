@@ -3,8 +3,10 @@
 
 import argparse
 import contextlib
+import csv
 import os
 import pathlib
+import sys
 import time
 
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
@@ -12,34 +14,56 @@ PAGE_BYTES = os.sysconf("SC_PAGE_SIZE")
 
 
 def read_node_usage(log_directory):
-    """Returns the CPU seconds and resident bytes of the running nodes that control-host.sh started."""
-    ticks = pages = 0
+    """Covers the running processes that have a pid file, as the nodes of control-host.sh do."""
+    user_ticks = system_ticks = pages = 0
     for pid_file in log_directory.glob("*.pid"):
-        try:
+        with contextlib.suppress(OSError, IndexError):
             fields = pathlib.Path("/proc", pid_file.read_text().strip(), "stat").read_text().rpartition(")")[2].split()
-            ticks += int(fields[11]) + int(fields[12])
+            user_ticks += int(fields[11])
+            system_ticks += int(fields[12])
             pages += int(fields[21])
-        except (OSError, IndexError):
-            continue
-    return ticks / TICKS_PER_SECOND, pages * PAGE_BYTES
+    return {
+        "node_cpu_seconds": (user_ticks + system_ticks) / TICKS_PER_SECOND,
+        "node_system_cpu_seconds": system_ticks / TICKS_PER_SECOND,
+        "node_resident_bytes": pages * PAGE_BYTES,
+    }
 
 
-def read_host_cpu_seconds():
-    """Returns the busy and the stolen CPU seconds of all cores."""
+def read_host_cpu():
     with open("/proc/stat") as stat:
-        user, nice, system, _, _, irq, softirq, steal = map(int, stat.readline().split()[1:9])
-    return (user + nice + system + irq + softirq) / TICKS_PER_SECOND, steal / TICKS_PER_SECOND
+        user, nice, system, idle, iowait, irq, softirq, steal = map(int, stat.readline().split()[1:9])
+    return {
+        "core_count": os.cpu_count(),
+        "host_cpu_seconds": (user + nice + system + irq + softirq) / TICKS_PER_SECOND,
+        "stolen_cpu_seconds": steal / TICKS_PER_SECOND,
+        "disk_wait_cpu_seconds": iowait / TICKS_PER_SECOND,
+        "idle_cpu_seconds": idle / TICKS_PER_SECOND,
+    }
 
 
-def read_kernel_worker_cpu_seconds():
-    """Returns the CPU seconds of the kernel workers, which run the storage nodes' asynchronous syncs."""
+def read_kernel_worker_cpu():
+    """Kernel workers run the storage nodes' asynchronous syncs."""
     ticks = 0
     for path in pathlib.Path("/proc").glob("[0-9]*/stat"):
         with contextlib.suppress(OSError):
             name, _, fields = path.read_text().rpartition(")")
             if "(kworker/" in name:
                 ticks += sum(map(int, fields.split()[11:13]))
-    return ticks / TICKS_PER_SECOND
+    return {"kernel_worker_cpu_seconds": ticks / TICKS_PER_SECOND}
+
+
+def read_pressure():
+    """Returns how long at least one task has waited for a core, and for a disk. The kernel may lack the files."""
+    paths = [path for path in pathlib.Path("/proc/pressure").glob("*") if path.name in ("cpu", "io")]
+    return {f"{path.name}_stall_seconds": int(path.read_text().split()[4].removeprefix("total=")) / 1e6 for path in paths}
+
+
+def read_traffic(interface):
+    statistics = pathlib.Path("/sys/class/net", interface, "statistics")
+    files = {"received_bytes": "rx_bytes", "sent_bytes": "tx_bytes", "received_packets": "rx_packets", "sent_packets": "tx_packets"}
+    names, values = (line.split() for line in pathlib.Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:"))
+    traffic = {column: int((statistics / name).read_text()) for column, name in files.items()}
+    return traffic | {"retransmitted_segments": int(values[names.index("RetransSegs")])}
 
 
 def main():
@@ -47,12 +71,16 @@ def main():
     parser.add_argument("log_directory", type=pathlib.Path)
     parser.add_argument("interface", help="network interface whose traffic is counted")
     arguments = parser.parse_args()
-    statistics = pathlib.Path("/sys/class/net", arguments.interface, "statistics")
-    print("time,node_cpu_seconds,node_resident_bytes,host_cpu_seconds,stolen_cpu_seconds,received_bytes,sent_bytes,received_packets,sent_packets,kernel_worker_cpu_seconds")
+    writer = None
     while True:
         time.sleep(1 - time.time() % 1)
-        traffic = [int((statistics / name).read_text()) for name in ("rx_bytes", "tx_bytes", "rx_packets", "tx_packets")]
-        print(int(time.time()), *read_node_usage(arguments.log_directory), *read_host_cpu_seconds(), *traffic, read_kernel_worker_cpu_seconds(), sep=",", flush=True)
+        row = {"time": round(time.time(), 2)} | read_host_cpu() | read_node_usage(arguments.log_directory)
+        row |= read_kernel_worker_cpu() | read_pressure() | read_traffic(arguments.interface)
+        if writer is None:
+            writer = csv.DictWriter(sys.stdout, row, lineterminator="\n")
+            writer.writeheader()
+        writer.writerow(row)
+        sys.stdout.flush()
 
 
 if __name__ == "__main__":
