@@ -48,6 +48,10 @@ rolled-back disks, 36,000 range moves and 5,500 proposed voter changes. Another 
 - "A receipt needs a copy that the checker counts as intact" (14 seeds in 1,500). In 12, a bit flipped while the request was in progress. In 2, a renewal
   verified a copy seconds after its flip, presumably because the next append had rewritten that block. The checker now reads the files to decide whether a copy is corrupt.
   [fault-testing.md](fault-testing.md) has the review of both rules.
+- "Porcupine decides every history in seconds" (seed 9103767 of 33871786, which never ended). One key had 193 operations, among them 17 writes with unknown outcomes
+  that nobody read, and the search tried their subsets. A separate search with reductions found and verified an order without any of them, so it was no violation.
+  The checker now tries without those writes first, and the seed takes 1.3 s. That alone would still hang on a real violation of this shape, so a second bound lets each such
+  write take effect any number of times: what fails even then is rejected. The full search runs only between the two bounds. On 3,000 random histories the verdicts equal the full search's.
 
 ## Removed safeguards
 
