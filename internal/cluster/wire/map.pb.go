@@ -244,8 +244,11 @@ type Node struct {
 	MaxFeatureLevel uint32 `protobuf:"varint,31,opt,name=max_feature_level,json=maxFeatureLevel,proto3" json:"max_feature_level,omitempty"`
 	// The cell of a control node, from 1 on, or 0 until it has one.
 	CellId uint32 `protobuf:"varint,32,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
-	// From feature level 2 on: the root group's clock when the storage node last registered an old directory at a new address, or 0.
-	RestoredMs int64 `protobuf:"varint,70,opt,name=restored_ms,json=restoredMs,proto3" json:"restored_ms,omitempty"`
+	// The root group's clock when the storage node last registered at a new address without an operator's permission, or 0.
+	// At feature level 2, only a node with an old directory counts.
+	MovedMs int64 `protobuf:"varint,70,opt,name=moved_ms,json=movedMs,proto3" json:"moved_ms,omitempty"`
+	// From feature level 3 on: the root group's clock until which the storage node may register at one new address, or 0.
+	MoveAllowedUntilMs int64 `protobuf:"varint,72,opt,name=move_allowed_until_ms,json=moveAllowedUntilMs,proto3" json:"move_allowed_until_ms,omitempty"`
 	// From feature level 2 on: an epoch that the storage node's directory had reached before a change of its state, or 0.
 	DirectoryEpoch uint64 `protobuf:"varint,71,opt,name=directory_epoch,json=directoryEpoch,proto3" json:"directory_epoch,omitempty"`
 	ModifiedEpoch  uint64 `protobuf:"varint,15,opt,name=modified_epoch,json=modifiedEpoch,proto3" json:"modified_epoch,omitempty"`
@@ -409,9 +412,16 @@ func (x *Node) GetCellId() uint32 {
 	return 0
 }
 
-func (x *Node) GetRestoredMs() int64 {
+func (x *Node) GetMovedMs() int64 {
 	if x != nil {
-		return x.RestoredMs
+		return x.MovedMs
+	}
+	return 0
+}
+
+func (x *Node) GetMoveAllowedUntilMs() int64 {
+	if x != nil {
+		return x.MoveAllowedUntilMs
 	}
 	return 0
 }
@@ -1447,7 +1457,7 @@ var File_internal_cluster_wire_map_proto protoreflect.FileDescriptor
 const file_internal_cluster_wire_map_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/cluster/wire/map.proto\x12\x06certkv\"\a\n" +
-	"\x05Empty\"\xd7\x05\n" +
+	"\x05Empty\"\x84\x06\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -1469,9 +1479,9 @@ const file_internal_cluster_wire_map_proto_rawDesc = "" +
 	"mountPoint\x12\x18\n" +
 	"\arelease\x18\x1e \x01(\tR\arelease\x12*\n" +
 	"\x11max_feature_level\x18\x1f \x01(\rR\x0fmaxFeatureLevel\x12\x17\n" +
-	"\acell_id\x18  \x01(\rR\x06cellId\x12\x1f\n" +
-	"\vrestored_ms\x18F \x01(\x03R\n" +
-	"restoredMs\x12'\n" +
+	"\acell_id\x18  \x01(\rR\x06cellId\x12\x19\n" +
+	"\bmoved_ms\x18F \x01(\x03R\amovedMs\x121\n" +
+	"\x15move_allowed_until_ms\x18H \x01(\x03R\x12moveAllowedUntilMs\x12'\n" +
 	"\x0fdirectory_epoch\x18G \x01(\x04R\x0edirectoryEpoch\x12%\n" +
 	"\x0emodified_epoch\x18\x0f \x01(\x04R\rmodifiedEpoch\"\xb9\x01\n" +
 	"\x0ePlacementGroup\x12\x16\n" +

@@ -60,7 +60,8 @@ func (m *Node) CloneVT() *Node {
 	r.Release = m.Release
 	r.MaxFeatureLevel = m.MaxFeatureLevel
 	r.CellId = m.CellId
-	r.RestoredMs = m.RestoredMs
+	r.MovedMs = m.MovedMs
+	r.MoveAllowedUntilMs = m.MoveAllowedUntilMs
 	r.DirectoryEpoch = m.DirectoryEpoch
 	r.ModifiedEpoch = m.ModifiedEpoch
 	if len(m.unknownFields) > 0 {
@@ -502,10 +503,13 @@ func (this *Node) EqualVT(that *Node) bool {
 	if this.CellId != that.CellId {
 		return false
 	}
-	if this.RestoredMs != that.RestoredMs {
+	if this.MovedMs != that.MovedMs {
 		return false
 	}
 	if this.DirectoryEpoch != that.DirectoryEpoch {
+		return false
+	}
+	if this.MoveAllowedUntilMs != that.MoveAllowedUntilMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1088,6 +1092,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MoveAllowedUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MoveAllowedUntilMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.DirectoryEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectoryEpoch))
 		i--
@@ -1095,8 +1106,8 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb8
 	}
-	if m.RestoredMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoredMs))
+	if m.MovedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MovedMs))
 		i--
 		dAtA[i] = 0x4
 		i--
@@ -2262,11 +2273,14 @@ func (m *Node) SizeVT() (n int) {
 	if m.CellId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CellId))
 	}
-	if m.RestoredMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoredMs))
+	if m.MovedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MovedMs))
 	}
 	if m.DirectoryEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DirectoryEpoch))
+	}
+	if m.MoveAllowedUntilMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MoveAllowedUntilMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3155,9 +3169,9 @@ func (m *Node) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 70:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RestoredMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MovedMs", wireType)
 			}
-			m.RestoredMs = 0
+			m.MovedMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3167,7 +3181,7 @@ func (m *Node) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RestoredMs |= int64(b&0x7F) << shift
+				m.MovedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3187,6 +3201,25 @@ func (m *Node) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DirectoryEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MoveAllowedUntilMs", wireType)
+			}
+			m.MoveAllowedUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MoveAllowedUntilMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6255,9 +6288,9 @@ func (m *Node) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 70:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RestoredMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MovedMs", wireType)
 			}
-			m.RestoredMs = 0
+			m.MovedMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6267,7 +6300,7 @@ func (m *Node) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RestoredMs |= int64(b&0x7F) << shift
+				m.MovedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6287,6 +6320,25 @@ func (m *Node) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DirectoryEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MoveAllowedUntilMs", wireType)
+			}
+			m.MoveAllowedUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MoveAllowedUntilMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

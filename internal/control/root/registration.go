@@ -35,7 +35,7 @@ func (t *transaction) applyRegistration(command *Command) error {
 	if err := t.registerNode(request); err != nil {
 		return err
 	}
-	t.editNode(request.Id).RestoredMs = max(t.Header.ClockMs, 1)
+	t.editNode(request.Id).MovedMs = max(t.Header.ClockMs, 1)
 	return nil
 }
 
@@ -57,7 +57,7 @@ func (t *transaction) isRestoredAtNewAddress(current, request *wire.Node, direct
 func (t *transaction) findRestoredNodeOutside(domain string) *wire.Node {
 	for _, nodeID := range slices.Sorted(maps.Keys(t.Map.Nodes)) {
 		node := t.Map.Nodes[nodeID]
-		isRecent := node.RestoredMs != 0 && t.Header.ClockMs-node.RestoredMs < restoreExclusionPeriod.Milliseconds()
+		isRecent := node.MovedMs != 0 && t.Header.ClockMs-node.MovedMs < restoreExclusionPeriod.Milliseconds()
 		if isRecent && node.Domain != domain && node.State != wire.NodeState_NODE_STATE_REMOVED {
 			return node
 		}

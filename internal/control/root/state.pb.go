@@ -1294,8 +1294,10 @@ type UpdateNodes struct {
 	CellId          *uint32                `protobuf:"varint,4,opt,name=cell_id,json=cellId,proto3,oneof" json:"cell_id,omitempty"`
 	// The command is refused if it starts a drain that cannot finish.
 	IsDrainChecked bool `protobuf:"varint,50,opt,name=is_drain_checked,json=isDrainChecked,proto3" json:"is_drain_checked,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From feature level 3 on: each storage node may register at one new address, whatever other nodes have moved.
+	AllowsMove    bool `protobuf:"varint,51,opt,name=allows_move,json=allowsMove,proto3" json:"allows_move,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateNodes) Reset() {
@@ -1359,6 +1361,13 @@ func (x *UpdateNodes) GetCellId() uint32 {
 func (x *UpdateNodes) GetIsDrainChecked() bool {
 	if x != nil {
 		return x.IsDrainChecked
+	}
+	return false
+}
+
+func (x *UpdateNodes) GetAllowsMove() bool {
+	if x != nil {
+		return x.AllowsMove
 	}
 	return false
 }
@@ -2712,14 +2721,16 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12'\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x11.certkv.NodeStateR\x05state\x12'\n" +
-	"\x0fdirectory_epoch\x18F \x01(\x04R\x0edirectoryEpoch\"\xf9\x01\n" +
+	"\x0fdirectory_epoch\x18F \x01(\x04R\x0edirectoryEpoch\"\x9a\x02\n" +
 	"\vUpdateNodes\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12$\n" +
 	"\vis_draining\x18\x02 \x01(\bH\x00R\n" +
 	"isDraining\x88\x01\x01\x12/\n" +
 	"\x11is_in_maintenance\x18\x03 \x01(\bH\x01R\x0fisInMaintenance\x88\x01\x01\x12\x1c\n" +
 	"\acell_id\x18\x04 \x01(\rH\x02R\x06cellId\x88\x01\x01\x12(\n" +
-	"\x10is_drain_checked\x182 \x01(\bR\x0eisDrainCheckedB\x0e\n" +
+	"\x10is_drain_checked\x182 \x01(\bR\x0eisDrainChecked\x12\x1f\n" +
+	"\vallows_move\x183 \x01(\bR\n" +
+	"allowsMoveB\x0e\n" +
 	"\f_is_drainingB\x14\n" +
 	"\x12_is_in_maintenanceB\n" +
 	"\n" +

@@ -546,6 +546,7 @@ func (m *UpdateNodes) CloneVT() *UpdateNodes {
 	}
 	r := new(UpdateNodes)
 	r.IsDrainChecked = m.IsDrainChecked
+	r.AllowsMove = m.AllowsMove
 	if rhs := m.NodeIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2231,6 +2232,9 @@ func (this *UpdateNodes) EqualVT(that *UpdateNodes) bool {
 		return false
 	}
 	if this.IsDrainChecked != that.IsDrainChecked {
+		return false
+	}
+	if this.AllowsMove != that.AllowsMove {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4362,6 +4366,18 @@ func (m *UpdateNodes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AllowsMove {
+		i--
+		if m.AllowsMove {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.IsDrainChecked {
 		i--
 		if m.IsDrainChecked {
@@ -6384,6 +6400,9 @@ func (m *UpdateNodes) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.CellId))
 	}
 	if m.IsDrainChecked {
+		n += 3
+	}
+	if m.AllowsMove {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -10074,6 +10093,26 @@ func (m *UpdateNodes) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsDrainChecked = bool(v != 0)
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowsMove", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowsMove = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16474,6 +16513,26 @@ func (m *UpdateNodes) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsDrainChecked = bool(v != 0)
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowsMove", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowsMove = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
