@@ -75,3 +75,14 @@ test("the admin token manages namespaces, and a tenant's token reaches only its 
   await admin.delete(id, account);
   await assert.rejects(admin.get(id, account), Cloudflare.NotFoundError);
 });
+
+test("a key with parent segments reaches no other route or namespace", async () => {
+  const [{ tenant, scope }, other, api] = [await createNamespace(), await createTenant(), connect(adminToken)];
+  for (const key of [`../../${other.name}`, `../../${other.name}/values/key`, `${"../".repeat(9)}v1/keys?all=true`, "../bulk"]) {
+    await api.values.update(key, { ...scope, value: "value" });
+    assert.equal(await (await getNative(tenant, key)).text(), "value");
+    await api.values.delete(key, scope);
+  }
+  await assert.rejects(async () => api.values.delete("..", scope));
+  assert.deepEqual([(await getNative(tenant, "key")).status, (await getNative(other, "key")).status], [404, 404]);
+});

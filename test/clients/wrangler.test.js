@@ -93,3 +93,13 @@ test("CLIENT-03: a bulk put fails if one of its two index groups is unavailable"
   assert.match(String(stderr), /1 of 2 writes took effect/);
   assert.equal(await (await getNative(tenant, "a")).text(), "1");
 });
+
+test("a key with parent segments reaches no other route or namespace", async () => {
+  const [tenant, other] = [await createTenant(), await createTenant()];
+  const [asAdmin, key] = [{ name: tenant.name, token: adminToken }, `../../${other.name}`];
+  runWrangler(asAdmin, "key", "put", key, "value");
+  assert.equal(await (await getNative(tenant, key)).text(), "value");
+  runWrangler(asAdmin, "key", "delete", key);
+  assert.notEqual(spawnForTenant(asAdmin, "key", "delete", "..").status, 0);
+  assert.deepEqual([(await getNative(tenant, key)).status, (await getNative(other, key)).status], [404, 404]);
+});

@@ -25,6 +25,13 @@ func (s *server) ServeRequest(ctx *httpserver.Exchange) {
 }
 
 func (s *server) route(ctx *httpserver.Exchange, operation *gateway.Operation, path []byte) error {
+	if bytes.HasPrefix(path, []byte(workerskv.PathPrefix)) {
+		workerskv.Serve(ctx, operation, path)
+		return nil
+	}
+	if err := workerskv.RefuseSDK(ctx); err != nil {
+		return err
+	}
 	if bytes.HasPrefix(path, []byte(keyPathPrefix)) {
 		return s.serveTenant(ctx, operation, path)
 	}
@@ -51,9 +58,6 @@ func (s *server) route(ctx *httpserver.Exchange, operation *gateway.Operation, p
 		return s.serveDiagnostics(ctx, operation)
 	}
 	switch {
-	case bytes.HasPrefix(path, []byte(workerskv.PathPrefix)):
-		workerskv.Serve(ctx, operation, path)
-		return nil
 	case statuspage.HasPath(path):
 		return statuspage.Serve(ctx, path)
 	case bytes.HasPrefix(path, []byte("/v1/admin/")):

@@ -54,7 +54,7 @@ func (r *request) serve(path []byte) (err error) {
 	if r.grant, err = r.operation.Authenticate(r.token); err != nil {
 		return err
 	}
-	if err := r.checkWriteInput(); err != nil {
+	if err := cmp.Or(r.checkConfinement(), r.checkWriteInput()); err != nil {
 		return err
 	}
 	switch r.route.resource {

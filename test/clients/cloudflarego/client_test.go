@@ -31,7 +31,8 @@ func dialLoopback(ctx context.Context, network, address string) (net.Conn, error
 	return new(net.Dialer).DialContext(ctx, network, address)
 }
 
-func createNamespace(t *testing.T) (namespaces *kv.NamespaceService, id string) {
+// connectAsAdmin lets options replace the admin token.
+func connectAsAdmin(t *testing.T, options ...option.RequestOption) *kv.NamespaceService {
 	t.Helper()
 	encoded, err := os.ReadFile(filepath.Join(os.Getenv("CERTKV_CLUSTER_DIRECTORY"), "cluster.json"))
 	require.NoError(t, err, "run `make test-clients`")
@@ -40,10 +41,18 @@ func createNamespace(t *testing.T) (namespaces *kv.NamespaceService, id string) 
 		AdminToken string   `json:"admin_token"`
 	}
 	require.NoError(t, json.Unmarshal(encoded, &cluster))
-	namespaces = kv.NewNamespaceService(
+	return kv.NewNamespaceService(append([]option.RequestOption{
 		option.WithBaseURL(cluster.Gateways[0]+"/client/v4/"), option.WithAPIToken(cluster.AdminToken), option.WithMaxRetries(0),
 		option.WithHTTPClient(&http.Client{Transport: &http.Transport{DialContext: dialLoopback}}),
-	)
+	}, options...)...)
+}
+
+func withScope(scope string) option.RequestOption { return option.WithHeader("X-Scope", scope) }
+
+// createTenant returns the id and the token of a new namespace.
+func createTenant(t *testing.T) (id, token string) {
+	t.Helper()
+	namespaces := connectAsAdmin(t, withScope("namespaces"))
 	var parameters kv.NamespaceNewParams
 	parameters.AccountID, parameters.Title = account, cloudflare.F("go-"+rand.Text())
 	created, err := namespaces.New(t.Context(), parameters)
@@ -52,7 +61,14 @@ func createNamespace(t *testing.T) (namespaces *kv.NamespaceService, id string) 
 		_, err := namespaces.Delete(context.Background(), created.ID, kv.NamespaceDeleteParams{AccountID: account})
 		require.NoError(t, err)
 	})
-	return namespaces, created.ID
+	require.NoError(t, json.Unmarshal([]byte(created.JSON.ExtraFields["token"].Raw()), &token))
+	return created.ID, token
+}
+
+func createNamespace(t *testing.T) (namespaces *kv.NamespaceService, id string) {
+	t.Helper()
+	id, _ = createTenant(t)
+	return connectAsAdmin(t, withScope("keys:"+id)), id
 }
 
 var account = cloudflare.F("any-account")
@@ -65,6 +81,41 @@ func TestUnescapedQuestionMarkReachesNoOtherKey(t *testing.T) {
 	require.ErrorContains(t, err, "unknown or repeated")
 	_, err = namespaces.Values.Delete(t.Context(), id, "a?b", kv.NamespaceValueDeleteParams{AccountID: account})
 	require.ErrorContains(t, err, "unknown or repeated")
+}
+
+func TestKeyReachesNoOtherRouteOrNamespace(t *testing.T) {
+	id, token := createTenant(t)
+	otherID, otherToken := createTenant(t)
+	parameters := kv.NamespaceValueUpdateParams{AccountID: account, Value: cloudflare.F[kv.NamespaceValueUpdateParamsValueUnion](shared.UnionString(`["key"]`))}
+	owners := map[string]*kv.NamespaceService{id: connectAsAdmin(t, option.WithAPIToken(token)), otherID: connectAsAdmin(t, option.WithAPIToken(otherToken))}
+	for id, namespaces := range owners {
+		_, err := namespaces.Values.Update(t.Context(), id, "key", parameters)
+		require.NoError(t, err)
+	}
+	root := strings.Repeat("../", 9)
+	for name, namespaces := range map[string]*kv.NamespaceService{
+		"tenant": owners[id], "admin": connectAsAdmin(t), "admin with scope": connectAsAdmin(t, withScope("keys:"+id)),
+	} {
+		for _, key := range []string{
+			root + "v1/keys?all=true", root + "v1/keys/key", root + "v1/admin/tenants/" + otherID, root + "healthz", "..", "../../../namespaces",
+			"../../" + id, "../../" + otherID, "../../" + otherID + "/values/key", "../bulk", "../bulk/delete", "../keys", "../metadata/key",
+		} {
+			_, putErr := namespaces.Values.Update(t.Context(), id, key, parameters)
+			_, deleteErr := namespaces.Values.Delete(t.Context(), id, key, kv.NamespaceValueDeleteParams{AccountID: account})
+			_, getErr := namespaces.Values.Get(t.Context(), id, key, kv.NamespaceValueGetParams{AccountID: account}) //nolint:bodyclose // It fails.
+			for _, err := range []error{putErr, deleteErr, getErr} {
+				require.ErrorAs(t, err, new(*cloudflare.Error), "client=%s key=%s", name, key)
+			}
+		}
+		for _, key := range []string{"../values/key", "../../" + otherID, "../../" + otherID + "/keys", root + "v1/keys", root + "v1/admin/tenants"} {
+			_, err := namespaces.Metadata.Get(t.Context(), id, key, kv.NamespaceMetadataGetParams{AccountID: account})
+			require.ErrorAs(t, err, new(*cloudflare.Error), "client=%s key=%s", name, key)
+		}
+	}
+	for id, namespaces := range owners {
+		_, err := namespaces.Metadata.Get(t.Context(), id, "key", kv.NamespaceMetadataGetParams{AccountID: account})
+		require.NoError(t, err)
+	}
 }
 
 func TestRetryWithIdempotencyKeyKeepsALaterWrite(t *testing.T) {

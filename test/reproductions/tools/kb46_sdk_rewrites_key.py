@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""cloudflare-go puts the key `a/../b`, and with an admin token a key that leads into another namespace.
+"""cloudflare-go puts the key `a/../b`, which it sends as the same bytes as the key `b`.
 
-Fails if a put replaces the value of another key. With CERTKV_OMIT_TRIGGER=1, the caller escapes the keys.
+Fails if the put replaces the value of another key. With CERTKV_OMIT_TRIGGER=1, the caller escapes the key.
 """
 import os
 import urllib.parse
@@ -12,13 +12,11 @@ from sdk_metadata_shape import put_with_sdk
 
 def check_scenario():
     with Cluster() as cluster:
-        clients = [cluster.client, cluster.create_tenant("other")]
-        for client, token, key in zip(clients, [cluster.client.token, cluster.admin.token], ["a/../b", "../../other/values/b"]):
-            client.load_value("b", "original")
-            result = put_with_sdk(cluster, token, urllib.parse.quote(key, safe="") if os.environ.get("CERTKV_OMIT_TRIGGER") == "1" else key, {})
-            require_setup(result.returncode == 0 or "400 Bad Request" in result.stderr, f"the program failed: {result.stderr[-300:]}")
-        changed_tenants = [client.tenant_name for client in clients if client.get_key("b").body == b"value"]
-        assert_behavior(not changed_tenants, f"key b was replaced in {changed_tenants=}")
+        cluster.client.load_value("b", "original")
+        key = urllib.parse.quote("a/../b", safe="") if os.environ.get("CERTKV_OMIT_TRIGGER") == "1" else "a/../b"
+        result = put_with_sdk(cluster, cluster.client.token, key, {})
+        require_setup(result.returncode == 0 or "400 Bad Request" in result.stderr, f"the program failed: {result.stderr[-300:]}")
+        assert_behavior(cluster.client.get_key("b").body == b"original", f"the put of {key=} replaced the value of key b")
         return "no other key was replaced"
 
 
