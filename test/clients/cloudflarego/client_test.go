@@ -42,7 +42,7 @@ func connectAsAdmin(t *testing.T, options ...option.RequestOption) *kv.Namespace
 	}
 	require.NoError(t, json.Unmarshal(encoded, &cluster))
 	return kv.NewNamespaceService(append([]option.RequestOption{
-		option.WithBaseURL(cluster.Gateways[0]+"/client/v4/"), option.WithAPIToken(cluster.AdminToken), option.WithMaxRetries(0),
+		option.WithBaseURL(cluster.Gateways[0] + "/client/v4/"), option.WithAPIToken(cluster.AdminToken), option.WithMaxRetries(0),
 		option.WithHTTPClient(&http.Client{Transport: &http.Transport{DialContext: dialLoopback}}),
 	}, options...)...)
 }
