@@ -130,8 +130,12 @@ type Head struct {
 	ElapsedExpiryMs int64 `protobuf:"varint,8,opt,name=elapsed_expiry_ms,json=elapsedExpiryMs,proto3" json:"elapsed_expiry_ms,omitempty"`
 	// What the key, content_type and metadata count against the quota. It is 0 in a head that format 1 wrote.
 	AttributeBytes uint32 `protobuf:"varint,9,opt,name=attribute_bytes,json=attributeBytes,proto3" json:"attribute_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For a TTL that started at an uncertain time: its end if the earliest time was true. From feature level 3 on.
+	EarliestExpiryMs int64 `protobuf:"varint,14,opt,name=earliest_expiry_ms,json=earliestExpiryMs,proto3" json:"earliest_expiry_ms,omitempty"`
+	// With earliest_expiry_ms: AcceptedClock.outage_count at the start of the TTL, or 0 if that was in another group.
+	OutageCount   uint64 `protobuf:"varint,15,opt,name=outage_count,json=outageCount,proto3" json:"outage_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
@@ -223,6 +227,20 @@ func (x *Head) GetElapsedExpiryMs() int64 {
 func (x *Head) GetAttributeBytes() uint32 {
 	if x != nil {
 		return x.AttributeBytes
+	}
+	return 0
+}
+
+func (x *Head) GetEarliestExpiryMs() int64 {
+	if x != nil {
+		return x.EarliestExpiryMs
+	}
+	return 0
+}
+
+func (x *Head) GetOutageCount() uint64 {
+	if x != nil {
+		return x.OutageCount
 	}
 	return 0
 }
@@ -1237,6 +1255,8 @@ type ListKeysResponse struct {
 	MatchingHead []byte `protobuf:"bytes,14,opt,name=matching_head,json=matchingHead,proto3" json:"matching_head,omitempty"`
 	// The parts of [start, end) that the search for the hash has covered.
 	SearchedSpans []*Span `protobuf:"bytes,15,rep,name=searched_spans,json=searchedSpans,proto3" json:"searched_spans,omitempty"`
+	// As in LookupResponse.
+	ElapsedMs     int64 `protobuf:"varint,13,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1297,6 +1317,13 @@ func (x *ListKeysResponse) GetSearchedSpans() []*Span {
 		return x.SearchedSpans
 	}
 	return nil
+}
+
+func (x *ListKeysResponse) GetElapsedMs() int64 {
+	if x != nil {
+		return x.ElapsedMs
+	}
+	return 0
 }
 
 // The index keys in [start, end). An empty end is the end of the key space.
@@ -1995,11 +2022,13 @@ func (x *GetGroupStatsResponse) GetClock() *ClockReport {
 type ClockReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A pending step of the median clock, or 0; and the time until it counts.
-	StepMs        int64          `protobuf:"varint,1,opt,name=step_ms,json=stepMs,proto3" json:"step_ms,omitempty"`
-	RemainingMs   int64          `protobuf:"varint,2,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
-	WrongClocks   []*ClockOffset `protobuf:"bytes,3,rep,name=wrong_clocks,json=wrongClocks,proto3" json:"wrong_clocks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StepMs      int64          `protobuf:"varint,1,opt,name=step_ms,json=stepMs,proto3" json:"step_ms,omitempty"`
+	RemainingMs int64          `protobuf:"varint,2,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
+	WrongClocks []*ClockOffset `protobuf:"bytes,3,rep,name=wrong_clocks,json=wrongClocks,proto3" json:"wrong_clocks,omitempty"`
+	// Only ConfirmTime accepts the step.
+	NeedsConfirmation bool `protobuf:"varint,4,opt,name=needs_confirmation,json=needsConfirmation,proto3" json:"needs_confirmation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ClockReport) Reset() {
@@ -2051,6 +2080,13 @@ func (x *ClockReport) GetWrongClocks() []*ClockOffset {
 		return x.WrongClocks
 	}
 	return nil
+}
+
+func (x *ClockReport) GetNeedsConfirmation() bool {
+	if x != nil {
+		return x.NeedsConfirmation
+	}
+	return false
 }
 
 // How far a voter's clock is ahead of its group's.
@@ -2163,7 +2199,7 @@ var File_internal_cluster_wire_index_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\n" +
-	"!internal/cluster/wire/index.proto\x12\x06certkv\x1a#internal/cluster/wire/witness.proto\x1a#internal/cluster/wire/storage.proto\"\x9e\x02\n" +
+	"!internal/cluster/wire/index.proto\x12\x06certkv\x1a#internal/cluster/wire/witness.proto\x1a#internal/cluster/wire/storage.proto\"\xef\x02\n" +
 	"\x04Head\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x12\n" +
@@ -2173,7 +2209,9 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\rexpires_at_ms\x18\x06 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
 	"\twitnesses\x18\a \x03(\rR\twitnesses\x12*\n" +
 	"\x11elapsed_expiry_ms\x18\b \x01(\x03R\x0felapsedExpiryMs\x12'\n" +
-	"\x0fattribute_bytes\x18\t \x01(\rR\x0eattributeBytes\"\xff\x01\n" +
+	"\x0fattribute_bytes\x18\t \x01(\rR\x0eattributeBytes\x12,\n" +
+	"\x12earliest_expiry_ms\x18\x0e \x01(\x03R\x10earliestExpiryMs\x12!\n" +
+	"\foutage_count\x18\x0f \x01(\x04R\voutageCount\"\xff\x01\n" +
 	"\rLookupRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x120\n" +
@@ -2263,13 +2301,15 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x06 \x01(\rR\ttimeoutMs\x12\x12\n" +
 	"\x04hash\x18\x0e \x01(\fR\x04hash\x124\n" +
-	"\twitnessed\x18< \x01(\v2\x16.certkv.CommitPositionR\twitnessed\"\xa5\x01\n" +
+	"\twitnessed\x18< \x01(\v2\x16.certkv.CommitPositionR\twitnessed\"\xc4\x01\n" +
 	"\x10ListKeysResponse\x12\x18\n" +
 	"\aentries\x18\x04 \x01(\fR\aentries\x12\x1d\n" +
 	"\n" +
 	"next_start\x18\x03 \x01(\fR\tnextStart\x12#\n" +
 	"\rmatching_head\x18\x0e \x01(\fR\fmatchingHead\x123\n" +
-	"\x0esearched_spans\x18\x0f \x03(\v2\f.certkv.SpanR\rsearchedSpans\".\n" +
+	"\x0esearched_spans\x18\x0f \x03(\v2\f.certkv.SpanR\rsearchedSpans\x12\x1d\n" +
+	"\n" +
+	"elapsed_ms\x18\r \x01(\x03R\telapsedMs\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"\x9b\x01\n" +
@@ -2325,11 +2365,12 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\x11writes_per_second\x18\x05 \x01(\x01R\x0fwritesPerSecond\x12!\n" +
 	"\fis_suspended\x18\f \x01(\bR\visSuspended\x12$\n" +
 	"\x0eis_rolled_back\x18\x0e \x01(\bR\fisRolledBack\x12)\n" +
-	"\x05clock\x18\x14 \x01(\v2\x13.certkv.ClockReportR\x05clock\"\x81\x01\n" +
+	"\x05clock\x18\x14 \x01(\v2\x13.certkv.ClockReportR\x05clock\"\xb0\x01\n" +
 	"\vClockReport\x12\x17\n" +
 	"\astep_ms\x18\x01 \x01(\x03R\x06stepMs\x12!\n" +
 	"\fremaining_ms\x18\x02 \x01(\x03R\vremainingMs\x126\n" +
-	"\fwrong_clocks\x18\x03 \x03(\v2\x13.certkv.ClockOffsetR\vwrongClocks\"C\n" +
+	"\fwrong_clocks\x18\x03 \x03(\v2\x13.certkv.ClockOffsetR\vwrongClocks\x12-\n" +
+	"\x12needs_confirmation\x18\x04 \x01(\bR\x11needsConfirmation\"C\n" +
 	"\vClockOffset\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1b\n" +
 	"\toffset_ms\x18\x02 \x01(\x03R\boffsetMs\"H\n" +

@@ -230,6 +230,8 @@ type IndexEntry struct {
 	ElapsedMs int64 `protobuf:"varint,20,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	// The latest time that may be true, if that is far from time_ms or a write has a TTL.
 	LatestTimeMs int64 `protobuf:"varint,21,opt,name=latest_time_ms,json=latestTimeMs,proto3" json:"latest_time_ms,omitempty"`
+	// The earliest start of the entry's TTLs, if that is uncertain. From feature level 3 on.
+	EarliestTimeMs int64 `protobuf:"varint,29,opt,name=earliest_time_ms,json=earliestTimeMs,proto3" json:"earliest_time_ms,omitempty"`
 	// Set if it has changed.
 	AcceptedClock *AcceptedClock `protobuf:"bytes,22,opt,name=accepted_clock,json=acceptedClock,proto3" json:"accepted_clock,omitempty"`
 	// The leader found no expired head at this group time. If group time still has this value, it goes back to time_ms.
@@ -302,6 +304,13 @@ func (x *IndexEntry) GetElapsedMs() int64 {
 func (x *IndexEntry) GetLatestTimeMs() int64 {
 	if x != nil {
 		return x.LatestTimeMs
+	}
+	return 0
+}
+
+func (x *IndexEntry) GetEarliestTimeMs() int64 {
+	if x != nil {
+		return x.EarliestTimeMs
 	}
 	return 0
 }
@@ -419,6 +428,9 @@ type AcceptedClock struct {
 	WrongNodeIds []uint32 `protobuf:"varint,93,rep,packed,name=wrong_node_ids,json=wrongNodeIds,proto3" json:"wrong_node_ids,omitempty"`
 	// How far the gateways in wrong_node_ids were then ahead of the accepted clock, sorted by node id.
 	GatewayErrors []*ClockOffset `protobuf:"bytes,117,rep,name=gateway_errors,json=gatewayErrors,proto3" json:"gateway_errors,omitempty"`
+	// It grows whenever elapsed time may have stood still: at each new term, and after a pause of the leader's machine.
+	// From feature level 3 on.
+	OutageCount   uint64 `protobuf:"varint,4,opt,name=outage_count,json=outageCount,proto3" json:"outage_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -500,6 +512,13 @@ func (x *AcceptedClock) GetGatewayErrors() []*ClockOffset {
 		return x.GatewayErrors
 	}
 	return nil
+}
+
+func (x *AcceptedClock) GetOutageCount() uint64 {
+	if x != nil {
+		return x.OutageCount
+	}
+	return 0
 }
 
 // A difference between the voters' median clock and the accepted clock.
@@ -762,13 +781,14 @@ const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\x0fis_client_retry\x18/ \x01(\bR\risClientRetry\x129\n" +
 	"\x19is_first_attempt_answered\x18A \x01(\bR\x16isFirstAttemptAnswered\x120\n" +
 	"\x14canceled_deadline_ms\x18_ \x01(\x03R\x12canceledDeadlineMs\x122\n" +
-	"\x15deadline_routes_epoch\x18q \x01(\x04R\x13deadlineRoutesEpoch\"\xc5\x05\n" +
+	"\x15deadline_routes_epoch\x18q \x01(\x04R\x13deadlineRoutesEpoch\"\xef\x05\n" +
 	"\n" +
 	"IndexEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\x14 \x01(\x03R\telapsedMs\x12$\n" +
-	"\x0elatest_time_ms\x18\x15 \x01(\x03R\flatestTimeMs\x12<\n" +
+	"\x0elatest_time_ms\x18\x15 \x01(\x03R\flatestTimeMs\x12(\n" +
+	"\x10earliest_time_ms\x18\x1d \x01(\x03R\x0eearliestTimeMs\x12<\n" +
 	"\x0eaccepted_clock\x18\x16 \x01(\v2\x15.certkv.AcceptedClockR\racceptedClock\x12$\n" +
 	"\x0erewind_from_ms\x18\x17 \x01(\x03R\frewindFromMs\x12#\n" +
 	"\rfeature_level\x18\x18 \x01(\rR\ffeatureLevel\x12\x1f\n" +
@@ -785,7 +805,7 @@ const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\tmove_step\x18\b \x01(\v2\x17.certkv.StepMoveRequestR\bmoveStep\x121\n" +
 	"\rinitial_spans\x18\t \x03(\v2\f.certkv.SpanR\finitialSpans\x12#\n" +
 	"\ris_suspension\x18\x0e \x01(\bR\fisSuspension\x122\n" +
-	"\x06repair\x18\x0f \x01(\v2\x1a.certkv.RepairGroupRequestR\x06repair\"\xbd\x02\n" +
+	"\x06repair\x18\x0f \x01(\v2\x1a.certkv.RepairGroupRequestR\x06repair\"\xe0\x02\n" +
 	"\rAcceptedClock\x12\x1b\n" +
 	"\toffset_ms\x18\x01 \x01(\x03R\boffsetMs\x124\n" +
 	"\fpending_step\x18\x02 \x01(\v2\x11.certkv.ClockStepR\vpendingStep\x12 \n" +
@@ -794,7 +814,8 @@ const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\x12has_gateway_clocks\x18[ \x01(\bR\x10hasGatewayClocks\x12'\n" +
 	"\x0fis_contradicted\x18\\ \x01(\bR\x0eisContradicted\x12$\n" +
 	"\x0ewrong_node_ids\x18] \x03(\rR\fwrongNodeIds\x12:\n" +
-	"\x0egateway_errors\x18u \x03(\v2\x13.certkv.ClockOffsetR\rgatewayErrors\"\xc8\x01\n" +
+	"\x0egateway_errors\x18u \x03(\v2\x13.certkv.ClockOffsetR\rgatewayErrors\x12!\n" +
+	"\foutage_count\x18\x04 \x01(\x04R\voutageCount\"\xc8\x01\n" +
 	"\tClockStep\x12\x17\n" +
 	"\asize_ms\x18\x01 \x01(\x03R\x06sizeMs\x12(\n" +
 	"\x10start_elapsed_ms\x18\x02 \x01(\x03R\x0estartElapsedMs\x12&\n" +

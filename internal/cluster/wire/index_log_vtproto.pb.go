@@ -81,6 +81,7 @@ func (m *IndexEntry) CloneVT() *IndexEntry {
 	r.TimeMs = m.TimeMs
 	r.ElapsedMs = m.ElapsedMs
 	r.LatestTimeMs = m.LatestTimeMs
+	r.EarliestTimeMs = m.EarliestTimeMs
 	r.AcceptedClock = m.AcceptedClock.CloneVT()
 	r.RewindFromMs = m.RewindFromMs
 	r.FeatureLevel = m.FeatureLevel
@@ -148,6 +149,7 @@ func (m *AcceptedClock) CloneVT() *AcceptedClock {
 	r.LastStepMs = m.LastStepMs
 	r.HasGatewayClocks = m.HasGatewayClocks
 	r.IsContradicted = m.IsContradicted
+	r.OutageCount = m.OutageCount
 	if rhs := m.WrongNodeIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -424,6 +426,9 @@ func (this *IndexEntry) EqualVT(that *IndexEntry) bool {
 	if this.FeatureLevel != that.FeatureLevel {
 		return false
 	}
+	if this.EarliestTimeMs != that.EarliestTimeMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -447,6 +452,9 @@ func (this *AcceptedClock) EqualVT(that *AcceptedClock) bool {
 		return false
 	}
 	if this.LastStepMs != that.LastStepMs {
+		return false
+	}
+	if this.OutageCount != that.OutageCount {
 		return false
 	}
 	if this.HasGatewayClocks != that.HasGatewayClocks {
@@ -825,6 +833,13 @@ func (m *IndexEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EarliestTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarliestTimeMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.FeatureLevel != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeatureLevel))
 		i--
@@ -1065,6 +1080,11 @@ func (m *AcceptedClock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xd8
+	}
+	if m.OutageCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutageCount))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.LastStepMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastStepMs))
@@ -1495,6 +1515,9 @@ func (m *IndexEntry) SizeVT() (n int) {
 	if m.FeatureLevel != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FeatureLevel))
 	}
+	if m.EarliestTimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarliestTimeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1514,6 +1537,9 @@ func (m *AcceptedClock) SizeVT() (n int) {
 	}
 	if m.LastStepMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastStepMs))
+	}
+	if m.OutageCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutageCount))
 	}
 	if m.HasGatewayClocks {
 		n += 3
@@ -2647,6 +2673,25 @@ func (m *IndexEntry) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 29:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarliestTimeMs", wireType)
+			}
+			m.EarliestTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarliestTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2776,6 +2821,25 @@ func (m *AcceptedClock) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastStepMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageCount", wireType)
+			}
+			m.OutageCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutageCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4493,6 +4557,25 @@ func (m *IndexEntry) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 29:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarliestTimeMs", wireType)
+			}
+			m.EarliestTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarliestTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4622,6 +4705,25 @@ func (m *AcceptedClock) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastStepMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageCount", wireType)
+			}
+			m.OutageCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutageCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -33,6 +33,8 @@ func (m *Head) CloneVT() *Head {
 	r.ExpiresAtMs = m.ExpiresAtMs
 	r.ElapsedExpiryMs = m.ElapsedExpiryMs
 	r.AttributeBytes = m.AttributeBytes
+	r.EarliestExpiryMs = m.EarliestExpiryMs
+	r.OutageCount = m.OutageCount
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -425,6 +427,7 @@ func (m *ListKeysResponse) CloneVT() *ListKeysResponse {
 		return (*ListKeysResponse)(nil)
 	}
 	r := new(ListKeysResponse)
+	r.ElapsedMs = m.ElapsedMs
 	if rhs := m.Entries; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -752,6 +755,7 @@ func (m *ClockReport) CloneVT() *ClockReport {
 	r := new(ClockReport)
 	r.StepMs = m.StepMs
 	r.RemainingMs = m.RemainingMs
+	r.NeedsConfirmation = m.NeedsConfirmation
 	if rhs := m.WrongClocks; rhs != nil {
 		tmpContainer := make([]*ClockOffset, len(rhs))
 		for k, v := range rhs {
@@ -843,6 +847,12 @@ func (this *Head) EqualVT(that *Head) bool {
 		return false
 	}
 	if this.AttributeBytes != that.AttributeBytes {
+		return false
+	}
+	if this.EarliestExpiryMs != that.EarliestExpiryMs {
+		return false
+	}
+	if this.OutageCount != that.OutageCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1366,6 +1376,9 @@ func (this *ListKeysResponse) EqualVT(that *ListKeysResponse) bool {
 	if string(this.Entries) != string(that.Entries) {
 		return false
 	}
+	if this.ElapsedMs != that.ElapsedMs {
+		return false
+	}
 	if string(this.MatchingHead) != string(that.MatchingHead) {
 		return false
 	}
@@ -1794,6 +1807,9 @@ func (this *ClockReport) EqualVT(that *ClockReport) bool {
 			}
 		}
 	}
+	if this.NeedsConfirmation != that.NeedsConfirmation {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1877,6 +1893,16 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OutageCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutageCount))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.EarliestExpiryMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarliestExpiryMs))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.AttributeBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AttributeBytes))
@@ -2930,6 +2956,11 @@ func (m *ListKeysResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x72
 	}
+	if m.ElapsedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ElapsedMs))
+		i--
+		dAtA[i] = 0x68
+	}
 	if len(m.Entries) > 0 {
 		i -= len(m.Entries)
 		copy(dAtA[i:], m.Entries)
@@ -3648,6 +3679,16 @@ func (m *ClockReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NeedsConfirmation {
+		i--
+		if m.NeedsConfirmation {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.WrongClocks) > 0 {
 		for iNdEx := len(m.WrongClocks) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.WrongClocks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3798,6 +3839,12 @@ func (m *Head) SizeVT() (n int) {
 	}
 	if m.AttributeBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AttributeBytes))
+	}
+	if m.EarliestExpiryMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarliestExpiryMs))
+	}
+	if m.OutageCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutageCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4192,6 +4239,9 @@ func (m *ListKeysResponse) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ElapsedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ElapsedMs))
+	}
 	l = len(m.MatchingHead)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4479,6 +4529,9 @@ func (m *ClockReport) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.NeedsConfirmation {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4820,6 +4873,44 @@ func (m *Head) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AttributeBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarliestExpiryMs", wireType)
+			}
+			m.EarliestExpiryMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarliestExpiryMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageCount", wireType)
+			}
+			m.OutageCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutageCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7530,6 +7621,25 @@ func (m *ListKeysResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Entries = []byte{}
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedMs", wireType)
+			}
+			m.ElapsedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ElapsedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 14:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MatchingHead", wireType)
@@ -9467,6 +9577,26 @@ func (m *ClockReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsConfirmation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsConfirmation = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9985,6 +10115,44 @@ func (m *Head) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AttributeBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarliestExpiryMs", wireType)
+			}
+			m.EarliestExpiryMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarliestExpiryMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageCount", wireType)
+			}
+			m.OutageCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutageCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12664,6 +12832,25 @@ func (m *ListKeysResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error 
 			}
 			m.Entries = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedMs", wireType)
+			}
+			m.ElapsedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ElapsedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 14:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MatchingHead", wireType)
@@ -14588,6 +14775,26 @@ func (m *ClockReport) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsConfirmation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsConfirmation = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
