@@ -11,6 +11,7 @@ JOB_COUNT ?= $(shell getconf _NPROCESSORS_ONLN)
 # detector, and dozens of those in one process starve each other until their handshakes time out.
 TEST_CONCURRENCY = -p $$((2 + $(JOB_COUNT) / 8)) -parallel 4
 
+FAULT_TEST = go test -tags faulttest -count=1 -timeout 2h $(TEST_FLAGS)
 GO_BUILD = CGO_ENABLED=0 go build -trimpath -ldflags '-X github.com/corvane/certkv/internal/cluster/release.version=$(VERSION)'
 DIST_NAME = certkv-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 DIST_DIRECTORY = dist
@@ -19,7 +20,8 @@ LINTER_VERSION = 2.15.0
 LINTER = .tools/golangci-lint-$(LINTER_VERSION)
 PEERS_MODULE = scripts/measure/peers
 
-.PHONY: build install up down test test-peers test-typescript test-clients test-open-bugs test-reproductions fault-test simulate lint lint-scripts generate dist clean
+.PHONY: build install up down test test-peers test-typescript test-clients test-open-bugs test-correctness test-reproductions
+.PHONY: test-planted-packages test-planted-scenarios test-upgrade fault-test test-all simulate lint lint-scripts generate dist clean
 
 build:
 	$(GO_BUILD) -o bin/certkv ./cmd/certkv
@@ -55,11 +57,26 @@ test-clients: build
 test-open-bugs:
 	test/reproductions/run.sh open $(TEST_FLAGS)
 
+test-correctness:
+	test/reproductions/run.sh correctness $(TEST_FLAGS)
+
 test-reproductions:
 	test/reproductions/run.sh all $(TEST_FLAGS)
 
+# These start no cluster, so load cannot change their results.
+test-planted-packages:
+	$(FAULT_TEST) ./test/planted -skip TestScenariosCatchPlantedDefects
+
+test-planted-scenarios:
+	$(FAULT_TEST) ./test/planted -run TestScenariosCatchPlantedDefects
+
+test-upgrade:
+	$(FAULT_TEST) ./test/fault -run TestUpgradeFromThePreviousReleaseRolls
+
 fault-test: build
-	go test -tags faulttest -count=1 -timeout 60m $(TEST_FLAGS) ./test/...
+	$(FAULT_TEST) ./test/...
+
+test-all: lint lint-scripts test test-peers test-typescript test-clients simulate fault-test test-reproductions
 
 simulate:
 	go test -c -o bin/simulation.test ./internal/simulation

@@ -21,7 +21,8 @@ const (
 	faultPrefix = "FAULT: "
 )
 
-var selection = flag.String("scripts", "", `"open" runs the scripts of expected_failures.txt, and "all" every script`)
+var selection = flag.String("scripts", "",
+	`"open" runs the scripts of expected_failures.txt, "correctness" also those on losses, wrong answers and leaks, and "all" every script`)
 
 var releasedCommits = []string{"33f4980", "77eb4b2", "33871786"}
 
@@ -30,6 +31,25 @@ var exclusiveScripts = []string{
 	"kb28_domain_loss_overloads_control_links", "kb73_reconcile_overloads_control_links",
 	"node_loss_under_load", "domain_loss_under_load",
 	"kb30_starved_gateway_fails_late", "pipelining_expires_requests", "result_table_blocks_other_tenants",
+}
+
+// progressDirectories hold the scripts whose faults cost time. The other directories are about correctness.
+var progressDirectories = []string{"availability", "repair"}
+
+// additionalCorrectnessScripts are in progressDirectories, but fail on deleted data or a wrong answer too.
+var additionalCorrectnessScripts = []string{
+	"kb33_wrong_replica_stops_group", "kept_replica_overrides_successor", "missing_temporary_directory_truncates_list",
+	"node_remove_succeeds_without_removal", "null_metadata_retry_refused_after_upgrade", "old_release_discards_root_store",
+	"readded_voter_deletes_restored_replicas", "restore_leaves_range_unrouted", "restored_voter_deletes_replicas",
+}
+
+// isCorrectnessScript omits the scripts that measure latency, because their verdict depends on the machine's load.
+func isCorrectnessScript(t *testing.T, path string) bool {
+	name := getScriptName(path)
+	if slices.Contains(progressDirectories, filepath.Dir(path)) {
+		return slices.Contains(additionalCorrectnessScripts, name)
+	}
+	return !slices.Contains(exclusiveScripts, name) && !strings.Contains(readText(t, path), "Probes(")
 }
 
 func getScriptName(path string) string { return strings.TrimSuffix(filepath.Base(path), ".py") }
@@ -59,14 +79,24 @@ func TestEachExpectedFailureHasAScriptAndAKnownIssue(t *testing.T) {
 	}
 }
 
+func TestEachListedNameHasAScript(t *testing.T) {
+	var names []string
+	for _, path := range listScripts(t) {
+		names = append(names, getScriptName(path))
+	}
+	require.Subset(t, names, slices.Concat(exclusiveScripts, additionalCorrectnessScripts))
+}
+
 func TestScripts(t *testing.T) {
 	if *selection == "" {
-		t.Skip("runs with make test-open-bugs and make test-reproductions")
+		t.Skip("runs with make test-open-bugs, make test-correctness and make test-reproductions")
 	}
-	require.Contains(t, []string{"open", "all"}, *selection)
+	require.Contains(t, []string{"open", "correctness", "all"}, *selection)
 	environment, expectedFailures := buildEnvironment(t), listExpectedFailures(t)
 	paths := slices.DeleteFunc(listScripts(t), func(path string) bool {
-		return *selection == "open" && !slices.Contains(expectedFailures, getScriptName(path))
+		isSelected := *selection == "all" || slices.Contains(expectedFailures, getScriptName(path)) ||
+			*selection == "correctness" && isCorrectnessScript(t, path)
+		return !isSelected
 	})
 	exclusivePaths := make(chan string, len(paths))
 	t.Run("concurrent", func(t *testing.T) {
