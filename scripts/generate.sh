@@ -9,7 +9,7 @@ protoc \
   --plugin=protoc-gen-go-vtproto="$(go tool -n protoc-gen-go-vtproto)" \
   --go_out=. --go_opt=paths=source_relative \
   --go-vtproto_out=. --go-vtproto_opt=paths=source_relative,features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal+pool \
-  --go-vtproto_opt=pool=github.com/corvane/certkv/internal/cluster/wire.IndexEntry \
+  --go-vtproto_opt=pool=github.com/corvane/certkv/internal/cluster/wire.{IndexEntry,Command,LoggedCommand,ReceiptCheck} \
   "$@" "${schemas[@]}"
 # The generated decoders have a local variable named wire, which would hide the package of that name.
 sed -i -E 's/^\twire "/\twirepb "/; s/\bwire\.([A-Z])/wirepb.\1/g' internal/control/root/state_vtproto.pb.go

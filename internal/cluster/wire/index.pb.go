@@ -34,22 +34,29 @@ const (
 	WriteStatus_WRITE_STATUS_STALE_EPOCH WriteStatus = 4
 	// Refusal: the leader's map is older than epoch.
 	WriteStatus_WRITE_STATUS_MAP_BEHIND WriteStatus = 5
-	// Refusal: another group owns the key, its range is frozen, or the result depends on a disputed time.
+	// Refusal: another group owns the key, or its range is frozen. In the answer to a CommitRequest it also stands for
+	// TIME_UNCERTAIN and CHECKSUM_MISMATCH.
 	WriteStatus_WRITE_STATUS_NOT_OWNED WriteStatus = 6
 	// Refusal.
 	WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED WriteStatus = 7
 	// expires_at_ms is not after group time.
 	WriteStatus_WRITE_STATUS_EXPIRY_IN_PAST WriteStatus = 8
+	// Refusal: the result depends on which of the group's possible times is true.
+	WriteStatus_WRITE_STATUS_TIME_UNCERTAIN WriteStatus = 9
+	// Refusal: the command was damaged before the leader logged it.
+	WriteStatus_WRITE_STATUS_CHECKSUM_MISMATCH WriteStatus = 10
+	// The answer to a ResultQuery: the group would execute the request, and has no result for it.
+	WriteStatus_WRITE_STATUS_NO_RESULT WriteStatus = 11
 	// An attempt of this copy found no source. A different request may still use its request_id.
 	WriteStatus_WRITE_STATUS_SOURCE_ABSENT WriteStatus = 45
 	// Refusal, without a search for a stored result: the tenant holds its share of the group's results.
 	WriteStatus_WRITE_STATUS_TOO_MANY_RESULTS WriteStatus = 46
 	// Refusal of a client's retry: a write with its content_id has committed, and the key has changed since.
 	WriteStatus_WRITE_STATUS_SUPERSEDED WriteStatus = 47
-	// No attempt with canceled_deadline_ms has taken effect, and none will.
+	// No attempt with the canceled deadline has taken effect, and none will.
 	WriteStatus_WRITE_STATUS_CANCELED WriteStatus = 95
-	// Refusal: the group has imported the key since deadline_routes_epoch. No attempt of this request with that epoch and
-	// deadline_ms has taken effect, and none will.
+	// Refusal: the group has imported the key since the deadline's routes_epoch. No attempt of this request with that
+	// deadline has taken effect, and none will.
 	WriteStatus_WRITE_STATUS_STALE_ROUTES WriteStatus = 113
 )
 
@@ -65,6 +72,9 @@ var (
 		6:   "WRITE_STATUS_NOT_OWNED",
 		7:   "WRITE_STATUS_DEADLINE_EXCEEDED",
 		8:   "WRITE_STATUS_EXPIRY_IN_PAST",
+		9:   "WRITE_STATUS_TIME_UNCERTAIN",
+		10:  "WRITE_STATUS_CHECKSUM_MISMATCH",
+		11:  "WRITE_STATUS_NO_RESULT",
 		45:  "WRITE_STATUS_SOURCE_ABSENT",
 		46:  "WRITE_STATUS_TOO_MANY_RESULTS",
 		47:  "WRITE_STATUS_SUPERSEDED",
@@ -81,6 +91,9 @@ var (
 		"WRITE_STATUS_NOT_OWNED":            6,
 		"WRITE_STATUS_DEADLINE_EXCEEDED":    7,
 		"WRITE_STATUS_EXPIRY_IN_PAST":       8,
+		"WRITE_STATUS_TIME_UNCERTAIN":       9,
+		"WRITE_STATUS_CHECKSUM_MISMATCH":    10,
+		"WRITE_STATUS_NO_RESULT":            11,
 		"WRITE_STATUS_SOURCE_ABSENT":        45,
 		"WRITE_STATUS_TOO_MANY_RESULTS":     46,
 		"WRITE_STATUS_SUPERSEDED":           47,
@@ -338,8 +351,12 @@ type LookupResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One encoded Head per key; empty if the key is absent, expired or not owned.
 	Heads [][]byte `protobuf:"bytes,1,rep,name=heads,proto3" json:"heads,omitempty"`
-	// Positions in keys that this group does not own, or on whose expiry its clocks disagree.
+	// Positions in keys for which the group cannot answer. It does not own them, unless one of the next two lists has them.
 	UnownedIndexes []uint32 `protobuf:"varint,2,rep,packed,name=unowned_indexes,json=unownedIndexes,proto3" json:"unowned_indexes,omitempty"`
+	// The head's expiry lies between the group's possible times.
+	UncertainIndexes []uint32 `protobuf:"varint,8,rep,packed,name=uncertain_indexes,json=uncertainIndexes,proto3" json:"uncertain_indexes,omitempty"`
+	// The group's replicas have diverged, and no second one confirms the head.
+	DivergedIndexes []uint32 `protobuf:"varint,9,rep,packed,name=diverged_indexes,json=divergedIndexes,proto3" json:"diverged_indexes,omitempty"`
 	// The group's median clock.
 	TimeMs int64 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// With caller_confirms_term: the term in which this node led the group, had applied an entry of that
@@ -395,6 +412,20 @@ func (x *LookupResponse) GetHeads() [][]byte {
 func (x *LookupResponse) GetUnownedIndexes() []uint32 {
 	if x != nil {
 		return x.UnownedIndexes
+	}
+	return nil
+}
+
+func (x *LookupResponse) GetUncertainIndexes() []uint32 {
+	if x != nil {
+		return x.UncertainIndexes
+	}
+	return nil
+}
+
+func (x *LookupResponse) GetDivergedIndexes() []uint32 {
+	if x != nil {
+		return x.DivergedIndexes
 	}
 	return nil
 }
@@ -610,242 +641,6 @@ func (x *Condition) GetExcludeVersions() []uint64 {
 	return nil
 }
 
-// A put if hash is set, otherwise a renewal or a delete.
-type Write struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// 16 bytes: random, or derived from the index key and the Idempotency-Key.
-	RequestId []byte `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// Only the group deadline_group_id executes the write, and only until its elapsed time has passed deadline_ms.
-	// Any group returns a stored result. 0 stands for the group that receives the write.
-	DeadlineMs      int64  `protobuf:"varint,3,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
-	DeadlineGroupId uint32 `protobuf:"varint,15,opt,name=deadline_group_id,json=deadlineGroupId,proto3" json:"deadline_group_id,omitempty"`
-	// The result is kept at least until this elapsed time.
-	KeepUntilMs int64 `protobuf:"varint,16,opt,name=keep_until_ms,json=keepUntilMs,proto3" json:"keep_until_ms,omitempty"`
-	// With an Idempotency-Key: a digest of the request, and how long after apply the result must be kept.
-	// Every result is kept at least until deadline_ms.
-	Fingerprint uint64     `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	RetentionMs uint32     `protobuf:"varint,5,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
-	Condition   *Condition `protobuf:"bytes,6,opt,name=condition,proto3" json:"condition,omitempty"`
-	Hash        []byte     `protobuf:"bytes,7,opt,name=hash,proto3" json:"hash,omitempty"`
-	Size        uint32     `protobuf:"varint,8,opt,name=size,proto3" json:"size,omitempty"`
-	ContentType string     `protobuf:"bytes,9,opt,name=content_type,json=contentType,proto3" json:"content_type,omitempty"`
-	Metadata    []byte     `protobuf:"bytes,10,opt,name=metadata,proto3" json:"metadata,omitempty"`
-	// At most one of these two. ttl_ms counts from group time at apply.
-	TtlMs       int64      `protobuf:"varint,11,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
-	ExpiresAtMs int64      `protobuf:"varint,12,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
-	Epoch       uint64     `protobuf:"varint,13,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Receipts    []*Receipt `protobuf:"bytes,14,rep,name=receipts,proto3" json:"receipts,omitempty"`
-	// Gives a live head a new expiry and version. An absent key fails the precondition.
-	IsRenewal bool `protobuf:"varint,30,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
-	// From feature level 2 on. A copy without hash only stores the result WRITE_STATUS_SOURCE_ABSENT.
-	IsCopy bool `protobuf:"varint,45,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
-	// From feature level 2 on, for a client that marks its retries but has no Idempotency-Key: 16 bytes that are equal
-	// in equal writes. The index stores the result of the last such write under it.
-	ContentId     []byte `protobuf:"bytes,46,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
-	IsClientRetry bool   `protobuf:"varint,47,opt,name=is_client_retry,json=isClientRetry,proto3" json:"is_client_retry,omitempty"`
-	// A gateway has answered the first attempt of this retry, which therefore cannot arrive later.
-	IsFirstAttemptAnswered bool `protobuf:"varint,65,opt,name=is_first_attempt_answered,json=isFirstAttemptAnswered,proto3" json:"is_first_attempt_answered,omitempty"`
-	// From feature level 2 on, with only key and request_id: makes the group refuse the attempts with this deadline_ms,
-	// whether it owns the key or not.
-	CanceledDeadlineMs int64 `protobuf:"varint,95,opt,name=canceled_deadline_ms,json=canceledDeadlineMs,proto3" json:"canceled_deadline_ms,omitempty"`
-	// From feature level 2 on: the epoch of the routes that selected deadline_group_id. 0 skips the check.
-	DeadlineRoutesEpoch uint64 `protobuf:"varint,113,opt,name=deadline_routes_epoch,json=deadlineRoutesEpoch,proto3" json:"deadline_routes_epoch,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
-}
-
-func (x *Write) Reset() {
-	*x = Write{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Write) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Write) ProtoMessage() {}
-
-func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Write.ProtoReflect.Descriptor instead.
-func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *Write) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
-}
-
-func (x *Write) GetRequestId() []byte {
-	if x != nil {
-		return x.RequestId
-	}
-	return nil
-}
-
-func (x *Write) GetDeadlineMs() int64 {
-	if x != nil {
-		return x.DeadlineMs
-	}
-	return 0
-}
-
-func (x *Write) GetDeadlineGroupId() uint32 {
-	if x != nil {
-		return x.DeadlineGroupId
-	}
-	return 0
-}
-
-func (x *Write) GetKeepUntilMs() int64 {
-	if x != nil {
-		return x.KeepUntilMs
-	}
-	return 0
-}
-
-func (x *Write) GetFingerprint() uint64 {
-	if x != nil {
-		return x.Fingerprint
-	}
-	return 0
-}
-
-func (x *Write) GetRetentionMs() uint32 {
-	if x != nil {
-		return x.RetentionMs
-	}
-	return 0
-}
-
-func (x *Write) GetCondition() *Condition {
-	if x != nil {
-		return x.Condition
-	}
-	return nil
-}
-
-func (x *Write) GetHash() []byte {
-	if x != nil {
-		return x.Hash
-	}
-	return nil
-}
-
-func (x *Write) GetSize() uint32 {
-	if x != nil {
-		return x.Size
-	}
-	return 0
-}
-
-func (x *Write) GetContentType() string {
-	if x != nil {
-		return x.ContentType
-	}
-	return ""
-}
-
-func (x *Write) GetMetadata() []byte {
-	if x != nil {
-		return x.Metadata
-	}
-	return nil
-}
-
-func (x *Write) GetTtlMs() int64 {
-	if x != nil {
-		return x.TtlMs
-	}
-	return 0
-}
-
-func (x *Write) GetExpiresAtMs() int64 {
-	if x != nil {
-		return x.ExpiresAtMs
-	}
-	return 0
-}
-
-func (x *Write) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *Write) GetReceipts() []*Receipt {
-	if x != nil {
-		return x.Receipts
-	}
-	return nil
-}
-
-func (x *Write) GetIsRenewal() bool {
-	if x != nil {
-		return x.IsRenewal
-	}
-	return false
-}
-
-func (x *Write) GetIsCopy() bool {
-	if x != nil {
-		return x.IsCopy
-	}
-	return false
-}
-
-func (x *Write) GetContentId() []byte {
-	if x != nil {
-		return x.ContentId
-	}
-	return nil
-}
-
-func (x *Write) GetIsClientRetry() bool {
-	if x != nil {
-		return x.IsClientRetry
-	}
-	return false
-}
-
-func (x *Write) GetIsFirstAttemptAnswered() bool {
-	if x != nil {
-		return x.IsFirstAttemptAnswered
-	}
-	return false
-}
-
-func (x *Write) GetCanceledDeadlineMs() int64 {
-	if x != nil {
-		return x.CanceledDeadlineMs
-	}
-	return 0
-}
-
-func (x *Write) GetDeadlineRoutesEpoch() uint64 {
-	if x != nil {
-		return x.DeadlineRoutesEpoch
-	}
-	return 0
-}
-
 // A sample of a gateway's wall clock.
 type GatewayClock struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -859,7 +654,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[7]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +666,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[7]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +679,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GatewayClock) GetNodeId() uint32 {
@@ -908,98 +703,19 @@ func (x *GatewayClock) GetSteadySinceUnixMs() int64 {
 	return 0
 }
 
-// An empty request is answered at once, and reports the time.
-type CommitRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// As in LookupRequest.
-	OfferedValues [][]byte `protobuf:"bytes,4,rep,name=offered_values,json=offeredValues,proto3" json:"offered_values,omitempty"`
-	GroupId       uint32   `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	Writes        []*Write `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
-	// Set on a gateway's periodic empty requests to every replica, from feature level 2 on.
-	GatewayClock *GatewayClock `protobuf:"bytes,85,opt,name=gateway_clock,json=gatewayClock,proto3" json:"gateway_clock,omitempty"`
-	// As in LookupRequest.
-	Witnessed     *CommitPosition `protobuf:"bytes,60,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CommitRequest) Reset() {
-	*x = CommitRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CommitRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CommitRequest) ProtoMessage() {}
-
-func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
-func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *CommitRequest) GetOfferedValues() [][]byte {
-	if x != nil {
-		return x.OfferedValues
-	}
-	return nil
-}
-
-func (x *CommitRequest) GetGroupId() uint32 {
-	if x != nil {
-		return x.GroupId
-	}
-	return 0
-}
-
-func (x *CommitRequest) GetWrites() []*Write {
-	if x != nil {
-		return x.Writes
-	}
-	return nil
-}
-
-func (x *CommitRequest) GetGatewayClock() *GatewayClock {
-	if x != nil {
-		return x.GatewayClock
-	}
-	return nil
-}
-
-func (x *CommitRequest) GetWitnessed() *CommitPosition {
-	if x != nil {
-		return x.Witnessed
-	}
-	return nil
-}
-
 type WriteResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Status        WriteStatus            `protobuf:"varint,1,opt,name=status,proto3,enum=certkv.WriteStatus" json:"status,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	ExpiresAtMs   int64                  `protobuf:"varint,3,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Status WriteStatus            `protobuf:"varint,1,opt,name=status,proto3,enum=certkv.WriteStatus" json:"status,omitempty"`
+	// A delete has one from feature level 3 on.
+	Version       uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	ExpiresAtMs   int64  `protobuf:"varint,3,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[9]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +727,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[9]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +740,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WriteResult) GetStatus() WriteStatus {
@@ -1068,7 +784,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[10]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +796,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[10]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +809,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CommitResponse) GetResults() []*WriteResult {
@@ -1160,7 +876,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[11]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +888,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[11]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +901,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListKeysRequest) GetGroupId() uint32 {
@@ -1263,7 +979,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[12]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +991,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[12]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1004,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListKeysResponse) GetEntries() []byte {
@@ -1337,7 +1053,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[13]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1065,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[13]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1078,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Span) GetStart() []byte {
@@ -1395,7 +1111,7 @@ type ListReferencesRequest struct {
 
 func (x *ListReferencesRequest) Reset() {
 	*x = ListReferencesRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[14]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1123,7 @@ func (x *ListReferencesRequest) String() string {
 func (*ListReferencesRequest) ProtoMessage() {}
 
 func (x *ListReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[14]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1136,7 @@ func (x *ListReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReferencesRequest.ProtoReflect.Descriptor instead.
 func (*ListReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListReferencesRequest) GetGroupId() uint32 {
@@ -1466,7 +1182,7 @@ type ListReferencesResponse struct {
 
 func (x *ListReferencesResponse) Reset() {
 	*x = ListReferencesResponse{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[15]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1194,7 @@ func (x *ListReferencesResponse) String() string {
 func (*ListReferencesResponse) ProtoMessage() {}
 
 func (x *ListReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[15]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1207,7 @@ func (x *ListReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReferencesResponse.ProtoReflect.Descriptor instead.
 func (*ListReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListReferencesResponse) GetReferences() [][]byte {
@@ -1534,7 +1250,7 @@ type RaiseEpochFloorRequest struct {
 
 func (x *RaiseEpochFloorRequest) Reset() {
 	*x = RaiseEpochFloorRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[16]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1262,7 @@ func (x *RaiseEpochFloorRequest) String() string {
 func (*RaiseEpochFloorRequest) ProtoMessage() {}
 
 func (x *RaiseEpochFloorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[16]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1275,7 @@ func (x *RaiseEpochFloorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseEpochFloorRequest.ProtoReflect.Descriptor instead.
 func (*RaiseEpochFloorRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RaiseEpochFloorRequest) GetGroupId() uint32 {
@@ -1595,7 +1311,7 @@ type FindKeysRequest struct {
 
 func (x *FindKeysRequest) Reset() {
 	*x = FindKeysRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[17]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1323,7 @@ func (x *FindKeysRequest) String() string {
 func (*FindKeysRequest) ProtoMessage() {}
 
 func (x *FindKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[17]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1336,7 @@ func (x *FindKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindKeysRequest.ProtoReflect.Descriptor instead.
 func (*FindKeysRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FindKeysRequest) GetGroupId() uint32 {
@@ -1654,7 +1370,7 @@ type FindKeysResponse struct {
 
 func (x *FindKeysResponse) Reset() {
 	*x = FindKeysResponse{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[18]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1382,7 @@ func (x *FindKeysResponse) String() string {
 func (*FindKeysResponse) ProtoMessage() {}
 
 func (x *FindKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[18]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1395,7 @@ func (x *FindKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindKeysResponse.ProtoReflect.Descriptor instead.
 func (*FindKeysResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FindKeysResponse) GetKeys() [][]byte {
@@ -1707,7 +1423,7 @@ type PurgeTenantRequest struct {
 
 func (x *PurgeTenantRequest) Reset() {
 	*x = PurgeTenantRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[19]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1435,7 @@ func (x *PurgeTenantRequest) String() string {
 func (*PurgeTenantRequest) ProtoMessage() {}
 
 func (x *PurgeTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[19]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1448,7 @@ func (x *PurgeTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeTenantRequest.ProtoReflect.Descriptor instead.
 func (*PurgeTenantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PurgeTenantRequest) GetGroupId() uint32 {
@@ -1759,7 +1475,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[20]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1487,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[20]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1500,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetUsageRequest) GetGroupId() uint32 {
@@ -1816,7 +1532,7 @@ type GetUsageResponse struct {
 
 func (x *GetUsageResponse) Reset() {
 	*x = GetUsageResponse{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[21]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1544,7 @@ func (x *GetUsageResponse) String() string {
 func (*GetUsageResponse) ProtoMessage() {}
 
 func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[21]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +1557,7 @@ func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetUsageResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetUsageResponse) GetKeyCounts() []uint64 {
@@ -1881,7 +1597,7 @@ type GetGroupStatsRequest struct {
 
 func (x *GetGroupStatsRequest) Reset() {
 	*x = GetGroupStatsRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[22]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +1609,7 @@ func (x *GetGroupStatsRequest) String() string {
 func (*GetGroupStatsRequest) ProtoMessage() {}
 
 func (x *GetGroupStatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[22]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +1622,7 @@ func (x *GetGroupStatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupStatsRequest.ProtoReflect.Descriptor instead.
 func (*GetGroupStatsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetGroupStatsRequest) GetGroupId() uint32 {
@@ -1935,7 +1651,7 @@ type GetGroupStatsResponse struct {
 
 func (x *GetGroupStatsResponse) Reset() {
 	*x = GetGroupStatsResponse{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[23]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +1663,7 @@ func (x *GetGroupStatsResponse) String() string {
 func (*GetGroupStatsResponse) ProtoMessage() {}
 
 func (x *GetGroupStatsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[23]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +1676,7 @@ func (x *GetGroupStatsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupStatsResponse.ProtoReflect.Descriptor instead.
 func (*GetGroupStatsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetGroupStatsResponse) GetKeyCount() uint64 {
@@ -2033,7 +1749,7 @@ type ClockReport struct {
 
 func (x *ClockReport) Reset() {
 	*x = ClockReport{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[24]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +1761,7 @@ func (x *ClockReport) String() string {
 func (*ClockReport) ProtoMessage() {}
 
 func (x *ClockReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[24]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +1774,7 @@ func (x *ClockReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockReport.ProtoReflect.Descriptor instead.
 func (*ClockReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ClockReport) GetStepMs() int64 {
@@ -2100,7 +1816,7 @@ type ClockOffset struct {
 
 func (x *ClockOffset) Reset() {
 	*x = ClockOffset{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[25]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +1828,7 @@ func (x *ClockOffset) String() string {
 func (*ClockOffset) ProtoMessage() {}
 
 func (x *ClockOffset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[25]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +1841,7 @@ func (x *ClockOffset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockOffset.ProtoReflect.Descriptor instead.
 func (*ClockOffset) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ClockOffset) GetNodeId() uint32 {
@@ -2153,7 +1869,7 @@ type ConfirmTimeRequest struct {
 
 func (x *ConfirmTimeRequest) Reset() {
 	*x = ConfirmTimeRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[26]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2165,7 +1881,7 @@ func (x *ConfirmTimeRequest) String() string {
 func (*ConfirmTimeRequest) ProtoMessage() {}
 
 func (x *ConfirmTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[26]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2178,7 +1894,7 @@ func (x *ConfirmTimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTimeRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmTimeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ConfirmTimeRequest) GetGroupId() uint32 {
@@ -2199,7 +1915,7 @@ var File_internal_cluster_wire_index_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\n" +
-	"!internal/cluster/wire/index.proto\x12\x06certkv\x1a#internal/cluster/wire/witness.proto\x1a#internal/cluster/wire/storage.proto\"\xef\x02\n" +
+	"!internal/cluster/wire/index.proto\x12\x06certkv\x1a#internal/cluster/wire/witness.proto\"\xef\x02\n" +
 	"\x04Head\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x12\n" +
@@ -2218,10 +1934,12 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\x14caller_confirms_term\x18\x03 \x01(\bR\x12callerConfirmsTerm\x120\n" +
 	"\x14cached_hash_prefixes\x18\x04 \x03(\aR\x12cachedHashPrefixes\x12%\n" +
 	"\x0eoffered_values\x18\x05 \x03(\fR\rofferedValues\x124\n" +
-	"\twitnessed\x18< \x01(\v2\x16.certkv.CommitPositionR\twitnessed\"\xcb\x01\n" +
+	"\twitnessed\x18< \x01(\v2\x16.certkv.CommitPositionR\twitnessed\"\xa3\x02\n" +
 	"\x0eLookupResponse\x12\x14\n" +
 	"\x05heads\x18\x01 \x03(\fR\x05heads\x12'\n" +
-	"\x0funowned_indexes\x18\x02 \x03(\rR\x0eunownedIndexes\x12\x17\n" +
+	"\x0funowned_indexes\x18\x02 \x03(\rR\x0eunownedIndexes\x12+\n" +
+	"\x11uncertain_indexes\x18\b \x03(\rR\x10uncertainIndexes\x12)\n" +
+	"\x10diverged_indexes\x18\t \x03(\rR\x0fdivergedIndexes\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x05 \x03(\x04R\x06voters\x12\x1d\n" +
@@ -2240,46 +1958,11 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"must_exist\x18\x01 \x01(\bR\tmustExist\x12$\n" +
 	"\x0emust_not_exist\x18\x02 \x01(\bR\fmustNotExist\x12%\n" +
 	"\x0ematch_versions\x18\x03 \x03(\x04R\rmatchVersions\x12)\n" +
-	"\x10exclude_versions\x18\x04 \x03(\x04R\x0fexcludeVersions\"\xa4\x06\n" +
-	"\x05Write\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
-	"\n" +
-	"request_id\x18\x02 \x01(\fR\trequestId\x12\x1f\n" +
-	"\vdeadline_ms\x18\x03 \x01(\x03R\n" +
-	"deadlineMs\x12*\n" +
-	"\x11deadline_group_id\x18\x0f \x01(\rR\x0fdeadlineGroupId\x12\"\n" +
-	"\rkeep_until_ms\x18\x10 \x01(\x03R\vkeepUntilMs\x12 \n" +
-	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12!\n" +
-	"\fretention_ms\x18\x05 \x01(\rR\vretentionMs\x12/\n" +
-	"\tcondition\x18\x06 \x01(\v2\x11.certkv.ConditionR\tcondition\x12\x12\n" +
-	"\x04hash\x18\a \x01(\fR\x04hash\x12\x12\n" +
-	"\x04size\x18\b \x01(\rR\x04size\x12!\n" +
-	"\fcontent_type\x18\t \x01(\tR\vcontentType\x12\x1a\n" +
-	"\bmetadata\x18\n" +
-	" \x01(\fR\bmetadata\x12\x15\n" +
-	"\x06ttl_ms\x18\v \x01(\x03R\x05ttlMs\x12\"\n" +
-	"\rexpires_at_ms\x18\f \x01(\x03R\vexpiresAtMs\x12\x14\n" +
-	"\x05epoch\x18\r \x01(\x04R\x05epoch\x12+\n" +
-	"\breceipts\x18\x0e \x03(\v2\x0f.certkv.ReceiptR\breceipts\x12\x1d\n" +
-	"\n" +
-	"is_renewal\x18\x1e \x01(\bR\tisRenewal\x12\x17\n" +
-	"\ais_copy\x18- \x01(\bR\x06isCopy\x12\x1d\n" +
-	"\n" +
-	"content_id\x18. \x01(\fR\tcontentId\x12&\n" +
-	"\x0fis_client_retry\x18/ \x01(\bR\risClientRetry\x129\n" +
-	"\x19is_first_attempt_answered\x18A \x01(\bR\x16isFirstAttemptAnswered\x120\n" +
-	"\x14canceled_deadline_ms\x18_ \x01(\x03R\x12canceledDeadlineMs\x122\n" +
-	"\x15deadline_routes_epoch\x18q \x01(\x04R\x13deadlineRoutesEpoch\"q\n" +
+	"\x10exclude_versions\x18\x04 \x03(\x04R\x0fexcludeVersions\"q\n" +
 	"\fGatewayClock\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12/\n" +
-	"\x14steady_since_unix_ms\x18^ \x01(\x03R\x11steadySinceUnixMs\"\xe9\x01\n" +
-	"\rCommitRequest\x12%\n" +
-	"\x0eoffered_values\x18\x04 \x03(\fR\rofferedValues\x12\x19\n" +
-	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12%\n" +
-	"\x06writes\x18\x02 \x03(\v2\r.certkv.WriteR\x06writes\x129\n" +
-	"\rgateway_clock\x18U \x01(\v2\x14.certkv.GatewayClockR\fgatewayClock\x124\n" +
-	"\twitnessed\x18< \x01(\v2\x16.certkv.CommitPositionR\twitnessed\"x\n" +
+	"\x14steady_since_unix_ms\x18^ \x01(\x03R\x11steadySinceUnixMs\"x\n" +
 	"\vWriteResult\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.certkv.WriteStatusR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\"\n" +
@@ -2376,7 +2059,7 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\toffset_ms\x18\x02 \x01(\x03R\boffsetMs\"H\n" +
 	"\x12ConfirmTimeRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs*\xcd\x03\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs*\xae\x04\n" +
 	"\vWriteStatus\x12\x1a\n" +
 	"\x16WRITE_STATUS_COMMITTED\x10\x00\x12$\n" +
 	" WRITE_STATUS_PRECONDITION_FAILED\x10\x01\x12%\n" +
@@ -2386,7 +2069,11 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\x17WRITE_STATUS_MAP_BEHIND\x10\x05\x12\x1a\n" +
 	"\x16WRITE_STATUS_NOT_OWNED\x10\x06\x12\"\n" +
 	"\x1eWRITE_STATUS_DEADLINE_EXCEEDED\x10\a\x12\x1f\n" +
-	"\x1bWRITE_STATUS_EXPIRY_IN_PAST\x10\b\x12\x1e\n" +
+	"\x1bWRITE_STATUS_EXPIRY_IN_PAST\x10\b\x12\x1f\n" +
+	"\x1bWRITE_STATUS_TIME_UNCERTAIN\x10\t\x12\"\n" +
+	"\x1eWRITE_STATUS_CHECKSUM_MISMATCH\x10\n" +
+	"\x12\x1a\n" +
+	"\x16WRITE_STATUS_NO_RESULT\x10\v\x12\x1e\n" +
 	"\x1aWRITE_STATUS_SOURCE_ABSENT\x10-\x12!\n" +
 	"\x1dWRITE_STATUS_TOO_MANY_RESULTS\x10.\x12\x1b\n" +
 	"\x17WRITE_STATUS_SUPERSEDED\x10/\x12\x19\n" +
@@ -2406,7 +2093,7 @@ func file_internal_cluster_wire_index_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_wire_index_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_cluster_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_cluster_wire_index_proto_goTypes = []any{
 	(WriteStatus)(0),               // 0: certkv.WriteStatus
 	(*Head)(nil),                   // 1: certkv.Head
@@ -2415,52 +2102,44 @@ var file_internal_cluster_wire_index_proto_goTypes = []any{
 	(*ReplicaTerm)(nil),            // 4: certkv.ReplicaTerm
 	(*GetTermsResponse)(nil),       // 5: certkv.GetTermsResponse
 	(*Condition)(nil),              // 6: certkv.Condition
-	(*Write)(nil),                  // 7: certkv.Write
-	(*GatewayClock)(nil),           // 8: certkv.GatewayClock
-	(*CommitRequest)(nil),          // 9: certkv.CommitRequest
-	(*WriteResult)(nil),            // 10: certkv.WriteResult
-	(*CommitResponse)(nil),         // 11: certkv.CommitResponse
-	(*ListKeysRequest)(nil),        // 12: certkv.ListKeysRequest
-	(*ListKeysResponse)(nil),       // 13: certkv.ListKeysResponse
-	(*Span)(nil),                   // 14: certkv.Span
-	(*ListReferencesRequest)(nil),  // 15: certkv.ListReferencesRequest
-	(*ListReferencesResponse)(nil), // 16: certkv.ListReferencesResponse
-	(*RaiseEpochFloorRequest)(nil), // 17: certkv.RaiseEpochFloorRequest
-	(*FindKeysRequest)(nil),        // 18: certkv.FindKeysRequest
-	(*FindKeysResponse)(nil),       // 19: certkv.FindKeysResponse
-	(*PurgeTenantRequest)(nil),     // 20: certkv.PurgeTenantRequest
-	(*GetUsageRequest)(nil),        // 21: certkv.GetUsageRequest
-	(*GetUsageResponse)(nil),       // 22: certkv.GetUsageResponse
-	(*GetGroupStatsRequest)(nil),   // 23: certkv.GetGroupStatsRequest
-	(*GetGroupStatsResponse)(nil),  // 24: certkv.GetGroupStatsResponse
-	(*ClockReport)(nil),            // 25: certkv.ClockReport
-	(*ClockOffset)(nil),            // 26: certkv.ClockOffset
-	(*ConfirmTimeRequest)(nil),     // 27: certkv.ConfirmTimeRequest
-	(*CommitPosition)(nil),         // 28: certkv.CommitPosition
-	(*Receipt)(nil),                // 29: certkv.Receipt
+	(*GatewayClock)(nil),           // 7: certkv.GatewayClock
+	(*WriteResult)(nil),            // 8: certkv.WriteResult
+	(*CommitResponse)(nil),         // 9: certkv.CommitResponse
+	(*ListKeysRequest)(nil),        // 10: certkv.ListKeysRequest
+	(*ListKeysResponse)(nil),       // 11: certkv.ListKeysResponse
+	(*Span)(nil),                   // 12: certkv.Span
+	(*ListReferencesRequest)(nil),  // 13: certkv.ListReferencesRequest
+	(*ListReferencesResponse)(nil), // 14: certkv.ListReferencesResponse
+	(*RaiseEpochFloorRequest)(nil), // 15: certkv.RaiseEpochFloorRequest
+	(*FindKeysRequest)(nil),        // 16: certkv.FindKeysRequest
+	(*FindKeysResponse)(nil),       // 17: certkv.FindKeysResponse
+	(*PurgeTenantRequest)(nil),     // 18: certkv.PurgeTenantRequest
+	(*GetUsageRequest)(nil),        // 19: certkv.GetUsageRequest
+	(*GetUsageResponse)(nil),       // 20: certkv.GetUsageResponse
+	(*GetGroupStatsRequest)(nil),   // 21: certkv.GetGroupStatsRequest
+	(*GetGroupStatsResponse)(nil),  // 22: certkv.GetGroupStatsResponse
+	(*ClockReport)(nil),            // 23: certkv.ClockReport
+	(*ClockOffset)(nil),            // 24: certkv.ClockOffset
+	(*ConfirmTimeRequest)(nil),     // 25: certkv.ConfirmTimeRequest
+	(*CommitPosition)(nil),         // 26: certkv.CommitPosition
 }
 var file_internal_cluster_wire_index_proto_depIdxs = []int32{
-	28, // 0: certkv.LookupRequest.witnessed:type_name -> certkv.CommitPosition
+	26, // 0: certkv.LookupRequest.witnessed:type_name -> certkv.CommitPosition
 	4,  // 1: certkv.GetTermsResponse.replicas:type_name -> certkv.ReplicaTerm
-	6,  // 2: certkv.Write.condition:type_name -> certkv.Condition
-	29, // 3: certkv.Write.receipts:type_name -> certkv.Receipt
-	7,  // 4: certkv.CommitRequest.writes:type_name -> certkv.Write
-	8,  // 5: certkv.CommitRequest.gateway_clock:type_name -> certkv.GatewayClock
-	28, // 6: certkv.CommitRequest.witnessed:type_name -> certkv.CommitPosition
-	0,  // 7: certkv.WriteResult.status:type_name -> certkv.WriteStatus
-	10, // 8: certkv.CommitResponse.results:type_name -> certkv.WriteResult
-	28, // 9: certkv.CommitResponse.position:type_name -> certkv.CommitPosition
-	28, // 10: certkv.ListKeysRequest.witnessed:type_name -> certkv.CommitPosition
-	14, // 11: certkv.ListKeysResponse.searched_spans:type_name -> certkv.Span
-	14, // 12: certkv.ListReferencesResponse.owned_spans:type_name -> certkv.Span
-	14, // 13: certkv.GetUsageResponse.owned_spans:type_name -> certkv.Span
-	25, // 14: certkv.GetGroupStatsResponse.clock:type_name -> certkv.ClockReport
-	26, // 15: certkv.ClockReport.wrong_clocks:type_name -> certkv.ClockOffset
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	0,  // 2: certkv.WriteResult.status:type_name -> certkv.WriteStatus
+	8,  // 3: certkv.CommitResponse.results:type_name -> certkv.WriteResult
+	26, // 4: certkv.CommitResponse.position:type_name -> certkv.CommitPosition
+	26, // 5: certkv.ListKeysRequest.witnessed:type_name -> certkv.CommitPosition
+	12, // 6: certkv.ListKeysResponse.searched_spans:type_name -> certkv.Span
+	12, // 7: certkv.ListReferencesResponse.owned_spans:type_name -> certkv.Span
+	12, // 8: certkv.GetUsageResponse.owned_spans:type_name -> certkv.Span
+	23, // 9: certkv.GetGroupStatsResponse.clock:type_name -> certkv.ClockReport
+	24, // 10: certkv.ClockReport.wrong_clocks:type_name -> certkv.ClockOffset
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_index_proto_init() }
@@ -2469,14 +2148,13 @@ func file_internal_cluster_wire_index_proto_init() {
 		return
 	}
 	file_internal_cluster_wire_witness_proto_init()
-	file_internal_cluster_wire_storage_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_wire_index_proto_rawDesc), len(file_internal_cluster_wire_index_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

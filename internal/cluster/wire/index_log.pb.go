@@ -21,207 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// A Write after the leader has checked its receipts.
-type LoggedWrite struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Key       []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	RequestId []byte                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// 0 if the write names another group.
-	DeadlineMs  int64      `protobuf:"varint,3,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
-	Fingerprint uint64     `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	RetentionMs uint32     `protobuf:"varint,5,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
-	Condition   *Condition `protobuf:"bytes,6,opt,name=condition,proto3" json:"condition,omitempty"`
-	// An encoded Head without version and expires_at_ms; empty for a delete or a renewal.
-	Head        []byte `protobuf:"bytes,7,opt,name=head,proto3" json:"head,omitempty"`
-	TtlMs       int64  `protobuf:"varint,8,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
-	ExpiresAtMs int64  `protobuf:"varint,9,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
-	Epoch       uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The number of distinct failure domains with a valid receipt.
-	DomainCount            uint32 `protobuf:"varint,11,opt,name=domain_count,json=domainCount,proto3" json:"domain_count,omitempty"`
-	IsMapBehind            bool   `protobuf:"varint,12,opt,name=is_map_behind,json=isMapBehind,proto3" json:"is_map_behind,omitempty"`
-	KeepUntilMs            int64  `protobuf:"varint,13,opt,name=keep_until_ms,json=keepUntilMs,proto3" json:"keep_until_ms,omitempty"`
-	IsRenewal              bool   `protobuf:"varint,30,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
-	IsCopy                 bool   `protobuf:"varint,45,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
-	ContentId              []byte `protobuf:"bytes,46,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
-	IsClientRetry          bool   `protobuf:"varint,47,opt,name=is_client_retry,json=isClientRetry,proto3" json:"is_client_retry,omitempty"`
-	IsFirstAttemptAnswered bool   `protobuf:"varint,65,opt,name=is_first_attempt_answered,json=isFirstAttemptAnswered,proto3" json:"is_first_attempt_answered,omitempty"`
-	CanceledDeadlineMs     int64  `protobuf:"varint,95,opt,name=canceled_deadline_ms,json=canceledDeadlineMs,proto3" json:"canceled_deadline_ms,omitempty"`
-	DeadlineRoutesEpoch    uint64 `protobuf:"varint,113,opt,name=deadline_routes_epoch,json=deadlineRoutesEpoch,proto3" json:"deadline_routes_epoch,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
-}
-
-func (x *LoggedWrite) Reset() {
-	*x = LoggedWrite{}
-	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LoggedWrite) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LoggedWrite) ProtoMessage() {}
-
-func (x *LoggedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LoggedWrite.ProtoReflect.Descriptor instead.
-func (*LoggedWrite) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_log_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *LoggedWrite) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
-}
-
-func (x *LoggedWrite) GetRequestId() []byte {
-	if x != nil {
-		return x.RequestId
-	}
-	return nil
-}
-
-func (x *LoggedWrite) GetDeadlineMs() int64 {
-	if x != nil {
-		return x.DeadlineMs
-	}
-	return 0
-}
-
-func (x *LoggedWrite) GetFingerprint() uint64 {
-	if x != nil {
-		return x.Fingerprint
-	}
-	return 0
-}
-
-func (x *LoggedWrite) GetRetentionMs() uint32 {
-	if x != nil {
-		return x.RetentionMs
-	}
-	return 0
-}
-
-func (x *LoggedWrite) GetCondition() *Condition {
-	if x != nil {
-		return x.Condition
-	}
-	return nil
-}
-
-func (x *LoggedWrite) GetHead() []byte {
-	if x != nil {
-		return x.Head
-	}
-	return nil
-}
-
-func (x *LoggedWrite) GetTtlMs() int64 {
-	if x != nil {
-		return x.TtlMs
-	}
-	return 0
-}
-
-func (x *LoggedWrite) GetExpiresAtMs() int64 {
-	if x != nil {
-		return x.ExpiresAtMs
-	}
-	return 0
-}
-
-func (x *LoggedWrite) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *LoggedWrite) GetDomainCount() uint32 {
-	if x != nil {
-		return x.DomainCount
-	}
-	return 0
-}
-
-func (x *LoggedWrite) GetIsMapBehind() bool {
-	if x != nil {
-		return x.IsMapBehind
-	}
-	return false
-}
-
-func (x *LoggedWrite) GetKeepUntilMs() int64 {
-	if x != nil {
-		return x.KeepUntilMs
-	}
-	return 0
-}
-
-func (x *LoggedWrite) GetIsRenewal() bool {
-	if x != nil {
-		return x.IsRenewal
-	}
-	return false
-}
-
-func (x *LoggedWrite) GetIsCopy() bool {
-	if x != nil {
-		return x.IsCopy
-	}
-	return false
-}
-
-func (x *LoggedWrite) GetContentId() []byte {
-	if x != nil {
-		return x.ContentId
-	}
-	return nil
-}
-
-func (x *LoggedWrite) GetIsClientRetry() bool {
-	if x != nil {
-		return x.IsClientRetry
-	}
-	return false
-}
-
-func (x *LoggedWrite) GetIsFirstAttemptAnswered() bool {
-	if x != nil {
-		return x.IsFirstAttemptAnswered
-	}
-	return false
-}
-
-func (x *LoggedWrite) GetCanceledDeadlineMs() int64 {
-	if x != nil {
-		return x.CanceledDeadlineMs
-	}
-	return 0
-}
-
-func (x *LoggedWrite) GetDeadlineRoutesEpoch() uint64 {
-	if x != nil {
-		return x.DeadlineRoutesEpoch
-	}
-	return 0
-}
-
-// A log entry of an index group. It has one kind of command at most.
+// A log entry of an index group. It has one kind of operation at most.
 type IndexEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The earliest time that may be true, or 0.
@@ -238,12 +38,15 @@ type IndexEntry struct {
 	RewindFromMs int64 `protobuf:"varint,23,opt,name=rewind_from_ms,json=rewindFromMs,proto3" json:"rewind_from_ms,omitempty"`
 	// Set if it exceeds Ownership.feature_level. It holds from this entry on.
 	FeatureLevel uint32 `protobuf:"varint,24,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
-	// If basis_index is not 0, previous_heads has the identity of the head of each key of the command, as
+	// If basis_index is not 0, previous_heads has the identity of the head of each key of the operation, as
 	// of that log index. A replica that knows the key to be unchanged since then need not read it.
-	BasisIndex    uint64         `protobuf:"varint,2,opt,name=basis_index,json=basisIndex,proto3" json:"basis_index,omitempty"`
-	PreviousHeads [][]byte       `protobuf:"bytes,3,rep,name=previous_heads,json=previousHeads,proto3" json:"previous_heads,omitempty"`
-	Writes        []*LoggedWrite `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`
-	// Every put and renewal uses up a version, whatever its outcome. It is false in format 1.
+	BasisIndex    uint64   `protobuf:"varint,2,opt,name=basis_index,json=basisIndex,proto3" json:"basis_index,omitempty"`
+	PreviousHeads [][]byte `protobuf:"bytes,3,rep,name=previous_heads,json=previousHeads,proto3" json:"previous_heads,omitempty"`
+	// From feature level 3 on. Each one with mutations uses up a version, whatever its outcome.
+	Commands []*LoggedCommand `protobuf:"bytes,10,rep,name=commands,proto3" json:"commands,omitempty"`
+	// The commands below feature level 3.
+	Writes []*LoggedWrite `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`
+	// Every put and expiry update in writes uses up a version, whatever its outcome. It is false in format 1.
 	ReservesVersions bool `protobuf:"varint,16,opt,name=reserves_versions,json=reservesVersions,proto3" json:"reserves_versions,omitempty"`
 	// Each head is removed if it has expired, its tenant is deleted or its span is being purged.
 	SweepKeys        [][]byte            `protobuf:"bytes,5,rep,name=sweep_keys,json=sweepKeys,proto3" json:"sweep_keys,omitempty"`
@@ -259,7 +62,7 @@ type IndexEntry struct {
 
 func (x *IndexEntry) Reset() {
 	*x = IndexEntry{}
-	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[1]
+	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +74,7 @@ func (x *IndexEntry) String() string {
 func (*IndexEntry) ProtoMessage() {}
 
 func (x *IndexEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[1]
+	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +87,7 @@ func (x *IndexEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexEntry.ProtoReflect.Descriptor instead.
 func (*IndexEntry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_log_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_wire_index_log_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *IndexEntry) GetTimeMs() int64 {
@@ -346,6 +149,13 @@ func (x *IndexEntry) GetBasisIndex() uint64 {
 func (x *IndexEntry) GetPreviousHeads() [][]byte {
 	if x != nil {
 		return x.PreviousHeads
+	}
+	return nil
+}
+
+func (x *IndexEntry) GetCommands() []*LoggedCommand {
+	if x != nil {
+		return x.Commands
 	}
 	return nil
 }
@@ -437,7 +247,7 @@ type AcceptedClock struct {
 
 func (x *AcceptedClock) Reset() {
 	*x = AcceptedClock{}
-	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[2]
+	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +259,7 @@ func (x *AcceptedClock) String() string {
 func (*AcceptedClock) ProtoMessage() {}
 
 func (x *AcceptedClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[2]
+	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +272,7 @@ func (x *AcceptedClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptedClock.ProtoReflect.Descriptor instead.
 func (*AcceptedClock) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_log_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_wire_index_log_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *AcceptedClock) GetOffsetMs() int64 {
@@ -538,7 +348,7 @@ type ClockStep struct {
 
 func (x *ClockStep) Reset() {
 	*x = ClockStep{}
-	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[3]
+	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +360,7 @@ func (x *ClockStep) String() string {
 func (*ClockStep) ProtoMessage() {}
 
 func (x *ClockStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[3]
+	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +373,7 @@ func (x *ClockStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockStep.ProtoReflect.Descriptor instead.
 func (*ClockStep) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_log_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_wire_index_log_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ClockStep) GetSizeMs() int64 {
@@ -621,7 +431,7 @@ type Ownership struct {
 
 func (x *Ownership) Reset() {
 	*x = Ownership{}
-	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[4]
+	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +443,7 @@ func (x *Ownership) String() string {
 func (*Ownership) ProtoMessage() {}
 
 func (x *Ownership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[4]
+	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +456,7 @@ func (x *Ownership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ownership.ProtoReflect.Descriptor instead.
 func (*Ownership) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_log_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_wire_index_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Ownership) GetFormatVersion() uint32 {
@@ -709,7 +519,7 @@ type ImportRecord struct {
 
 func (x *ImportRecord) Reset() {
 	*x = ImportRecord{}
-	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[5]
+	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +531,7 @@ func (x *ImportRecord) String() string {
 func (*ImportRecord) ProtoMessage() {}
 
 func (x *ImportRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[5]
+	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +544,7 @@ func (x *ImportRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRecord.ProtoReflect.Descriptor instead.
 func (*ImportRecord) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_log_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_wire_index_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ImportRecord) GetSpan() *Span {
@@ -755,33 +565,7 @@ var File_internal_cluster_wire_index_log_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\n" +
-	"%internal/cluster/wire/index_log.proto\x12\x06certkv\x1a!internal/cluster/wire/index.proto\x1a internal/cluster/wire/move.proto\x1a$internal/cluster/wire/recovery.proto\"\xc5\x05\n" +
-	"\vLoggedWrite\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
-	"\n" +
-	"request_id\x18\x02 \x01(\fR\trequestId\x12\x1f\n" +
-	"\vdeadline_ms\x18\x03 \x01(\x03R\n" +
-	"deadlineMs\x12 \n" +
-	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12!\n" +
-	"\fretention_ms\x18\x05 \x01(\rR\vretentionMs\x12/\n" +
-	"\tcondition\x18\x06 \x01(\v2\x11.certkv.ConditionR\tcondition\x12\x12\n" +
-	"\x04head\x18\a \x01(\fR\x04head\x12\x15\n" +
-	"\x06ttl_ms\x18\b \x01(\x03R\x05ttlMs\x12\"\n" +
-	"\rexpires_at_ms\x18\t \x01(\x03R\vexpiresAtMs\x12\x14\n" +
-	"\x05epoch\x18\n" +
-	" \x01(\x04R\x05epoch\x12!\n" +
-	"\fdomain_count\x18\v \x01(\rR\vdomainCount\x12\"\n" +
-	"\ris_map_behind\x18\f \x01(\bR\visMapBehind\x12\"\n" +
-	"\rkeep_until_ms\x18\r \x01(\x03R\vkeepUntilMs\x12\x1d\n" +
-	"\n" +
-	"is_renewal\x18\x1e \x01(\bR\tisRenewal\x12\x17\n" +
-	"\ais_copy\x18- \x01(\bR\x06isCopy\x12\x1d\n" +
-	"\n" +
-	"content_id\x18. \x01(\fR\tcontentId\x12&\n" +
-	"\x0fis_client_retry\x18/ \x01(\bR\risClientRetry\x129\n" +
-	"\x19is_first_attempt_answered\x18A \x01(\bR\x16isFirstAttemptAnswered\x120\n" +
-	"\x14canceled_deadline_ms\x18_ \x01(\x03R\x12canceledDeadlineMs\x122\n" +
-	"\x15deadline_routes_epoch\x18q \x01(\x04R\x13deadlineRoutesEpoch\"\xef\x05\n" +
+	"%internal/cluster/wire/index_log.proto\x12\x06certkv\x1a#internal/cluster/wire/command.proto\x1a!internal/cluster/wire/index.proto\x1a(internal/cluster/wire/index_legacy.proto\x1a internal/cluster/wire/move.proto\x1a$internal/cluster/wire/recovery.proto\"\xa2\x06\n" +
 	"\n" +
 	"IndexEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
@@ -794,7 +578,9 @@ const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\rfeature_level\x18\x18 \x01(\rR\ffeatureLevel\x12\x1f\n" +
 	"\vbasis_index\x18\x02 \x01(\x04R\n" +
 	"basisIndex\x12%\n" +
-	"\x0eprevious_heads\x18\x03 \x03(\fR\rpreviousHeads\x12+\n" +
+	"\x0eprevious_heads\x18\x03 \x03(\fR\rpreviousHeads\x121\n" +
+	"\bcommands\x18\n" +
+	" \x03(\v2\x15.certkv.LoggedCommandR\bcommands\x12+\n" +
 	"\x06writes\x18\x04 \x03(\v2\x13.certkv.LoggedWriteR\x06writes\x12+\n" +
 	"\x11reserves_versions\x18\x10 \x01(\bR\x10reservesVersions\x12\x1d\n" +
 	"\n" +
@@ -846,15 +632,15 @@ func file_internal_cluster_wire_index_log_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_wire_index_log_proto_rawDescData
 }
 
-var file_internal_cluster_wire_index_log_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_cluster_wire_index_log_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_cluster_wire_index_log_proto_goTypes = []any{
-	(*LoggedWrite)(nil),        // 0: certkv.LoggedWrite
-	(*IndexEntry)(nil),         // 1: certkv.IndexEntry
-	(*AcceptedClock)(nil),      // 2: certkv.AcceptedClock
-	(*ClockStep)(nil),          // 3: certkv.ClockStep
-	(*Ownership)(nil),          // 4: certkv.Ownership
-	(*ImportRecord)(nil),       // 5: certkv.ImportRecord
-	(*Condition)(nil),          // 6: certkv.Condition
+	(*IndexEntry)(nil),         // 0: certkv.IndexEntry
+	(*AcceptedClock)(nil),      // 1: certkv.AcceptedClock
+	(*ClockStep)(nil),          // 2: certkv.ClockStep
+	(*Ownership)(nil),          // 3: certkv.Ownership
+	(*ImportRecord)(nil),       // 4: certkv.ImportRecord
+	(*LoggedCommand)(nil),      // 5: certkv.LoggedCommand
+	(*LoggedWrite)(nil),        // 6: certkv.LoggedWrite
 	(*StepMoveRequest)(nil),    // 7: certkv.StepMoveRequest
 	(*Span)(nil),               // 8: certkv.Span
 	(*RepairGroupRequest)(nil), // 9: certkv.RepairGroupRequest
@@ -863,18 +649,18 @@ var file_internal_cluster_wire_index_log_proto_goTypes = []any{
 	(*RecoveryState)(nil),      // 12: certkv.RecoveryState
 }
 var file_internal_cluster_wire_index_log_proto_depIdxs = []int32{
-	6,  // 0: certkv.LoggedWrite.condition:type_name -> certkv.Condition
-	2,  // 1: certkv.IndexEntry.accepted_clock:type_name -> certkv.AcceptedClock
-	0,  // 2: certkv.IndexEntry.writes:type_name -> certkv.LoggedWrite
+	1,  // 0: certkv.IndexEntry.accepted_clock:type_name -> certkv.AcceptedClock
+	5,  // 1: certkv.IndexEntry.commands:type_name -> certkv.LoggedCommand
+	6,  // 2: certkv.IndexEntry.writes:type_name -> certkv.LoggedWrite
 	7,  // 3: certkv.IndexEntry.move_step:type_name -> certkv.StepMoveRequest
 	8,  // 4: certkv.IndexEntry.initial_spans:type_name -> certkv.Span
 	9,  // 5: certkv.IndexEntry.repair:type_name -> certkv.RepairGroupRequest
-	3,  // 6: certkv.AcceptedClock.pending_step:type_name -> certkv.ClockStep
+	2,  // 6: certkv.AcceptedClock.pending_step:type_name -> certkv.ClockStep
 	10, // 7: certkv.AcceptedClock.gateway_errors:type_name -> certkv.ClockOffset
 	8,  // 8: certkv.Ownership.spans:type_name -> certkv.Span
 	11, // 9: certkv.Ownership.move:type_name -> certkv.MoveProgress
 	12, // 10: certkv.Ownership.recovery:type_name -> certkv.RecoveryState
-	5,  // 11: certkv.Ownership.imports:type_name -> certkv.ImportRecord
+	4,  // 11: certkv.Ownership.imports:type_name -> certkv.ImportRecord
 	8,  // 12: certkv.ImportRecord.span:type_name -> certkv.Span
 	13, // [13:13] is the sub-list for method output_type
 	13, // [13:13] is the sub-list for method input_type
@@ -888,7 +674,9 @@ func file_internal_cluster_wire_index_log_proto_init() {
 	if File_internal_cluster_wire_index_log_proto != nil {
 		return
 	}
+	file_internal_cluster_wire_command_proto_init()
 	file_internal_cluster_wire_index_proto_init()
+	file_internal_cluster_wire_index_legacy_proto_init()
 	file_internal_cluster_wire_move_proto_init()
 	file_internal_cluster_wire_recovery_proto_init()
 	type x struct{}
@@ -897,7 +685,7 @@ func file_internal_cluster_wire_index_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_wire_index_log_proto_rawDesc), len(file_internal_cluster_wire_index_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -18,5 +18,12 @@ var (
 	GetGroupStats   = rpc.NewMethod[GetGroupStatsRequest, GetGroupStatsResponse](29, "GetGroupStats", rpc.LaneControl, rpc.FromControl)
 )
 
+// These replace Commit from feature level 3 on. Any node with an index replica serves ReportClock.
+var (
+	Execute      = rpc.NewMethod[ExecuteRequest, CommitResponse](230, "Execute", rpc.LaneControl, rpc.FromGateway)
+	GetGroupTime = rpc.NewMethod[GetGroupTimeRequest, CommitResponse](231, "GetGroupTime", rpc.LaneControl, rpc.FromGateway)
+	ReportClock  = rpc.NewMethod[GatewayClock, Empty](232, "ReportClock", rpc.LaneControl, rpc.FromGateway)
+)
+
 // ReadStoredHeads is served by any replica, after a read barrier, from feature level 2 on. It ignores expiry.
 var ReadStoredHeads = rpc.NewMethod[LookupRequest, LookupResponse](215, "ReadStoredHeads", rpc.LaneControl, rpc.FromControl)
