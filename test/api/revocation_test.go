@@ -43,7 +43,7 @@ func TestRequestWhoseBodyFollowsARevocationIsRefused(t *testing.T) {
 	finishers := map[string]func() int{}
 	for requestLine, content := range map[string]string{
 		"PUT /v1/keys/key":                       "changed",
-		"DELETE /v1/keys/key":                    "ignored",
+		"DELETE /v1/keys/key":                    "{}",
 		"POST /v1/keys":                          `{"delete":[{"key":"key","version":"1"}]}`,
 		"PUT " + namespacePath + "/values/key":   "changed",
 		"PUT " + namespacePath + "/bulk":         `[{"key":"key","value":"changed"}]`,

@@ -9,7 +9,11 @@ import (
 func TestNamespaceTitlesCanChange(t *testing.T) {
 	type described struct{ ID, Title string }
 	callNamespaces := func(expected int, method, path, title string) described {
-		request := newRequest(t, description.AdminToken, method, "/client/v4/accounts/any/storage/kv/namespaces"+path, `{"title": "`+title+`"}`)
+		content := `{"title": "` + title + `"}`
+		if method == "GET" {
+			content = ""
+		}
+		request := newRequest(t, description.AdminToken, method, namespacesPath+path, content)
 		return decodeJSON[struct{ Result described }](t, requireStatus(t, expected, request)).Result
 	}
 	for _, title := range []string{"Shop Cache", "Кэш", "valid-name"} {

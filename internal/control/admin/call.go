@@ -49,6 +49,16 @@ func (c *call) decodeBody(destination any) error {
 	return nil
 }
 
+// withoutFields declares that the body of a POST is empty, or an empty object.
+func withoutFields(serve endpoint) endpoint {
+	return func(c *call) (int, any, error) {
+		if err := c.decodeBody(&struct{}{}); err != nil {
+			return 0, nil, err
+		}
+		return serve(c)
+	}
+}
+
 // deriveBytes returns 32 secret bytes that are the same in every attempt of the request.
 func (c *call) deriveBytes(purpose string) []byte {
 	digest := hmac.New(sha256.New, c.seed)

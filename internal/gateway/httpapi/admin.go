@@ -1,11 +1,9 @@
 package httpapi
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -59,29 +57,14 @@ func (s *server) serveAdmin(ctx *httpserver.Exchange, operation *gateway.Operati
 	} else if err := authenticateAdmin(ctx, operation); err != nil {
 		return err
 	}
-	parameters, cacheHeaders := []string{"force"}, []string{"If-None-Match"}
-	if !ctx.IsGet() {
-		cacheHeaders = nil
-	}
 	switch string(path) {
-	case "/v1/admin/usage":
-		parameters = []string{"cursor", "limit"}
 	case "/v1/admin/locate":
 		return serveLocate(ctx, operation)
 	case scrapeTargetsPath:
 		return s.serveScrapeTargets(ctx)
 	}
-	if ctx.IsDelete() && strings.HasPrefix(string(path), "/v1/admin/nodes/") {
-		parameters = append(parameters, "node_id", "cluster_id")
-	}
-	query, err := httpio.ParseQuery(ctx)
-	if err := cmp.Or(err, httpio.CheckParameters(query, parameters...), httpio.CheckWriteHeaders(ctx, cacheHeaders...)); err != nil {
+	if _, err := getForwardedInput(string(ctx.Method()), string(path)).CheckRequest(ctx); err != nil {
 		return err
-	}
-	if ctx.IsDelete() {
-		if err := httpio.RefuseBody(ctx, "POST /v1/keys to delete listed keys"); err != nil {
-			return err
-		}
 	}
 	content, err := httpio.ReadBody(ctx, maxBodyBytes)
 	if err == nil && isDelegated {
@@ -117,14 +100,11 @@ func callAdmin(ctx *httpserver.Exchange, operation *gateway.Operation, request *
 }
 
 func serveLocate(ctx *httpserver.Exchange, operation *gateway.Operation) error {
-	if !ctx.IsGet() {
-		return httpio.RefuseMethod(ctx, "GET")
-	}
 	// This route reads a key, so an operator's token needs the same confirmation as a tenant's.
 	if _, err := operation.Authenticate(httpio.GetBearerToken(ctx)); err != nil {
 		return err
 	}
-	query, err := httpio.ParseQuery(ctx)
+	query, err := locateRoute.CheckRequest(ctx)
 	if err != nil {
 		return err
 	}
@@ -148,14 +128,17 @@ func serveLocate(ctx *httpserver.Exchange, operation *gateway.Operation) error {
 }
 
 // serveDiagnostics serves the metrics and profiles of this gateway, or of the node that ?node= names.
-func (s *server) serveDiagnostics(ctx *httpserver.Exchange, operation *gateway.Operation) error {
+func (s *server) serveDiagnostics(ctx *httpserver.Exchange, operation *gateway.Operation, route httpio.Route) error {
 	if err := authenticateAdmin(ctx, operation); err != nil {
+		return err
+	}
+	query, err := route.CheckRequest(ctx)
+	if err != nil {
 		return err
 	}
 	ctx.Task.Detach()
 	callCtx, cancel := context.WithTimeout(context.Background(), diagnosticsTimeout)
 	defer cancel()
-	query, _ := url.ParseQuery(string(ctx.Target.Query)) // The node checks its own parameters.
 	response, err := s.gateway.GetNodeDiagnostics(callCtx, query.Get("node"), string(ctx.RequestURI()))
 	if err != nil {
 		return err

@@ -34,10 +34,7 @@ func receiveBatch(ctx *httpserver.Exchange, operation *gateway.Operation) ([]bat
 	if err != nil {
 		return nil, err
 	}
-	if !ctx.IsPost() {
-		return nil, httpio.RefuseMethod(ctx, http.MethodPost)
-	}
-	if err := httpio.RefuseOptions(ctx); err != nil {
+	if _, err := batchRoute.CheckRequest(ctx); err != nil {
 		return nil, err
 	}
 	ctx.SetTenantID(grant.Tenant.ID)

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
@@ -15,8 +16,6 @@ import (
 	"github.com/corvane/certkv/internal/gateway/httpserver"
 	"github.com/corvane/certkv/internal/gateway/tenants"
 )
-
-var copyHeaders = append([]string{"X-Metadata"}, optionHeaders...)
 
 // serveWriteWithoutValue serves a copy (POST) or the renewal of an expiry (PATCH).
 func serveWriteWithoutValue(ctx *httpserver.Exchange, operation *gateway.Operation, grant clustermap.Grant, key []byte, query url.Values) error {
@@ -31,7 +30,7 @@ func serveWriteWithoutValue(ctx *httpserver.Exchange, operation *gateway.Operati
 			return err
 		}
 	}
-	if err := cmp.Or(httpio.RefuseBody(ctx, "PUT to store a value"), httpio.CheckWriteHeaders(ctx, copyHeaders...)); err != nil {
+	if attributes.ContentType, err = selectContentType(ctx, attributes.ContentType); err != nil {
 		return err
 	}
 	var result *wire.WriteResult
@@ -50,6 +49,28 @@ func serveWriteWithoutValue(ctx *httpserver.Exchange, operation *gateway.Operati
 	}
 	ctx.Response.Header.SetCanonical([]byte("ETag"), appendETag(nil, result.Version))
 	return httpio.WriteJSON(ctx, http.StatusOK, content)
+}
+
+// checkPostIsCopy explains the usual mistake of sending a value with POST.
+func checkPostIsCopy(ctx *httpserver.Exchange) error {
+	if query, _ := url.ParseQuery(string(ctx.Target.Query)); query.Has("from_key") || query.Has("from_hash") {
+		return nil
+	}
+	ctx.Response.Header.Set("Allow", "GET, HEAD, PUT, POST, PATCH, DELETE")
+	return apierror.Errorf(http.StatusMethodNotAllowed, "method_not_allowed", "POST needs from_key or from_hash; send a value with PUT")
+}
+
+// selectContentType drops a type that an HTTP library has added for the empty body, as curl -d does for a form.
+// The client libraries add none, and always send a deadline.
+func selectContentType(ctx *httpserver.Exchange, contentType string) (string, error) {
+	isForm := contentType == "application/x-www-form-urlencoded"
+	switch {
+	case ctx.IsPost() && (!isForm || len(ctx.Request.Header.Peek(httpio.DeadlineHeader)) > 0):
+		return contentType, nil
+	case contentType == "" || isForm || strings.HasPrefix(contentType, httpio.JSONContentType):
+		return "", nil
+	}
+	return "", apierror.Invalidf("header_unsupported", "Content-Type is %.100q, but a renewal changes only the expiry", contentType)
 }
 
 func parseCopySource(query url.Values) (source gateway.CopySource, err error) {

@@ -10,9 +10,6 @@ import (
 	"github.com/corvane/certkv/internal/gateway/httpserver"
 )
 
-// optionHeaders are those that parseWriteOptions applies.
-var optionHeaders = []string{"If-Match", "If-None-Match", "Idempotency-Key", httpio.DeadlineHeader}
-
 // parseWriteOptions adds the deadline, which only the native API issues.
 func parseWriteOptions(headers *fasthttp.RequestHeader) (gateway.WriteOptions, error) {
 	options, err := httpio.ParseWriteOptions(headers)

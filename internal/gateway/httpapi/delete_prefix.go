@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"cmp"
-	"encoding/json"
 	"net/http"
 	"net/url"
 
@@ -19,10 +18,7 @@ const maxDeleteBodyBytes = gateway.MaxListLimit * (6*gateway.MaxKeySize + 64)
 
 func serveDeletePrefix(ctx *httpserver.Exchange, operation *gateway.Operation, grant clustermap.Grant, query url.Values) error {
 	listQuery, err := httpio.ParseListQuery(query)
-	if err := cmp.Or(tenants.CheckWritable(grant), httpio.CheckParameters(query, "prefix", "all", "limit", "cursor"), err); err != nil {
-		return err
-	}
-	if err := cmp.Or(httpio.CheckWriteHeaders(ctx), httpio.RefuseBody(ctx, "POST to delete listed versions")); err != nil {
+	if err := cmp.Or(tenants.CheckWritable(grant), err); err != nil {
 		return err
 	}
 	if len(listQuery.Prefix) == 0 && query.Get("all") != "true" {
@@ -39,9 +35,22 @@ func serveDeletePrefix(ctx *httpserver.Exchange, operation *gateway.Operation, g
 	return httpio.WriteJSON(ctx, http.StatusOK, content)
 }
 
-func serveDeleteVersions(ctx *httpserver.Exchange, operation *gateway.Operation, grant clustermap.Grant, query url.Values) error {
-	// The versions give the effect of an idempotency key and a deadline.
-	if err := cmp.Or(tenants.CheckWritable(grant), httpio.CheckParameters(query), httpio.CheckWriteHeaders(ctx, "Idempotency-Key", httpio.DeadlineHeader)); err != nil {
+// listedVersion may be a whole entry of a list, whose other fields follow from its version.
+type listedVersion struct {
+	gateway.KeyVersion
+	Hash        skippedField `json:"hash"`
+	Size        skippedField `json:"size"`
+	ExpiresAt   skippedField `json:"expires_at"`
+	Metadata    skippedField `json:"metadata"`
+	ContentType skippedField `json:"content_type"`
+}
+
+type skippedField struct{}
+
+func (*skippedField) UnmarshalJSON([]byte) error { return nil }
+
+func serveDeleteVersions(ctx *httpserver.Exchange, operation *gateway.Operation, grant clustermap.Grant) error {
+	if err := tenants.CheckWritable(grant); err != nil {
 		return err
 	}
 	source, _ := ctx.GetBody()
@@ -53,15 +62,16 @@ func serveDeleteVersions(ctx *httpserver.Exchange, operation *gateway.Operation,
 	operation.PrepareToProcess(upload.Size)
 	// The array bounds the memory for a body of many empty entries. Its last element detects an excess.
 	var request struct {
-		Delete *[gateway.MaxListLimit + 1]*gateway.KeyVersion `json:"delete"`
+		Delete *[gateway.MaxListLimit + 1]*listedVersion `json:"delete"`
 	}
-	if content := upload.JoinParts(); json.Unmarshal(content, &request) != nil || request.Delete == nil {
-		return apierror.Invalidf("body_invalid", `the request body is %.100q; expected {"delete": [{"key": KEY, "version": "N"}]}`, content)
+	content := upload.JoinParts()
+	if httpio.DecodeFields(content, &request) != nil || request.Delete == nil {
+		return apierror.Invalidf("body_invalid", `the request body is %.100q; expected {"delete": [{"key": KEY, "version": "N"}]} and no other fields`, content)
 	}
 	var versions []gateway.KeyVersion
 	for _, entry := range request.Delete {
 		if entry != nil {
-			versions = append(versions, *entry)
+			versions = append(versions, entry.KeyVersion)
 		}
 	}
 	deletedCount, err := operation.DeleteVersions(versions)

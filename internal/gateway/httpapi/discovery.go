@@ -24,8 +24,8 @@ type targetGroup struct {
 // serveScrapeTargets lists every control and storage node as /metrics?node=NAME at the address that the
 // caller used. It reads the gateway's own map, so that discovery works while the root group has no leader.
 func (s *server) serveScrapeTargets(ctx *httpserver.Exchange) error {
-	if !ctx.IsGet() {
-		return httpio.RefuseMethod(ctx, "GET")
+	if _, err := plainGetRoute.CheckRequest(ctx); err != nil {
+		return err
 	}
 	groups := []targetGroup{}
 	for _, node := range s.gateway.Maps.Get().Nodes {

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"cmp"
 	"net/url"
 	"strconv"
 
@@ -14,7 +13,7 @@ import (
 
 func serveList(ctx *httpserver.Exchange, operation *gateway.Operation, query url.Values) error {
 	listQuery, err := httpio.ParseListQuery(query)
-	if err := cmp.Or(httpio.CheckParameters(query, "prefix", "start_after", "limit", "cursor", "delimiter"), err); err != nil {
+	if err != nil {
 		return err
 	}
 	page := []byte(`{"keys":[`)

@@ -55,7 +55,7 @@ func (s *server) route(ctx *httpserver.Exchange, operation *gateway.Operation, p
 		}
 		return httpio.WriteJSON(ctx, http.StatusOK, map[string]string{"status": "ready"})
 	case "/metrics":
-		return s.serveDiagnostics(ctx, operation)
+		return s.serveDiagnostics(ctx, operation, metricsRoute)
 	}
 	switch {
 	case statuspage.HasPath(path):
@@ -63,7 +63,7 @@ func (s *server) route(ctx *httpserver.Exchange, operation *gateway.Operation, p
 	case bytes.HasPrefix(path, []byte("/v1/admin/")):
 		return s.serveAdmin(ctx, operation, path)
 	case bytes.HasPrefix(path, []byte("/debug/pprof/")):
-		return s.serveDiagnostics(ctx, operation)
+		return s.serveDiagnostics(ctx, operation, profileRoute)
 	}
 	// 404 is reserved for absent keys, so that a wrong base URL cannot look like one.
 	return apierror.Invalidf("path_unknown", "path %.200q is not part of the API", path)

@@ -89,7 +89,10 @@ func (r *tenantRequest) runOperation(ctx *httpserver.Exchange, grant clustermap.
 	if err := httpio.AdmitRequest(ctx, operation, grant.Tenant); err != nil {
 		return err
 	}
-	query, err := httpio.ParseQuery(ctx)
+	query, err := getTenantRoute(path).CheckRequest(ctx)
+	if ctx.IsPost() && string(path) != listPath && string(path) != usagePath {
+		err = cmp.Or(checkPostIsCopy(ctx), err)
+	}
 	if err != nil {
 		return err
 	}
@@ -99,7 +102,7 @@ func (r *tenantRequest) runOperation(ctx *httpserver.Exchange, grant clustermap.
 	case usagePath:
 		return serveUsage(ctx, operation, grant.Tenant)
 	}
-	key, err := parseKey(ctx, path, query)
+	key, err := parseKey(path, query)
 	if err != nil {
 		return err
 	}
@@ -110,14 +113,8 @@ func (r *tenantRequest) runOperation(ctx *httpserver.Exchange, grant clustermap.
 		return servePut(ctx, operation, grant, key, query)
 	case ctx.IsDelete():
 		return serveDelete(ctx, operation, grant, key)
-	case ctx.IsPost() && (query.Has("from_key") || query.Has("from_hash")) || ctx.Request.Header.IsPatch():
-		return serveWriteWithoutValue(ctx, operation, grant, key, query)
 	}
-	err = httpio.RefuseMethod(ctx, "GET, HEAD, PUT, POST, PATCH, DELETE")
-	if ctx.IsPost() {
-		return apierror.Errorf(http.StatusMethodNotAllowed, "method_not_allowed", "POST needs from_key or from_hash; send a value with PUT")
-	}
-	return err
+	return serveWriteWithoutValue(ctx, operation, grant, key, query)
 }
 
 func serveKeys(ctx *httpserver.Exchange, operation *gateway.Operation, grant clustermap.Grant, query url.Values) error {
@@ -125,34 +122,20 @@ func serveKeys(ctx *httpserver.Exchange, operation *gateway.Operation, grant clu
 	case ctx.IsGet():
 		return serveList(ctx, operation, query)
 	case ctx.IsPost():
-		return serveDeleteVersions(ctx, operation, grant, query)
-	case ctx.IsDelete():
-		return serveDeletePrefix(ctx, operation, grant, query)
+		return serveDeleteVersions(ctx, operation, grant)
 	}
-	return httpio.RefuseMethod(ctx, "GET, POST, DELETE")
+	return serveDeletePrefix(ctx, operation, grant, query)
 }
 
 // parseKey takes keyQueryPath or a path with keyPathPrefix.
-func parseKey(ctx *httpserver.Exchange, path []byte, query url.Values) ([]byte, error) {
-	names := []string{"key", "ttl", "expires_at", "from_key", "from_hash"}
-	if ctx.IsDelete() {
-		names = names[:1]
-	} else if !ctx.IsPost() {
-		names = names[:3]
-	}
+func parseKey(path []byte, query url.Values) ([]byte, error) {
 	if string(path) == keyQueryPath {
-		return []byte(query.Get("key")), httpio.CheckParameters(query, names...)
-	}
-	if err := httpio.CheckParameters(query, names[1:]...); err != nil {
-		return nil, err
+		return []byte(query.Get("key")), nil
 	}
 	return httpio.DecodeKey(path[len(keyPathPrefix):])
 }
 
 func serveUsage(ctx *httpserver.Exchange, operation *gateway.Operation, tenant clustermap.Account) error {
-	if !ctx.IsGet() {
-		return httpio.RefuseMethod(ctx, "GET")
-	}
 	keyCount, valueBytes, err := operation.GetUsage()
 	if err != nil {
 		return err

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"net/http"
 	"net/url"
-	"slices"
 
 	"github.com/valyala/fasthttp"
 
@@ -19,12 +18,10 @@ import (
 	"github.com/corvane/certkv/internal/gateway/tenants"
 )
 
-var putHeaders = slices.Concat(copyHeaders, digestHeaders, []string{"X-Content-Hash"})
-
 func servePut(ctx *httpserver.Exchange, operation *gateway.Operation, grant clustermap.Grant, key []byte, query url.Values) error {
 	// Whatever can be refused without the value is refused before it takes memory.
 	attributes, options, err := parsePut(&ctx.Request.Header, grant, key, query)
-	if err := cmp.Or(err, httpio.CheckWriteHeaders(ctx, putHeaders...)); err != nil {
+	if err != nil {
 		return err
 	}
 	if err := operation.CheckQuota(options); err != nil {
@@ -63,7 +60,7 @@ func writePutResult(ctx *httpserver.Exchange, upload *gateway.Upload, result *wi
 
 func serveDelete(ctx *httpserver.Exchange, operation *gateway.Operation, grant clustermap.Grant, key []byte) error {
 	options, err := parseWriteOptions(&ctx.Request.Header)
-	if err := cmp.Or(tenants.CheckWritable(grant), err, httpio.CheckWriteHeaders(ctx, optionHeaders...), httpio.CheckTrailer(ctx)); err != nil {
+	if err := cmp.Or(tenants.CheckWritable(grant), err); err != nil {
 		return err
 	}
 	ctx.SetStatusCode(http.StatusNoContent)

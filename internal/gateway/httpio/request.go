@@ -3,10 +3,10 @@ package httpio
 import (
 	"bytes"
 	"net/url"
-	"slices"
 	"strconv"
-	"strings"
 
+	"github.com/go-json-experiment/json"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 	"github.com/valyala/fasthttp"
 
 	"github.com/corvane/certkv/internal/gateway"
@@ -35,29 +35,9 @@ func DecodeKey(encoded []byte) ([]byte, error) {
 	return []byte(key), nil
 }
 
-// ParseQuery returns the request's parameters, or nil if it has none.
-func ParseQuery(ctx *httpserver.Exchange) (query url.Values, err error) {
-	// The parser has cut the target at the #, so the rest would name another key or a shorter prefix.
-	if ctx.Target.HasFragment {
-		return nil, apierror.Invalidf("key_invalid", "the request target %.200q contains #; write it as %%23", ctx.RequestURI())
-	}
-	if raw := ctx.Target.Query; len(raw) > 0 {
-		if query, err = url.ParseQuery(string(raw)); err != nil {
-			err = apierror.Invalidf("query_invalid", "query %.200q cannot be decoded: %v", raw, err)
-		}
-	}
-	return query, err
-}
-
-// CheckParameters refuses a parameter that is repeated or not in names. Ignoring it could drop a misspelled
-// expiry, or use another key if it is the rest of a key with an unescaped ? or &.
-func CheckParameters(query url.Values, names ...string) error {
-	for name, values := range query {
-		if len(values) > 1 || !slices.Contains(names, name) {
-			return apierror.Invalidf("query_invalid", "query parameter %.100q is unknown or repeated; expected any of: %s. In a key, write ? as %%3F and & as %%26", name, strings.Join(names, ", "))
-		}
-	}
-	return nil
+// DecodeFields decodes a JSON request body, and refuses a field that destination does not declare.
+func DecodeFields(content []byte, destination any) error {
+	return json.Unmarshal(content, destination, jsonv1.DefaultOptionsV1(), json.RejectUnknownMembers(true))
 }
 
 // ParsePositive returns an integer parameter, or fallback if it is absent.

@@ -4,8 +4,8 @@ package workerskv
 
 import (
 	"bytes"
-	"cmp"
 	"net/http"
+	"net/url"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/gateway"
@@ -21,6 +21,7 @@ const PathPrefix = "/client/v4/"
 type request struct {
 	*httpserver.Exchange
 	route    route
+	query    url.Values
 	token    []byte
 	grant    clustermap.Grant
 	attempt  gateway.ClientAttempt
@@ -54,9 +55,13 @@ func (r *request) serve(path []byte) (err error) {
 	if r.grant, err = r.operation.Authenticate(r.token); err != nil {
 		return err
 	}
-	if err := cmp.Or(r.checkConfinement(), r.checkWriteInput()); err != nil {
+	if err := r.checkConfinement(); err != nil {
 		return err
 	}
+	if r.query, err = resourceInputs[r.route.resource].CheckRequest(r.Exchange); err != nil {
+		return err
+	}
+	roundNumbers(r.query)
 	switch r.route.resource {
 	case resourceNamespaces:
 		return r.serveNamespaces()
@@ -72,19 +77,6 @@ func (r *request) serve(path []byte) (err error) {
 	return r.serveKeyRoute()
 }
 
-// checkWriteInput refuses what a write would otherwise ignore. decodeKey checks the parameters of a value's routes.
-func (r *request) checkWriteInput() error {
-	switch {
-	case r.getKind() != gateway.KindWrite:
-		return nil
-	case r.route.resource == resourceValue:
-		return httpio.CheckWriteHeaders(r.Exchange, "If-Match", "If-None-Match", "Idempotency-Key")
-	case r.route.resource == resourceNamespace && r.IsDelete():
-		return cmp.Or(httpio.RefuseOptions(r.Exchange), httpio.RefuseBody(r.Exchange, "POST bulk/delete to delete listed keys"))
-	}
-	return httpio.RefuseOptions(r.Exchange)
-}
-
 func (r *request) serveKeyRoute() error {
 	resource := r.route.resource
 	switch {
@@ -92,24 +84,18 @@ func (r *request) serveKeyRoute() error {
 		return r.getValue()
 	case resource == resourceValue && r.IsPut():
 		return r.putValue()
-	case resource == resourceValue && r.IsDelete():
+	case resource == resourceValue:
 		return r.deleteValue()
-	case resource == resourceMetadata && r.IsGet():
+	case resource == resourceMetadata:
 		return r.getMetadata()
-	case resource == resourceKeys && r.IsGet():
+	case resource == resourceKeys:
 		return r.listKeys()
-	case resource == resourceBulk && r.IsPut():
-		return r.putMany()
-	case resource == resourceBulk && r.IsDelete(), resource == resourceBulkDelete && r.IsPost():
-		return r.deleteMany()
-	case resource == resourceBulkGet && r.IsPost():
+	case resource == resourceBulkGet:
 		return r.getMany()
+	case r.IsPut():
+		return r.putMany()
 	}
-	return r.refuseMethod()
-}
-
-func (r *request) refuseMethod() error {
-	return httpio.RefuseMethod(r.Exchange, allowedMethods[r.route.resource])
+	return r.deleteMany()
 }
 
 func (r *request) getKind() gateway.RequestKind {

@@ -29,7 +29,7 @@ type bulkGetRequest struct {
 
 func (r *request) getMany() error {
 	var query bulkGetRequest
-	err := r.decodeBody(maxBulkGetBodyBytes, func(text []byte) error { return json.Unmarshal(text, &query) })
+	err := r.decodeBody(maxBulkGetBodyBytes, func(text []byte) error { return json.Unmarshal(text, &query, json.RejectUnknownMembers(true)) })
 	if err != nil {
 		return err
 	}

@@ -37,13 +37,10 @@ func newNamespace(name, title string) namespace {
 }
 
 func (r *request) serveNamespaces() error {
-	switch {
-	case r.IsGet():
+	if r.IsGet() {
 		return r.listNamespaces()
-	case r.IsPost():
-		return r.createNamespace()
 	}
-	return r.refuseMethod()
+	return r.createNamespace()
 }
 
 func (r *request) serveNamespace() error {
@@ -60,17 +57,14 @@ func (r *request) serveNamespace() error {
 		return writeSuccess(r.Exchange, described, nil)
 	case r.IsPut():
 		return r.renameNamespace(tenant.Name)
-	case r.IsDelete():
-		return r.deleteNamespace(tenant.Name)
 	}
-	return r.refuseMethod()
+	return r.deleteNamespace(tenant.Name)
 }
 
 func (r *request) listNamespaces() error {
-	query, queryErr := httpio.ParseQuery(r.Exchange)
-	page, pageErr := httpio.ParsePositive(query, "page", 1)
-	pageSize, sizeErr := httpio.ParsePositive(query, "per_page", defaultPageSize)
-	if err := cmp.Or(queryErr, pageErr, sizeErr); err != nil {
+	page, pageErr := httpio.ParsePositive(r.query, "page", 1)
+	pageSize, sizeErr := httpio.ParsePositive(r.query, "per_page", defaultPageSize)
+	if err := cmp.Or(pageErr, sizeErr); err != nil {
 		return err
 	}
 	if pageSize > maxPageSize {
@@ -80,10 +74,10 @@ func (r *request) listNamespaces() error {
 	if err != nil {
 		return err
 	}
-	if query.Get("order") == "title" {
+	if r.query.Get("order") == "title" {
 		slices.SortStableFunc(namespaces, func(a, b namespace) int { return cmp.Compare(a.Title, b.Title) })
 	}
-	if query.Get("direction") == "desc" {
+	if r.query.Get("direction") == "desc" {
 		slices.Reverse(namespaces)
 	}
 	totalCount := int64(len(namespaces))
@@ -128,9 +122,15 @@ func (r *request) readTitle() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	var requested namespace
-	if err := json.Unmarshal(content, &requested); err != nil || requested.Title == "" {
-		return "", apierror.Invalidf("body_invalid", `the request body is %.100q; expected {"title": TEXT}`, content)
+	var requested struct {
+		Title string `json:"title"`
+		// An SDK may send an unset option as null.
+		Jurisdiction any `json:"jurisdiction"`
+		Mode         any `json:"mode"`
+	}
+	if httpio.DecodeFields(content, &requested) != nil || requested.Title == "" || requested.Jurisdiction != nil || requested.Mode != nil {
+		return "", apierror.Invalidf("body_invalid", `the request body is %.100q; expected only {"title": TEXT}, `+
+			"because all namespaces have the same jurisdiction and mode", content)
 	}
 	return requested.Title, nil
 }

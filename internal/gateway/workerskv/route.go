@@ -2,8 +2,15 @@ package workerskv
 
 import (
 	"bytes"
+	"encoding/json"
+	"math"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
 
 	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/httpio"
 )
 
 type resource int
@@ -20,15 +27,42 @@ const (
 	resourceBulkGet
 )
 
-var allowedMethods = [...]string{
-	resourceNamespaces: "GET, POST",
-	resourceNamespace:  "GET, PUT, DELETE",
-	resourceValue:      "GET, PUT, DELETE",
-	resourceMetadata:   "GET",
-	resourceKeys:       "GET",
-	resourceBulk:       "PUT, DELETE",
-	resourceBulkDelete: "POST",
-	resourceBulkGet:    "POST",
+var optionHeaders = []string{"If-Match", "If-None-Match", "Idempotency-Key"}
+
+var resourceInputs = [...]httpio.Route{
+	resourceNamespaces: {
+		{
+			Method: http.MethodGet, Parameters: []string{"page", "per_page", "order", "direction"},
+			Choices: map[string][]string{"order": {"id", "title"}, "direction": {"asc", "desc"}},
+		},
+		{Method: http.MethodPost, HasBody: true},
+	},
+	resourceNamespace: {{Method: http.MethodGet}, {Method: http.MethodPut, HasBody: true}, {Method: http.MethodDelete}},
+	resourceValue: {
+		{Method: http.MethodGet},
+		{Method: http.MethodPut, Parameters: []string{"expiration", "expiration_ttl"}, Headers: optionHeaders, HasBody: true},
+		{Method: http.MethodDelete, Headers: optionHeaders},
+	},
+	resourceMetadata:   {{Method: http.MethodGet}},
+	resourceKeys:       {{Method: http.MethodGet, Parameters: []string{"prefix", "limit", "cursor", "start_after"}}},
+	resourceBulk:       {{Method: http.MethodPut, HasBody: true}, {Method: http.MethodDelete, HasBody: true}},
+	resourceBulkDelete: {{Method: http.MethodPost, HasBody: true}},
+	resourceBulkGet:    {{Method: http.MethodPost, HasBody: true}},
+}
+
+// numberParameters have a floating-point type in the SDKs, some of which write 10 as 10.0.
+var numberParameters = []string{"expiration", "expiration_ttl", "limit", "page", "per_page"}
+
+// roundNumbers rounds up, as a bulk put does with an expiry. It leaves an invalid number for its handler to refuse.
+func roundNumbers(query url.Values) {
+	for name, values := range query {
+		if !slices.Contains(numberParameters, name) || !json.Valid([]byte(values[0])) {
+			continue
+		}
+		if number, err := strconv.ParseFloat(values[0], 64); err == nil && number >= 1 && number < math.MaxInt64 {
+			values[0] = strconv.FormatInt(int64(math.Ceil(number)), 10)
+		}
+	}
 }
 
 type route struct {

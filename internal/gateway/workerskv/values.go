@@ -19,13 +19,8 @@ func (r *request) decodeKey() ([]byte, error) {
 	if r.Target.HasEmptyQuery { // cloudflare-go does not escape the key "a?".
 		return nil, apierror.Invalidf("key_invalid", "key %.200q is followed by ? without a parameter; omit it, or write it as %%3F if it ends the key", r.route.encodedKey)
 	}
-	key, keyErr := httpio.DecodeKey(r.route.encodedKey)
-	query, queryErr := httpio.ParseQuery(r.Exchange)
-	names := []string{"expiration", "expiration_ttl"}
-	if r.IsDelete() {
-		names = nil
-	}
-	if err := cmp.Or(keyErr, queryErr, httpio.CheckParameters(query, names...)); err != nil {
+	key, err := httpio.DecodeKey(r.route.encodedKey)
+	if err != nil {
 		return nil, err
 	}
 	return key, gateway.ValidateKey(key)
@@ -103,11 +98,10 @@ func (r *request) putValue() error {
 }
 
 func (r *request) parseExpiry() (gateway.Attributes, error) {
-	query, queryErr := httpio.ParseQuery(r.Exchange)
-	ttlSeconds, ttlErr := httpio.ParsePositive(query, "expiration_ttl", 0)
-	expiresAt, expiresAtErr := httpio.ParsePositive(query, "expiration", 0)
+	ttlSeconds, ttlErr := httpio.ParsePositive(r.query, "expiration_ttl", 0)
+	expiresAt, expiresAtErr := httpio.ParsePositive(r.query, "expiration", 0)
 	attributes := newAttributes(ttlSeconds, expiresAt)
-	return attributes, cmp.Or(queryErr, ttlErr, expiresAtErr, attributes.Validate())
+	return attributes, cmp.Or(ttlErr, expiresAtErr, attributes.Validate())
 }
 
 // newAttributes prefers expiration_ttl to expiration, as Workers KV does.
@@ -121,7 +115,7 @@ func newAttributes(ttlSeconds, expiresAt int64) gateway.Attributes {
 func (r *request) deleteValue() error {
 	key, keyErr := r.decodeKey()
 	options, optionsErr := httpio.ParseWriteOptions(&r.Request.Header)
-	if err := cmp.Or(tenants.CheckWritable(r.grant), keyErr, optionsErr, httpio.CheckTrailer(r.Exchange)); err != nil {
+	if err := cmp.Or(tenants.CheckWritable(r.grant), keyErr, optionsErr); err != nil {
 		return err
 	}
 	options.Attempt = r.attempt
@@ -134,11 +128,7 @@ func (r *request) deleteValue() error {
 
 // listKeys relies on Operation.List never returning an empty page with a cursor, at which the SDKs would stop.
 func (r *request) listKeys() error {
-	query, err := httpio.ParseQuery(r.Exchange)
-	if err := cmp.Or(err, httpio.CheckParameters(query, "prefix", "limit", "cursor", "start_after")); err != nil {
-		return err
-	}
-	listQuery, err := httpio.ParseListQuery(query)
+	listQuery, err := httpio.ParseListQuery(r.query)
 	if err != nil {
 		return err
 	}

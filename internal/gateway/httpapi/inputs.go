@@ -1,0 +1,79 @@
+package httpapi
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/corvane/certkv/internal/gateway/httpio"
+)
+
+var (
+	conditionHeaders = []string{"If-Match", "If-None-Match"}
+	retryHeaders     = []string{"Idempotency-Key", httpio.DeadlineHeader}
+	optionHeaders    = slices.Concat(conditionHeaders, retryHeaders)
+	copyHeaders      = slices.Concat(optionHeaders, []string{"X-Metadata"})
+	putHeaders       = slices.Concat(copyHeaders, digestHeaders, []string{"X-Content-Hash"})
+
+	keyPathRoute  = buildKeyRoute()
+	keyQueryRoute = buildKeyRoute("key")
+	listRoute     = httpio.Route{
+		{Method: http.MethodGet, Parameters: []string{"prefix", "start_after", "limit", "cursor", "delimiter"}},
+		// The versions in the body give the effect of an idempotency key and a deadline.
+		{Method: http.MethodPost, Headers: retryHeaders, HasBody: true},
+		{
+			Method: http.MethodDelete, Parameters: []string{"prefix", "all", "limit", "cursor"},
+			Choices: map[string][]string{"all": httpio.Booleans},
+		},
+	}
+	batchRoute = httpio.Route{{Method: http.MethodPost, HasBody: true}}
+	// plainGetRoute is the route of a read that takes no input.
+	plainGetRoute = httpio.Route{{Method: http.MethodGet}}
+	locateRoute   = httpio.Route{{
+		Method: http.MethodGet, Parameters: []string{"tenant", "key", "first"},
+		Choices: map[string][]string{"first": httpio.Booleans},
+	}}
+	metricsRoute = buildDiagnosticsRoute("node", "name[]")
+	profileRoute = buildDiagnosticsRoute("node", "seconds", "debug", "gc")
+)
+
+func buildKeyRoute(keyParameters ...string) httpio.Route {
+	withExpiry := slices.Concat(keyParameters, []string{"ttl", "expires_at"})
+	return httpio.Route{
+		{Method: http.MethodGet, Parameters: keyParameters, Headers: conditionHeaders},
+		{Method: http.MethodHead, Parameters: keyParameters, Headers: conditionHeaders},
+		{Method: http.MethodPut, Parameters: withExpiry, Headers: putHeaders, HasBody: true},
+		{Method: http.MethodPost, Parameters: slices.Concat(withExpiry, []string{"from_key", "from_hash"}), Headers: copyHeaders},
+		{Method: http.MethodPatch, Parameters: withExpiry, Headers: optionHeaders},
+		{Method: http.MethodDelete, Parameters: keyParameters, Headers: optionHeaders},
+	}
+}
+
+func buildDiagnosticsRoute(parameters ...string) httpio.Route {
+	return httpio.Route{{Method: http.MethodGet, Parameters: parameters}, {Method: http.MethodHead, Parameters: parameters}}
+}
+
+func getTenantRoute(path []byte) httpio.Route {
+	switch string(path) {
+	case listPath:
+		return listRoute
+	case usagePath:
+		return plainGetRoute
+	case keyQueryPath:
+		return keyQueryRoute
+	}
+	return keyPathRoute
+}
+
+// getForwardedInput is for an admin request that the root leader answers, which checks its path, method and fields.
+func getForwardedInput(method, path string) *httpio.Input {
+	input := &httpio.Input{HasBody: method != http.MethodDelete}
+	switch {
+	case path == "/v1/admin/usage":
+		input.Parameters = []string{"cursor", "limit"}
+	case method == http.MethodDelete && strings.HasPrefix(path, "/v1/admin/nodes/"):
+		input.Parameters = []string{"force", "node_id", "cluster_id"}
+		input.Choices = map[string][]string{"force": httpio.Booleans}
+	}
+	return input
+}
