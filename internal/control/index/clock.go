@@ -180,11 +180,11 @@ func (c *leaderClock) isSmallStep(stepMs int64) bool {
 func isWithin(differenceMs, limitMs int64) bool { return max(differenceMs, -differenceMs) <= limitMs }
 
 // stampEntry sets the times of entry. It sets elapsed_ms even if it fails.
-func (g *group) stampEntry(entry *wire.IndexEntry) error {
+func (g *group) stampEntry(entry *wire.IndexEntry, hasTTL bool) error {
 	g.clock.mutex.Lock()
 	defer g.clock.mutex.Unlock()
 	var lagMs int64
-	if slices.ContainsFunc(entry.Writes, func(write *wire.LoggedWrite) bool { return write.TtlMs != 0 }) {
+	if hasTTL {
 		lagMs = g.replica.GetMedianLagMs() // A TTL that counted from a lagging time would end early once the delay ends.
 	}
 	clock, err := g.updateClock()

@@ -1,30 +1,24 @@
 package index
 
 import (
-	"time"
-
-	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/state"
 )
 
-const (
-	// An entry ends with the request that reaches entryTargetBytes, so it stays below consensus.MaxEntryBytes.
-	entryTargetBytes     = 64 << 10
-	maxRequestBytes      = 6 << 20
-	maxRequestWriteCount = 8192
+// GetGroupTime serves wire.GetGroupTime.
+func (s *Service) GetGroupTime(request *wire.GetGroupTimeRequest, reply func(*wire.CommitResponse, error)) {
+	s.Execute(&wire.ExecuteRequest{GroupId: request.GroupId, Witnessed: request.Witnessed}, reply)
+}
 
-	// These bound the requests that are queued or proposed.
-	maxPendingBytes = 32 << 20
-	requestOverhead = 256
-)
+// ReportClock serves wire.ReportClock.
+func (s *Service) ReportClock(sample *wire.GatewayClock, reply func(*wire.Empty, error)) {
+	s.gatewayClocks.recordSample(sample, s.options.Runtime.Now())
+	reply(&wire.Empty{}, nil)
+}
 
-// Commit serves wire.Commit.
-func (s *Service) Commit(request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) {
+// Execute serves wire.Execute. The response has one result for each submission.
+func (s *Service) Execute(request *wire.ExecuteRequest, reply func(*wire.CommitResponse, error)) {
 	s.RecordWitnessedCommit(request.GroupId, request.Witnessed)
-	if request.GatewayClock != nil {
-		s.gatewayClocks.recordSample(request.GatewayClock, s.options.Runtime.Now())
-	}
 	g, _, err := s.getVerifiedGroup(request.GroupId)
 	if err != nil {
 		reply(nil, err)
@@ -44,7 +38,8 @@ func (s *Service) Commit(request *wire.CommitRequest, reply func(*wire.CommitRes
 		}
 		reply(g.buildCommitResponse(outcomes), nil)
 	}
-	if g.committer.refuseExcessWrites(pending); len(pending.writes) == 0 {
+	g.committer.refuseExcessWrites(pending)
+	if len(pending.commands) == 0 {
 		pending.done(nil, nil)
 		return
 	}
@@ -72,31 +67,4 @@ func (g *group) buildCommitResponse(outcomes []state.Outcome) *wire.CommitRespon
 		g.service.metrics.writes[executed.Status].Inc()
 	}
 	return response
-}
-
-// pendingCommit is a request for a log entry with writes, which may be none.
-type pendingCommit struct {
-	writes    []*wire.Write
-	byteCount int
-	maxEpoch  uint64
-	// mapDeadline is set once the request has started to wait for maxEpoch.
-	mapDeadline time.Time
-	// throttleDeadline is set once the request has met an active moveThrottle.
-	throttleDeadline time.Time
-	done             func([]state.Outcome, error)
-}
-
-func newPendingCommit(request *wire.CommitRequest) (*pendingCommit, error) {
-	pending := &pendingCommit{writes: request.Writes, byteCount: requestOverhead + request.SizeVT()}
-	if pending.byteCount > maxRequestBytes || len(request.Writes) > maxRequestWriteCount {
-		return nil, rpc.Errorf(rpc.CodeInvalid, "request has %d bytes and %d writes; the limits are %d and %d",
-			pending.byteCount, len(request.Writes), maxRequestBytes, maxRequestWriteCount)
-	}
-	for _, write := range request.Writes {
-		if err := checkWriteFields(write); err != nil {
-			return nil, err
-		}
-		pending.maxEpoch = max(pending.maxEpoch, write.Epoch)
-	}
-	return pending, nil
 }

@@ -1,8 +1,10 @@
 package index
 
 import (
+	"slices"
 	"time"
 
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/consensus"
@@ -11,6 +13,11 @@ import (
 )
 
 const (
+	// An entry ends with the request that reaches entryTargetBytes, so it stays below consensus.MaxEntryBytes.
+	entryTargetBytes = 64 << 10
+	// maxPendingBytes bounds the requests that are queued or proposed.
+	maxPendingBytes = 32 << 20
+
 	// An entry costs a log sync on every voter, so a commit request counts as this many requests for pacing.
 	// That bounds the entries of many gateways that are not paced themselves. See journal/write-rounds.md.
 	commitRequestWeight = 3
@@ -65,11 +72,11 @@ func (c *committer) enqueue(pending *pendingCommit) {
 	defer c.mutex.Unlock()
 	c.queue = append(c.queue, pending)
 	c.pendingBytes += pending.byteCount
-	c.newWriteCount += len(pending.writes)
+	c.newWriteCount += len(pending.commands)
 	c.pacing.CountRequests(commitRequestWeight)
 	now := c.runtime.Now()
 	isPaced := c.pacing.Update(now)
-	if isForRead := len(pending.writes) == 0; isForRead || !isPaced || c.newWriteCount >= fullWriteCount {
+	if isForRead := len(pending.commands) == 0; isForRead || !isPaced || c.newWriteCount >= fullWriteCount {
 		c.task.Schedule(0)
 	} else if !c.isScheduled {
 		c.task.Schedule(pace.GetEntryTime(now).Sub(now))
@@ -130,30 +137,48 @@ type entryBatch struct {
 }
 
 func (b *entryBatch) proposeEntry() {
-	g, entry, writeCount := b.committer.group, &wire.IndexEntry{}, 0
+	g, count := b.committer.group, 0
 	for _, pending := range b.requests {
-		writeCount += len(pending.writes)
+		count += len(pending.commands)
 	}
-	checker := certifier{groupID: g.id, clusterMap: g.service.options.Maps.Get(), verifier: g.service.options.Verifier}
-	loggedWrites, keys := make([]wire.LoggedWrite, writeCount), make([][]byte, 0, writeCount)
-	entry.Writes = make([]*wire.LoggedWrite, 0, writeCount)
+	commands, keys := make([]*pendingCommand, 0, count), make([][]byte, 0, count)
 	for _, pending := range b.requests {
-		for _, write := range pending.writes {
-			logged := &loggedWrites[len(keys)]
-			checker.fillLoggedWrite(logged, write)
-			entry.Writes, keys = append(entry.Writes, logged), append(keys, write.Key)
-		}
+		commands = append(commands, pending.commands...)
 	}
+	for _, command := range commands {
+		keys = append(keys, command.GetFirstKey())
+	}
+	entry := g.buildCommandEntry(commands)
 	g.load.recordWrites(keys)
 	g.attachPreviousHeads(entry, keys, true)
 	g.service.metrics.writeEntries.Inc()
-	g.propose(entry, func(result any, err error) {
-		if err != nil || writeCount == 0 {
+	g.proposeCommands(entry, slices.ContainsFunc(commands, (*pendingCommand).hasTTL), func(result any, err error) {
+		if err != nil || count == 0 {
 			b.finish(result, err)
 			return
 		}
 		g.recordCommit(func() { b.finish(result, nil) })
 	})
+	for _, command := range commands {
+		pendingCommands.Put(command)
+	}
+}
+
+// buildCommandEntry returns an entry in the form that the map's feature level permits.
+func (g *group) buildCommandEntry(commands []*pendingCommand) *wire.IndexEntry {
+	checker := certifier{groupID: g.id, clusterMap: g.service.options.Maps.Get(), verifier: g.service.options.Verifier}
+	logged := make([]*wire.LoggedCommand, len(commands))
+	for index, command := range commands {
+		logged[index] = checker.logCommand(command)
+	}
+	if checker.clusterMap.HasFeatureLevel(release.FeatureLevel3) {
+		return &wire.IndexEntry{Commands: logged}
+	}
+	entry := &wire.IndexEntry{Writes: make([]*wire.LoggedWrite, len(commands)), ReservesVersions: len(commands) > 0}
+	for index, command := range commands {
+		entry.Writes[index] = state.ConvertToLoggedWrite(&command.Command, logged[index])
+	}
+	return entry
 }
 
 func (b *entryBatch) finish(result any, err error) {
@@ -166,7 +191,7 @@ func (b *entryBatch) finish(result any, err error) {
 			pending.done(nil, err)
 			continue
 		}
-		pending.done(outcomes[:len(pending.writes)], nil)
-		outcomes = outcomes[len(pending.writes):]
+		pending.done(outcomes[:len(pending.commands)], nil)
+		outcomes = outcomes[len(pending.commands):]
 	}
 }

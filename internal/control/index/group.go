@@ -66,11 +66,15 @@ func (g *group) checkLeadership() (*consensus.Status, error) {
 
 // propose stamps entry with the time and appends it to the log.
 func (g *group) propose(entry *wire.IndexEntry, done func(result any, err error)) {
-	if err := g.stampEntry(entry); err != nil && len(entry.Writes) > 0 {
+	g.proposeCommands(entry, false, done)
+}
+
+// proposeCommands is propose for an entry that may have commands, and among them one with a TTL.
+func (g *group) proposeCommands(entry *wire.IndexEntry, hasTTL bool, done func(result any, err error)) {
+	if err := g.stampEntry(entry, hasTTL); err != nil && len(entry.Commands)+len(entry.Writes) > 0 {
 		done(nil, err)
 		return
 	}
-	entry.ReservesVersions = len(entry.Writes) > 0
 	if level := g.service.options.Maps.Get().GetEntryFeatureLevel(); level > g.machine.GetSummary().Ownership.FeatureLevel {
 		entry.FeatureLevel = level
 	}

@@ -45,8 +45,8 @@ func (t *moveThrottle) admitRequest(pending *pendingCommit, now time.Time) bool 
 		return true
 	}
 	writeCount := 0
-	for _, write := range pending.writes {
-		if keyspan.Contains(t.span, write.Key) {
+	for _, command := range pending.commands {
+		if keyspan.Contains(t.span, command.GetFirstKey()) {
 			writeCount++
 		}
 	}

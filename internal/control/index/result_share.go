@@ -27,16 +27,16 @@ func (c *committer) refuseExcessWrites(pending *pendingCommit) {
 	if c.group.service.options.Maps.Get().HasFeatureLevel(release.FeatureLevel2) {
 		refusal.Status = wire.WriteStatus_WRITE_STATUS_TOO_MANY_RESULTS
 	}
-	writes, done := pending.writes, pending.done
+	commands, done := pending.commands, pending.done
 	var admittedIndexes []int
-	pending.writes = nil
-	for index, write := range writes {
-		if current.CountTenantResults(store.GetTenantID(write.Key)) < maxTenantCount {
-			pending.writes, admittedIndexes = append(pending.writes, write), append(admittedIndexes, index)
+	pending.commands = nil
+	for index, command := range commands {
+		if current.CountTenantResults(store.GetTenantID(command.GetFirstKey())) < maxTenantCount {
+			pending.commands, admittedIndexes = append(pending.commands, command), append(admittedIndexes, index)
 		}
 	}
 	pending.done = func(admitted []state.Outcome, err error) {
-		outcomes := slices.Repeat([]state.Outcome{refusal}, len(writes))
+		outcomes := slices.Repeat([]state.Outcome{refusal}, len(commands))
 		for index, outcome := range admitted {
 			outcomes[admittedIndexes[index]] = outcome
 		}

@@ -107,6 +107,9 @@ func (s *Service) Register(server *rpc.Server) {
 	handle(server, wire.ReadStoredHeads, s.ReadStoredHeads)
 	handle(server, wire.GetTerms, s.GetTerms)
 	handle(server, wire.WarmHeads, s.WarmHeads)
+	handle(server, wire.Execute, s.Execute)
+	handle(server, wire.GetGroupTime, s.GetGroupTime)
+	handle(server, wire.ReportClock, s.ReportClock)
 	handle(server, wire.Commit, s.Commit)
 	handle(server, wire.ListKeys, s.ListKeys)
 	handle(server, wire.ListReferences, func(request *wire.ListReferencesRequest, reply func(*wire.ListReferencesResponse, error)) {

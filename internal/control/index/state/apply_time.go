@@ -37,19 +37,20 @@ func (m *Machine) loadAcceptedClock(_, value []byte) error {
 	return wire.DecodeKnown(m.next.AcceptedClock, value)
 }
 
-// isWriteUndecided reports whether the result of write depends on which of the entry's times is true.
-func (m *Machine) isWriteUndecided(entry *wire.IndexEntry, write *wire.LoggedWrite, previous store.HeadSummary) bool {
+// isWriteUndecided reports whether the result of mutation depends on which of the entry's times is true.
+func (m *Machine) isWriteUndecided(entry *wire.IndexEntry, mutation *wire.Mutation, previous store.HeadSummary) bool {
+	ttlMs, expiresAtMs := mutation.GetExpiry()
 	clock := ClockReading{m.next.TimeMs, entry.LatestTimeMs, entry.ElapsedMs}
 	// Only a leader at feature level 2 stamps such an entry.
-	if entry.LatestTimeMs >= UnboundedTimeMs && (write.TtlMs != 0 || write.ExpiresAtMs != 0) {
+	if entry.LatestTimeMs >= UnboundedTimeMs && (ttlMs != 0 || expiresAtMs != 0) {
 		return true
 	}
-	needsRewind := entry.LatestTimeMs != 0 && write.ExpiresAtMs > entry.TimeMs && write.ExpiresAtMs <= m.next.TimeMs
+	needsRewind := entry.LatestTimeMs != 0 && expiresAtMs > entry.TimeMs && expiresAtMs <= m.next.TimeMs
 	if !m.next.HasFeatureLevel(release.FeatureLevel2) {
-		return needsRewind || write.Condition != nil && clock.isUndecidedBeyond(previous.Expiry, MaxClockSkewMs)
+		return needsRewind || mutation.IsConditional() && clock.isUndecidedBeyond(previous.Expiry, MaxClockSkewMs)
 	}
-	return needsRewind || write.Condition != nil && clock.IsUndecided(previous.Expiry) ||
-		clock.IsUndecided(store.Expiry{ExpiresAtMs: write.ExpiresAtMs}) && m.mustWaitForStep(previous)
+	return needsRewind || mutation.IsConditional() && clock.IsUndecided(previous.Expiry) ||
+		clock.IsUndecided(store.Expiry{ExpiresAtMs: expiresAtMs}) && m.mustWaitForStep(previous)
 }
 
 // mustWaitForStep decides on a write whose own expiry may have passed. A pending step forward that is no downtime
@@ -62,13 +63,14 @@ func (m *Machine) mustWaitForStep(previous store.HeadSummary) bool {
 
 // computeExpiry counts a TTL from the latest time that may be true, so that it cannot end early, and from elapsed
 // time, so that it also ends if the clocks were ahead.
-func (m *Machine) computeExpiry(entry *wire.IndexEntry, write *wire.LoggedWrite) store.Expiry {
-	if write.TtlMs == 0 {
-		return store.Expiry{ExpiresAtMs: write.ExpiresAtMs}
+func (m *Machine) computeExpiry(entry *wire.IndexEntry, mutation *wire.Mutation) store.Expiry {
+	ttlMs, expiresAtMs := mutation.GetExpiry()
+	if ttlMs == 0 {
+		return store.Expiry{ExpiresAtMs: expiresAtMs}
 	}
-	computed := store.Expiry{ExpiresAtMs: max(m.next.TimeMs, entry.LatestTimeMs) + write.TtlMs}
+	computed := store.Expiry{ExpiresAtMs: max(m.next.TimeMs, entry.LatestTimeMs) + ttlMs}
 	if entry.ElapsedMs != 0 {
-		computed.ElapsedExpiryMs = m.next.GetElapsedMs() + write.TtlMs
+		computed.ElapsedExpiryMs = m.next.GetElapsedMs() + ttlMs
 	}
 	return computed
 }

@@ -2,7 +2,6 @@ package state
 
 import (
 	"github.com/corvane/certkv/internal/cluster/wire"
-	"github.com/corvane/certkv/internal/control/index/store"
 )
 
 const (
@@ -12,17 +11,9 @@ const (
 	maxTieBreakMs = 1000
 	// maxPendingCount bounds the calls that fail after retries whose first attempts were lost, and not delayed.
 	maxPendingCount = 2
-	// pendingStatus marks the results of getPendingID. Every other result with this status has Version 0.
+	// pendingStatus marks a pendingCountResult, whose Version is the count. Every other result with this status has Version 0.
 	pendingStatus = wire.WriteStatus_WRITE_STATUS_SUPERSEDED
 )
-
-// getPendingID returns the id of a result whose Version counts the first attempts with the content of write that may
-// still arrive. It ends contentRetentionMs after the last retry that raised it.
-func getPendingID(write *wire.LoggedWrite) requestID {
-	id := requestID(write.ContentId)
-	id[0] ^= 1
-	return id
-}
 
 // mergePendingCount keeps the higher of two counts. Their keepUntilMs does not show which is newer, because a group's
 // elapsed time stands still without a leader.
@@ -32,52 +23,56 @@ func (r *resultRecord) mergePendingCount(stored storedResult) {
 	}
 }
 
-// findUnexpired returns the zero result if there is none.
-func (m *Machine) findUnexpired(id requestID) storedResult {
-	if stored, ok := m.results.find(id, m.next.GetElapsedMs()); ok {
-		return stored
-	}
-	return storedResult{}
+// getPendingCount returns the count of the pendingCountResult. That ends contentRetentionMs after the last retry that raised it.
+func (m *Machine) getPendingCount(c *command) uint64 {
+	stored, _ := m.findResult(pendingCountResult, c)
+	return stored.Version
 }
 
 // mayRepeatCommit reports whether another attempt of the client's call may have committed.
-func (m *Machine) mayRepeatCommit(write *wire.LoggedWrite) bool {
-	return len(write.ContentId) != 0 && (write.IsClientRetry || m.findUnexpired(getPendingID(write)).Version > 0)
+func (m *Machine) mayRepeatCommit(c *command) bool {
+	return len(c.Identity.ContentId) != 0 && (c.Identity.IsClientRetry || m.getPendingCount(c) > 0)
 }
 
-// isAttemptSuperseded reports whether write may repeat one that has committed, and would undo a later change.
-func (m *Machine) isAttemptSuperseded(write *wire.LoggedWrite, previous store.HeadSummary) bool {
-	if !m.mayRepeatCommit(write) {
+// isAttemptSuperseded reports whether c may repeat a command that has committed, and would undo a later change.
+func (m *Machine) isAttemptSuperseded(c *command, liveVersion uint64) bool {
+	if !m.mayRepeatCommit(c) {
 		return false
 	}
-	stored, ok := m.results.find(requestID(write.ContentId), m.next.GetElapsedMs())
-	if store.IsExpired(previous.ExpiresAtMs, m.next.TimeMs) {
-		previous.Version = 0
-	}
-	return ok && stored.Version != previous.Version
+	stored, ok := m.findResult(contentResult, c)
+	return ok && stored.Version != liveVersion
 }
 
-// storeContentResults takes two positions, from position on, that no write of the entry has.
-func (m *Machine) storeContentResults(write *wire.LoggedWrite, position int, executed Outcome) {
-	if len(write.ContentId) == 0 {
+// storeContentResults takes two positions, from position on, that no key of the entry has.
+func (m *Machine) storeContentResults(c *command, position int, outcome Outcome) {
+	identity := c.Identity
+	if len(identity.ContentId) == 0 {
 		return
 	}
-	pendingID := getPendingID(write)
 	switch {
-	case executed.Status == wire.WriteStatus_WRITE_STATUS_COMMITTED:
-		m.replaceResult(write, requestID(write.ContentId), position, executed, contentRetentionMs)
-		if write.IsClientRetry && !write.IsFirstAttemptAnswered {
-			m.replaceResult(write, pendingID, position+1, Outcome{Status: pendingStatus, Version: min(m.findUnexpired(pendingID).Version+1, maxPendingCount)}, contentRetentionMs)
+	case outcome.Status == wire.WriteStatus_WRITE_STATUS_COMMITTED:
+		if c.Mutations[0].GetDelete() != nil {
+			outcome.Version = 0
 		}
-	case executed.Status == wire.WriteStatus_WRITE_STATUS_SUPERSEDED && !write.IsClientRetry:
-		// If this was a new call, its outcome is now unknown, and so covers the delayed attempt.
-		m.replaceResult(write, pendingID, position+1, Outcome{Status: pendingStatus, Version: m.findUnexpired(pendingID).Version - 1}, 0)
+		m.replaceResult(contentResult, c, position, outcome, contentRetentionMs)
+		if identity.IsClientRetry && !identity.IsFirstAttemptAnswered {
+			m.storePendingCount(c, position+1, min(m.getPendingCount(c)+1, maxPendingCount), contentRetentionMs)
+		}
+	case outcome.Status == wire.WriteStatus_WRITE_STATUS_SUPERSEDED && !identity.IsClientRetry:
+		// This is the delayed first attempt, or a new call. A new call now has an unknown outcome, so the delayed
+		// attempt may take effect in its place.
+		m.storePendingCount(c, position+1, m.getPendingCount(c)-1, 0)
 	}
 }
 
-// replaceResult keeps outcome for retentionMs, and for at least as long as the previous result with id.
-func (m *Machine) replaceResult(write *wire.LoggedWrite, id requestID, position int, outcome Outcome, retentionMs uint32) {
+func (m *Machine) storePendingCount(c *command, position int, count uint64, retentionMs uint32) {
+	m.replaceResult(pendingCountResult, c, position, Outcome{Status: pendingStatus, Version: count}, retentionMs)
+}
+
+// replaceResult keeps outcome for retentionMs, and for at least as long as the result that it replaces.
+func (m *Machine) replaceResult(kind resultKind, c *command, position int, outcome Outcome, retentionMs uint32) {
 	// Of two results with one id, that with the later keepUntilMs counts.
-	keepUntilMs := min(m.findUnexpired(id).keepUntilMs+1, m.next.GetElapsedMs()+contentRetentionMs+maxTieBreakMs)
-	m.storeResult(&wire.LoggedWrite{Key: write.Key, RequestId: id[:], RetentionMs: retentionMs, KeepUntilMs: keepUntilMs}, position, outcome)
+	replaced, _ := m.findResult(kind, c)
+	keepUntilMs := min(replaced.keepUntilMs+1, m.next.GetElapsedMs()+contentRetentionMs+maxTieBreakMs)
+	m.storeResult(kind, c, position, storedResult{Outcome: outcome, keepUntilMs: m.getRetentionEnd(keepUntilMs, retentionMs)})
 }

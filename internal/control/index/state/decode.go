@@ -2,31 +2,108 @@ package state
 
 import (
 	"cmp"
+	"errors"
+	"slices"
 
 	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
-// entryDecoder reuses the messages of writes, which would be the largest allocation of a follower.
-type entryDecoder struct{ writes []*wire.LoggedWrite }
+// decodedEntry is a log entry of any feature level. Its Commands and Writes are read only through commands.
+type decodedEntry struct {
+	*wire.IndexEntry
+	commands []command
+}
 
-// decodeEntry fails on anything that a later release has added. The entry refers to data, and its writes are valid
+func (e decodedEntry) iterateMutations(yield func(*wire.Mutation) bool) {
+	for index := range e.commands {
+		for _, mutation := range e.commands[index].Mutations {
+			if !yield(mutation) {
+				return
+			}
+		}
+	}
+}
+
+// command is a wire.LoggedCommand or a wire.LoggedWrite, as apply takes it.
+type command struct {
+	wire.CommandBuffer
+	// isDamaged reports a checksum mismatch. The command is then empty.
+	isDamaged bool
+	// position is that of the command's first key among the keys of its entry.
+	position      int
+	receiptChecks []*wire.ReceiptCheck // one for each put
+	versionRule   versionRule
+	legacy        legacyPut
+}
+
+// versionRule says when a command takes the group's next version.
+type versionRule uint8
+
+const (
+	versionNever versionRule = iota
+	// If the counter depended on an outcome, one wrong head would change the versions of all later commands.
+	versionAlways
+	// versionIfCommitted is the rule of format 1.
+	versionIfCommitted
+)
+
+// entryDecoder reuses the messages of commands, which would be the largest allocation of a follower.
+type entryDecoder struct {
+	logged   []*wire.LoggedCommand
+	writes   []*wire.LoggedWrite
+	commands []command
+}
+
+// decodeEntry fails on anything that a later release has added. The entry refers to data, and its commands are valid
 // until the next call.
-func (d *entryDecoder) decodeEntry(data []byte) (*wire.IndexEntry, error) {
+func (d *entryDecoder) decodeEntry(data []byte) (decodedEntry, error) {
+	for _, logged := range d.logged {
+		logged.ResetVT()
+	}
 	for _, write := range d.writes {
 		*write = wire.LoggedWrite{}
 	}
-	entry := &wire.IndexEntry{Writes: d.writes[:0]}
+	entry := decodedEntry{IndexEntry: &wire.IndexEntry{Commands: d.logged[:0], Writes: d.writes[:0]}}
 	err := entry.UnmarshalVTUnsafe(data)
-	if d.writes = entry.Writes; err != nil {
-		return nil, err
+	d.logged, d.writes = entry.Commands, entry.Writes
+	if err != nil {
+		return entry, err
 	}
-	for _, write := range entry.Writes {
-		if err := wire.CheckKnownHeads(write.Head); err != nil {
-			return nil, err
+	err = cmp.Or(wire.CheckKnown(entry.IndexEntry), release.CheckEntryFeatureLevel(entry.FeatureLevel),
+		wire.CheckKnownHeads(entry.MoveStep.GetChunk().GetHeads()...))
+	count := len(entry.Commands) + len(entry.Writes)
+	d.commands = slices.Grow(d.commands[:0], count)[:count]
+	for position := 0; position < count && err == nil; position++ {
+		next := &d.commands[position]
+		next.position = position // While wire.MaxMutationCount is 1, each command has one key.
+		if position < len(entry.Commands) {
+			err = next.decodeLogged(entry.Commands[position])
+		} else {
+			err = next.convertLoggedWrite(entry.Writes[position-len(entry.Commands)], entry.ReservesVersions)
 		}
 	}
-	return entry, cmp.Or(wire.CheckKnown(entry), release.CheckEntryFeatureLevel(entry.FeatureLevel), wire.CheckKnownHeads(entry.MoveStep.GetChunk().GetHeads()...))
+	entry.commands = d.commands
+	return entry, err
+}
+
+func (c *command) decodeLogged(logged *wire.LoggedCommand) error {
+	err := c.Decode(logged.Command, logged.Checksum)
+	c.isDamaged = errors.Is(err, wire.ErrChecksumMismatch)
+	c.receiptChecks, c.versionRule, c.legacy = logged.ReceiptChecks, versionNever, legacyPut{}
+	if c.isDamaged {
+		return nil
+	}
+	if err == nil && c.GetFirstPut() != nil && len(c.receiptChecks) == 0 {
+		return errors.New("a put has no receipt check")
+	}
+	if len(c.Mutations) > 0 {
+		c.versionRule = versionAlways
+	}
+	if logged.IsDeadlineForeign {
+		*c.Deadline = wire.CommandDeadline{} // It has passed.
+	}
+	return err
 }
 
 // EncodeEntry returns the data of a log entry.

@@ -18,7 +18,7 @@ import (
 
 // The layout of stored results.
 const (
-	RequestIDSize    = 16
+	RequestIDSize    = wire.RequestIDSize
 	ResultRecordSize = RequestIDSize + 5*8 + 1
 	// Results whose retention ends in the same 8.2 s share a bucket, and one range deletion.
 	resultBucketShift = 13

@@ -77,10 +77,10 @@ func (s *Salvager) ReplayEntry(batch *pebble.Batch, logged consensus.Entry, comm
 		return fmt.Errorf("decode index entry %d: %w", logged.Index, err)
 	}
 	keys := slices.Concat(entry.SweepKeys, entry.MoveStep.GetChunk().GetKeys())
-	for _, write := range entry.Writes {
-		keys = append(keys, write.Key)
+	for index := range entry.commands {
+		keys = append(keys, entry.commands[index].GetFirstKey()) // It is nil in a damaged command.
 	}
-	if s.isComplete = s.isComplete && s.supplyPreviousHeads(entry, keys); s.isComplete {
+	if s.isComplete = s.isComplete && s.supplyPreviousHeads(entry.IndexEntry, keys); s.isComplete {
 		if _, err := s.Apply(batch, logged); err != nil {
 			return err
 		}
@@ -97,7 +97,7 @@ func (s *Salvager) ReplayEntry(batch *pebble.Batch, logged consensus.Entry, comm
 	for _, span := range slices.Concat(counterSpans, secondarySpans) {
 		s.unknown.AddSpan(span)
 	}
-	for _, key := range keys {
+	for _, key := range slices.DeleteFunc(keys, func(key []byte) bool { return key == nil }) {
 		s.invalidateHead(key)
 	}
 	mayCancelMove := IsServingExports(s.next.Ownership.Move)
@@ -118,11 +118,11 @@ func (s *Salvager) InvalidateDerived() {
 
 // recordRenewedSummaries returns the keys that entry renewed from a summary. Their heads stay unknown, because they
 // lack the content type, the metadata and the witnesses.
-func (s *Salvager) recordRenewedSummaries(entry *wire.IndexEntry) (keys [][]byte) {
-	for _, write := range entry.Writes {
-		head := s.pendingHeads[string(write.Key)]
-		if write.IsRenewal && len(head) > 0 && len(head) == store.ParseHeadSummary(head).Length {
-			s.renewedSummaries[string(write.Key)], keys = slices.Clone(head), append(keys, write.Key)
+func (s *Salvager) recordRenewedSummaries(entry decodedEntry) (keys [][]byte) {
+	for mutation := range entry.iterateMutations {
+		head := s.pendingHeads[string(mutation.Key)]
+		if mutation.GetExpiryUpdate() != nil && len(head) > 0 && len(head) == store.ParseHeadSummary(head).Length {
+			s.renewedSummaries[string(mutation.Key)], keys = slices.Clone(head), append(keys, mutation.Key)
 		}
 	}
 	return keys
@@ -140,7 +140,7 @@ func (s *Salvager) invalidateJournal() {
 // have changed such a head since Restore, or it would be known.
 func (s *Salvager) supplyPreviousHeads(entry *wire.IndexEntry, keys [][]byte) (hasAll bool) {
 	for position, key := range keys {
-		if !s.unknown.Contains(store.AppendHeadKey(nil, key)) {
+		if key == nil || !s.unknown.Contains(store.AppendHeadKey(nil, key)) {
 			continue
 		}
 		if summary, isRenewed := s.renewedSummaries[string(key)]; isRenewed {

@@ -8,10 +8,13 @@ import (
 
 // CollectEntryKeys implements salvage.KeyCollector. An entry that it cannot decode names no key.
 func (s *Salvager) CollectEntryKeys(data []byte) {
-	entry, _ := new(entryDecoder).decodeEntry(data)
-	for _, write := range entry.GetWrites() {
-		if len(write.Head) > 0 {
-			s.collectKey(write.Key)
+	entry, err := new(entryDecoder).decodeEntry(data)
+	if err != nil {
+		return
+	}
+	for mutation := range entry.iterateMutations {
+		if mutation.GetPut() != nil {
+			s.collectKey(mutation.Key)
 		}
 	}
 	for _, key := range entry.GetMoveStep().GetChunk().GetKeys() {

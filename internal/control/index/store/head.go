@@ -2,8 +2,10 @@ package store
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 // A stored head is an encoded wire.Head, so that a lookup returns it as it is. Its fields have a fixed
@@ -14,7 +16,7 @@ const (
 	sizeTag           = 3 << 3
 	expiresAtTag      = 6 << 3
 	elapsedExpiryTag  = 8 << 3
-	AttributeBytesTag = 9 << 3
+	attributeBytesTag = 9 << 3
 )
 
 // Expiry is the end of a head's life in group time and in elapsed time. 0 stands for never.
@@ -35,7 +37,7 @@ type HeadSummary struct {
 func ParseHeadSummary(head []byte) HeadSummary {
 	version, rest := consumeVarintField(head, versionTag)
 	parsed, rest := consumeExpiry(rest)
-	attributeBytes, rest := consumeVarintField(rest, AttributeBytesTag)
+	attributeBytes, rest := consumeVarintField(rest, attributeBytesTag)
 	if len(rest) < 2+body.HashSize || rest[0] != hashTag {
 		return HeadSummary{}
 	}
@@ -77,8 +79,8 @@ func consumeVarintField(data []byte, tag byte) (value uint64, rest []byte) {
 	return value, data[1+max(length, 0):]
 }
 
-// AppendHead completes loggedHead, the head of a wire.LoggedWrite.
-func AppendHead(destination []byte, version uint64, end Expiry, loggedHead []byte) []byte {
+// AppendHead completes content, a result of AppendHeadContent.
+func AppendHead(destination []byte, version uint64, end Expiry, content []byte) []byte {
 	destination = binary.AppendUvarint(append(destination, versionTag), version)
 	if end.ExpiresAtMs != 0 {
 		destination = binary.AppendUvarint(append(destination, expiresAtTag), uint64(end.ExpiresAtMs))
@@ -86,11 +88,23 @@ func AppendHead(destination []byte, version uint64, end Expiry, loggedHead []byt
 	if end.ElapsedExpiryMs != 0 {
 		destination = binary.AppendUvarint(append(destination, elapsedExpiryTag), uint64(end.ElapsedExpiryMs))
 	}
-	return append(destination, loggedHead...)
+	return append(destination, content...)
 }
 
-// GetLoggedHead is the inverse of AppendHead.
-func GetLoggedHead(head []byte) []byte {
+// AppendHeadContent appends the fields of a head that an expiry update keeps.
+func AppendHeadContent(destination, key []byte, put *wire.Put, receiptNodeIDs []uint32) []byte {
+	// attribute_bytes belongs to the summary, so it precedes the fields with lower numbers.
+	attributeBytes := len(key) - wire.TenantIDSize + len(put.ContentType) + len(put.Metadata)
+	destination = binary.AppendUvarint(append(destination, attributeBytesTag), uint64(attributeBytes))
+	head := wire.Head{Hash: put.Body.Hash, Size: put.Body.Size, ContentType: put.ContentType, Metadata: put.Metadata, Witnesses: receiptNodeIDs}
+	size := head.SizeVT()
+	destination = slices.Grow(destination, size)[:len(destination)+size]
+	_, _ = head.MarshalToSizedBufferVT(destination) // It cannot fail for this schema.
+	return destination
+}
+
+// GetHeadContent is the inverse of AppendHead.
+func GetHeadContent(head []byte) []byte {
 	_, rest := consumeVarintField(head, versionTag)
 	_, rest = consumeExpiry(rest)
 	return rest
