@@ -46,7 +46,7 @@ func (s *scenario) upgradeNodes(binary string, roles []credentials.Role) {
 	s.SetBinary(binary)
 	for _, role := range roles {
 		for _, name := range s.ListNodes(role) {
-			require.EqualValues(s.t, 1, s.GetStatus().FeatureLevel)
+			require.EqualValues(s.t, 2, s.GetStatus().FeatureLevel)
 			s.KillNodes(name) // The new release then replays entries of the previous one.
 			s.StartNodes(name)
 			s.waitForRecovery()
