@@ -502,6 +502,7 @@ paths:
       summary: Change the given settings
       tags: [admin]
       security: [{adminToken: []}]
+      parameters: [{$ref: "#/components/parameters/Signature"}]
       requestBody:
         required: true
         content:
@@ -752,6 +753,7 @@ paths:
       summary: Start or end the maintenance of a node or a domain
       tags: [admin]
       security: [{adminToken: []}]
+      parameters: [{$ref: "#/components/parameters/Signature"}]
       requestBody:
         required: true
         content:
@@ -760,6 +762,23 @@ paths:
       responses:
         "204":
           description: The change is committed.
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/admin/allow-move:
+    post:
+      operationId: allowMove
+      summary: Let storage nodes register at one new address each, within 24 hours
+      tags: [admin]
+      security: [{adminToken: []}]
+      parameters: [{$ref: "#/components/parameters/Signature"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/AllowMoveRequest"}
+      responses:
+        "204":
+          description: The permission is committed.
         default: {$ref: "#/components/responses/Error"}
 
   /v1/admin/placement-groups/double:
@@ -878,6 +897,7 @@ paths:
       summary: Continue from control disks that lack committed changes
       tags: [admin]
       security: [{adminToken: []}]
+      parameters: [{$ref: "#/components/parameters/Signature"}]
       requestBody:
         required: true
         content:
@@ -936,6 +956,13 @@ components:
       name: X-Server-Timing
       in: header
       description: With 1, the response has the milliseconds of each stage in Server-Timing.
+      schema: {type: string}
+    Signature:
+      name: signature
+      in: query
+      description: >-
+        Required after 403 signature_required, while the root group cannot revoke tokens. Ed25519ctx in hexadecimal, by private_key of
+        authority.json, with the context "certkv admin request", over the admin token, the method and the path, each in double quotes, and the body, joined by spaces.
       schema: {type: string}
     DiagnosticsNode:
       name: node
@@ -1371,6 +1398,11 @@ components:
         node: {type: string}
         domain: {type: string, description: "Set either this or node."}
         enabled: {type: boolean, default: true}
+    AllowMoveRequest:
+      type: object
+      properties:
+        nodes: {type: array, items: {type: string}}
+        all: {type: boolean, description: "Set either this or nodes."}
     AcceptRollbackRequest:
       type: object
       properties:
@@ -1410,12 +1442,16 @@ components:
       required: [nodes]
       properties:
         nodes: {type: array, items: {type: string}}
+        stopped_nodes:
+          type: array
+          items: {type: string}
+          description: The silent storage nodes and gateways that are known to be stopped. 409 nodes_silent names those that are required.
         confirm: {type: boolean}
         signature:
           type: string
           format: byte
           description: >-
-            Required with confirm while the root group has no leader. Ed25519ctx by private_key of authority.json, with the context
+            Required with confirm while the root group has no leader or cannot revoke tokens. Ed25519ctx by private_key of authority.json, with the context
             "certkv declare-lost", over the admin token and the nodes, joined by line feeds.
     DeclareLostResponse:
       type: object

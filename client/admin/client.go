@@ -2,7 +2,9 @@ package admin
 
 import (
 	"context"
+	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -16,13 +18,34 @@ import (
 
 const maxResponseBytes = 256 << 20
 
+// SignatureParameter is the query parameter with the result of a Signer, in hexadecimal.
+const SignatureParameter = "signature"
+
+// signedPaths are the routes of recovery commands. DeclareLostRequest has its signature in a field.
+var signedPaths = []string{"/v1/admin/settings", "/v1/admin/maintenance", "/v1/admin/allow-move", "/v1/admin/groups/accept-rollback"}
+
+// AcceptsSignature reports whether a change at path may need SignatureParameter.
+func AcceptsSignature(path string) bool { return slices.Contains(signedPaths, path) }
+
+// Values of client.Error.Code.
+const (
+	// CodeSignatureRequired refuses a recovery command that lacks the certificate authority's signature.
+	CodeSignatureRequired = "signature_required"
+	// CodeNodesSilent refuses a DeclareLostRequest whose StoppedNodes are incomplete.
+	CodeNodesSilent = "nodes_silent"
+)
+
 // Client calls the admin API. It is safe for concurrent use, and returns the errors of package client.
 //
 // It repeats a request that was refused. After an attempt with an unknown outcome a change fails with
 // client.ErrOutcomeUnknown, because its repetition could undo a later change.
 type Client struct {
 	transport *transport.Transport
+	sign      Signer
 }
+
+// Signer returns the certificate authority's signature of a request. The command `certkv` makes it from --dir.
+type Signer func(method, path string, body []byte) ([]byte, error)
 
 // New returns a client for config, whose Token is an admin token.
 func New(config client.Config) (*Client, error) {
@@ -30,8 +53,12 @@ func New(config client.Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{sender}, nil
+	return &Client{transport: sender}, nil
 }
+
+// WithSigner returns a client with the same connections that signs a request if the cluster asks for it. It does so
+// for recovery commands while it cannot revoke tokens.
+func (c *Client) WithSigner(sign Signer) *Client { return &Client{c.transport, sign} }
 
 // Close closes idle connections.
 func (c *Client) Close() { c.transport.Close() }
@@ -53,7 +80,18 @@ func (c *Client) send(ctx context.Context, target route, input any, decode func(
 		}
 		request.Body, request.Header = encoded, http.Header{"Content-Type": {"application/json"}}
 	}
-	return c.transport.Send(ctx, request)
+	signed := *request
+	err := c.transport.Send(ctx, request)
+	refusal, ok := errors.AsType[*client.Error](err)
+	if !ok || refusal.Code != CodeSignatureRequired || c.sign == nil {
+		return err
+	}
+	signature, signErr := c.sign(signed.Method, signed.Target, signed.Body)
+	if signErr != nil {
+		return fmt.Errorf("%w: %w", err, signErr)
+	}
+	signed.Target += "?" + SignatureParameter + "=" + hex.EncodeToString(signature)
+	return c.transport.Send(ctx, &signed)
 }
 
 func call[Result any](ctx context.Context, c *Client, target route, input any) (*Result, error) {
@@ -153,6 +191,12 @@ func (c *Client) RemoveUnregisteredNode(ctx context.Context, node, clusterID str
 // SetMaintenance starts or ends maintenance, during which the absence of a node or domain starts no repair.
 func (c *Client) SetMaintenance(ctx context.Context, request MaintenanceRequest) error {
 	return c.send(ctx, route{method: http.MethodPost, path: "/maintenance"}, request, nil)
+}
+
+// AllowMove lets storage nodes register at one new address each, within 24 hours.
+// Without it, only the nodes of one domain can do so in that time.
+func (c *Client) AllowMove(ctx context.Context, request AllowMoveRequest) error {
+	return c.send(ctx, route{method: http.MethodPost, path: "/allow-move"}, request, nil)
 }
 
 // GetSettings returns the cluster's settings.

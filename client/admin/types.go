@@ -304,11 +304,20 @@ type MaintenanceRequest struct {
 	Enabled bool   `json:"enabled"`
 }
 
+// AllowMoveRequest is the body of POST /allow-move. It sets either Nodes or All.
+type AllowMoveRequest struct {
+	Nodes []string `json:"nodes,omitempty"` // storage nodes
+	All   bool     `json:"all,omitempty"`
+}
+
 // DeclareLostRequest is the body of POST /groups/declare-lost. Without Confirm it changes nothing.
 type DeclareLostRequest struct {
 	Nodes   []string `json:"nodes"` // control nodes that will never return
 	Confirm bool     `json:"confirm"`
-	// Signature is required with Confirm while the root group has no leader, and always once all voters have restarted without a quorum.
+	// StoppedNodes are the storage nodes and gateways that do not answer, and that the operator knows to be stopped.
+	// Behind a partition they could acknowledge writes together with Nodes, and those writes would be lost.
+	StoppedNodes []string `json:"stopped_nodes,omitempty"`
+	// Signature is required with Confirm while the root group cannot revoke tokens, and always once all voters have restarted without a quorum.
 	// `certkv group declare-lost` makes it with the authority's key.
 	Signature []byte `json:"signature,omitempty"`
 }

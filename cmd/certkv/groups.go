@@ -1,22 +1,21 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"time"
 
+	"al.essio.dev/pkg/shellescape"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
+	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/cli/deployment"
 	"github.com/corvane/certkv/internal/cli/display"
-	"github.com/corvane/certkv/internal/cluster/credentials"
 	"github.com/corvane/certkv/internal/platform/fileutil"
 )
-
-const defaultSecretsDirectory = "secrets"
 
 var errNotConfirmed = errors.New("nothing was changed; answer yes at a terminal, or pass --yes")
 
@@ -48,7 +47,7 @@ func newGroupCommand() *cobra.Command {
 func newAcceptRollbackCommand() *cobra.Command {
 	var isConfirmed bool
 	summary := "Continue from control disks that are older than the storage nodes; loses the changes that they lack"
-	command := newAdminCommand("accept-rollback", summary, cobra.NoArgs, func(call *adminCall) error {
+	command := newRecoveryCommand("accept-rollback", summary, cobra.NoArgs, func(call *adminCall) error {
 		accept := func(confirm bool) error {
 			return show(call, display.AddAcceptedRollback)(call.client.AcceptRollback(call.ctx, admin.AcceptRollbackRequest{Confirm: confirm}))
 		}
@@ -69,35 +68,55 @@ func newAcceptRollbackCommand() *cobra.Command {
 func newDeclareLostCommand() *cobra.Command {
 	var isConfirmed bool
 	var directory string
+	var stoppedNodes []string
 	summary := "Continue groups without control nodes that will never return; may lose acknowledged writes"
 	command := newAdminCommand("declare-lost NODE...", summary, expectArguments(1, math.MaxInt), func(call *adminCall) error {
 		signature, err := signLossDeclaration(call, directory)
 		if err != nil {
 			return err
 		}
+		declare := func(confirm bool) (*admin.DeclareLostResponse, error) {
+			request := admin.DeclareLostRequest{Nodes: call.arguments, StoppedNodes: stoppedNodes, Confirm: confirm, Signature: signature}
+			response, err := call.client.DeclareLost(call.ctx, request)
+			return response, completeSuggestedCommand(call.command, err)
+		}
 		if !isConfirmed {
-			if err := show(call, display.AddDeclaredLost)(call.client.DeclareLost(call.ctx, admin.DeclareLostRequest{Nodes: call.arguments, Signature: signature})); err != nil {
+			if err := show(call, display.AddDeclaredLost)(declare(false)); err != nil {
 				return err
 			}
 			if !askForConfirmation(call, "declare these nodes lost") {
 				return errNotConfirmed
 			}
 		}
-		response, err := call.client.DeclareLost(call.ctx, admin.DeclareLostRequest{Nodes: call.arguments, Confirm: true, Signature: signature})
+		response, err := declare(true)
 		if err != nil {
 			return err
 		}
 		return show(call, display.AddDeclaredLost)(response, call.target.RecordRemoval(call.arguments...))
 	})
+	command.Flags().StringSliceVar(&stoppedNodes, "stopped", nil, "storage nodes and gateways that do not answer, and that you know to be stopped")
 	command.Flags().BoolVar(&isConfirmed, "yes", false, "do not ask for confirmation")
-	command.Flags().StringVar(&directory, "dir", "",
-		"directory that certkv init created; needed while the root group has no leader (default: the local cluster's, or "+defaultSecretsDirectory+")")
+	command.Flags().StringVar(&directory, "dir", "", authorityUsage)
 	return command
 }
 
-func loadAuthority(call *adminCall, directory string) (*credentials.Authority, error) {
-	files := deployment.Directory(cmp.Or(directory, call.target.GetLocalDirectory(), defaultSecretsDirectory))
-	return credentials.LoadAuthority(files.GetAuthorityPath())
+// completeSuggestedCommand appends the flags of command to the command line that ends a refusal for silent nodes.
+func completeSuggestedCommand(command *cobra.Command, err error) error {
+	refusal, ok := errors.AsType[*client.Error](err)
+	if !ok || refusal.Code != admin.CodeNodesSilent {
+		return err
+	}
+	words := []string{refusal.Message}
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		value := flag.Value.String()
+		if list, ok := flag.Value.(pflag.SliceValue); ok {
+			value = strings.Join(list.GetSlice(), ",")
+		}
+		if flag.Name != "stopped" {
+			words = append(words, "--"+flag.Name+"="+shellescape.Quote(value))
+		}
+	})
+	return errors.New(strings.Join(words, " "))
 }
 
 // signLossDeclaration returns no signature if the default directory has no readable authority, because the cluster may need none.

@@ -80,7 +80,18 @@ func newNodeCommand() *cobra.Command {
 	remove.Flags().BoolVar(&isForced, "force", false, "remove the node even if it has not been drained or may hold a last copy, and give up its copies")
 	remove.Flags().StringVar(&directory, "dir", "",
 		"directory that certkv init created; needed if the node never registered (default: the local cluster's, or "+defaultSecretsDirectory+")")
-	return newParentCommand("node", "Drain and remove nodes", drain, remove)
+	return newParentCommand("node", "Drain, move and remove nodes", drain, newAllowMoveCommand(), remove)
+}
+
+func newAllowMoveCommand() *cobra.Command {
+	var isAll bool
+	summary := "Let storage nodes of several domains start at new addresses; never for a copy of the cluster"
+	command := newRecoveryCommand("allow-move [NAME...]", summary, cobra.ArbitraryArgs, func(call *adminCall) error {
+		err := call.client.AllowMove(call.ctx, admin.AllowMoveRequest{Nodes: call.arguments, All: isAll})
+		return call.confirm(err, "Each of these storage nodes may start at one new address within 24 hours.")
+	})
+	command.Flags().BoolVar(&isAll, "all", false, "every storage node")
+	return command
 }
 
 // removeUnregisteredNode returns errNotFound unless the authority has issued the name.
@@ -103,7 +114,7 @@ func newMaintenanceCommand() *cobra.Command {
 
 func newSetMaintenanceCommand(name, summary string, isEnabled bool) *cobra.Command {
 	request := admin.MaintenanceRequest{Enabled: isEnabled}
-	command := newAdminCommand(name, summary, cobra.NoArgs, func(call *adminCall) error {
+	command := newRecoveryCommand(name, summary, cobra.NoArgs, func(call *adminCall) error {
 		return call.confirm(call.client.SetMaintenance(call.ctx, request), "Maintenance of %s has %sed.", cmp.Or(request.Node, request.Domain), name)
 	})
 	command.Flags().StringVar(&request.Node, "node", "", "name of a node")
@@ -117,7 +128,7 @@ func newSettingsCommand() *cobra.Command {
 	var repairDelay, reconcileInterval, tenantRetention time.Duration
 	var repairRate byteSize
 	var isCollectionPaused bool
-	command := newAdminCommand("settings", "Show the cluster's settings, or change those given as flags", cobra.NoArgs, func(call *adminCall) error {
+	command := newRecoveryCommand("settings", "Show the cluster's settings, or change those given as flags", cobra.NoArgs, func(call *adminCall) error {
 		request := admin.UpdateSettingsRequest{
 			RepairDelay:          selectIfChanged(call.command, "repair-delay", admin.Duration(repairDelay)),
 			ReconcileInterval:    selectIfChanged(call.command, "reconcile-interval", admin.Duration(reconcileInterval)),

@@ -149,6 +149,23 @@ func (c *testCluster) newRequest(method, path, body string) *wire.AdminRequest {
 	return &wire.AdminRequest{Method: method, Target: "/v1/admin" + path, Body: []byte(body), Token: c.token, Seed: []byte(rand.Text() + rand.Text())[:32]}
 }
 
+// signRequest adds the authority's signature.
+func (c *testCluster) signRequest(request *wire.AdminRequest) *wire.AdminRequest {
+	signed := credentials.AdminRequest{Token: request.Token, Method: request.Method, Path: request.Target, Body: request.Body}
+	signature, err := c.authority.SignAdminRequest(signed)
+	require.NoError(c.t, err)
+	request.Target += fmt.Sprintf("?%s=%x", api.SignatureParameter, signature)
+	return request
+}
+
+func (c *testCluster) requireResponse(expectedStatus int, request *wire.AdminRequest) *wire.AdminResponse {
+	c.t.Helper()
+	response, err := c.send(request)
+	require.NoError(c.t, err)
+	require.EqualValues(c.t, expectedStatus, response.Status, "%s %s: %s", request.Method, request.Target, response.Body)
+	return response
+}
+
 func (c *testCluster) send(request *wire.AdminRequest) (*wire.AdminResponse, error) {
 	return routing.CallLeader(c.newContext(), c.gateway.Router, clustermap.RootGroupID, wire.CallAdmin, request, testTimeout)
 }
@@ -156,9 +173,7 @@ func (c *testCluster) send(request *wire.AdminRequest) (*wire.AdminResponse, err
 // callAdmin requires the expected status, and returns the decoded response.
 func callAdmin[T any](c *testCluster, expectedStatus int, method, path, body string) (value T) {
 	c.t.Helper()
-	response, err := c.send(c.newRequest(method, path, body))
-	require.NoError(c.t, err)
-	require.EqualValues(c.t, expectedStatus, response.Status, "%s %s: %s", method, path, response.Body)
+	response := c.requireResponse(expectedStatus, c.newRequest(method, path, body))
 	if len(response.Body) > 0 {
 		require.NoError(c.t, json.Unmarshal(response.Body, &value))
 	}

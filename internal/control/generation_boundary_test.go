@@ -27,7 +27,7 @@ func TestEpochsOfTenantChangesCrossIntoTheNextGenerationWithoutEffect(t *testing
 	registration.HistoryPoint = &wire.HistoryPoint{BranchId: 1, Epoch: 1<<wire.GenerationEpochShift - remainingEpochCount}
 	_, err := witness.Router.Register(c.newContext(), registration)
 	require.NoError(t, err)
-	c.requireStatus(http.StatusOK, http.MethodPost, "/groups/accept-rollback", `{"confirm": true}`)
+	c.requireResponse(http.StatusOK, c.signRequest(c.newRequest(http.MethodPost, "/groups/accept-rollback", `{"confirm": true}`)))
 	isSettled := func(status api.Status) bool { return len(status.Problems) == 0 && status.PlacementGroups.Degraded == 0 }
 	status := c.waitForStatus(func(status api.Status) bool { return len(status.Problems) == 0 })
 	require.EqualValues(t, 1, wire.GetGeneration(status.Epoch))

@@ -55,7 +55,7 @@ type controlNode struct {
 	areTenantsConfirmed atomic.Bool
 	isHistoryVerified   atomic.Bool
 	servingSince        time.Time
-	reportedGatewayIDs  sync.Map // the callers of wire.ReportCommits
+	gateways            *gatewayReports
 	deltas              deltaCache
 	fallback            fallbackGate
 	requestReports      chan receivedReport
@@ -108,8 +108,9 @@ func runIncarnation(ctx context.Context, config node.Config, options Options) er
 func runReplicas(ctx context.Context, base *node.Base, options Options) error {
 	n := &controlNode{
 		Base: base, options: options, tenants: clustermap.NewTenants(), rootChanged: node.NewSignal(),
-		admin: admin.NewServer(base.Router, base.Credentials, base.Logger), requestReports: make(chan receivedReport),
+		gateways: newGatewayReports(), requestReports: make(chan receivedReport),
 	}
+	n.admin = admin.NewServer(base.Router, base.Credentials, n.gateways.probeGateways, base.Logger)
 	n.witnesses = newStorageWitnesses(base, func(groupID uint32, position *wire.CommitPosition) bool {
 		return n.index.VerifyCommit(groupID, position)
 	})

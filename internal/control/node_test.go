@@ -55,6 +55,14 @@ func TestDirectoryBelongsToOneCluster(t *testing.T) {
 // startStorage starts a node that holds no bodies, and so finishes every order at once.
 func (c *testCluster) startStorage(domain int) *node.Base {
 	base := c.startClient(fmt.Sprint("storage-", domain), credentials.RoleStorage, domain)
+	server, err := base.Listen()
+	require.NoError(c.t, err)
+	server.Serve()
+	return c.registerStorage(base)
+}
+
+// registerStorage starts the heartbeats of base.
+func (c *testCluster) registerStorage(base *node.Base) *node.Base {
 	_, err := base.Router.Register(c.newContext(), base.NewRegistration(1<<40))
 	require.NoError(c.t, err)
 	base.Go(func(ctx context.Context) {
@@ -285,7 +293,7 @@ func TestRestartedNodeConfirmsItsDirectoryWithoutTheRootGroup(t *testing.T) {
 
 func TestRegistrationWithARenewedCertificateRevokesTheOldOne(t *testing.T) {
 	c := startCluster(t, 3)
-	old := c.startStorage(0)
+	old := c.registerStorage(c.startClient("storage", credentials.RoleStorage, 0))
 	config := old.Config
 	var err error
 	config.Credentials, err = c.authority.Renew(old.Identity.Name)

@@ -3,13 +3,11 @@ package control
 import (
 	"context"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/routing"
-	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/platform/pace"
@@ -39,14 +37,10 @@ func (l *witnessedLeader) GetRemainingTime() time.Duration {
 
 // Propose also raises the epoch if command is refused, because an earlier attempt of the request may have applied it.
 func (l *witnessedLeader) Propose(ctx context.Context, command *root.Command) error {
-	// No token can be revoked in this state, so none may change the cluster. The gateway repeats the request until its deadline.
-	if !l.hasProposedTenantChange && l.mayBeRestored() && !isRecoveryCommand(command, l.GetState().Map) {
-		return rpc.Errorf(rpc.CodeUnavailable, "the storage nodes have not confirmed the control nodes' history; start them")
-	}
 	switch command.Kind.(type) {
 	case *root.Command_CreateTenant, *root.Command_UpdateTenant, *root.Command_SetTenantState, *root.Command_AddToken, *root.Command_RevokeToken:
 		if len(l.GetState().Map.PlacementGroups) == 0 {
-			break // No node can confirm such a map, or hold it as evidence.
+			break // No node can hold such a map as evidence. The directory of any confirmed history supersedes this one.
 		}
 		if !l.hasProposedTenantChange {
 			l.waitForConfirmation(ctx)
@@ -56,16 +50,6 @@ func (l *witnessedLeader) Propose(ctx context.Context, command *root.Command) er
 		return l.proposer.propose(ctx, 0, command, &root.Command{Kind: &root.Command_UpdateSettings{UpdateSettings: &root.UpdateSettings{}}})
 	}
 	return l.leader.Propose(ctx, command)
-}
-
-// isRecoveryCommand reports whether command accepts a rollback, without which the history may never be confirmed, or
-// only suspends collection or repair, as an operator may do before starting the storage nodes. A repetition
-// does not count, because each takes an epoch, and restored disks would overtake the newest ones.
-func isRecoveryCommand(command *root.Command, current *clustermap.Map) bool {
-	nodes := command.GetUpdateNodes()
-	return command.GetRecordLoss() != nil ||
-		nodes.GetIsInMaintenance() && slices.ContainsFunc(nodes.NodeIds, func(nodeID uint32) bool { return !current.Nodes[nodeID].GetIsInMaintenance() }) ||
-		!current.Settings.GetIsCollectionPaused() && command.GetUpdateSettings().EqualVT(&root.UpdateSettings{IsCollectionPaused: new(true)})
 }
 
 // waitForConfirmation gives the nodes time to contradict a new leader's history. Followers compare epochs and versions
@@ -80,9 +64,9 @@ func (l *leader) waitForConfirmation(ctx context.Context) {
 	}
 }
 
-// mayBeRestored is false for a process that was verified earlier, so that an election without storage nodes blocks no
+// MayBeRestored is false for a process that was verified earlier, so that an election without storage nodes blocks no
 // revocation. It is also false after a mismatch, with which the state machine refuses changes.
-func (l *leader) mayBeRestored() bool {
+func (l *leader) MayBeRestored() bool {
 	current := l.GetState().Map
 	return current.AwaitsConfirmation() && current.CheckHistory() == nil && !l.node.isHistoryVerified.Load()
 }

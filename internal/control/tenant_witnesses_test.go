@@ -139,8 +139,15 @@ func TestUnconfirmedHistoryAllowsOnlyRecoveryUntilAStorageNodeStarts(t *testing.
 	c.stop(c.members...)
 	c.start(c.members...)
 
-	c.requireStatus(http.StatusOK, http.MethodPatch, "/settings", `{"is_collection_paused": true}`)
-	c.requireStatus(http.StatusNoContent, http.MethodPost, "/maintenance", `{"node": "storage-0"}`)
+	pause := c.newRequest(http.MethodPatch, "/settings", `{"is_collection_paused": true}`)
+	maintenance := c.newRequest(http.MethodPost, "/maintenance", `{"node": "storage-0"}`)
+	otherToken, otherBody := c.signRequest(pause.CloneVT()), c.signRequest(maintenance.CloneVT())
+	otherToken.Token, otherBody.Body = token.Token, []byte(`{"node": "storage-1"}`)
+	for _, request := range []*wire.AdminRequest{pause, maintenance, otherToken, otherBody} {
+		require.Contains(t, string(c.requireResponse(http.StatusForbidden, request).Body), api.CodeSignatureRequired)
+	}
+	c.requireResponse(http.StatusOK, c.signRequest(pause))
+	c.requireResponse(http.StatusNoContent, c.signRequest(maintenance))
 	for _, request := range []*wire.AdminRequest{
 		c.newRequest(http.MethodDelete, "/tokens/"+token.ID, ""),
 		c.newRequest(http.MethodPatch, "/settings", `{"tenant_retention": "1h"}`),
@@ -151,6 +158,8 @@ func TestUnconfirmedHistoryAllowsOnlyRecoveryUntilAStorageNodeStarts(t *testing.
 		c.newRequest(http.MethodPost, "/maintenance", `{"node": "storage-0", "enabled": false}`),
 		c.newRequest(http.MethodDelete, "/nodes/storage-1?force=true", ""),
 		c.newRequest(http.MethodPost, "/placement-groups/double", ""),
+		c.newRequest(http.MethodPost, "/reconcile", ""),
+		c.newRequest(http.MethodPost, "/groups/confirm-time", `{"time": "2027-01-31T23:59:00Z"}`),
 	} {
 		c.waitUntil(func() bool {
 			c.waitUntilHealthy() // It also finds the leader.
@@ -166,4 +175,21 @@ func TestUnconfirmedHistoryAllowsOnlyRecoveryUntilAStorageNodeStarts(t *testing.
 		_, err := c.send(c.newRequest(http.MethodDelete, "/tokens/"+token.ID, ""))
 		return err == nil && !c.isGranted(token.Token)
 	})
+}
+
+// Restored disks know the tokens that were revoked since.
+func TestRollbackOfTheRootGroupIsAcceptedOnlyWithASignature(t *testing.T) {
+	c := startCluster(t, 3)
+	storageNode := c.startClient("storage", credentials.RoleStorage, 0)
+	registration := storageNode.NewRegistration(1 << 30)
+	registration.HistoryPoint = &wire.HistoryPoint{Epoch: 1000, BranchId: 1}
+	_, err := storageNode.Router.Register(c.newContext(), registration)
+	require.NoError(t, err)
+	require.NotEmpty(t, callAdmin[api.AcceptRollbackResponse](c, http.StatusOK, http.MethodPost, "/groups/accept-rollback", "").Rollbacks)
+
+	request := c.newRequest(http.MethodPost, "/groups/accept-rollback", `{"confirm": true}`)
+	c.requireResponse(http.StatusForbidden, request)
+	c.requireStatus(http.StatusConflict, http.MethodPost, "/groups/confirm-time", `{"time": "2027-01-31T23:59:00Z"}`)
+	c.requireResponse(http.StatusOK, c.signRequest(request))
+	c.waitUntil(func() bool { return wire.GetGeneration(c.gateway.Maps.Get().Epoch) > 0 })
 }

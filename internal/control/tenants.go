@@ -34,7 +34,7 @@ func (l *leader) enforceQuotas(ctx context.Context) {
 				commands = append(commands, &root.Command{Kind: &root.Command_UpdateTenant{UpdateTenant: update}})
 			}
 		}
-		if len(commands) == 0 || l.mayBeRestored() {
+		if len(commands) == 0 || l.MayBeRestored() {
 			continue
 		}
 		if err := l.proposer.propose(ctx, 0, commands...); err != nil {

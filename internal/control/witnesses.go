@@ -1,12 +1,10 @@
 package control
 
 import (
-	"context"
 	"slices"
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/release"
-	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
@@ -17,22 +15,11 @@ const (
 	catchUpTimeout = 3 * time.Second
 )
 
-func (n *controlNode) receiveCommits(ctx context.Context, call *rpc.Incoming, request *wire.ReportCommitsRequest) (*wire.MapEpoch, error) {
-	for groupID, position := range request.Positions {
-		n.index.RecordWitnessedCommit(groupID, position)
-	}
-	n.reportedGatewayIDs.Store(call.Peer.NodeID, true)
-	ctx, cancel := context.WithTimeout(ctx, time.Duration(request.WaitMs)*time.Millisecond)
-	defer cancel()
-	current, _ := n.Maps.WaitForEpoch(ctx, wire.GetGenerationStart(request.MapEpoch)+1<<wire.GenerationEpochShift)
-	return &wire.MapEpoch{Epoch: current.Epoch}, nil
-}
-
 // awaitsGateways reports whether a gateway may still present writes that the node lacked at its start.
 func (n *controlNode) awaitsGateways() bool {
 	current := n.Maps.Get()
 	for nodeID, member := range current.Nodes {
-		if _, hasReported := n.reportedGatewayIDs.Load(nodeID); !hasReported && member.Role == wire.Role_ROLE_GATEWAY && current.IsUp(nodeID) {
+		if n.gateways.countReports(nodeID) == 0 && member.Role == wire.Role_ROLE_GATEWAY && current.IsUp(nodeID) {
 			return current.HasFeatureLevel(release.FeatureLevel2) && time.Since(n.servingSince) < witnessTimeout
 		}
 	}

@@ -159,6 +159,7 @@ func (c *specificationChecker) checkNodes() {
 	t := c.t
 	c.checkAdmin(204, "POST", "/maintenance", `{"domain": "domain-0", "enabled": false}`)
 	c.checkAdmin(204, "POST", "/nodes/storage-0/drain", `{"enabled": false}`)
+	c.checkAdmin(204, "POST", "/allow-move", `{"nodes": ["storage-0"]}`)
 	added, err := cluster.AddNode(t.Context(), credentials.RoleControl, "")
 	require.NoError(t, err)
 	require.Eventually(t, func() bool {

@@ -160,10 +160,15 @@ func (c rollbackCluster) requireValues(prefixes ...string) {
 	c.WaitUntilHealthy()
 }
 
+func (c rollbackCluster) sendAcceptance(ctx context.Context) error {
+	path, request := "/v1/admin/groups/accept-rollback", admin.AcceptRollbackRequest{Confirm: true}
+	return c.Admin.Call(ctx, http.MethodPost, path+c.SignPost(path, request), request, nil)
+}
+
 func (c rollbackCluster) acceptRollback() {
 	c.t.Helper()
 	ctx := c.t.Context()
-	require.NoError(c.t, c.Admin.Call(ctx, http.MethodPost, "/v1/admin/groups/accept-rollback", admin.AcceptRollbackRequest{Confirm: true}, nil))
+	require.NoError(c.t, c.sendAcceptance(ctx))
 	require.NoError(c.t, c.Admin.Call(ctx, http.MethodPatch, "/v1/admin/settings", admin.UpdateSettingsRequest{IsCollectionPaused: new(false)}, nil))
 }
 

@@ -13,8 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/cli/deployment"
-	"github.com/corvane/certkv/internal/cluster/credentials"
 	"github.com/corvane/certkv/test/testcluster"
 )
 
@@ -28,9 +26,7 @@ func (s *scenario) postUntilAccepted(path string, input, output any) {
 }
 
 func (s *scenario) declareLost(names ...string) {
-	authority, err := credentials.LoadAuthority(deployment.Directory(s.GetDirectory()).GetAuthorityPath())
-	require.NoError(s.t, err)
-	signature, err := authority.SignLossDeclaration(s.Admin.Token, names)
+	signature, err := s.LoadAuthority().SignLossDeclaration(s.Admin.Token, names)
 	require.NoError(s.t, err)
 	s.postUntilAccepted("/groups/declare-lost", admin.DeclareLostRequest{Nodes: names, Confirm: true, Signature: signature}, nil)
 }

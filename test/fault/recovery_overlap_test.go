@@ -145,7 +145,7 @@ func (o *overlapScenario) recoverFromRollback() {
 	cluster := rollbackCluster{o.Cluster, o.t}
 	cluster.replaceDisks(controlNodes, func(name string) { o.RestoreDirectory(name, copies[name]) })
 	cluster.waitForRollbackReport()
-	o.postUntilAccepted("/groups/accept-rollback", admin.AcceptRollbackRequest{Confirm: true}, nil)
+	o.WaitUntil("accept-rollback succeeds", cluster.sendAcceptance)
 }
 
 // requireOperationsEnd waits for every drain, and for a move that follows those in progress.

@@ -42,7 +42,7 @@ func TestHoldersThatTheRestoredMapLacksAreNotRemoved(t *testing.T) {
 				c.replaceDisks(names, restoreBackup)
 				c.waitForRollbackReport()
 				if phase == "after acceptance" {
-					require.NoError(c.t, c.Admin.Call(c.t.Context(), http.MethodPost, "/v1/admin/groups/accept-rollback", admin.AcceptRollbackRequest{Confirm: true}, nil))
+					require.NoError(c.t, c.sendAcceptance(c.t.Context()))
 				}
 				for _, name := range holders {
 					// A removal is correct once other members have every body.

@@ -16,8 +16,9 @@ import (
 // call is one authenticated request.
 type call struct {
 	*http.Request
-	router      *routing.Router
-	credentials *credentials.Node
+	router        *routing.Router
+	credentials   *credentials.Node
+	probeGateways GatewayProber
 	// state is the one at the start of the request, or after its last command.
 	state *root.State
 	// leader is nil if the root group has none.
@@ -71,6 +72,9 @@ func (c *call) deriveID(purpose string) uint64 {
 }
 
 func (c *call) propose(command *root.Command) error {
+	if err := c.checkCommand(command); err != nil {
+		return err
+	}
 	c.identifyCommand(command)
 	err := c.leader.Propose(c.Context(), command)
 	c.state = c.leader.GetState()

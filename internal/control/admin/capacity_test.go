@@ -21,6 +21,8 @@ type localLeader struct {
 	state *root.State
 }
 
+func (*localLeader) MayBeRestored() bool { return false }
+
 func (l *localLeader) GetState() *root.State { return l.state }
 
 func (*localLeader) WaitForWitnesses() {}

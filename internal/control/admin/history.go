@@ -1,14 +1,11 @@
 package admin
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 
 	api "github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/cluster/routing"
 	"github.com/corvane/certkv/internal/control/root"
-	"github.com/corvane/certkv/internal/platform/pace"
 )
 
 const rollbackWarning = "The control layer continues from its current state. The puts, deletes, tenants and tokens that it lacks are lost: " +
@@ -49,22 +46,13 @@ func (c *call) listHistoryProblems(groups []api.Group) []string {
 	return problems
 }
 
-// waitForWitnesses lets nodes confirm or contradict a new leader's history, so that one acceptance covers a whole restore.
-func (c *call) waitForWitnesses() {
-	ctx, cancel := context.WithTimeout(c.Context(), 3*routing.HeartbeatInterval)
-	defer cancel()
-	for c.state.Map.AwaitsConfirmation() && c.state.Map.CheckHistory() == nil && pace.Sleep(ctx, confirmationPollInterval) {
-		c.state = c.leader.GetState()
-	}
-}
-
 // acceptRollback changes nothing in a cluster without a rollback, so it can be repeated.
 func acceptRollback(c *call) (int, any, error) {
 	var request api.AcceptRollbackRequest
 	if err := c.decodeBody(&request); err != nil {
 		return 0, nil, err
 	}
-	c.waitForWitnesses()
+	c.waitForConfirmation() // One acceptance then covers a whole restore.
 	groups := c.fetchGroups()
 	rollbacks := c.listRollbacks(groups)
 	if len(rollbacks) == 0 {

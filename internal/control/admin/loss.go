@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"net/http"
@@ -10,12 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	api "github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/cluster/broadcast"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
-	"github.com/corvane/certkv/internal/cluster/routing"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
 )
@@ -41,6 +37,10 @@ func declareLost(c *call) (int, any, error) {
 	if err != nil {
 		return 0, nil, err
 	}
+	silentIDs, err := c.probeNodes(nodeIDs)
+	if err != nil {
+		return 0, nil, err
+	}
 	response := api.DeclareLostResponse{Warning: lossWarning, IsApplied: request.Confirm}
 	groups := c.fetchGroups()
 	if rollbacks := strings.Join(c.listRollbacks(groups), "; "); rollbacks != "" {
@@ -50,13 +50,14 @@ func declareLost(c *call) (int, any, error) {
 		response.Warning += " This may also accept a rollback: " + rollbacks // accept-rollback needs a leader.
 	}
 	response.Groups, err = c.listAffectedGroups(nodeIDs, groups)
+	if err == nil {
+		err = c.checkStoppedNodes(request, silentIDs, response.Groups)
+	}
 	if err != nil || !request.Confirm {
 		return http.StatusOK, response, err
 	}
-	// Without a leader, this node may be on the minority side of a partition, and the token may have been revoked on the other.
-	if c.leader == nil && !c.credentials.VerifyLossDeclaration(c.token, request.Nodes, request.Signature) {
-		return 0, nil, &httpError{http.StatusForbidden, "signature_required", "the root group has no leader to confirm the token, and signature is absent or not from " +
-			"this cluster's authority; run `certkv group declare-lost` with --dir set to the directory that holds authority.json"}
+	if err := c.checkAuthority(c.credentials.VerifyLossDeclaration(c.token, request.Nodes, request.Signature)); err != nil {
+		return 0, nil, err
 	}
 	if epoch := c.state.Map.Epoch; epoch > root.MaxLossEpoch {
 		return 0, nil, root.Refuse(root.ReasonConflict, "epoch is %d, and a loss can be declared only up to %d", epoch, uint64(root.MaxLossEpoch))
@@ -67,7 +68,7 @@ func declareLost(c *call) (int, any, error) {
 	return http.StatusOK, response, nil
 }
 
-// findLostNodes accepts removed nodes too, and refuses a node that still answers.
+// findLostNodes accepts removed nodes too.
 func (c *call) findLostNodes(names []string) (nodeIDs []uint32, err error) {
 	byName := map[string]uint32{}
 	for _, node := range c.state.Map.Nodes {
@@ -84,32 +85,7 @@ func (c *call) findLostNodes(names []string) (nodeIDs []uint32, err error) {
 		}
 		nodeIDs = append(nodeIDs, byName[name])
 	}
-	return nodeIDs, c.checkUnreachable(nodeIDs)
-}
-
-// checkUnreachable asks every control and storage node, because a partition may hide nodeIDs from some of them.
-func (c *call) checkUnreachable(nodeIDs []uint32) error {
-	ctx, cancel := context.WithTimeout(c.Context(), 2*routing.ProbeTimeout)
-	defer cancel()
-	current := c.state.Map
-	checkAnswers := func(answering []uint32, observer string) error {
-		if len(answering) == 0 {
-			return nil
-		}
-		return root.Refuse(root.ReasonConflict, "node %s still answers %s; stop it first", current.Nodes[answering[0]].GetName(), observer)
-	}
-	var probes errgroup.Group
-	probes.Go(func() error { return checkAnswers(c.router.ProbeNodes(ctx, nodeIDs), "a control node") })
-	for _, node := range current.Nodes {
-		if node.Role != wire.Role_ROLE_GATEWAY && node.State != wire.NodeState_NODE_STATE_REMOVED {
-			probes.Go(func() error {
-				// A node that does not answer is no evidence either way.
-				response, _ := wire.ProbeNodes.Call(ctx, c.router.Client, current.GetTarget(node.Id), &wire.NodeList{NodeIds: nodeIDs})
-				return checkAnswers(response.GetNodeIds(), node.Name)
-			})
-		}
-	}
-	return probes.Wait()
+	return nodeIDs, nil
 }
 
 func (c *call) listAffectedGroups(nodeIDs []uint32, groups []api.Group) ([]api.AffectedGroup, error) {

@@ -71,6 +71,35 @@ func setMaintenance(c *call) (int, any, error) {
 	return c.updateNodes(&root.UpdateNodes{NodeIds: nodeIDs, IsInMaintenance: &request.Enabled})
 }
 
+func allowMove(c *call) (int, any, error) {
+	var request api.AllowMoveRequest
+	if err := c.decodeBody(&request); err != nil {
+		return 0, nil, err
+	}
+	if request.All == (len(request.Nodes) > 0) {
+		return 0, nil, root.Refuse(root.ReasonInvalid, "nodes is %q and all is %t; expected exactly one of them", request.Nodes, request.All)
+	}
+	var nodeIDs []uint32
+	if request.All {
+		nodeIDs = c.listNodeIDs(wire.Role_ROLE_STORAGE)
+	}
+	for _, name := range request.Nodes {
+		node, err := c.findNode(name)
+		if err != nil {
+			return 0, nil, err
+		}
+		if node.Role != wire.Role_ROLE_STORAGE {
+			return 0, nil, root.Refuse(root.ReasonInvalid, "node %s is no storage node, so its move needs no permission", name)
+		}
+		nodeIDs = append(nodeIDs, node.Id)
+	}
+	if !c.state.Map.HasFeatureLevel(release.FeatureLevel3) {
+		return 0, nil, root.Refuse(root.ReasonConflict, "feature level is %d, at which a storage node with its current directory moves without permission",
+			c.state.Map.Settings.GetFeatureLevel())
+	}
+	return c.updateNodes(&root.UpdateNodes{NodeIds: nodeIDs, AllowsMove: true})
+}
+
 // removeNode succeeds when it is repeated, because names are never reused.
 func removeNode(c *call) (int, any, error) {
 	node, err := c.findNode(c.PathValue("name"))

@@ -47,7 +47,7 @@ func (c *localCluster) MoveRange(_ context.Context, span *wire.Span, _ uint32, _
 
 func (c *localCluster) sendAttempt(expectedStatus int, request *wire.AdminRequest) string {
 	c.t.Helper()
-	server := NewServer(routing.NewRouter(nil, clustermap.NewHolder(), nil), &credentials.Node{}, slog.New(slog.DiscardHandler))
+	server := NewServer(routing.NewRouter(nil, clustermap.NewHolder(), nil), &credentials.Node{}, nil, slog.New(slog.DiscardHandler))
 	response, err := server.Serve(c.t.Context(), 0, request, c.state, c)
 	require.NoError(c.t, err)
 	require.EqualValues(c.t, expectedStatus, response.Status, "%s %s: %s", request.Method, request.Target, response.Body)

@@ -38,6 +38,8 @@ type Leader interface {
 	// GetMembership returns the leader's node and the root group's current voters.
 	GetMembership() (nodeID uint32, voters []uint64)
 	Propose(ctx context.Context, command *root.Command) error
+	// MayBeRestored reports whether storage nodes have yet to confirm or contradict the history after a restart of all control nodes.
+	MayBeRestored() bool
 	// WaitForWitnesses returns once storage nodes have saved evidence of the request's changes of tenants, or have timed out.
 	WaitForWitnesses()
 	// GetRemainingTime returns how long the gateway still waits for the response.
@@ -53,10 +55,14 @@ type Leader interface {
 	MoveRange(ctx context.Context, span *wire.Span, groupID uint32, isLossAccepted bool, isSuperseded func() bool) error
 }
 
+// GatewayProber returns those of the gateways nodeIDs that do not call this node before ctx ends.
+type GatewayProber func(ctx context.Context, nodeIDs []uint32) (silentIDs []uint32)
+
 // Server routes admin requests. It is safe for concurrent use.
 type Server struct {
 	router      *routing.Router
 	credentials *credentials.Node
+	gateways    GatewayProber
 	logger      *slog.Logger
 	mux         *http.ServeMux
 }
@@ -67,8 +73,8 @@ type endpoint func(*call) (status int, value any, err error)
 type methods map[string]endpoint
 
 // NewServer returns a server that reaches other control nodes through router.
-func NewServer(router *routing.Router, nodeCredentials *credentials.Node, logger *slog.Logger) *Server {
-	server := &Server{router, nodeCredentials, logger, http.NewServeMux()}
+func NewServer(router *routing.Router, nodeCredentials *credentials.Node, gateways GatewayProber, logger *slog.Logger) *Server {
+	server := &Server{router, nodeCredentials, gateways, logger, http.NewServeMux()}
 	for path, endpoints := range map[string]methods{
 		statusPath:                    {http.MethodGet: getStatus},
 		"/catalog":                    {http.MethodGet: getCatalog},
@@ -79,6 +85,7 @@ func NewServer(router *routing.Router, nodeCredentials *credentials.Node, logger
 		"/settings":                   {http.MethodGet: getSettings, http.MethodPatch: updateSettings},
 		"/nodes/{name}":               {http.MethodDelete: removeNode},
 		"/nodes/{name}/drain":         {http.MethodPost: drainNode},
+		"/allow-move":                 {http.MethodPost: allowMove},
 		"/maintenance":                {http.MethodPost: setMaintenance},
 		"/placement-groups/double":    {http.MethodPost: withoutFields(doublePlacementGroups)},
 		"/groups":                     {http.MethodPost: withoutFields(addGroup)},
@@ -130,7 +137,7 @@ func (s *Server) Serve(ctx context.Context, gatewayID uint32, request *wire.Admi
 	}
 	response, err := s.dispatch(ctx, request, &call{
 		router: s.router, credentials: s.credentials, state: state, leader: leader, token: request.Token, seed: request.Seed, body: request.Body, gatewayID: gatewayID,
-		isRestart: request.IsRestart, startClockMs: state.Header.ClockMs,
+		probeGateways: s.gateways, isRestart: request.IsRestart, startClockMs: state.Header.ClockMs,
 	})
 	if err != nil {
 		response, err = encodeFailure(err)
@@ -163,6 +170,9 @@ func (s *Server) dispatch(ctx context.Context, request *wire.AdminRequest, c *ca
 	}
 	if len(c.seed) != seedSize {
 		c.seed = []byte(rand.Text() + rand.Text())
+	}
+	if err := c.checkRoute(); err != nil {
+		return nil, err
 	}
 	status, value, err := serve(c)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
@@ -85,6 +86,19 @@ func (t *transaction) checkMismatch(command *Command) error {
 		return Refuse(ReasonConflict, "%v", err)
 	}
 	return nil
+}
+
+// minConfirmedTenantVersion exceeds the changes of tenants before a first placement. It is below lossIncrement, so that
+// an accepted repetition of `control init` supersedes the original directory in turn.
+const minConfirmedTenantVersion = lossIncrement / 4
+
+// supersedeUnconfirmedTenants keeps the directory of a confirmed history above every one that precedes a first placement.
+// Nodes compare directories only by version, and such a one may come from a repeated `control init` that is discarded.
+func (t *transaction) supersedeUnconfirmedTenants() {
+	if t.HasFeatureLevel(release.FeatureLevel3) && t.Map.IsTrusted() && t.Header.TenantVersion < minConfirmedTenantVersion {
+		t.Header.TenantVersion = minConfirmedTenantVersion
+		t.reissueTenants()
+	}
 }
 
 // checkPurge keeps a deleted tenant restorable while the root group may have lost its restore.

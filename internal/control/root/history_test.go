@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
@@ -183,4 +184,30 @@ func TestTenantStaysRestorableUntilCollectionResumes(t *testing.T) {
 	f.requireRefused(ReasonConflict, purge)
 	f.apply(&Command_UpdateSettings{&UpdateSettings{IsCollectionPaused: new(false)}})
 	f.apply(purge)
+}
+
+func TestConfirmedDirectoryReplacesOneOfARepeatedInitialization(t *testing.T) {
+	newHistory := func(branchID uint64, tenantNames ...string) *fixture {
+		f := newFixture(t)
+		f.branchID, f.featureLevel = branchID, release.FeatureLevel3
+		for _, name := range tenantNames {
+			f.apply(&Command_CreateTenant{&wire.Tenant{Name: name, Tokens: []*wire.Token{newToken(name)}}})
+		}
+		return f
+	}
+	original, repeated := newHistory(1, "original"), newHistory(2, "discarded", "second", "third")
+	original.apply(&Command_ConfirmHistory{&wire.Empty{}})
+	follower := clustermap.NewTenants()
+	requireFollowed := func(source *fixture, grantedToken, refusedToken string) {
+		version, _ := follower.Watch()
+		require.NoError(t, follower.Apply(source.getState().Tenants.BuildDelta(version)))
+		_, isGranted := follower.FindGrant(clustermap.HashToken([]byte(grantedToken)))
+		require.True(t, isGranted)
+		_, isGranted = follower.FindGrant(clustermap.HashToken([]byte(refusedToken)))
+		require.False(t, isGranted)
+	}
+	requireFollowed(repeated, "discarded", "original")
+	requireFollowed(original, "original", "discarded")
+	repeated.apply(&Command_RecordLoss{&RecordLoss{IsRootLossAccepted: true}})
+	requireFollowed(repeated, "discarded", "original")
 }

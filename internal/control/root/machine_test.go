@@ -24,8 +24,10 @@ type fixture struct {
 	machine  *Machine
 	clockMs  int64
 	branchID uint64
-	maps     *clustermap.Holder
-	tenants  *clustermap.Tenants
+	// featureLevel is that of the following entries.
+	featureLevel uint32
+	maps         *clustermap.Holder
+	tenants      *clustermap.Tenants
 }
 
 func newToken(id string) *wire.Token {
@@ -59,7 +61,7 @@ func (f *fixture) getState() *State { return f.machine.GetState() }
 
 func (f *fixture) applyEntry(commands ...*Command) []error {
 	f.t.Helper()
-	data, err := (&Entry{ClockMs: f.clockMs, BranchId: f.branchID, Commands: commands}).MarshalVT()
+	data, err := (&Entry{ClockMs: f.clockMs, BranchId: f.branchID, FeatureLevel: f.featureLevel, Commands: commands}).MarshalVT()
 	require.NoError(f.t, err)
 	before := f.getState()
 	beforeDelta := before.Map.BuildDelta(0).CloneVT()

@@ -89,6 +89,9 @@ func (t *transaction) updateNodes(command *UpdateNodes) error {
 		assignIfSet(&node.IsDraining, command.IsDraining)
 		assignIfSet(&node.IsInMaintenance, command.IsInMaintenance)
 		assignIfSet(&node.CellId, command.CellId)
+		if command.AllowsMove {
+			node.MoveAllowedUntilMs = t.Header.ClockMs + movePeriod.Milliseconds()
+		}
 	}
 	return nil
 }
@@ -162,12 +165,9 @@ func (t *transaction) recordLoss(loss *RecordLoss) error {
 	for index := range t.Map.PlacementGroups {
 		t.editPlacementGroup(index).ChangedEpoch = t.Map.Epoch
 	}
-	tenants := t.Tenants.BuildDelta(0).Tenants
-	// The order of the history depends on when a replica last restored its state.
-	slices.SortFunc(tenants, compareTenants)
 	t.Header.TenantVersion += increment
 	t.Header.LastTenantSerial += increment
 	t.startGeneration()
-	t.publishTenantDelta(0, tenants)
+	t.reissueTenants()
 	return nil
 }

@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/cluster/release"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 func TestOutdatedRegistrationInTheSameEntryIsRefused(t *testing.T) {
@@ -43,6 +46,40 @@ func TestOldDirectoriesJoinAtNewAddressesInOneDomainAtATime(t *testing.T) {
 	require.NoError(t, registerNode(12, "empty", 0), "an empty directory")
 
 	require.Error(t, registerNode(13, "restored", floor-1))
-	f.clockMs += restoreExclusionPeriod.Milliseconds() + 1
+	f.clockMs += movePeriod.Milliseconds() + 1
 	require.NoError(t, registerNode(13, "restored", floor-1))
+}
+
+func TestStorageNodesMoveInOneDomainAtATimeUnlessAllowed(t *testing.T) {
+	f, incarnation := newFixture(t), uint64(1)
+	f.featureLevel = release.FeatureLevel3
+	currentEpoch := f.fence()
+	registerNode := func(nodeID uint32, address string, directoryEpoch uint64) error {
+		incarnation++
+		registration := newRegistration(nodeID, incarnation)
+		registration.RegisterNode.Address = address
+		return f.applyEntry(&Command{Kind: registration, DirectoryEpoch: directoryEpoch})[0]
+	}
+	allowMove := func(nodeIDs ...uint32) {
+		f.apply(&Command_UpdateNodes{&UpdateNodes{NodeIds: nodeIDs, AllowsMove: true}})
+	}
+	require.NoError(t, registerNode(11, "copy", currentEpoch))
+	require.ErrorContains(t, registerNode(12, "copy", currentEpoch), "certkv node allow-move")
+	require.ErrorContains(t, registerNode(12, "copy", 0), "copy of the cluster", "an empty directory")
+	require.NoError(t, registerNode(11, "original", currentEpoch), "the same domain")
+	require.NoError(t, registerNode(12, "", 0), "the same address")
+	require.NoError(t, registerNode(16, "first", 0), "a new node")
+	controlNode := &wire.Node{Id: 1, Role: wire.Role_ROLE_CONTROL, Domain: "1", Address: "moved", Incarnation: 1}
+	f.apply(&Command_RegisterNode{controlNode})
+
+	allowMove(12, 13, 14)
+	require.NoError(t, registerNode(12, "moved", currentEpoch))
+	require.NoError(t, registerNode(13, "moved", currentEpoch))
+	require.Error(t, registerNode(12, "copy", currentEpoch), "a permission covers one move")
+	require.Error(t, registerNode(15, "moved", currentEpoch), "a node without permission")
+	require.NoError(t, registerNode(11, "moved", currentEpoch), "a permitted move excludes no other")
+
+	f.clockMs += movePeriod.Milliseconds() + 1
+	require.NoError(t, registerNode(15, "moved", currentEpoch))
+	require.Error(t, registerNode(14, "copy", currentEpoch), "the permission has expired")
 }

@@ -97,6 +97,14 @@ func (t *transaction) publishTenantDelta(baseVersion uint64, changed []*wire.Ten
 	t.changedTenants = append(t.changedTenants, changed...)
 }
 
+// reissueTenants gives the whole directory the next version, so that it replaces every older copy.
+func (t *transaction) reissueTenants() {
+	tenants := t.Tenants.BuildDelta(0).Tenants
+	// The order of the history depends on when a replica last restored its state.
+	slices.SortFunc(tenants, compareTenants)
+	t.publishTenantDelta(0, tenants)
+}
+
 func (t *transaction) createTenant(tenant *wire.Tenant) error {
 	tenant, serial := tenant.CloneVT(), t.Header.LastTenantSerial
 	if tenant.Id == 0 { // Only the earliest logs of format version 1 name the id.

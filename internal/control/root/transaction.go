@@ -47,6 +47,7 @@ func (s *State) execute(entry *Entry) (*transaction, []error) {
 	for index, command := range entry.Commands {
 		results[index] = t.applyOnce(command)
 	}
+	t.supersedeUnconfirmedTenants()
 	t.expiredRequestIDs = t.Results.removeExpired(t.Header.ClockMs)
 	if t.hasOwnNodes {
 		t.raiseFeatureLevel()

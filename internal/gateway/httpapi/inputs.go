@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 )
 
@@ -74,6 +75,8 @@ func getForwardedInput(method, path string) *httpio.Input {
 	case method == http.MethodDelete && strings.HasPrefix(path, "/v1/admin/nodes/"):
 		input.Parameters = []string{"force", "node_id", "cluster_id"}
 		input.Choices = map[string][]string{"force": httpio.Booleans}
+	case method != http.MethodGet && admin.AcceptsSignature(path):
+		input.Parameters = []string{admin.SignatureParameter}
 	}
 	return input
 }

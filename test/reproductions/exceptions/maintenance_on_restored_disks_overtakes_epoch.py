@@ -38,8 +38,8 @@ def check_scenario():
         cluster.start_nodes("g0")
         require_setup(wait_until(cluster.get_status, 60), "no status after 60 s")
         for index in range(REQUEST_COUNT):
-            request = ("POST", "/v1/admin/maintenance", {"node": f"s{index % 3}"}) if index % 2 else ("PATCH", "/v1/admin/settings", {"is_collection_paused": True})
-            if cluster.admin.send_request(*request).status == 503:
+            arguments = ("maintenance", "start", "--node", f"s{index % 3}") if index % 2 else ("settings", "--pause-collection")
+            if not cluster.run_command(*arguments, "--retry-timeout", "0", check=False):
                 break  # Each such refusal takes 9 s.
         cluster.start_nodes(*cluster.storage_names)
         require_setup(wait_until(lambda: b"accept-rollback" in cluster.admin.send_request("GET", "/v1/admin/status").body, 60), "no rollback is reported")
